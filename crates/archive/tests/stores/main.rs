@@ -201,8 +201,9 @@ async fn a_folder_survives_a_disaster() {
 #[tokio::test]
 async fn on_s3_and_through_an_outage() {
     let root = tempfile::tempdir().unwrap();
-    let server = s3::Server::start(root.path(), None);
-    let (archive, port) = (on_s3(&server, "eu/1", CLUSTER), server.port);
+    let port = s3::Port::reserve();
+    let server = s3::Server::start(root.path(), &port);
+    let archive = on_s3(&server, "eu/1", CLUSTER);
     gives_back_exactly_what_was_written(&archive).await;
     assert!(matches!(on_s3(&server, "eu/2", CLUSTER).verify().await, Err(Error::NotShared(_))));
     disasters::survives_a_disaster([1, 2, 3].map(|n| on_s3(&server, &format!("us/{n}"), n))).await;
@@ -213,7 +214,7 @@ async fn on_s3_and_through_an_outage() {
     assert!(matches!(archive.write(file(5), oddities()).await, Err(Error::Unreachable(_))));
     assert!(matches!(cold.read(file(2), ODD_FORK).await, Err(Error::Unreachable(_))));
     assert_eq!(archive.read(file(2), ODD_FORK).await.unwrap(), oddities().excerpt(ODD_FORK), "it is cached");
-    let _server = s3::Server::start(root.path(), Some(port));
+    let _server = s3::Server::start(root.path(), &port);
     archive.write(file(5), oddities()).await.unwrap();
     assert_eq!(archive.read(file(5), ODD_FORK).await.unwrap(), cold.read(file(2), ODD_FORK).await.unwrap());
 }

@@ -1,28 +1,50 @@
 //! A real S3 server. The first run builds it into the target folder.
 
 use std::{
-    net::{TcpListener, TcpStream},
+    net::{Ipv4Addr, SocketAddr, TcpStream},
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     time::Duration,
 };
 
+use socket2::{Domain, Socket, Type};
+
 const VERSION: &str = "0.14.1";
 
 pub const CREDENTIALS: [(&str, &str); 2] = [("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test")];
 
+/// A port that the system has chosen, so it is none that a local cluster reserves. On Linux it stays bound, without
+/// listening, so that nothing else is given it while the server is down.
+pub struct Port {
+    number: u16,
+    _socket: Option<Socket>,
+}
+
+impl Port {
+    pub fn reserve() -> Port {
+        let socket = bind(0).unwrap();
+        socket.set_reuse_address(true).unwrap();
+        let number = socket.local_addr().unwrap().as_socket().unwrap().port();
+        Port { number, _socket: cfg!(target_os = "linux").then_some(socket) }
+    }
+}
+
+fn bind(port: u16) -> std::io::Result<Socket> {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+    socket.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, port)).into())?;
+    Ok(socket)
+}
+
 pub struct Server {
     process: Child,
-    pub port: u16,
+    port: u16,
 }
 
 impl Server {
     /// Serves the bucket `ledger` from `root`.
-    pub fn start(root: &Path, port: Option<u16>) -> Server {
-        let program = install();
+    pub fn start(root: &Path, port: &Port) -> Server {
+        let (program, port) = (install(), port.number);
         std::fs::create_dir_all(root.join("ledger")).unwrap();
-        let is_free = |port: &u16| TcpListener::bind(("127.0.0.1", *port)).is_ok();
-        let port = port.or_else(|| (20_000 + (std::process::id() % 10_000) as u16..32_768).find(is_free)).unwrap();
         let mut command = Command::new(program);
         command.args([
             "--host",
@@ -52,6 +74,14 @@ impl Drop for Server {
         _ = self.process.kill();
         _ = self.process.wait();
     }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_servers_port_is_reserved_while_nothing_listens_on_it() {
+    let port = Port::reserve();
+    drop(std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, port.number)).unwrap());
+    assert!(bind(port.number).is_err());
 }
 
 #[test]

@@ -133,11 +133,11 @@ fn without_its_folder_the_ledger_serves_to_its_budget_and_then_catches_up() {
 #[test]
 fn without_its_s3_server_the_ledger_serves_to_its_budget_and_then_catches_up() {
     let root = tempfile::tempdir().unwrap();
-    let server = s3::Server::start(root.path(), None);
+    let port = s3::Port::reserve();
+    let server = s3::Server::start(root.path(), &port);
     let credentials = s3::CREDENTIALS.map(|(name, value)| (name, value.to_string()));
     let mut up = forgetful([credentials.into(), vec![("PENNYRAIL_ARCHIVE", server.url("eu"))]].concat());
-    let port = server.port;
-    let _server = outlasts_an_outage(&up, || drop(server), || s3::Server::start(root.path(), Some(port)));
+    let _server = outlasts_an_outage(&up, || drop(server), || s3::Server::start(root.path(), &port));
 
     let entries = statement(&up, 4, 20);
     up.restart(1);
