@@ -132,6 +132,7 @@ impl Archive {
             return Err(Error::Fenced(self.location.clone()));
         }
         self.disown(successor.cluster).await?;
+        self.bequeath_revocations(successor).await?;
         // Earlier fences now lead straight to the successor (path compression), so that the archive of a restore that was
         // abandoned can be deleted. One that cannot be changed still leads there, by way of this one.
         for earlier in self.predecessors.iter().chain(&Ancestors::list(&*successor.store).await?) {
@@ -143,6 +144,15 @@ impl Archive {
             }
         }
         Ok(())
+    }
+
+    /// The fences will lead past this archive and its predecessors, so the successor must have what they revoked.
+    async fn bequeath_revocations(&self, successor: &Archive) -> Result<(), Error> {
+        let mut revoked = self.own_revocations().await?;
+        for earlier in &self.predecessors {
+            revoked.extend(Archive::open_with(earlier.clone(), &self.variables).await?.own_revocations().await?);
+        }
+        successor.store_revocations(&Vec::from_iter(revoked)).await.map(drop)
     }
 
     async fn disown(&self, successor: u64) -> Result<(), Error> {

@@ -16,6 +16,11 @@ impl Archive {
     /// Stores those that the archive does not have yet, and returns those that it had.
     pub async fn write_revocations(&self, revoked: &[Fingerprint]) -> Result<BTreeSet<Fingerprint>, Error> {
         self.verify().await?;
+        self.store_revocations(revoked).await
+    }
+
+    /// A restore does this though a later one may have fenced the archive already.
+    pub(crate) async fn store_revocations(&self, revoked: &[Fingerprint]) -> Result<BTreeSet<Fingerprint>, Error> {
         let stored = self.own_revocations().await?;
         for fingerprint in revoked.iter().filter(|fingerprint| !stored.contains(fingerprint)) {
             self.create(&format!("{FOLDER}/{}", hex::encode(fingerprint.0)).into(), Bytes::new()).await?;
@@ -38,7 +43,7 @@ impl Archive {
         }
     }
 
-    async fn own_revocations(&self) -> Result<BTreeSet<Fingerprint>, Error> {
+    pub(crate) async fn own_revocations(&self) -> Result<BTreeSet<Fingerprint>, Error> {
         let objects: Vec<_> = self.store.list(Some(&FOLDER.into())).try_collect().await?;
         Ok(objects.iter().filter_map(|it| FromHex::from_hex(it.location.filename()?).ok()).map(Fingerprint).collect())
     }

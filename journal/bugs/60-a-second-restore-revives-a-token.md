@@ -1,0 +1,13 @@
+# 60. A second restore of a backup brought back a revoked token
+
+**How it showed.** A backup was restored, a token was revoked in the new cluster, and the same backup was restored again. The token worked in the third cluster, as an admin's.
+
+**Cause.** Two fixes met. A restore finds later revocations by following the fences from the backup's archive ([bug 18](18-revoked-token-works.md)). But it has just pointed those fences at itself
+([bug 41](41-broken-chain-of-fences.md)), so it passed over every cluster in between.
+
+**Fix.** After it has left its fence, and before it changes the earlier ones, a replacement copies into its own archive the revocations of every archive that it passed. So they also outlast a restore that
+is abandoned before it runs, and the deletion of an archive in between.
+
+**Test.** `a_backup_that_is_restored_again_does_not_bring_back_a_token_that_its_first_successor_revoked` in `crates/pennyrail/tests/processes/backups.rs`, which fails without the fix.
+
+**Cost.** A replacement lists each archive that it passed, and writes one empty object for each revoked token. No format has changed.
