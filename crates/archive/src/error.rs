@@ -21,6 +21,8 @@ pub enum Error {
     Foreign(Location),
     #[error("the archive at {0} is fenced: a restore has replaced its cluster")]
     Fenced(Location),
+    #[error("the store at {0} ignores `If-None-Match`, so it could lose history; use one with conditional writes")]
+    Overwrites(Location),
     #[error("there is no archive at {0}")]
     NoArchive(Location),
     #[error("the object `{1}` in the archive at {0} cannot be read")]
@@ -52,6 +54,7 @@ impl Error {
             Error::NotShared(_) => "the archive is not the one that this cluster was founded with",
             Error::Foreign(_) => "the archive belongs to another cluster",
             Error::Fenced(_) => "the archive is fenced",
+            Error::Overwrites(_) => "the archive's store has no conditional writes",
             Error::NoArchive(_) | Error::BadLineage(..) => "an earlier cluster's archive cannot be found",
             Error::NoBackup(..) | Error::BadBackup(..) => "a backup is missing, incomplete or damaged",
             Error::Missing(_) => "an archive file is missing",

@@ -86,8 +86,24 @@ impl Archive {
     /// Marks the archive as this cluster's. Only founding does this, so that a node with a folder of its own
     /// finds no mark there.
     pub async fn claim(&self) -> Result<(), Error> {
+        match self.verify().await {
+            Err(Error::NotShared(_)) => self.check_conditional_writes().await?,
+            claimed => return claimed,
+        }
         let is_ours = self.create(&OWNER.into(), self.owner.clone()).await?;
         is_ours.then_some(()).ok_or_else(|| Error::Foreign(self.location.clone()))
+    }
+
+    /// Some servers ignore the condition of a write. On those a file, a claim or a fence could replace another.
+    async fn check_conditional_writes(&self) -> Result<(), Error> {
+        if let Location::Bucket { .. } = self.location {
+            let path = probe_path(self.cluster);
+            self.create(&path, self.owner.clone()).await?;
+            if self.create(&path, "a second write".into()).await? {
+                return Err(Error::Overwrites(self.location.clone()));
+            }
+        }
+        Ok(())
     }
 
     /// Checks that this is the archive which the cluster's founder claimed, and that it has not been fenced.
@@ -107,7 +123,7 @@ impl Archive {
     /// [`Archive::verify`]. It leaves one small object, under `history/probes/`, which nothing reads.
     pub async fn probe(&self, name: u64) -> Result<(), Error> {
         self.marks().await?;
-        self.create(&format!("history/probes/{name:016x}").into(), self.owner.clone()).await?;
+        self.create(&probe_path(name), self.owner.clone()).await?;
         Ok(())
     }
 
@@ -149,6 +165,10 @@ impl Archive {
 fn path(id: FileId) -> Path {
     let midnight = DateTime::from_timestamp_millis(id.day().start().0 as i64).expect("a file's day has no date");
     format!("history/date={}/{id}.parquet", midnight.date_naive()).into()
+}
+
+fn probe_path(name: u64) -> Path {
+    format!("history/probes/{name:016x}").into()
 }
 
 fn environment() -> Vec<(String, String)> {

@@ -2,6 +2,7 @@
 
 mod disasters;
 mod s3;
+mod unconditional;
 
 use std::{collections::HashMap, num::NonZeroU64, path::Path, time::Instant};
 

@@ -1,0 +1,12 @@
+# 61. On a store without conditional writes, one cluster could take another's archive
+
+**How it showed.** Against a server that speaks S3 and ignores `If-None-Match`, a second cluster's claim of a live archive succeeded, and the live cluster was then refused there.
+A restore or a rehearsal makes that claim if its `PENNYRAIL_ARCHIVE` has not been changed. No document said that the store must honour the header.
+
+**Cause.** Every promise that an object is never replaced rested on that header, and nothing checked it. Two history files that drew one name would have replaced each other too.
+
+**Fix.** A claim reads the owner first, and writes nothing if there is one. On a bucket it then writes one probe twice, and founding is refused by name if the second write succeeds.
+
+**Tests.** The two in `crates/archive/tests/stores/unconditional.rs`, against a small server of that kind. Both fail without the fix.
+
+**Cost.** Founding and restoring take four more requests, and are refused on such a store. A cluster that an earlier release founded there is not stopped: move its archive to a store that has conditional writes.
