@@ -12,4 +12,4 @@
 refill that at last succeeded left the cashier with several times its balance. Now a cashier that exists is first paid 1. The rest follows once that has arrived, behind any earlier credit, and the balance has been read again.
 The other cashiers are still refilled. The test is `a_refill_that_is_repeated_while_credits_are_held_up_draws_their_money_once`.
 
-**Cost.** A refill reads each cashier twice and pays it up to twice, and counts twice as much against a token's rate. Refills that run at the same moment can still leave a cashier with too much or too little, until the next.
+**Cost.** A refill reads each cashier twice and pays it up to twice, and counts twice as much against a token's rate. Refills that run at the same moment are [bug 65](65-two-refills-at-once.md).

@@ -1,17 +1,32 @@
 //! Keeps a currency's [cashiers](AccountId::cashier) in funds.
 //!
-//! **Invariant:** a refill moves money only between the reserve and its cashiers. So one that is repeated, interrupted or
-//! run beside another can leave a cashier with too much or too little, which the next puts right, but pays no customer.
+//! **Invariant:** a refill moves money only between the reserve and its cashiers. So one that is interrupted can leave a
+//! cashier with too much or too little, which the next puts right, but pays no customer.
+//!
+//! A refill reads a cashier again after each payment. After a return it draws what is missing, and after a draw it returns
+//! what is over. So of refills that run at once, whichever pays a cashier last also leaves it at the balance.
 //!
 //! A balance does not show the credits that are on their way. So a cashier is first paid 1, and the rest only once that has
 //! arrived, behind whatever earlier refills have sent. Refills that are repeated while credits wait draw 1 each.
 
+use tokio::time::{Instant, sleep};
 use types::{Account, AccountId, Amount, Currency, Rejection, Transfer};
 use wire::Unavailable;
 
 use crate::{Ask, Client, Error, PayError, Reply, Unknown, Wait, client::ask_all, new_transfer_id};
 
 const NOT_CREDITED: Unknown = Unknown::Unavailable(Unavailable::NotCredited);
+
+/// A refill that is alone pays in two rounds, and finds nothing left to do in the next.
+const USUAL_ROUNDS: u32 = 2;
+const MAX_ROUNDS: u32 = 10;
+
+/// A cashier that a refill has yet to see at its balance.
+struct Cashier {
+    id: AccountId,
+    /// The refill's last payment drew all that it lacked. What it lacks now has been paid out since.
+    has_drawn: bool,
+}
 
 /// What a refill found, and what it did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,47 +46,58 @@ impl Client {
         if balance > Amount::MAX.get() {
             return Err(Error::Invalid("a balance is at most 2^53 - 1".into()));
         }
-        let cashiers = Vec::from_iter(AccountId::cashiers(currency));
-        let (first, unsettled) = self.level(currency, &cashiers, balance, 1).await?;
-        let settled = Vec::from_iter(cashiers.into_iter().filter(|cashier| !unsettled.contains(cashier)));
-        let (rest, still_unsettled) = self.level(currency, &settled, balance, u64::MAX).await?;
-        if !unsettled.is_empty() || !still_unsettled.is_empty() {
-            return Err(NOT_CREDITED.into());
-        }
-        Ok(Refill { drawn: first.drawn + rest.drawn, returned: first.returned + rest.returned, ..first })
-    }
+        let mut cashiers = Vec::from_iter(AccountId::cashiers(currency).map(|id| Cashier { id, has_drawn: false }));
+        let (mut refill, mut has_settled) = (Refill { lowest: 0, drawn: 0, returned: 0 }, true);
+        for round in 0..MAX_ROUNDS {
+            let started = Instant::now();
+            let ids = Vec::from_iter(cashiers.iter().map(|cashier| cashier.id));
+            let found = self.account_batch(&ids).await.into_iter().collect::<Result<Vec<_>, _>>()?;
+            let missing = ids.iter().zip(&found).filter(|(_, account)| account.is_none());
+            ask_all!(self, missing.map(|(&id, _)| Ask::Open(id, currency)), Reply::Opened)
+                .try_for_each(|it| it.map(drop))?;
+            let held = |account: &Option<Account>| account.map_or(0, |account| account.balance);
+            if round == 0 {
+                refill.lowest = found.iter().map(held).min().unwrap_or(0);
+            }
 
-    /// Brings the cashiers to the balance, but pays `most` at most to any that existed already. Also gives those whose
-    /// credits were not seen to arrive.
-    async fn level(
-        &self,
-        currency: Currency,
-        cashiers: &[AccountId],
-        balance: u64,
-        most: u64,
-    ) -> Result<(Refill, Vec<AccountId>), Error> {
-        let found = self.account_batch(cashiers).await.into_iter().collect::<Result<Vec<_>, _>>()?;
-        let missing = cashiers.iter().zip(&found).filter(|(_, account)| account.is_none());
-        ask_all!(self, missing.map(|(&id, _)| Ask::Open(id, currency)), Reply::Opened)
-            .try_for_each(|it| it.map(drop))?;
-
-        let (reserve, mut draws, mut returns) = (AccountId::reserve(currency), Vec::new(), Vec::new());
-        let held = |account: &Option<Account>| account.map_or(0, |account| account.balance);
-        for (&cashier, account) in cashiers.iter().zip(&found) {
-            let (list, from, to, amount) = match held(account) {
-                _ if account.is_none() => (&mut draws, reserve, cashier, balance),
-                held if held < balance => (&mut draws, reserve, cashier, most.min(balance - held)),
-                held => (&mut returns, cashier, reserve, held - balance),
-            };
-            list.extend(Amount::try_from(amount).map(|amount| Transfer { id: new_transfer_id(), from, to, amount }));
+            let (reserve, mut draws, mut returns) = (AccountId::reserve(currency), Vec::new(), Vec::new());
+            let mut unfinished = Vec::new();
+            for (Cashier { id, has_drawn }, account) in cashiers.into_iter().zip(&found) {
+                let (list, from, to, amount, has_drawn) = match held(account) {
+                    held if held > balance => (&mut returns, id, reserve, held - balance, false),
+                    held if round > 0 && (held == balance || has_drawn) => continue,
+                    held if round == 0 && account.is_some() => (&mut draws, reserve, id, 1.min(balance - held), false),
+                    held => (&mut draws, reserve, id, balance - held, true),
+                };
+                list.extend(Amount::try_from(amount).map(|amount| Transfer {
+                    id: new_transfer_id(),
+                    from,
+                    to,
+                    amount,
+                }));
+                unfinished.push(Cashier { id, has_drawn });
+            }
+            if unfinished.is_empty() {
+                return has_settled.then_some(refill).ok_or(NOT_CREDITED.into());
+            }
+            if !self.move_funds(&returns).await?.is_empty() {
+                return Err(NOT_CREDITED.into());
+            }
+            let unsettled = self.move_funds(&draws).await?;
+            has_settled &= unsettled.is_empty();
+            unfinished.retain(|cashier| !unsettled.contains(&cashier.id));
+            cashiers = unfinished;
+            let sum = |transfers: &[Transfer]| transfers.iter().map(|transfer| transfer.amount.get()).sum::<u64>();
+            refill.drawn = refill.drawn.saturating_add(sum(&draws));
+            refill.returned = refill.returned.saturating_add(sum(&returns));
+            // Refills that undo each other's work in step would go on doing so, without a random backoff.
+            if round >= USUAL_ROUNDS {
+                sleep(started.elapsed().mul_f64(rand::random_range(0.0..4.0))).await;
+            }
         }
-        if !self.move_funds(&returns).await?.is_empty() {
-            return Err(NOT_CREDITED.into());
-        }
-        let unsettled = self.move_funds(&draws).await?;
-        let sum = |transfers: &[Transfer]| transfers.iter().map(|transfer| transfer.amount.get()).sum();
-        let lowest = found.iter().map(held).min().unwrap_or(0);
-        Ok((Refill { lowest, drawn: sum(&draws), returned: sum(&returns) }, unsettled))
+        Err(Error::Conflict(
+            "the cashiers are being paid by another refill; refill them again once it has ended".into(),
+        ))
     }
 
     /// Gives the payees whose credits were not seen to arrive.

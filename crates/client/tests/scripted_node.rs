@@ -213,6 +213,46 @@ async fn a_refill_whose_credits_do_not_arrive_is_no_success() {
     assert!(matches!(refill, Err(pennyrail_client::Error::Unknown(_))), "{refill:?}");
 }
 
+/// Gives the cashiers' balances after two refills, each of which waits for the other once it has made `meeting` payments.
+async fn refill_twice_at_once(held: u64, balance: u64, meeting: usize) -> HashSet<u64> {
+    let currency = "PNY".parse().unwrap();
+    let funds = AccountId::cashiers(currency).map(|id| (id, held)).chain([(AccountId::reserve(currency), 1 << 40)]);
+    let accounts = funds.map(|(id, balance)| (id, Account::new(id, currency, balance, 1))).collect();
+    let ledger = Arc::new(Mutex::new(SlowLedger { accounts, ..Default::default() }));
+    let arrived = Arc::new([(); 2].map(|()| AtomicBool::new(false)));
+    let refill = async |own: usize| {
+        let (ledger, arrived, mut paid) = (ledger.clone(), arrived.clone(), HashSet::new());
+        let node = node(move |op| {
+            if let Op::Pay(transfer) = op {
+                if paid.len() >= meeting {
+                    arrived[own].store(true, Relaxed);
+                    if !arrived[1 - own].load(Relaxed) {
+                        return Some(Answer::Retry(Unavailable::Crowded));
+                    }
+                }
+                paid.insert(transfer.id);
+            }
+            Some(ledger.lock().unwrap().answer(op))
+        });
+        let client = Client::new(vec![node.await], Credentials::default()).with_timeout(Duration::from_secs(60));
+        // One that gives way says so, and is run again.
+        while let Err(error) = client.refill_cashiers(currency, balance).await {
+            assert!(matches!(error, pennyrail_client::Error::Conflict(_)), "{error}");
+        }
+    };
+    tokio::join!(refill(0), refill(1));
+    let ledger = ledger.lock().unwrap();
+    AccountId::cashiers(currency).map(|id| ledger.accounts[&id].balance).collect()
+}
+
+#[tokio::test]
+async fn refills_that_run_at_once_leave_each_cashier_with_the_balance() {
+    // They meet as they return money, or as they draw it after the first payments of 1.
+    for (held, balance, meeting) in [(1000, 600, 0), (10, 600, AccountId::CASHIERS as usize)] {
+        assert_eq!(refill_twice_at_once(held, balance, meeting).await, [balance].into(), "from {held}");
+    }
+}
+
 /// A ledger that is as slow as it may be: a credit arrives only once somebody waits for it.
 #[derive(Default)]
 struct SlowLedger {

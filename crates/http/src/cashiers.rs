@@ -70,7 +70,7 @@ pub(crate) async fn put_cashiers(
             caller.permit(&Op::Pay(Transfer { id: 0.into(), from, to, amount: Amount::MAX }))?;
         }
     }
-    // Two reads and two transfers for each.
-    caller.spend_more(4 * AccountId::CASHIERS);
+    // Three reads and two transfers for each.
+    caller.spend_more(5 * AccountId::CASHIERS);
     Ok(Json(client.refill_cashiers(currency, balance).await?.into()))
 }
