@@ -18,5 +18,5 @@ A drill still refuses to start if one of the nodes that it is given does not ans
 
 **Cost.** None to the ledger.
 
-**What was tried to break it.** A second reader found no way for a breach to pass: each unreadable range fails the run by itself, and with none the checks are those of before. The report still shows
-conservation as held in such a run, though it was not added up; the first violation says so. `failover = true` only adds expectations.
+**What was tried to break it.** A second reader found no way for a breach to pass: each unreadable range fails the run by itself, and with none the checks are those of before. The report showed
+conservation as held in such a run, though it was not added up. It now shows it as not exercised, which the drill's test above asserts. `failover = true` only adds expectations.

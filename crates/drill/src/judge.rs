@@ -65,7 +65,7 @@ pub fn judge(
     let (count, operator) = (slices(operations), Operator::new(nodes, credentials)?);
     eprintln!("Checking {operations} operations{}", if count > 1 { format!(" in {count} slices") } else { "".into() });
     let expected = operations.min(3 * operations / u64::from(count)) as usize;
-    let (verdict, tally) = thread::scope(|scope| {
+    let (verdict, mut tally) = thread::scope(|scope| {
         // A batch that cannot be unpacked fails the check.
         let tally = scope.spawn(|| {
             Tally::of(
@@ -92,7 +92,9 @@ pub fn judge(
         (verdict, tally.join().expect("it does not panic"))
     });
     let mut verdict = verdict?;
-    if !run.unreadable.is_empty() {
+    if run.unreadable.is_empty() {
+        tally.exercised.note_final_sum();
+    } else {
         let (promise, ranges) = (Promise::Answered, &run.unreadable);
         let what = format!("the accounts under {ranges:?} could not be read in the end, so the money was not added up");
         verdict.violations.insert(0, check::Violation { promise, what, operations: Vec::new() });

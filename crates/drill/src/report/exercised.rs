@@ -23,8 +23,13 @@ impl Exercised {
         self.0.extend(paid.replayed.then_some(Promise::SameOutcome));
     }
 
+    /// Every account could be read in the end, so the money was added up.
+    pub fn note_final_sum(&mut self) {
+        self.0.insert(Promise::Conserved);
+    }
+
     pub fn contains(&self, promise: Promise) -> bool {
-        // Every run reads accounts and audits them.
-        matches!(promise, Promise::Linearizable | Promise::Conserved | Promise::Answered) || self.0.contains(&promise)
+        // Every run reads accounts.
+        matches!(promise, Promise::Linearizable | Promise::Answered) || self.0.contains(&promise)
     }
 }

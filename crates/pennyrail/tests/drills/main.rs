@@ -162,6 +162,7 @@ fn a_drill_ends_when_a_shard_is_gone_for_good_and_calls_no_money_lost() {
 
     assert!(report["violations"][0]["what"].as_str().unwrap().contains("could not be read"), "{report}");
     let promises = report["promises"].as_array().unwrap().iter();
+    assert_eq!(promises.clone().find(|it| it["promise"] == "conserved").unwrap()["exercised"], false);
     let broken = Vec::from_iter(promises.filter(|it| it["held"] != true).map(|it| it["promise"].as_str().unwrap()));
     assert!(broken.iter().all(|promise| ["answered", "progress", "tidy"].contains(promise)), "{broken:?}");
 }
