@@ -22,6 +22,8 @@ pub struct Node {
     pub status: Option<NodeStatus>,
     /// The replicas that it holds, or that shards still expect it to hold.
     pub replicas: usize,
+    /// It did not answer, and some shard's nodes are not known. So it may hold replicas that are not counted.
+    pub may_hold_more: bool,
 }
 
 /// What a node is doing, as an operator sees it.
@@ -44,7 +46,7 @@ impl Node {
         let members = routes.spans().flat_map(|(_, route)| route.roster.members());
         let counted_on = members.filter(|member| member.addr == record.addr).count();
         let replicas = status.as_ref().map_or(0, |status| status.replicas.len()).max(counted_on);
-        Node { record, status, replicas }
+        Node { may_hold_more: status.is_none() && !routes.covers_every_key(), record, status, replicas }
     }
 
     /// What the node is doing.
@@ -105,11 +107,22 @@ impl Client {
                 "{name} may hold a shard whose nodes are not known; see `pennyrail status`"
             )));
         }
-        // A released node may be off already, and only it can answer for a release.
-        if (node.record.intent, intent) != (Intent::Released, Intent::Released) {
+        if (node.record.intent, intent) == (Intent::Released, Intent::Released) {
+            self.release_again(&node.record.addr).await?;
+        } else {
             ask!(self, Ask::Assign(node.record.addr.clone(), intent), Reply::Done)?;
         }
         Ok(Node { record: NodeRecord { intent, ..node.record }, ..node })
+    }
+
+    /// The record may be stale, so the node itself is asked. But it may be off already, and the record is then confirmed
+    /// as any order is, by nodes that would have heard of its return.
+    async fn release_again(&self, node: &Addr) -> Result<(), Error> {
+        let hasty = self.with_timeout(STATUS_TIMEOUT.min(self.timeout));
+        match ask!(hasty, Ask::Assign(node.clone(), Intent::Released), Reply::Done) {
+            Err(Error::Unknown(_)) => ask!(self, Ask::ConfirmRelease(node.clone()), Reply::Done),
+            answer => answer,
+        }
     }
 
     async fn visit(&self, node_records: Vec<NodeRecord>) -> Result<Vec<Node>, Error> {
@@ -119,6 +132,8 @@ impl Client {
         let (routes, mut statuses) = (self.known_shards(STATUS_TIMEOUT.min(self.timeout)).await?, statuses.into_iter());
         let node = |record: NodeRecord| {
             let status = if record.intent.is_on() { statuses.next().flatten() } else { None };
+            // The address may lead to another node by now, such as one that was installed in its place under a host name.
+            let status = status.filter(|status| status.addr == record.addr);
             Node::new(record, status, &routes)
         };
         Ok(node_records.into_iter().map(node).collect())

@@ -73,6 +73,8 @@ pub enum Ask {
     NodeRecords,
     /// Ends in [`Reply::Done`].
     Assign(Addr, Intent),
+    /// Ends in [`Reply::Done`], from any node, if the latest record of that one says that it is released.
+    ConfirmRelease(Addr),
     /// Ends in [`Reply::Trusted`].
     Trust(Addr, Prefix),
     /// Ends in [`Reply::Trusted`].
@@ -125,6 +127,7 @@ impl Ask {
             Ask::Routes(_) => Kind::Routes,
             Ask::Status(_) => Kind::Status,
             Ask::SetPolicy(_) | Ask::EditPolicy(_) | Ask::Upgrade(_) | Ask::Assign(..) => Kind::Done,
+            Ask::ConfirmRelease(_) => Kind::Done,
             Ask::NodeRecords => Kind::NodeRecords,
             Ask::Trust(..) | Ask::TrustWithoutArchive(..) => Kind::Trusted,
             Ask::Audit => Kind::Audited,
@@ -158,6 +161,7 @@ impl Ask {
             Ask::NodeRecords => (Op::NodeRecords, None),
             Ask::Assign(node, Intent::Released) => (Op::Assign(node.clone(), Intent::Released), Some(node)),
             Ask::Assign(node, intent) => (Op::Assign(node, intent), None),
+            Ask::ConfirmRelease(node) => (Op::Assign(node, Intent::Released), None),
             Ask::Trust(node, prefix) => (Op::Trust(prefix), Some(node)),
             Ask::TrustWithoutArchive(node, prefix) => (Op::TrustWithoutArchive(prefix), Some(node)),
             Ask::Audit => (Op::Audit, None),

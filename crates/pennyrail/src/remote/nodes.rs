@@ -84,23 +84,32 @@ impl Action for Drain {
             let node = nodes::assign(client, name, Intent::Serve).await?;
             return Ok(Report::new(format!("{name} may hold replicas again"), node));
         }
-        let mut node = nodes::assign(client, name, Intent::Drain).await?;
+        let node = nodes::assign(client, name, Intent::Drain).await?;
         if self.no_wait {
             return Ok(Report::new(format!("{name} is being drained; `pennyrail nodes` will show it idle"), node));
         }
         let mut progress = (usize::MAX, Instant::now());
-        while node.replicas > 0 {
-            if node.replicas < progress.0 {
-                progress = (node.replicas, Instant::now());
-                eprintln!("{name} has {} left", replicas(node.replicas));
-            } else if progress.1.elapsed() > STUCK_AFTER {
-                let failure = Some("the drain goes on, but is stuck; see that the other nodes are up, or add one");
-                return Ok(Report { failure, ..Report::new(format!("{name} is not empty"), node) });
+        loop {
+            let found = nodes::find(client, name).await?;
+            let (may_hold_more, node) = (found.may_hold_more, Node::from(found));
+            let failure = match node.replicas {
+                0 if may_hold_more => {
+                    Some("it does not answer, and may hold a shard whose nodes are not known; keep its folder")
+                }
+                0 => return Ok(Report::new(format!("{name} is empty, and may be stopped"), node)),
+                left if left < progress.0 => {
+                    progress = (left, Instant::now());
+                    eprintln!("{name} has {} left", replicas(left));
+                    None
+                }
+                _ => (progress.1.elapsed() > STUCK_AFTER)
+                    .then_some("the drain goes on, but is stuck; see that the other nodes are up, or add one"),
+            };
+            if failure.is_some() {
+                return Ok(Report { failure, ..Report::new(format!("{name} may not be empty"), node) });
             }
             tokio::time::sleep(POLL).await;
-            node = nodes::find(client, name).await?.into();
         }
-        Ok(Report::new(format!("{name} is empty, and may be stopped"), node))
     }
 }
 

@@ -166,3 +166,18 @@ fn after_every_node_has_restarted_the_absent_nodes_of_a_lost_shard_are_not_disow
     let name = &pair.bench.cluster.nodes[pair.doomed[0]].name;
     assert_fails(&pair.run(&["remove", name]), "may hold a shard whose nodes are not known");
 }
+
+/// The guide says to delete a node's folder once its drain has returned.
+#[test]
+fn an_absent_node_of_a_lost_shard_is_not_called_empty() {
+    let mut pair = Pair::start();
+    // An order needs the first key's shard.
+    if pair.stranger.key() < pair.neighbour.key() {
+        std::mem::swap(&mut pair.healthy, &mut pair.doomed);
+    }
+    pair.kill(0..6);
+    pair.start_again(pair.healthy.clone());
+    pair.wait_until_ready();
+    let name = &pair.bench.cluster.nodes[pair.doomed[0]].name;
+    assert_fails(&pair.run(&["drain", name]), "may hold a shard whose nodes are not known");
+}

@@ -11,7 +11,11 @@ use std::{
 use client::{NodeState, Wait};
 use ledger::{AccountId, Transfer};
 use serde_json::{Value, json};
-use wire::Policy;
+use server::{
+    drill::{Faults, Nodes},
+    local::ask,
+};
+use wire::{Addr, Intent, Op, Policy};
 
 use crate::harness::{Bench, TEST_TIMEOUT, assert_fails, currency, eventually, wallet};
 
@@ -116,6 +120,58 @@ fn a_released_node_is_stopped_unmissed_and_serves_again_when_it_returns() {
         bench.cluster.split_to(4, TEST_TIMEOUT).unwrap();
         await_state(bench, name, "serving");
     });
+}
+
+#[test]
+fn a_release_is_not_confirmed_again_by_a_node_that_missed_the_released_ones_return() {
+    let mut bench = Bench::start(5);
+    let holds_one = |bench: &Bench, node: usize| {
+        bench.cluster.nodes[node].remote().status().is_ok_and(|status| !status.replicas.is_empty())
+    };
+    let (voters, idle): (Vec<_>, Vec<_>) = (0..5).partition(|&node| holds_one(&bench, node));
+    let [stale, released] = idle[..] else { panic!("{idle:?} are idle") };
+    let [drained, name] = [voters[0], released].map(|node| bench.cluster.nodes[node].name.clone());
+    let through = |bench: &Bench, node: usize, args: [&str; 2]| {
+        bench.run([&args[..], &["--node", bench.cluster.nodes[node].addr.as_str()]].concat())
+    };
+    eventually(|| through(&bench, stale, ["release", &name]).status.success().then_some(()));
+    eventually(|| {
+        let answer = ask(&bench.cluster.nodes[stale].addr, &bench.cluster.admin, Op::NodeRecords).ok()?;
+        let wire::Answer::NodeRecords(records) = answer else { return None };
+        records.iter().any(|record| record.intent == Intent::Released).then_some(())
+    });
+
+    let cut_off = Faults { mute_to: Nodes::All, deaf_to: Nodes::All, ..Faults::default() };
+    bench.cluster.nodes[stale].remote().set_faults(&cut_off).unwrap();
+    bench.cluster.nodes[released].kill();
+    bench.cluster.nodes[released].start().unwrap();
+    eventually(|| through(&bench, voters[1], ["drain", &drained]).status.success().then_some(()));
+    assert!(holds_one(&bench, released));
+    assert!(!through(&bench, stale, ["release", &name]).status.success());
+
+    // The caller may not reach the released node either.
+    let hidden = Faults { mute_to_clients: true, deaf_to_clients: true, ..Faults::default() };
+    bench.cluster.nodes[released].remote().set_faults(&hidden).unwrap();
+    assert!(!through(&bench, stale, ["release", &name]).status.success());
+}
+
+#[test]
+fn a_node_that_was_installed_afresh_under_another_address_is_not_taken_for_the_old_one() {
+    let mut bench = Bench::start(4);
+    let holds_none = |node: &usize| bench.cluster.nodes[*node].remote().status().is_ok_and(|it| it.replicas.is_empty());
+    let idle = eventually(|| (0..4).find(holds_none));
+    let (old, seed) = (bench.cluster.nodes[idle].addr.clone(), bench.cluster.nodes[(idle + 1) % 4].addr.clone());
+    let new = Addr::from(old.as_str().replace("127.0.0.1", "localhost").as_str());
+    let find = |bench: &Bench, addr: &Addr| bench.runtime.block_on(bench.client.node(addr.as_str())).unwrap();
+    eventually(|| find(&bench, &old));
+    let node = &mut bench.cluster.nodes[idle];
+    node.wipe().unwrap();
+    node.command.extend(["--advertise".into(), new.as_str().into()]);
+    node.start().unwrap();
+    eventually(|| find(&bench, &new)?.status);
+
+    assert_eq!(find(&bench, &old).unwrap().state(), NodeState::Dead);
+    assert!(bench.run(["remove", old.as_str(), "--node", seed.as_str()]).status.success());
 }
 
 #[test]
