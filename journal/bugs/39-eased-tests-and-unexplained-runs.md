@@ -19,7 +19,7 @@ The crowds and the runaway splits are in [bug 37](37-other-limits-of-time.md#lar
 | the calm | Work that appears after a merge may end 120 s into it. | The first form was wrong, since a merge that rightly begins in the 29th second cannot end by the 30th. No piece of work has over 30 s from when it is first seen, and what a fault left has 30 s from the calm's start. |
 | the outside judge: a 503 for a bad batch in a flood | It was a breach. | The first form was wrong. Load shedding (promise 12) refuses a batch unread. Outside a flood it is still a breach, which [bug 50](50-a-malformed-batch-gets-503.md) was. |
 | the outside judge: `node_slow` in a calm | It was a breach. | The first form was wrong. It is excused only for a node that the check itself slowed in the last 35 s, and the guide says that such a node is named. |
-| the outside judge: `id_in_future` under a clock that is behind | It was a breach. | **Left.** It is excused only under `clock_behind`, a fault that is stated by hand for separate machines, which we could not run. That is wider than the promise, since one wrong clock may refuse no key. The faults of clocks on one machine get no such excuse. |
+| the outside judge: `id_in_future` under a clock that is behind | It was a breach. | **Narrowed** to [a new key while most clocks are behind](../verification/test-changes.md#three-rules-of-the-outside-judge-are-narrower), which is what the promise allows. |
 | the outside judge: a node that is listed as unconfirmed | It was held to the rule for the others. | The first form was wrong. It looked for a name in a list of addresses, and revocation (promise 19) has always excepted the nodes that the answer names. |
 | the outside judge: a 204 for a rejected hold | It was a breach. | The first form was wrong. A 204 says that the hold is not open and never will be, which is true of it. |
 | the outside judge: 5 ms of doubt about a fault | There was none. | **Left.** It is given only on separate machines, whose clocks are measured to differ. On one machine there is none. |
@@ -57,7 +57,7 @@ All of its 120 stalls fell in that time, as did all but 14 of its 15,072 late ca
 A probe that times out connects again with TLS, which probably kept that going. Once those drills had ended it met over 20 more faults with no stall.
 
 Its judge also said 22 times that **a minority had committed, which was false.** The recorder's last list of shards was 20 s old, since its requests were timing out, and had `00*` on the two paused nodes.
-The logs show that `00*` had split 17 s before, and that `001*`, which took all 22, was on `n1`, `n4` and `n5`. Only `n5` of those was paused. That rule still trusts a list of any age.
+The logs show that `00*` had split 17 s before, and that `001*`, which took all 22, was on `n1`, `n4` and `n5`. Only `n5` of those was paused. The recorder now [asks every node](../verification/test-changes.md#three-rules-of-the-outside-judge-are-narrower) just before the fault.
 
 **Seed 24 failed**, with every answer right in 346,973 attempts. No other run of ours shared its cores. **Its first failure did not recur**: no range stalled beyond its limit, every audit was answered, and the three drains survived their wipes.
 But 271 calls were late or unanswered, for up to 4.2 s. All began in one span of 5 s, soon after a node was wiped, and at all five nodes. Of 781 reports of slowness in the run, 702 name a wait for a core. That is the likely cause, and is not proved.

@@ -1100,6 +1100,18 @@ Like that rule, it does not ask whether the fault restarted the node, so it woul
 The same reader checked three changes that had no entry. A late client now tries 240 times, and not 20, to fund its accounts. That is set-up: every try is still recorded and judged, and no limit of the judge's changed.
 `close_books` was cut in two, and does the same steps in the same order. `refunds_all_at_once` and `requests_that_waited` were given more load.
 
+## Three rules of the outside judge are narrower
+
+None followed a failure of the code under test, and no seed's faults or draws change. **No second reader has checked these yet.**
+
+| rule | was | is |
+| --- | --- | --- |
+| which shards `lose_majority` and `hang_majority` leave a majority | By the last list that had come, of any age. One of 20 s made the judge say [that a minority had committed](../bugs/39-eased-tests-and-unexplained-runs.md), and such a list could as well hide that. | By a list that every node gives when asked just before the fault. If they do not agree within 30 s, that is a breach of G11, and the fault is left out. The judge is unchanged. `tests/test_steward.py` has both cases. |
+| a 503 that says "has not heard from the others" | Excused at a node that any fault named. | Excused only if the fault restarted that node, for bad input and for tokens alike. Three unit tests used a fault with no name, and now call it `kill`. A new one shows that `pause` excuses nothing. |
+| `id_in_future` for a key with the right date | Excused for every call while any clock was stated to be behind. | Excused only for a key that has had no outcome, and only while most nodes' clocks are behind (D16). Three new unit tests mark the edges. |
+
+Two scenes of restores, and the wallet's clients, now share steps with new scenes. They do the same things in the same order.
+
 ## The cluster's clock
 
 For [bug 6](../bugs/06-holds-expire-early.md) the clock keeps its peers' readings itself, so the unit tests in `clock.rs` feed it through a new rig. Their spells and expected figures are unchanged.

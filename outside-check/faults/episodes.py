@@ -132,7 +132,8 @@ class Episodes:
         """Pauses both followers of one shard, while no handoff blurs which shards that leaves a majority."""
         async with self.steward.hands_off:
             await sleep(REST)
-            shards = self.steward.shards
+            if not (shards := await self.steward.agreed_shards()):
+                return
             shard = self.rng.choice(shards)
             followers = [name for name in shard["replicas"] if name != shard["leader"]]
             victims = [node for node in self.nodes if node.name in followers]

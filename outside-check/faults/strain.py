@@ -34,7 +34,8 @@ class Strain(Upkeep):
         """Whoever counts an entry before it is synced commits now."""
         async with self.steward.hands_off:
             await sleep(REST)
-            shards = self.steward.shards
+            if not (shards := await self.steward.agreed_shards()):
+                return
             shard = self.rng.choice(shards)
             followers = [name for name in shard["replicas"] if name != shard["leader"]]
             names = [shard["leader"], self.rng.choice(followers)] if with_leader else followers

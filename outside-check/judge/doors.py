@@ -16,6 +16,7 @@ OLD_DISKS = ("roll_back", "power_cut_with_old_disk")  # may take a token that th
 LOST_DISKS = ("wipe", "corrupt", "remove", "power_cut_and_trust")  # take no token until they have heard of them all
 WITH_TOKENS = ("transfer", "hold", "release", "freeze", "open")
 POWER_LOST = ("power_cut", "reboot", "wipe_machine")
+RESTARTS = (*OLD_DISKS, *LOST_DISKS, *POWER_LOST, "kill", "die", "terminate", "fail_sync", "storm")
 
 
 def judge(history, verdicts):
@@ -58,7 +59,7 @@ def judge(history, verdicts):
 def is_put_off_at_the_door(line, faults):
     """A node that has just started may not know whom to let in. It then lets in nobody, and looks at no request."""
     put_off = line["status"] == 503 and "has not heard from the others" in (line["reply"] or {}).get("detail", "")
-    return put_off and any(overlaps(line, fault) for fault in faults)
+    return put_off and any(fault["do"].startswith(RESTARTS) and overlaps(line, fault) for fault in faults)
 
 
 def died_with_its_machine(line, faults):

@@ -45,7 +45,7 @@ def judge(history, verdicts):
         for line in lines[kind]:
             if line["status"] >= 300 and not ("bearer" in line and line["status"] == 401):  # doors.py judges those
                 known = line["reply"].get("code") in CODES.get(line["status"], ()) and line["reply"].get("detail")
-                known = known or line["reply"].get("code") == "id_in_future" and is_skewed(line, lines["fault"])
+                known = known or line["reply"].get("code") == "id_in_future" and is_ahead_of_most_clocks(line, history)
                 known = known or line["reply"].get("code") == "id_in_future" and line.get("misdated")  # ages.py judges those
                 verdicts.expect("form", known, "an error is not as documented", line)
     for line in lines["transfer"]:
@@ -60,5 +60,10 @@ def judge(history, verdicts):
             verdicts.expect("form", expected.items() <= line["reply"].items(), "an account is misdescribed", line)
 
 
-def is_skewed(line, faults):
-    return any(f["do"] == "clock_behind" and f["at"] < line["end"] and line["start"] < f["until"] for f in faults)
+def is_ahead_of_most_clocks(line, history):
+    """Only a new key may be refused for its date, and a minority of wrong clocks changes nothing."""
+    faults = (f for f in history.lines["fault"] if f["do"] == "clock_behind" and f["at"] < line["end"] and line["start"] < f["until"])
+    behind = {node for fault in faults for node in fault["nodes"]}
+    rivals = history.keys.get((line.get("payer"), line.get("key")), ())
+    is_new = rivals and not any(t.answers and t.answers[0]["end"] < line["start"] for t in rivals)
+    return is_new and 2 * len(behind) > len(history.lines["node"])

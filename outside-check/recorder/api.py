@@ -75,8 +75,8 @@ class Api:
     def ready(self, node):
         return self.call("ready", "GET", "/readyz", node=node)
 
-    def shards(self):
-        return self.call("shards", "GET", "/v1/shards", patience=0.5)
+    def shards(self, node=None, patience=0.5):
+        return self.call("shards", "GET", "/v1/shards", patience=patience, node=node)
 
 
 async def insist(request, statuses=FINAL, tries=20):

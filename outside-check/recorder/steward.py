@@ -9,6 +9,12 @@ from recorder import nonsense
 from recorder.api import open_loop
 from recorder.flood import Flood
 
+AGREEING = 30  # seconds, as long as status has to find nothing wrong again
+
+
+def places(listing):
+    return {shard["prefix"]: (shard["epoch"], set(shard["replicas"])) for shard in listing["shards"]}
+
 
 class Steward:
     def __init__(self, api, cluster, world):
@@ -39,6 +45,19 @@ class Steward:
         status, reply = await self.api.shards()
         if status == 200:
             self.shards = reply["shards"]
+
+    async def agreed_shards(self):
+        """The shards as every node lists them when asked now. `shards` may be of any age, and one node's list may trail."""
+        deadline = time.time() + AGREEING
+        while True:
+            answers = await asyncio.gather(*(self.api.shards(node=node, patience=3.0) for node in self.api.nodes))
+            agree = all(status == 200 and places(reply) == places(answers[0][1]) for status, reply in answers)
+            if agree or time.time() > deadline:
+                break
+            await asyncio.sleep(0.2)
+        text = "with no fault and no handoff, all nodes come to list the same shards"
+        self.api.writer.write("claim", promise="mends", text=text, holds=agree, seen=answers, at=time.time())
+        return answers[0][1]["shards"] if agree else None
 
     async def reshape(self):
         async with self.hands_off:

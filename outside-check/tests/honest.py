@@ -72,8 +72,8 @@ class Ledger:
         line["end"] = self.now = self.now + wait
         return line
 
-    def fault(self, scope, nodes, seconds, **about):
-        about.update(do="fault", scope=scope, nodes=nodes, at=self.now, until=self.now + seconds)
+    def fault(self, scope, nodes, seconds, do="fault", **about):
+        about.update(do=do, scope=scope, nodes=nodes, at=self.now, until=self.now + seconds)
         self.lines["fault"].append(about)
 
     def close(self):

@@ -32,7 +32,7 @@ class Doors(Knocking):
         self.breaks("strangers")
 
     def test_a_node_that_has_just_started_may_put_a_stranger_off(self):
-        self.ledger.fault("one", ["n1"], 0)
+        self.ledger.fault("one", ["n1"], 0, "kill")
         reply = {"code": "unavailable", "detail": "this node has not heard from the others yet"}
         self.knock(503, bearer={"id": None, "scopes": []}, reply=reply)
         self.holds()
@@ -152,8 +152,8 @@ class Batches(Case):
         self.ledger.note("batch", 200, {"outcomes": [{"id": "b"}, {"id": "a"}]}, keys=["a", "b"])
         self.breaks("batches")
 
-    def put_off_bad_input(self, down, detail="this node has not heard from the others"):
-        self.ledger.fault("one", [down], 1)
+    def put_off_bad_input(self, down, detail="this node has not heard from the others", do="kill"):
+        self.ledger.fault("one", [down], 1, do)
         for kind in ("nonsense", "bad_batch"):
             self.ledger.note(kind, 503, {"code": "unavailable", "detail": detail})
 
@@ -163,6 +163,10 @@ class Batches(Case):
 
     def test_but_not_one_that_stayed_up(self):
         self.put_off_bad_input("n2")
+        self.breaks("input"), self.breaks("batches")
+
+    def test_nor_one_that_was_only_paused(self):
+        self.put_off_bad_input("n1", do="pause")
         self.breaks("input"), self.breaks("batches")
 
     def test_nor_for_another_reason(self):
