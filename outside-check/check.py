@@ -128,9 +128,9 @@ def arguments():
         command.add_argument("--binary", default=ROOT / "target/release/pennyrail")
     for command in (scene, everything):
         command.add_argument("--clients", type=Path, default=ROOT / "clients", help="the source of the Python and TypeScript packages")
+        command.add_argument("--older", help="a program of the format before, to upgrade from")
     scene.add_argument("name", choices=scenes.SCENES)
     scene.add_argument("--seed", type=int, default=1)
-    everything.add_argument("--older", help="a program of the format before, to upgrade from")
     everything.add_argument("--only", nargs="+", help="the names of some runs and scenes; or `runs`, or `scenes`")
     everything.add_argument("--keep", action="store_true", help="the records and disks of those that held, too")
     everything.add_argument("--crowding", type=int, default=1, help="how many of them share each core")
@@ -160,7 +160,7 @@ def main():
             if install := scenes.INSTALLS.get(args.name):
                 install(args.clients, args.folder)
         network.enter_namespace()
-        asyncio.run(scenes.play(args.name, args.binary, args.folder, args.seed))
+        asyncio.run(scenes.play(args.name, args.binary, args.older, args.folder, args.seed))
     if args.command == "run":
         network.enter_namespace()
         args.folder.mkdir(parents=True)

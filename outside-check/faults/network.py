@@ -12,9 +12,9 @@ def is_inside():
 
 
 def enter_namespace():
-    """Starts this program again where its ports and its rules can touch nobody else."""
+    """Starts this program again where its ports, its rules and its mounts can touch nobody else."""
     if not is_inside():
-        os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], {**os.environ, INSIDE: "1"})
+        os.execvpe("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv], {**os.environ, INSIDE: "1"})
     # The rule that delivers loopback traffic comes first by default. Ours must precede it.
     ip(["link set lo up", "rule add pref 100 lookup local", "rule del pref 0"])
 

@@ -59,6 +59,13 @@ class Node:
             await asyncio.to_thread(self.process.wait)
             self.process = None
 
+    async def end(self):
+        """As `gone`, for a node that may rightly have stopped by itself. Returns its exit code if it had."""
+        code = self.process.poll()
+        self.process.kill()
+        await self.reap()
+        return code
+
     async def terminate(self):
         """Its exit code after a SIGTERM; or that of the SIGKILL that follows in 10 s."""
         process = self.process

@@ -35,11 +35,17 @@ class Cards:
         }
 
     async def run(self, stop):
+        await self.open()
+        await open_loop(self.act, RATE, stop)
+
+    async def open(self):
         await fund(self.api, self.world.currency, self.cards)
         for card in self.cards[::4]:  # these holds must last through every fault, and be in every backup
             key, amount = new_key(self.rng), self.rng.randint(1, 9999)
             await insist(lambda: self.api.hold(key, card, amount, 86400))
-        await open_loop(lambda: self.rng.choices(list(self.mix), self.mix.values())[0](), RATE, stop)
+
+    def act(self):
+        return self.rng.choices(list(self.mix), self.mix.values())[0]()
 
     def patience(self):
         """Some attempts hang up at once, and so may take effect after what follows them."""

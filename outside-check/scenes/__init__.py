@@ -10,10 +10,10 @@ from pathlib import Path
 
 import record
 from faults.cluster import search_for_tokens
-from scenes import costs, holds, operators, outages, packages, restores, revivals, revocations, rollbacks, tools
+from scenes import archives, costs, edges, handoffs, holds, members, operators, outages, packages, restores, revivals, revocations, rollbacks, tools, volumes
 from scenes.stage import Stage, Unstaged
 
-KINDS = (revivals, rollbacks, holds, tools, restores, packages, revocations, costs, outages, operators)
+KINDS = (revivals, rollbacks, holds, tools, restores, packages, revocations, costs, outages, operators, volumes, archives, members, handoffs, edges)
 SCENES = {scene.__name__: scene for kind in KINDS for scene in kind.SCENES}
 INSTALLS = {  # what must come from a registry, before the network is left
     "python_package": packages.install_python,
@@ -22,7 +22,7 @@ INSTALLS = {  # what must come from a registry, before the network is left
 }
 
 
-async def play(name, binary, folder, seed):
+async def play(name, binary, older, folder, seed):
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
     binary = shutil.copy(binary, folder / "pennyrail")  # the nodes run as other users, who may not reach the build folder
@@ -30,6 +30,7 @@ async def play(name, binary, folder, seed):
         Path(witnesses).chmod(0o777)
         writer.write("scene", name=name)
         stage = Stage(binary, folder, Path(witnesses), writer, random.Random(f"{seed} {name}"))
+        stage.older = older and shutil.copy(older, folder / "pennyrail-older")
         try:
             await SCENES[name](stage)
             if not stage.is_closed:

@@ -45,8 +45,7 @@ async def rehearsal_beside_the_live_ledger(stage):
         strangers = sorted((await stage.listing("nodes")).keys() - {node.name for node in live})
         stage.claim("B18 G23", "no machine of a rehearsal joins the live ledger", not strangers, strangers)
         for node in rehearsal:
-            node.process.kill()  # it may have stopped by itself, which is a fair way to refuse
-            await node.reap()
+            await node.end()  # to stop is a fair way to refuse
             node.wipe()
         await sleep(2)
 
@@ -76,12 +75,7 @@ async def disaster_under_load(stage):
         stage.claim("D18", "the documented query gives each entry once", same, [line["reply"], sum(amounts), len(amounts)])
     await stage.kill(*old)
 
-    stage.nodes = stage.make_nodes(5, place="successor")
-    stage.api = stage.api_for(stage.nodes)
-    cluster = re.search(r"cluster (\w+)", await stage.must("backups", "list", "--from", left))[1]
-    await stage.must("init", *stage.nodes[0].where, "--restore", backup["name"], "--from", left, "--replace", cluster)
-    await stage.start(*stage.nodes)
-    await stage.order("GET", "/v1/audit")
+    await replace(stage, backup["name"], left, "successor", 5)
     await stage.await_nodes(5)
     await read_restored(stage.api, backup["name"], lines)
 
@@ -97,4 +91,62 @@ async def disaster_under_load(stage):
         stage.claim("D26", "`backups lost` lists each archived payment that the restore lacks", key in lost, key)
 
 
-SCENES = [rehearsal_beside_the_live_ledger, disaster_under_load]
+class Doomed:
+    """Writes what a restore will lose where the judge does not look. The rest must then read as one ledger that never failed."""
+
+    def __init__(self, writer):
+        self.writer = writer
+
+    def write(self, kind, **fields):
+        self.writer.write("doomed", was=kind, **fields)
+
+
+async def replace(stage, name, archive, place, count):
+    """Steps 2 to 6 of the guide."""
+    stage.nodes = stage.make_nodes(count, place=place)
+    stage.api, stage.archive = stage.api_for(stage.nodes), stage.nodes[0].archive
+    cluster = re.search(r"cluster (\w+)", await stage.must("backups", "list", "--from", archive))[1]
+    await stage.must("init", *stage.nodes[0].where, "--restore", name, "--from", archive, "--replace", cluster)
+    await stage.start(*stage.nodes)
+    await stage.order("GET", "/v1/audit")
+
+
+async def restores_of_restores(stage):
+    """Each cluster archives payments, refunds and captures after its backup, and is lost. The callers then retry any payment or hold."""
+    await stage.found(4)
+    callers = await stage.callers()
+    for generation in range(3):
+        async with stage.rush(callers):
+            await sleep(8)
+        await sleep(1)  # for attempts that hung up
+        name, doomed = (await back_up(stage))["name"], stage.api_for(stage.nodes)
+        doomed.writer = Doomed(stage.writer)
+        with stage.fault("disaster", "all", stage.nodes):
+            async with stage.rush(callers, doomed):
+                await sleep(6)
+            await stage.await_archive()
+            await stage.kill(*stage.nodes)
+            callers[1].changes.clear()  # the judge takes a version that a caller names for one that the account has had
+            await replace(stage, name, stage.archive, f"successor-{generation}", stage.rng.choice((3, 5)))
+    async with stage.rush(callers):
+        await sleep(8)
+
+
+async def pruning_beside_backups(stage):
+    await stage.found(3)
+    async with stage.rush(await stage.callers()):
+        for _ in range(8):
+            history, previous = set(stage.archive.rglob("*.parquet")), (await back_up(stage))["name"]
+            backups = asyncio.gather(back_up(stage), back_up(stage))
+            while not backups.done():
+                await stage.command("backups", "prune", "--keep", 2, "--from", stage.archive)
+            names = sorted({previous, *(backup["name"] for backup in await backups)})
+            await stage.must("backups", "prune", "--keep", 2, "--from", stage.archive)
+            for name in names[-2:]:
+                code, said = await stage.command("backups", "check", name, "--from", stage.archive)
+                stage.claim("G22 D26", "the newest backups are whole after a prune", not code, said)
+            gone = sorted(map(str, history - set(stage.archive.rglob("*.parquet"))))
+            stage.claim("D26", "`prune` deletes no history", not gone, gone)
+
+
+SCENES = [rehearsal_beside_the_live_ledger, disaster_under_load, restores_of_restores, pruning_beside_backups]

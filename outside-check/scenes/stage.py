@@ -10,7 +10,7 @@ import time
 from asyncio import sleep
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import asynccontextmanager, contextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, contextmanager
 from multiprocessing import get_context
 from pathlib import Path
 
@@ -20,9 +20,11 @@ from faults.episodes import Episodes
 from faults.node import Node
 from ids import bits_of, new_account, new_key
 from recorder.api import Api, each, insist, open_loop
+from recorder.cards import Cards
 from recorder.clients import Clients
 from recorder.closing import read_books
 from recorder.opening import SUPPLY, WALLET, World
+from recorder.steward import Steward
 
 CURRENCY = "PNY"
 WAIT = 60  # seconds for a step of the set-up, or for the books. This only ends the wait
@@ -52,6 +54,8 @@ def to_the_end(how, *arguments):
 
 
 class Stage(Episodes):
+    older = None  # a program of the format before, if one was given
+
     def __init__(self, binary, folder, witnesses, writer, rng):
         super().__init__([], None, writer, rng)
         self.binary, self.folder, self.witnesses = str(binary), folder, witnesses
@@ -66,16 +70,16 @@ class Stage(Episodes):
     def claim(self, promises, text, holds, seen):
         self.writer.write("claim", promise=promises, text=text, holds=bool(holds), seen=seen, at=time.time())
 
-    def make_nodes(self, count, place="cluster", machines=None, flags=(), join=None):
+    def make_nodes(self, count, place="cluster", machines=None, flags=(), join=None, archive=None):
         """Nodes that are not started yet. Those of one machine are neighbours by address, as real ones are."""
         numbers, home = range(len(self.made), len(self.made) + count), self.folder / place
-        (home / "archive").mkdir(parents=True)
+        (home / "archive").mkdir(parents=True, exist_ok=True)
         (home / "archive").chmod(0o777)
         addresses = [f"127.0.0.1:{10000 + 2 * n}" for n in numbers]
         for index, (n, address) in enumerate(zip(numbers, addresses)):
             name, machine, http = f"n{n}", index * (machines or count) // count, f"127.0.0.1:{10001 + 2 * n}"
             where = ["--data", str(home / name), "--name", name, "--machine", f"{place}-{machine}", "--listen", address]
-            where += ["--archive", str(home / "archive")]
+            where += ["--archive", archive or str(home / "archive")]
             command = [self.binary, "node", *where, "--http", http, "--credentials", str(self.folder / "keys/node")]
             command += ["--join", ",".join([node.addr for node in join] if join else addresses), "--http-threads", "1", *flags]
             entry = {"name": name, "addr": address, "http": f"https://{http}", "data": home / name, "log": home / f"{name}.log"}
@@ -286,6 +290,23 @@ class Stage(Episodes):
         """The clients of a run, at those nodes or at all."""
         return self.repeating(Clients(self.api_for(nodes) if nodes else self.api, self.world).act, RATE)
 
+    async def callers(self):
+        """The clients of a run and those of a wallet. They remember what they sent, and so retry and refund it in any later `rush`."""
+        cards = Cards(self.api, self.world)
+        await cards.open()
+        return Clients(self.api, self.world), cards
+
+    @asynccontextmanager
+    async def rush(self, callers, api=None, rate=RATE):
+        """Those callers act, while an operator splits, merges and audits."""
+        clients, cards = callers
+        clients.api = cards.api = api = api or self.api
+        steward = Steward(api, api.cluster, self.world)
+        async with AsyncExitStack() as stack:
+            for action, pace in ((clients.act, rate), (cards.act, rate / 2), (steward.watch, 4), (steward.reshape, 1), (api.audit, 1)):
+                await stack.enter_async_context(self.repeating(action, pace))
+            yield
+
     @asynccontextmanager
     async def served(self, promises, text, accounts, nodes, limit, rate=20):
         """Claims that every payment among those accounts, and every read of them, is answered within `limit` seconds meanwhile."""
@@ -319,16 +340,20 @@ class Stage(Episodes):
         self.writer.drain()
         return record.read(self.folder)
 
+    async def await_service(self, nodes=None):
+        """Whether each node came to reach every shard."""
+
+        async def all_serve():
+            answers = await asyncio.gather(*(self.ask("GET", "/v1/audit", at=node) for node in nodes or self.nodes))
+            return all(status == 200 for status, _ in answers)
+
+        return await within(WAIT / 2, all_serve)
+
     async def close_books(self):
         """Starts every node, and reads everything. Books that cannot be read break a promise, but are not called lost money."""
         self.is_closed = True
         await self.start(*(node for node in self.nodes if not node.process))
-
-        async def all_serve():
-            answers = await asyncio.gather(*(self.ask("GET", "/v1/audit", at=node) for node in self.nodes))
-            return all(status == 200 for status, _ in answers)
-
-        serves = await within(WAIT / 2, all_serve)
+        serves = await self.await_service()
         self.claim("G11", "once every node is up, each reaches every shard", serves, serves or await self.listing("findings"))
         if serves:
             await read_books(self.api, self.lines())

@@ -1,0 +1,64 @@
+"""An S3 server, `moto_server`, behind a proxy that loses answers and delivers writes late, as a real one may."""
+
+import asyncio
+import re
+import subprocess
+from collections import Counter, defaultdict
+from contextlib import asynccontextmanager, suppress
+
+SERVER, PROXY = 9000, 9001
+URL = f"http://127.0.0.1:{PROXY}/bucket/ledger"
+CREDENTIALS = {"AWS_ACCESS_KEY_ID": "key", "AWS_SECRET_ACCESS_KEY": "secret", "AWS_REGION": "us-east-1"}
+SLOW_DOWN = b"HTTP/1.1 503 Slow Down\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
+LATEST = 20  # seconds by which a write may be late
+
+
+async def forward(request):
+    reader, writer = await asyncio.open_connection("127.0.0.1", SERVER)
+    writer.write(request)
+    answer = await reader.read()  # the server closes each connection
+    writer.close()
+    return answer
+
+
+class Proxy:
+    def __init__(self, rng):
+        self.rng, self.share = rng, 0  # of the requests that meet a mishap
+        self.mishaps, self.contents = Counter(), defaultdict(set)
+
+    async def serve(self, reader, writer):
+        with suppress(OSError, EOFError, asyncio.CancelledError):
+            head = await reader.readuntil(b"\r\n\r\n")
+            length = re.search(rb"content-length: *(\d+)", head, re.I)
+            body = await reader.readexactly(int(length[1]) if length else 0)
+            mishap = self.rng.choice(("refused", "unanswered", "cut", "late")) if self.rng.random() < self.share else None
+            self.mishaps[mishap] += 1
+            if mishap == "refused":
+                writer.write(SLOW_DOWN)
+            else:
+                if mishap == "late":
+                    writer.close()
+                    await asyncio.sleep(self.rng.uniform(0, LATEST))
+                answer = await forward(head + body)
+                if head.startswith(b"PUT") and answer.startswith(b"HTTP/1.1 200"):
+                    self.contents[head.split()[1].decode()].add(hash(body))
+                if mishap in (None, "cut"):
+                    writer.write(answer[: self.rng.randrange(len(answer)) if mishap else None])
+        writer.close()
+
+
+@asynccontextmanager
+async def unreliable_store(rng):
+    server = subprocess.Popen(["moto_server", "--port", str(SERVER)], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    try:
+        while server.poll() is None:
+            with suppress(OSError):
+                await forward(b"PUT /bucket HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: 0\r\n\r\n")
+                break
+            await asyncio.sleep(0.2)
+        proxy = Proxy(rng)
+        async with await asyncio.start_server(proxy.serve, "127.0.0.1", PROXY):
+            yield proxy
+    finally:
+        server.kill()
+        server.wait()
