@@ -1250,3 +1250,10 @@ Somebody who wrote none of these changes read them. **Each is as strict as befor
 - Two unit tests, in `node/audit.rs` and `cluster/tokens.rs`, join through `testing::join`, which gives the archive's owner before the same welcome. Their claims are the same.
 - A test in `crates/ledger/tests/rules/backups.rs` passes a stride of 1 to `start_backup`, which gives every cut an ending, as it had.
 - [The load's scripted node](#a-load-looks-its-keys-up-and-a-nodes-label-can-change) only answers one more question, and the spoiled answers are one more.
+
+## A first call that is replayed by its own attempt
+
+Six assertions, in `clients/commands.rs`, `holds.rs`, `terms.rs`, `history.rs`, `packages/mod.rs` and `processes/narrow_tokens.rs`, asked that the first call under a key not be marked as replayed. The reference allows the mark after a resend,
+and one of them failed so ([bug 67](../bugs/67-a-new-payment-was-already-paid.md)). They still ask it of every call that ends within 100 ms, which is too soon for a leader to have been given up.
+
+The planted bug `balance-while-timing` survived the scripts, since from format 3 a new leader takes over a lost voter's silence. Its rule matters only before the upgrade, so it now names the unit test of that rule.

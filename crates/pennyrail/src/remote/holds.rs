@@ -32,7 +32,8 @@ impl Action for Open {
         let Open { account, amount, expires_in, key } = self;
         let hold = Hold { id: given_or_new(key), account, amount, expires_in };
         let held = client.hold(hold).await.map_err(|error| with_next_step(error, account, hold.id))?;
-        let (view, state) = (view::Hold::new(hold, held), if held.replayed { "already held" } else { "held" });
+        let state = if held.replayed && key.is_some() { "already held" } else { "held" };
+        let view = view::Hold::new(hold, held);
         let text = format!("{state} {} of {account}, until {} (key {})", view.amount, view.expires_at, view.id);
         Ok(Report::new(text, view))
     }

@@ -96,7 +96,8 @@ impl Action for Pay {
             .await
             .map_err(|error| with_next_step(error, from, transfer.id))?;
         let view = view::Transfer::new(instruction, wait, commit);
-        let paid = if commit.replayed { "already paid" } else { "paid" };
+        // Under a new key, only this command's own attempt can have paid.
+        let paid = if commit.replayed && key.is_some() { "already paid" } else { "paid" };
         let text = format!(
             "{paid} {} from {from} to {to}{}, leaving {} ({}, key {})",
             view.amount,

@@ -1,10 +1,11 @@
 //! The command line.
 
-use std::{fs::File, process::Output};
+use std::{fs::File, process::Output, thread, time::Duration};
 
+use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::up::{Up, eventually, new_key};
+use crate::up::{NODES, Up, eventually, new_key};
 
 #[track_caller]
 fn assert_fails(output: Output, hint: &str) {
@@ -20,7 +21,7 @@ fn a_person_can_do_the_whole_job() {
     assert_eq!(json("currency PNY 100000")["supply"], 100_000);
     assert_eq!(up.says("open 5000 PNY"), "account 5000 opened, in PNY\n");
     let pay = format!("pay reserve:PNY 5000 250 --key {}", new_key());
-    assert!(up.says(&pay).starts_with("paid 250 "));
+    assert!(up.says_first(&pay).starts_with("paid 250 "));
     assert!(up.says(&pay).starts_with("already paid 250 "));
     assert_eq!(up.says("balance 5000"), "250 PNY\n");
     assert_eq!(json("balance 5000"), up.get("/v1/accounts/5000").body);
@@ -92,4 +93,25 @@ fn a_payment_or_a_hold_whose_result_is_never_printed_has_printed_its_key() {
         let (_, key) = said.lines().next().unwrap().split_once("--key ").expect("no key was printed");
         assert!(up.says(&format!("{command} --key {key}")).starts_with(repeated));
     }
+}
+
+#[test]
+fn a_command_that_made_its_own_key_never_says_that_it_was_done_already() {
+    let up = Up::with_accounts(1, 2);
+    for (command, done) in [("pay 1 2 10", "paid 10 "), ("hold 1 10 --expires-in 1h", "held 10 ")] {
+        let leader = eventually("the shard has a leader", || {
+            up.get("/v1/shards").body["shards"][0]["leader"].as_str()?[1..].parse::<usize>().ok()
+        }) - 1;
+        // The leader logs the first attempt and steps down. The command's next attempt then finds its outcome.
+        let signal_followers = |signal| (0..NODES).filter(|&it| it != leader).for_each(|it| up.signal(it, signal));
+        signal_followers(Signal::STOP);
+        let said = thread::scope(|scope| {
+            let command = scope.spawn(|| up.says(&format!("{command} --timeout 60s --node {}", up.addr(leader))));
+            thread::sleep(Duration::from_millis(1500));
+            signal_followers(Signal::CONT);
+            command.join().unwrap()
+        });
+        assert!(said.starts_with(done), "{said}");
+    }
+    assert_eq!(up.says("balance 1"), "90 PNY, 80 available\n");
 }

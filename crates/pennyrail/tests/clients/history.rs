@@ -9,7 +9,7 @@ use wire::{Answer, Op};
 
 use crate::{
     s3,
-    up::{NODES, Up, eventually, new_key},
+    up::{NODES, Up, eventually, first_call, new_key},
 };
 
 const BUDGET: u64 = 200;
@@ -109,8 +109,8 @@ fn a_key_older_than_its_payers_forgotten_payments_is_applied_exactly_once() {
     assert_eq!(up.pay(&new_key(), 1, 2, 1).status, 201);
     wait_until_forgotten(&up);
 
-    let first = up.pay(&fare, 1, 2, 30);
-    assert!(first.status == 201 && !first.is_replayed(), "{first:?}");
+    let (first, may_be_replayed) = first_call(|| up.pay(&fare, 1, 2, 30));
+    assert!(first.status == 201 && (may_be_replayed || !first.is_replayed()), "{first:?}");
     up.pay(&overdraft, 1, 2, 69).assert_problem(422, "insufficient_funds");
     assert_eq!(up.pay(&new_key(), 3, 1, 50).status, 201);
     up.reshape("split", "", &["0", "1"]);

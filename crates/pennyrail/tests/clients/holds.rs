@@ -80,7 +80,7 @@ fn a_hold_expires_though_the_leader_that_opened_it_has_died() {
     let up = Up::with_accounts(1, 2);
     let (brief, lasting) = (new_key(), new_key());
     assert_eq!(hold(&up, &brief, 60, 2).status, 201);
-    assert!(up.says(&format!("hold 1 10 --expires-in 2h --key {lasting}")).starts_with("held 10 of 1, until "));
+    assert!(up.says_first(&format!("hold 1 10 --expires-in 2h --key {lasting}")).starts_with("held 10 of 1, until "));
 
     let leader = up.get("/v1/shards").body["shards"][0]["leader"].as_str().unwrap()[1..].parse::<usize>().unwrap() - 1;
     up.signal(leader, Signal::KILL);

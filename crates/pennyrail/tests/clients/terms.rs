@@ -72,7 +72,7 @@ fn one_debit_pays_eight_payees_or_none_and_keeps_its_terms_for_ever() {
 async fn of_many_refunds_one_succeeds_however_much_has_been_forgotten() {
     let mut up = forgetful(Vec::new());
     let (payment, spent) = (new_key(), new_key());
-    let said = up.says(&format!("pay 1 2 30 --key {payment} --fee 3=5 --reference trip"));
+    let said = up.says_first(&format!("pay 1 2 30 --key {payment} --fee 3=5 --reference trip"));
     assert!(said.starts_with("paid 30 from 1 to 2, fee of 5 to 3, reference \"trip\", leaving 65"), "{said}");
     assert_eq!(up.pay(&spent, 2, 4, 1).status, 201);
     up.reshape("split", "", &["0", "1"]);

@@ -66,6 +66,13 @@ pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
     }
 }
 
+/// Makes the first call under a key, and says whether its answer may be marked as replayed. A call is sent again when
+/// its leader fails or is slow, and can then find its own outcome. Neither is noticed within 100 ms.
+pub fn first_call<T>(call: impl FnOnce() -> T) -> (T, bool) {
+    let started = Instant::now();
+    (call(), started.elapsed() > Duration::from_millis(100))
+}
+
 pub fn new_key() -> String {
     client::new_transfer_id().to_string()
 }
@@ -193,6 +200,13 @@ impl Up {
         let output = self.run(words);
         assert!(output.status.success(), "{words}: {}", String::from_utf8_lossy(&output.stderr));
         String::from_utf8(output.stdout).unwrap()
+    }
+
+    /// Runs the first command under a key. The "already" of one that may have been sent twice is left out.
+    #[track_caller]
+    pub fn says_first(&self, words: &str) -> String {
+        let (said, may_be_replayed) = first_call(|| self.says(words));
+        said.strip_prefix("already ").filter(|_| may_be_replayed).unwrap_or(&said).into()
     }
 
     fn wait_until_serving(&mut self) {

@@ -1,5 +1,7 @@
 //! A gate's token: what it may pay, and what it may learn.
 
+use std::time::{Duration, Instant};
+
 use client::{Credentials, Denial, Error, Fee, Hold, Instruction, PayError, Rejection, Unknown, Wait, new_transfer_id};
 use ledger::{AccountId, Fact, HoldTerm, Lifetime, Transfer};
 use serde_json::{Value, json};
@@ -192,10 +194,13 @@ fn a_rejection_shows_the_balance_only_to_a_token_that_may_read() {
             false => Rejection::InsufficientFundsConcealed,
         };
         let client = bench.client_with(&token);
-        for replayed in [false, true] {
-            let outcome = bench.runtime.block_on(client.transfer(dear.clone(), Wait::Committed));
-            assert_eq!(outcome, Err(PayError::Rejected { reason, replayed }));
-        }
+        let pay = || bench.runtime.block_on(client.transfer(dear.clone(), Wait::Committed));
+        let [fresh, replayed] = [false, true].map(|replayed| Err(PayError::Rejected { reason, replayed }));
+        let (started, first) = (Instant::now(), pay());
+        // A call whose leader fails or is slow is sent again, and can find its own outcome.
+        let may_be_replayed = started.elapsed() > Duration::from_millis(100);
+        assert!(first == fresh || (may_be_replayed && first == replayed), "{first:?}");
+        assert_eq!(pay(), replayed);
         let past = bench.runtime.block_on(client.look_up(wallet(), dear.transfer.id)).unwrap().unwrap();
         assert_eq!(past.record.fact, Fact::Rejected(reason));
 

@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use self::driver::{Driver, Language};
 use crate::{
     proxy::{MALFORMED, Reply, UNAVAILABLE, proxy},
-    up::{NODES, PROGRAM, Up, eventually, new_key},
+    up::{NODES, PROGRAM, Up, eventually, first_call, new_key},
 };
 
 /// Generous, for calls that must get an answer.
@@ -115,7 +115,8 @@ fn every_call_reaches_the_ledger(language: Language) {
     assert_eq!(package.call(json!(["account", "1/entries"])), json!({ "error": "invalid_request" }));
 
     let too_early = new_key();
-    assert_eq!(package.call(pay(&too_early, 1, 2, 10)), rejected("insufficient_funds", false));
+    let (first, may_be_replayed) = first_call(|| package.call(pay(&too_early, 1, 2, 10)));
+    assert_eq!(first, rejected("insufficient_funds", may_be_replayed && first["replayed"] == true));
     committed(package.call(json!(["transfer", new_key(), { "from": reserve, "to": "1", "amount": 100 }])));
     eventually("the top-up has arrived", || (up.balance(1) == 100).then_some(()));
     assert_eq!(package.call(pay(&too_early, 1, 2, 10)), rejected("insufficient_funds", true));
