@@ -69,9 +69,11 @@ towards its next checkpoint, so the log's bound holds. The test is `a_power_cut_
 **Cost.** The log writes no more bytes than before, but keeps them: at least 4 KiB for each sync. A node that syncs 1,000 times a second reaches the 256 MiB of a checkpoint in about a minute, however small its writes.
 What those checkpoints cost in CPU and latency has not been measured.
 
-**What stays open.** A start writes the last sync's records again where they lie, since after a failed sync only the kernel's cache may have them. The `known_bug_17` test beside the other cuts the power just then.
-Skipping that write where the witness has seen the sync would not help after a reboot, and skipping it where there is no witness would bring back the loss that it prevents, in a container that has lost its witness.
-A synced copy of those blocks in a file of their own, which the next start puts back (a doublewrite buffer), would close it. That has not been tried.
+**During a start.** A start wrote the last sync's records again where they lay, since after a failed sync only the kernel's cache may have them. A power cut just then could destroy them.
+It now writes what it has read of the last segment to a new file, syncs that, and renames it over the segment. That is simpler than a doublewrite buffer: there is nothing to put back, and the last release
+reads the folder after a crash at any step. It costs up to a segment of writing, about 16 MiB, at each start. Three tests beside the first fail without it: they cut the power at every step of one start, of two, and at random.
+
+Nothing else is written in place once it is synced. The head is replaced by a rename, a snapshot grows by whole blocks, a segment is labelled only while the head does not name it, and the witness is in memory.
 
 ## A replaced cluster that cannot reach the archive
 

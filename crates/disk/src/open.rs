@@ -148,7 +148,7 @@ impl<F: Folder> Disk<F> {
 
     fn admit<R: Reader>(&self, mut run: Run, mut reader: R) -> Result<(Admitted, R::Output, Standing), Fault> {
         let head = Head::read(&self.folder)?;
-        let tail = replay(&self.folder, &head, |write| reader.replay(write))?;
+        let (tail, tail_bytes) = replay(&self.folder, &head, |write| reader.replay(write))?;
         let (mut standing, mut previous_boot) =
             (Standing::Unvouched, Some(BootEnd { boot: tail.run.boot, record: tail.record }));
         if let Some(witness_state) = self.witness_state()?
@@ -166,6 +166,7 @@ impl<F: Folder> Disk<F> {
         let node = reader.finish(admitted.identity())?;
         // The segments beyond the tail are about to be deleted, so the head must stop naming them.
         head.write(&self.folder)?;
+        head.replace_last_segment(&self.folder, &tail_bytes)?;
         Ok((admitted, node, standing))
     }
 

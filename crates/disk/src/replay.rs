@@ -7,8 +7,6 @@
 //!
 //! No later record speaks for the very last sync. The witness does, and without one the disk is not vouched for.
 
-use std::collections::VecDeque;
-
 use crate::{
     Fault, File, Folder,
     format::{Kind, Record},
@@ -25,19 +23,20 @@ pub struct Tail {
     pub segment: u64,
 }
 
-/// Passes each write to `each`, oldest first.
+/// Passes each write to `each`, oldest first. Also returns the tail's segment as it was read, as far as the tail's block.
 pub fn replay<F: Folder>(
     folder: &F,
     head: &Head,
     mut each: impl FnMut(&[u8]) -> Result<(), Fault>,
-) -> Result<Tail, Fault> {
+) -> Result<(Tail, Vec<u8>), Fault> {
     let damaged = |number| Fault::Rejected(format!("record {number} of the log was synced, and is damaged"));
     let mut next = head.start.record;
     let mut tail: Option<Tail> = None;
+    let mut tail_bytes = Vec::new();
     for number in head.segments() {
         let segment = Segment::open(folder, head.disk, number)?;
-        let bytes = segment.file.read_up_to(0, segment.size)?;
-        let mut unconfirmed = VecDeque::new();
+        let mut bytes = segment.file.read_up_to(0, segment.size)?;
+        let mut end = None;
         for (offset, record) in
             Record::scan(segment.salt, &bytes).filter(|(_, record)| record.number >= head.start.record)
         {
@@ -53,15 +52,14 @@ pub fn replay<F: Folder>(
             };
             tail = Some(Tail { run: run.ok_or_else(|| damaged(next))?, record: next, segment: number });
             next += 1;
-            while unconfirmed.pop_front_if(|(number, _)| *number <= record.synced).is_some() {}
-            unconfirmed.push_back((record.number, offset..offset + record.size()));
+            end = Some(offset + record.size());
         }
-        // The last writes may be only in the kernel's cache, and this run will rely on them. If their sync failed, the
-        // kernel has given up on them, and a sync alone would succeed without writing anything.
-        for (_, span) in unconfirmed {
-            segment.file.write(span.start as u64, &bytes[span])?;
+        if let Some(end) = end {
+            bytes.truncate(end.next_multiple_of(F::File::BLOCK_BYTES));
+            tail_bytes = bytes;
         }
+        // Whatever has copied or moved the folder may not have synced it.
         segment.file.sync()?;
     }
-    tail.ok_or_else(|| damaged(next))
+    Ok((tail.ok_or_else(|| damaged(next))?, tail_bytes))
 }

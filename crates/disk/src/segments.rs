@@ -77,6 +77,21 @@ impl Head {
         folder.sync()
     }
 
+    /// Makes what a start has read of the last segment durable. This head must be the one on the disk.
+    ///
+    /// The last writes may be only in the kernel's cache. If their sync failed, the kernel has given up on them, and a
+    /// sync alone would succeed without writing anything. They may as well have been synced and acknowledged, so they
+    /// are not written again where they lie: a power cut could destroy that sector. A synced copy takes the file's name.
+    pub fn replace_last_segment(&self, folder: &impl Folder, bytes: &[u8]) -> io::Result<()> {
+        // The head does not name this one, so after a crash any release deletes it.
+        let copy = Name::Segment(self.last_segment + 1).text();
+        let file = folder.create(&copy)?;
+        file.write(0, bytes)?;
+        file.sync()?;
+        folder.rename(&copy, &Name::Segment(self.last_segment).text())?;
+        folder.sync()
+    }
+
     pub fn segments(&self) -> std::ops::RangeInclusive<u64> {
         self.start.segment..=self.last_segment
     }

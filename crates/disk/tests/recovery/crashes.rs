@@ -138,8 +138,7 @@ fn a_power_cut_that_destroys_the_block_being_written_loses_nothing_that_was_sync
 
 /// A start writes the last records again, in case only the kernel's cache has them.
 #[test]
-#[should_panic(expected = "a synced write was lost")]
-fn known_bug_17_a_power_cut_that_destroys_a_block_during_a_start_loses_nothing_that_was_synced() {
+fn a_power_cut_that_destroys_a_block_during_a_start_loses_nothing_that_was_synced() {
     for steps in 0..25 {
         let mut machine = Machine::default();
         machine.found().unwrap();
@@ -149,5 +148,63 @@ fn known_bug_17_a_power_cut_that_destroys_a_block_during_a_start_loses_nothing_t
         machine.folder.lose_power_and_blocks();
         machine.lose_power(0);
         assert_eq!(machine.start().node.writes.last(), Some(&3), "a synced write was lost");
+    }
+}
+
+/// Each of two starts ends at any step, by a crash or by a power cut that destroys blocks. The last write before them was
+/// synced, or its sync failed, and then it must last from the first start that has read it.
+#[test]
+fn two_starts_that_are_cut_short_at_any_steps_lose_nothing_that_was_synced_or_read() {
+    const STEPS: u32 = 32;
+    let endings = || (0..=STEPS).flat_map(|steps| [(steps, false), (steps, true)]);
+    for (first, second) in endings().flat_map(|first| endings().map(move |second| (first, second))) {
+        for has_failed in [false, true] {
+            let mut machine = Machine::default();
+            machine.found().unwrap();
+            let (mut run, mut logged) = (machine.start(), 6);
+            commit(&mut run, 1..=logged);
+            if has_failed {
+                write(&mut run, logged + 1).unwrap();
+                machine.folder.fail_after(Some(0));
+                run.log.sync().unwrap_err();
+            }
+            for (steps, loses_power) in [first, second, (STEPS, true), (STEPS, false)] {
+                machine.folder.fail_after(Some(steps));
+                match machine.try_start() {
+                    Ok(run) => {
+                        assert!(run.node.writes.contains(&logged), "{first:?}, {second:?}: {logged} was lost");
+                        logged = *run.node.writes.last().unwrap();
+                    }
+                    Err(error) => assert!(steps < STEPS, "a start takes more steps than are tried: {error}"),
+                }
+                if loses_power {
+                    machine.folder.lose_power_and_blocks();
+                    machine.lose_power(0);
+                }
+            }
+        }
+    }
+}
+
+/// This would show any file of which a synced block is written again: a head, a snapshot, or a segment that is reused.
+#[test]
+fn no_series_of_power_cuts_that_destroy_blocks_loses_a_logged_write() {
+    for seed in 0..500 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let (mut machine, mut logged) = (Machine::default(), 0);
+        machine.found().unwrap();
+        for _ in 0..12 {
+            let steps = if rng.random() { rng.random_range(0..30) } else { rng.random_range(30..400) };
+            machine.folder.fail_after(Some(steps));
+            if let Ok(mut run) = machine.try_start() {
+                assert!(run.node.writes.contains(&logged), "seed {seed}: {logged} was lost: {:?}", run.standing);
+                logged = *run.node.writes.last().unwrap();
+                work(&mut run, &mut rng, &mut logged).unwrap_err();
+            }
+            if rng.random() {
+                machine.folder.lose_power_and_blocks();
+                machine.lose_power(0);
+            }
+        }
     }
 }
