@@ -17,6 +17,7 @@ pub fn config(index: usize) -> Config {
         machine: name[..].into(),
         name: name.into(),
         seeds: vec!["n0".into()],
+        archive: "archive".into(),
         memory_bytes: 1 << 30,
         entropy: index as u64,
         hash_secret: ledger::HashSecret::new(index as u128),

@@ -104,6 +104,7 @@ impl Whereabouts {
             machine: self.machine.clone().unwrap_or_else(server::host_name).into(),
             addr,
             seeds: Vec::new(),
+            archive: self.archive().address()?.into(),
             memory_bytes: server::memory_bytes(),
             entropy: rand::random(),
             hash_secret: ledger::HashSecret::new(rand::random()),

@@ -115,23 +115,36 @@ impl Joining {
 #[cfg(test)]
 mod tests {
     use ledger::{Epoch, GroupId, Key};
-    use wire::{Birth, Create, Member, ReplicaId, Roster};
+    use wire::{Birth, Create, Format, Formats, Member, Packet, ReplicaId, Roster};
 
     use super::*;
-    use crate::{ArchiveResult, Event, Now, Recovery, env::wal::encode, testing};
+    use crate::{ArchiveResult, Config, Event, Limits, LogWrite, Node, Now, Recovery, env::wal::encode, testing};
 
-    /// Whether a member that has restarted, and has had these results of its checks, takes a replica.
-    fn takes_a_replica(checks: impl IntoIterator<Item = ArchiveResult>) -> bool {
+    /// A member that has restarted on these writes with this address of the archive, and has had these results of its checks.
+    fn member(log: &[Vec<u8>], archive: &str, checks: impl IntoIterator<Item = ArchiveResult>) -> Node {
         let mut recovery = Recovery::default();
         recovery.replay(&encode(&Record::Joined(testing::CLUSTER))).unwrap();
-        let mut node = testing::start(testing::config("n1"), recovery).unwrap();
+        log.iter().for_each(|write| recovery.replay(write).unwrap());
+        let mut node = testing::start(Config { archive: archive.into(), ..testing::config("n1") }, recovery).unwrap();
         checks.into_iter().for_each(|result| node.handle(Now::default(), Event::Archive(result)));
+        node
+    }
+
+    fn takes_a_replica(checks: impl IntoIterator<Item = ArchiveResult>) -> bool {
+        accepts_invitation(member(&[], "archive", checks), true)
+    }
+
+    /// `reaches_archive` is said by the node that invites it.
+    fn accepts_invitation(mut node: Node, reaches_archive: bool) -> bool {
         let (disk, boot) = (testing::IDENTITY.disk, testing::IDENTITY.boot);
         let member =
             Member { replica: ReplicaId(1), name: "n1".into(), addr: "n1".into(), machine: "n1".into(), disk, boot };
         let (roster, birth) = (Roster::of(vec![member.clone()]), Birth::Blank { anchor: Key(0), epoch: Epoch(1) });
         let create = PeerMessage::Create(Box::new(Create { member, group: GroupId(1), roster, birth }));
-        node.handle(Now::default(), Event::Packet("n2".into(), testing::packet(vec![create])));
+        node.handle(
+            Now::default(),
+            Event::Packet("n2".into(), Packet { reaches_archive, ..testing::packet(vec![create]) }),
+        );
         !node.status().replicas.is_empty()
     }
 
@@ -144,8 +157,58 @@ mod tests {
 
     /// The archive is another cluster's, but has not answered since the start.
     #[test]
-    #[should_panic(expected = "it has taken a replica")]
-    fn known_bug_08_a_member_takes_no_replica_while_another_clusters_archive_is_silent() {
+    fn a_member_takes_no_replica_while_another_clusters_archive_is_silent() {
         assert!(!takes_a_replica([ArchiveResult::Checked(Err("timed out".into()))]), "it has taken a replica");
+    }
+
+    fn silence() -> [ArchiveResult; 1] {
+        [ArchiveResult::Checked(Err("timed out".into()))]
+    }
+
+    /// The writes of a member that finds its archive at "own".
+    fn log_after_a_check(format: Format, limits: Limits) -> Vec<LogWrite> {
+        let mut recovery = Recovery::default();
+        recovery
+            .replay(&[Record::Format(format), Record::Joined(testing::CLUSTER)].map(|it| encode(&it)).concat())
+            .unwrap();
+        let mut node =
+            testing::start(Config { archive: "own".into(), limits, ..testing::config("n1") }, recovery).unwrap();
+        node.handle(Now::default(), Event::Archive(ArchiveResult::Checked(Ok(()))));
+        node.turn(Now::default())
+            .filter_map(|it| if let Effect::Log(write) = it { Some(write) } else { None })
+            .collect()
+    }
+
+    #[test]
+    fn through_an_outage_a_member_takes_replicas_only_under_the_address_that_it_last_verified() {
+        let plain = log_after_a_check(Format::REPAIRS, Limits::default());
+        let mut trimmed = log_after_a_check(Format::REPAIRS, Limits { log_bytes: 0, ..Limits::default() });
+        trimmed.retain(|write| write.restates);
+        for log in [plain, trimmed].map(|log| Vec::from_iter(log.into_iter().map(|write| write.bytes))) {
+            for others_reach in [false, true] {
+                assert!(accepts_invitation(member(&log, "own", silence()), others_reach));
+                assert!(!accepts_invitation(member(&log, "other", silence()), others_reach));
+                let [silence] = silence();
+                let has_moved = [ArchiveResult::Checked(Ok(())), silence];
+                assert!(accepts_invitation(member(&log, "other", has_moved), others_reach));
+            }
+        }
+    }
+
+    /// The usual address now leads to another cluster's archive. To the node that is an outage of its own.
+    #[test]
+    #[should_panic(expected = "it has taken a replica")]
+    fn known_bug_08_a_member_takes_no_replica_while_its_address_leads_to_another_clusters_silent_archive() {
+        let log = log_after_a_check(Format::REPAIRS, Limits::default());
+        let log = Vec::from_iter(log.into_iter().map(|write| write.bytes));
+        assert!(!accepts_invitation(member(&log, "own", silence()), false), "it has taken a replica");
+    }
+
+    #[test]
+    fn a_folder_of_format_2_names_no_address_and_takes_replicas_through_an_outage_that_the_others_share() {
+        let log = log_after_a_check(Formats::OF_THIS_BUILD.oldest, Limits::default());
+        let log = Vec::from_iter(log.into_iter().map(|write| write.bytes));
+        assert!(accepts_invitation(member(&log, "own", silence()), false));
+        assert!(!accepts_invitation(member(&log, "own", silence()), true));
     }
 }

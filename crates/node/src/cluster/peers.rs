@@ -39,6 +39,10 @@ impl Peers {
         self.nodes.get(node).is_some_and(|node| node.report.reaches_archive)
     }
 
+    pub fn any_reaches_archive(&self) -> bool {
+        self.nodes.values().any(|node| node.report.reaches_archive)
+    }
+
     /// The standing queueing delay that a node last reported. Zero if it has not written lately.
     pub fn queueing_delay(&self, node: &Addr) -> Duration {
         Duration::from_millis(self.nodes.get(node).map_or(0, |node| node.queueing_ms.into()))

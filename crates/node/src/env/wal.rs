@@ -55,6 +55,8 @@ pub(crate) enum Record {
     OldCopy(ReplicaId),
     /// The node's trusted time, which has passed whatever the clocks say after a restart. Since format 3.
     Time(Timestamp),
+    /// The cluster's own archive was last found at this address. Since format 3.
+    Archive(Arc<str>),
 }
 
 /// Raft's hard state.

@@ -46,13 +46,11 @@ impl Node {
         cx.env.wal.flush(false, &mut cx.env.output.effects);
         cx.env.wal.append(&Record::Format(cx.env.format));
         let time = cx.clock.time_to_log(cx.env.now).filter(|_| cx.env.format >= Format::REPAIRS).map(Record::Time);
-        let joined = cx.env.cluster_config.map(Record::Joined);
+        let joined = cx.env.cluster_config.map(Record::Joined).into_iter().chain(cx.archive.restate(cx.env.format));
         let tokens = self.tokens.all().cloned().map(Record::Token);
         let tombstones = self.tombstones.iter().copied().map(Record::Dropped);
         let replicas = self.replicas.values().flat_map(|replica| replica.restate(cx.env.identity.boot));
-        for record in
-            joined.into_iter().chain(time).chain(cx.hints.restate()).chain(tokens).chain(tombstones).chain(replicas)
-        {
+        for record in joined.chain(time).chain(cx.hints.restate()).chain(tokens).chain(tombstones).chain(replicas) {
             cx.env.wal.append(&record);
         }
         cx.env.wal.flush(true, &mut cx.env.output.effects);

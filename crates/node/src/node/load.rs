@@ -1,7 +1,7 @@
 //! Adds up what this node's replicas carry, for the `placement` crate and for other nodes that ask.
 
 use placement::{ReplicaLoad, node_load::accounts_that_fit};
-use wire::{NodeCapacity, PeerMessage};
+use wire::{Condition, NodeCapacity, PeerMessage};
 
 use super::Node;
 use crate::{context::Context, env::Env, leader::Leader, replica::Replica};
@@ -16,7 +16,8 @@ impl Node {
             machine: config.machine.clone(),
             disk: identity.disk,
             boot: identity.boot,
-            condition: self.cx.condition(),
+            // No leader then chooses it. It stays ready, and keeps the replicas that it has.
+            condition: if self.cx.doubts_archive() { Condition::Leaving } else { self.cx.condition() },
             heat: load.heat,
             steady_heat: load.steady_heat(),
             replicas: self.replicas.len() as u32,

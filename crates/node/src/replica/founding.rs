@@ -3,7 +3,7 @@
 
 use ledger::GroupId;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use wire::{Birth, ClusterConfig, Create, Manifest, Member, Policy, ReplicaId, Roster, SnapshotEnd};
+use wire::{Birth, ClusterConfig, Create, Format, Manifest, Member, Policy, ReplicaId, Roster, SnapshotEnd};
 
 use crate::{
     Config, Identity, SnapshotId,
@@ -19,6 +19,7 @@ pub fn found(config: &Config, identity: Identity, cluster_config: ClusterConfig,
     let format = Record::Format(config.formats.newest);
     [format, Record::Joined(cluster_config), Record::Policy(1, policy), Record::Created(root)]
         .iter()
+        .chain(&archive(config))
         .flat_map(encode)
         .collect()
 }
@@ -34,6 +35,7 @@ pub fn found_restored(
     let mut rng = rng(config);
     let mut records =
         vec![Record::Format(config.formats.newest), Record::Joined(cluster_config), Record::Policy(1, manifest.policy)];
+    records.extend(archive(config));
     records.extend(manifest.tokens.iter().cloned().map(Record::Token));
     for &(group, file) in groups {
         let origin = first_replica(founder(config, identity, &mut rng), group);
@@ -42,6 +44,11 @@ pub fn found_restored(
         records.extend([Record::Created(origin), Record::Saved { replica, snapshot, replaces_log: true }]);
     }
     records.iter().flat_map(encode).collect()
+}
+
+/// Founding claims the archive, so its address counts as verified.
+fn archive(config: &Config) -> Option<Record> {
+    (config.formats.newest >= Format::REPAIRS).then(|| Record::Archive(config.archive.clone()))
 }
 
 /// The node may be started with the same entropy, and must not draw these ids again. So the seed is inverted.

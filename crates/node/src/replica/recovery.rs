@@ -3,7 +3,10 @@
 //! **Invariant:** a node starts with everything that it ever acknowledged, or not at all. Any inconsistency in its
 //! files is reported as [`Damaged`], and the caller then starts as a new, empty node.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use ledger::{HashSecret, MAX_DEPTH, Restore, Shard, Timestamp};
 use wire::{Addr, Birth, Boot, ClusterConfig, Create, Format, NodeRecord, Policy, RaftEntry, ReplicaId};
@@ -29,6 +32,7 @@ pub struct Recovery {
     pub(crate) node_records: Vec<NodeRecord>,
     pub(crate) policy: Option<(u64, Policy)>,
     pub(crate) time: Option<Timestamp>,
+    pub(crate) archive: Option<Arc<str>>,
     pub(crate) tokens: Tokens,
     pub(crate) replicas: BTreeMap<ReplicaId, Recovered>,
     pub(crate) tombstones: BTreeSet<ReplicaId>,
@@ -110,6 +114,7 @@ impl Recovery {
             Record::Token(token) => _ = self.tokens.merge(&token),
             Record::Format(format) => self.format = self.format.max(Some(format)),
             Record::Time(time) => self.time = Some(time),
+            Record::Archive(address) => self.archive = Some(address),
             Record::Fenced => self.is_fenced = true,
             Record::Created(origin) => {
                 self.replicas.entry(origin.member.replica).or_insert_with(|| Recovered::new(origin));

@@ -68,6 +68,26 @@ fn a_member_that_is_given_another_clusters_archive_takes_no_replica() {
 }
 
 #[test]
+fn while_no_archive_answers_only_the_members_with_the_usual_address_take_replicas() {
+    let mut bench = Bench::start(3);
+    bench.pay(1);
+    let (own, other) = (archive(&bench), bench.dir.path().join("unmounted"));
+    bench.cluster.nodes.iter_mut().for_each(|node| node.kill());
+    fs::rename(&own, bench.dir.path().join("away")).unwrap();
+    set_folder(&mut bench.cluster.nodes[2], "--archive", &other);
+    bench.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    eventually(|| bench.cluster.nodes[2].remote().status().ok()?.archive_trouble);
+    bench.pay(1);
+    let split = bench.runtime.block_on(bench.client.with_timeout(Duration::from_secs(2)).split(Prefix::ROOT));
+    assert_eq!(bench.cluster.nodes[2].remote().status().unwrap().replicas.len(), 1, "{split:?}");
+
+    bench.cluster.nodes[2].kill();
+    set_folder(&mut bench.cluster.nodes[2], "--archive", &own);
+    bench.cluster.nodes[2].start().unwrap();
+    bench.cluster.split_to(2, TEST_TIMEOUT).unwrap();
+}
+
+#[test]
 fn nodes_that_do_not_share_the_archive_say_so_and_nothing_is_forgotten() {
     let mut bench = Bench::start(3);
     bench.cluster.nodes.iter_mut().for_each(|node| node.kill());

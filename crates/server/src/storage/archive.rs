@@ -45,6 +45,14 @@ pub enum ArchivePlace {
 }
 
 impl ArchivePlace {
+    /// A name for it that does not depend on the process's working folder.
+    pub fn address(&self) -> io::Result<String> {
+        Ok(match self {
+            ArchivePlace::At(location) => location.absolute()?.to_string(),
+            ArchivePlace::Beside(data) => format!("beside {}", std::path::absolute(data)?.display()),
+        })
+    }
+
     pub(crate) fn connect(&self, cluster: ClusterId) -> Result<Archive, archive::Error> {
         let location = match self {
             ArchivePlace::At(location) => location.clone(),
