@@ -85,7 +85,10 @@ cut off from it, all went on. Either way the old cluster and the new one could e
 ### What was fixed
 
 - A node that sees the fence sends `PeerMessage::Fenced` to every node that it knows before it stops, and each of those does the same. So one node that reaches the archive stops all that it can reach, directly or not.
-  The message is sent once, and only in format 3. Test: `backups::one_node_that_sees_the_fence_stops_those_that_cannot`.
+  That takes format 3. Test: `backups::one_node_that_sees_the_fence_stops_those_that_cannot`.
+- The message was first sent once, so a lost packet, or a node that was restarting, missed it. It is now repeated for 3 s, in which the node does nothing else, and again at every later start. Under the guide's `Restart=always`
+  that never ends. Waiting for acknowledgements was not chosen: after a disaster most nodes never give one, so the survivors would never exit. Without a supervisor, a node that is away for all of those 3 s still misses it, which is the open case below.
+  Tests: the two in `crates/node/src/node/fence.rs`, and `backups::nodes_that_were_down_when_another_saw_the_fence_are_stopped_by_its_next_start`. It costs 3 s before a fenced node exits.
 - Since [bug 3](03-doubt-runs-out.md), an old cluster whose machines are switched on again serves nothing until it has read the archive, and so has seen the fence.
 
 ### What stays open, and why no fix is possible

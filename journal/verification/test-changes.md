@@ -1257,3 +1257,7 @@ Six assertions, in `clients/commands.rs`, `holds.rs`, `terms.rs`, `history.rs`, 
 and one of them failed so ([bug 67](../bugs/67-a-new-payment-was-already-paid.md)). They still ask it of every call that ends within 100 ms, which is too soon for a leader to have been given up.
 
 The planted bug `balance-while-timing` survived the scripts, since from format 3 a new leader takes over a lost voter's silence. Its rule matters only before the upgrade, so it now names the unit test of that rule.
+## A fenced node tells the others at each start
+
+The simulator required that the first effect of a fenced node's later run be to stop. It now allows packets that hold only `Fenced` before that, and nothing else, in every turn. The planted bug `fence-stops-before-the-sync` is now caught by a unit test,
+since few syncs take the 3 s for which a node tells the others. Nobody else has checked this yet.

@@ -1,33 +1,113 @@
 //! Stops a node for good, once a restore has replaced its cluster.
 //!
-//! **Invariant:** a node that has seen the fence takes in nothing more, and stops only when that is in its log. So it
-//! does not serve after a restart either, though the archive may be out of its reach by then.
+//! **Invariant:** a node that has seen the fence takes in nothing more, says nothing but that, and stops only when that is
+//! in its log. So it does not serve after a restart either, though the archive may be out of its reach by then.
 //!
-//! It also tells the other nodes, which may not reach the archive themselves. Nothing can stop a majority that hears from
-//! neither: that is no different from an outage, through which it must serve.
+//! The other nodes may not reach the archive themselves. So it tells them again and again before it stops, and does so at
+//! every later start. It awaits no answer, since after a disaster most will never give one. Nothing can stop a majority
+//! that hears from neither: that is no different from an outage, through which it must serve.
+
+use std::time::Duration;
 
 use wire::{Format, PeerMessage};
 
-use crate::{Effect, Node, env::wal::Record};
+use crate::{
+    Effect, Node,
+    env::{
+        output::Output,
+        wal::{Record, Wal},
+    },
+};
 
 const STOP_REASON: &str = "stopping for good, because a restore has replaced this cluster: its archive is fenced. The \
                         files are untouched. To use this machine in the new cluster, give it an empty folder";
 
+/// For how long each run tells the other nodes. A supervisor that starts it again within a second leaves only short gaps.
+const TELLING_TIMEOUT: Duration = Duration::from_secs(3);
+const TELLING_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(super) struct Fence {
+    /// When the node next tells the others.
+    pub next_turn: Duration,
+    stops_at: Duration,
+}
+
 impl Node {
     pub(super) fn fence(&mut self) {
-        if std::mem::replace(&mut self.is_fenced, true) {
-            return;
-        }
-        if self.cx.env.format >= Format::REPAIRS {
-            self.cx.hints.nodes().iter().for_each(|node| self.cx.env.output.send(node, PeerMessage::Fenced));
-        }
         self.cx.env.wal.append(&Record::Fenced);
-        self.cx.env.wal.after_sync(Effect::Stop(STOP_REASON.into()));
+        self.begin_telling();
     }
 
-    /// For a node that finds the fence in its log. Nothing that it does in its first turn is carried out.
+    /// For a node that finds the fence in its log. Nothing that its replicas have done as they started is carried out.
     pub(super) fn stay_fenced(&mut self) {
-        self.is_fenced = true;
-        self.cx.env.output.effects.insert(0, Effect::Stop(STOP_REASON.into()));
+        (self.cx.env.output, self.cx.env.wal) = (Output::default(), Wal::new(0, 0));
+        self.begin_telling();
+    }
+
+    fn begin_telling(&mut self) {
+        let env = &self.cx.env;
+        let can_tell = env.format >= Format::REPAIRS && self.cx.hints.nodes().iter().any(|it| *it != env.config.addr);
+        let stops_at = env.now + if can_tell { TELLING_TIMEOUT } else { Duration::ZERO };
+        self.fence = Some(Fence { next_turn: env.now, stops_at });
+    }
+
+    /// All that a fenced node does in a turn.
+    pub(super) fn tell_of_fence(&mut self) {
+        let (env, nodes) = (&mut self.cx.env, self.cx.hints.nodes());
+        let Some(fence) = self.fence.as_mut().filter(|fence| fence.next_turn <= env.now) else { return };
+        fence.next_turn = env.now + TELLING_INTERVAL;
+        if env.now >= fence.stops_at {
+            fence.stops_at = Duration::MAX;
+            env.wal.after_sync(Effect::Stop(STOP_REASON.into()));
+        }
+        if env.format >= Format::REPAIRS {
+            nodes.iter().filter(|it| **it != env.config.addr).for_each(|it| env.output.send(it, PeerMessage::Fenced));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ArchiveResult, Event, Now, Recovery, env::wal::encode, testing};
+
+    fn start(is_fenced: bool) -> Node {
+        let mut recovery = Recovery::default();
+        let log = [Record::Format(Format::REPAIRS), Record::Joined(testing::CLUSTER), Record::Met(vec!["n2".into()])];
+        log.iter().chain(is_fenced.then_some(&Record::Fenced)).for_each(|it| recovery.replay(&encode(it)).unwrap());
+        testing::start(testing::config("n1"), recovery).unwrap()
+    }
+
+    /// Runs the node for five seconds, with no sync. Returns when it last told of the fence, and whether it stopped.
+    fn run(node: &mut Node) -> (Duration, bool) {
+        let mut told = Duration::ZERO;
+        for elapsed in (0..500).map(|tick| Duration::from_millis(10 * tick)) {
+            for effect in node.turn(Now { elapsed, ..Now::default() }) {
+                match effect {
+                    Effect::Send(_, packet) if packet.messages == [PeerMessage::Fenced] => told = elapsed,
+                    Effect::Log(_) if elapsed.is_zero() => {}
+                    Effect::Stop(_) => return (told, true),
+                    effect => panic!("a fenced node did more than tell: {effect:?}"),
+                }
+            }
+        }
+        (told, false)
+    }
+
+    #[test]
+    fn a_node_that_sees_the_fence_repeats_that_and_stops_once_it_is_synced() {
+        let mut node = start(false);
+        node.handle(Now::default(), Event::Archive(ArchiveResult::Fenced));
+        let (told, has_stopped) = run(&mut node);
+        assert!(told > Duration::from_secs(2) && !has_stopped);
+        let later = Now { elapsed: Duration::from_secs(5), ..Now::default() };
+        node.handle(later, Event::Logged(1));
+        assert!(node.turn(later).any(|effect| matches!(effect, Effect::Stop(_))));
+    }
+
+    #[test]
+    fn a_node_that_finds_the_fence_in_its_log_tells_the_others_again() {
+        let (told, has_stopped) = run(&mut start(true));
+        assert!(told > Duration::from_secs(2) && has_stopped);
     }
 }

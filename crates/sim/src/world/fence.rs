@@ -1,7 +1,7 @@
 //! A cluster that a restore has replaced while its nodes still run.
 //!
-//! **Invariant:** a node that has stopped for the fence does nothing in any later run but stop again, unless its disk has
-//! been harmed. That holds whether or not it can reach the archive.
+//! **Invariant:** a node that has stopped for the fence does nothing in any later run but tell of it and stop again, unless its
+//! disk has been harmed. That holds whether or not it can reach the archive.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -83,7 +83,9 @@ impl World {
 
     pub(super) fn check_stays_stopped(&self, node: usize, effects: &[Effect]) -> Result<(), Failure> {
         let has_stopped = self.fence.as_ref().is_some_and(|fence| fence.stopped.contains(&node));
-        if has_stopped && !matches!(effects.first(), Some(Effect::Stop(_))) {
+        let tells =
+            |effect: &Effect| matches!(effect, Effect::Send(_, packet) if packet.messages == [PeerMessage::Fenced]);
+        if has_stopped && !effects.iter().take_while(|effect| !matches!(effect, Effect::Stop(_))).all(tells) {
             return Err(Failure::ForgottenFence(node));
         }
         Ok(())
