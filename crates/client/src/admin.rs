@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use routing::Routes;
 use tokio::time::{Instant, sleep};
 use types::{Handoff, Prefix, Total};
-use wire::{Addr, BackupName, BackupProgress, Format, NodeStatus, Policy, PolicyEdit, Route, Unavailable};
+use wire::{Addr, BackupName, BackupProgress, Format, NodeRecord, NodeStatus, Policy, PolicyEdit, Route, Unavailable};
 
 use crate::{
     Ask, Client, Error, Reply, Unknown,
@@ -91,7 +91,8 @@ impl Client {
         }
     }
 
-    /// Replaces the cluster's scaling policy.
+    /// Replaces the cluster's scaling policy. It may be refused as a conflict if somebody else has changed that since this
+    /// client last read a status. [`edit_policy`](Client::edit_policy) is the safe way to change a field.
     pub async fn set_policy(&self, policy: Policy) -> Result<(), Error> {
         ask!(self, Ask::SetPolicy(policy), Reply::Done)
     }
@@ -102,7 +103,8 @@ impl Client {
         let policy = edit.applied_to(status.policy);
         // It is sent even if that node has it already, since it may be on that disk alone.
         if edit != PolicyEdit::default() {
-            let has_edits = status.format >= Format::REPAIRS;
+            let takes_edits = |node: &NodeRecord| !node.intent.is_on() || node.formats.newest >= Format::REPAIRS;
+            let has_edits = status.format >= Format::REPAIRS || self.node_records().await?.iter().all(takes_edits);
             ask!(self, if has_edits { Ask::EditPolicy(Box::new(edit)) } else { Ask::SetPolicy(policy) }, Reply::Done)?;
         }
         Ok(policy)

@@ -99,7 +99,7 @@ impl Operator {
     }
 
     pub fn set_policy(&self, policy: Policy) -> Result<()> {
-        self.block_on(self.client.set_policy(policy)).context("cannot set the scaling policy")
+        self.block_on(self.client.edit_policy(policy.into())).map(drop).context("cannot set the scaling policy")
     }
 
     /// Stops the cluster from scaling, splits it to the scenario's shards, and opens and funds the accounts.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use client::{Ask, Reply};
+use client::{Ask, Error, Reply};
 use sim::{Damage, Fault, FaultId, Parties, Party, Shape, World};
 use wire::{Intent, NodeStatus, Policy, PolicyEdit};
 
@@ -170,10 +170,48 @@ fn a_drain_that_a_stale_node_confirms_takes_effect() {
     }
 }
 
-/// Before format 3 the library can only read the policy and write the whole of it back, as the last release's always does.
+/// The last release's library reads the policy and writes the whole of it back. Two clients do so, at any two nodes.
+#[test]
+fn of_two_clients_that_write_the_whole_policy_from_one_reading_one_is_refused() {
+    for seed in 0..25 {
+        let mut world = World::new(Shape { clients: 2, ..Shape::plain(5) }, seed, 0).unwrap();
+        world.run_for(3 * SECOND).unwrap();
+        let read = world.shape().policy;
+        let changes = [Policy { min_nodes: 3, ..read }, Policy { split_above: Some(12_345), ..read }];
+        let nodes = [seed as usize % 5, seed as usize / 5];
+        let read_and_wait = |world: &mut World, client: usize| {
+            // A client turns first to the node that it heard last. A new one also asks some other node for its routes.
+            for _ in 0..2 {
+                world.ask(client, Ask::Status(Some(Party::Node(nodes[client]).addr()))).unwrap();
+                world.run_for(50 * MS).unwrap();
+            }
+        };
+        (0..2).for_each(|client| read_and_wait(&mut world, client));
+        let first = world.ask(0, Ask::SetPolicy(changes[0])).unwrap();
+        world.run_for(MS * (seed as u32 % 3).pow(8)).unwrap();
+        let calls = [first, world.ask(1, Ask::SetPolicy(changes[1])).unwrap()];
+        world.run_for(SECOND).unwrap();
+        let is_done = |world: &World, call: usize| matches!(world.calls()[call].reply, Some((_, Reply::Done(Ok(())))));
+        let refused = usize::from(is_done(&world, calls[0]));
+        let reply = &world.calls()[calls[refused]].reply;
+        assert!(matches!(reply, Some((_, Reply::Done(Err(Error::Conflict(_)))))), "seed {seed}: {reply:?}");
+        assert!(is_done(&world, calls[1 - refused]), "seed {seed}");
+        assert_eq!(status(&mut world, 0).policy, changes[1 - refused], "seed {seed}");
+
+        // It reads again, and may then write as often as it likes.
+        read_and_wait(&mut world, refused);
+        for policy in [Policy { min_nodes: 3, ..changes[1] }, read] {
+            let call = world.ask(refused, Ask::SetPolicy(policy)).unwrap();
+            world.run_for(200 * MS).unwrap();
+            assert!(is_done(&world, call), "seed {seed}");
+        }
+    }
+}
+
+/// Two tasks share one client of the last release's library. To the node, that client replaces its own change on purpose.
 #[test]
 #[should_panic(expected = "a confirmed change was undone")]
-fn known_bug_13_changes_that_write_the_whole_policy_and_overlap_both_take_effect() {
+fn known_bug_13_changes_that_write_the_whole_policy_through_one_client_both_take_effect() {
     let mut world = cluster(0);
     let read = status(&mut world, 0).policy;
     let changes = [Policy { min_nodes: 3, ..read }, Policy { split_above: Some(12_345), ..read }];

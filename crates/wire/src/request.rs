@@ -127,8 +127,12 @@ pub enum Op {
     PutTokenAt(Addr, Arc<Token>, NodesDigest),
     /// `Trusted`: this node's leaders that wait for the archive after a reboot may serve without it. The prefix is as in `Trust`.
     TrustWithoutArchive(Prefix),
-    /// `Done` like `SetPolicy`. It goes to the leader of the first key, and only once the format has reached [`Format::REPAIRS`].
+    /// `Done` like `SetPolicy`. It goes to the leader of the first key. Until the format has reached [`Format::REPAIRS`] it
+    /// is sent only if every node supports that, and no node passes it on.
     EditPolicy(Box<PolicyEdit>),
+    /// `EditPolicy`, or `Conflict` if the policy is none of these. A node makes it of a `SetPolicy`, from
+    /// [`Format::REPAIRS`] on, with the policies that its caller knows.
+    EditPolicyIf(Box<PolicyEdit>, Vec<Policy>),
 }
 
 // A payment is moved a dozen times, and no rarer operation may make it larger.
@@ -215,7 +219,7 @@ impl Op {
             Op::Peer(PeerOp::CurrenciesOf(accounts)) => accounts.first().map(|account| account.key()),
             Op::Search(query) => Some(query.account().key()),
             Op::Issue { currency, .. } => Some(AccountId::reserve(*currency).key()),
-            Op::Upgrade(_) | Op::EditPolicy(_) => Some(Key(0)),
+            Op::Upgrade(_) | Op::EditPolicy(_) | Op::EditPolicyIf(..) => Some(Key(0)),
             Op::Split(prefix) => Some(prefix.first()),
             // The 1-sibling gives, so it decides.
             Op::Merge(prefix) => Some(prefix.parent().unwrap_or(*prefix).last()),

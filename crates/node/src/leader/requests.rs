@@ -128,6 +128,7 @@ impl Leader {
             | Op::Status
             | Op::SetPolicy(_)
             | Op::EditPolicy(_)
+            | Op::EditPolicyIf(..)
             | Op::Upgrade(_)
             | Op::NodeRecords
             | Op::Assign(..)

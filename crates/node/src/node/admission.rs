@@ -39,8 +39,10 @@ impl Node {
         // Its caller may not know that only one node takes it.
         let (op, relay) = match op {
             Op::SetPolicy(policy) if self.cx.env.format >= Format::REPAIRS => {
-                (Op::EditPolicy(Box::new(policy.into())), Relay::Detour)
+                (Op::EditPolicyIf(Box::new(policy.into()), self.orders.known_to(&caller, policy)), Relay::Detour)
             }
+            // A node of the last release could not read it.
+            Op::EditPolicy(_) | Op::EditPolicyIf(..) if self.cx.env.format < Format::REPAIRS => (op, Relay::No),
             op => (op, relay),
         };
         // Handoffs and deliveries are how an overloaded node gets out of it, so they are refused last.
@@ -54,10 +56,7 @@ impl Node {
             _ if let Some((transfer, terms)) = op.payment() => terms.validate(transfer).err().map(|invalid| invalid.0),
             Op::Open { account, .. } if account.is_reserve() => Some("that id is kept for a reserve; choose another"),
             Op::SetPolicy(policy) => policy.problem(),
-            Op::EditPolicy(_) if self.cx.env.format < Format::REPAIRS => {
-                Some("that needs format 3; finish the upgrade")
-            }
-            Op::EditPolicy(edit) => edit.applied_to(Policy::default()).problem(),
+            Op::EditPolicy(edit) | Op::EditPolicyIf(edit, _) => edit.applied_to(Policy::default()).problem(),
             Op::Peer(_) if matches!(caller, Caller::Client(..)) => Some("only a node may ask that"),
             _ => None,
         };

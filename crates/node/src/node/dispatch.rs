@@ -106,7 +106,10 @@ impl Node {
                 return self.upgrade(request.caller, format);
             }
             if let Op::EditPolicy(edit) = request.op {
-                return self.edit_policy(request.caller, *edit);
+                return self.edit_policy(request.caller, *edit, Vec::new());
+            }
+            if let Op::EditPolicyIf(edit, known) = request.op {
+                return self.edit_policy(request.caller, *edit, known);
             }
             // A retry that the archive answers needs neither its payee nor the log, so a flood of them costs little.
             if let Some((Transfer { from: payer, id, .. }, _)) = request.op.payment()

@@ -11,6 +11,9 @@
 //! An edit of the policy must also keep the fields that it does not name. So only that shard's leader makes one: it first
 //! has the present policy kept, which brings any later one to light, and then the edited one. Keepers take a policy only
 //! from their leader, and its version begins with the leader's term, so a deposed leader's edit can undo nothing.
+//!
+//! A write of the whole policy does not say what it was based on. So a node remembers what each connection has read and
+//! written, and such a write is refused if the policy has since become anything else.
 
 use std::collections::BTreeMap;
 
@@ -21,7 +24,7 @@ use wire::{
 };
 
 use crate::{
-    Node,
+    ClientId, Node,
     cluster::gossip::Hints,
     context::{RPC_TIMEOUT, RpcTag},
     env::output::Caller,
@@ -30,6 +33,14 @@ use crate::{
 /// A policy's version has its leader's term above this many bits.
 const TERM_SHIFT: u32 = 32;
 
+/// The connections whose view of the policy is remembered. Beyond it the oldest is forgotten.
+const MAX_POLICY_READERS: usize = 4096;
+/// For one connection: the policy that it read, or its last writes, any of which may have failed.
+const MAX_KNOWN_POLICIES: usize = 8;
+
+const POLICY_HAS_CHANGED: &str =
+    "the policy has changed since this client read it; read it again, and repeat the change";
+
 #[derive(Default)]
 pub(crate) struct Orders {
     next_id: u64,
@@ -37,13 +48,39 @@ pub(crate) struct Orders {
     copying: BTreeMap<u64, Copying>,
     /// Callers who are answered once the log write with that number is synced here, each with its order and its answer.
     syncing: Vec<(u64, Caller, Order, Answer)>,
+    /// The policy that each connection was last shown, and then those that it has written.
+    known: BTreeMap<ClientId, Vec<Policy>>,
+}
+
+impl Orders {
+    pub fn shown(&mut self, caller: &Caller, policy: Policy) {
+        let &Caller::Client(client, ..) = caller else { return };
+        self.known.insert(client, vec![policy]);
+        if self.known.len() > MAX_POLICY_READERS {
+            self.known.pop_first();
+        }
+    }
+
+    /// The policies that a caller means to replace, if it writes this one. With none, it has read none, and means any.
+    pub fn known_to(&mut self, caller: &Caller, written: Policy) -> Vec<Policy> {
+        let Caller::Client(client, ..) = caller else { return Vec::new() };
+        let Some(known) = self.known.get_mut(client) else { return Vec::new() };
+        known.retain(|policy| *policy != written);
+        known.push(written);
+        known.drain(..known.len().saturating_sub(MAX_KNOWN_POLICIES));
+        known.clone()
+    }
+}
+
+fn is_stale(known: &[Policy], hints: &Hints) -> bool {
+    !known.is_empty() && !known.contains(&hints.policy())
 }
 
 struct Copying {
     caller: Caller,
     order: Order,
-    /// The edit that is made once this policy is known to be the latest.
-    edit: Option<PolicyEdit>,
+    /// The edit that is made once this policy is known to be the latest, with the policies that its caller knows.
+    edit: Option<(PolicyEdit, Vec<Policy>)>,
     /// How many more keepers must sync it, and how many may still answer.
     needed: usize,
     unanswered: usize,
@@ -53,20 +90,26 @@ impl Node {
     /// Replaces the whole policy, as any node may before [`Format::REPAIRS`].
     pub(crate) fn set_policy(&mut self, caller: Caller, policy: Policy) {
         let hints = &mut self.cx.hints;
+        if is_stale(&self.orders.known_to(&caller, policy), hints) {
+            return self.cx.env.output.answer(caller, Answer::Conflict(POLICY_HAS_CHANGED.into()));
+        }
         let version = hints.policy_version() + u64::from(policy != hints.policy());
         hints.adopt_policy((version, policy), &mut self.cx.env);
         self.copy_order(caller, Order::Policy(version, policy));
     }
 
-    pub(crate) fn edit_policy(&mut self, caller: Caller, edit: PolicyEdit) {
+    pub(crate) fn edit_policy(&mut self, caller: Caller, edit: PolicyEdit, known: Vec<Policy>) {
         let hints = &self.cx.hints;
-        self.ask_keepers(caller, Order::Policy(hints.policy_version(), hints.policy()), Some(edit));
+        self.ask_keepers(caller, Order::Policy(hints.policy_version(), hints.policy()), Some((edit, known)));
     }
 
-    fn make_edit(&mut self, caller: Caller, edit: PolicyEdit) {
+    fn make_edit(&mut self, caller: Caller, edit: PolicyEdit, known: &[Policy]) {
         let (hints, env) = (&mut self.cx.hints, &mut self.cx.env);
         let first = self.replicas.values().find(|it| it.leader.is_some() && it.group.shard.serves(Key(0)));
         let Some(first) = first else { return env.output.answer(caller, Answer::Retry(Unavailable::NoOwner)) };
+        if is_stale(known, hints) {
+            return env.output.answer(caller, Answer::Conflict(POLICY_HAS_CHANGED.into()));
+        }
         let version = (hints.policy_version() + 1).max(first.group.consensus.term() << TERM_SHIFT);
         let policy = edit.applied_to(hints.policy());
         hints.adopt_policy((version, policy), env);
@@ -91,7 +134,7 @@ impl Node {
         self.ask_keepers(caller, order, None);
     }
 
-    fn ask_keepers(&mut self, caller: Caller, order: Order, edit: Option<PolicyEdit>) {
+    fn ask_keepers(&mut self, caller: Caller, order: Order, edit: Option<(PolicyEdit, Vec<Policy>)>) {
         let (remembers, cx) = (!self.may_have_lost_orders(), &mut self.cx);
         let Some((keepers, needed)) = cx.hints.keepers(&cx.env.config.addr, remembers) else {
             return cx.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
@@ -160,8 +203,8 @@ impl Node {
             self.orders.copying.insert(id, copying);
         } else if successor(&copying.order, &self.cx.hints).is_some() {
             self.cx.env.output.answer(copying.caller, Answer::Retry(Unavailable::NoOwner));
-        } else if let Some(edit) = copying.edit {
-            self.make_edit(copying.caller, edit);
+        } else if let Some((edit, known)) = copying.edit {
+            self.make_edit(copying.caller, edit, &known);
         } else {
             self.orders.syncing.push((self.cx.env.wal.latest(), copying.caller, copying.order, Answer::Done));
         }

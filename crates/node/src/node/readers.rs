@@ -29,6 +29,9 @@ impl Node {
                 LongRead::Statement(group, request) => self.read_statement(group, *request),
                 LongRead::View(caller, view) => {
                     let (records, answer) = self.show(view);
+                    if let Answer::Status(status) = &answer {
+                        self.orders.shown(&caller, status.policy);
+                    }
                     self.cx.env.output.answer(caller, answer);
                     records
                 }

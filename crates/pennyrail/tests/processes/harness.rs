@@ -39,7 +39,23 @@ impl Bench {
     pub fn start_with(nodes: usize, tls: bool) -> Bench {
         let dir = tempfile::tempdir().unwrap();
         let plan = Plan { drill: true, tls, ..Plan::new(PROGRAM, dir.path().into(), nodes) };
-        let mut cluster = Cluster::start(&plan).unwrap();
+        Bench::start_as(&plan, dir)
+    }
+
+    /// A cluster that the last release has founded. Its nodes run this one, and still write the older format.
+    pub fn start_before_the_upgrade(nodes: usize) -> Bench {
+        let (dir, format) = (tempfile::tempdir().unwrap(), wire::Formats::OF_THIS_BUILD.oldest);
+        let program = dir.path().join("program");
+        let script =
+            format!("#!/bin/sh\n[ $1 = init ] && set -- \"$@\" --formats={format}-{format}\nexec '{PROGRAM}' \"$@\"");
+        // A file that this process had written might still be open in another test's child, and could not be run.
+        let write = r#"printf '%s\n' "$1" > "$0" && chmod +x "$0""#;
+        assert!(Command::new("sh").args(["-c", write]).arg(&program).arg(script).status().unwrap().success());
+        Bench::start_as(&Plan::new(program, dir.path().into(), nodes), dir)
+    }
+
+    fn start_as(plan: &Plan, dir: TempDir) -> Bench {
+        let mut cluster = Cluster::start(plan).unwrap();
         cluster.wait_until_serving(TEST_TIMEOUT).unwrap();
         let bench = Bench::around(cluster, dir);
         bench.runtime.block_on(async {

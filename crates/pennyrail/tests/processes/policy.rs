@@ -2,13 +2,31 @@
 
 use std::time::Duration;
 
+use client::Client;
 use http::policy::PolicyChange;
+use wire::{Formats, NodeRecord};
 
 use crate::harness::{Bench, eventually};
 
 #[test]
 fn changes_that_overlap_all_take_effect() {
-    let bench = Bench::start(3);
+    overlap_changes(&Bench::start(3));
+}
+
+#[test]
+fn changes_that_overlap_all_take_effect_before_the_upgrade_is_ordered() {
+    let bench = Bench::start_before_the_upgrade(3);
+    let has_heard_all = |records: &Vec<NodeRecord>| records.iter().all(|it| it.formats == Formats::OF_THIS_BUILD);
+    for node in &bench.cluster.nodes {
+        let client =
+            bench.runtime.block_on(async { Client::new(vec![node.addr.clone()], bench.cluster.admin.clone()) });
+        eventually(|| bench.runtime.block_on(client.node_records()).ok().filter(has_heard_all));
+    }
+    overlap_changes(&bench);
+    assert!(bench.cluster.statuses().iter().all(|status| status.format == Formats::OF_THIS_BUILD.oldest));
+}
+
+fn overlap_changes(bench: &Bench) {
     bench.pay(1);
     for round in 1..=10 {
         let first = PolicyChange { min_nodes: Some(round), ..PolicyChange::default() };
