@@ -12,8 +12,11 @@ which cuts links by chance and in either direction at the seals of 120 splits an
 
 **Cost.** While a sealed range's receiver is silent, its giver sends 20 more parcels a second.
 
-**Still open.** A parcel that is damaged after the seal costs a whole copy, which for a large shard outlasts 2 s.
-`known_bug_28_*` in `crates/sim/tests/scripts/many_seeds.rs` shows it. No fix has been tried. A checksum on each parcel would mend damage on a link, but not in memory.
+**A damaged parcel.** One that was damaged after the seal cost a whole copy, which for a large shard outlasts 2 s. From format 3 each parcel travels with a checksum, and the receiver's node refuses one that fails it before anything is logged,
+so only that parcel is sent again. The test is `a_large_range_whose_closing_parcel_is_damaged_is_served_within_two_seconds`, in `crates/sim/tests/scripts/many_seeds.rs`. It costs a new operation, and a hash of each parcel at either end.
+
+**Still open.** A parcel that is damaged in memory, before its checksum is made or after it is checked, still costs a whole copy: `known_bug_28_*` in the same file. Keeping the copy as it was before the closing parcel would not mend that.
+The giver would send the same bad bytes again, or the bad record may have come in any earlier parcel.
 
 **What was tried to break it.** Two holes were found, and both are mended.
 

@@ -121,14 +121,18 @@ impl PeerMessage {
 
     /// Whether it may be large.
     pub fn is_bulky(&self) -> bool {
-        self.is_replication() || matches!(self.peer_op(), Some(PeerOp::Import { .. } | PeerOp::Deliver(_)))
+        self.is_replication()
+            || matches!(self.peer_op(), Some(PeerOp::Import { .. } | PeerOp::CheckedImport { .. } | PeerOp::Deliver(_)))
     }
 
     /// Whether a link that is full of such copies may drop it: a slice, or a parcel before the seal. Its sender repeats
     /// it until it arrives. No payment waits for that, unless a shard needs the snapshot to regain its majority.
     pub fn can_wait(&self) -> bool {
         matches!(self, PeerMessage::Snapshot(_))
-            || matches!(self.peer_op(), Some(PeerOp::Import { is_sealed: false, .. }))
+            || matches!(
+                self.peer_op(),
+                Some(PeerOp::Import { is_sealed: false, .. } | PeerOp::CheckedImport { is_sealed: false, .. })
+            )
     }
 
     fn peer_op(&self) -> Option<&PeerOp> {

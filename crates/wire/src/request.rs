@@ -171,6 +171,20 @@ pub enum PeerOp {
     EndCopy { key: Key, backup: BackupName },
     /// `InFlight` by these cursors, from the shard that owns this key, which has answered `Backlog` for that cut.
     InFlight { key: Key, number: u64, cursors: Cursors },
+    /// `Import` from [`Format::REPAIRS`] on, with the parcel's `digest`. One that does not match is answered with `Retry`.
+    CheckedImport { handoff: Box<Handoff>, parcel: Box<Parcel>, is_sealed: bool, checksum: u64 },
+}
+
+impl PeerOp {
+    /// Gives a parcel a checksum, if the format has one. Without it, damage on the way spoils the whole copy.
+    pub fn with_checksum(self, format: Format) -> PeerOp {
+        match self {
+            PeerOp::Import { handoff, parcel, is_sealed } if format >= Format::REPAIRS => {
+                PeerOp::CheckedImport { checksum: types::digest(&parcel), handoff, parcel, is_sealed }
+            }
+            op => op,
+        }
+    }
 }
 
 /// The result of an operator's order, as the node that took it has logged it.
@@ -234,7 +248,8 @@ impl Op {
             Op::SetPolicy(_) | Op::Assign(..) | Op::Trust(_) | Op::PutToken(..) | Op::Backup(_) => None,
             Op::TokensAfter(_) | Op::TokenAt(..) | Op::PutTokenAt(..) => None,
             Op::TrustWithoutArchive(_) => None,
-            Op::Peer(PeerOp::Expect(_) | PeerOp::Import { .. } | PeerOp::Capacity | PeerOp::Keep(_)) => None,
+            Op::Peer(PeerOp::Expect(_) | PeerOp::Import { .. } | PeerOp::CheckedImport { .. }) => None,
+            Op::Peer(PeerOp::Capacity | PeerOp::Keep(_)) => None,
         }
     }
 }

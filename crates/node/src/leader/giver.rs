@@ -200,8 +200,7 @@ impl Giver {
         for parcel in giving.parcels() {
             if parcel.number >= self.sent && !(parcel.closes && cx.env.is_at_failpoint(self.handoff, Stage::Sealed)) {
                 self.sent = parcel.number + 1;
-                let (handoff, is_sealed) = (self.handoff.into(), giving.is_sealed());
-                self.call(PeerOp::Import { handoff, parcel: parcel.clone().into(), is_sealed }, giving, group, cx);
+                self.call(import(giving, parcel.clone(), &cx.env), giving, group, cx);
             }
         }
         self.send_detour(giving, group, cx);
@@ -225,7 +224,7 @@ impl Giver {
             bytes += parcel.contents.len();
             let pause = Duration::from_millis((bytes / DETOUR_BYTES_PER_MS) as u64);
             self.next_detour = Some(cx.env.now + if self.detour.is_empty() { pause.max(DETOUR_AFTER) } else { pause });
-            let op = PeerOp::Import { handoff: self.handoff.into(), parcel: parcel.into(), is_sealed: true };
+            let op = import(giving, parcel, &cx.env);
             Overlay::send_through(&via, member, Op::Peer(op), &mut cx.env);
         }
     }
@@ -373,6 +372,11 @@ impl Giver {
             _ => self.withdrawn.map(String::from),
         }
     }
+}
+
+fn import(giving: &Giving, parcel: Parcel, env: &Env) -> PeerOp {
+    PeerOp::Import { handoff: giving.handoff().into(), parcel: parcel.into(), is_sealed: giving.is_sealed() }
+        .with_checksum(env.format)
 }
 
 /// The first members of the group that a split makes. `Begin` keeps them, so that every leader uses the same.

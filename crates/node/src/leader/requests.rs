@@ -129,6 +129,7 @@ impl Leader {
             | Op::SetPolicy(_)
             | Op::EditPolicy(_)
             | Op::EditPolicyIf(..)
+            | Op::Peer(PeerOp::CheckedImport { .. })
             | Op::Upgrade(_)
             | Op::NodeRecords
             | Op::Assign(..)

@@ -43,6 +43,12 @@ impl Node {
             }
             // A node of the last release could not read it.
             Op::EditPolicy(_) | Op::EditPolicyIf(..) if self.cx.env.format < Format::REPAIRS => (op, Relay::No),
+            Op::Peer(PeerOp::CheckedImport { handoff, parcel, is_sealed, checksum }) => {
+                if ledger::digest(&parcel) != checksum {
+                    return self.cx.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
+                }
+                (Op::Peer(PeerOp::Import { handoff, parcel, is_sealed }), relay)
+            }
             op => (op, relay),
         };
         // Handoffs and deliveries are how an overloaded node gets out of it, so they are refused last.

@@ -180,10 +180,14 @@ impl Node {
         self.waiting.relayed += 1;
         let cx = &mut self.cx;
         let is_gathered = request.relay == Relay::Gateway && request.op.is_routine();
+        let op = match request.op {
+            Op::Peer(op) => Op::Peer(op.with_checksum(cx.env.format)),
+            op => op,
+        };
         let id = cx.calls.start_direct(
             cx.env.now,
             cx.hints.routes(),
-            Work { op: request.op, token: request.token },
+            Work { op, token: request.token },
             target,
             cx.env.now + RPC_TIMEOUT,
             RpcTag::Relay { caller: request.caller, is_gathered, _claim: request.claim, _wait: wait },

@@ -1,7 +1,7 @@
 //! Checks that nothing is sent that an earlier release could not read. Every simulated release is this code, and could.
 
 use ledger::{Command, Timestamp};
-use wire::{Answer, Format, Formats, Op, Packet, PeerMessage, Request, Response};
+use wire::{Answer, Format, Formats, Op, Packet, PeerMessage, PeerOp, Request, Response};
 
 use crate::Failure;
 
@@ -11,6 +11,7 @@ fn since(message: &PeerMessage) -> Format {
         PeerMessage::Absent { .. } | PeerMessage::Fenced | PeerMessage::RaftWithBoots(..) => Format::REPAIRS,
         PeerMessage::Response(Response { answer: Answer::Backlog { .. }, .. }) => Format::REPAIRS,
         PeerMessage::Request(Request { op: Op::EditPolicy(_) | Op::EditPolicyIf(..), .. }) => Format::REPAIRS,
+        PeerMessage::Request(Request { op: Op::Peer(PeerOp::CheckedImport { .. }), .. }) => Format::REPAIRS,
         _ => Format::FIRST,
     };
     let entries = message.raft().into_iter().flat_map(|message| &message.entries);

@@ -75,9 +75,10 @@ fn kinds(message: &PeerMessage) -> impl Iterator<Item = String> + use<> {
         PeerMessage::Raft(raft) | PeerMessage::RaftWithBoots(raft, _) => {
             (!raft.entries.is_empty()).then_some("entries")
         }
-        PeerMessage::Request(Request { op: Op::Peer(PeerOp::Import { is_sealed: true, .. }), .. }) => {
-            Some("sealed_import")
-        }
+        PeerMessage::Request(Request {
+            op: Op::Peer(PeerOp::Import { is_sealed: true, .. } | PeerOp::CheckedImport { is_sealed: true, .. }),
+            ..
+        }) => Some("sealed_import"),
         PeerMessage::Request(Request { op: Op::Peer(op), .. }) => Some(op.into()),
         PeerMessage::Request(request) => Some((&request.op).into()),
         PeerMessage::Forward(Envelope { payload: Payload::Request(Request { op: Op::Peer(op), .. }), .. }) => {

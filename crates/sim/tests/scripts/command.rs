@@ -251,8 +251,8 @@ pub enum Command {
     Clock(String, Duration, #[arg(key = "behind", optional)] bool),
     /// So are those of all nodes and all callers.
     TimeServer(Duration, #[arg(key = "behind", optional)] bool),
-    /// Changes every parcel on its way.
-    Garble,
+    /// Changes every parcel on its way, or else before its checksum is made.
+    Garble(#[arg(key = "in_memory", optional)] bool),
     Pause(String),
     SlowDisk(String, Duration),
     /// By this factor.

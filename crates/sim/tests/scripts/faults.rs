@@ -38,7 +38,7 @@ pub fn of(command: &Command, cast: &Cast) -> Result<(&'static str, Vec<Fault>)> 
         Command::SlowArchive(name, delay) => {
             ("slow_archive", vec![Fault::Archive { nodes: cast.parties(name)?, delay: **delay, failing: 0.0 }])
         }
-        Command::Garble => ("garble", vec![Fault::Garble(1.0)]),
+        Command::Garble(in_memory) => ("garble", vec![Fault::Garble { share: 1.0, in_memory: *in_memory }]),
         Command::Pause(name) => ("pause", each(name, &|node| Fault::Pause { node, suspended: true })?),
         Command::SlowDisk(name, delay) => ("slow_disk", each(name, &|node| Fault::SlowDisk { node, delay: **delay })?),
         &Command::SlowCpu(ref name, factor) => ("slow_cpu", each(name, &|node| Fault::SlowCpu { node, factor })?),

@@ -122,11 +122,20 @@ fn a_sealed_range_is_served_within_two_seconds_whichever_links_between_the_group
     });
 }
 
-/// Short handoff (promise 7). The damage costs a whole copy, which `hard-cases/spoiled-after-the-seal` makes in time only
-/// because its shard is small. Here small slices stand for a large shard.
+/// Short handoff (promise 7). Small slices stand for a large shard.
+#[test]
+fn a_large_range_whose_closing_parcel_is_damaged_is_served_within_two_seconds() {
+    assert_served_despite("garble");
+}
+
+/// This damage costs a whole copy, which `hard-cases/spoiled-after-the-seal` makes in time only because its shard is small.
 #[test]
 #[should_panic(expected = "a damaged parcel closed the range for over 2 seconds")]
-fn known_bug_28_a_large_range_whose_closing_parcel_is_damaged_is_served_within_two_seconds() {
+fn known_bug_28_a_large_range_whose_closing_parcel_is_damaged_in_memory_is_served_within_two_seconds() {
+    assert_served_despite("garble in_memory=true");
+}
+
+fn assert_served_despite(damage: &str) {
     let is_served = |closing: &str| {
         let script = format!(
             "cluster nodes=6 slice_records=4\nopen riders under=1 balance=1000 count=4000\nopen shop under=1\n\
@@ -137,7 +146,7 @@ fn known_bug_28_a_large_range_whose_closing_parcel_is_damaged_is_served_within_t
     };
     assert!(is_served("heal hold\nrun 100ms"), "the range is late even with no damage");
     assert!(
-        is_served("garble\nheal hold\nrun 100ms\nheal garble"),
+        is_served(&format!("{damage}\nheal hold\nrun 100ms\nheal garble")),
         "a damaged parcel closed the range for over 2 seconds"
     );
 }
