@@ -13,10 +13,10 @@ Behind the first and the third was one cause: an order was kept by any one voter
 **What it cost.** A drain, release, removal or change of policy waits while the first key's shard has no majority. A change of policy takes two rounds of syncs, and a new operation of format 3.
 
 **Writes of the whole policy.** The last release's library reads the policy and writes all of it back, and its request has no version. So a node remembers the policy that it last showed to each connection, and what that one has written since.
-The leader refuses the write if the policy is by then anything else: `of_two_clients_that_write_the_whole_policy_from_one_reading_one_is_refused`. It costs an operation of format 3, and a caller that has once read a status may be refused and have to read it again.
+The leader refuses the write if the policy is by then anything else: `of_two_clients_that_write_the_whole_policy_from_one_reading_one_is_refused`. It costs an operation of format 3, and a caller that has once read a status may be refused and have to read it again. A write that another change overtakes just after it was made is refused too, though it may have taken effect.
 Before the upgrade the library sends edits as soon as every node has this release, and only the leader takes them: `policy::changes_that_overlap_all_take_effect_before_the_upgrade_is_ordered`.
 
-**What is left.** Two tasks that write the whole policy through one connection send the very bytes of a caller that replaces its own change on purpose, which must work: see `known_bug_13_...` in `upkeep.rs`. A write on a connection that has read nothing is not checked either, and a client that is busy with other calls may read at one node and write at another.
+**What is left.** Two tasks that write the whole policy through one connection send the very bytes of a caller that replaces its own change on purpose, which must work: see `known_bug_13_...` in `upkeep.rs`. A write on a connection that has read nothing is not checked either, and a client may read at one node and write at another: if it is busy with other calls, or retries during an election.
 Before the upgrade, a node of the last release takes any write, whole writes at two nodes are each checked only there, and keepers cannot turn a deposed leader away.
 A new voter learns earlier orders only by gossip, so two orders could miss each other if most voters were replaced between them and no gossip reached the newcomers.
 

@@ -1262,6 +1262,10 @@ The planted bug `balance-while-timing` survived the scripts, since from format 3
 The simulator required that the first effect of a fenced node's later run be to stop. It now allows packets that hold only `Fenced` before that, and nothing else, in every turn. The planted bug `fence-stops-before-the-sync` is now caught by a unit test,
 since few syncs take the 3 s for which a node tells the others. Nobody else has checked this yet.
 
+## A write of the whole policy can be refused
+
+The simulator now lets `SetPolicy` be answered with a conflict, but only for a client that has read a status. Nobody else has checked this yet.
+
 ## Parcels have a checksum
 
 The seeds and `hard-cases/spoiled-after-the-seal` now damage a parcel before its checksum is made, so that they still spoil the copy, as they did. `garble` alone damages it on the link. Nobody else has checked this yet.

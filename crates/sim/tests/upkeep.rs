@@ -180,11 +180,8 @@ fn of_two_clients_that_write_the_whole_policy_from_one_reading_one_is_refused() 
         let changes = [Policy { min_nodes: 3, ..read }, Policy { split_above: Some(12_345), ..read }];
         let nodes = [seed as usize % 5, seed as usize / 5];
         let read_and_wait = |world: &mut World, client: usize| {
-            // A client turns first to the node that it heard last. A new one also asks some other node for its routes.
-            for _ in 0..2 {
-                world.ask(client, Ask::Status(Some(Party::Node(nodes[client]).addr()))).unwrap();
-                world.run_for(50 * MS).unwrap();
-            }
+            world.ask(client, Ask::Status(Some(Party::Node(nodes[client]).addr()))).unwrap();
+            world.run_for(50 * MS).unwrap();
         };
         (0..2).for_each(|client| read_and_wait(&mut world, client));
         let first = world.ask(0, Ask::SetPolicy(changes[0])).unwrap();

@@ -79,8 +79,10 @@ fn is_stale(known: &[Policy], hints: &Hints) -> bool {
 struct Copying {
     caller: Caller,
     order: Order,
-    /// The edit that is made once this policy is known to be the latest, with the policies that its caller knows.
-    edit: Option<(PolicyEdit, Vec<Policy>)>,
+    /// The edit that is made once this policy is known to be the latest.
+    edit: Option<PolicyEdit>,
+    /// For a write of the whole policy, those that its caller knows.
+    known: Vec<Policy>,
     /// How many more keepers must sync it, and how many may still answer.
     needed: usize,
     unanswered: usize,
@@ -90,30 +92,28 @@ impl Node {
     /// Replaces the whole policy, as any node may before [`Format::REPAIRS`].
     pub(crate) fn set_policy(&mut self, caller: Caller, policy: Policy) {
         let hints = &mut self.cx.hints;
-        if is_stale(&self.orders.known_to(&caller, policy), hints) {
+        let known = self.orders.known_to(&caller, policy);
+        if is_stale(&known, hints) {
             return self.cx.env.output.answer(caller, Answer::Conflict(POLICY_HAS_CHANGED.into()));
         }
         let version = hints.policy_version() + u64::from(policy != hints.policy());
         hints.adopt_policy((version, policy), &mut self.cx.env);
-        self.copy_order(caller, Order::Policy(version, policy));
+        self.ask_keepers(caller, Order::Policy(version, policy), None, known);
     }
 
     pub(crate) fn edit_policy(&mut self, caller: Caller, edit: PolicyEdit, known: Vec<Policy>) {
         let hints = &self.cx.hints;
-        self.ask_keepers(caller, Order::Policy(hints.policy_version(), hints.policy()), Some((edit, known)));
+        self.ask_keepers(caller, Order::Policy(hints.policy_version(), hints.policy()), Some(edit), known);
     }
 
-    fn make_edit(&mut self, caller: Caller, edit: PolicyEdit, known: &[Policy]) {
+    fn make_edit(&mut self, caller: Caller, edit: PolicyEdit, known: Vec<Policy>) {
         let (hints, env) = (&mut self.cx.hints, &mut self.cx.env);
         let first = self.replicas.values().find(|it| it.leader.is_some() && it.group.shard.serves(Key(0)));
         let Some(first) = first else { return env.output.answer(caller, Answer::Retry(Unavailable::NoOwner)) };
-        if is_stale(known, hints) {
-            return env.output.answer(caller, Answer::Conflict(POLICY_HAS_CHANGED.into()));
-        }
         let version = (hints.policy_version() + 1).max(first.group.consensus.term() << TERM_SHIFT);
         let policy = edit.applied_to(hints.policy());
         hints.adopt_policy((version, policy), env);
-        self.copy_order(caller, Order::Policy(version, policy));
+        self.ask_keepers(caller, Order::Policy(version, policy), None, known);
     }
 
     pub(crate) fn assign(&mut self, caller: Caller, node: &Addr, intent: Intent) {
@@ -131,10 +131,10 @@ impl Node {
 
     /// An order that changed nothing is copied too: it may be the retry of one that is on this disk alone.
     pub(super) fn copy_order(&mut self, caller: Caller, order: Order) {
-        self.ask_keepers(caller, order, None);
+        self.ask_keepers(caller, order, None, Vec::new());
     }
 
-    fn ask_keepers(&mut self, caller: Caller, order: Order, edit: Option<(PolicyEdit, Vec<Policy>)>) {
+    fn ask_keepers(&mut self, caller: Caller, order: Order, edit: Option<PolicyEdit>, known: Vec<Policy>) {
         let (remembers, cx) = (!self.may_have_lost_orders(), &mut self.cx);
         let Some((keepers, needed)) = cx.hints.keepers(&cx.env.config.addr, remembers) else {
             return cx.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
@@ -146,7 +146,7 @@ impl Node {
             let (target, deadline) = (Target::Node(keeper), cx.env.now + RPC_TIMEOUT);
             cx.calls.start_direct(cx.env.now, cx.hints.routes(), work, target, deadline, RpcTag::Order(id));
         }
-        self.advance_order(id, Copying { caller, order, edit, needed, unanswered });
+        self.advance_order(id, Copying { caller, order, edit, known, needed, unanswered });
     }
 
     /// Logs an order that another node took.
@@ -201,10 +201,13 @@ impl Node {
     fn advance_order(&mut self, id: u64, copying: Copying) {
         if copying.needed > 0 {
             self.orders.copying.insert(id, copying);
+        } else if is_stale(&copying.known, &self.cx.hints) {
+            // If it were told to try again, it would do so at another node, which does not know what it has read.
+            self.cx.env.output.answer(copying.caller, Answer::Conflict(POLICY_HAS_CHANGED.into()));
         } else if successor(&copying.order, &self.cx.hints).is_some() {
             self.cx.env.output.answer(copying.caller, Answer::Retry(Unavailable::NoOwner));
-        } else if let Some((edit, known)) = copying.edit {
-            self.make_edit(copying.caller, edit, &known);
+        } else if let Some(edit) = copying.edit {
+            self.make_edit(copying.caller, edit, copying.known);
         } else {
             self.orders.syncing.push((self.cx.env.wal.latest(), copying.caller, copying.order, Answer::Done));
         }

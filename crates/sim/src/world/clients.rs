@@ -174,6 +174,13 @@ impl World {
             {
                 return Ok(());
             }
+            // Only a client that has read the policy can be told that it has changed since.
+            Reply::Done(Err(Error::Conflict(_)))
+                if let Call { ask: Ask::SetPolicy(_), client, .. } = self.calls[call]
+                    && self.calls[..call].iter().any(|it| it.client == client && matches!(it.ask, Ask::Status(_))) =>
+            {
+                return Ok(());
+            }
             _ => return Err(Failure::Senseless(format!("{reply:?} to {:?}", self.calls[call].ask))),
         };
         self.coverage.count(path);
