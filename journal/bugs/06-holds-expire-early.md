@@ -28,10 +28,6 @@ A leader that was paused for over a second proposes nothing for 0.1 s. Each roun
 Of the next 8,000, one stalled nearly every packet to a node that had just started, so such a node now allows for 10 seconds of delay. In two, a wrong time had been logged, and no hold expired for ten minutes
 after a restart. In seed 21600 too few nodes were left for any to trust a time again. Now a node that trusts none expires holds by the earlier of its clocks and its log.
 
-**What is left.** If every node that is up has just restarted with its clock behind, and the right clocks, though they are most, are all down or cut off, a new hold is short by that much. The log's last time
-bounds that by the length of the outage. Those nodes see just what they would after a shorter outage with right clocks. So the only cure is to open no hold until most of all nodes have been heard, which would
-stop holds after every power cut of a large cluster, and on a healthy shard whenever half of the nodes stay down. The test is `known_bug_06_...` in `hold_clocks.rs`.
-
 **What was tried to break it.** A second reader ran 400 random stories on 3 to 24 nodes, each with 240 holds that were opened from the first moment after a fault: a minority of clocks that stepped, restarted, ran at the wrong rate
 or stood still, and restarts of every node. It measured how short and how long each hold was, and whether it expired. That, and stories written by hand, found these holes. Each test is in `hold_clocks.rs`, and failed before its fix.
 
@@ -43,7 +39,29 @@ or stood still, and restarts of every node. It measured how short and how long e
 | If no two clocks were within a second, nothing was trusted, and holds expired late by the outage, or never. | A time that most clocks are beyond has passed. | `holds_expire_though_no_two_clocks_agree` |
 | A leader whose wall clock was wrong, and whose monotonic clock ran at the wrong rate, kept its wrong trusted time. | It takes its peers' time if most clocks confirm that. | `holds_expire_though_both_clocks_...` |
 
-Of the 400 stories, 17 had short holds before, and 2 after: by 0.3 s, in the first 0.2 s after a freeze. A frozen shard that has heard no other node since cannot know that any time has passed, so that remains,
-as the second `known_bug_06_...`. [Bug 54](54-clocks-ahead-lengthen-holds.md) and [bug 55](55-holds-wait-for-most-nodes.md) are the price of the rule.
+Of the 400 stories, 17 had short holds before, and 2 after: by 0.3 s, in the first 0.2 s after a freeze. [Bug 54](54-clocks-ahead-lengthen-holds.md) and [bug 55](55-holds-wait-for-most-nodes.md) were the price of the rule.
 
 Eight bugs were planted in `clock.rs`, one for each of its main rules, and one in the checker. The unit tests caught each, and each of the fix's new unit tests failed at least once.
+
+## Polls and timers
+
+That left holds short in two cases: if every node that was up had restarted with its clock behind while most were down, and if a shard had been frozen with its clocks and had heard nobody else since.
+Such a shard cannot know the time, but it can measure a span. So the rule is now: **a hold expires by its date only if most of all clocks, asked after the request came, have confirmed that date. Any other hold gets a timer.**
+
+- A poll (`cluster/poll.rs`) has a question that each answer repeats, so neither a packet that waited nor a freeze can fool it.
+- A timer is replicated with its hold, and goes through snapshots, handoffs and backups. Leaders log its age (`leader/timers.rs`), and no date closes the hold meanwhile.
+- A later poll replaces the timer with a date, but only one within ten seconds of the first. A wrong majority could otherwise lengthen the hold by years, for good.
+- The age is the slower of the leader's monotonic clock and its peers' wall clocks, and a leap of the first is not counted.
+
+Two other designs were dropped. To give every hold a timer and confirm it afterwards saves the round trip, but a power cut in between would make it late with every clock right. To keep timers in the leader's memory needs no format, but
+loses them in the restart that puts the clocks right.
+
+**It cost** two messages and two commands in format 3, a round trip for each hold, and traffic between all nodes that open holds. Nothing could be deleted from `clock.rs`, since format 2 needs it all.
+
+**The tests** are the two `a_hold_is_whole_though_...` in `hold_clocks.rs` and those beside them, `rules/holds.rs` in the ledger, and the unit tests in `poll.rs`.
+
+**What is left.** In those two cases the *date* is still early: that of entries, and the `expires_at` in the answer. The shard sees just what it would with right clocks, when it must serve and has no other date to give.
+The hold outlasts that date, so no capture is lost. Before the upgrade to format 3 the hold itself is short, since the last release could not apply a timer. The tests are the three `known_bug_06_...`.
+
+**Polls and timers were tried** in 300 random stories on 3 to 9 nodes, with a minority of clocks that stepped, stood still or were wrong from a restart, many with the shard cut off. No hold was short, or closed before its date.
+The 29 that were long had all been opened while the shard was cut off from the rest, which is what is left of bugs 54 and 55.

@@ -18,6 +18,7 @@ because a node judged itself slower than its peers just as their equal losses en
 
 **What is left, and why no fix is possible.** Clocks that come back a minute behind after a cut of two minutes show the nodes exactly what right clocks show after a cut of one. In that second case
 a key that is a minute ahead must be refused, so in the first a right one is. Likewise a step back that lasts ten minutes cannot be told from the correction of clocks that were ahead.
+A timer, which saves a hold in the same case, does not help: the answer is due at once, and depends on nothing but the date. Nor does a poll, since every clock agrees. The refusal is not final, and the key is paid when its date comes.
 The test is `known_bug_33_...` in `crates/sim/tests/hold_clocks.rs`.
 
 **What was tried to break it.** A second reader found two holes. Both tests are in `hold_clocks.rs`, and failed before their fixes.

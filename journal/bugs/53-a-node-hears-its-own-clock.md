@@ -10,3 +10,6 @@ on their median crossed. Its own clock also counted twice towards a quorum. No r
 **The test.** `a_node_that_is_sent_its_own_packet_does_not_count_its_clock_twice`, in `crates/node/src/node/timekeeping.rs`.
 
 **What it cost.** Nothing.
+
+**What was tried to break it.** A second reader looked for other ways to more clocks than nodes, by reading, and found none. Only nodes of the census vote, once each, and a node is always in its own census, even when it is
+removed or released. A packet bears the name that its sender gave, so a relay or another spelling of an address makes no second voter. The rule on machines only widens the bounds. A poll counts its answers in the same way.

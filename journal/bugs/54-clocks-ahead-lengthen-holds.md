@@ -4,12 +4,17 @@
 
 **The cause.** It is the rule of [bug 6](06-holds-expire-early.md): a hold is dated by the latest that the time might be. Until a leader has heard most nodes, the clocks that it has heard may be the right ones.
 
-**What was fixed.** The doubt used to come back for as long as the clocks stayed wrong. It now ends once most nodes have been asked, at five a second.
+A node whose two clocks leapt ahead together did the same, for ten minutes if it led: that looks just like other machines whose clocks have stood still.
 
-**Why the rest is open.** To date by an earlier clock would shorten holds when the wrong clocks are behind, which loses a capture. To wait would stop the shard's payments for as long, and for good while half of the nodes are down.
-A hold that is too long can be released. The test is `known_bug_54_...` in `crates/sim/tests/hold_clocks.rs`.
+**The fix.** The leader asks. While the time is in doubt it dates nothing until a [poll](06-holds-expire-early.md#polls-and-timers) of all nodes has ended, and a poll that succeeds overrules the clocks that are ahead.
+It counts only if it was asked after the last step of any clock. An earlier fix, which renews the oldest reading in a dispute, stays for format 2.
 
-**What was tried to break it.** A third reader made both clocks of one node leap three hours ahead together, in 80 runs on 3 and 7 nodes. A hold of two hours from before the leap was always captured, so none expired early.
-But every run opened long holds: for under a second as a rule, and for ten minutes in the 6 runs in which that node led and kept its lead. The first comes from the rule for frozen machines in bug 6, and went away
-when that rule was taken out. The second did not. Both stay, since to the leader such a leap looks like other machines whose clocks have stood still, and then the earlier time would make holds short.
-The second `known_bug_54_...` shows the first.
+**The tests** are `a_minority_that_is_ahead_...`, `a_follower_whose_two_clocks_leap_...` and the two `nor_does_...` in `crates/sim/tests/hold_clocks.rs`.
+
+**What it cost.** When doubt begins, entries wait for a round trip, or once for half a second if the poll fails.
+
+**What was tried to break it.** A leader that had leapt dated an entry ahead when it had heard only one follower, since a tie goes to the trusted time. Peers that trust another time now put it in doubt too.
+
+**What is left.** If the clocks that answer hold no majority that agrees, entries are dated by the latest. Of two clocks that are an hour apart, with the third node down, either may be the right one. To wait would stop a shard that has its majority,
+and the earlier clock would date entries before they were sent whenever it is the wrong one. A hold must not close before the date that it was answered with, so it is long. Before format 3 there are no polls.
+The tests are the two `known_bug_54_...`.

@@ -5,10 +5,16 @@ Their leaders had no time in their logs. With one, holds are late by the outage.
 
 **The cause.** Since [bug 6](06-holds-expire-early.md), a node that starts trusts only a time that a peer has kept, or that most of all nodes confirm.
 
-**Why holds cannot expire on time.** Three nodes of seven that return after an hour, with the rest dead, see just what they would after a second, with clocks an hour ahead and the rest cut off. In the second case to expire a hold is
-a wrong answer. Forgetting silent nodes, or trusting the date of the shard's last entry, fails in that same case. A leader could wait out each hold's whole lifetime on its monotonic clock, but the ledger does not keep lifetimes,
-and holds would still be late.
+**The fix.** Such a leader closes holds by their [timers](06-holds-expire-early.md#polls-and-timers). A timer alone is not enough: if the clocks that are left are an hour ahead, the hold was answered with a date an hour late, and must keep it.
+The hold's key tells the two cases apart, since its caller's clock dated it. A hold closes once its lifetime has been counted, and both the nodes' clocks and its key's date plus its age have reached `expires_at`.
+So a hold that is opened with a fresh key expires on time, and one that seems due gets a timer, even if no log has a time. The simulator's operator no longer removes destroyed nodes.
+
+**The tests** are `holds_expire_on_time_after_a_restart_...` and the three after it, in `crates/sim/tests/hold_clocks.rs`.
+
+**What it cost.** A shard logs the ages of such holds, a thousand a second at most. If the caller's clock is ahead as well as every node's that is up, the hold lasts its lifetime, and reaches its date only by those clocks.
+
+**What is left, and why.** A hold from before the restart is late by up to the outage. Three nodes of seven that return after an hour, with the rest dead, see just what they would after a second, with clocks an hour ahead and the rest cut off.
+No monotonic clock ran meanwhile, and the hold's key is as old in both. In the second case to expire it is a wrong answer. The keys of *other* callers would tell, but then one caller's wrong clock could close everybody's holds.
+For the same reason a hold with a timer does not count an outage. In format 2 nothing is logged or timed, and no hold expires. The test is `known_bug_55_...`.
 
 **What an operator can do.** Start the other nodes, or remove them, which needs the first shard's majority. Captures and releases work meanwhile.
-
-**The tests** are `known_bug_55_...` and the two after it, in `crates/sim/tests/hold_clocks.rs`. The simulator's operator now removes destroyed nodes when they are half or more.

@@ -1217,6 +1217,9 @@ The old line was wrong. Of 20 seeds it failed under 8 on `c61c1d0`, and under 7 
 **A second reader found the first rightly changed, and the second looser, as it says.** The old probe's input now has a test of its own, which requires the opposite verdict. The removal excuses a little more than bug 55:
 it does not ask whether the survivors have restarted. It comes only after the faults, and does nothing to a hold that expires early.
 
+**The removal has since been taken out again**, now that such holds have timers. With that change, three expected failures in `hold_clocks.rs`, two of bug 54 and one of bug 55, became ordinary tests with the same bodies.
+The two of bug 6 assert a hold's date and not its life, so they still fail, under new names. One has a new message. Nobody else has checked this yet.
+
 ## The fuzzer follows the fixes of bugs 8 and 17
 
 `no_mutation_of_a_valid_input_panics` failed on its own seeds. Its second node could not join, since nothing said whose the archive is, and its resealing took the padding between two syncs

@@ -1,13 +1,14 @@
 //! Everything that can be written in a shard's log, and what applying it can give.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Absence, Account, AccountId, Amount, ArchiveMark, Collected, Currency, Delivery, FileId, Handoff, Instruction,
-    Mark, Marker, Original, Outcome, Parcel, Prefix, SetFrozen, Span, Stream, Transfer, TransferId, Watermark,
+    Mark, Marker, Original, Outcome, Parcel, Prefix, SetFrozen, Span, Stream, Timestamp, Transfer, TransferId,
+    Watermark,
 };
 
 /// Any command may be applied late, twice, or in the wrong group: it is then refused, and changes nothing.
@@ -51,6 +52,20 @@ pub enum Command {
     ExpireHolds(Vec<AccountId>),
     /// `Acknowledge`, with each number given as its distance from the one before, or from 0. Since format 2.
     AcknowledgeGaps { stream: Stream, gaps: Vec<u64> },
+    /// `PayWith`, for a hold that is opened while the time is in doubt. It gets a timer. Since format 3.
+    OpenTimedHold { instruction: Box<Instruction>, absence: Absence },
+    /// Says how much time has passed for each of these holds, if it is open. Since format 3.
+    TimeHolds(Vec<(AccountId, TransferId, Timing)>),
+}
+
+/// What a leader has found out about the time of one hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Timing {
+    /// It has been open for at least this long. A hold that has no timer gets one.
+    Aged(Duration),
+    /// Its lifetime is over by this date, so it needs no timer. It keeps its own date if that is later.
+    Dated(Timestamp),
+    Expired,
 }
 
 impl Command {
@@ -66,7 +81,9 @@ impl Command {
     pub fn transfer(&self) -> Option<Transfer> {
         match self {
             Command::Pay { transfer, .. } => Some(*transfer),
-            Command::PayWith { instruction, .. } => Some(instruction.transfer),
+            Command::PayWith { instruction, .. } | Command::OpenTimedHold { instruction, .. } => {
+                Some(instruction.transfer)
+            }
             _ => None,
         }
     }

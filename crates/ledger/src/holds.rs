@@ -6,12 +6,29 @@
 //!
 //! A closed hold leaves no trace but the outcome of its opening. That is enough: a duplicate of the opening finds that
 //! outcome, in memory or in the archive, and is only a replay.
+//!
+//! A hold expires by its date, unless it has a *timer*. That counts for how long the hold has surely been open, and only
+//! the leader's word closes such a hold.
+
+use std::time::Duration;
 
 use crate::{
-    AccountId, Applied, Fact, Hold, HoldTerm, Lifetime, Outcome, Refusal, Rejection, Terms, Transfer, TransferId,
+    Absence, AccountId, Applied, Fact, Findings, Hold, HoldTerm, Instruction, Lifetime, Outcome, Payee, Refusal,
+    Rejection, Terms, Timestamp, Timing, Transfer, TransferId,
     books::Books,
-    store::{Found, OpenHold, Restrictions, StoredAccount, StoredRecord},
+    store::{Found, OpenHold, Restrictions, StoredAccount, StoredRecord, Timer},
 };
+
+/// An open hold, with its timer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TimedHold {
+    pub account: AccountId,
+    pub id: TransferId,
+    pub expires: Timestamp,
+    /// None if it got its timer later, and so `expires` is known to cover its lifetime.
+    pub lifetime: Option<Lifetime>,
+    pub age: Duration,
+}
 
 /// Whether the payer may spend, or hold, this `total`.
 #[inline(always)]
@@ -50,11 +67,50 @@ impl Books<'_> {
     ) -> Outcome {
         let (current, expires) = (self.store.restrictions(payer), lifetime.end(self.at));
         let holds = [&current.holds[..], &[OpenHold { id: transfer.id, amount: transfer.amount, expires }]].concat();
-        let restrictions = Restrictions { holds, ..*current };
+        let restrictions = Restrictions { holds, timers: current.timers.clone(), ..*current };
         let mut editor = self.store.edit(payer.key);
         editor.restrict(payer, restrictions);
         editor.append_with(&StoredRecord::new(self.at, transfer, Fact::Held, 0), terms);
         Outcome::Held { expires }
+    }
+
+    pub(crate) fn open_timed_hold(&mut self, hold: &Instruction, absence: Absence) -> Result<Applied, Refusal> {
+        let Instruction { transfer, terms } = hold;
+        let applied = self.pay(*transfer, terms, Payee::Unchecked, absence, Findings::NONE)?;
+        if let Applied::Paid { outcome: Outcome::Held { .. }, replayed: false } = applied {
+            let timer = Timer { id: transfer.id, lifetime: terms.opens_hold(), age: Duration::ZERO };
+            self.change_restrictions(transfer.from, |restrictions| restrictions.timers.push(timer));
+        }
+        Ok(applied)
+    }
+
+    /// An account that is served elsewhere is left to its owner.
+    pub(crate) fn time_holds(&mut self, timings: &[(AccountId, TransferId, Timing)]) -> Result<Applied, Refusal> {
+        let served = self.served;
+        for &(account, id, timing) in timings.iter().filter(|(account, ..)| served.contains(account.key())) {
+            self.change_restrictions(account, |Restrictions { holds, timers, .. }| {
+                let Some(place) = holds.iter().position(|hold| hold.id == id) else { return };
+                let timer = timers.extract_if(.., |timer| timer.id == id).next();
+                match timing {
+                    Timing::Aged(age) => {
+                        let timer = timer.unwrap_or(Timer { id, lifetime: None, age });
+                        timers.push(Timer { age: timer.age.max(age), ..timer });
+                    }
+                    Timing::Dated(end) => holds[place].expires = holds[place].expires.max(end),
+                    Timing::Expired => _ = holds.remove(place),
+                }
+            });
+        }
+        Ok(Applied::Done)
+    }
+
+    fn change_restrictions(&mut self, account: AccountId, change: impl FnOnce(&mut Restrictions)) {
+        let Some(account) = self.store.find(account) else { return };
+        let mut restrictions = self.store.restrictions(&account).clone();
+        change(&mut restrictions);
+        if restrictions != *self.store.restrictions(&account) {
+            self.store.edit(account.key).restrict(&account, restrictions);
+        }
     }
 
     pub(crate) fn release_hold(&mut self, account: AccountId, id: TransferId) -> Result<Applied, Refusal> {
@@ -66,19 +122,22 @@ impl Books<'_> {
     pub(crate) fn expire_holds(&mut self, accounts: &[AccountId]) -> Result<Applied, Refusal> {
         let (served, now) = (self.served, self.at);
         for &account in accounts.iter().filter(|account| served.contains(account.key())) {
-            self.close_holds(account, |hold| hold.expires <= now);
+            self.change_restrictions(account, |Restrictions { holds, timers, .. }| {
+                holds.retain(|hold| hold.expires > now || timers.iter().any(|timer| timer.id == hold.id))
+            });
         }
         Ok(Applied::Done)
     }
 
     /// Says whether it closed any.
     pub(crate) fn close_holds(&mut self, account: AccountId, is_closed: impl Fn(&OpenHold) -> bool) -> bool {
-        let Some(account) = self.store.find(account) else { return false };
-        let mut restrictions = self.store.restrictions(&account).clone();
-        let closed = restrictions.holds.extract_if(.., |hold| is_closed(hold)).count();
-        if closed > 0 {
-            self.store.edit(account.key).restrict(&account, restrictions);
-        }
-        closed > 0
+        let mut has_closed = false;
+        self.change_restrictions(account, |Restrictions { holds, timers, .. }| {
+            for hold in holds.extract_if(.., |hold| is_closed(hold)) {
+                timers.retain(|timer| timer.id != hold.id);
+                has_closed = true;
+            }
+        });
+        has_closed
     }
 }

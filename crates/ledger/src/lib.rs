@@ -20,13 +20,14 @@ mod snapshot;
 mod store;
 
 pub use backup::{BACKUP_CUT_STRIDE, BackupCut, BackupSlice, Restored};
-pub use command::{Applied, Command, Findings, Payee, Refusal, Step};
+pub use command::{Applied, Command, Findings, Payee, Refusal, Step, Timing};
 pub use cut::{Cut, InFlight};
 pub use handoff::{Giving, Taking};
 pub use history::{
     Absence, ArchiveMark, Collected, Collecting, Contents, Excerpt, Fold, Forgetting, Link, Progress, Row, Rows,
     Search, Span, Wanted,
 };
+pub use holds::TimedHold;
 pub use outbox::Outbox;
 pub use refund::{Mark, Original};
 pub use secret::HashSecret;

@@ -4,9 +4,8 @@ use std::{collections::BTreeSet, time::Duration};
 
 use client::{Ask, Reply};
 use ledger::{Account, SetFrozen};
-use wire::{Intent, NodeRecord};
 
-use crate::{Failure, Party, World};
+use crate::{Failure, World};
 
 /// A hold that is due within this time is left to expire. The others are released.
 const EXPIRES_SOON: Duration = Duration::from_secs(5);
@@ -32,9 +31,6 @@ impl World {
         }
         self.settle()?;
 
-        if !holding.is_empty() {
-            self.remove_a_destroyed_half()?;
-        }
         let deadline = self.now() + EXPIRED_WITHIN;
         while let Some(account) = holding.first() {
             if self.now() > deadline {
@@ -44,25 +40,5 @@ impl World {
             holding = self.read_all(&holding)?.iter().filter(|it| it.held > 0).map(|it| it.id).collect();
         }
         Ok(())
-    }
-
-    /// While half of the nodes or machines are gone, the rest may be unable to tell that any time has passed (bug 55).
-    /// Then, and only then, the operator removes those that were destroyed, as the guide says.
-    fn remove_a_destroyed_half(&mut self) -> Result<(), Failure> {
-        if self.nodes().count() == self.shape().nodes {
-            return Ok(());
-        }
-        let call = self.ask(0, Ask::NodeRecords)?;
-        self.settle()?;
-        let Some((_, Reply::NodeRecords(Ok(records)))) = self.calls()[call].reply.clone() else { return Ok(()) };
-        let on = records.iter().filter(|record| record.intent.is_on());
-        let (up, gone): (Vec<_>, Vec<_>) = on.clone().partition(|it| self.is_running(Party::node_at(&it.addr)));
-        let machines = |records: &[&NodeRecord]| BTreeSet::from_iter(records.iter().map(|it| &it.machine)).len();
-        if up.len() <= gone.len() || 2 * machines(&up) <= machines(&Vec::from_iter(on)) {
-            for record in gone {
-                self.ask(0, Ask::Assign(record.addr.clone(), Intent::Removed))?;
-            }
-        }
-        self.settle()
     }
 }

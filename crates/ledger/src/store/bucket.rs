@@ -113,8 +113,7 @@ impl Bucket {
         let terms = terms.map(move |(at, terms)| (Part::Terms(at), Change::Terms(key, at, Box::new(terms.clone()))));
         let first = if let Part::Restrictions(id) = from { id } else { AccountId::from(0) };
         let restrictions = self.restricted.from(first).take_while(move |_| !matches!(from, Part::Outbox(..)));
-        let restrictions =
-            restrictions.map(|(id, it)| (Part::Restrictions(id), Change::Restrictions(id, Box::new(it.clone()))));
+        let restrictions = restrictions.map(|(id, it)| (Part::Restrictions(id), it.to_change(id)));
         let (reached, number) =
             if let Part::Outbox(stream, number) = from { (stream, number) } else { (Stream(key), 0) };
         let outboxes = self.outboxes.range(reached..).flat_map(move |(&stream, outbox)| {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Header, Restrictions, Store, StoredAccount, StoredRecord,
+    Header, Restrictions, Store, StoredAccount, StoredRecord, Timer,
     accounts::{MAX_DATE, MAX_NUMBER},
 };
 use crate::{AccountId, Amount, Currency, Invalid, Key, Link, Prefix, Receipt, Stream, Terms, Timestamp};
@@ -31,6 +31,8 @@ pub(super) enum Change {
     Acknowledged(Stream, u64),
     /// Drops everything under a prefix.
     Clear(Prefix),
+    /// `Restrictions`, with the timers of the account's holds. Since format 3.
+    TimedRestrictions(AccountId, Box<Restrictions>, Vec<Timer>),
 }
 
 impl Change {
@@ -38,7 +40,9 @@ impl Change {
         match *self {
             Change::Header(key, _) | Change::Dates(key, ..) | Change::Link(key, _) | Change::Unlink(key, _) => key,
             Change::Supply(currency, _) => AccountId::reserve(currency).key(),
-            Change::Account(StoredAccount { id, .. }) | Change::Restrictions(id, _) => id.key(),
+            Change::Account(StoredAccount { id, .. })
+            | Change::Restrictions(id, _)
+            | Change::TimedRestrictions(id, ..) => id.key(),
             Change::Record(_, ref record) => record.account().key(),
             Change::Terms(key, ..) => key,
             Change::Stream(stream, _) | Change::Receipt(stream, ..) | Change::Acknowledged(stream, _) => stream.0,
@@ -65,15 +69,21 @@ impl Store {
             },
             Change::Record(_, ref record) => _ = self.edit(key).append(record),
             Change::Terms(_, position, ref terms) => self.edit(key).set_terms(position, terms.clone()),
-            Change::Restrictions(id, ref restrictions) => {
-                let account = self.find(id).ok_or(Invalid("restrictions belong to no account"))?;
-                self.edit(key).restrict(&account, (**restrictions).clone());
+            Change::Restrictions(id, ref restrictions) => self.copy_restrictions(id, restrictions, &[])?,
+            Change::TimedRestrictions(id, ref restrictions, ref timers) => {
+                self.copy_restrictions(id, restrictions, timers)?
             }
             Change::Stream(_, last) => self.edit(key).set_last(last),
             Change::Receipt(_, receipt, ref terms) => self.edit(key).put_receipt(receipt, terms.clone()),
             Change::Acknowledged(_, number) => self.edit(key).acknowledge(number),
             Change::Clear(prefix) => self.clear(prefix),
         }
+        Ok(())
+    }
+
+    fn copy_restrictions(&mut self, id: AccountId, rest: &Restrictions, timers: &[Timer]) -> Result<(), Invalid> {
+        let account = self.find(id).ok_or(Invalid("restrictions belong to no account"))?;
+        self.edit(account.key).restrict(&account, Restrictions { timers: timers.to_vec(), ..rest.clone() });
         Ok(())
     }
 
@@ -89,8 +99,13 @@ impl Store {
             {
                 "a number is larger than any ledger makes"
             }
-            Change::Restrictions(_, ref restrictions) if !restrictions.is_possible() => {
+            Change::Restrictions(_, ref restrictions) | Change::TimedRestrictions(_, ref restrictions, _)
+                if !restrictions.is_possible() =>
+            {
                 "a number is larger than any ledger makes"
+            }
+            Change::TimedRestrictions(_, ref restrictions, ref timers) if !restrictions.may_have(timers) => {
+                "a timer belongs to no hold"
             }
             Change::Record(position, _) if position != held().end => "a history has no gaps",
             Change::Terms(_, position, _) if !held().contains(&position) => "terms belong to no record",

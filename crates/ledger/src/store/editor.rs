@@ -20,6 +20,7 @@ pub(crate) struct Editor<'a> {
     streams: &'a mut BTreeSet<Stream>,
     currencies: &'a mut BTreeSet<Currency>,
     expiries: &'a mut BTreeSet<(Timestamp, usize)>,
+    timed: &'a mut BTreeSet<(Key, AccountId)>,
     changed: &'a mut Option<Vec<(Place, Change)>>,
 }
 
@@ -28,9 +29,20 @@ impl Store {
     #[inline(always)]
     pub fn edit(&mut self, key: Key) -> Editor<'_> {
         let number = self.number(key);
-        let Store { secret, buckets, digests, counts, streams, currencies, expiries, changed, .. } = self;
+        let Store { secret, buckets, digests, counts, streams, currencies, expiries, timed, changed, .. } = self;
         let bucket = buckets[number].get_or_insert_with(|| Bucket::new(*secret));
-        Editor { key, number, bucket, digest: &mut digests[number], counts, streams, currencies, expiries, changed }
+        Editor {
+            key,
+            number,
+            bucket,
+            digest: &mut digests[number],
+            counts,
+            streams,
+            currencies,
+            expiries,
+            timed,
+            changed,
+        }
     }
 }
 
@@ -159,15 +171,23 @@ impl Editor<'_> {
     /// Replaces all of the account's restrictions.
     pub fn restrict(&mut self, account: &Found, restrictions: Restrictions) {
         let id = account.account.id;
-        self.note(Part::Restrictions(id), |_| Change::Restrictions(id, Box::new(restrictions.clone())));
+        self.note(Part::Restrictions(id), |_| restrictions.to_change(id));
+        if restrictions.timers.is_empty() {
+            self.timed.remove(&(account.key, id));
+        } else {
+            self.timed.insert((account.key, id));
+        }
         let (restricted, number) = (&mut self.bucket.restricted, self.number);
         if let Some(expiry) = restricted.first_expiry() {
             self.expiries.remove(&(expiry, number));
         }
         let new = (restrictions != Restrictions::default()).then_some(restrictions);
         replace(self.digest, None, new.as_ref().map(|new| (id, new)));
+        new.iter().flat_map(|new| &new.timers).for_each(|timer| replace(self.digest, None, Some((id, timer))));
         self.counts.restrictions -= restricted.weight;
-        replace(self.digest, restricted.replace(account, new).map(|old| (id, old)), None);
+        let old = restricted.replace(account, new);
+        old.iter().flat_map(|old| &old.timers).for_each(|timer| replace(self.digest, Some((id, timer)), None));
+        replace(self.digest, old.map(|old| (id, old)), None);
         self.counts.restrictions += restricted.weight;
         self.expiries.extend(restricted.first_expiry().map(|expiry| (expiry, number)));
     }

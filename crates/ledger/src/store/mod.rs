@@ -34,7 +34,7 @@ pub(crate) use self::{
     copier::{Batch, Copier},
     prefetch::PREFETCHED,
     record::StoredRecord,
-    restrictions::{OpenHold, Restrictions},
+    restrictions::{OpenHold, Restrictions, Timer},
 };
 use self::{bucket::Part, change::Change};
 pub use self::{garbage::Garbage, terms::max_records_of};
@@ -61,6 +61,8 @@ pub(crate) struct Store {
     currencies: BTreeSet<Currency>,
     /// The number of each bucket that has open holds, by its first expiry.
     expiries: BTreeSet<(Timestamp, usize)>,
+    /// The accounts that have holds with timers.
+    timed: BTreeSet<(Key, AccountId)>,
     counts: Counts,
     /// What has changed since the copiers were last told. None while there are no copiers.
     changed: Option<Vec<(Place, Change)>>,
@@ -103,6 +105,7 @@ impl Store {
             streams: BTreeSet::new(),
             currencies: BTreeSet::new(),
             expiries: BTreeSet::new(),
+            timed: BTreeSet::new(),
             counts: Counts::default(),
             changed: None,
             garbage: Garbage::default(),
@@ -207,6 +210,7 @@ impl Store {
         self.digests[numbers.clone()].fill(Wrapping(0));
         self.streams.retain(|stream| !prefix.contains(stream.0));
         self.expiries.retain(|(_, number)| !numbers.contains(number));
+        self.timed.retain(|&(key, _)| !prefix.contains(key));
         for bucket in self.buckets[numbers.clone()].iter_mut().filter_map(Option::take) {
             self.counts.accounts -= bucket.accounts.len() as u64;
             self.counts.receipts -= bucket.outboxes.values().map(|outbox| outbox.len() as u64).sum::<u64>();

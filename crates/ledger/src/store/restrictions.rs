@@ -5,14 +5,17 @@
 //!
 //! Two indexes, which are derived and never copied, find the holds that have expired: each bucket orders its accounts by
 //! their first expiry, and the store orders its buckets likewise. So dropping a prefix takes a step for each bucket, and
-//! none for each hold.
+//! none for each hold. Holds with timers are left out of those, and a third index finds them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Found, Store, StoredAccount, accounts::MAX_NUMBER, prefetch::fetch};
-use crate::{Account, AccountId, Amount, Hold, Prefix, Timestamp, TransferId};
+use super::{Change, Found, Store, StoredAccount, accounts::MAX_NUMBER, prefetch::fetch};
+use crate::{Account, AccountId, Amount, Hold, Lifetime, Prefix, TimedHold, Timestamp, TransferId};
 
 /// The default restricts nothing, and is not stored.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +25,17 @@ pub(crate) struct Restrictions {
     /// The nonce of the change that made this version, by which a retry of that change is recognised.
     pub nonce: u64,
     pub holds: Vec<OpenHold>,
+    /// Format 2 has none, so they are copied and digested beside the rest.
+    #[serde(skip)]
+    pub timers: Vec<Timer>,
+}
+
+/// See [`TimedHold`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Timer {
+    pub id: TransferId,
+    pub lifetime: Option<Lifetime>,
+    pub age: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +45,7 @@ pub(crate) struct OpenHold {
     pub expires: Timestamp,
 }
 
-static NONE: Restrictions = Restrictions { frozen: false, version: 0, nonce: 0, holds: Vec::new() };
+static NONE: Restrictions = Restrictions { frozen: false, version: 0, nonce: 0, holds: Vec::new(), timers: Vec::new() };
 
 impl Restrictions {
     pub fn held(&self) -> u64 {
@@ -42,19 +56,40 @@ impl Restrictions {
         self.holds.iter().find(|hold| hold.id == id)
     }
 
+    /// The holds that have no timer.
+    pub fn dated_holds(&self) -> impl Iterator<Item = &OpenHold> {
+        self.holds.iter().filter(|hold| self.timers.iter().all(|timer| timer.id != hold.id))
+    }
+
+    /// The change that gives a copy of the account these restrictions.
+    pub(super) fn to_change(&self, account: AccountId) -> Change {
+        let rest = Box::new(Restrictions { holds: self.holds.clone(), timers: Vec::new(), ..*self });
+        if self.timers.is_empty() {
+            Change::Restrictions(account, rest)
+        } else {
+            Change::TimedRestrictions(account, rest, self.timers.clone())
+        }
+    }
+
+    /// Whether a ledger could have given its holds these timers.
+    pub(super) fn may_have(&self, timers: &[Timer]) -> bool {
+        let has_timer = |hold: &&OpenHold| timers.iter().any(|timer| timer.id == hold.id);
+        self.holds.iter().filter(has_timer).count() == timers.len()
+    }
+
     /// Whether a ledger could have made it. One that comes in a copy is not trusted.
     pub(super) fn is_possible(&self) -> bool {
         self.version <= MAX_NUMBER && self.holds.len() <= Hold::MAX_OPEN
     }
 
     /// How many accounts it counts as in a node's memory, where each is allowed 96 bytes. It takes about that much itself,
-    /// and so does a first hold with its place among the expiries. Each further hold takes less.
+    /// and so does a first hold with its place among the expiries. Each further hold takes less, and a timer twice as much.
     fn weight(&self) -> u64 {
-        1 + self.holds.len() as u64
+        (1 + self.holds.len() + 2 * self.timers.len()) as u64
     }
 
     fn first_expiry(&self) -> Option<Timestamp> {
-        self.holds.iter().map(|hold| hold.expires).min()
+        self.dated_holds().map(|hold| hold.expires).min()
     }
 }
 
@@ -129,6 +164,19 @@ impl Store {
         let StoredAccount { id, currency, balance, sequence, .. } = account.account;
         let restrictions @ &Restrictions { frozen, version, .. } = self.restrictions(&account);
         Account { id, currency, balance, sequence, held: restrictions.held(), frozen, version }
+    }
+
+    /// The holds with timers under the prefix, from this account on.
+    pub fn timed_holds(&self, prefix: Prefix, from: Option<AccountId>) -> impl Iterator<Item = TimedHold> {
+        let first = from.map(|account| (account.key(), account)).unwrap_or((prefix.first(), AccountId::from(0)));
+        let accounts = self.timed.range(first..).take_while(move |(key, _)| *key <= prefix.last());
+        let served = accounts.filter(move |(key, _)| prefix.contains(*key));
+        served.filter_map(|&(_, account)| self.find(account)).flat_map(|found| {
+            let (account, restrictions) = (found.account.id, self.restrictions(&found));
+            restrictions.timers.iter().filter_map(move |&Timer { id, lifetime, age }| {
+                Some(TimedHold { account, id, expires: restrictions.hold(id)?.expires, lifetime, age })
+            })
+        })
     }
 
     /// The accounts under the prefix that have a hold which expires by `now`.

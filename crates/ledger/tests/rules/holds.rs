@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use ledger::*;
 
 use crate::support::*;
@@ -159,6 +161,76 @@ fn holds_move_with_their_accounts_at_any_moment_of_a_handoff_and_expire_only_the
         assert_eq!(receiver.with_expired_holds(after(60_000)).count(), 6);
         expire(&mut receiver);
         assert_eq!(held(&receiver), [0; 9]);
+    }
+}
+
+/// For a minute.
+fn timed_hold(shard: &mut Shard, id: u64, account: AccountId, amount: u64) {
+    let instruction = Box::new(opening(id, account, amount, 60));
+    shard.run(Command::OpenTimedHold { instruction, absence: Absence::default() }).unwrap();
+}
+
+fn time(shard: &mut Shard, account: AccountId, id: u64, timing: Timing) {
+    shard.run(Command::TimeHolds(vec![(account, key(id), timing)])).unwrap();
+}
+
+fn ages(shard: &Shard) -> Vec<u64> {
+    shard.timed_holds(None).map(|hold| hold.age.as_secs()).collect()
+}
+
+#[test]
+fn no_date_expires_a_hold_while_it_has_a_timer() {
+    let rider = under("", 0);
+    let mut shard = funded(&[rider]);
+    timed_hold(&mut shard, 1, rider, 10);
+    timed_hold(&mut shard, 2, rider, 20);
+    hold(&mut shard, 3, rider, 40);
+    let expire = |shard: &mut Shard, now| {
+        shard.apply(after(now), Command::ExpireHolds(vec![rider])).unwrap();
+        (funds(shard, rider).1, shard.with_expired_holds(after(now)).count())
+    };
+    assert_eq!(expire(&mut shard, 900_000), (30, 0));
+    time(&mut shard, rider, 1, Timing::Dated(after(70_000)));
+    time(&mut shard, rider, 2, Timing::Dated(after(50_000)));
+    assert_eq!([59_999, 60_000, 69_999, 70_000].map(|now| expire(&mut shard, now).0), [30, 10, 10, 0]);
+}
+
+#[test]
+fn a_timer_never_runs_back_and_ends_with_its_hold() {
+    let rider = under("", 0);
+    let mut shard = funded(&[rider]);
+    (1..=2).for_each(|id| timed_hold(&mut shard, id, rider, 10));
+    hold(&mut shard, 3, rider, 10);
+    let before = shard.digest();
+    [(1, 9), (1, 5), (4, 5)]
+        .into_iter()
+        .for_each(|(id, age)| time(&mut shard, rider, id, Timing::Aged(Duration::from_secs(age))));
+    assert_ne!(shard.digest(), before);
+    (1..=3).for_each(|replay| timed_hold(&mut shard, replay, rider, 10));
+    assert_eq!(ages(&shard), [0, 9]);
+    time(&mut shard, rider, 1, Timing::Expired);
+    shard.run(Command::ReleaseHold { account: rider, id: key(2) }).unwrap();
+    assert_eq!((ages(&shard), funds(&shard, rider).1), (vec![], 10));
+}
+
+#[test]
+fn timers_move_with_their_accounts_at_any_moment_of_a_handoff() {
+    let riders: Vec<_> = (0..6).map(|nth| under("11", nth)).collect();
+    for parcels in 0..30 {
+        let mut giver = funded(&riders);
+        riders[..4].iter().for_each(|&rider| timed_hold(&mut giver, 1, rider, 10));
+        let (_, mut receiver) = begin_split(&mut giver, 2);
+        (0..parcels).for_each(|_| _ = giver.pack(2));
+        time(&mut giver, riders[0], 1, Timing::Aged(Duration::from_secs(7)));
+        time(&mut giver, riders[1], 1, Timing::Dated(NOW));
+        timed_hold(&mut giver, 1, riders[5], 10);
+        finish(&mut giver, &mut receiver);
+
+        let sealed = giver.digest();
+        time(&mut giver, riders[0], 1, Timing::Expired);
+        assert_eq!((giver.digest(), ages(&giver)), (sealed, vec![]));
+        assert_eq!((ages(&receiver).len(), ages(&receiver).iter().sum()), (4, 7));
+        assert_eq!(Vec::from_iter(receiver.expired_holds(after(60_000))), [(riders[1], key(1))]);
     }
 }
 

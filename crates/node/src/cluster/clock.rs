@@ -11,6 +11,9 @@
 //! One bad time server can step most clocks at once, so even their step must last ten minutes. A node that starts inherits
 //! the trusted time from its peers, and its log says what time it was at least.
 //!
+//! Packets that come unasked cannot tell a clock that has leapt ahead from others that have stood still. So while the time
+//! is *in doubt*, the node dates nothing until it has [polled](super::poll) every node, or that has failed.
+//!
 //! Every clock is held as its *origin*: what it would have read when this run's `elapsed` was zero.
 
 use std::{
@@ -22,6 +25,7 @@ use std::{
 use ledger::Timestamp;
 use wire::Addr;
 
+use super::poll::{POLL_TIMEOUT, Polls};
 use crate::Now;
 
 /// Clocks that differ by no more than this agree. A larger change between two readings is a step.
@@ -70,6 +74,15 @@ impl Census<'_> {
     fn confirms(&self, votes: &[Vote], origin: Timestamp) -> bool {
         self.deciding(votes.iter().filter(|vote| agree(vote.0, origin))).is_some()
     }
+
+    /// The earliest time that most nodes have not passed, if most agree with it.
+    pub fn agreed(&self, own: Timestamp, others: &BTreeMap<Addr, Timestamp>) -> Option<Timestamp> {
+        let others = others.iter().filter(|(node, _)| self.nodes.contains(*node));
+        let mut votes = Vec::from_iter(others.map(|(node, &time)| (time, (self.machine_of)(node))));
+        votes.push((own, Some(self.own_machine.clone())));
+        votes.sort_unstable_by_key(|vote| vote.0);
+        self.deciding(votes.iter()).filter(|&time| self.confirms(&votes, time))
+    }
 }
 
 pub(crate) struct ClusterClock {
@@ -101,6 +114,12 @@ pub(crate) struct ClusterClock {
     /// Whether the last review heard a quorum, and the node has not been paused nor its clock stepped since.
     is_current: bool,
     is_disputed: bool,
+    is_in_doubt: bool,
+    pub polls: Polls,
+    /// The first poll that was asked after the last step of any clock, or will be.
+    fresh_poll: u64,
+    /// Since when entries have waited for a poll.
+    waits_since: Option<Duration>,
 }
 
 /// What a node's latest packet said.
@@ -139,6 +158,10 @@ impl ClusterClock {
             own_at_review: own,
             is_current: false,
             is_disputed: true,
+            is_in_doubt: true,
+            polls: Polls::default(),
+            fresh_poll: 0,
+            waits_since: None,
         }
     }
 
@@ -161,6 +184,9 @@ impl ClusterClock {
             let (wall, trusted) = (wall.minus(heard), trusted.map(|time| time.minus(heard)));
             let before = self.readings.insert(node, Reading { wall, trusted, heard, own });
             has_news |= !self.is_current || before.is_none_or(|before| !agree(before.wall, wall));
+        }
+        if has_news {
+            self.fresh_poll = self.polls.next();
         }
         has_news
     }
@@ -224,7 +250,12 @@ impl ClusterClock {
         let is_sure = |reading: &&Reading| reading.trusted.is_some_and(|time| agree(time, reading.wall));
         let ran_on = recent.iter().filter(is_sure).map(|reading| reading.wall).max();
         let others = [Some(at_most), is_own_backed.then_some(own), until_trusted, ran_on];
-        self.latest = others.into_iter().flatten().fold(latest, Timestamp::max);
+        let unpolled = others.into_iter().flatten().fold(latest, Timestamp::max);
+        // A poll overrules a few clocks that are far ahead, but not the time that the node has kept.
+        self.latest = match self.polled().filter(|&polled| polled.plus(TOLERANCE) < unpolled) {
+            Some(polled) => trusted.max(self.logged).into_iter().fold(latest.max(polled), Timestamp::max),
+            None => unpolled,
+        };
         self.earliest = match self.trusted {
             // A time that was believed only briefly, as before a time server had answered, is as likely to be the wrong one.
             Some(Trusted { since, .. })
@@ -244,6 +275,30 @@ impl ClusterClock {
         let agreed = trusted.or(is_confirmed.then_some(median)).filter(|_| !self.is_before_the_log(median));
         let mut heard = self.readings.values().map(|reading| reading.wall).chain([own]);
         self.is_disputed = agreed.is_none_or(|time| heard.any(|wall| !agree(wall, time)));
+        let mut rivals = [median, unpolled].into_iter().chain(inherited);
+        self.is_in_doubt = agreed.is_none_or(|time| rivals.any(|rival| !agree(rival, time)));
+        self.waits_since = self.waits_since.filter(|_| self.is_in_doubt && self.polled().is_none());
+    }
+
+    /// The origin that a recent poll has found, unless a clock has stepped since it was asked.
+    fn polled(&self) -> Option<Timestamp> {
+        let verdict =
+            self.polls.verdict_since(self.fresh_poll).filter(|it| self.read_at < it.asked + READING_TIMEOUT)?;
+        Some(verdict.time.minus(verdict.asked))
+    }
+
+    /// Whether an entry must wait for a poll before it is dated. In one spell of doubt, entries wait for failing polls only once.
+    pub fn awaits_poll(&mut self, elapsed: Duration) -> bool {
+        if !self.is_in_doubt {
+            return false;
+        }
+        match self.polls.verdict_since(self.fresh_poll) {
+            Some(verdict) if elapsed < verdict.asked + TOLERANCE => {}
+            Some(_) => self.polls.want(self.polls.next()),
+            None if self.polls.has_ended(self.fresh_poll) => self.polls.want(self.polls.next()),
+            None => self.polls.want(self.fresh_poll),
+        }
+        self.polled().is_none() && elapsed < *self.waits_since.get_or_insert(elapsed) + POLL_TIMEOUT
     }
 
     fn votes(&self, census: &Census, origin: impl Fn(&Reading) -> Option<Timestamp>) -> Vec<Vote> {
@@ -315,6 +370,17 @@ impl ClusterClock {
     /// was off, and to refuse every fresh id is worse than to admit one that is early.
     pub fn is_in_the_future(&self, date: Timestamp, elapsed: Duration) -> bool {
         date > self.latest.plus(elapsed) && !self.is_before_the_log(self.median())
+    }
+
+    /// Whether it has no time to go by, or its clocks allow a very different one.
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt || !self.is_current
+    }
+
+    /// What the clocks that it hears say, if they have held still and yet it can trust no time.
+    pub fn untrusted_time(&self, elapsed: Duration) -> Option<Timestamp> {
+        let is_steady = self.is_current && self.read_at - self.steady_since >= TRUST_FIRST_AFTER;
+        (is_steady && self.trusted.is_none() && self.is_in_doubt).then(|| self.time(elapsed))
     }
 
     /// Whether the node should hear more of the cluster's clocks than it does anyway.

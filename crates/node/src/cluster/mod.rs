@@ -6,4 +6,5 @@ pub(crate) mod join;
 pub(crate) mod nodes;
 pub(crate) mod overlay;
 pub(crate) mod peers;
+pub(crate) mod poll;
 pub(crate) mod tokens;

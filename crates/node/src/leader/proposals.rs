@@ -7,6 +7,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use ledger::{AccountId, Collected, Command, Timestamp};
+use wire::Format;
 
 use crate::{
     context::{Context, PendingRequest},
@@ -35,6 +36,8 @@ pub(super) enum Waiter {
     Compare,
     /// `Expiry` has one command outstanding at most.
     Expiry,
+    /// So has `Timers`.
+    Timers,
     Nobody,
 }
 
@@ -54,6 +57,8 @@ pub(super) struct Proposals {
     reads: Vec<(AccountId, PendingRequest)>,
     /// Accounts with holds that were due by that time.
     expired: Option<(Vec<AccountId>, Timestamp)>,
+    /// The queued commands must be dated no earlier than this.
+    not_before: Timestamp,
     /// The earliest deadline of any queued command or read. None if nothing is queued.
     due: Option<Duration>,
     in_flight: VecDeque<Proposal>,
@@ -98,6 +103,10 @@ impl Proposals {
         self.len += 1;
     }
 
+    pub fn date_no_earlier_than(&mut self, time: Timestamp) {
+        self.not_before = self.not_before.max(time);
+    }
+
     /// This leader's own steps that are not applied yet.
     pub fn own_steps(&self) -> u64 {
         self.own_steps
@@ -126,6 +135,9 @@ impl Proposals {
             self.in_flight.push_back(Proposal { index, proposed, waiters, reads: Vec::new() });
         }
         let (Some(due), Some(at)) = (self.due, cx.clock.latest_time(cx.env.now)) else { return };
+        if cx.env.format >= Format::REPAIRS && cx.clock.awaits_poll(cx.env.now) {
+            return;
+        }
         let is_held_back = limit == 0 && self.steps.is_empty() && self.reads.is_empty();
         if is_held_back || self.in_flight.len() >= MAX_IN_FLIGHT || !group.consensus.can_propose() {
             return;
@@ -157,13 +169,14 @@ impl Proposals {
                 Command::Archived(_, Collected { spans, .. }) | Command::Forget(spans) => {
                     spans.iter().map(|span| (span.end - span.start) as usize).sum()
                 }
+                Command::TimeHolds(timings) => timings.len(),
                 Command::Cut(_) | Command::Handoff(_) => 0,
                 _ => 1,
             };
             commands.push(command);
             waiters.push(waiter);
         }
-        let index = group.consensus.propose(encode(&Batch { at, commands }));
+        let index = group.consensus.propose(encode(&Batch { at: at.max(self.not_before), commands }));
         self.in_flight.push_back(Proposal {
             index,
             proposed: cx.env.now,
@@ -173,7 +186,7 @@ impl Proposals {
         self.copy.spend(work as u64 * CHANGES_PER_COMMAND);
         cx.batch_timer.record_proposal(cx.env.now);
         if self.commands.is_empty() && self.steps.is_empty() {
-            self.due = None;
+            (self.due, self.not_before) = (None, Timestamp::default());
         } else {
             cx.env.wake_by(cx.env.now);
         }

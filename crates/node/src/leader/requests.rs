@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// A new id that is dated further ahead is refused. Once it was forgotten, fresh ids of its date would need the archive.
-const FUTURE_TOLERANCE: Duration = Duration::from_secs(10);
+pub(super) const FUTURE_TOLERANCE: Duration = Duration::from_secs(10);
 
 /// An audit is sent a list of a cut's receipts up to the outbox's limit divided by this, which is about a megabyte.
 const LISTED_SHARE: u64 = 60;
@@ -57,6 +57,9 @@ impl Leader {
             Op::PayWith(instruction) => {
                 match self.reason_to_defer(instruction.transfer, &instruction.terms, request.absence, group, cx) {
                     Some(reason) => Err(Answer::Retry(reason)),
+                    None if instruction.terms.opens_hold().is_some() && cx.env.format >= Format::REPAIRS => {
+                        return self.openings.push(request, shard, &mut self.proposals, cx);
+                    }
                     None => Ok(Command::PayWith {
                         instruction: instruction.clone(),
                         payee: request.checked.unwrap_or(Payee::Unchecked),
@@ -179,6 +182,7 @@ impl Leader {
             match waiter {
                 Waiter::Mark => self.archiving.write_marked_file(&mut self.rollback, &group.shard, &mut cx.env),
                 Waiter::Expiry => self.expiry.applied(),
+                Waiter::Timers => self.timers.applied(),
                 Waiter::Compare => self.rollback.compared(),
                 _ => self.archiving.applied(&waiter),
             }

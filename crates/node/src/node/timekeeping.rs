@@ -3,25 +3,62 @@
 
 use std::time::Duration;
 
+use ledger::Timestamp;
 use wire::{Addr, Format, PeerMessage};
 
-use crate::{Node, cluster::clock::Census, env::wal::Record};
+use crate::{
+    Node, Now,
+    cluster::clock::{Census, ClusterClock},
+    env::wal::Record,
+};
 
 /// The longest between two records of the trusted time. It is as much as a key may be ahead anyway.
 pub(super) const RECORD_INTERVAL: Duration = Duration::from_secs(10);
 
+/// A node's answer to a poll. Either of its two times may be the right one, so it is the later.
+pub(super) fn vote(wall: Timestamp, trusted: Option<Timestamp>) -> Timestamp {
+    trusted.map_or(wall, |trusted| trusted.max(wall))
+}
+
 impl Node {
-    pub(super) fn review_clock(&mut self) {
+    /// Runs first in a turn.
+    pub(super) fn read_clock(&mut self, now: Now) {
+        let has_news = self.cx.clock.read(now);
+        self.with_census(|clock, census| {
+            if clock.polls.count(census, now.elapsed) || has_news {
+                clock.review(census);
+            }
+        });
+    }
+
+    fn with_census(&mut self, act: impl FnOnce(&mut ClusterClock, &Census)) {
         let cx = &mut self.cx;
         let quorum = cx.env.cluster_config.map_or(usize::MAX, |cluster| usize::from(cluster.replicas) / 2 + 1);
         let (hints, own_machine) = (&cx.hints, cx.env.config.machine.clone());
         let machine_of = &|node: &Addr| Some(hints.node_records().get(node)?.machine.clone());
-        cx.clock.review(&Census { nodes: hints.nodes(), machines: hints.machines(), own_machine, machine_of, quorum });
+        act(
+            &mut cx.clock,
+            &Census { nodes: hints.nodes(), machines: hints.machines(), own_machine, machine_of, quorum },
+        );
+    }
+
+    /// Runs after the leaders have had their turn, and begins a poll if one of them wants it.
+    pub(super) fn poll_clocks(&mut self, now: Now) {
+        let (clock, env, nodes) = (&mut self.cx.clock, &mut self.cx.env, self.cx.hints.nodes());
+        if clock.polls.due().is_some_and(|due| env.is_due(due)) {
+            let question = ledger::digest(&(env.config.entropy, clock.polls.next()));
+            clock.polls.begin(question, vote(now.wall, clock.trusted_time(now.elapsed)), nodes.len(), now.elapsed);
+            for node in nodes.iter().filter(|node| **node != env.config.addr) {
+                env.output.send(node, PeerMessage::WhatTime(question));
+            }
+            // Its own answer may be a majority.
+            env.wake_by(env.now);
+        }
     }
 
     /// Runs once in each round of gossip.
     pub(super) fn keep_time(&mut self) {
-        self.review_clock();
+        self.with_census(ClusterClock::review);
         let (clock, env) = (&self.cx.clock, &mut self.cx.env);
         if clock.is_disputed() {
             let unheard = self.cx.hints.nodes().iter().filter(|it| **it != env.config.addr && !clock.has_heard(it));

@@ -9,6 +9,7 @@ use crate::Failure;
 fn since(message: &PeerMessage) -> Format {
     let own = match message {
         PeerMessage::Absent { .. } | PeerMessage::Fenced | PeerMessage::RaftWithBoots(..) => Format::REPAIRS,
+        PeerMessage::WhatTime(_) | PeerMessage::ThisTime(_) => Format::REPAIRS,
         PeerMessage::Response(Response { answer: Answer::Backlog { .. }, .. }) => Format::REPAIRS,
         PeerMessage::Request(Request { op: Op::EditPolicy(_) | Op::EditPolicyIf(..), .. }) => Format::REPAIRS,
         PeerMessage::Request(Request { op: Op::Peer(PeerOp::CheckedImport { .. }), .. }) => Format::REPAIRS,
@@ -20,6 +21,7 @@ fn since(message: &PeerMessage) -> Format {
     });
     let since = |command| match command {
         Command::AcknowledgeGaps { .. } => Format::ACKNOWLEDGED_GAPS,
+        Command::OpenTimedHold { .. } | Command::TimeHolds(_) => Format::REPAIRS,
         _ => Format::FIRST,
     };
     commands.map(since).fold(own, Format::max)
