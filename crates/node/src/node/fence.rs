@@ -78,8 +78,8 @@ mod tests {
         testing::start(testing::config("n1"), recovery).unwrap()
     }
 
-    /// Runs the node for five seconds, with no sync. Returns when it last told of the fence, and whether it stopped.
-    fn run(node: &mut Node) -> (Duration, bool) {
+    /// Runs the node for five seconds, on a disk that syncs at once or never. Returns when it last told of the fence, and whether it stopped.
+    fn run(node: &mut Node, syncs: bool) -> (Duration, bool) {
         let mut told = Duration::ZERO;
         for elapsed in (0..500).map(|tick| Duration::from_millis(10 * tick)) {
             for effect in node.turn(Now { elapsed, ..Now::default() }) {
@@ -90,24 +90,25 @@ mod tests {
                     effect => panic!("a fenced node did more than tell: {effect:?}"),
                 }
             }
+            node.handle(Now { elapsed, ..Now::default() }, Event::Logged(syncs.into()));
         }
         (told, false)
     }
 
     #[test]
     fn a_node_that_sees_the_fence_repeats_that_and_stops_once_it_is_synced() {
-        let mut node = start(false);
-        node.handle(Now::default(), Event::Archive(ArchiveResult::Fenced));
-        let (told, has_stopped) = run(&mut node);
-        assert!(told > Duration::from_secs(2) && !has_stopped);
-        let later = Now { elapsed: Duration::from_secs(5), ..Now::default() };
-        node.handle(later, Event::Logged(1));
-        assert!(node.turn(later).any(|effect| matches!(effect, Effect::Stop(_))));
+        for syncs in [false, true] {
+            let mut node = start(false);
+            node.handle(Now::default(), Event::Archive(ArchiveResult::Fenced));
+            let (told, has_stopped) = run(&mut node, syncs);
+            assert!(told > Duration::from_secs(2));
+            assert_eq!(has_stopped, syncs);
+        }
     }
 
     #[test]
     fn a_node_that_finds_the_fence_in_its_log_tells_the_others_again() {
-        let (told, has_stopped) = run(&mut start(true));
+        let (told, has_stopped) = run(&mut start(true), false);
         assert!(told > Duration::from_secs(2) && has_stopped);
     }
 }
