@@ -22,7 +22,8 @@ pub struct Node {
     pub status: Option<NodeStatus>,
     /// The replicas that it holds, or that shards still expect it to hold.
     pub replicas: usize,
-    /// It did not answer, and some shard's nodes are not known. So it may hold replicas that are not counted.
+    /// It did not answer, and some shard's nodes are not known, as those of a sealed split's receiver are not. So it may
+    /// hold replicas that are not counted.
     pub may_hold_more: bool,
 }
 
@@ -46,7 +47,7 @@ impl Node {
         let members = routes.spans().flat_map(|(_, route)| route.roster.members());
         let counted_on = members.filter(|member| member.addr == record.addr).count();
         let replicas = status.as_ref().map_or(0, |status| status.replicas.len()).max(counted_on);
-        Node { may_hold_more: status.is_none() && !routes.covers_every_key(), record, status, replicas }
+        Node { may_hold_more: status.is_none() && !routes.is_complete(), record, status, replicas }
     }
 
     /// What the node is doing.
@@ -101,7 +102,7 @@ impl Client {
         if intent == Intent::Removed && node.status.is_some() {
             return Err(Error::Conflict(format!("{} is running; drain it and stop it first", node.record.name)));
         }
-        if intent == Intent::Removed && !self.known_shards(self.timeout).await?.covers_every_key() {
+        if intent == Intent::Removed && !self.known_shards(self.timeout).await?.is_complete() {
             let name = &node.record.name;
             return Err(Error::Conflict(format!(
                 "{name} may hold a shard whose nodes are not known; see `pennyrail status`"

@@ -6,7 +6,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 use wire::{Condition, Intent, NodeRecord, NodeStatus, Role};
 
-use crate::{Shard, ShardState, Survey};
+use crate::{Shard, Survey};
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
 #[schema(as = NodeStatus)]
@@ -58,7 +58,7 @@ pub enum NodeState {
 pub(crate) fn nodes(survey: &Survey, shards: &[Shard]) -> Vec<Node> {
     let mut votes = HashMap::<&str, usize>::new();
     shards.iter().flat_map(|shard| &shard.replicas).for_each(|name| *votes.entry(name).or_default() += 1);
-    let are_all_placed = shards.iter().all(|shard| shard.state != ShardState::Unknown);
+    let are_all_placed = shards.iter().all(|shard| shard.is_placed);
     let node = |node_record: &NodeRecord| {
         let votes = *votes.get(&*node_record.name).unwrap_or(&0);
         Node::new(node_record, survey.statuses.get(&node_record.addr), votes, are_all_placed)

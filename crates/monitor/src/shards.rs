@@ -31,6 +31,9 @@ pub struct Shard {
     pub receipts: u64,
     /// Records of history that are not archived yet.
     pub unarchived: u64,
+    /// Whether `replicas` names the nodes that these keys need. Those of a sealed split's receiver are not known.
+    #[serde(skip)]
+    pub is_placed: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, ToSchema)]
@@ -143,6 +146,7 @@ impl Shard {
             ops: latest.map_or(0, |replica| replica.ops),
             receipts: latest.map_or(0, |replica| replica.receipts),
             unarchived: latest.map_or(0, |replica| replica.unarchived),
+            is_placed: prefix == route.marker.prefix,
         }
     }
 }

@@ -1,13 +1,17 @@
 //! One shard of two is out, and the other must not suffer for it (isolation of failures, promise 9).
 
 use std::{
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread,
     time::{Duration, Instant},
 };
 
 use client::{Credentials, Wait};
-use ledger::{AccountId, Transfer};
+use ledger::{AccountId, Prefix, Transfer};
+use wire::{Failpoint, Route, Stage};
 
 use crate::harness::{Bench, TEST_TIMEOUT, assert_fails, currency, eventually, top_up};
 
@@ -180,4 +184,30 @@ fn an_absent_node_of_a_lost_shard_is_not_called_empty() {
     pair.wait_until_ready();
     let name = &pair.bench.cluster.nodes[pair.doomed[0]].name;
     assert_fails(&pair.run(&["drain", name]), "may hold a shard whose nodes are not known");
+}
+
+/// No route leads to a split's receiver until it serves, and after the seal no other group can take its keys.
+#[test]
+fn an_absent_node_of_a_sealed_splits_receiver_is_not_disowned() {
+    let mut bench = Bench::start(6);
+    let hold = |bench: &Bench, holds: &[Failpoint]| {
+        bench.cluster.nodes.iter().for_each(|node| node.remote().set_holds(holds).unwrap())
+    };
+    let giver = bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap().remove(0);
+    let is_giver = |addr| giver.roster.voters.iter().any(|voter| voter.addr == addr);
+    let (givers, others): (Vec<_>, Vec<_>) = (0..6).partition(|&node| is_giver(bench.cluster.nodes[node].addr.clone()));
+    hold(&bench, &[Failpoint { prefix: Prefix::ROOT, stage: Stage::Sealed }]);
+    eventually(|| bench.runtime.block_on(bench.client.split(Prefix::ROOT)).ok());
+    let seed = bench.cluster.nodes[givers[0]].addr.clone();
+    let has_sealed = |routes: Vec<Arc<Route>>| routes.iter().any(|route| route.marker.prefix != Prefix::ROOT);
+    eventually(|| bench.runtime.block_on(bench.client.routes(Some(seed.clone()))).is_ok_and(has_sealed).then_some(()));
+    let holds_one = |&&node: &&usize| !bench.cluster.nodes[node].remote().status().unwrap().replicas.is_empty();
+    let name = bench.cluster.nodes[*eventually(|| others.iter().find(holds_one))].name.clone();
+    others.iter().for_each(|&node| bench.cluster.nodes[node].kill());
+
+    let run = |args: &[&str]| bench.run(args.iter().chain(&["--node", seed.as_str(), "--timeout", "2s"]));
+    let status = String::from_utf8(run(&["status"]).stdout).unwrap();
+    assert!(status.contains("No answer from") && !status.contains("No shard counts on such a node"), "{status}");
+    assert_fails(&run(&["drain", &name]), "may hold a shard whose nodes are not known");
+    assert_fails(&run(&["remove", &name]), "may hold a shard whose nodes are not known");
 }
