@@ -72,9 +72,12 @@ pub(crate) fn shards(survey: &Survey) -> Vec<Shard> {
     }
 
     let wanted = survey.cluster_config().map_or(0, |cluster_config| cluster_config.replicas.into());
+    // A roster keeps the name that a node had when its replica was made.
+    let names = HashMap::<_, _>::from_iter(survey.node_records.iter().map(|record| (&record.addr, &record.name)));
+    let name = |member: &Member| names.get(&member.addr).copied().unwrap_or(&member.name).to_string();
     let shard = |prefix: Prefix, route: &Route| {
         let replicas = groups.get(&route.marker.group).map_or(&[][..], Vec::as_slice);
-        Shard::new(prefix, route, replicas, wanted, survey)
+        Shard::new(prefix, route, replicas, wanted, survey, &name)
     };
     let (mut shards, mut left) = (Vec::new(), vec![Prefix::ROOT]);
     let mut spans = routes.spans().peekable();
@@ -91,7 +94,14 @@ pub(crate) fn shards(survey: &Survey) -> Vec<Shard> {
 }
 
 impl Shard {
-    fn new(prefix: Prefix, route: &Route, replicas: &[&ReplicaStatus], wanted: usize, survey: &Survey) -> Shard {
+    fn new(
+        prefix: Prefix,
+        route: &Route,
+        replicas: &[&ReplicaStatus],
+        wanted: usize,
+        survey: &Survey,
+        name: &impl Fn(&Member) -> String,
+    ) -> Shard {
         let voters = &route.roster.voters;
         let leaders = replicas.iter().filter(|replica| replica.role == Role::Leader);
         let leader = leaders.max_by_key(|leader| leader.term);
@@ -103,7 +113,7 @@ impl Shard {
             survey.has_its_disk(voter) != Some(true)
                 || leader.is_some_and(|leader| leader.missing.contains(&voter.replica) || is_unvouched(voter))
         };
-        let missing: Vec<_> = voters.iter().filter(is_missing).map(|voter| voter.name.to_string()).collect();
+        let missing: Vec<_> = voters.iter().filter(is_missing).map(name).collect();
         let wiped = voters.iter().filter(|voter| survey.has_its_disk(voter) == Some(false));
         let found = voters.len() - missing.len();
         let votes = |replica: &&&ReplicaStatus| voters.iter().any(|voter| voter.replica == replica.replica);
@@ -138,10 +148,10 @@ impl Shard {
             prefix: prefix.to_string(),
             epoch: route.marker.epoch.0,
             state,
-            leader: leader.and_then(|leader| leader.roster.member(leader.replica)).map(|own| own.name.to_string()),
-            replicas: voters.iter().map(|voter| voter.name.to_string()).collect(),
+            leader: leader.and_then(|leader| leader.roster.member(leader.replica)).map(name),
+            replicas: voters.iter().map(name).collect(),
             missing,
-            wiped: wiped.map(|voter| voter.name.to_string()).collect(),
+            wiped: wiped.map(name).collect(),
             accounts: latest.map_or(0, |replica| replica.accounts),
             ops: latest.map_or(0, |replica| replica.ops),
             receipts: latest.map_or(0, |replica| replica.receipts),

@@ -406,3 +406,18 @@ fn it_warns_while_one_machine_holds_two_copies() {
     relabel(&mut bench, "n2");
     expect(&bench, &[]);
 }
+
+#[test]
+fn a_dead_voter_that_had_been_renamed_is_not_taken_for_a_spare_node() {
+    let mut bench = Bench::start(3);
+    let node = &mut bench.cluster.nodes[0];
+    node.kill();
+    let at = node.command.iter().position(|word| word == "--name").unwrap();
+    node.command[at + 1] = "renamed".into();
+    node.start().unwrap();
+    let knows = |node: usize| get(&bench, node, "/v1/nodes").contains("renamed");
+    eventually(|| (knows(1) && knows(2)).then_some(()));
+    bench.cluster.nodes[0].kill();
+    let ill = expect(&bench, &["node_dead", "short_of_replicas"]);
+    assert_eq!(ill["shards"][0]["missing"], json!(["renamed"]));
+}

@@ -1,0 +1,11 @@
+# 69. Status took a dead voter for a spare node, if it had been renamed
+
+**How it showed.** A voter was restarted with another `--name`, and later died. Status gave no `node_dead`, and so listed it among the nodes on which no shard counts, while it asked for the old name to be brought back.
+
+**Cause.** A roster keeps the name that a node had when its replica was made, and status matched voters to nodes by name.
+
+**Fix.** Status names each voter by the present record of its address. `drain` and `remove` went by addresses already.
+
+**Test.** `a_dead_voter_that_had_been_renamed_is_not_taken_for_a_spare_node` in `crates/pennyrail/tests/processes/status.rs`, which fails without the fix.
+
+**Cost.** None.
