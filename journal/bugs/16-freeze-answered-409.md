@@ -9,12 +9,14 @@ but a late copy of it was applied once a freeze had made that version.
 If the account is below the named version, nothing more is sent. If it is past it, no copy can be applied. Either way a 409 is final. If it is at that version the change is sent, and should the account then
 turn out to be two or more versions on, the answer is "unknown".
 
+Versions only rise, so a leader says without a log entry that the account has reached the named one. Only "not yet" and "no such account" need an entry.
+
 **The tests** are in `crates/pennyrail/tests/processes/freezes.rs`. The checker no longer lets a request that was refused explain a version,
 and accepts "unknown" only where a later change was asked for.
 
-**What it cost.** A change takes two commits. One that two rivals overtake between those gets 503 where it got 409, and its repeat gets the 409. A caller built with the last release's library still sends blind.
+**What it cost.** A change takes two round trips, and one commit. One that two rivals overtake between those gets 503 where it got 409, and its repeat gets the 409. A caller built with the last release's library still sends blind.
 The Python and TypeScript packages repeat a 503 themselves, and their `Refused` says nothing about earlier attempts, as before.
 
-**What was tried to break it.** A second reader went through each answer to the read and to the change, and found no way to a 409 that is not final. The case that first showed the bug still gets its 409 on `c61c1d0`.
-Now its leader dies during the read, so its staging finds no freeze. Left to go on, its request got 200, and made one change, in 3 runs of 3. The second test in `freezes.rs` stages the loss of the change's own answer.
+**What was tried to break it.** A second reader went through each answer to the read and to the change, and found no way to a 409 that is not final. At first the read took an entry too, so the case that first showed the bug lost its leader
+during the read, and staged nothing. It now runs as it is, and its freeze gets "unknown". `a_change_from_the_present_version_takes_one_entry` keeps it so.
 With either of the checker's two new rules removed, that rule's test fails.

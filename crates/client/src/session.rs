@@ -144,8 +144,7 @@ impl Ask {
             Ask::PayWith(instruction, _) => (Op::PayWith(instruction), None),
             Ask::Settle { payee, receipt } => (Op::AwaitCredit { payee, receipt }, None),
             Ask::Read(account) => (Op::Read(account), None),
-            // No account reaches this version, so it only reads the version, which needs no other scope this way.
-            Ask::SetFrozen(change) => (Op::SetFrozen(SetFrozen { version: u64::MAX, ..change }), None),
+            Ask::SetFrozen(change) => (Op::SetFrozen(change.probe()), None),
             Ask::Hold(hold) => (Op::pay(hold.into()), None),
             Ask::ReleaseHold(account, id) => (Op::ReadHold { account, id }, None),
             Ask::Search(query) => (Op::Search(query), None),

@@ -163,6 +163,19 @@ pub struct SetFrozen {
     pub nonce: u64,
 }
 
+impl SetFrozen {
+    /// A request that only reads the account's version, and needs no other scope than this change. It names a version that no
+    /// account reaches, and carries this change's in place of a nonce.
+    pub fn probe(self) -> SetFrozen {
+        SetFrozen { version: u64::MAX, nonce: self.version, ..self }
+    }
+
+    /// For a [`probe`](Self::probe), the version of the change that it goes before.
+    pub fn probed_version(&self) -> Option<u64> {
+        (self.version == u64::MAX).then_some(self.nonce)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

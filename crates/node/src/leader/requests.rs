@@ -79,6 +79,13 @@ impl Leader {
             },
             &Op::Issue { currency, supply } => Ok(Command::Issue { currency, supply }),
             &Op::ReleaseHold { account, id } => Ok(Command::ReleaseHold { account, id }),
+            // Versions only rise, so that the account has reached this one stays true.
+            Op::SetFrozen(probe)
+                if let (Some(named), Ok(Some(account))) = (probe.probed_version(), shard.account(probe.account))
+                    && account.version >= named =>
+            {
+                Err(Answer::OtherVersion(account.version))
+            }
             &Op::SetFrozen(change) => Ok(Command::SetFrozen(change)),
             Op::Read(account) | Op::ReadHold { account, .. } | Op::Peer(PeerOp::CurrencyOf(account)) => {
                 self.placement.count_read(account.key(), &request);

@@ -62,3 +62,16 @@ fn a_freeze_that_was_made_is_not_refused_when_its_retry_comes_after_a_thaw() {
     assert_eq!(result, Err(Unknown::Overtaken.into()));
     assert_eq!(set_frozen(&bench, true, 0, |op| send(&bench, op)), Err(Error::OtherVersion(2)));
 }
+
+/// The read of the version is answered from what the leader has applied, since versions only rise.
+#[test]
+fn a_change_from_the_present_version_takes_one_entry() {
+    const CHANGES: u64 = 200;
+    let bench = Bench::start(1);
+    let applied = || bench.cluster.nodes[0].remote().status().unwrap().replicas[0].applied;
+    let before = applied();
+    for version in 0..CHANGES {
+        bench.runtime.block_on(bench.client.set_frozen(wallet(), version % 2 == 0, version)).unwrap();
+    }
+    assert!(applied() - before < 2 * CHANGES, "each change took two entries");
+}
