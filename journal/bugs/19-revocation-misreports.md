@@ -6,7 +6,7 @@
 | A node that was cut off gave 404 for a valid token | The client believed one node's list | It asks every node by id, and says so only if a quorum of every shard agrees |
 | With 21 MB of tokens, every revocation failed | It fetched the whole list as one answer, and revoked tokens did not count against the limit | `Op::TokenAt` finds one token, `Op::TokensAfter` gives the list in pages, and every token counts |
 
-Six suspicions were looked into with it.
+Six suspicions were looked into with it. The first, third, fourth and fifth are those of the review that found the bug.
 
 | suspicion | finding |
 | --- | --- |
@@ -25,4 +25,5 @@ learn tokens in different orders exchange whole lists in both directions, where 
 **What was tried to break it.** The tests put 12,000 revoked decoys of 100 payees each, and choose ids whose XORs match.
 A second reader found that stale routes could [confirm a revocation](18-revoked-token-works.md), and that the relay could [stop a node](53-a-node-hears-its-own-clock.md). Both are fixed. "No such token" now goes by the present rosters too,
 and was still given at each step of a rolling upgrade.
-The first case of the long list now loses its connections half way, as a flooder does since [bug 20](20-frames-that-hang-a-node.md). Made to go on from there, it revoked the token at every node.
+The first case of the long list lost its connections half way. The charge for long requests from [bug 20](20-frames-that-hang-a-node.md) counted a valid token of 100 payees as 190 requests, so the case took over a minute,
+and a node closes a client that leaves its answers unread for 10 s. A valid token now counts as one request, and the case runs as it is. `a_token_with_the_most_payees_counts_as_one_request` is the test.

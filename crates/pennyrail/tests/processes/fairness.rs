@@ -155,6 +155,20 @@ fn long_requests_are_not_free_whether_allowed_or_hidden_among_allowed_ones() {
 }
 
 #[test]
+fn a_token_with_the_most_payees_counts_as_one_request() {
+    let bench = Bench::start(1);
+    let (admin, _) = bench.token(Grant { rate: Some(10), ..grant(&["admin"], None) });
+    let payees = (0..Grant::MAX_ACCOUNTS as u128).map(|payee| (u128::MAX / 3 + payee).into());
+    let grant = Grant { payees: Some(payees.collect()), ..grant(&["pay"], None) };
+    for byte in 0..5 {
+        let token = wire::Token { fingerprint: wire::Fingerprint([byte; 32]), grant: grant.clone(), revoked: false };
+        let put = Op::PutToken(token.into(), Default::default());
+        let answer = ask(&bench.cluster.nodes[0].addr, &admin, put).unwrap();
+        assert_ne!(answer, Answer::Retry(Unavailable::TooFast));
+    }
+}
+
+#[test]
 fn frames_that_end_together_take_little_more_memory_than_their_bytes() {
     const FRAMES: usize = 64;
     let bench = Bench::start(1);

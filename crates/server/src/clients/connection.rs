@@ -180,7 +180,7 @@ impl Connection {
             // A client must learn which cluster it has reached even when its token's rate is spent, so the first question is free.
             let is_free = matches!(request.op, Op::Cluster) && !std::mem::replace(&mut self.has_asked_cluster, true);
             self.was_told_no_cluster |= is_free && auth.cluster.get().is_none();
-            let excess = bytes.saturating_sub(USUAL_REQUEST_BYTES) / EXCESS_BYTES_PER_REQUEST;
+            let excess = bytes.saturating_sub(usual_bytes(&request.op)) / EXCESS_BYTES_PER_REQUEST;
             let weight = request.op.weight() + excess as u32;
             let answer =
                 match token.permit(&request.op).and_then(|()| if is_free { Ok(()) } else { token.spend(weight) }) {
@@ -287,6 +287,16 @@ impl Connection {
                 Caller::Node(_) => return Ok(bytes),
             }
         }
+    }
+}
+
+/// How long a request may be before it counts as more than one. A valid token can be longer than any payment.
+fn usual_bytes(op: &Op) -> usize {
+    match op {
+        Op::PutToken(token, _) | Op::PutTokenAt(_, token, _) if token.grant.validate().is_ok() => {
+            wire::MAX_REQUEST_BYTES
+        }
+        _ => USUAL_REQUEST_BYTES,
     }
 }
 
