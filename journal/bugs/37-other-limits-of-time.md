@@ -51,17 +51,22 @@ Only dropping pre-votes would save one. The test is `known_bug_37_a_leader_is_re
 The first case had no script, and was not played again. **Cost.** Nodes whose round trip is over 450 ms, at which no shard works, no longer connect.
 After a cut of under 2 s a link is still as late as TCP's next retransmission, which is 0.8 s at most.
 
-## New HTTPS connections wait behind a crowd's handshakes: fixed for other addresses
+## New HTTPS connections wait behind a crowd's handshakes: fixed for earlier crowds
 
-Handshakes shared one queue. Now each address has eight places in it at most. The test is `a_new_connection_does_not_wait_for_a_crowd_at_another_address`, in `crates/server/src/clients/handshakes.rs`.
-**Open:** nothing tells a caller from a crowd at its own address, as behind a proxy, or from one with thousands of addresses. The test is `known_bug_37_a_new_connection_*`, in that file.
+**How it showed.** In the outside check's `hostility`, attackers open 990 or 3,000 connections at once, from the honest callers' address. Honest calls at that node took up to 7 s, on `c61c1d0` too.
+The late ones all ended at about the same moment, when the crowd was through. They had needed a new connection, and each of its three steps went to the back of one queue.
 
-**What was tried to break it.** The outside check's `hostility` episodes, with seed 2708, on six cores at load averages of 40 to 140. Its attackers and its honest callers share one address, so it meets the open part.
+**Fix.** Each address has eight places in that queue at most, and they go to its newest connection. New credentials have a key on P-256, where the library's default was P-384, which took a handshake from 0.39 ms to 0.30.
+The tests are in `crates/server/src/clients/handshakes.rs`. The check is unchanged.
 
-- It fails on `c61c1d0` too. With two stampedes on each build at the same time, 480 calls were late on `c61c1d0` and 463 on the fixed code.
-- In a run with `slowness` too, before this fix, all 272 late calls were at the attacked node, during the two attacks that open many connections. The flood of old keys hurt nobody.
-- With the attackers moved to another address, in a copy of the check, none of 22,498 honest calls was late, and the slowest probe took 1.24 s.
-- A starved node takes a crowd's handshakes in turn, so nearly all of 3,000 can miss their 10 s together. Both builds did that.
+| which step goes first, in one run each, on five busy cores | late calls | the slowest probe |
+| --- | --- | --- |
+| the oldest, as before | 188 | no answer in 3 s |
+| the newest step | 10 | no answer in 3 s: the crowd's hellos kept coming, long after it had connected |
+| that of the newest connection | 0 | 0.63 s |
+
+**Cost.** The first of a crowd now waits for all the rest. **Open:** nothing tells a caller from a crowd that connects from its address at the same moment, or from one with thousands of addresses. The test is `known_bug_37_a_new_connection_*`.
+The binary port still takes handshakes in order. Its callers keep their connections.
 
 ## Splits ran on in an overload, and healthy nodes were called slow: fixed by `d96b85a`
 
@@ -103,4 +108,4 @@ With two of five dead and a cut between two others, only the third can win. It g
 
 The cases without a cut keep their gain. The test is `the_only_replica_that_can_win_is_elected_whatever_ties_it_loses`, in `crates/sim/tests/wide_area.rs`, and it fails without the limit.
 
-The new dial and the turns of handshakes were only read, and nothing was found.
+The new dial was only read, and nothing was found.

@@ -54,7 +54,7 @@ The 45 s are in no document. A claim of steady progress was tried in their place
 [Side by side](../bugs/29-refunds-block-their-own-look-ups.md), the fixed code was the faster in three pairs of three.
 
 **Most runs also broke promises of time**, as the next table says. The recorder itself woke up to 1.5 s late in some, so the crowding is a likely cause. That is not proved, and these breaches stand until the runs are repeated on a quiet machine.
-Alone on six crowded cores, `hostility` hurt 14 calls, and [it fails on `c61c1d0` as well](../bugs/37-other-limits-of-time.md#new-https-connections-wait-behind-a-crowds-handshakes-fixed-for-other-addresses).
+Alone on six crowded cores, `hostility` hurt 14 calls, and [it fails on `c61c1d0` as well](../bugs/37-other-limits-of-time.md#new-https-connections-wait-behind-a-crowds-handshakes-fixed-for-earlier-crowds).
 
 ## The runs
 

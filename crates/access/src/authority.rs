@@ -62,7 +62,7 @@ impl Authority {
         node.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         node.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         node.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate = node.signed_by(&key, &self.issuer()?)?;
         write(&self.node().join(CA), &read(&self.ca())?)?;
         write(&self.node().join(KEY), &key.serialize_pem())?;
@@ -93,12 +93,17 @@ impl Authority {
         ca.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         ca.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         if !self.ca().exists() {
-            let key = KeyPair::generate()?;
+            let key = new_key()?;
             write(&self.0.join(CA_KEY), &key.serialize_pem())?;
             write(&self.ca(), &ca.self_signed(&key)?.pem())?;
         }
         Ok(Issuer::new(ca, KeyPair::from_pem(&read(&self.0.join(CA_KEY))?)?))
     }
+}
+
+/// A node signs once in each handshake, and on the library's default curve, P-384, that takes several times as long.
+fn new_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }
 
 pub(crate) fn read(path: &Path) -> Result<String> {
