@@ -37,14 +37,22 @@ A second reader then broke it in three ways. Each now has a test in the same fil
 That costs a listing at each start, and a status from each node for a revocation that any node has missed. Such a revocation is answered 503 if it meets a range between its seal and its activation. Recovery without the archive needs the nodes' secret.
 These attacks on real processes broke nothing. Beside a dead shard, each survivor and a newcomer took tokens within half a second, also after a restart of all and after a power cut. So did a node that restarted, and a newcomer,
 while 24 callers made tokens at three nodes, and a node that started during a power cut without the archive. At each step of a rolling upgrade from the last release, a revocation was in force on every node.
-The first case of the joining node now stops in its set-up, which waits for the newcomer to take the token. Made to wait only for it to join, it holds here, and still fails on the last release.
+The first case of the joining node stops in its set-up, and must: it waits for a newcomer to take a token while its only peer is cut off from every voter. That is the bug itself, since nothing could then tell the newcomer of a revocation,
+or the revoker of the newcomer. Made to wait only for it to join, the case holds here, and still fails on the last release.
 A roster that changes between a revocation and an enrolment was only reasoned about: the change needs a voter that has the revocation, whose packets make the others ask for it, so it leaves a gap of one round trip in which that voter must be cut off.
 The outside check's scene `revocation_and_recovery`, whose node reaches the archive, now holds. The same reader found [bug 53](53-a-node-hears-its-own-clock.md).
 
-**What is left.** Two parts are open, and each has `known_bug_18_*` tests.
+**A second fix, for nodes that are cut off.** A node that was removed while it ran cut off still took the token, and an admin's made a new one there, which spread when the cut healed. We had argued that only a lease could stop that.
+But such a node does little by itself, and can ask first. `crates/node/src/node/token_checks.rs` holds each request about tokens, and each order about a node, until a quorum of one shard's vouched voters has shown its tokens afresh.
+A node that has not enrolled asks too, before `trust`, and before status if it holds no replica. It then counts voters that are not vouched for, since after a power cut there are no others.
+An admin could also keep its short id valid with a decoy, so that leaders did not refuse it. A short id now counts as revoked once any admin's token with it is.
 
-- A node that is not enrolled shows status to a token whose revocation neither a peer nor the archive has told it of, and runs `trust` for one whose revocation never reached the archive. All that it can reach is then the same
-  whether that token was revoked or is its operator's. Always asking for the nodes' secret would close it, but would blind every dashboard in an outage, and would put a secret that cannot be revoked into each routine recovery.
-  To confirm a revocation only once it is archived would close `trust`, but none could then be confirmed in an outage of the archive.
-- A running node that is cut off takes the token. The answer names it, unless an operator has removed it. To that node, nothing has happened, so only a lease could stop it; and to name
-  every removed node would leave no revocation confirmed again. Leaders refuse its payments.
+Each such request takes a round trip and up to 20 ms more. A node that reaches no quorum takes no revocation, and is named. In an outage of every shard, revoking another token needs the nodes' secret, and a spare node that has restarted shows no status.
+A token whose short id is by chance that of a revoked admin's is refused: one in 4 billion, for each pair. Nodes of the last release do not ask.
+The tests are the two in `revocation.rs` with a removed node, `a_node_that_has_not_enrolled_*`, `a_revoked_token_cannot_trust_one_old_folder_of_three_*`, and `a_decoy_with_its_short_id_*`.
+
+**What is left.** Each part has a `known_bug_18_*` test. In each, all that the node can reach is the same as in a cluster where the token is its operator's, who must be able to see status and run `trust` in an outage.
+
+- A removed node that runs on cut off shows status to a revoked token. So does a voter on an old folder, until a peer or the archive has told it. A lease would blind every dashboard in a long outage, and to name every removed node would leave no revocation confirmed again.
+- If the revocation never reached the archive, and most of a shard's folders are from before it, a revoked admin's token can run `trust`. No disk that can be reached then has the revocation, and a payment would be lost in the same way.
+  Always asking for the nodes' secret would put a secret that cannot be revoked into each routine recovery. To confirm a revocation only once it is archived would leave none confirmed in an outage of the archive.

@@ -30,7 +30,16 @@ const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
         (status = "default", description = "An error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub async fn status(State(client): State<Client>, monitor: Extension<Monitor>) -> Result<Response, Problem> {
+pub async fn status(
+    State(client): State<Client>,
+    CallersClient(callers): CallersClient,
+    connection: Extension<Arc<ConnectionAuth>>,
+    monitor: Extension<Monitor>,
+) -> Result<Response, Problem> {
+    // A survey uses the nodes' secret, so a node that has not enrolled is first asked whether it would show this token its own.
+    if !connection.takes_tokens() {
+        callers.status(callers.seeds().first().cloned()).await?;
+    }
     Ok(Json(monitor.status(&client).await?).into_response())
 }
 

@@ -19,7 +19,9 @@ use std::{
 };
 
 use rand::Rng;
-use wire::{Addr, Answer, Fingerprint, Format, NodesDigest, PeerMessage, Response, Token, TokenId, TokensVersion};
+use wire::{
+    Addr, Answer, Fingerprint, Format, NodesDigest, PeerMessage, Response, Scope, Token, TokenId, TokensVersion,
+};
 
 use super::gossip::Hints;
 use crate::{
@@ -44,6 +46,8 @@ pub struct Tokens {
     known: BTreeMap<Fingerprint, Arc<Token>>,
     /// For each short id that some token has, how many such tokens are valid.
     valid: BTreeMap<TokenId, u32>,
+    /// The short ids of the admins' tokens that are revoked.
+    revoked_admins: BTreeSet<TokenId>,
     version: TokensVersion,
     /// The hash that the version's digest is made with. An admin chooses fingerprints, and without a key could give two
     /// nodes different tokens under one version. None until the cluster's format allows it.
@@ -78,9 +82,14 @@ impl Tokens {
         later.take(PAGE_TOKENS).map(|(_, token)| token.clone()).collect()
     }
 
-    /// Whether this node knows tokens with that short id, and every one of them is revoked.
+    /// Whether this node knows tokens with that short id, and every one of them is revoked, or an admin's is. An admin can
+    /// make up a fingerprint, and could otherwise keep its own short id valid with a decoy.
     pub(crate) fn is_revoked(&self, id: TokenId) -> bool {
-        self.valid.get(&id) == Some(&0)
+        self.valid.get(&id) == Some(&0) || self.revoked_admins.contains(&id)
+    }
+
+    pub(crate) fn knows(&self, fingerprint: Fingerprint) -> bool {
+        self.known.contains_key(&fingerprint)
     }
 
     pub(crate) fn with_id(&self, id: u64) -> impl Iterator<Item = &Arc<Token>> {
@@ -100,6 +109,9 @@ impl Tokens {
         self.version.digest ^= old.map_or(0, |old| self.digest(old)) ^ self.digest(token);
         let valid = self.valid.entry(token.fingerprint.into()).or_default();
         *valid = *valid + u32::from(!token.revoked) - u32::from(old.is_some());
+        if token.revoked && token.grant.has(Scope::Admin) {
+            self.revoked_admins.insert(token.fingerprint.into());
+        }
         self.known.insert(token.fingerprint, token.clone());
         true
     }
@@ -363,6 +375,15 @@ mod tests {
         let denial = Response::new(1, Answer::Denied(wire::Denial::Revoked));
         assert!(node.turn(Now::default()).any(|effect| matches!(effect, Effect::Respond(_, it) if it == denial)));
         assert_eq!(node.tokens.all().count(), 1);
+    }
+
+    #[test]
+    fn a_decoy_with_its_short_id_does_not_keep_an_admins_token_valid() {
+        let (mut tokens, mut decoy) = (Tokens::default(), token(1, false));
+        decoy.fingerprint.0[0] = 2;
+        [token(1, false), decoy.clone(), token(1, true)].into_iter().for_each(|it| _ = tokens.merge(&it.into()));
+        assert_eq!(TokenId::from(decoy.fingerprint), token(1, true).fingerprint.into());
+        assert!(tokens.is_revoked(decoy.fingerprint.into()));
     }
 
     /// One turn, whose write is then synced to `disk`.

@@ -103,6 +103,8 @@ pub(crate) enum RpcTag {
     Order(u64),
     /// A question to the voter at this address, with which the node is enrolling.
     Enrolment(Addr),
+    /// A question to the voter at this address, whose answer shows which tokens it knows.
+    TokenCheck(Addr),
     /// A confirmed read of one account, from its owner.
     Check(Box<Check>, Wait),
     /// A lookup of several accounts, which any replica may answer.

@@ -35,7 +35,15 @@ impl Node {
         self.cx.intake.limit()
     }
 
-    pub(crate) fn admit(&mut self, caller: Caller, Request { relay, token, op, .. }: Request) {
+    pub(crate) fn admit(&mut self, caller: Caller, request: Request) {
+        match self.quorum_to_ask(request.token, &request.op) {
+            Some(voters) if !self.tokens.is_revoked(request.token) => self.await_token_check(caller, request, voters),
+            _ => self.admit_checked(caller, request),
+        }
+    }
+
+    /// Admits a request about whose token no quorum is left to ask.
+    pub(super) fn admit_checked(&mut self, caller: Caller, Request { relay, token, op, .. }: Request) {
         // Its caller may not know that only one node takes it.
         let (op, relay) = match op {
             Op::SetPolicy(policy) if self.cx.env.format >= Format::REPAIRS => {

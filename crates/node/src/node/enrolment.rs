@@ -16,11 +16,12 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, seq::IteratorRandom};
 use routing::Target;
-use wire::{Addr, Answer, NodeRecord, Op, Order, PeerOp, ReplicaStatus, TokensVersion};
+use wire::{Addr, Answer, NodeRecord, NodeStatus, Op, Order, PeerOp, ReplicaStatus, Roster, TokensVersion};
 
 use crate::{
     Node,
     context::{Context, RPC_TIMEOUT, RpcTag},
+    replica::set::Replicas,
 };
 
 /// The least and the most time between two rounds of questions. The first rounds are quick, since callers may be waiting.
@@ -93,13 +94,7 @@ impl Node {
             cx.hints.introduce(&mut cx.env);
             let record = cx.hints.node_records()[&cx.env.config.addr].clone();
 
-            // A shard that this node leads has a quorum, and must not wait for a lucky draw among those that have none.
-            let leads = self.replicas.values().any(|replica| replica.leader.is_some());
-            let own = self.replicas.values().filter(|replica| replica.leader.is_some() == leads);
-            let own = own.choose(&mut cx.env.rng).map(|replica| replica.group.consensus.roster());
-            let any = cx.hints.routes().get(ledger::Key(cx.env.rng.random())).map(|route| &route.roster);
-            let voters = own.into_iter().chain(any).flat_map(|roster| &roster.voters);
-            for addr in Vec::from_iter(voters.map(|voter| voter.addr.clone())) {
+            for addr in draw_rosters(&self.replicas, cx).into_iter().flat_map(|it| it.voters).map(|voter| voter.addr) {
                 let voter = asking.voters.entry(addr.clone()).or_default();
                 if voter.offered.is_none() {
                     voter.offered = Some(record.clone());
@@ -125,8 +120,7 @@ impl Node {
             }
             Answer::Status(status) => {
                 let version = if addr == cx.env.config.addr { self.tokens.version() } else { voter.heard };
-                let counts = |replica: &ReplicaStatus| replica.vouched && replica.marker.is_some();
-                voter.shown = Some((version, status.replicas.into_iter().filter(counts).collect()));
+                voter.shown = Some((version, vouched_replicas(*status)));
             }
             _ => {}
         }
@@ -139,8 +133,22 @@ fn ask(voter: Addr, op: Op, cx: &mut Context) {
     cx.calls.start_direct(now, cx.hints.routes(), op, Target::Node(voter), now + RPC_TIMEOUT, tag);
 }
 
+/// The rosters whose voters are asked in one round: that of one of this node's own shards, and that of any.
+pub(super) fn draw_rosters(replicas: &Replicas, cx: &mut Context) -> Vec<Roster> {
+    // A shard that this node leads has a quorum, and must not wait for a lucky draw among those that have none.
+    let leads = replicas.values().any(|replica| replica.leader.is_some());
+    let own = replicas.values().filter(|replica| replica.leader.is_some() == leads);
+    let own = own.choose(&mut cx.env.rng).map(|replica| replica.group.consensus.roster());
+    let any = cx.hints.routes().get(ledger::Key(cx.env.rng.random())).map(|route| &route.roster);
+    own.into_iter().chain(any).cloned().collect()
+}
+
+pub(super) fn vouched_replicas(status: NodeStatus) -> Vec<ReplicaStatus> {
+    status.replicas.into_iter().filter(|replica| replica.vouched && replica.marker.is_some()).collect()
+}
+
 /// Whether some of these replicas are a quorum of a roster that they all have.
-fn has_quorum<'a>(replicas: impl Iterator<Item = &'a ReplicaStatus>) -> bool {
+pub(super) fn has_quorum<'a>(replicas: impl Iterator<Item = &'a ReplicaStatus>) -> bool {
     let replicas = BTreeMap::from_iter(replicas.map(|replica| (replica.replica, &replica.roster)));
     replicas.values().any(|roster| roster.is_quorum(|voter| replicas.get(&voter) == Some(roster)))
 }

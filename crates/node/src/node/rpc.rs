@@ -28,6 +28,7 @@ impl Node {
             RpcTag::Relay { caller, is_gathered, .. } => self.end_relay(caller, is_gathered, answer),
             RpcTag::Order(id) => self.heard_from_keeper(id, answer),
             RpcTag::Enrolment(voter) => self.heard_from_voter(voter, answer),
+            RpcTag::TokenCheck(voter) => self.heard_for_token_check(voter, answer),
             RpcTag::Audit => self.auditor.answered(answer, &mut self.cx),
             RpcTag::Backup => self.backups.answered(answer, &self.tokens, &mut self.cx),
             RpcTag::Nobody => {}

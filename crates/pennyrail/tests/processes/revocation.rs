@@ -6,6 +6,7 @@ use std::{
     net::{Shutdown, TcpListener, TcpStream},
     process::Command,
     thread,
+    time::Duration,
 };
 
 use client::{Client, Credentials, Error, PayError, Unknown, Wait};
@@ -292,10 +293,8 @@ fn the_http_port_of_an_unconfirmed_node_gives_a_revoked_token_no_power_over_the_
     eventually(|| (bench.http(busy[0], &other, "GET /v1/tokens", "").0 == 200).then_some(()));
 }
 
-/// The node cannot tell this token from its operator's, who needs status and `trust` exactly when there is no majority to ask.
 #[test]
-#[should_panic(expected = "a revoked token was shown the status")]
-fn known_bug_18_a_node_that_has_not_enrolled_shows_a_revoked_token_no_status() {
+fn a_node_that_has_not_enrolled_shows_a_revoked_token_no_status() {
     let mut bench = Bench::start(4);
     let ((stolen, id), (busy, idle)) = (stolen_token(&bench), busy_and_idle(&mut bench));
     let release = format!("POST /v1/nodes/n{}/release", idle[0] + 1);
@@ -304,12 +303,85 @@ fn known_bug_18_a_node_that_has_not_enrolled_shows_a_revoked_token_no_status() {
     revoke_without(&bench, busy[0], id, &[]);
     let status = bench.http(idle[0], &stolen, "GET /metrics", "").0;
     assert!(status != 200, "a revoked token was shown the status");
+    assert_ne!(bench.http(idle[0], &stolen, "GET /v1/status", "").0, 200);
+}
+
+/// The node cannot tell this token from its operator's, who needs status exactly when there is no majority to ask.
+#[test]
+#[should_panic(expected = "a revoked token was shown the status")]
+fn known_bug_18_a_voter_on_an_old_folder_shows_no_status_to_a_token_whose_revocation_never_reached_the_archive() {
+    let (mut bench, stolen) = roll_back_a_revocation(false);
+    start_and_wait(&mut bench);
+    let answer = eventually(|| ask(&bench.cluster.nodes[0].addr, &stolen, Op::Status).ok());
+    assert!(!matches!(answer, Answer::Status(_)), "a revoked token was shown the status");
+}
+
+/// A voter whose folder is old could otherwise be made to vote, and undo a payment.
+#[test]
+fn a_revoked_token_cannot_trust_one_old_folder_of_three_though_the_archive_never_had_the_revocation() {
+    let mut bench = Bench::start(3);
+    block_the_archives_list(&bench);
+    let (stolen, id) = stolen_token(&bench);
+    let (data, old) = (bench.cluster.nodes[0].data.clone(), bench.dir.path().join("old"));
+    bench.cluster.nodes[0].kill();
+    assert!(Command::new("cp").arg("-a").args([&data, &old]).status().unwrap().success());
+    bench.cluster.nodes[0].start().unwrap();
+    revoke_without(&bench, 1, id, &[]);
+    bench.cluster.nodes.iter_mut().for_each(|node| node.lose_power().unwrap());
+    fs::remove_dir_all(&data).and_then(|()| fs::rename(&old, &data)).unwrap();
+
+    start_and_wait(&mut bench);
+    let trust = |bench: &Bench| ask(&bench.cluster.nodes[0].addr, &stolen, Op::Trust(ledger::Prefix::ROOT));
+    for _ in 0..3 {
+        let answer = trust(&bench);
+        assert!(!matches!(answer, Ok(Answer::Trusted(_))), "a revoked token ran trust");
+        thread::sleep(Duration::from_millis(100));
+    }
+    bench.cluster.nodes[1].start().unwrap();
+    eventually(|| matches!(trust(&bench), Ok(Answer::Denied(Denial::Revoked))).then_some(()));
+}
+
+/// A cluster, a node that it has removed and that runs on cut off, and a token that was revoked after that.
+fn revoke_behind_a_removed_node() -> (Bench, usize, Credentials) {
+    let mut bench = Bench::start(4);
+    let ((stolen, id), (busy, idle)) = (stolen_token(&bench), busy_and_idle(&mut bench));
+    eventually(|| (bench.http(idle[0], &stolen, "GET /readyz", "").0 == 200).then_some(()));
+    isolate(&bench, idle[0], true);
+    let remove = format!("DELETE /v1/nodes/n{}", idle[0] + 1);
+    eventually(|| matches!(bench.http(busy[0], &bench.cluster.admin, &remove, "").0, 204 | 404).then_some(()));
+    revoke_without(&bench, busy[0], id, &[]);
+    isolate(&bench, idle[0], false);
+    (bench, idle[0], stolen)
+}
+
+#[test]
+fn a_revoked_token_makes_and_revokes_no_token_at_a_removed_node_that_then_comes_back() {
+    let (bench, removed, stolen) = revoke_behind_a_removed_node();
+    let (admin, heir) = (&bench.cluster.admin, access::new_secret());
+    let node = &bench.cluster.nodes[removed].addr;
+    for (secret, revoked) in [(&heir, false), (admin.secret(), true)] {
+        let token = Token { fingerprint: access::fingerprint(secret), grant: grant(&["admin"], None), revoked };
+        _ = ask(node, &stolen, Op::PutTokenAt(node.clone(), token.into(), Default::default()));
+    }
+    bench.cluster.nodes[removed].remote().set_faults(&Faults::default()).unwrap();
+    eventually(|| (bench.http(removed, &stolen, "GET /metrics", "").0 == 401).then_some(()));
+    let heir = admin.with_token(heir.reveal());
+    assert_ne!(bench.http(removed, &heir, "GET /metrics", "").0, 200, "a revoked token made one that works");
+    expect(&bench, &[(admin, 200), (&heir, 401)]);
+}
+
+/// To the node it is an outage of all the others, in which its operator needs status.
+#[test]
+#[should_panic(expected = "a revoked token was shown the status")]
+fn known_bug_18_a_node_that_is_removed_while_it_runs_cut_off_shows_a_revoked_token_no_status() {
+    let (bench, removed, stolen) = revoke_behind_a_removed_node();
+    let status = bench.http(removed, &stolen, "GET /metrics", "").0;
+    assert!(status != 200, "a revoked token was shown the status");
 }
 
 /// Neither side can tell a node that is cut off from one that has stopped.
 #[test]
-#[should_panic(expected = "GET /v1/tokens was let in")]
-fn known_bug_18_a_node_that_is_removed_while_it_runs_cut_off_takes_no_revoked_token() {
+fn a_node_that_is_removed_while_it_runs_cut_off_takes_no_revoked_token() {
     let mut bench = Bench::start(4);
     let ((stolen, id), (busy, idle)) = (stolen_token(&bench), busy_and_idle(&mut bench));
     let cut_off = Faults { mute_to: Nodes::All, deaf_to: Nodes::All, ..Faults::default() };
