@@ -3,124 +3,128 @@
 //! A runtime serves its tasks in order of arrival, and a handshake costs as much as many requests. If thousands began at
 //! once, every request would wait for them all. Its caller would then time out and connect again, adding to them.
 //!
-//! **Invariant:** a thread does at most `MAX_STEPS_PER_PASS` steps of handshakes before all its other ready tasks have
-//! run. A handshake that waits for its peer holds no place, so silent connections cannot keep others out. No address has
-//! more than a pass's worth in the queue, so a crowd at one address waits only for itself.
+//! **Invariant:** a thread does a bounded number of steps of handshakes before all its other ready tasks have run. The bound
+//! grows with the length of a pass, so that a flood of requests cannot starve new connections either. A handshake that waits
+//! for its peer holds no place, so silent connections cannot keep others out.
 //!
-//! Before its request, nothing tells a caller from a crowd at its own address. So there the newest connection goes first, as in
-//! the last-in, first-out queues of overloaded servers, and nobody waits for a crowd that connected earlier.
+//! Addresses take turns, so a crowd at one waits only for itself. Before its request, nothing tells a caller from a crowd at
+//! its own address. So there the newest connection goes first, as in the last-in, first-out queues of overloaded servers, and
+//! nobody waits for a crowd that connected earlier.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, VecDeque},
     future::poll_fn,
     net::IpAddr,
     pin::{Pin, pin},
     sync::{Arc, Mutex, MutexGuard},
     task::Poll,
+    time::{Duration, Instant},
 };
 
-use tokio::{
-    sync::{Semaphore, oneshot},
-    task::yield_now,
-};
+use tokio::{sync::oneshot, task::yield_now};
 
 /// A few milliseconds of work, as at the binary protocol's port.
-const MAX_STEPS_PER_PASS: usize = 8;
+const MIN_PLACES: usize = 8;
+const MAX_PLACES: usize = 128;
+/// There is a place for each of these in the latest pass. A step takes a tenth of it, so handshakes do not lengthen the passes
+/// that would let in more of them.
+const PASS_PER_PLACE: Duration = Duration::from_millis(4);
 
 /// One thread's queue of handshakes that have work to do.
-pub struct Handshakes {
-    places: Semaphore,
-    /// The way into that queue, for each address that has lately begun a handshake.
-    by_address: Mutex<HashMap<IpAddr, Arc<Mutex<Entrance>>>>,
+pub struct Handshakes(Arc<Mutex<Queue>>);
+
+#[derive(Default)]
+struct Queue {
+    /// How many handshakes have begun.
+    begun: u64,
+    taken: usize,
+    latest_pass: Duration,
+    /// Each address's handshakes that wait for a place, by the order in which they began. No list is empty.
+    waiting: HashMap<IpAddr, BTreeMap<u64, oneshot::Sender<Place>>>,
+    /// The same addresses, in the order of their turns.
+    turns: VecDeque<IpAddr>,
 }
+
+/// Lets one handshake take a step in the next pass. When it is dropped it goes to another.
+struct Place(Option<Arc<Mutex<Queue>>>);
 
 impl Handshakes {
     pub fn new() -> Handshakes {
-        Handshakes { places: Semaphore::new(MAX_STEPS_PER_PASS), by_address: Mutex::default() }
+        Handshakes(Arc::default())
     }
 
     /// Runs `handshake`, which queues again each time that it is woken.
     pub async fn run<T>(&self, from: IpAddr, handshake: impl Future<Output = T>) -> T {
-        let (mut handshake, entrance) = (pin!(handshake), self.entrance(from));
-        let number = lock(&entrance).next_number();
+        let (mut handshake, number) = (pin!(handshake), lock(&self.0).begin());
         loop {
-            let places = (Ticket::take(&entrance, number).await, self.places.acquire().await);
+            let (sender, place) = oneshot::channel();
+            lock(&self.0).push(from, number, sender);
+            give_places(&self.0);
+            let (place, since) = (place.await, Instant::now());
             yield_now().await;
-            drop(places);
+            lock(&self.0).latest_pass = since.elapsed();
+            drop(place);
             if let Some(outcome) = step(&mut handshake).await {
                 return outcome;
             }
         }
     }
-
-    /// Addresses with no handshake under way are forgotten whenever the map would have to grow.
-    fn entrance(&self, from: IpAddr) -> Arc<Mutex<Entrance>> {
-        let mut by_address = lock(&self.by_address);
-        if by_address.len() == by_address.capacity() {
-            by_address.retain(|_, entrance| Arc::strong_count(entrance) > 1);
-        }
-        by_address.entry(from).or_default().clone()
-    }
 }
 
-/// The handshakes of one address that have work to do.
-#[derive(Default)]
-struct Entrance {
-    begun: u64,
-    tickets: usize,
-    /// Those that wait for a ticket, by the order in which they began.
-    waiting: BTreeMap<u64, oneshot::Sender<Ticket>>,
-}
-
-impl Entrance {
-    fn next_number(&mut self) -> u64 {
+impl Queue {
+    fn begin(&mut self) -> u64 {
         self.begun += 1;
         self.begun
     }
-}
 
-/// Lets one handshake into the thread's queue. When it is dropped it goes to the newest of its address.
-struct Ticket(Option<Arc<Mutex<Entrance>>>);
-
-impl Ticket {
-    async fn take(from: &Arc<Mutex<Entrance>>, number: u64) -> Ticket {
-        let (sender, ticket) = oneshot::channel();
-        {
-            let mut entrance = lock(from);
-            if entrance.tickets < MAX_STEPS_PER_PASS {
-                entrance.tickets += 1;
-                return Ticket(Some(from.clone()));
-            }
-            // In a lasting flood the oldest are closed before their turn comes.
-            while let Some(closed) = entrance.waiting.first_entry().filter(|it| it.get().is_closed()) {
-                closed.remove();
-            }
-            entrance.waiting.insert(number, sender);
+    fn push(&mut self, from: IpAddr, number: u64, sender: oneshot::Sender<Place>) {
+        let waiting = self.waiting.entry(from).or_default();
+        if waiting.is_empty() {
+            self.turns.push_back(from);
         }
-        ticket.await.expect("a waiting handshake was forgotten")
+        // In a lasting flood the oldest are closed before their turn comes.
+        while let Some(closed) = waiting.first_entry().filter(|it| it.get().is_closed()) {
+            closed.remove();
+        }
+        waiting.insert(number, sender);
+    }
+
+    /// The next to be given a place, if one is free.
+    fn pop(&mut self) -> Option<oneshot::Sender<Place>> {
+        let places = (self.latest_pass.div_duration_f32(PASS_PER_PLACE) as usize).clamp(MIN_PLACES, MAX_PLACES);
+        let from = self.turns.pop_front_if(|_| self.taken < places)?;
+        let waiting = self.waiting.get_mut(&from)?;
+        let (_, newest) = waiting.pop_last()?;
+        if waiting.is_empty() {
+            self.waiting.remove(&from);
+        } else {
+            self.turns.push_back(from);
+        }
+        Some(newest)
     }
 }
 
-impl Drop for Ticket {
+fn give_places(shared: &Arc<Mutex<Queue>>) {
+    let mut queue = lock(shared);
+    while let Some(next) = queue.pop() {
+        match next.send(Place(Some(shared.clone()))) {
+            Ok(()) => queue.taken += 1,
+            Err(mut unwanted) => unwanted.0 = None,
+        }
+    }
+}
+
+impl Drop for Place {
     fn drop(&mut self) {
-        let Some(from) = self.0.take() else { return };
-        loop {
-            let mut entrance = lock(&from);
-            let Some((_, next)) = entrance.waiting.pop_last() else {
-                entrance.tickets -= 1;
-                return;
-            };
-            drop(entrance);
-            match next.send(Ticket(Some(from.clone()))) {
-                Ok(()) => return,
-                Err(mut unwanted) => unwanted.0 = None,
-            }
+        if let Some(queue) = self.0.take() {
+            lock(&queue).taken -= 1;
+            give_places(&queue);
         }
     }
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("a thread panicked while it held this lock")
+fn lock(queue: &Mutex<Queue>) -> MutexGuard<'_, Queue> {
+    queue.lock().expect("a thread panicked while it held this lock")
 }
 
 /// Polls `work` once. If that does not finish it, gives None when it is next woken.
@@ -171,6 +175,27 @@ mod tests {
         assert!(ahead < 750, "a new connection waited for a crowd: {ahead} handshakes went first");
     }
 
+    /// Another task takes 200 ms of every pass, as a flood of batches does.
+    #[tokio::test]
+    async fn long_passes_let_in_more_handshakes() {
+        let handshakes = Arc::new(Handshakes::new());
+        let crowd = Vec::from_iter((0..150).map(|_| {
+            let handshakes = handshakes.clone();
+            tokio::spawn(async move { handshakes.run([10, 0, 0, 1].into(), async {}).await })
+        }));
+        let flood = tokio::spawn(async move {
+            let mut passes = 0;
+            while !crowd.iter().all(|task| task.is_finished()) {
+                std::thread::sleep(Duration::from_millis(200));
+                passes += 1;
+                yield_now().await;
+            }
+            passes
+        });
+        let passes = flood.await.unwrap();
+        assert!(passes < 15, "150 handshakes took {passes} passes");
+    }
+
     #[tokio::test]
     async fn handshakes_that_are_closed_while_they_wait_keep_no_other_waiting() {
         let handshakes = Arc::new(Handshakes::new());
@@ -184,8 +209,8 @@ mod tests {
             yield_now().await;
         }
         for (_, task) in kept {
-            tokio::time::timeout(std::time::Duration::from_secs(60), task).await.unwrap().unwrap();
+            tokio::time::timeout(Duration::from_secs(60), task).await.unwrap().unwrap();
         }
-        assert_eq!(lock(&handshakes.entrance([10, 0, 0, 1].into())).tickets, 0);
+        assert_eq!(lock(&handshakes.0).taken, 0);
     }
 }
