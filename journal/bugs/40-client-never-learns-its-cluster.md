@@ -11,4 +11,5 @@ used it too, against promise 23 (one live ledger). A review suspected it, and th
 
 **Cost.** One more connection for such a client.
 
-**What was tried to break it.** The change was read, and nothing was found.
+**What was tried to break it.** Twenty connections asked a node for its cluster without a pause while it joined. In 5 joins of 15 they were answered once as by a member: their requests had been read in the turn in which it joined.
+A client could so see one cluster's status, and yet go on to another. The node now looks again before it sends an answer. The test is `a_connection_that_was_told_of_no_cluster_gets_no_answer_from_a_member`.

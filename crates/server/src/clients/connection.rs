@@ -202,8 +202,16 @@ impl Connection {
         Ok(decoded)
     }
 
+    /// Sends the node's responses, unless it has joined a cluster since their requests were read, which the client must learn
+    /// first. After an error it must be closed.
+    pub fn respond(&mut self, auth: &Auth, buffer: &mut Vec<u8>) -> io::Result<()> {
+        let Err(CloseReason(reason)) = self.check_cluster(auth) else { return self.send(buffer) };
+        self.responses = vec![reason];
+        self.send(buffer).and(Err(ErrorKind::InvalidData.into()))
+    }
+
     /// Writes all of a pass's responses at once.
-    pub fn send(&mut self, buffer: &mut Vec<u8>) -> io::Result<()> {
+    fn send(&mut self, buffer: &mut Vec<u8>) -> io::Result<()> {
         buffer.clear();
         if let Caller::Client(permit) = &self.caller
             && let token = permit.token()
