@@ -30,4 +30,5 @@ key has had a copy that was ready, each round that finds another new shard draws
 **Cost.** After 8 lost cuts, splits and merges wait for the rest of the backup. That is the time to copy the newest shards and store the cut, or about a minute if a shard then goes down.
 Payments do not wait.
 
-**What was tried to break it.** Only its own tests were run again, and over 30 backups of real processes among splits and merges, each of which completed and was restored.
+**What was tried to break it.** Over 30 backups of real processes among splits and merges each completed and were restored. Somebody else then ran backups one after another for 50 s on four nodes, among 50,000 audits from a `read` token,
+920 splits and merges, and 8 kills of the other nodes. All 147 completed, in 0.6 s at most, and `backups check` found each sound. The shards were small, and the archive was a local folder.

@@ -14,3 +14,5 @@ While the last release leads a shard, that shard still takes such keys.
 
 **What was tried to break it.** The second test retries the old payment, which must be replayed and not refused.
 A second reader read the path of a key that is below its payer's floor, which is refused only after its look-up has found nothing, and found no fault.
+A third sent keys of every version and variant to three nodes with four shards, dated now, below the payer's floor, months back and an hour ahead. Each went as a payment, a payment with a fee, a hold, a capture and a refund.
+All 1,260 that were not UUIDv7s were refused as invalid, as were the keys of all zeros and all ones. The 15 others got outcomes.
