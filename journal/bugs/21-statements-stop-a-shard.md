@@ -37,8 +37,8 @@ One token sent each of these to each of three nodes at its default rate, in one 
 | a payment with seven fees to accounts that do not exist | 0.88 | 0.2 s |
 | a payment with seven fees and the longest reference | 0.99 | 0.4 s |
 
-The last is 240,000 credits a second, which is simply load: a payment counts 1 against the rate whatever its fees. Leaders changed under plain reads and under the last three. In a second run of those four there were 44 changes, and
-placement had logged 40 decisions to even out the leads. We did not trace the rest. Keys that need the archive, and clusters of hundreds of shards, were not measured.
+The last is 240,000 credits a second, since a payment then counted 1 against the rate whatever its fees. Leaders changed under plain reads and under the last three. In a second run of those four there were 44 changes, and
+placement had logged 40 decisions to even out the leads. We did not trace the rest. [Bug 66](66-requests-that-outrun-their-rate.md) has the other requests, and their memory. Clusters of hundreds of shards were not measured.
 
 ## What it costs
 

@@ -12,7 +12,7 @@ from ids import new_key
 from record import FINAL
 from recorder import batches
 from recorder.api import open_loop
-from recorder.web import Endpoint, trusting
+from recorder.web import Endpoint, read_answer, trusting
 
 WIRE_VERSION = 22  # the nodes' own protocol is not documented. This and the frames below are from the reports of the bugs
 
@@ -53,6 +53,35 @@ async def sell_and_refund(cluster, seed, buyer, shop, count, refund_at, seconds)
     refunds = [[{"id": new_key(rng), "from": shop, "to": buyer, "amount": 1, "refund_of": sale["id"]} for sale in batch] for batch in sales]
     await asyncio.sleep(refund_at - time.time())
     await asyncio.gather(*(persist(endpoint, batch, refund_at + seconds, rng, counts) for batch in refunds))
+    return counts
+
+
+async def pay_with_fees(cluster, seed, payer, payees, rate, seconds):
+    """Each payment has the most fees and the longest reference. A second's worth of them is sent at once."""
+    endpoint, rng, counts, end = endpoint_of(cluster), random.Random(seed), Counter(), time.time() + seconds
+    terms = {"from": payer, "to": payees[0], "amount": 1, "reference": "x" * 64, "fees": [{"to": to, "amount": 1} for to in payees[1:]]}
+
+    async def batch():
+        transfers = [{"id": new_key(rng), **terms} for _ in range(500)]
+        counts[(await endpoint.exchange("POST", batches.PATH, {"transfers": transfers, "wait": "committed"}, {}, 15))[0]] += 1
+
+    while time.time() < end:
+        await asyncio.gather(*(batch() for _ in range(rate // 500)), asyncio.sleep(1))
+    return counts
+
+
+async def finish_bodies_at_once(cluster, _, method, path, body, count):
+    """Each connection sends the head of one request, and then all the bodies go together."""
+    endpoint, counts = endpoint_of(cluster), Counter()
+    fields = "".join(f"{name}: {value}\r\n" for name, value in {**endpoint.headers, "Content-Length": len(body)}.items())
+    connections = [await endpoint.connection() for _ in range(count)]
+    for part in (f"{method} {path} HTTP/1.1\r\n{fields}\r\n", body):
+        for _, writer in connections:
+            writer.write(part.encode())
+        await asyncio.sleep(0.5)
+    for reader, _ in connections:
+        with suppress(OSError, EOFError):
+            counts[(await read_answer(reader))[0]] += 1
     return counts
 
 

@@ -60,6 +60,32 @@ async def refunds_all_at_once(stage):
     stage.claim("G12 G21", "refunds that are sent together are each paid, once", counted[201] == each * len(nodes), counted)
 
 
+async def at_its_worst(stage, what, how, token, *arguments):
+    """The cluster has one shard, so no placement has a reason to move its lead."""
+    leader, *_ = await stage.holders("")
+    async with stage.served(OTHERS_GO_ON, f"{what} hold up no payment for a second", stage.world.wallets, stage.nodes, 1):
+        counted = await stage.crowd(how, stage.nodes, token["token"], *arguments)
+    if not counted[200]:
+        raise Unstaged(f"none of the {what} was let in")
+    now, *_ = await stage.holders("")
+    stage.claim(OTHERS_GO_ON, f"{what} depose no leader", now == leader, [leader.name, now.name])
+
+
+async def payments_with_the_most_fees(stage):
+    await stage.found(3)
+    await stage.must("currency", "IDLE", SUPPLY)
+    await stage.must("load", 9, "IDLE", "--balance", 10**9)
+    payees = [str(account) for account in range(2, 10)]
+    await at_its_worst(stage, "payments with seven fees", crowds.pay_with_fees, await stage.make_token("pay"), "1", payees, 10_000, 10)
+
+
+async def refills_all_at_once(stage):
+    await stage.found(3)
+    await stage.must("currency", "IDLE", SUPPLY)
+    refill = ("PUT", "/v1/currencies/IDLE/cashiers", '{"balance": 1000}')
+    await at_its_worst(stage, "refills of the cashiers", crowds.finish_bodies_at_once, await stage.make_token("reserve", "read"), *refill, 500)
+
+
 async def burst_of_frames(stage, make, count, *scopes, **limits):
     nodes = await stage.found(3, flags=["--memory", "1GiB"])
     narrow = await stage.make_token(*scopes, **limits)
@@ -81,4 +107,5 @@ async def huge_fee_lists(stage):
     await burst_of_frames(stage, crowds.huge_fee_list, 220, "pay", payers=["7"], payees=["8"])
 
 
-SCENES = [statements_of_a_busy_account, audits_during_a_backup, refunds_all_at_once, padded_refusals, huge_fee_lists]
+SCENES = [statements_of_a_busy_account, audits_during_a_backup, refunds_all_at_once, payments_with_the_most_fees, refills_all_at_once]
+SCENES += [padded_refusals, huge_fee_lists]

@@ -109,7 +109,8 @@ pub(crate) async fn post_batch(
         return overloaded();
     }
     let (transfers, wait) = parse::batch(&body?)?;
-    caller.spend_more(transfers.len().saturating_sub(prepaid) as u32);
+    let payees: usize = transfers.iter().map(|transfer| 1 + transfer.terms.fees.len()).sum();
+    caller.spend_more(payees.saturating_sub(prepaid) as u32);
     transfers.iter().try_for_each(|transfer| caller.permit(&Op::pay(transfer.clone())))?;
     if !has_room {
         return overloaded();

@@ -59,6 +59,8 @@ pub(crate) async fn put_cashiers(
     code: Segment,
     body: Body,
 ) -> Result<Json<Refill>, Problem> {
+    // Three reads and two transfers for each. It is charged only now, since many callers could hold their bodies back.
+    caller.spend(5 * AccountId::CASHIERS)?;
     let currency: Currency = parse::text("code", &code?)?;
     let CashierBalance { balance } = parse::object(&body?, r#"{"balance": 1000000}"#)?;
     let balance = balance.as_u64().ok_or_else(|| Problem::invalid("balance: give a whole number, 0 or more"))?;
@@ -70,7 +72,5 @@ pub(crate) async fn put_cashiers(
             caller.permit(&Op::Pay(Transfer { id: 0.into(), from, to, amount: Amount::MAX }))?;
         }
     }
-    // Three reads and two transfers for each.
-    caller.spend_more(5 * AccountId::CASHIERS);
     Ok(Json(client.refill_cashiers(currency, balance).await?.into()))
 }

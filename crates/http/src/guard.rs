@@ -81,8 +81,8 @@ fn is_for_recovery(path: &str) -> bool {
 /// How many requests it counts as, against its token's rate.
 fn weight(need: &Need, path: Option<&str>) -> u32 {
     match (need, path) {
-        // Its handler spends for all its transfers at once: a part spent here could leave nothing for the rest.
-        (Need::Token, Some("/v1/transfers/batch")) => 0,
+        // The handler of a batch or a refill spends for all its transfers at once: a part spent here could leave nothing for the rest.
+        (Need::Token, Some("/v1/transfers/batch")) | (Need::Scope(Scope::Reserve), _) => 0,
         (Need::Scope(Scope::Read), path) if path != Some("/v1/accounts/{id}") => Op::HEAVY,
         (Need::Nothing, _) => Op::HEAVY,
         _ => 1,

@@ -131,6 +131,9 @@ pub(crate) async fn pay(
 ) -> Result<Response, Problem> {
     let (transfer, wait) = parse::transfer(&idempotency_keys(headers), body)?;
     caller.permit(&Op::pay(transfer.clone()))?;
+    if !transfer.terms.fees.is_empty() {
+        caller.spend_more(transfer.terms.fees.len() as u32);
+    }
     let outcome = client.transfer(transfer.clone(), wait).await;
     let mark = is_replayed(&outcome).then_some(REPLAYED);
     Ok(match outcome {

@@ -1,11 +1,15 @@
 //! Making, listing and revoking tokens.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, Mutex},
+};
 
-use axum::{Json, extract::State, http::StatusCode};
+use axum::{Extension, Json, extract::State, http::StatusCode};
 use client::{Client, Spread};
 use ledger::{AccountId, Amount};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 use utoipa::ToSchema;
 use wire::{Grant, Op, Scope, TokenId};
 
@@ -19,6 +23,20 @@ use crate::{
 
 pub const DEFAULT_CONNECTIONS: u32 = 1_000;
 pub const DEFAULT_RATE: u32 = 10_000;
+
+/// The longest list takes about 100 MB while it is being answered, and is charged to its token's rate only afterwards.
+const MAX_LISTS_AT_ONCE: usize = 2;
+
+/// Makes each token's requests for the list of tokens take turns.
+#[derive(Clone, Default)]
+pub(crate) struct ListTurns(Arc<Mutex<BTreeMap<TokenId, Arc<Semaphore>>>>);
+
+impl ListTurns {
+    fn of(&self, token: TokenId) -> Arc<Semaphore> {
+        let mut turns = self.0.lock().expect("a thread panicked while it held this lock");
+        turns.entry(token).or_insert_with(|| Semaphore::new(MAX_LISTS_AT_ONCE).into()).clone()
+    }
+}
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -159,7 +177,14 @@ pub(crate) async fn post_token(
         (status = "default", description = "An error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub(crate) async fn get_tokens(CallersClient(client): CallersClient) -> Result<Json<Tokens>, Problem> {
+pub(crate) async fn get_tokens(
+    CallersClient(client): CallersClient,
+    caller: Caller,
+    turns: Extension<ListTurns>,
+) -> Result<Json<Tokens>, Problem> {
+    let _turn = turns.of(caller.id).acquire_owned().await;
+    // The lists that went before it may have used up the rate.
+    caller.spend(0)?;
     Ok(Json(list(&client).await?))
 }
 

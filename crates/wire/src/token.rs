@@ -242,11 +242,11 @@ impl Op {
         )
     }
 
-    /// How many requests it counts as.
+    /// How many requests it counts as. Each fee is a payee to check, a credit and an entry, as a payment is.
     pub fn weight(&self) -> u32 {
         let is_heavy =
             matches!(self, Op::Routes | Op::NodeRecords | Op::Status | Op::Audit | Op::Search(Query::Statement { .. }));
-        if is_heavy { Op::HEAVY } else { 1 }
+        if is_heavy { Op::HEAVY } else { 1 + self.payment().map_or(0, |(_, terms)| terms.fees.len() as u32) }
     }
 }
 

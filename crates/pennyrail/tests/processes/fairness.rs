@@ -168,6 +168,69 @@ fn a_token_with_the_most_payees_counts_as_one_request() {
     }
 }
 
+/// At one request a second, a payment with seven fees uses up the next seven seconds.
+#[test]
+fn each_fee_counts_against_the_rate_at_both_ports() {
+    let bench = Bench::start(1);
+    let fees = Vec::from_iter((1..=7).map(|to| json!({ "to": to.to_string(), "amount": 1 })));
+    let single = json!({ "from": top_up().from.to_string(), "to": "1001", "amount": 1, "fees": fees });
+    let mut listed = single.clone();
+    listed["id"] = json!(top_up().id.to_string());
+    let routes = [("POST /v1/transfers", single), ("POST /v1/transfers/batch", json!({ "transfers": [listed] }))];
+    let slow = || bench.token(Grant { rate: Some(1), ..grant(&["reserve"], None) }).0;
+    let (tokens, node) = ([slow(), slow(), slow()], &bench.cluster.nodes[0].addr);
+    let began = Instant::now();
+    for ((request, body), token) in routes.iter().zip(&tokens) {
+        assert!(matches!(bench.http(0, token, request, &body.to_string()).0, 200 | 422));
+    }
+    ask(node, &tokens[2], with_fees(7)).unwrap();
+    thread::sleep(Duration::from_millis(2500));
+    for token in &tokens {
+        let answer = ask(node, token, Op::Routes).unwrap();
+        assert!(answer == Answer::Retry(Unavailable::TooFast) || began.elapsed() > Duration::from_secs(6));
+    }
+}
+
+/// Sends every head, and then every body. Returns how many of the requests were not refused for the token's rate.
+fn count_let_in_together(bench: &Bench, token: &Credentials, request: &str, body: &str) -> usize {
+    let sockets = Vec::from_iter((0..40).map(|_| connect(bench, true)));
+    sockets.iter().for_each(|mut it| it.write_all(head(request, token, body.len()).as_bytes()).unwrap());
+    thread::sleep(Duration::from_millis(200));
+    sockets.iter().for_each(|mut it| _ = it.write_all(body.as_bytes()));
+    let is_let_in = |mut socket: &TcpStream| {
+        let mut line = [0; 12];
+        socket.read_exact(&mut line).is_ok() && !line.ends_with(b"429")
+    };
+    sockets.iter().filter(|socket| is_let_in(socket)).count()
+}
+
+/// One refill uses up 50 s of this rate.
+#[test]
+fn refills_whose_bodies_are_held_back_keep_to_the_rate() {
+    let bench = Bench::start(1);
+    let (token, _) = bench.token(Grant { rate: Some(100), ..grant(&["reserve", "read"], None) });
+    let refills = count_let_in_together(&bench, &token, "PUT /v1/currencies/PNY/cashiers", r#"{"balance": 0}"#);
+    assert!(refills <= 3, "{refills} refills were let in");
+}
+
+/// Each list uses up 10 s of this rate.
+#[test]
+fn long_lists_of_tokens_that_are_asked_for_together_keep_to_the_rate() {
+    let bench = Bench::start(1);
+    let payees = (0..Grant::MAX_ACCOUNTS as u128).map(|payee| (u128::MAX / 3 + payee).into());
+    let wide = Grant { payees: Some(payees.collect()), ..grant(&["pay"], None) };
+    bench.runtime.block_on(async {
+        let mut making = tokio::task::JoinSet::new();
+        for (client, wide) in (0..500).map(|_| (bench.client.clone(), wide.clone())) {
+            making.spawn(async move { client.make_token(wide).await });
+        }
+        making.join_all().await
+    });
+    let (token, _) = bench.token(Grant { rate: Some(50), ..grant(&["admin"], None) });
+    let lists = count_let_in_together(&bench, &token, "GET /v1/tokens", "");
+    assert!(lists <= 10, "{lists} lists were let in");
+}
+
 #[test]
 fn frames_that_end_together_take_little_more_memory_than_their_bytes() {
     const FRAMES: usize = 64;
