@@ -56,7 +56,7 @@ After a cut of under 2 s a link is still as late as TCP's next retransmission, w
 **How it showed.** In the outside check's `hostility`, attackers open 990 or 3,000 connections at once, from the honest callers' address. Honest calls at that node took up to 7 s, on `c61c1d0` too.
 The late ones all ended at about the same moment, when the crowd was through. They had needed a new connection, and each of its three steps went to the back of one queue.
 
-**Fix.** Addresses take turns at a few places in each pass of the thread, and an address's turn goes to its newest connection. There were always eight places, so a flood of batches, whose passes are long, starved new connections. There is now one for each 4 ms of a pass, if that is more.
+**Fix.** Addresses take turns at a few places in each pass of the thread, and an address's turn goes to a handshake that has begun, or else to its newest connection that has said hello. There were always eight places, so a flood of batches, whose passes are long, starved new connections. There is now one for each 10 ms of a pass, if that is more.
 New credentials have a key on P-256, where the library's default was P-384, which took a handshake from 0.39 ms to 0.30.
 The tests are in `crates/server/src/clients/handshakes.rs`. The check is unchanged.
 

@@ -1272,3 +1272,9 @@ The simulator now lets `SetPolicy` be answered with a conflict, but only for a c
 ## Parcels have a checksum
 
 The seeds and `hard-cases/spoiled-after-the-seal` now damage a parcel before its checksum is made, so that they still spoil the copy, as they did. `garble` alone damages it on the link. Nobody else has checked this yet.
+
+## Tests of handshakes and of cut-off nodes
+
+Nobody else has checked these yet. Three expected failures are now ordinary tests with the same claims: two of [bug 18](../bugs/18-revoked-token-works.md), one of which also asks for `/v1/status`, and one of bug 37's handshakes.
+The tests in `handshakes.rs` now give each connection a number. The caller at another address has the oldest, so only its address's turn can help it.
+The test of [bug 40](../bugs/40-client-never-learns-its-cluster.md) shares its command with a new one.

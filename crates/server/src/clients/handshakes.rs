@@ -8,8 +8,8 @@
 //! for its peer holds no place, so silent connections cannot keep others out.
 //!
 //! Addresses take turns, so a crowd at one waits only for itself. Before its request, nothing tells a caller from a crowd at
-//! its own address. So there the newest connection goes first, as in the last-in, first-out queues of overloaded servers, and
-//! nobody waits for a crowd that connected earlier.
+//! its own address. So there a handshake that has begun goes first, and then that of the newest connection, as in the last-in,
+//! first-out queues of overloaded servers. Nobody waits for a crowd that connected earlier, or that says hello later.
 
 use std::{
     collections::{BTreeMap, HashMap, VecDeque},
@@ -26,23 +26,27 @@ use tokio::{sync::oneshot, task::yield_now};
 /// A few milliseconds of work, as at the binary protocol's port.
 const MIN_PLACES: usize = 8;
 const MAX_PLACES: usize = 128;
-/// There is a place for each of these in the latest pass. A step takes a tenth of it, so handshakes do not lengthen the passes
+/// There is a place for each of these in the latest pass. A step takes a thirtieth of it, so handshakes do not lengthen the passes
 /// that would let in more of them.
-const PASS_PER_PLACE: Duration = Duration::from_millis(4);
+const PASS_PER_PLACE: Duration = Duration::from_millis(10);
 
 /// One thread's queue of handshakes that have work to do.
 pub struct Handshakes(Arc<Mutex<Queue>>);
 
 #[derive(Default)]
 struct Queue {
-    /// How many handshakes have begun.
-    begun: u64,
     taken: usize,
     latest_pass: Duration,
-    /// Each address's handshakes that wait for a place, by the order in which they began. No list is empty.
-    waiting: HashMap<IpAddr, BTreeMap<u64, oneshot::Sender<Place>>>,
+    /// Each address's handshakes that wait for a place, of which the last goes first. No list is empty.
+    waiting: HashMap<IpAddr, BTreeMap<Rank, oneshot::Sender<Place>>>,
     /// The same addresses, in the order of their turns.
     turns: VecDeque<IpAddr>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    has_begun: bool,
+    connection: u64,
 }
 
 /// Lets one handshake take a step in the next pass. When it is dropped it goes to another.
@@ -53,12 +57,13 @@ impl Handshakes {
         Handshakes(Arc::default())
     }
 
-    /// Runs `handshake`, which queues again each time that it is woken.
-    pub async fn run<T>(&self, from: IpAddr, handshake: impl Future<Output = T>) -> T {
-        let (mut handshake, number) = (pin!(handshake), lock(&self.0).begin());
+    /// Runs `handshake`, which queues again each time that it is woken. Its peer's first bytes should have come.
+    /// Connections go by numbers, which must rise.
+    pub async fn run<T>(&self, from: IpAddr, connection: u64, handshake: impl Future<Output = T>) -> T {
+        let (mut handshake, mut rank) = (pin!(handshake), Rank { has_begun: false, connection });
         loop {
             let (sender, place) = oneshot::channel();
-            lock(&self.0).push(from, number, sender);
+            lock(&self.0).push(from, rank, sender);
             give_places(&self.0);
             let (place, since) = (place.await, Instant::now());
             yield_now().await;
@@ -67,17 +72,13 @@ impl Handshakes {
             if let Some(outcome) = step(&mut handshake).await {
                 return outcome;
             }
+            rank.has_begun = true;
         }
     }
 }
 
 impl Queue {
-    fn begin(&mut self) -> u64 {
-        self.begun += 1;
-        self.begun
-    }
-
-    fn push(&mut self, from: IpAddr, number: u64, sender: oneshot::Sender<Place>) {
+    fn push(&mut self, from: IpAddr, rank: Rank, sender: oneshot::Sender<Place>) {
         let waiting = self.waiting.entry(from).or_default();
         if waiting.is_empty() {
             self.turns.push_back(from);
@@ -86,7 +87,7 @@ impl Queue {
         while let Some(closed) = waiting.first_entry().filter(|it| it.get().is_closed()) {
             closed.remove();
         }
-        waiting.insert(number, sender);
+        waiting.insert(rank, sender);
     }
 
     /// The next to be given a place, if one is free.
@@ -139,26 +140,26 @@ mod tests {
 
     use super::*;
 
-    /// 3,000 handshakes come from 10.0.0.1, and then one from this address.
-    async fn assert_prompt_after_a_crowd(from: [u8; 4]) {
+    /// 3,000 handshakes come from 10.0.0.1, and then one from this address, on a connection with this number.
+    async fn assert_prompt_after_a_crowd(from: [u8; 4], connection: u64) {
         let (handshakes, done) = (Arc::new(Handshakes::new()), Arc::new(AtomicUsize::new(0)));
-        let begin = |from: [u8; 4]| {
+        let begin = |from: [u8; 4], number| {
             let (handshakes, done) = (handshakes.clone(), done.clone());
-            tokio::spawn(async move { handshakes.run(from.into(), async { done.fetch_add(1, Relaxed) }).await })
+            tokio::spawn(async move { handshakes.run(from.into(), number, async { done.fetch_add(1, Relaxed) }).await })
         };
-        let _crowd = Vec::from_iter((0..3000).map(|_| begin([10, 0, 0, 1])));
-        let ahead = begin(from).await.unwrap();
+        let _crowd = Vec::from_iter((1..=3000).map(|number| begin([10, 0, 0, 1], number)));
+        let ahead = begin(from, connection).await.unwrap();
         assert!(ahead < 750, "a new connection waited for a crowd: {ahead} handshakes went first");
     }
 
     #[tokio::test]
     async fn a_new_connection_does_not_wait_for_a_crowd_at_another_address() {
-        assert_prompt_after_a_crowd([10, 0, 0, 2]).await;
+        assert_prompt_after_a_crowd([10, 0, 0, 2], 0).await;
     }
 
     #[tokio::test]
     async fn a_new_connection_does_not_wait_for_a_crowd_at_its_own_address() {
-        assert_prompt_after_a_crowd([10, 0, 0, 1]).await;
+        assert_prompt_after_a_crowd([10, 0, 0, 1], 3001).await;
     }
 
     /// Which of them is the caller cannot be known, and whoever goes last has waited for all the others.
@@ -166,22 +167,38 @@ mod tests {
     #[should_panic(expected = "a new connection waited for a crowd")]
     async fn known_bug_37_a_new_connection_does_not_wait_for_a_crowd_that_connects_at_the_same_moment() {
         let (handshakes, done) = (Arc::new(Handshakes::new()), Arc::new(AtomicUsize::new(0)));
-        let mut all = Vec::from_iter((0..3000).map(|_| {
+        let mut all = Vec::from_iter((0..3000).map(|number| {
             let (handshakes, done) = (handshakes.clone(), done.clone());
             let handshake = async move { done.fetch_add(1, Relaxed) };
-            tokio::spawn(async move { handshakes.run([10, 0, 0, 1].into(), handshake).await })
+            tokio::spawn(async move { handshakes.run([10, 0, 0, 1].into(), number, handshake).await })
         }));
         let ahead = all.swap_remove(1500).await.unwrap();
         assert!(ahead < 750, "a new connection waited for a crowd: {ahead} handshakes went first");
+    }
+
+    #[tokio::test]
+    async fn a_handshake_that_has_begun_does_not_wait_for_a_later_crowd() {
+        let (handshakes, done) = (Arc::new(Handshakes::new()), Arc::new(AtomicUsize::new(0)));
+        let (from, shared) = ([10, 0, 0, 1].into(), handshakes.clone());
+        let two_steps = async {
+            for number in 1..=3000 {
+                let (handshakes, done) = (shared.clone(), done.clone());
+                tokio::spawn(async move { handshakes.run(from, number, async { done.fetch_add(1, Relaxed) }).await });
+            }
+            tokio::spawn(async {}).await.unwrap();
+            done.load(Relaxed)
+        };
+        let ahead = handshakes.run(from, 0, two_steps).await;
+        assert!(ahead < 750, "{ahead} handshakes went first");
     }
 
     /// Another task takes 200 ms of every pass, as a flood of batches does.
     #[tokio::test]
     async fn long_passes_let_in_more_handshakes() {
         let handshakes = Arc::new(Handshakes::new());
-        let crowd = Vec::from_iter((0..150).map(|_| {
+        let crowd = Vec::from_iter((0..100).map(|number| {
             let handshakes = handshakes.clone();
-            tokio::spawn(async move { handshakes.run([10, 0, 0, 1].into(), async {}).await })
+            tokio::spawn(async move { handshakes.run([10, 0, 0, 1].into(), number, async {}).await })
         }));
         let flood = tokio::spawn(async move {
             let mut passes = 0;
@@ -193,17 +210,17 @@ mod tests {
             passes
         });
         let passes = flood.await.unwrap();
-        assert!(passes < 15, "150 handshakes took {passes} passes");
+        assert!(passes < 20, "100 handshakes took {passes} passes");
     }
 
     #[tokio::test]
     async fn handshakes_that_are_closed_while_they_wait_keep_no_other_waiting() {
         let handshakes = Arc::new(Handshakes::new());
-        let begin = || {
+        let begin = |number| {
             let handshakes = handshakes.clone();
-            tokio::spawn(async move { handshakes.run([10, 0, 0, 1].into(), yield_now()).await })
+            tokio::spawn(async move { handshakes.run([10, 0, 0, 1].into(), number, yield_now()).await })
         };
-        let (kept, closed): (Vec<_>, Vec<_>) = (0..3000).map(|n| (n, begin())).partition(|(n, _)| n % 100 == 50);
+        let (kept, closed): (Vec<_>, Vec<_>) = (0..3000).map(|n| (n, begin(n))).partition(|(n, _)| n % 100 == 50);
         for (_, task) in closed.into_iter().rev() {
             task.abort();
             yield_now().await;
