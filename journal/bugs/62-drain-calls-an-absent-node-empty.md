@@ -10,4 +10,8 @@ which the guide runs after the deletion.
 
 **Test.** `an_absent_node_of_a_lost_shard_is_not_called_empty` in `crates/pennyrail/tests/processes/isolation.rs`, which fails without the fix.
 
-**Cost.** While some shard's nodes are not known, no silent node is called empty. The library's `Node` has a new field.
+**What was tried to break it.** A member that had been replaced while it was away gave the only route to the lost shard, with its old roster, and its replacement was then called empty.
+So a route that has no leader now shows nobody to be empty, for `drain`, `remove` and status. The test is `after_every_node_has_restarted_a_former_members_roster_disowns_nobody`, which fails without that.
+A sealed split was a second way, and is [bug 68](68-a-sealed-receivers-nodes-are-disowned.md).
+
+**Cost.** While some shard's nodes are not known, or it has had no leader since every node restarted, no silent node is called empty or can be removed. The library's `Node` has a new field.

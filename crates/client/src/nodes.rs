@@ -22,8 +22,7 @@ pub struct Node {
     pub status: Option<NodeStatus>,
     /// The replicas that it holds, or that shards still expect it to hold.
     pub replicas: usize,
-    /// It did not answer, and some shard's nodes are not known, as those of a sealed split's receiver are not. So it may
-    /// hold replicas that are not counted.
+    /// It did not answer, and some shard's nodes are not known. So it may hold replicas that are not counted.
     pub may_hold_more: bool,
 }
 
@@ -47,7 +46,7 @@ impl Node {
         let members = routes.spans().flat_map(|(_, route)| route.roster.members());
         let counted_on = members.filter(|member| member.addr == record.addr).count();
         let replicas = status.as_ref().map_or(0, |status| status.replicas.len()).max(counted_on);
-        Node { may_hold_more: status.is_none() && !routes.is_complete(), record, status, replicas }
+        Node { may_hold_more: status.is_none() && !names_every_member(routes), record, status, replicas }
     }
 
     /// What the node is doing.
@@ -60,6 +59,12 @@ impl Node {
             _ => NodeState::Serving,
         }
     }
+}
+
+/// No route leads to the receiver of a sealed split. And one with no leader is only what some replica found on its disk,
+/// which may have been replaced long ago.
+fn names_every_member(routes: &Routes) -> bool {
+    routes.is_complete() && routes.spans().all(|(_, route)| route.term > 0)
 }
 
 impl Client {
@@ -102,7 +107,7 @@ impl Client {
         if intent == Intent::Removed && node.status.is_some() {
             return Err(Error::Conflict(format!("{} is running; drain it and stop it first", node.record.name)));
         }
-        if intent == Intent::Removed && !self.known_shards(self.timeout).await?.is_complete() {
+        if intent == Intent::Removed && !names_every_member(&self.known_shards(self.timeout).await?) {
             let name = &node.record.name;
             return Err(Error::Conflict(format!(
                 "{name} may hold a shard whose nodes are not known; see `pennyrail status`"

@@ -31,7 +31,8 @@ pub struct Shard {
     pub receipts: u64,
     /// Records of history that are not archived yet.
     pub unarchived: u64,
-    /// Whether `replicas` names the nodes that these keys need. Those of a sealed split's receiver are not known.
+    /// Whether `replicas` names the nodes that these keys need. Those of a sealed split's receiver are not known, and a
+    /// shard that no node has seen led since it started may be known only from a former member's roster.
     #[serde(skip)]
     pub is_placed: bool,
 }
@@ -142,6 +143,7 @@ impl Shard {
             }
             None => ShardState::Leaderless,
         };
+        let is_led = |hint: &Arc<Route>| hint.marker == route.marker && hint.term > 0;
         let latest = leader.or(replicas.iter().max_by_key(|replica| replica.applied));
         let latest = latest.filter(|_| prefix == route.marker.prefix);
         Shard {
@@ -156,7 +158,7 @@ impl Shard {
             ops: latest.map_or(0, |replica| replica.ops),
             receipts: latest.map_or(0, |replica| replica.receipts),
             unarchived: latest.map_or(0, |replica| replica.unarchived),
-            is_placed: prefix == route.marker.prefix,
+            is_placed: prefix == route.marker.prefix && (leader.is_some() || survey.routes.iter().any(is_led)),
         }
     }
 }

@@ -211,3 +211,30 @@ fn an_absent_node_of_a_sealed_splits_receiver_is_not_disowned() {
     assert_fails(&run(&["drain", &name]), "may hold a shard whose nodes are not known");
     assert_fails(&run(&["remove", &name]), "may hold a shard whose nodes are not known");
 }
+
+/// The only route to the shard comes from a member that was replaced while it was away, and does not name its replacement.
+#[test]
+fn after_every_node_has_restarted_a_former_members_roster_disowns_nobody() {
+    let mut pair = Pair::start();
+    if pair.stranger.key() < pair.neighbour.key() {
+        std::mem::swap(&mut pair.healthy, &mut pair.doomed);
+    }
+    let former = pair.doomed[0];
+    let order = |pair: &Pair, node: usize, flags: &[&str]| {
+        pair.run(&[&["drain", pair.bench.cluster.nodes[node].name.as_str()], flags].concat())
+    };
+    pair.bench.cluster.nodes[former].stop().unwrap();
+    eventually(|| order(&pair, former, &[]).status.success().then_some(()));
+    eventually(|| order(&pair, former, &["--undo"]).status.success().then_some(()));
+    let holds_both = |node: &usize| pair.bench.cluster.nodes[*node].remote().status().unwrap().replicas.len() == 2;
+    let replacement = pair.healthy.iter().copied().find(holds_both).unwrap();
+    pair.kill(0..6);
+    pair.healthy.retain(|&node| node != replacement);
+    pair.start_again(pair.healthy.clone().into_iter().chain([former]));
+
+    // Its replica of the shard that serves is moved away, and the other cannot be.
+    let drained = eventually(|| Some(order(&pair, replacement, &[])).filter(|output| !output.stdout.is_empty()));
+    assert_fails(&drained, "may hold a shard whose nodes are not known");
+    let findings = pair.get("/v1/status").1["findings"].to_string();
+    assert!(findings.contains("node_dead") && !findings.contains("node_off"), "{findings}");
+}
