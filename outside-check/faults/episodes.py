@@ -163,8 +163,23 @@ class Episodes:
         await self.blackout("power_cut", lambda: None)
 
     async def power_cut_with_old_disk(self):
+        """A shard that then waits for `trust` is a breach. It is given, or later faults would go beyond the model and leave no verdict on the money."""
         node = await self.backed_up()
         await self.blackout("power_cut_with_old_disk", node.roll_back)
+        _, status = await self.steward.api.health(node=node.name)
+        if stranded := [finding for finding in (status or {}).get("findings", ()) if finding["code"] == "needs_trust"]:
+            self.writer.write("claim", promise="power", text="no shard needs `trust` while all nodes are up", holds=False, seen=stranded)
+            with self.fault("wipe_and_trust", "all", self.nodes) as about:
+                await node.gone()
+                about["said"] = await self.trust([other for other in self.nodes if other is not node])
+                node.wipe()
+                await node.start()
+            await sleep(MEND)
+
+    async def trust(self, nodes):
+        command = [nodes[0].command[0], "trust", "--node", ",".join(node.addr for node in nodes)]
+        done = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+        return done.stdout + done.stderr
 
     async def sabotage(self):
         """Puts every disk back at once. No ledger survives that, so the check must fail."""
@@ -184,9 +199,7 @@ class Episodes:
             lost.wipe()
             await asyncio.gather(*(node.start() for node in rest))
             await sleep(2)
-            trust = [lost.command[0], "trust", "--node", ",".join(node.addr for node in rest)]
-            done = await asyncio.to_thread(subprocess.run, trust, capture_output=True, text=True)
-            about["said"] = done.stdout + done.stderr
+            about["said"] = await self.trust(rest)
         at = time.time()
         await sleep(6)
         await lost.start()
