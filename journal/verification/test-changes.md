@@ -1110,6 +1110,9 @@ None followed a failure of the code under test, and no seed's faults or draws ch
 | a 503 that says "has not heard from the others" | Excused at a node that any fault named. | Excused only if the fault restarted that node, for bad input and for tokens alike. Three unit tests used a fault with no name, and now call it `kill`. A new one shows that `pause` excuses nothing. |
 | `id_in_future` for a key with the right date | Excused for every call while any clock was stated to be behind. | Excused only for a key that has had no outcome, and only while most nodes' clocks are behind (D16). Three new unit tests mark the edges. |
 
+One episode changed after seeds 1 and 31 had met [bug 58](../bugs/58-a-power-cut-with-a-copy-older-than-its-replica.md), and had gone on to harm the disks of a shard that was waiting for `trust`.
+If status still asks for it 15 s after `power_cut_with_old_disk`, that is now a breach of G10, and the run follows the guide so that its money can be judged. Otherwise the episode only reads the status.
+
 Two scenes of restores, and the wallet's clients, now share steps with new scenes. They do the same things in the same order.
 
 ## The cluster's clock

@@ -129,4 +129,37 @@ async def power_cut_with_clocks_behind(stage):
             node.set_clock(0)
 
 
+async def future_keys_after_a_restart(stage):
+    """All clocks step back a day, first soon after one node has restarted, and then in a power cut."""
+    nodes = await stage.found(3)
+
+    async def refuse_future_keys(text):
+        async def pay():
+            key, (payer, payee) = new_key(stage.rng, age=-720 * HOURS), stage.rng.sample(stage.world.wallets, 2)
+            status, reply = await stage.api.transfer(key, payer, payee, 1)
+            stage.claim("D16", f"a new key of next month is refused {text}", status != 201, reply)
+
+        async with stage.repeating(pay, 20):
+            await sleep(6)
+
+    await sleep(5)  # for the time to be trusted, and logged
+    await stage.kill(nodes[0])
+    await stage.start(nodes[0])
+    await sleep(1)
+    await stage.split_to(3)  # so that it leads some shard
+    for node in nodes:
+        node.set_clock(-24 * HOURS)
+    await refuse_future_keys("after a restart")
+    for node in nodes:
+        node.set_clock(0)
+    await sleep(3)
+    await stage.kill(*nodes, reboot=True)
+    for node in nodes:
+        node.set_clock(-24 * HOURS)
+    await stage.start(*nodes)
+    await refuse_future_keys("after a power cut")
+    stage.is_closed = True  # those keys have no outcome until next month
+
+
 SCENES = [one_machines_clock, one_clock_at_restarts, pauses_under_holds, pause_of_a_whole_host, power_cut_with_clocks_behind]
+SCENES += [future_keys_after_a_restart]
