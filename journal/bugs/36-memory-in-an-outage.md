@@ -27,6 +27,19 @@ Three nodes with `--memory 512MiB` and 32 shards were sent 15,000 transfers a se
 | one node dead for two minutes | 898 MiB and growing, then 1,146 as it caught up | 334 MiB, then 397 |
 | no archive for 165 s, a budget of 50,000, and every shard paying one merchant | not run | 345 MiB and level, with 100,013 records on the merchant's shard. Everything had settled 30 s after the archive's return |
 
+### Under a limit
+
+The same cluster and load were run with a watcher that read each node's peak resident memory every 20 ms, and killed it above 512 MiB. Each is one run, and each outage lasted four minutes.
+
+| outage | highest peak | outcome |
+| --- | --- | --- |
+| one node dead | 403 MiB, then 416 as it caught up | All 4.5 million transfers were committed. At the end the peak still rose by about 3 MiB a minute, which was not traced. |
+| no archive, a budget of 50,000, one merchant | 163 MiB, then 233 | Refusals slowed the callers to 600 transfers a second. |
+| no archive, the default budget, even load | over 512 MiB | **Two nodes were killed** after 200 s. That is [bug 70](70-budgets-add-up.md). |
+| the same, with the fix of bug 70 | 234 MiB, then 307 | Most transfers were refused after 45 s. |
+
+The three runs that survived ended with an audit that added up, and nothing in flight.
+
 ## What is left
 
 A node that is down or draining does not say that it is out of memory, so its shards can still open more accounts than its own limit. The limits of their other replicas bound that. It is not mended.

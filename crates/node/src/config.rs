@@ -66,6 +66,9 @@ pub struct Limits {
     pub remembered_records: u64,
     /// Unarchived records on one shard, at which it refuses new transfers: the budget for the archive's outages.
     pub unarchived_records: u64,
+    /// The same on all of a node's replicas together, at which the shards that it leads refuse new transfers, unless they
+    /// hold less than an even part of it. See [`max_unarchived`].
+    pub max_unarchived: u64,
     /// Rows in one file of the archive, roughly.
     pub file_rows: u64,
     /// Accounts beyond which replicas are not consolidated on a node. A slow machine of 2 cores hands over half of these
@@ -85,6 +88,12 @@ pub struct Limits {
     pub abort_after: Duration,
 }
 
+/// The unarchived records that fill a quarter of this much memory, at 90 bytes each. The smallest node still gets room
+/// for the few seconds that a working archive takes.
+pub fn max_unarchived(memory_bytes: u64) -> u64 {
+    (memory_bytes / 4 / 90).max(1_000_000)
+}
+
 impl Default for Limits {
     fn default() -> Self {
         Limits {
@@ -100,6 +109,7 @@ impl Default for Limits {
             retry_window: wire::DEFAULT_RETRY_WINDOW,
             remembered_records: 4_000_000,
             unarchived_records: 8_000_000,
+            max_unarchived: u64::MAX,
             file_rows: 1 << 18,
             consolidated_accounts: 24_000_000,
             max_accounts: u64::MAX,

@@ -36,7 +36,7 @@ mod replica;
 mod testing;
 
 pub use cluster::tokens::{KeyedHash, Tokens};
-pub use config::{Config, Identity, Limits};
+pub use config::{Config, Identity, Limits, max_unarchived};
 pub use env::profile::Profile;
 pub use flow::batching::BEAT_CYCLE;
 pub use io::{ArchiveResult, ArchiveTask, ClientId, Effect, Event, LogWrite, Now, SnapshotId, SnapshotWrite};

@@ -122,6 +122,27 @@ fn the_log_that_is_kept_for_a_dead_node_is_an_eighth_of_the_memory_however_many_
     world.finish(Vec::new()).unwrap();
 }
 
+/// No shard comes near its own budget. The last one is idle until the others have filled the node.
+#[test]
+fn without_the_archive_all_of_a_nodes_shards_together_stop_at_its_limit() {
+    const LIMIT: u64 = 1000;
+    let (mut world, payers) = eight_shards(1 << 30, Limits { max_unarchived: LIMIT, ..Limits::default() });
+    let outage = world.inject(Fault::Archive { nodes: Parties::NODES, delay: MS, failing: 1.0 }).unwrap();
+    let first = world.calls().len();
+    for _ in 0..120 {
+        (0..7).for_each(|shard| _ = transfer(&mut world, payers[shard], payers[(shard + 1) % 7], 1));
+        world.run_for(20 * MS).unwrap();
+    }
+    let held: u64 = world.replicas(0).iter().map(|replica| replica.unarchived).sum();
+    assert!((LIMIT..LIMIT + LIMIT / 10).contains(&held), "a node holds {held} unarchived records");
+    let quiet = transfer(&mut world, payers[7], payers[0], 1);
+    world.run_for(200 * MS).unwrap();
+    assert!(world.calls()[quiet].paid().is_some(), "a shard that holds little was stopped too");
+
+    world.heal(outage).and_then(|()| world.run_for(4000 * MS)).unwrap();
+    assert!(world.calls()[first..].iter().all(|call| call.paid().is_some()), "the shards are slow to serve again");
+}
+
 #[test]
 fn without_the_archive_credits_wait_at_their_senders_once_a_shard_holds_twice_its_budget() {
     const BUDGET: u64 = 400;
@@ -165,4 +186,20 @@ fn a_small_node_that_is_up_is_given_no_more_accounts_than_it_can_hold() {
 fn known_bug_36_a_small_node_that_is_down_is_given_no_more_accounts_than_it_can_hold() {
     let accounts = accounts_on_a_small_node(true);
     assert!(accounts < 45, "the node holds {accounts} accounts, which is over its limit");
+}
+
+#[test]
+#[should_panic(expected = "over its limit")]
+fn known_bug_70_a_small_follower_is_given_no_more_unarchived_records_than_it_can_hold() {
+    let mut world = cluster(Limits::default(), Capacity::default());
+    world.set_limits(Limits { max_unarchived: 50, ..Limits::default() });
+    let stop = world.inject(Fault::Stop(2)).unwrap();
+    world.run_for(1000 * MS).and_then(|()| world.heal(stop)).and_then(|()| world.run_for(1000 * MS)).unwrap();
+    world.inject(Fault::Archive { nodes: Parties::NODES, delay: MS, failing: 1.0 }).unwrap();
+    for _ in 0..100 {
+        transfer(&mut world, 0.into(), 1.into(), 1);
+        world.run_for(20 * MS).unwrap();
+    }
+    let held = world.replicas(2)[0].unarchived;
+    assert!(held < 100, "the node holds {held} unarchived records, which is over its limit");
 }

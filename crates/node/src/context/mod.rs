@@ -37,6 +37,8 @@ pub(crate) struct Context {
     pub overlay: Overlay,
     pub archive: Archive,
     pub load: NodeLoad,
+    /// The unarchived records at which a shard refuses new transfers, while all replicas together hold too many.
+    pub unarchived_share: Option<u64>,
     pub batch_timer: BatchTimer,
     pub delay: QueueingDelay,
     pub intake: Intake,

@@ -102,13 +102,15 @@ impl Archiving {
     }
 
     /// Whether a new transfer may add its records, the payer's and the payees'. If so, they are counted.
-    pub fn admits_transfer(&mut self, terms: &Terms, shard: &Shard, env: &Env) -> bool {
-        self.backpressure.admits(
-            max_records_of(terms),
-            shard.unarchived(),
-            Bounds::unarchived(&env.config.limits),
-            env.now,
-        )
+    pub fn admits_transfer(&mut self, terms: &Terms, shard: &Shard, cx: &Context) -> bool {
+        let env = &cx.env;
+        cx.unarchived_share.is_none_or(|share| shard.unarchived() < share)
+            && self.backpressure.admits(
+                max_records_of(terms),
+                shard.unarchived(),
+                Bounds::unarchived(&env.config.limits),
+                env.now,
+            )
     }
 
     /// Writes the file whose mark has just been applied. If a seal came first, its records are collected again.
@@ -147,7 +149,8 @@ impl Archiving {
             State::Resting | State::Collecting if !rollback.has_passed(shard) => return false,
             State::Resting => {
                 let is_due = cx.env.now >= self.next_file
-                    || shard.unarchived() >= limits.file_rows.min(limits.unarchived_records / 4);
+                    || shard.unarchived() >= limits.file_rows.min(limits.unarchived_records / 4)
+                    || cx.unarchived_share.is_some_and(|share| shard.unarchived() >= share);
                 if !is_due || shard.unarchived() == 0 || self.archived_in_flight > 0 || !is_archive_shared(group, cx) {
                     return false;
                 }

@@ -172,7 +172,7 @@ impl Leader {
             Unavailable::OutOfMemory
         } else if let Some(reason) = others.find_map(|payee| self.receipts.admit(payee, shard.receipts(), env).err()) {
             reason
-        } else if !self.archiving.admits_transfer(terms, shard, env) {
+        } else if !self.archiving.admits_transfer(terms, shard, cx) {
             Unavailable::ArchiveBehind
         } else {
             return None;

@@ -4,7 +4,12 @@ use placement::{ReplicaLoad, node_load::accounts_that_fit};
 use wire::{Condition, NodeCapacity, PeerMessage};
 
 use super::Node;
-use crate::{context::Context, env::Env, leader::Leader, replica::Replica};
+use crate::{
+    context::Context,
+    env::Env,
+    leader::Leader,
+    replica::{Replica, set::Replicas},
+};
 
 impl Node {
     /// The answer to another node's survey.
@@ -28,6 +33,14 @@ impl Node {
             accounts_that_fit: accounts_that_fit(config.memory_bytes),
         }
     }
+}
+
+/// An even part of the node's limit on unarchived records, once that is reached. Each shard has a budget of its own too,
+/// but those of many shards add up to more than any memory.
+pub(super) fn unarchived_share(replicas: &Replicas, env: &Env) -> Option<u64> {
+    let held: u64 = replicas.values().map(|replica| replica.group.shard.unarchived()).sum();
+    let limit = env.config.limits.max_unarchived;
+    limit.checked_div(replicas.len() as u64).filter(|_| held >= limit)
 }
 
 /// While a link loses packets, sends the probes that tell which end is at fault.
