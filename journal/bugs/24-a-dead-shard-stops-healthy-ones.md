@@ -6,7 +6,7 @@
 throttled all of the caller's calls to that node. A transfer held its connection, and its place among a node's 35,000, for 5 s. And each of a crowd asked the survivors who led, four times a second.
 
 **Fix.** One design, which [flow control](../../docs/internals/flow-control.md#one-shards-outage) describes: a share for each shard at the node, a circuit breaker in every caller (nodes are callers too),
-and a queue of their own for the calls that are refused for a dead shard's sake. A node that a crowd asks about a lost shard [is left alone](../../docs/internals/failover.md#callers-ask-a-follower) for 3 s.
+and a queue of their own for the calls that are refused for a dead shard's sake. A node that a crowd asks about a lost shard [is left alone](../../docs/internals/failover.md#callers-ask-a-follower) for 9 s.
 
 **Tests.** `crates/sim/tests/isolation.rs` and `dead_shards.rs` are the first cases. `crates/sim/tests/long_outage.rs` has a shard out for two minutes, with two nodes gone or three, across a merge and a restart
 of every node. `crates/pennyrail/tests/processes/isolation.rs` has the library's room and the HTTP server. The checker has a new rule (`crates/check/src/isolation.rs`), which judges that test and
@@ -21,10 +21,16 @@ uncached payees or refunds is partly told to try again.
 - Held calls were forgotten if a new route ended their outage and no timer was due. Many seeds showed it.
 - A caller that sent a refused batch again at once was now refused at once, and so spun, 40,000 transfers a second. A batch of which nothing has an outcome now gets one 503, with its `Retry-After`.
 
-**What is left.** On four small machines, two of them dead and the others three quarters busy, 10,000 callers still congest the survivors: each must ask whether a shard is back.
-In an outage of 5 s, 464 of 9,963 healthy payments had waited over 2 s, and now none does. But in one of 20 s, about one in a hundred waits over a second, and the longest 2.1 s.
-`known_bug_24_saturated_survivors_answer_within_a_second_while_a_crowd_calls_the_dead_shards` shows it. Speaking up only under congestion was worse, since the nodes then stayed congested.
-Asking the former leader in the first round, and speaking up after 300 ms, each gained little, and were dropped.
+**What is left.** On four small machines, two of them dead and the others three quarters busy, 10,000 callers still congest the survivors in an outage's first seconds: each must find out that each shard is lost.
+They used to do so all through it, by asking again every 3 s. With a rest of 9 s, the first seed's 657 late payments in 10 s became none in 30 s, and the longest took 0.46 s.
+The test is `a_node_that_calls_a_shard_lost_is_seldom_asked_again_and_the_shard_is_still_soon_found`, in `crates/routing/tests/calls/main.rs`. It costs a caller that can reach no other node of that shard up to 9 s at its return.
+
+Two other seeds still had 148 and 1,722 payments of 59,578 wait over a second. A node now also says at once that a shard is lost, before its caller asks a second node. In the first 6 s those seeds then had 5 and 1,324, and the longest took 2.2 s.
+So `the_other_shards_serve_while_the_dead_ones_are_called_too`, which allows 2 s, does not hold under every seed either.
+`known_bug_24_saturated_survivors_answer_within_a_second_while_a_crowd_calls_the_dead_shards` asserts the promise, and may pass.
+
+Attempts that failed: resting a witness for all of its shards at once kept a healthy shard's callers from its new leader, for up to 9 s. Asking no outsider in the first round left 17 and 614 late, and asking the former leader at once 3 and 1,193.
+Speaking up only under congestion was worse, since the nodes then stayed congested.
 
 **A caller's own backlog slowed its other calls: fixed.** With `--scale 6` (15,600 calls a second, and twelve nodes with their callers on four crowded cores) the scenario broke the new rule: 29,161 healthy calls waited over
 a second. A drill's callers never give up, so over a million calls were waiting, and `Calls::unreachable` looked through them all whenever a dial failed. In a second run, on six crowded cores, that was 48% of a caller's

@@ -23,3 +23,6 @@ on three crowded cores each. Where the table says "all", a copy of the scene wai
 
 With the fix no two seconds passed without a payment, and in the whole runs none with under 1,000. The rate is bound by the CPU: the scene's retry window is 2 s, so a refund can take three searches of the archive.
 The scene's own 45 s are therefore still missed on crowded cores.
+
+**What was tried to break it.** In the simulator, with room for 1,024 requests, two shards refunded 6,000 of each other's payments at once, so that each one's look-ups waited on the other. That was run on six nodes and on three, under one token and eight,
+with a leader killed, and with a merge of the two. Each time all were paid within a second.

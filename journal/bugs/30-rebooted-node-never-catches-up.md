@@ -11,5 +11,5 @@ A waiting copy holds one slice. A node stops answering slices once no write to a
 
 **Cost.** Each copy takes one more round trip before its window opens. A small shard can wait behind 32 large ones.
 
-**What was tried to break it.** A learner whose every write took up to 4 s finished its copy, in about 75 s. Such a copy is not given up for a faster spare. By reading: a place is freed after 10 s with no
+**What was tried to break it.** A learner whose every write took up to 4 s finished its copy, in about 75 s. Such a copy is given up only if [the shard outgrows it](31-repairs-that-never-end.md#a-spare-that-crawls). By reading: a place is freed after 10 s with no
 slice, a waiting copy holds one slice, and a first slice that cannot be absorbed gets no answer, so it ends its copy. A final sync of over 15 s still ends a copy, as one of 5 s did before.

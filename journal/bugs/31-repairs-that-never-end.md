@@ -21,3 +21,13 @@ A learner whose node restarts once is replaced, which takes two more changes of 
 given up. If the group is short of a voter and comes back to that node, it is promoted. The last two tests in `distant_spare.rs` fail without that. A move towards such a node copies the shard again and again, at a low priority.
 
 Stale reports of absence replaced nobody. Each voter in turn was killed or paused for up to 9 s, and the leader too within 10 to 1,200 ms of its return, in 240 runs, and no replica moved.
+
+## A spare that crawls
+
+A copy that made any progress was kept, and rounds were counted only once the learner used the log. So two kinds of spare were never promoted or given up, in 200 s of the simulator with another spare idle:
+one that wrote more slowly than the shard grew, and one whose every copy ended after the log had been trimmed.
+
+A copy now fails once more has been added to the shard than there was to copy, which also bounds the changes that its leader keeps for it. A learner that needs a third copy is given up.
+Those repairs now end in 41 and 19 s. The tests are in `crates/sim/tests/catching_up.rs`, with one that a slow spare which does gain is kept.
+
+It costs a copy that goes at under about one and a half times the shard's growth, which would have ended at last. A spare that crawls under no load is still waited for, however long it takes.

@@ -22,9 +22,15 @@ The tests are `calls_that_wait_for_a_gateways_next_frame_leave_when_it_falls_sil
 A caller that has heard of long queues may inquire early only once in 5 s. If it had spent that inquiry, a failover took it up to 4 s. Now one prompt answer from the leader that it asked about gives the inquiry back.
 The test is `a_caller_that_has_seen_an_overload_end_leaves_a_paused_leader_within_a_second`.
 
-A caller that has had no such answer cannot tell the failure from more of the overload without asking. We tried giving the inquiry back with any answer of that leader, however late. That passes the test of this case,
-but both crowds in `crates/routing/tests/calls/crowd.rs` then never recover (8 s or more, and 17 s or more): their inquiries keep the nodes overloaded. That is worse, so it was not kept.
-`known_bug_34_a_caller_that_has_not_seen_an_overload_end_leaves_a_paused_leader_within_a_second` shows what is left.
+So does an informant's word that the leader has no queue. The test is `a_caller_that_has_not_seen_an_overload_end_leaves_a_paused_leader_within_a_second`, whose call had waited 3 s. The crowds of `crates/routing/tests/calls/crowd.rs` still recover.
+
+A caller whose last news is of a long queue cannot tell the failure from more of the overload without asking. We tried giving the inquiry back with any answer of that leader, however late.
+Both crowds then never recover (8 s or more, and 17 s or more): their inquiries keep the nodes overloaded. That is worse, so it was not kept.
+`known_bug_34_so_does_one_whose_last_news_is_of_a_long_queue` shows what is left.
+
+## What was tried to break it
+
+In the simulator, with 2,000 callers and two shards, one node, two or all three were paused for 20 or 70 s, with their clocks running or stopped. Ten seconds later no payment took over 3 ms, and a failover just then took 0.61 s at most.
 
 ## What it costs
 

@@ -48,10 +48,16 @@ which callers of the last release could not read in its status. `known_bug_36_a_
 
 ## What was tried to break it
 
-A second reader looked for snapshots that repeat because a replica's share of the log is small. In the simulator, a node of eight shards was stopped for 25 s under load, with 1 MiB and with 256 KiB of memory.
-On links of 1 MB/s it took one snapshot for each shard, and caught up in 3.3 s, as fast as from the log. At 700 KB/s it took 22 s, still with one each.
-At 500 KB/s it took 17 snapshots, and at 400 KB/s none, and in neither had it caught up after a minute; from the log it did, in 20 s. The likely cause is that slices sent again fill such a link.
-The server drops those, in `crates/server/src/net/bulk_limit.rs`, and the simulator does not. That was not tried on real processes.
+A second reader looked for snapshots that repeat because a replica's share of the log is small, and found a node behind a link of 500 KB/s that never caught up, where from the log it had.
+
+The fault was in sending snapshots, which this fix makes commoner. Each copy sent its whole window again every half second, so 3 MB of snapshots took 61 MB at 1 MB/s, and at 200 KB/s never arrived.
+And a slice that was long on the link made the follower forget its leader, and then drop that slice.
+
+Now all the copies to a node share [one window](../../docs/internals/storage.md#snapshots-and-checkpoints), a slice is sent again only once the link has carried or lost it, and a member takes slices from the leader that it last followed in this term.
+The same 3 MB take under 3.7 MB at any rate down to 50 KB/s, with one snapshot for each shard: 4 to 7 s at 500 KB/s, and 47 to 69 at 50. The test is `a_node_behind_a_narrow_link_catches_up_with_one_snapshot_of_each_shard`,
+in `crates/sim/tests/catching_up.rs`. No message is new: the sender learns what the link has carried from the answer to an empty slice, which the last release gives too. A copy's first slices are smaller, so it takes a few more round trips and writes.
+The first version let a small window hold the copy under the shard's growth, so a member that answered late never caught up under load: see `a_node_that_answers_late_catches_up_under_a_heavy_load`.
+This was not tried on real processes behind a narrow link. A handoff's parcels have no such window.
 
 ## What it costs
 

@@ -82,7 +82,11 @@ The cases that had been eased or dropped are [tests again](../verification/test-
 - Four shards under 10,000 clients, with a split and a dead leader, were not normal 15 s after the load fell: `known_bug_37_four_overloaded_shards_*`, in `crates/sim/tests/crowd.rs`.
 - In the model of a thin crowd, with half of the nodes slow, one seed of eight needs 10.6 s: `known_bug_37_half_of_the_nodes_*`, in `crates/routing/tests/calls/crowd.rs`.
 
-[Earlier attempts](../decisions/flow-control.md#why-a-crowd-outlasts-a-leader-of-3000-frames-a-second) found that no change to callers helps once a leader needs over 3 s to serve each of them once. We made no new one.
+[Earlier attempts](../decisions/flow-control.md#why-a-crowd-outlasts-a-leader-of-3000-frames-a-second) found that no change to callers helps once a leader needs over 3 s to serve each of them once.
+In the first case the callers, who never give up, have 160,000 calls open when the load falls, and the cluster clears about 19,000 of them a second. The busiest shard alone needs over 10 s, so fewer inquiries cannot mend it. Under six seeds it took 17 to 22 s.
+
+In the second we tried four changes to callers, under six seeds. Asking a node that owes an answer only every 4 s, taking a late answer for a sign of lag, and relaying only after the feared lag each left the worst at 10.6 s.
+Doubling the time between unanswered rounds made it 11.0. With no early inquiry it was 9.0, but failover after an overload would then take seconds for every caller.
 
 ## Saturated machines: open
 

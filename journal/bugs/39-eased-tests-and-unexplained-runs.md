@@ -9,8 +9,8 @@ The crowds and the runaway splits are in [bug 37](37-other-limits-of-time.md#lar
 
 | test | what was eased | now |
 | --- | --- | --- |
-| `splits_for_load_give_even_leads_and_few_partners` | It did not ask that every node lead. | **An expected failure** asks it: `known_bug_39_splits_for_load_leave_every_node_a_lead`. With 16 shards on 15 nodes, 5 seeds of 10 leave one copyset with two shards, and so one node with no lead. No node leads more than it must. We tried no fix. |
-| `many-seeds/strain` | 7 seeds of 20 may end unevenly. | **An expected failure** allows none: `known_bug_39_strained_nodes_share_their_replicas_evenly_under_every_seed`. The old test stays, since it still checks every other line. We tried no fix. |
+| `splits_for_load_give_even_leads_and_few_partners` | It did not ask that every node lead. | **An expected failure** asks it: `known_bug_39_splits_for_load_leave_every_node_a_lead`. With 16 shards on 15 nodes, 6 seeds of 12 leave one copyset with two shards, and so one node with no lead. Passing over a home that leads already, for an emptier copyset with a node that does not, left 2 seeds of 40. But `operators_splits_give_even_leads_and_few_partners` then failed, so it was not kept. Always going home left 3 of 12. No node leads more than it must. |
+| `many-seeds/strain` | 7 seeds of 20 may end unevenly. | **An expected failure** allows none: `known_bug_39_strained_nodes_share_their_replicas_evenly_under_every_seed`. The old test stays, since it still checks every other line. The last move is not made because its node is no longer strained. Calling a node strained at a heat of 0.7, and not 0.8, still left seed 12 uneven, and was not kept. |
 | `hard-cases/slow-refund` | Its two refunds no longer raced. | **Put back** as `of_two_late_refunds_that_race_through_a_slow_archive_exactly_one_is_paid`, which passes under 20 seeds. The draft named the winner, which nothing promises. |
 | the scripts' check of the archive | 120 s, where seeds have 30. | **Put back** to 30 s, unless a script sets `slice_records`. At 30 s for all, four failed, and each had shrunk the archive's steps to 16 records or fewer. There the first form was wrong: such a script sets its own pace, and no promise limits it. |
 | the outside check's shaping of shards | 60 s, not 30. | **Put back.** No run with a flood that meets a handoff has been made since. |

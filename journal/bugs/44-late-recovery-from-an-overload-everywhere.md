@@ -1,11 +1,16 @@
-# 44. A cluster that was overloaded everywhere can take over 10 seconds to recover
+# 44. A cluster that was overloaded everywhere could take over 10 seconds to recover
 
-**How it showed.** [The new rule for gateways](../decisions/gateways.md#the-caller-decides-and-stays) raised the longest wait in one simulated overload from between 10 and 24 s to between 18 and 27. In it, 2,000 callers that never
-give up swamp nine slow nodes for 30 s. Promise 12 counts from when the load falls, so we let it fall. Under seeds 1 to 12 the longest wait was 17 to 30 s, and under three of them the p99 was still 0.6 to 3 s
-ten seconds later. We did not make that run on the build before.
+**How it showed.** In the simulator, 2,000 callers that never give up swamp nine slow nodes for 30 s. Promise 12 gives the cluster 10 s from when the load falls. Under seeds 1 to 12 it needed 5 to 14 s, and five of them were late.
 
-**Cause.** Not shown. The median is normal within a few seconds, and the late calls all end together, as one shard's backlog would. These callers have too few frames to go through a gateway, which would make that backlog cheaper.
+**Cause.** It was a regression of [the new rule for gateways](../decisions/gateways.md#the-caller-decides-and-stays), in `d96b85a`. When the load fell, the slowest node had 35,000 calls waiting, and paid for a frame for every few of them.
+These callers had too few frames to gather, and that node's followers all led other shards, so nothing relayed their calls. With no gateways at all four seeds were late, and with the earlier rule put back none was.
 
-**Open.** Letting more callers use a gateway was tried when the rule was made. It took a seed's longest wait from 28 s to 24, and would slow healthy clusters. We made no further attempt.
+**Fix.** The earlier rule is back beside the new one, for long queues only. Once four leaders have asked a caller for pauses of 60 ms, or are said to be that far behind, its calls for each go through its gateway for 10 to 60 s.
+All twelve seeds now recover in 2 or 3 s, and the longest wait is 11 to 18 s, where it was 15 to 33.
 
-**Test.** `known_bug_44_a_cluster_that_was_overloaded_everywhere_recovers_within_ten_seconds`, in `crates/sim/tests/crowd.rs`.
+**Test.** `a_cluster_that_was_overloaded_everywhere_recovers_within_ten_seconds`, in `crates/sim/tests/crowd.rs`, whose p99 was 0.9 s without the fix.
+
+**Cost.** For up to a minute after such an overload a payment's p99 is about 20 ms, where it would be 10. The rule was not measured on real machines. Callers must be rebuilt to gain it.
+
+**What was tried to break it.** Under one seed of six, the gateways left a node cool for a moment, and six saturated shards split at once: 22 shards, where `a_cluster_that_is_overloaded_everywhere_stops_splitting` allows 18.
+A saturated shard that is within one node's share now does not split once there are three shards for every two nodes. Nobody else has attacked it.

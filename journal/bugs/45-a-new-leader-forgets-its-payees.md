@@ -13,5 +13,7 @@ payments to the merchant went on until the payers' shard changed its leader, and
 all beyond 131,072. They now wait apart, each once, and turns follow at once until all are cached. With 60,000, every payment then took under 0.3 s, failover included.
 The test is `a_new_leader_at_once_pays_every_account_that_was_paid_in_the_outage`, in `crates/sim/tests/long_outage.rs`. The cache holds 524,288 payees, so that is the most that any leader knows.
 
-**Open.** An account that was last paid before the outage is known only to the old leader. Followers would have to cache every payee, which adds a write to memory to each payment on each replica. We did not try that.
-The test is `known_bug_45_a_new_leader_pays_a_dead_shards_account_that_the_old_one_knew`, in `crates/sim/tests/scripts/main.rs`.
+**Accounts that were last paid before the outage** were still known only to the old leader. Each payment's entry says that its payees were confirmed, so followers now cache them as they apply it.
+The test is the script `failover/new-leader-knows-the-payees-of-the-old`. It costs a follower one look-up in the cache for each payment to another shard, and the cache's memory. We did not measure that.
+
+A node that has restarted, or has taken a snapshot since, knows only the payees that it has seen paid since then. It refuses the others while their shard has no node up, as promise 9 allows.

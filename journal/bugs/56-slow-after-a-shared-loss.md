@@ -9,3 +9,10 @@
 **The test** is `a_peer_that_has_stopped_probing_tells_of_no_more_loss`, in `crates/placement/src/health.rs`. The script is unchanged, and passed under all of 200 seeds.
 
 **What it cost.** Nothing that was measured.
+
+**What was tried to break it.** All of three or six nodes lost 3% or 10% of their packets, once or twice. Without TCP's stalls no node was ever named. With them there were two holes.
+
+- Of six nodes, one was still named after the loss had ended, under 11 seeds of 100. Now no node is found slow for loss from 0.4 to 2 s after it last lost a packet, which leaves 2 of 100.
+  The test is `a_node_is_not_slow_for_a_shared_loss_that_its_peers_have_forgotten_first`. Ending that at 1 s left all 11.
+- **Open:** when a shared loss of 10% came back within 1.5 s, a node was named under 22 seeds of 60. A peer's late report from the clean spell is the likely cause, and no fix was tried.
+  That costs a handover and a short probation. The test is `known_bug_56_*`, in `crates/sim/tests/placement.rs`.

@@ -11,5 +11,11 @@ The case now fails under 5 seeds of 200, and its median fell from 1.8 s to 1.6. 
 That change showed a rarer failure, in 1 seed of 60 of the case with eight nodes. The slow leader was deposed, its late messages kept one follower loyal, and so its own election timer ran out first, and it won the lead back.
 A slow node's election timeout is now doubled, which the test itself shows. It costs up to 0.4 s in an election that only a slow node can win.
 
-**Why the rest is open.** The other two waits are runs of random losses, which have no bound. The test is unchanged, so any change that shifts the simulator's draws has about one chance in forty of failing it.
-`known_bug_57_...`, in `crates/sim/tests/placement.rs`, tries seeds until one is late.
+**What was tried to break it.** Under 200 more seeds 6 were late, and two causes were not chance.
+
+- Raft gives a transfer of the lead 250 ms, which is less than a round trip on such links, and a handover took up to 1.7 s. A slow leader now tells its successor to campaign when that time is up, and steps down.
+  The test is `a_slow_leader_hands_over_though_its_successor_cannot_confirm_in_time`. If the successor lacks entries after all, that costs an ordinary election.
+- A peer published the worst of its last four figures, though the older ones were only vaguer. One that shows no loss is now left out. The test is `a_node_that_is_spared_publishes_its_surest_figure_and_one_that_is_not_its_worst`.
+
+**What is left.** Of 1,500 seeds one was late, where 37 would have been: it had lost its lead, and was named after 3.6 s. Runs of random losses have no bound.
+`known_bug_57_...`, in `crates/sim/tests/placement.rs`, tries 40 seeds and may pass.

@@ -1188,7 +1188,7 @@ and the test now has the first of them, 2. A third reader agrees with all of thi
 | Half of the nodes, in 10 s and not 15 | `known_bug_37_half_of_the_nodes_*` | fails under its seed, and passes under seven others |
 | A dusk 2.5 times as steep | `nor_does_a_rush_that_is_two_and_a_half_times_as_steep_as_that_dusk` | passes |
 | Four shards, 10,000 clients and a split | `known_bug_37_four_overloaded_shards_*` | fails |
-| Splits in an overload everywhere | unchanged, and under a second seed in `known_bug_44_*` | passes under seeds 1 to 12 |
+| Splits in an overload everywhere | unchanged, and under a second seed in the test of bug 44 | passes under seeds 1 to 12 |
 
 `audit_of`, in `crates/ledger/tests/rules/audits.rs`, now makes each audit both with and without a list of receipts, and demands the same totals. That is stricter. The second reader agrees, and then had it add up one receipt at a time and count the steps.
 That only adds a claim, as a third reader confirms.
@@ -1281,3 +1281,11 @@ The seeds and `hard-cases/spoiled-after-the-seal` now damage a parcel before its
 Nobody else has checked these yet. Three expected failures are now ordinary tests with the same claims: two of [bug 18](../bugs/18-revoked-token-works.md), one of which also asks for `/v1/status`, and one of bug 37's handshakes.
 The tests in `handshakes.rs` now give each connection a number. The caller at another address has the oldest, so only its address's turn can help it.
 The test of [bug 40](../bugs/40-client-never-learns-its-cluster.md) shares its command with a new one.
+## Expected failures that depend on a seed
+
+Nobody else has checked these yet. No ordinary test allows more than it did.
+
+- The expected failures of bugs 44 and 45, and the first one of bug 34, are ordinary tests with the same claims. Both tests of bug 34 now try ten callers, and the one that sees an overload end has a second case.
+- `known_bug_24_*`, `known_bug_37_saturated_machines_*` and `known_bug_57_*` show their bugs only under some seeds. Each still asserts its promise, and now may pass. The last tries fewer seeds, and its node must be gone within 10 s in any case.
+- In `hard-cases/look-up-outlasts-its-key` two payments race to a new leader, and the other now comes first. Only the numbers of their entries and the balance between them changed.
+- `a_node_that_cannot_be_dialled_*` shares its steps with two new tests. Its claim is the same.

@@ -87,6 +87,19 @@ impl Command {
             _ => None,
         }
     }
+
+    /// The payee and the fees' payees that its proposer had found to exist, with their currencies.
+    pub fn confirmed_payees(&self) -> impl Iterator<Item = (AccountId, Currency)> {
+        let (payee, fees, fee_payees) = match self {
+            Command::Pay { transfer, payee, .. } => (Some((transfer.to, *payee)), &[][..], &[][..]),
+            Command::PayWith { instruction, payee, findings, .. } => {
+                (Some((instruction.transfer.to, *payee)), &instruction.terms.fees[..], &findings.fee_payees[..])
+            }
+            _ => (None, &[][..], &[][..]),
+        };
+        let payees = payee.into_iter().chain(fees.iter().zip(fee_payees).map(|(fee, payee)| (fee.to, *payee)));
+        payees.filter_map(|(account, payee)| Some((account, payee.currency().ok()??)))
+    }
 }
 
 /// What the proposer knew of a payee. If the shard serves the payee when the command is applied, it looks itself.

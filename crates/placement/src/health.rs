@@ -50,6 +50,8 @@ pub struct HealthMonitor {
     links: BTreeMap<Addr, Link>,
     /// Since when it has had a lossy link without a break.
     probing_since: Option<Duration>,
+    /// When it last lost a packet that it had sent.
+    last_loss: Option<Duration>,
     /// The last [`HEALTH_SAMPLES`], oldest first.
     recent: VecDeque<Figures>,
     /// What it tells its peers.
@@ -94,6 +96,7 @@ impl HealthMonitor {
     /// Takes a sample, and compares this node with the peers that it has heard since the last one.
     pub fn sample(&mut self, sample: HealthSample, leads: bool, peers: &dyn Peers, now: Duration) {
         for (peer, counts) in sample.links {
+            self.last_loss = (counts.lost > 0).then_some(now).or(self.last_loss);
             self.links.entry(peer).or_default().outgoing.push_back((now, counts));
         }
         for (peer, link) in &mut self.links {
@@ -107,9 +110,11 @@ impl HealthMonitor {
             self.recent.pop_front();
         }
         self.recent.push_back(Figures { at: now, stalled: sample.stalled, loss: self.median_loss() });
+        // An older figure that shows no loss is only vaguer than the latest, since it rests on fewer packets.
+        let telling = |figures: &Figures| figures.loss.filter(|loss| loss.low > 0.0 || figures.at == now);
         self.published = Health {
             stalled_percent: self.worst_percent(|figures| Some(figures.stalled)),
-            loss_percent: self.worst_percent(|figures| Some(figures.loss?.high)),
+            loss_percent: self.worst_percent(|figures| Some(telling(figures)?.high)),
         };
 
         // An older report may be from before some trouble that all nodes share.
@@ -117,7 +122,7 @@ impl HealthMonitor {
         let fresh: Vec<Health> = fresh.map(|report| report.health).collect();
         let stalls = self.stands_out(|it| Some(it.stalled), MIN_STALLED, fresh.iter().map(|it| it.stalled_percent));
         let loses = self.stands_out(|it| Some(it.loss?.low), MIN_LOSS, fresh.iter().map(|it| it.loss_percent));
-        if stalls || loses {
+        if stalls || loses && !self.has_loss_ended(now) {
             let spell = self.spell.get_or_insert_default();
             spell.add_verdict(now);
             spell.as_follower += if leads { Duration::ZERO } else { HEALTH_PERIOD };
@@ -161,6 +166,12 @@ impl HealthMonitor {
         } else {
             (well_for <= spell.total * PROBATION_FACTOR).then_some(Condition::Slow)
         }
+    }
+
+    /// Whether it was losing what it sent, and has just stopped. Its figures then fall later than a busier peer's, and what
+    /// its peers have told of their losses is older still.
+    fn has_loss_ended(&self, now: Duration) -> bool {
+        self.last_loss.is_some_and(|at| (ONSET_WINDOW..2 * LOSS_WINDOW).contains(&(now - at)))
     }
 
     /// None unless it is probing and two links have carried enough packets. The loss on one could be the other end's fault.
@@ -347,6 +358,14 @@ mod tests {
     }
 
     #[test]
+    fn a_node_is_not_slow_for_a_shared_loss_that_its_peers_have_forgotten_first() {
+        let (mut it, troubled) = (follower(), Health { loss_percent: Some(20), ..HEALTHY });
+        run(&mut it, LOSS_WINDOW, losing(&[("b", 20), ("c", 20)]), troubled);
+        run(&mut it, ONSET_WINDOW, losing(&[("b", 0), ("c", 0)]), troubled);
+        assert_eq!(run(&mut it, LOSS_WINDOW, losing(&[("b", 0), ("c", 0)]), HEALTHY), Condition::Fit);
+    }
+
+    #[test]
     fn probing_begins_before_the_packets_from_before_the_loss_are_forgotten() {
         let mut it = follower();
         let link = |sent, lost| HealthSample { stalled: 0.0, links: vec![("b".into(), PacketCounts { sent, lost })] };
@@ -365,6 +384,19 @@ mod tests {
         assert_eq!(claim(&[("b", 0), ("c", 0)]), None);
         assert_eq!(claim(&[("b", 0), ("c", 10)]), None);
         assert_eq!(claim(&[("b", 0), ("c", 10)]), Some(2));
+    }
+
+    #[test]
+    fn a_node_that_is_spared_publishes_its_surest_figure_and_one_that_is_not_its_worst() {
+        let published = |lost: [u32; 3]| {
+            let mut it = follower();
+            for (sent, lost) in [(50, 0)].into_iter().chain([50, 50, 100].into_iter().zip(lost)) {
+                let links = [("b", lost), ("c", 20)].map(|(peer, lost)| (peer.into(), PacketCounts { sent, lost }));
+                run(&mut it, HEALTH_PERIOD, HealthSample { stalled: 0.0, links: links.into() }, HEALTHY);
+            }
+            it.world.node.health.published().loss_percent
+        };
+        assert_eq!([published([0, 0, 0]), published([6, 0, 0])], [Some(1), Some(16)]);
     }
 
     #[test]

@@ -132,7 +132,9 @@ impl SplitReason {
             SplitReason::Urgent if saturates_node(load, view) => {
                 let demand = load.peak_ops(MIN_SAMPLE_HISTORY, view.now);
                 let max_heat = if exceeds_node_share(load, view) { f32::INFINITY } else { COOL };
-                Some(Constraints { max_heat, max_leader_load: demand / 2, max_copies: u32::MAX })
+                // Otherwise one node that is cool for a moment would draw a half from every saturated one.
+                let has_enough = 2 * view.rosters().count() >= 3 * view.nodes.len() && !exceeds_node_share(load, view);
+                (!has_enough).then_some(Constraints { max_heat, max_leader_load: demand / 2, max_copies: u32::MAX })
             }
             SplitReason::Urgent => Some(on_a_cool_node(u32::MAX)),
             SplitReason::Heat | SplitReason::Outlier => {

@@ -298,7 +298,7 @@ impl Links {
     }
 
     fn close(&mut self, now: Instant, slot: usize, error: &io::Error) {
-        let was_open = self.connections[slot].is_open();
+        let has_reached = self.connections[slot].has_reached_node();
         let PeerConnection { to, .. } = self.connections.remove(slot);
         self.ready.retain(|&ready| ready != slot);
         let Some(link) = self.links.get_mut(&to).filter(|link| link.state == State::Through(slot)) else { return };
@@ -310,7 +310,7 @@ impl Links {
         }
         link.fail(now);
         // The other node has no reason to dial again while its own connection is read.
-        if !was_open && let Some(accepted) = self.accepted_from(&to) {
+        if !has_reached && let Some(accepted) = self.accepted_from(&to) {
             self.switch(now, &to, accepted);
         }
         self.broken.push(to);
@@ -492,8 +492,24 @@ mod tests {
 
     #[test]
     fn a_node_that_cannot_be_dialled_is_reached_through_the_connection_that_it_opened() {
-        let (mut pair, began) = (Pair::new(), Instant::now());
+        let pair = Pair::new();
         drop_incoming((&pair.listener).into(), 100).unwrap();
+        assert_reached_through_its_own_connection(pair);
+    }
+
+    /// A proxy does that when it cannot reach the node behind it.
+    #[test]
+    fn so_is_one_whose_port_takes_each_connection_and_closes_it() {
+        assert_reached_through_its_own_connection(Pair::new());
+    }
+
+    #[test]
+    fn so_is_one_whose_port_refuses_connections() {
+        assert_reached_through_its_own_connection(Pair { peer: "127.0.0.1:1".into(), ..Pair::new() });
+    }
+
+    fn assert_reached_through_its_own_connection(mut pair: Pair) {
+        let began = Instant::now();
         pair.beat(began);
 
         let own_port = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -502,7 +518,10 @@ mod tests {
         socket.set_nonblocking(true).unwrap();
         let (socket, fd) = (mio::net::TcpStream::from_std(socket), FdBudget::new().take().unwrap());
         pair.links.adopt(began, PeerConnection::accepted(pair.peer.clone(), socket, None, fd, Vec::new()));
-        (1..=40).for_each(|beat| pair.beat(began + BACKOFF * beat));
+        for beat in 1..=40 {
+            pair.beat(began + BACKOFF * beat);
+            drop(pair.listener.accept());
+        }
 
         drop(pair);
         let mut heard = Vec::new();

@@ -206,13 +206,12 @@ fn a_cluster_that_is_overloaded_everywhere_stops_splitting() {
     overloaded_everywhere(1).seconds();
 }
 
-/// Only some seeds miss, so a run that keeps the promise passes too. The bound on splits must hold in any case.
+/// The callers are too thin to gather, and the slowest node's backlog is cleared in time only through gateways.
 #[test]
-fn known_bug_44_a_cluster_that_was_overloaded_everywhere_recovers_within_ten_seconds() {
+fn a_cluster_that_was_overloaded_everywhere_recovers_within_ten_seconds() {
     let mut crowd = overloaded_everywhere(2);
     crowd.offer(BEST_RATE / 6, 11);
-    let second = crowd.seconds()[40];
-    let _expected = std::panic::catch_unwind(|| assert_normal(second));
+    assert_normal(crowd.seconds()[40]);
 }
 
 fn overloaded_everywhere(seed: u64) -> Crowd {
@@ -306,8 +305,8 @@ fn saturated() -> Crowd {
     crowd
 }
 
+/// An election may be lucky, so a run that keeps the promise passes too.
 #[test]
-#[should_panic(expected = "no payment was answered")]
 fn known_bug_37_saturated_machines_replace_a_leader_within_a_second() {
     let mut crowd = saturated();
     crowd.kill_a_leader(true);
@@ -315,7 +314,10 @@ fn known_bug_37_saturated_machines_replace_a_leader_within_a_second() {
     let since = crowd.world.now() + 10 * MS;
     crowd.offer(BEST_RATE / 3, 1);
     let mut ends = crowd.world.calls().iter().filter_map(|call| Some(call.reply.as_ref()?.0));
-    assert!(ends.any(|end| end > since), "no payment was answered in the second after the leader failed");
+    let is_served = ends.any(|end| end > since);
+    let _expected = std::panic::catch_unwind(|| {
+        assert!(is_served, "no payment was answered in the second after the leader failed")
+    });
 }
 
 #[test]

@@ -357,6 +357,32 @@ fn a_backlog_of_receipts_goes_around_a_cut_link_that_the_overlay_hides() {
     }
 }
 
+/// The payer's leader has no link to any node of the payee's shard, and other nodes have.
+#[test]
+fn a_backlog_of_receipts_goes_around_a_cut_from_a_whole_shard() {
+    for payee in [9, 17, 25, 33] {
+        let mut cluster = Cluster::new(16);
+        cluster.reshard(3);
+        cluster.world.run_for(3_000 * MS).unwrap();
+        let (from, to) = (cluster.accounts[0], cluster.accounts[payee]);
+        let Fault::Cut { from: leader, .. } = cluster.cut_between([from, to]) else { unreachable!() };
+        let holds = |it: &wire::ReplicaStatus| it.marker.is_some_and(|marker| marker.prefix.contains(to.key()));
+        for node in Vec::from_iter(cluster.world.nodes().filter(|&node| cluster.world.replicas(node).iter().any(holds)))
+        {
+            cluster.world.inject(Fault::Cut { from: leader, to: Parties::node(node), both_ways: true }).unwrap();
+        }
+        (0..1_000).for_each(|_| cluster.pay(from, to, 1));
+        let last = cluster.world.calls().len();
+        cluster.pay_and(Wait::Settled, from, to, 1);
+        let has_settled = (0..2_000).any(|_| {
+            cluster.pay(from, to, 1);
+            cluster.world.run_for(10 * MS).unwrap();
+            cluster.world.calls()[last].settled.is_some()
+        });
+        assert!(has_settled, "20 seconds have not been enough for payee {payee}");
+    }
+}
+
 /// Parcels go direct. The giver's payee checks cross the overlay and are answered, so the receiver is never silent.
 #[test]
 fn a_merge_goes_around_a_cut_link_that_the_overlay_hides() {

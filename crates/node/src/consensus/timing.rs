@@ -56,6 +56,9 @@ impl Consensus {
         if self.leads() {
             self.watch_members(env);
             self.check_quorum(env);
+            if is_slow {
+                self.force_handover();
+            }
         }
         self.report_absences(env);
         self.watch_disk(env);
@@ -88,6 +91,16 @@ impl Consensus {
         rival.msg_type == MessageType::MsgRequestPreVote
             && raft.state == StateRole::PreCandidate
             && (rival.term, rival.log_term, rival.index) == (raft.term + 1, log.last_term(), log.last_index())
+    }
+
+    /// Raft gives up a transfer of the lead whose successor has not confirmed every entry in time, which on a slow node's
+    /// links may happen each time. Those entries are on their way, so it is told to campaign after them, and this one steps down.
+    fn force_handover(&mut self) {
+        let raft = &mut self.raw.raft;
+        if let Some(successor) = raft.lead_transferee.filter(|_| raft.election_elapsed + 1 >= STICKINESS_TICKS) {
+            raft.send_timeout_now(successor);
+            raft.become_follower(raft.term, raft::INVALID_ID);
+        }
     }
 
     /// Steps down if no majority has been heard from lately. This replaces Raft's own CheckQuorum, whose period equals

@@ -21,6 +21,7 @@ use crate::{
         budget::{Budget, CopyJob, Priority},
         delay::QueueingDelay,
         intake::Intake,
+        links::Links,
         pacing::Pacing,
         readers::Readers,
         waits::{Wait, Waits},
@@ -43,6 +44,7 @@ pub(crate) struct Context {
     pub delay: QueueingDelay,
     pub intake: Intake,
     pub budget: Budget,
+    pub links: Links,
     pub pacing: Pacing,
     pub readers: Readers<LongRead>,
     pub waits: Waits,
@@ -52,6 +54,8 @@ pub(crate) struct Context {
     pub returned: Vec<PendingRequest>,
     /// The payees of receipts that leaders have taken over, on their way into the cache. Their shard may be out of reach.
     pub inherited_payees: BTreeMap<AccountId, Currency>,
+    /// Other shards' accounts that followers have seen paid in this turn. Their node may lead next, with those shards away.
+    pub paid_payees: Vec<(AccountId, Currency)>,
 }
 
 impl Context {

@@ -11,6 +11,7 @@
 //! | [`pacing`] | when each caller may send its next frame. `routing::throttle` is the caller's half |
 //! | [`budget`] | when background work may take a step |
 //! | [`backpressure`] | how much may be added to a backlog of receipts, uncopied changes or unarchived records |
+//! | [`links`] | how many bytes of snapshots may be on their way to each node |
 //! | [`intake`] | how many requests one turn may take, so that heartbeats keep their time |
 //! | [`readers`] | how many records one turn may walk for statements and lists, and whose come first |
 //! | [`shares`] | how much of a bounded queue one token may hold |
@@ -22,6 +23,7 @@ pub(crate) mod batching;
 pub(crate) mod budget;
 pub(crate) mod delay;
 pub(crate) mod intake;
+pub(crate) mod links;
 pub(crate) mod pacing;
 pub(crate) mod readers;
 pub(crate) mod shares;

@@ -8,7 +8,8 @@
 //! A move takes the same steps, but only while every voter answers. It gives way to a repair, and a new leader, who
 //! knows nothing of it, removes its learner.
 //!
-//! A learner whose copy has failed would start from nothing again, so it is given up, and another node is tried first.
+//! A learner whose copy has failed, or keeps coming too late for the log, would start from nothing again. So it is given up,
+//! and another node is tried first.
 //! So is one that stays behind, unless the group is short of a voter and has no other node left to try.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -26,6 +27,9 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_LEARNER_LAG: Duration = Duration::from_millis(500);
 /// A learner will never get closer once so many of its rounds have taken as long as the one before.
 const MAX_SETBACKS: u32 = 5;
+
+/// A learner that needs more copies than this writes so slowly that the log is always trimmed before it can go on from there.
+const MAX_COPIES: u32 = 2;
 
 /// A sound voter, and the replica that is to take its place.
 pub(super) struct Move {
@@ -67,6 +71,8 @@ pub(super) struct Repair {
     round: Option<Round>,
     /// The learner whose copy has failed.
     failed: Option<ReplicaId>,
+    /// The learner that was last sent a copy, and how many it has been sent.
+    copies: Option<(ReplicaId, u32)>,
     pub shunned: Shunned,
     /// When each member last said that it will not follow.
     refusals: BTreeMap<ReplicaId, Duration>,
@@ -120,6 +126,13 @@ impl Repair {
         }
     }
 
+    pub fn copy_began(&mut self, member: ReplicaId, group: &Group) {
+        if group.consensus.roster().learners.iter().any(|learner| learner.replica == member) {
+            let copies = self.copies.filter(|&(learner, _)| learner == member).map_or(1, |(_, copies)| copies + 1);
+            self.copies = Some((member, copies));
+        }
+    }
+
     pub fn tick(&mut self, group: &mut Group, cx: &mut Context) {
         self.refusals.retain(|&member, _| group.consensus.roster().member(member).is_some());
         // A learner is invited at once: until it exists, its node tells others that it has room.
@@ -158,6 +171,7 @@ impl Repair {
     /// Whether the learner answers, and yet gets nowhere, as when its disk is full or hangs.
     fn is_stuck(&self, learner: &Member, group: &Group, env: &Env) -> bool {
         self.failed == Some(learner.replica)
+            || self.copies.is_some_and(|(member, copies)| member == learner.replica && copies > MAX_COPIES)
             || group.consensus.stall(learner.replica, env) > env.config.limits.replace_after
     }
 

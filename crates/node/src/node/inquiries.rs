@@ -5,6 +5,7 @@
 //!
 //! Every caller of a shard that has lost its majority asks several times a second, and that could crowd out the other shards
 //! of a node that survives. So a node that is asked by a crowd says when a shard seems lost, and is then left alone for a while.
+//! It says so at once, unless it has heard from the leader in the time for which it would have held the question.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -34,6 +35,13 @@ struct Fruitless {
     count: u32,
 }
 
+impl Fruitless {
+    fn seems_lost(&self, now: Duration) -> bool {
+        let lasted = now - self.first;
+        lasted >= LOST_AFTER && self.count as f32 >= CROWD * lasted.as_secs_f32()
+    }
+}
+
 /// An [`Op::WhoLeads`] that waits for evidence.
 struct Inquiry {
     caller: Caller,
@@ -60,7 +68,13 @@ impl Node {
             let request = Request::new(0, false, Op::WhoLeads { key, known });
             self.cx.env.output.send(&leader.addr, PeerMessage::Request(request));
         }
-        self.inquiries.held.push(Inquiry { caller, key, known, arrival: now });
+        // A crowd's question about a lost shard is not held, or its caller would ask another node meanwhile.
+        let is_lost = self
+            .route_to(key)
+            .and_then(|route| self.inquiries.fruitless.get(&route))
+            .is_some_and(|it| it.seems_lost(now));
+        let arrival = if is_lost { now.saturating_sub(HOLD_TIMEOUT) } else { now };
+        self.inquiries.held.push(Inquiry { caller, key, known, arrival });
     }
 
     pub(crate) fn answer_inquiries(&mut self) {
@@ -89,12 +103,10 @@ impl Node {
     /// Gives the reason that the caller is to be told.
     fn note_fruitless(&mut self, inquiry: &Inquiry) -> Unavailable {
         let (Some(route), now) = (self.route_to(inquiry.key), self.cx.env.now) else { return Unavailable::NoOwner };
-        let Fruitless { first, last, count } =
+        let fruitless =
             self.inquiries.fruitless.entry(route).or_insert(Fruitless { first: inquiry.arrival, last: now, count: 0 });
-        (*last, *count) = (now, count.saturating_add(1));
-        let lasted = now - *first;
-        let is_crowd = *count as f32 >= CROWD * lasted.as_secs_f32();
-        if is_crowd && lasted >= LOST_AFTER { Unavailable::Unreachable } else { Unavailable::NoOwner }
+        (fruitless.last, fruitless.count) = (now, fruitless.count.saturating_add(1));
+        if fruitless.seems_lost(now) { Unavailable::Unreachable } else { Unavailable::NoOwner }
     }
 
     /// What this node can say of the leader that `known` names, by what it has heard after `since`.

@@ -29,7 +29,7 @@ const REPEAT_AFTER: Duration = Duration::from_secs(1);
 
 /// A node that has said that a shard is lost is not asked about it again for this long. Ten thousand callers then
 /// leave it most of its time. The shard's other nodes are asked as before, so its return is noticed no later for that.
-const WITNESS_REST: Duration = Duration::from_secs(3);
+const WITNESS_REST: Duration = Duration::from_secs(9);
 
 /// A doubt that no call has needed for this long is dropped.
 const FORGET_AFTER: Duration = Duration::from_secs(30);
@@ -206,6 +206,9 @@ impl<T> Calls<T> {
         self.health.note_lag(now, pause);
         let Some((which, _)) = inquiry else { return };
         self.note_leader(now, routes, self.doubts[&which].key);
+        if 2 * queueing < SILENCE {
+            self.return_early_inquiry(now, &self.doubts[&which].leader().clone());
+        }
         let doubt = &self.doubts[&which];
         let (leader, is_broken) = (doubt.leader().clone(), doubt.path == Path::Broken);
         let quiet_since = doubt.quiet_since.filter(|&since| self.health.of(doubt.next_hop()).heard <= since);
@@ -213,7 +216,7 @@ impl<T> Calls<T> {
         if 2 * queueing >= SILENCE {
             // The leader's own request for a pause is stuck behind its queue.
             self.pace(now, &leader, TokenId::NONE, pause.as_millis() as u16);
-            self.spill.note_wait(now, &leader, queueing);
+            self.spill.note_wait(now, &leader, queueing, &mut self.rng);
         } else if is_unexplained {
             self.end_pacing(&leader, now);
         }

@@ -1,7 +1,8 @@
 //! A call's first attempt may go through a node that relays it, a *gateway*, where it shares packets with others' calls.
 //!
 //! [`gathering`](super::gathering) sends all of a caller's calls through one gateway when the whole cluster is short of
-//! packets. [`spill`](super::spill) sends one shard's calls through a follower when only its leader is.
+//! packets. [`spill`](super::spill) sends one shard's calls through a follower when only its leader is, and through the gateway
+//! when many leaders have long queues.
 //!
 //! **Invariant:** only a call's first attempt goes this way. After a silence, a refusal or a broken connection it goes
 //! straight to its leader, so no call depends on a gateway for long.
@@ -33,7 +34,7 @@ impl<T> Calls<T> {
 
     /// `node` has answered `call`, and asked for this pause. Returns the pause to keep.
     pub(super) fn review_pause(&mut self, now: Duration, node: &Addr, call: &Call<T>, pause_ms: u16) -> u16 {
-        self.spill.note_wait(now, node, Duration::from_millis(pause_ms.into()));
+        self.spill.note_wait(now, node, Duration::from_millis(pause_ms.into()), &mut self.rng);
         if !call.is_with_gateway() || !call.is_asking(node) {
             return pause_ms;
         }
@@ -51,8 +52,10 @@ impl<T> Calls<T> {
         if self.gathering.is_on() {
             return owner(routes, self.gateway_key).cloned();
         }
-        if self.doubts.get(&call.route_id()?).is_some_and(|doubt| doubt.path != Path::Direct) {
-            return None;
+        match self.doubts.get(&call.route_id()?) {
+            Some(doubt) if doubt.path != Path::Direct => return None,
+            None if self.spill.is_diverted(now, call.leader()?) => return owner(routes, self.gateway_key).cloned(),
+            _ => {}
         }
         self.spill.relay(now, routes, call.route.as_ref()?, self.gateway_key.0 as u16 as usize).cloned()
     }

@@ -185,7 +185,9 @@ impl<T> Calls<T> {
             if let Some(round_trip) =
                 round_trip.filter(|_| !matches!(response.answer, Answer::Redirect(_) | Answer::Retry(_)))
             {
-                self.note_recovery(now, from, round_trip, response.pause_ms);
+                if round_trip < retry::SILENCE && response.pause_ms == 0 {
+                    self.return_early_inquiry(now, from);
+                }
                 // A gateway's calls and a node's own may cross the overlay.
                 if attempt.relay == Relay::Gateway || !call.may_gather() {
                     self.health.note_latency(now, round_trip);

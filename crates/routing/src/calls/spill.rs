@@ -3,9 +3,13 @@
 //! A node must serve each caller's frame once in every round, so no pause helps once a round takes seconds. A follower
 //! that leads nothing has time for as many frames as the leader, and passes their calls on in a few packets. It acts as a
 //! [`gateway`](super::gateway), so only a call's first attempt goes this way.
+//!
+//! When many leaders have long queues, their followers lead too. The calls for those leaders are then *diverted* to the caller's
+//! own gateway, where they share one frame however seldom the caller calls.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
+use rand::{Rng, rngs::SmallRng};
 use wire::{Addr, Route};
 
 use super::retry::SILENCE;
@@ -15,19 +19,36 @@ use crate::Routes;
 /// outlasts the wait for the next sign. Relaying adds about 10 ms, so it should last no longer.
 const SPILL_LASTS: Duration = Duration::from_secs(4);
 
+/// With fewer leaders swamped, a caller's trouble is with those, and a gateway would save it few frames.
+const MIN_SWAMPED: usize = 4;
+
+/// How long a leader's calls stay diverted. That outlasts its backlog, and callers then come back a few at a time.
+const DIVERSION_LASTS: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(60);
+
 #[derive(Default)]
 pub(super) struct Spill {
     /// The leaders that have had a long queue, and until when their followers are used.
     swamped: BTreeMap<Addr, Duration>,
+    /// The leaders whose calls are diverted, and until when.
+    diverted: BTreeMap<Addr, Duration>,
 }
 
 impl Spill {
     /// `leader` has asked for a pause of this length, or is said to be so far behind.
-    pub fn note_wait(&mut self, now: Duration, leader: &Addr, wait: Duration) {
+    pub fn note_wait(&mut self, now: Duration, leader: &Addr, wait: Duration, rng: &mut SmallRng) {
         if 2 * wait >= SILENCE {
             self.swamped.retain(|_, until| now < *until);
             self.swamped.insert(leader.clone(), now + SPILL_LASTS);
+            self.diverted.retain(|_, until| now < *until);
+            let others = self.swamped.keys().filter(|node| !self.diverted.contains_key(node)).count();
+            if others + self.diverted.len() >= MIN_SWAMPED {
+                self.diverted.entry(leader.clone()).or_insert_with(|| now + rng.random_range(DIVERSION_LASTS));
+            }
         }
+    }
+
+    pub fn is_diverted(&self, now: Duration, leader: &Addr) -> bool {
+        self.diverted.get(leader).is_some_and(|until| now < *until)
     }
 
     /// The node that relays is congested too, so the leader alone would do worse.

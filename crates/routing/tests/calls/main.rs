@@ -293,6 +293,25 @@ fn a_caller_that_was_paced_by_a_leader_does_not_wait_for_it_once_it_is_cut_off()
     }
 }
 
+/// Ten thousand callers that each asked it every 3 s would take most of a small machine.
+#[test]
+fn a_node_that_calls_a_shard_lost_is_seldom_asked_again_and_the_shard_is_still_soon_found() {
+    for (mut world, _) in callers() {
+        (world.moods[0], world.moods[2]) = (Mood::Paused, Mood::Paused);
+        world.moods[1] = Mood::Says(Answer::Retry(Unavailable::Unreachable));
+        world.load(20_000, 500);
+        let asked = world.sent.iter().filter(|(node, _)| *node == 1).count();
+        assert!(asked <= 3, "it was asked {asked} times in 20 s");
+
+        (world.moods[1], world.moods[2], world.truth) = (Mood::Well, Mood::Well, route(2, [1, 2, 0]));
+        let found = (1..100).find(|_| {
+            world.load(100, 100);
+            !world.latencies.is_empty()
+        });
+        assert!(found.is_some_and(|tenths| tenths <= 20), "it was found after {found:?} tenths of a second");
+    }
+}
+
 /// The leader reports the whole time for which it was stopped as its queue.
 #[test]
 fn a_caller_that_hears_of_an_endless_queue_pauses_for_two_seconds_at_most() {
@@ -306,16 +325,23 @@ fn a_caller_that_hears_of_an_endless_queue_pauses_for_two_seconds_at_most() {
     }
 }
 
-/// A caller that an overload has made patient inquires early, and in vain. The overload ends, the caller makes so many
-/// calls, and the leader fails. Returns how long the next call waits.
-fn failover_after_a_vain_inquiry(calls_between: u64) -> u64 {
-    let mut world = World::new(0);
+/// A caller that an overload has made patient inquires early, and is told of this queue. The overload ends, the caller
+/// makes so many calls, and the leader fails. Returns the longest that the next call waits, of ten callers.
+fn failover_after_a_vain_inquiry(queueing: u16, calls_between: u64) -> u64 {
+    (0..10)
+        .map(|entropy| one_failover_after_a_vain_inquiry(World::new(entropy), queueing, calls_between))
+        .max()
+        .unwrap()
+}
+
+fn one_failover_after_a_vain_inquiry(mut world: World, queueing: u16, calls_between: u64) -> u64 {
     (world.round_trip, world.queueing) = (2000, 2000);
     world.load(5000, 5000);
-    (world.round_trip, world.queueing) = (700, 0);
+    (world.round_trip, world.queueing) = (700, queueing);
     world.load(1, 1);
     world.round_trip = 1;
     world.run(800);
+    world.queueing = 0;
     assert!(matches!(world.sent.last(), Some((_, Request { op: Op::WhoLeads { .. }, .. }))));
     world.load(100 * calls_between, 100);
     world.latencies.clear();
@@ -328,14 +354,22 @@ fn failover_after_a_vain_inquiry(calls_between: u64) -> u64 {
 
 #[test]
 fn a_caller_that_has_seen_an_overload_end_leaves_a_paused_leader_within_a_second() {
-    let waited = failover_after_a_vain_inquiry(1);
-    assert!(waited <= 800, "it waited {waited} ms");
+    for (queueing, calls) in [(0, 1), (100, 3)] {
+        let waited = failover_after_a_vain_inquiry(queueing, calls);
+        assert!(waited <= 800, "it waited {waited} ms");
+    }
+}
+
+#[test]
+fn a_caller_that_has_not_seen_an_overload_end_leaves_a_paused_leader_within_a_second() {
+    let waited = failover_after_a_vain_inquiry(0, 0);
+    assert!(waited <= 1000, "it waited {waited} ms");
 }
 
 #[test]
 #[should_panic(expected = "it waited")]
-fn known_bug_34_a_caller_that_has_not_seen_an_overload_end_leaves_a_paused_leader_within_a_second() {
-    let waited = failover_after_a_vain_inquiry(0);
+fn known_bug_34_so_does_one_whose_last_news_is_of_a_long_queue() {
+    let waited = failover_after_a_vain_inquiry(700, 0);
     assert!(waited <= 1000, "it waited {waited} ms");
 }
 

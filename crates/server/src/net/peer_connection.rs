@@ -136,8 +136,9 @@ impl PeerConnection {
         matches!(self.origin, Origin::Dialled(_))
     }
 
-    pub fn is_open(&self) -> bool {
-        self.opening.is_none()
+    /// Whether the other end has said its name. A proxy may take a connection for a node that it cannot reach.
+    pub fn has_reached_node(&self) -> bool {
+        self.sender.is_some()
     }
 
     pub fn is_overdue(&self, now: Instant) -> bool {

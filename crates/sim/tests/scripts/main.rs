@@ -61,13 +61,6 @@ fn known_bug_52_a_shard_serves_after_a_power_cut_though_the_archive_is_away() {
 }
 
 #[test]
-#[should_panic(expected = "second: no answer yet")]
-fn known_bug_45_a_new_leader_pays_a_dead_shards_account_that_the_old_one_knew() {
-    let script = include_str!("../../scripts/known-bugs/new-leader-forgets-its-payees");
-    assert_eq!(goldenscript::generate(&mut Runner::new(0), script).unwrap(), script);
-}
-
-#[test]
 #[should_panic(expected = "fare: no answer yet")]
 fn known_bug_58_a_shard_serves_after_a_power_cut_though_one_folder_is_older_than_its_replica() {
     let script = include_str!("../../scripts/known-bugs/power-cut-with-a-copy-older-than-its-replica");

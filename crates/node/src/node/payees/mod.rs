@@ -6,6 +6,7 @@
 //!
 //! Most payees are merchants, which every leader soon has in its cache: an owner that is asked about one account tells the
 //! asker of its other popular ones too. For the rest, each owner gets one question a turn, through the overlay.
+//! Followers cache the payees that the log confirms, so that a new leader can pay whomever the old one did.
 
 mod cache;
 mod popular;
@@ -64,6 +65,8 @@ impl Payees {
 impl Node {
     pub(crate) fn check_payees(&mut self) {
         let Payees { heard, cache, .. } = &mut self.payees;
+        cache.prefetch(self.cx.paid_payees.iter().map(|&(account, _)| account));
+        self.cx.paid_payees.drain(..).for_each(|(id, currency)| _ = cache.insert(id, currency));
         let inherited = std::iter::from_fn(|| self.cx.inherited_payees.pop_first());
         inherited.take(INHERITED_PER_TURN).for_each(|(id, currency)| _ = cache.insert(id, currency));
         if !self.cx.inherited_payees.is_empty() {

@@ -69,7 +69,8 @@ impl Replica {
     /// The node is receiving so many copies already. One that must wait is told that no slice is written yet.
     pub(crate) fn receive_slice(&mut self, from: &Addr, slice: SnapshotSlice, under_way: usize, env: &mut Env) {
         let consensus = &self.group.consensus;
-        if consensus.leader() != Some(slice.from) || consensus.term() != slice.term {
+        // On a narrow link a slice is itself the silence after which a follower forgets who leads.
+        if !consensus.has_followed(slice.from, slice.term) {
             return;
         }
         if slice.number == 0 && self.receiving.as_ref().map_or(under_way < MAX_COPIES, |it| it.nonce != slice.copy) {

@@ -1,28 +1,45 @@
 //! Streams a leader's shard to one member, with a sliding window and go-back-N retransmission.
 //!
-//! A copy goes on for as long as the member answers its slices, however slow its disk or long its queue. Starting again
-//! would only add to that queue.
+//! A copy goes on for as long as the member answers, however slow its disk or its link, unless the shard outgrows it.
+//! Starting again would only add to the queue. `flow::links` keeps slices from filling the link.
 
 use std::{collections::VecDeque, time::Duration};
 
+use bytes::Bytes;
 use ledger::CopyId;
 use rand::Rng;
-use wire::{Member, PeerMessage, SnapshotSlice};
+use wire::{Member, PeerMessage, ReplicaId, SnapshotSlice};
 
 use super::WINDOW;
 use crate::{
     context::Context,
     env::Env,
-    flow::budget::{CopyJob, Priority},
+    flow::{
+        backpressure::Bounds,
+        budget::{CopyJob, Priority},
+        links::Link,
+    },
     group::Group,
     replica::Replica,
 };
 
 /// A slice is sent this many times before the copy counts as stalled.
 const ATTEMPTS: u32 = 10;
+/// How often an overdue copy looks whether the link has carried its slices. That leaves most members time to write them.
+const LINK_POLL_TICKS: u32 = 10;
+/// However small its link's window, a slice covers about twice what has been added to the shard since the last. A busy
+/// member keeps that window small too.
+const MIN_RECORDS_PER_INFLOW: u64 = 4;
 
 fn resend_time(env: &Env) -> Duration {
     env.now + env.config.limits.abort_after / ATTEMPTS
+}
+
+/// A copy has lost its race once more has been added to the shard than it had to copy, in which a record of history counts
+/// as three accounts. A sound copy ends after about a tenth of that.
+fn max_inflow(group: &Group, env: &Env) -> u64 {
+    let shard = &group.shard;
+    shard.size() + shard.receipts() + 3 * shard.records() + Bounds::uncopied(&env.config.limits).soft()
 }
 
 pub(crate) struct Sending {
@@ -37,10 +54,18 @@ pub(crate) struct Sending {
     unacknowledged: VecDeque<SnapshotSlice>,
     job: CopyJob,
     resend_at: Duration,
+    /// When it may next ask for a sign of life, while it waits for the link.
+    ask_at: Duration,
     /// When the member last answered, or last had nothing to answer.
     heard_at: Duration,
     /// Whether the member has lost slices that it had acknowledged.
     is_lost: bool,
+    /// The link's marker after the slice that was last sent.
+    marker: u64,
+    /// The group's inflow when the last slice was taken.
+    inflow: u64,
+    /// The group's inflow at which the shard has outgrown this copy.
+    max_inflow: u64,
 }
 
 impl Replica {
@@ -54,11 +79,14 @@ impl Replica {
             followers.filter(|member| consensus.progress(member.replica).needs_snapshot).cloned().collect();
         // The log may have moved on again by the time that a snapshot arrives. The member then needs another.
         let has_arrived = |it: &Sending| it.index.is_some_and(|index| consensus.progress(it.to.replica).next > index);
-        let is_over =
-            |it: &mut Sending| it.term != term || !lagging.contains(&it.to) || it.has_stalled(env) || has_arrived(it);
+        let is_over = |it: &mut Sending| {
+            it.term != term || !lagging.contains(&it.to) || it.has_failed(group, env) || has_arrived(it)
+        };
         let over: Vec<Sending> = self.sending.extract_if(.., is_over).collect();
         for sending in over {
-            if let Some(leader) = self.leader.as_mut().filter(|_| sending.term == term && sending.has_stalled(env)) {
+            if let Some(leader) =
+                self.leader.as_mut().filter(|_| sending.term == term && sending.has_failed(group, env))
+            {
                 leader.copy_failed(sending.to.replica, group);
             }
             sending.end(group);
@@ -66,6 +94,9 @@ impl Replica {
         lagging.retain(|member| {
             group.is_responsive(member, env) && self.sending.iter().all(|sending| sending.to != *member)
         });
+        if let Some(leader) = &mut self.leader {
+            lagging.iter().for_each(|member| leader.copy_began(member.replica, group));
+        }
         self.sending.extend(lagging.into_iter().map(|member| Sending::new(member, group, env)));
     }
 }
@@ -82,28 +113,46 @@ impl Sending {
             unacknowledged: VecDeque::new(),
             job: CopyJob::new(group.inflow()),
             resend_at: resend_time(env),
+            ask_at: env.now,
             heard_at: env.now,
             is_lost: false,
+            marker: 0,
+            inflow: group.inflow(),
+            max_inflow: u64::MAX,
         }
     }
 
     pub fn advance(&mut self, is_move: bool, group: &mut Group, cx: &mut Context) {
-        if cx.env.now >= self.resend_at {
-            self.resend_at = resend_time(&cx.env);
-            self.unacknowledged.iter().for_each(|slice| self.send(slice, &mut cx.env));
+        let (env, has_begun) = (&mut cx.env, self.has_begun());
+        let link = cx.links.to(&self.to.addr, env.now);
+        if !has_begun {
+            self.max_inflow = group.inflow() + max_inflow(group, env);
+        }
+        if env.now >= self.resend_at {
+            if link.has_room(has_begun) && link.has_carried(self.marker) {
+                self.resend_at = resend_time(env);
+                self.unacknowledged.clone().into_iter().for_each(|slice| self.send(slice, link, env));
+            } else {
+                self.wait_for_link(link, group.consensus.id(), env);
+            }
+        }
+        if !link.has_room(has_begun) {
+            return;
         }
         // During a move the group still has all its voters.
         let priority = if is_move { Priority::Low } else { Priority::High };
         if self.unacknowledged.is_empty() {
-            self.heard_at = cx.env.now;
+            self.heard_at = env.now;
         }
         // The window opens once the member has made room for this copy.
-        let window = if self.has_begun() { WINDOW } else { 1 };
+        let (window, max_records) = (if has_begun { WINDOW } else { 1 }, link.max_records());
         if self.index.is_none()
             && (self.unacknowledged.len() as u64) < window
             && let Some(records) = cx.next_step(&mut self.job, priority, group.inflow())
         {
-            let slice = group.shard.next_slice(self.copy, records);
+            let added = group.inflow().saturating_sub(std::mem::replace(&mut self.inflow, group.inflow()));
+            let needed = if has_begun { added.saturating_mul(MIN_RECORDS_PER_INFLOW) } else { 0 };
+            let slice = group.shard.next_slice(self.copy, needed.max(max_records.into()).min(records.into()) as u32);
             self.index = slice.last.then_some(group.applied.index);
             let slice = SnapshotSlice {
                 from: group.consensus.id(),
@@ -115,13 +164,35 @@ impl Sending {
                 end: slice.last.then(|| group.snapshot_end()),
             };
             self.taken += 1;
-            self.send(&slice, &mut cx.env);
+            self.send(slice.clone(), cx.links.to(&self.to.addr, cx.env.now), &mut cx.env);
             self.unacknowledged.push_back(slice);
         }
     }
 
-    fn send(&self, slice: &SnapshotSlice, env: &mut Env) {
-        env.output.send(&self.to.addr, PeerMessage::Snapshot(Box::new(slice.clone())));
+    fn send(&mut self, slice: SnapshotSlice, link: &mut Link, env: &mut Env) {
+        link.count(slice.contents.len(), env.now);
+        let from = slice.from;
+        env.output.send(&self.to.addr, PeerMessage::Snapshot(Box::new(slice)));
+        (self.marker, self.resend_at) = (link.marker(), resend_time(env));
+        self.ask(self.marker, from, env);
+    }
+
+    /// Neither end is to take the wait for the other's silence, and the last marker may have been lost.
+    fn wait_for_link(&mut self, link: &Link, from: ReplicaId, env: &mut Env) {
+        self.resend_at = env.now + env.config.limits.tick * LINK_POLL_TICKS;
+        if env.now >= self.ask_at {
+            self.ask_at = resend_time(env);
+            self.ask(self.nonce, from, env);
+            self.ask(link.marker(), from, env);
+        }
+    }
+
+    /// Sends an empty slice that is in no copy's order. A member of any release answers how much it has of the copy that is
+    /// named, and so echoes that name.
+    fn ask(&self, copy: u64, from: ReplicaId, env: &mut Env) {
+        let (to, term, contents) = (self.to.replica, self.term, Bytes::new());
+        let slice = SnapshotSlice { from, to, term, copy, number: u64::MAX, contents, end: None };
+        env.output.send(&self.to.addr, PeerMessage::Snapshot(Box::new(slice)));
     }
 
     pub fn acknowledged(&mut self, nonce: u64, next: u64, env: &Env) {
@@ -140,9 +211,10 @@ impl Sending {
         (self.unacknowledged.len() as u64) < self.taken
     }
 
-    /// Whether to abandon this copy and start another. While a copy is stalled, its unsent changes pile up in memory.
-    fn has_stalled(&self, env: &Env) -> bool {
-        self.is_lost || !self.unacknowledged.is_empty() && env.now - self.heard_at > env.config.limits.abort_after
+    /// Whether to abandon this copy and start another. While a copy gets nowhere, its unsent changes pile up in memory.
+    fn has_failed(&self, group: &Group, env: &Env) -> bool {
+        let is_outgrown = self.index.is_none() && group.inflow() > self.max_inflow;
+        self.is_lost || is_outgrown || env.now - self.heard_at > env.config.limits.abort_after
     }
 
     pub(super) fn end(self, group: &mut Group) {

@@ -1,0 +1,101 @@
+//! How many bytes of snapshots may be on their way to each other node: congestion control by delay, as in TCP Vegas.
+//!
+//! **Invariant:** all the copies to one node share one window, which shrinks while they queue. So heartbeats and entries never
+//! wait long behind slices, and no slice is sent again while it may still be on its way.
+//!
+//! A link keeps its order. So each slice is followed by a *marker*, which the other node echoes at once, whatever its disk
+//! is doing. The echo shows that the link has carried or lost all that went before, and how long that took.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    time::Duration,
+};
+
+use wire::Addr;
+
+/// The least and the most that a window can be, in bytes, and what it is at first.
+const WINDOW_BYTES: Range<u64> = 16 << 10..32 << 20;
+const FIRST_WINDOW_BYTES: u64 = 64 << 10;
+/// A window grows while markers queue for less than this range, and shrinks while they queue for more. A busy node's own
+/// turns are shorter.
+const QUEUEING: Range<Duration> = Duration::from_millis(150)..Duration::from_millis(400);
+/// A slice has one record for so many bytes of the window, and so fills about a third of it.
+const WINDOW_BYTES_PER_RECORD: u64 = 40;
+/// What is known of a link is dropped once no copy has used it for this long.
+const FORGET_AFTER: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(crate) struct Links(BTreeMap<Addr, Link>);
+
+pub(crate) struct Link {
+    /// Counts of bytes. A marker is such a count, and so far smaller than the random name of any copy.
+    sent: u64,
+    carried: u64,
+    /// The markers that have not been echoed, and when each was first sent.
+    markers: VecDeque<(u64, Duration)>,
+    window: u64,
+    shortest_round_trip: Duration,
+    used: Duration,
+}
+
+impl Links {
+    pub fn to(&mut self, node: &Addr, now: Duration) -> &mut Link {
+        let link = self.0.entry(node.clone()).or_insert_with(|| Link {
+            sent: 0,
+            carried: 0,
+            markers: VecDeque::new(),
+            window: FIRST_WINDOW_BYTES,
+            shortest_round_trip: Duration::MAX,
+            used: now,
+        });
+        link.used = now;
+        link
+    }
+
+    /// Takes what may be the echo of a marker.
+    pub fn hear(&mut self, node: &Addr, marker: u64, now: Duration) {
+        let Some(link) = self.0.get_mut(node) else { return };
+        let Some(place) = link.markers.iter().position(|&(sent, _)| sent == marker) else { return };
+        let round_trip = now - link.markers[place].1;
+        link.markers.drain(..=place);
+        link.shortest_round_trip = link.shortest_round_trip.min(round_trip);
+        let bytes = marker - std::mem::replace(&mut link.carried, marker);
+        let window = match round_trip - link.shortest_round_trip {
+            queueing if queueing < QUEUEING.start => link.window + bytes,
+            queueing if queueing > QUEUEING.end => link.window.saturating_sub(bytes / 2),
+            _ => link.window,
+        };
+        link.window = window.clamp(WINDOW_BYTES.start, WINDOW_BYTES.end);
+    }
+
+    pub fn forget_unused(&mut self, now: Duration) {
+        self.0.retain(|_, link| now < link.used + FORGET_AFTER);
+    }
+}
+
+impl Link {
+    /// Whether a copy may send. One that has not begun needs half of the window free, so that those under way end first.
+    pub fn has_room(&self, has_begun: bool) -> bool {
+        self.sent - self.carried < if has_begun { self.window } else { self.window / 2 }
+    }
+
+    pub fn max_records(&self) -> u32 {
+        (self.window / WINDOW_BYTES_PER_RECORD) as u32
+    }
+
+    /// Counts a slice, which the new [marker](Link::marker) must follow.
+    pub fn count(&mut self, bytes: usize, now: Duration) {
+        self.sent += bytes as u64;
+        self.markers.push_back((self.sent, now));
+    }
+
+    pub fn marker(&self) -> u64 {
+        self.sent
+    }
+
+    /// Whether all that went before this marker has arrived or is lost.
+    pub fn has_carried(&self, marker: u64) -> bool {
+        !(self.carried + 1..=self.sent).contains(&marker)
+    }
+}

@@ -1,0 +1,148 @@
+//! A replica that needs a copy of its shard gets one, however narrow its link. A spare that never will gives way (promise 11).
+
+use std::time::Duration;
+
+use client::{Ask, Wait};
+use ledger::{AccountId, Transfer, TransferId};
+use node::Limits;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use sim::{Fault, Party, Shape, World};
+use wire::{Note, Role};
+
+const MS: Duration = Duration::from_millis(1);
+const RIDERS: u128 = 256;
+
+struct Cluster {
+    world: World,
+    rng: SmallRng,
+}
+
+impl Cluster {
+    fn new(shape: Shape, splits: &[&str]) -> Cluster {
+        let (mut world, currency) = (World::new(shape, 0, 0).unwrap(), "PNY".parse().unwrap());
+        let mut ask_all = |asks: Vec<Ask>| {
+            asks.into_iter().for_each(|ask| _ = world.ask(0, ask).unwrap());
+            world.settle().unwrap();
+            world.date()
+        };
+        ask_all(vec![Ask::Issue(currency, 1_000_000_000.try_into().unwrap())]);
+        let date = ask_all((1..=RIDERS).map(|id| Ask::Open(id.into(), currency)).collect());
+        let (from, amount) = (AccountId::reserve(currency), 1_000_000.try_into().unwrap());
+        let top_up = |to: u128| Transfer { id: TransferId::new(date, to), from, to: to.into(), amount };
+        ask_all((1..=RIDERS).map(|to| Ask::Pay(top_up(to), Wait::Settled)).collect());
+        splits.iter().for_each(|prefix| _ = ask_all(vec![Ask::Split(prefix.parse().unwrap())]));
+        Cluster { world, rng: SmallRng::seed_from_u64(0) }
+    }
+
+    /// Makes `rate` payments, in twenty bursts.
+    fn pay_for_a_second(&mut self, rate: u32) {
+        for _ in 0..20 {
+            for _ in 0..rate / 20 {
+                let from = self.rng.random_range(1..=RIDERS);
+                let (id, amount) =
+                    (TransferId::new(self.world.date(), self.world.calls().len() as _), 1.try_into().unwrap());
+                let transfer = Transfer { id, from: from.into(), to: (from % RIDERS + 1).into(), amount };
+                self.world.ask(0, Ask::Pay(transfer, Wait::Committed)).unwrap();
+            }
+            self.world.run_for(50 * MS).unwrap();
+        }
+    }
+
+    fn leaders(&self) -> Vec<wire::ReplicaStatus> {
+        self.world.nodes().flat_map(|node| self.world.replicas(node)).filter(|it| it.role == Role::Leader).collect()
+    }
+}
+
+const EIGHT: &[&str] = &["", "0", "1", "00", "01", "10", "11"];
+
+/// A node misses so many payments that it needs snapshots, and comes back behind a narrow link, under a light load. Gives
+/// the seconds that it takes to catch up in every shard, and the snapshots that it takes meanwhile.
+fn catch_up(splits: &[&str], bandwidth: u64) -> (Option<u32>, usize) {
+    let limits = Limits { tail_bytes: 512 << 10, ..Limits::default() };
+    let mut cluster = Cluster::new(Shape { memory_bytes: 1 << 20, limits, ..Shape::plain(3) }, splits);
+    let stop = cluster.world.inject(Fault::Stop(2)).unwrap();
+    (0..20).for_each(|_| cluster.pay_for_a_second(2_000));
+    cluster.world.inject(Fault::Narrow { node: 2, bandwidth }).unwrap();
+    cluster.world.heal(stop).unwrap();
+    cluster.world.take_notes();
+    let took = (1..=120).find(|_| {
+        cluster.pay_for_a_second(100);
+        let own = cluster.world.replicas(2);
+        let is_level = |leader: &wire::ReplicaStatus| {
+            own.iter().any(|it| it.group == leader.group && it.applied + 20 >= leader.applied)
+        };
+        cluster.leaders().iter().filter(|leader| is_level(leader)).count() == splits.len() + 1
+    });
+    let notes = cluster.world.take_notes();
+    (took, notes.iter().filter(|(_, note)| matches!(note, Note::Restored { .. })).count())
+}
+
+/// The snapshots are about 3 MB in all, which take a minute at the lowest rate.
+#[test]
+fn a_node_behind_a_narrow_link_catches_up_with_one_snapshot_of_each_shard() {
+    for (splits, kilobytes, seconds) in [(EIGHT, 500, 15), (EIGHT, 50, 90), (&[], 500, 15), (&[], 50, 90)] {
+        let (took, snapshots) = catch_up(splits, kilobytes * 1000);
+        let is_prompt = took.is_some_and(|took| took <= seconds);
+        assert!(is_prompt && snapshots == splits.len() + 1, "at {kilobytes} KB/s: {took:?} s, {snapshots} snapshots");
+    }
+}
+
+/// Its answers come late once the copy has begun, as a busy node's do, which keeps the link's window small.
+#[test]
+fn a_node_that_answers_late_catches_up_under_a_heavy_load() {
+    let limits = Limits { tail_bytes: 256 << 10, ..Limits::default() };
+    let mut cluster = Cluster::new(Shape { limits, ..Shape::plain(3) }, &[]);
+    let stop = cluster.world.inject(Fault::Stop(2)).unwrap();
+    (0..5).for_each(|_| cluster.pay_for_a_second(8_000));
+    cluster.world.heal(stop).unwrap();
+    cluster.world.take_notes();
+    cluster.world.count_traffic();
+    while cluster.world.traffic(2).unwrap().get("snapshot_ack").is_none() {
+        assert!(cluster.world.step(Duration::from_secs(60)).unwrap(), "no copy began");
+    }
+    cluster.world.inject(Fault::Distant { node: 2, delay: 210 * MS }).unwrap();
+    let is_restored = (0..20).any(|_| {
+        cluster.pay_for_a_second(8_000);
+        cluster.world.take_notes().iter().any(|(_, note)| matches!(note, Note::Restored { .. }))
+    });
+    assert!(is_restored);
+}
+
+/// A follower dies, and the first spare's writes each take `delay`. Another spare is away until that one has been chosen.
+/// Gives the seconds until the dead node is replaced, and whether the slow spare then votes.
+fn repair(limits: Limits, delay: Duration) -> Option<(u32, bool)> {
+    let mut cluster = Cluster::new(Shape { limits, ..Shape::plain(5) }, &[]);
+    let world = &mut cluster.world;
+    let role = |node| world.replicas(node).first().map(|replica| replica.role);
+    let [spare, lost] = [None, Some(Role::Follower)].map(|it| world.nodes().find(|node| role(*node) == it).unwrap());
+    let other = world.nodes().find(|node| role(*node).is_none() && *node != spare);
+    let mut pause = other.map(|node| world.inject(Fault::Pause { node, suspended: false }).unwrap());
+    world.inject(Fault::SlowDisk { node: spare, delay }).unwrap();
+    world.inject(Fault::Crash { node: lost, loses_power: true, damage: None }).unwrap();
+    (1..=100).find_map(|second| {
+        cluster.pay_for_a_second(400);
+        let roster = cluster.leaders().pop()?.roster;
+        pause.take_if(|_| !roster.learners.is_empty()).into_iter().for_each(|it| cluster.world.heal(it).unwrap());
+        let votes = |node| roster.voters.iter().any(|voter| Party::node_at(&voter.addr) == node);
+        (!votes(lost)).then(|| (second, votes(spare)))
+    })
+}
+
+/// Small slices stand for a shard so busy that it grows faster than the spare writes.
+#[test]
+fn a_spare_whose_copy_is_outgrown_by_the_shard_gives_way_to_another() {
+    let repaired = repair(Limits { slice_records: 16, ..Limits::default() }, 3000 * MS);
+    assert!(matches!(repaired, Some((_, false))), "{repaired:?}");
+}
+
+#[test]
+fn a_spare_whose_every_copy_comes_too_late_for_the_log_gives_way_to_another() {
+    let repaired = repair(Limits { tail_bytes: 16 << 10, ..Limits::default() }, 1000 * MS);
+    assert!(matches!(repaired, Some((_, false))), "{repaired:?}");
+}
+
+#[test]
+fn a_slow_spare_that_gains_on_the_shard_is_kept() {
+    let repaired = repair(Limits { slice_records: 16, ..Limits::default() }, 200 * MS);
+    assert!(matches!(repaired, Some((_, true))), "{repaired:?}");
+}
