@@ -367,9 +367,10 @@ impl ClusterClock {
     }
 
     /// Whether this date has surely not come yet. If the clocks are behind the log, then nothing says for how long the node
-    /// was off, and to refuse every fresh id is worse than to admit one that is early.
+    /// was off, unless its peers have kept the time. To refuse every fresh id is worse than to admit one that is early.
     pub fn is_in_the_future(&self, date: Timestamp, elapsed: Duration) -> bool {
-        date > self.latest.plus(elapsed) && !self.is_before_the_log(self.median())
+        let has_a_time = [self.median()].into_iter().chain(self.inherited).any(|time| !self.is_before_the_log(time));
+        date > self.latest.plus(elapsed) && has_a_time
     }
 
     /// Whether it has no time to go by, or its clocks allow a very different one.
@@ -595,6 +596,17 @@ mod tests {
         rig.play(4, &[0; 3]);
         assert_eq!((rig.interval(), rig.clock.error_ms()), (EXACT, 0));
         assert!(rig.clock.is_in_the_future(origin(1).plus(rig.elapsed), rig.elapsed));
+    }
+
+    #[test]
+    fn but_a_time_that_the_peers_have_kept_refuses_ids_from_the_start() {
+        for (kept, refuses) in [(0, true), (-YEAR, false)] {
+            let mut rig = Rig::new(-YEAR, 9, Some(-5000));
+            rig.peers_trust = Some(kept);
+            rig.play(1, &[-YEAR; 3]);
+            let is_refused = |skew| rig.clock.is_in_the_future(origin(skew).plus(rig.elapsed), rig.elapsed);
+            assert_eq!((is_refused(0), is_refused(YEAR)), (false, refuses));
+        }
     }
 
     #[test]
