@@ -100,6 +100,11 @@ pub enum ArchiveTask {
         mark: ArchiveMark,
         redundant: Vec<ArchiveMark>,
     },
+    /// Stores an idle shard's mark.
+    WriteMark {
+        mark: ArchiveMark,
+        redundant: Vec<ArchiveMark>,
+    },
     /// Every mark in the archive, for this group's leader.
     ReadMarks(GroupId),
     /// Slices of a shard's copy for a backup.
@@ -128,6 +133,7 @@ pub enum ArchiveResult {
     Owner(Option<ClusterId>),
     /// `Ok` only once the file is durable. After an error it may or may not exist.
     Written(FileId, Result<(), String>),
+    MarkWritten(ArchiveMark, Result<(), String>),
     Marks(GroupId, Result<Vec<ArchiveMark>, String>),
     PartWritten(PartId, Result<(), String>),
     ManifestWritten(Result<(), String>),

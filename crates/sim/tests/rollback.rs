@@ -4,15 +4,14 @@ use std::time::Duration;
 
 use client::{Ask, Reply, Wait};
 use ledger::{AccountId, Prefix, Transfer, TransferId};
-use sim::{Fault, Parties, Shape, World};
-use wire::{Failpoint, Stage};
+use sim::{Fault, Parties, Party, Shape, World};
+use wire::{Failpoint, ReplicaStatus, Role, Stage};
 
-const NODES: usize = 3;
 const SECOND: Duration = Duration::from_secs(1);
 
 /// Two shards with two accounts each, of which the first has 100. Everything is archived.
-fn two_shards(seed: u64) -> (World, [[AccountId; 2]; 2]) {
-    let mut world = World::new(Shape::plain(NODES), seed, 0).unwrap();
+fn two_shards(nodes: usize, seed: u64) -> (World, [[AccountId; 2]; 2]) {
+    let mut world = World::new(Shape::plain(nodes), seed, 0).unwrap();
     let currency = "PNY".parse().unwrap();
     finish(&mut world, Ask::Issue(currency, 200.try_into().unwrap()));
     let accounts = Prefix::ROOT.halves().unwrap().map(|half| {
@@ -33,11 +32,15 @@ fn finish(world: &mut World, ask: Ask) {
     world.settle().unwrap();
 }
 
-fn pay(world: &mut World, [from, to]: [AccountId; 2]) {
+fn pay(world: &mut World, accounts: [AccountId; 2]) {
+    assert!(is_paid(world, accounts));
+}
+
+fn is_paid(world: &mut World, [from, to]: [AccountId; 2]) -> bool {
     let id = TransferId::new(world.date(), world.calls().len() as u128);
     let call = world.ask(0, Ask::Pay(Transfer { id, from, to, amount: 100.try_into().unwrap() }, Wait::Committed));
     world.run_for(5 * SECOND).unwrap();
-    assert!(matches!(world.calls()[call.unwrap()].reply, Some((_, Reply::Paid(Ok(_))))));
+    matches!(world.calls()[call.unwrap()].reply, Some((_, Reply::Paid(Ok(_)))))
 }
 
 /// Runs for long enough that every shard which serves writes its files.
@@ -55,11 +58,25 @@ fn balance(world: &mut World, account: AccountId) -> Option<u64> {
     }
 }
 
+fn back_up(world: &mut World) {
+    (0..world.shape().nodes).for_each(|node| world.back_up(node));
+}
+
+/// The nodes of the shard that has this account.
+fn nodes_of(world: &World, account: AccountId) -> Vec<usize> {
+    let has_it = |replica: &ReplicaStatus| replica.marker.is_some_and(|it| it.prefix.contains(account.key()));
+    world.nodes().filter(|&node| world.replicas(node).iter().any(has_it)).collect()
+}
+
 fn exchange_folders(world: &mut World, loses_power: bool) {
-    let stop = |node| world.inject(Fault::Crash { node, loses_power, damage: None }).unwrap();
-    let stops = Vec::from_iter((0..NODES).map(stop));
+    exchange_folders_of(world, &Vec::from_iter(world.nodes()), loses_power);
+}
+
+fn exchange_folders_of(world: &mut World, nodes: &[usize], loses_power: bool) {
+    let stop = |&node| world.inject(Fault::Crash { node, loses_power, damage: None }).unwrap();
+    let stops = Vec::from_iter(nodes.iter().map(stop));
     world.run_for(SECOND).unwrap();
-    world.exchange_all_folders();
+    world.exchange_folders(nodes);
     stops.into_iter().for_each(|stop| world.heal(stop).unwrap());
 }
 
@@ -67,12 +84,12 @@ fn exchange_folders(world: &mut World, loses_power: bool) {
 #[test]
 fn old_copies_of_a_sealed_merge_serve_no_key_that_the_archive_has_seen_change() {
     for seed in 0..5 {
-        let (mut world, [_, upper]) = two_shards(seed);
+        let (mut world, [_, upper]) = two_shards(3, seed);
         let hold = world.inject(Fault::Hold(Failpoint { prefix: Prefix::ROOT, stage: Stage::Sealed })).unwrap();
         world.ask(0, Ask::Merge("1".parse().unwrap())).unwrap();
         world.run_for(SECOND).unwrap();
         assert!(world.groups().values().any(|group| group.is_sealed));
-        (0..NODES).for_each(|node| world.back_up(node));
+        back_up(&mut world);
         world.heal(hold).unwrap();
         world.settle().unwrap();
         finish(&mut world, Ask::Split(Prefix::ROOT));
@@ -88,20 +105,87 @@ fn old_copies_of_a_sealed_merge_serve_no_key_that_the_archive_has_seen_change() 
     }
 }
 
-/// The lower shard has not changed since the copy, so to it the old folders are the latest, and it serves.
-#[test]
-#[should_panic(expected = "the latest folders are outdated too")]
-fn known_bug_05_the_latest_folders_serve_again_though_an_idle_shard_has_served_from_the_old_ones() {
-    let (mut world, [lower, upper]) = two_shards(0);
-    (0..NODES).for_each(|node| world.back_up(node));
+/// Only the upper shard has a payment between the copy and its return. No caller's payment is confirmed and then lost.
+fn assert_the_cure_loses_nothing(mut world: World, [lower, upper]: [[AccountId; 2]; 2], outage: Option<Fault>) {
+    back_up(&mut world);
+    let outage = outage.map(|fault| world.inject(fault).unwrap());
     pay(&mut world, upper);
     archive(&mut world);
 
     exchange_folders(&mut world, true);
-    pay(&mut world, lower);
+    outage.into_iter().for_each(|fault| world.heal(fault).unwrap());
+    let was_confirmed = is_paid(&mut world, lower);
     archive(&mut world);
 
     exchange_folders(&mut world, false);
     assert_eq!(balance(&mut world, upper[0]), Some(0));
-    assert_eq!(balance(&mut world, lower[0]), Some(0), "the latest folders are outdated too");
+    let left = balance(&mut world, lower[0]);
+    assert!(left.is_some(), "the latest folders are outdated too");
+    assert!(!was_confirmed || left == Some(0), "a confirmed payment is lost");
+}
+
+/// On six nodes the two shards share none.
+#[test]
+fn the_latest_folders_serve_again_though_a_shard_has_been_idle_since_the_copy() {
+    for (nodes, seed) in [(3, 0), (3, 1), (6, 0), (6, 1)] {
+        let (world, accounts) = two_shards(nodes, seed);
+        assert_the_cure_loses_nothing(world, accounts, None);
+    }
+}
+
+/// The lower shard has stored no mark since the copy, so to it the old folders are the latest, and it serves.
+#[test]
+#[should_panic(expected = "the latest folders are outdated too")]
+fn known_bug_05_the_latest_folders_serve_again_though_a_shard_has_not_reached_the_archive_since_the_copy() {
+    let (world, accounts) = two_shards(6, 0);
+    let nodes = nodes_of(&world, accounts[0][0]).into_iter().map(Party::Node).collect();
+    assert_the_cure_loses_nothing(world, accounts, Some(Fault::Archive { nodes, delay: SECOND, failing: 1.0 }));
+}
+
+/// An idle shard's mark calls for no other, or old copies of a cluster that has done nothing since would be outdated.
+#[test]
+fn old_copies_of_an_idle_cluster_serve() {
+    let (mut world, [lower, upper]) = two_shards(3, 0);
+    back_up(&mut world);
+    archive(&mut world);
+    exchange_folders(&mut world, true);
+    pay(&mut world, lower);
+    pay(&mut world, upper);
+}
+
+/// The upper shard's nodes go back, and are let serve without the archive. The lower shard's stay up, and keep every route.
+#[test]
+fn old_copies_that_are_let_serve_publish_no_route_that_deletes_the_latest_replicas() {
+    let (mut world, [_, upper]) = two_shards(6, 0);
+    let nodes = nodes_of(&world, upper[0]);
+    back_up(&mut world);
+    pay(&mut world, upper);
+    archive(&mut world);
+
+    let cut = nodes.iter().copied().map(Party::Node).collect();
+    let outage = world.inject(Fault::Archive { nodes: cut, delay: SECOND, failing: 1.0 }).unwrap();
+    exchange_folders_of(&mut world, &nodes, true);
+    world.run_for(3 * SECOND).unwrap();
+    for &node in &nodes {
+        world.ask(0, Ask::TrustWithoutArchive(Party::Node(node).addr(), Prefix::ROOT)).unwrap();
+    }
+    assert_eq!(balance(&mut world, upper[0]), Some(100));
+
+    // Neither a restart of them all nor a long absence of the leader gets a roster changed, or a handoff begun.
+    let stop = |world: &mut World, node| world.inject(Fault::Crash { node, loses_power: false, damage: None }).unwrap();
+    let stops = Vec::from_iter(nodes.iter().map(|&node| stop(&mut world, node)));
+    stops.into_iter().for_each(|stop| world.heal(stop).unwrap());
+    assert_eq!(balance(&mut world, upper[0]), Some(100));
+    let leader = nodes.iter().copied().find(|&node| world.replicas(node).iter().any(|it| it.role == Role::Leader));
+    let absence = stop(&mut world, leader.unwrap());
+    world.run_for(15 * SECOND).unwrap();
+    world.heal(absence).unwrap();
+    for ask in [Ask::Merge("1".parse().unwrap()), Ask::Split("1".parse().unwrap())] {
+        world.ask(0, ask).unwrap();
+        world.run_for(10 * SECOND).unwrap();
+    }
+
+    exchange_folders_of(&mut world, &nodes, false);
+    world.heal(outage).unwrap();
+    assert_eq!(balance(&mut world, upper[0]), Some(0));
 }

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Applied, Key, Prefix, Refusal, Shard, Stream};
 
 /// The numbers are kept as this stream's cursor. No shard has this as its lowest key, so it carries no receipts.
-pub(crate) const MARKS: Stream = Stream(Key(u64::MAX));
+pub const MARKS: Stream = Stream(Key(u64::MAX));
 
 /// Each epoch's numbers begin at the epoch, shifted by this many bits. That leaves room for 16 million epochs, and in each
 /// for ten million files at a term of 100,000.

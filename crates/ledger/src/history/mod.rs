@@ -21,12 +21,11 @@ mod walks;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::marks::MARKS;
 pub use self::{
     catalogue::{Fold, Link},
     file::{Contents, Excerpt, Row, Rows, Wanted},
     look_up::Absence,
-    marks::ArchiveMark,
+    marks::{ArchiveMark, MARKS},
     search::{Progress, Search},
     walks::{Collecting, Forgetting},
 };

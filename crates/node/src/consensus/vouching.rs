@@ -49,7 +49,7 @@ use crate::env::Env;
 
 /// The context of a provisional replica's vote, and of the appends and heartbeats of a leader in doubt. Raft makes nothing
 /// of it in those messages, and neither does the release before this rule.
-const IN_DOUBT: Bytes = Bytes::from_static(b"?");
+pub(super) const IN_DOUBT: Bytes = Bytes::from_static(b"?");
 
 pub(super) struct Vouching {
     vouched: bool,

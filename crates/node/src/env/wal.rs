@@ -57,6 +57,12 @@ pub(crate) enum Record {
     Time(Timestamp),
     /// The cluster's own archive was last found at this address. Since format 3.
     Archive(Arc<str>),
+    /// Whether this replica's group serves on an operator's word, and has yet to be compared with the archive. Since
+    /// [`Format::REPAIRS`].
+    Overruled {
+        replica: ReplicaId,
+        is_overruled: bool,
+    },
 }
 
 /// Raft's hard state.

@@ -6,13 +6,15 @@
 use std::{collections::VecDeque, time::Duration};
 
 use ledger::{
-    ArchiveMark, Collected, Collecting, Command, Contents, FileId, Forgetting, GroupId, Shard, Terms, max_records_of,
+    ArchiveMark, Collected, Collecting, Command, Contents, FileId, Forgetting, GroupId, Prefix, Shard, Terms,
+    max_records_of,
 };
 use rand::Rng;
 
 use super::{
     proposals::{Proposals, Waiter},
     rollback::RollbackCheck,
+    rounds::Rounds,
 };
 use crate::{
     ArchiveTask,
@@ -47,6 +49,7 @@ pub(super) struct Archiving {
     /// The most records that have lately been added between two steps.
     inflow: u64,
     backpressure: Backpressure,
+    rounds: Rounds,
     job: Job,
     next_file: Duration,
     next_pass: Duration,
@@ -61,6 +64,9 @@ enum State {
     Writing(FileId, Vec<Collected>),
     /// The file is durable, and the `Archived` commands that name it are going through the log.
     Committing(FileId, VecDeque<Collected>),
+    /// The shard is idle, and this mark has no file. It waits to be committed, and then to be stored.
+    AwaitingBareMark(ArchiveMark),
+    WritingBareMark(ArchiveMark),
 }
 
 /// The start of the group's next period. Each group has its own phase, or shards that began together would all write
@@ -81,6 +87,7 @@ impl Archiving {
             appended: 0,
             inflow: 0,
             backpressure: Backpressure::default(),
+            rounds: Rounds::default(),
             job: Job::default(),
             next_file: now,
             next_pass: now,
@@ -91,6 +98,9 @@ impl Archiving {
         self.backpressure.observe(group.shard.unarchived(), cx.env.now);
         if group.shard.served().is_none() || !self.job.is_due(&mut cx.env) {
             return;
+        }
+        if group.shard.served() != Some(Prefix::ROOT) {
+            self.rounds.review(cx.env.config.limits.retry_window / FILES_PER_RETRY_WINDOW, cx);
         }
         let appended = group.shard.appended() - std::mem::replace(&mut self.appended, group.shard.appended());
         self.inflow = appended.max(self.inflow - self.inflow.div_ceil(INFLOW_DECAY_STEPS));
@@ -115,11 +125,27 @@ impl Archiving {
 
     /// Writes the file whose mark has just been applied. If a seal came first, its records are collected again.
     pub fn write_marked_file(&mut self, rollback: &mut RollbackCheck, shard: &Shard, env: &mut Env) {
-        if let State::AwaitingMark(mark, file, contents, steps) = std::mem::replace(&mut self.state, State::Resting)
-            && shard.has_committed(mark)
-        {
-            env.use_archive(ArchiveTask::Write { file, contents, mark, redundant: rollback.supersede(mark) });
-            self.state = State::Writing(file, steps);
+        match std::mem::replace(&mut self.state, State::Resting) {
+            State::AwaitingMark(mark, file, contents, steps) if shard.has_committed(mark) => {
+                env.use_archive(ArchiveTask::Write { file, contents, mark, redundant: rollback.supersede(mark) });
+                self.state = State::Writing(file, steps);
+                self.rounds.note_mark(true);
+            }
+            State::AwaitingBareMark(mark) if shard.has_committed(mark) => {
+                env.use_archive(ArchiveTask::WriteMark { mark, redundant: rollback.supersede(mark) });
+                self.state = State::WritingBareMark(mark);
+                self.rounds.note_mark(false);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn mark_written(&mut self, written: ArchiveMark, is_durable: bool, env: &Env) {
+        if matches!(self.state, State::WritingBareMark(mark) if mark == written) {
+            self.state = State::Resting;
+            if !is_durable {
+                self.rounds.note_failure(env);
+            }
         }
     }
 
@@ -147,11 +173,19 @@ impl Archiving {
         let (shard, limits) = (&group.shard, &cx.env.config.limits);
         match &mut self.state {
             State::Resting | State::Collecting if !rollback.has_passed(shard) => return false,
+            State::Resting if shard.unarchived() == 0 => {
+                let is_due = self.rounds.is_mark_due(&cx.env) && is_archive_shared(group, cx);
+                let Some(mark) = is_due.then(|| shard.next_mark(group.consensus.term())).flatten() else {
+                    return false;
+                };
+                proposals.push(Command::Mark(mark), Waiter::Mark);
+                self.state = State::AwaitingBareMark(mark);
+            }
             State::Resting => {
                 let is_due = cx.env.now >= self.next_file
                     || shard.unarchived() >= limits.file_rows.min(limits.unarchived_records / 4)
                     || cx.unarchived_share.is_some_and(|share| shard.unarchived() >= share);
-                if !is_due || shard.unarchived() == 0 || self.archived_in_flight > 0 || !is_archive_shared(group, cx) {
+                if !is_due || self.archived_in_flight > 0 || !is_archive_shared(group, cx) {
                     return false;
                 }
                 self.state = State::Collecting;
@@ -163,7 +197,9 @@ impl Archiving {
                     self.close_file(proposals, group, &mut cx.env);
                 }
             }
-            State::AwaitingMark(..) | State::Writing(..) => return false,
+            State::AwaitingMark(..) | State::Writing(..) | State::AwaitingBareMark(_) | State::WritingBareMark(_) => {
+                return false;
+            }
             State::Committing(..) if self.archived_in_flight >= WINDOW => return false,
             State::Committing(file, steps) => match steps.pop_front() {
                 Some(step) => {

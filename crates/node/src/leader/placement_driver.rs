@@ -84,7 +84,9 @@ impl Placement {
 
 impl Leader {
     pub(super) fn tick_placement(&mut self, group: &mut Group, cx: &mut Context) {
-        self.review_moves(group, cx);
+        if !group.consensus.is_overruled() {
+            self.review_moves(group, cx);
+        }
         let archive = archive_view(group, cx);
         evacuate(group, cx);
 
@@ -103,7 +105,7 @@ impl Leader {
         if let Some(giver) = self.giver.as_mut().filter(|giver| scaler.should_abort(giver.handoff(), load, &view)) {
             giver.withdraw("the load has come back");
         }
-        if !self.planner.is_idle(group) {
+        if !self.planner.is_idle(group) || group.consensus.is_overruled() {
             return;
         }
         match scaler.review(load, &shard_view(group), &view) {

@@ -97,6 +97,9 @@ impl Leader {
             }
             &Op::AwaitCredit { payee, receipt } if shard.is_credited(payee, receipt) => Err(Answer::Done),
             Op::AwaitCredit { .. } => return self.awaiting_credit.push(request),
+            Op::Split(_) | Op::Merge(_) | Op::Peer(PeerOp::Expect(_)) if group.consensus.is_overruled() => {
+                Err(Answer::Retry(self.rollback.reason_to_wait()))
+            }
             Op::Split(_) | Op::Merge(_) => return self.planner.request(request, group, cx),
             Op::Peer(PeerOp::Deliver(_)) => return self.incoming.push(request),
             // A member that has not been made by its node's next reboot never is, and an election after a power cut needs

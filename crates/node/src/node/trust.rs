@@ -32,6 +32,7 @@ impl Node {
         let mut count = 0;
         for group in waiting.filter(|it| prefix.contains(it.shard.anchor().0)) {
             group.consensus.clear_doubt();
+            group.consensus.set_overruled(true, &mut self.cx.env);
             count += 1;
         }
         count

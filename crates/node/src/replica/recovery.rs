@@ -47,6 +47,7 @@ pub(crate) struct Recovered {
     pub origin: Create,
     pub vouched_in: Boot,
     pub boots: Boots,
+    pub is_overruled: bool,
     pub hard_state: HardState,
     pub entries: VecDeque<RaftEntry>,
     pub snapshot: Option<Saved>,
@@ -67,6 +68,7 @@ impl Recovered {
             origin,
             vouched_in,
             boots: Boots::default(),
+            is_overruled: false,
             hard_state,
             entries,
             snapshot: None,
@@ -130,6 +132,10 @@ impl Recovery {
             Record::Boots { replica, latest } => {
                 let Some(replica) = self.replicas.get_mut(&replica) else { return };
                 replica.boots.latest = latest;
+            }
+            Record::Overruled { replica, is_overruled } => {
+                let Some(replica) = self.replicas.get_mut(&replica) else { return };
+                replica.is_overruled = is_overruled;
             }
             Record::OldCopy(replica) => {
                 let Some(replica) = self.replicas.get_mut(&replica) else { return };

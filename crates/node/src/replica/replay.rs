@@ -31,6 +31,7 @@ pub struct CaughtUp {
     pub(crate) origin: Create,
     pub(crate) vouched_in: Boot,
     pub(crate) boots: Boots,
+    pub(crate) is_overruled: bool,
     pub(crate) snapshot: Option<Saved>,
     pub(crate) hard_state: HardState,
     /// The log position of its snapshot, or of its creation if it has none. `roster` is as of this position.
@@ -51,7 +52,8 @@ impl Replay {
     }
 
     pub fn apply(self) -> Result<CaughtUp, Damaged> {
-        let Recovered { origin, vouched_in, boots, hard_state, entries, snapshot, loading } = self.recovered;
+        let Recovered { origin, vouched_in, boots, is_overruled, hard_state, entries, snapshot, loading } =
+            self.recovered;
         let damaged = |problem| Damaged(format!("replica {:?} has {problem}", origin.member.replica));
         let (mut shard, base, mut commands, roster) = match (&snapshot, loading) {
             (Some(Saved { end, .. }), Loading::Whole(shard)) => {
@@ -91,6 +93,7 @@ impl Replay {
         Ok(CaughtUp {
             origin,
             vouched_in,
+            is_overruled,
             boots,
             snapshot,
             hard_state,

@@ -60,6 +60,7 @@ impl Gate {
                     }
                     ArchiveResult::Owner(_) => ArchiveResult::Owner(None),
                     ArchiveResult::Written(file, _) => ArchiveResult::Written(file, cut),
+                    ArchiveResult::MarkWritten(mark, _) => ArchiveResult::MarkWritten(mark, cut),
                     ArchiveResult::Read(query, _) => ArchiveResult::Read(query, None),
                     ArchiveResult::Marks(group, _) => ArchiveResult::Marks(group, cut.map(|()| Vec::new())),
                     ArchiveResult::PartWritten(part, _) => ArchiveResult::PartWritten(part, cut),

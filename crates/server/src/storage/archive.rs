@@ -216,6 +216,11 @@ impl Store {
                 };
                 ArchiveResult::Written(file, self.note_write(self.within(WRITE_TIMEOUT, write).await))
             }
+            ArchiveTask::WriteMark { mark, redundant } => {
+                self.probe_from().get_or_insert(Instant::now() + CHECK_TIMEOUT);
+                let write = async { self.archive(cluster)?.put_mark(mark, &redundant).await };
+                ArchiveResult::MarkWritten(mark, self.note_write(self.within(WRITE_TIMEOUT, write).await))
+            }
             ArchiveTask::ReadMarks(group) => {
                 let marks = async { self.archive(cluster)?.marks().await };
                 let marks = self.within(CHECK_TIMEOUT, marks).await;

@@ -124,6 +124,13 @@ impl World {
                 }
                 ArchiveResult::Written(file, result)
             }
+            ArchiveTask::WriteMark { mark, redundant } => {
+                if result.is_ok() || self.rng.random() {
+                    self.marks.insert(mark);
+                    self.marks.retain(|stored| !redundant.contains(stored));
+                }
+                ArchiveResult::MarkWritten(mark, result)
+            }
             ArchiveTask::ReadMarks(group) => {
                 ArchiveResult::Marks(group, result.map(|()| self.marks.iter().copied().collect()))
             }
@@ -170,6 +177,7 @@ impl World {
         match task {
             ArchiveTask::Check
             | ArchiveTask::FindOwner
+            | ArchiveTask::WriteMark { .. }
             | ArchiveTask::ReadMarks(_)
             | ArchiveTask::WriteManifest(_)
             | ArchiveTask::WriteRevocations(_)
@@ -196,6 +204,7 @@ fn refusal(task: &ArchiveTask) -> Option<ArchiveResult> {
     Some(match *task {
         ArchiveTask::Check => ArchiveResult::Fenced,
         ArchiveTask::Write { file, .. } => ArchiveResult::Written(file, Err(fenced())),
+        ArchiveTask::WriteMark { mark, .. } => ArchiveResult::MarkWritten(mark, Err(fenced())),
         ArchiveTask::WritePart(part, _) => ArchiveResult::PartWritten(part, Err(fenced())),
         ArchiveTask::WriteManifest(_) => ArchiveResult::ManifestWritten(Err(fenced())),
         ArchiveTask::WriteRevocations(_) => ArchiveResult::RevocationsWritten(Err(fenced())),

@@ -1,0 +1,52 @@
+//! Makes an idle shard store a mark whenever others write files, so that its old copies are outdated when theirs are.
+//! Otherwise it would serve beside them, and neither set of folders would then have every payment.
+//!
+//! **Invariant:** only a file begins a *round*, and a leader stores one mark at most for each. So the archive of an idle
+//! cluster does not change, and old copies that write no file do not outdate the latest folders.
+
+use std::time::Duration;
+
+use crate::{context::Context, env::Env};
+
+/// Rounds are as far apart as one shard's files, but at least this far, since every node hears of each.
+const MIN_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Rounds {
+    /// The latest round that this leader has heard of, and when the next may begin.
+    latest: u64,
+    next: Duration,
+    /// Whether it has written a file since that round began.
+    owes_round: bool,
+    /// The latest round for which it has stored a mark, or is storing one.
+    marked: u64,
+    next_attempt: Duration,
+}
+
+impl Rounds {
+    /// Takes in the rounds that others begin, and begins one if none has followed this leader's last file.
+    pub fn review(&mut self, file_interval: Duration, cx: &mut Context) {
+        if self.owes_round && cx.env.now >= self.next && cx.hints.archive_round() == self.latest {
+            cx.hints.begin_archive_round();
+            self.marked += u64::from(self.marked == self.latest);
+        }
+        if cx.hints.archive_round() != self.latest {
+            (self.latest, self.owes_round) = (cx.hints.archive_round(), false);
+            self.next = cx.env.now + file_interval.max(MIN_INTERVAL);
+        }
+    }
+
+    pub fn is_mark_due(&self, env: &Env) -> bool {
+        self.marked != self.latest && env.now >= self.next_attempt
+    }
+
+    /// A mark has been committed, and is on its way to the archive.
+    pub fn note_mark(&mut self, has_file: bool) {
+        self.marked = self.latest;
+        self.owes_round |= has_file;
+    }
+
+    pub fn note_failure(&mut self, env: &Env) {
+        (self.marked, self.next_attempt) = (0, env.now + MIN_INTERVAL);
+    }
+}
