@@ -16,6 +16,7 @@ mod index;
 mod lineage;
 mod location;
 mod marks;
+mod nodes;
 mod reader;
 mod revocations;
 mod scan;

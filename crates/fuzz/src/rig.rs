@@ -90,7 +90,7 @@ impl Rig {
             Effect::Snapshot(id, write) => {
                 snapshots.write(id, write).unwrap().into_iter().for_each(|event| node.handle(self.now, event));
             }
-            Effect::Archive(cluster, ArchiveTask::FindOwner) => {
+            Effect::Archive(cluster, ArchiveTask::FindOwner(_)) => {
                 node.handle(self.now, Event::Archive(ArchiveResult::Owner(Some(cluster))))
             }
             Effect::Stop(reason) => panic!("the node stopped: {reason}"),

@@ -85,6 +85,13 @@ pub enum PeerMessage {
     WhatTime(u64),
     /// The clocks in this packet were read after that question had come.
     ThisTime(u64),
+    /// From a candidate to every node. Since [`Format::REPAIRS`].
+    RollCall(Box<RollCall>),
+    /// The stamp changes whenever the node restarts or deletes a replica. None is an objection. Since [`Format::REPAIRS`].
+    RollCallAnswer {
+        id: u64,
+        stamp: Option<u64>,
+    },
 }
 
 /// A message on its way through the overlay, in which nodes forward for each other.
@@ -169,6 +176,19 @@ pub struct RaftMessage {
     pub replicated: u64,
     /// Entries that the sender knows to be committed, and has yet to apply.
     pub unapplied: u64,
+}
+
+/// "Has anything taken the place of this group's roster, and have these voters lost their replicas?"
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RollCall {
+    pub id: u64,
+    pub group: GroupId,
+    /// The group's lowest key, and its epoch.
+    pub anchor: Key,
+    pub epoch: Epoch,
+    /// The roster's version.
+    pub roster: u64,
+    pub absent: Vec<Member>,
 }
 
 /// The latest boot in which a replica is known to have started unvouched.

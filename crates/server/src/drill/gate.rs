@@ -59,6 +59,7 @@ impl Gate {
                         ArchiveResult::Checked(cut)
                     }
                     ArchiveResult::Owner(_) => ArchiveResult::Owner(None),
+                    ArchiveResult::Nodes(id, _) => ArchiveResult::Nodes(id, None),
                     ArchiveResult::Written(file, _) => ArchiveResult::Written(file, cut),
                     ArchiveResult::MarkWritten(mark, _) => ArchiveResult::MarkWritten(mark, cut),
                     ArchiveResult::Read(query, _) => ArchiveResult::Read(query, None),

@@ -112,7 +112,7 @@ impl Archiver {
 
     pub fn start(&self, cluster: ClusterId, task: ArchiveTask) {
         // A node's first task of any other kind comes as soon as it has joined its cluster.
-        if !matches!(task, ArchiveTask::FindOwner) {
+        if !matches!(task, ArchiveTask::FindOwner(_)) {
             self.watching.call_once(|| {
                 self.writing.runtime.spawn(self.writing.store.clone().watch(cluster));
                 self.searching.runtime.spawn(self.searching.store.clone().watch_lost_files(cluster));
@@ -202,10 +202,23 @@ impl Store {
     async fn run(&self, cluster: ClusterId, task: ArchiveTask) -> ArchiveResult {
         match task {
             ArchiveTask::Check => self.check(cluster).await,
-            ArchiveTask::FindOwner => {
+            ArchiveTask::FindOwner(nodes) => {
                 // The connection is not kept, since the node may join another cluster than this one.
-                let find = async { self.place.connect(cluster)?.owner().await };
+                let find = async {
+                    let archive = self.place.connect(cluster)?;
+                    let owner = archive.owner().await?;
+                    match archive.add_nodes(&nodes).await {
+                        // It will not join the first, and the second stops it as soon as it has.
+                        Err(archive::Error::Foreign(_)) if owner != cluster.0 => Ok(owner),
+                        Ok(()) | Err(archive::Error::Fenced(_)) => Ok(owner),
+                        Err(error) => Err(error),
+                    }
+                };
                 ArchiveResult::Owner(self.within(CHECK_TIMEOUT, find).await.ok().map(ClusterId))
+            }
+            ArchiveTask::ListNodes(id) => {
+                let list = async { self.archive(cluster)?.nodes().await };
+                ArchiveResult::Nodes(id, self.within(CHECK_TIMEOUT, list).await.ok())
             }
             ArchiveTask::Write { file, contents, mark, redundant } => {
                 self.probe_from().get_or_insert(Instant::now() + CHECK_TIMEOUT);

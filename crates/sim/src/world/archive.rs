@@ -108,7 +108,13 @@ impl World {
         }
         let result = match task {
             ArchiveTask::Check => ArchiveResult::Checked(result),
-            ArchiveTask::FindOwner => ArchiveResult::Owner(result.is_ok().then_some(self.cluster)),
+            ArchiveTask::FindOwner(nodes) => {
+                self.listed_nodes.extend(nodes.into_iter().filter(|_| result.is_ok()));
+                ArchiveResult::Owner(result.is_ok().then_some(self.cluster))
+            }
+            ArchiveTask::ListNodes(id) => {
+                ArchiveResult::Nodes(id, result.is_ok().then(|| self.listed_nodes.iter().cloned().collect()))
+            }
             ArchiveTask::Write { file, contents, mark, redundant } => {
                 self.coverage.count(if result.is_ok() { Path::FileWritten } else { Path::FileNotWritten });
                 let stray = contents.rows().find(|row| Day::of(row.record.at) != file.day());
@@ -176,7 +182,8 @@ impl World {
     fn rows_moved(&self, ArchiveRequest { task, part }: &ArchiveRequest) -> usize {
         match task {
             ArchiveTask::Check
-            | ArchiveTask::FindOwner
+            | ArchiveTask::FindOwner(_)
+            | ArchiveTask::ListNodes(_)
             | ArchiveTask::WriteMark { .. }
             | ArchiveTask::ReadMarks(_)
             | ArchiveTask::WriteManifest(_)
@@ -209,6 +216,7 @@ fn refusal(task: &ArchiveTask) -> Option<ArchiveResult> {
         ArchiveTask::WriteManifest(_) => ArchiveResult::ManifestWritten(Err(fenced())),
         ArchiveTask::WriteRevocations(_) => ArchiveResult::RevocationsWritten(Err(fenced())),
         ArchiveTask::FindBackup(_) => ArchiveResult::BackupFound(Err(fenced())),
-        ArchiveTask::FindOwner | ArchiveTask::ReadMarks(_) | ArchiveTask::Read { .. } => return None,
+        ArchiveTask::ListNodes(id) => ArchiveResult::Nodes(id, None),
+        ArchiveTask::FindOwner(_) | ArchiveTask::ReadMarks(_) | ArchiveTask::Read { .. } => return None,
     })
 }

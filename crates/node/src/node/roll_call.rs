@@ -1,0 +1,189 @@
+//! Lets a group elect a leader after a power cut, though a voter's node has come back on a folder that is older than its replica.
+//!
+//! **Invariant:** a voter is excused from a unanimous election only if, at one moment, no node of the cluster knew of anything
+//! that had taken the roster's place.
+//!
+//! The fault model then counts that voter's disk against this very roster, so the others hold all that was committed. They
+//! cannot tell that among themselves: a sleeper and an old copy of a roster that was left behind look just the same. But
+//! whatever took its place lies on a majority of sound disks, on some of the cluster's nodes. So the candidate asks them all.
+//!
+//! - Old folders may not know the nodes that have joined since. Each node is therefore listed in the archive before it joins.
+//! - Replicas move, and could slip between two answers. So every node is asked before that list is read, and again afterwards,
+//!   and must have neither restarted nor deleted a replica in between. The reading is the one moment.
+//! - A disk may be put back later. So the excuse names the runs of the other voters, which began before the roll call did.
+//!
+//! A node on another disk is not excused. Its volume may only be mounted late, and be the one that holds a payment.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use ledger::{Command, Marker};
+use rand::Rng;
+use wire::{Addr, Format, Member, PeerMessage, ReplicaId, RollCall};
+
+use crate::{
+    ArchiveTask, Node,
+    consensus::Excuse,
+    env::Env,
+    group::{Change, Group},
+};
+
+/// The pause after an objection, or after the archive has failed.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct RollCalls {
+    /// By the candidate.
+    calls: BTreeMap<ReplicaId, Call>,
+    /// Drawn when this process first answers one.
+    nonce: Option<u64>,
+}
+
+struct Call {
+    excuse: Excuse,
+    /// Its id is new for each stage, so that no late answer counts.
+    question: RollCall,
+    stage: Stage,
+    awaited: BTreeSet<Addr>,
+    /// Each node's answer from before the list was read.
+    stamps: BTreeMap<Addr, u64>,
+}
+
+#[derive(PartialEq)]
+enum Stage {
+    /// Usually they are only slow to start, and nobody else need be asked.
+    AskingAbsentees,
+    Asking,
+    Listing,
+    AskingAgain,
+    Failed {
+        retry_at: Duration,
+    },
+}
+
+impl Call {
+    fn new(excuse: Excuse, group: &Group, env: &mut Env) -> Call {
+        let (roster, (anchor, epoch)) = (group.consensus.roster(), group.shard.anchor());
+        let absent = Vec::from_iter(roster.voters.iter().filter(|it| excuse.covers(it.replica)).cloned());
+        let awaited = absent.iter().map(|it| it.addr.clone()).collect();
+        let question =
+            RollCall { id: env.rng.random(), group: group.id, anchor, epoch, roster: roster.version, absent };
+        Call { excuse, question, stage: Stage::AskingAbsentees, awaited, stamps: BTreeMap::new() }
+    }
+
+    fn begin(&mut self, stage: Stage, awaited: BTreeSet<Addr>, env: &mut Env) {
+        (self.question.id, self.stage, self.awaited) = (env.rng.random(), stage, awaited);
+        if self.stage == Stage::Listing {
+            env.use_archive(ArchiveTask::ListNodes(self.question.id));
+        }
+        self.ask(env);
+    }
+
+    fn ask(&self, env: &mut Env) {
+        self.awaited.iter().for_each(|node| env.output.send(node, PeerMessage::RollCall(self.question.clone().into())));
+    }
+
+    fn fail(&mut self, env: &mut Env) {
+        self.begin(Stage::Failed { retry_at: env.now + RETRY_INTERVAL }, BTreeSet::new(), env);
+    }
+}
+
+impl Node {
+    /// Begins the roll calls that candidates need, ends the others, and repeats what has not been answered.
+    pub(super) fn review_roll_calls(&mut self) {
+        let (env, mut earlier) = (&mut self.cx.env, std::mem::take(&mut self.roll_calls.calls));
+        if env.format < Format::REPAIRS {
+            return;
+        }
+        for (id, replica) in self.replicas.iter() {
+            let Some(excuse) = replica.group.consensus.wanted_excuse() else { continue };
+            let has_lapsed = |it: &Call| matches!(it.stage, Stage::Failed { retry_at } if env.now >= retry_at);
+            let call = earlier.remove(id).filter(|it| it.excuse == excuse && !has_lapsed(it));
+            let call = call.unwrap_or_else(|| Call::new(excuse, &replica.group, env));
+            call.ask(env);
+            self.roll_calls.calls.insert(*id, call);
+        }
+    }
+
+    pub(super) fn hear_roll_call_answer(&mut self, from: &Addr, id: u64, stamp: Option<u64>) {
+        let (env, hints) = (&mut self.cx.env, &self.cx.hints);
+        let Some((candidate, call)) = self.roll_calls.calls.iter_mut().find(|(_, it)| it.question.id == id) else {
+            return;
+        };
+        if !call.awaited.remove(from) {
+            return;
+        }
+        if stamp.is_none_or(|stamp| *call.stamps.entry(from.clone()).or_insert(stamp) != stamp) {
+            return call.fail(env);
+        }
+        match call.stage {
+            _ if !call.awaited.is_empty() => {}
+            Stage::AskingAbsentees => {
+                let known = hints.nodes().iter().chain(hints.node_records().keys()).cloned().collect();
+                call.begin(Stage::Asking, known, env);
+            }
+            Stage::Asking => call.begin(Stage::Listing, BTreeSet::new(), env),
+            Stage::AskingAgain => {
+                let candidate = self.replicas.get_mut(candidate);
+                candidate.into_iter().for_each(|it| it.group.consensus.excuse(call.excuse.clone()));
+            }
+            Stage::Listing | Stage::Failed { .. } => {}
+        }
+    }
+
+    pub(super) fn nodes_listed(&mut self, id: u64, listed: Option<Vec<Addr>>) {
+        let env = &mut self.cx.env;
+        let Some(call) = self.roll_calls.calls.values_mut().find(|it| it.question.id == id) else { return };
+        let Some(listed) = listed else { return call.fail(env) };
+        let unasked = BTreeSet::from_iter(listed.into_iter().filter(|node| !call.stamps.contains_key(node)));
+        if unasked.is_empty() {
+            call.begin(Stage::AskingAgain, call.stamps.keys().cloned().collect(), env);
+        } else {
+            call.begin(Stage::Asking, unasked, env);
+        }
+    }
+
+    pub(super) fn answer_roll_call(&mut self, from: &Addr, call: &RollCall) {
+        let nonce = *self.roll_calls.nonce.get_or_insert_with(|| self.cx.env.rng.random());
+        let stamp = (!self.objects_to(call)).then(|| nonce.wrapping_add(self.tombstones.len() as u64));
+        self.cx.env.output.send(from, PeerMessage::RollCallAnswer { id: call.id, stamp });
+    }
+
+    fn objects_to(&self, call: &RollCall) -> bool {
+        let env = &self.cx.env;
+        let is_lost = |it: &Member| {
+            it.disk == env.identity.disk && it.boot != env.identity.boot && !self.replicas.contains_key(&it.replica)
+        };
+        let route = self.cx.hints.routes().get(call.anchor);
+        !call.absent.iter().filter(|it| it.addr == env.config.addr).all(is_lost)
+            || route.is_some_and(|it| {
+                is_later_owner(it.marker, call) || it.marker.group == call.group && it.roster.version > call.roster
+            })
+            || self.replicas.values().any(|it| speaks_against(&it.group, call))
+    }
+}
+
+fn is_later_owner(marker: Marker, call: &RollCall) -> bool {
+    marker.group != call.group && marker.prefix.contains(call.anchor) && marker.epoch > call.epoch
+}
+
+/// Whether this replica shows that the roster may have been left behind, or that a second of its disks is harmed.
+fn speaks_against(group: &Group, call: &RollCall) -> bool {
+    let Group { id, consensus, shard, applied, .. } = group;
+    if *id == call.group {
+        let is_voter = consensus.roster().voters.iter().any(|it| it.replica == consensus.id());
+        return consensus.roster().version > call.roster || is_voter && consensus.is_old_copy();
+    }
+    let handoff = shard.taking().map(|taking| taking.handoff());
+    // A replica may hold the parcel that closed a merge, and not know that it was committed.
+    let may_have_closed = || {
+        consensus.entries_after(applied.index).iter().any(|entry| {
+            let is_step = |command: &Command| matches!(command, Command::Handoff(_));
+            matches!(Change::of(entry), Ok(Change::Batch(batch)) if batch.commands.iter().any(is_step))
+        })
+    };
+    shard.marker().into_iter().chain(handoff.map(|it| it.giver)).any(|marker| is_later_owner(marker, call))
+        || handoff.is_some_and(|it| it.giver.group == call.group && !it.is_split() && may_have_closed())
+}
