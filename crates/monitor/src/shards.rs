@@ -110,15 +110,25 @@ impl Shard {
         let is_unvouched = |voter: &Member| {
             replicas.iter().any(|it| it.replica == voter.replica && !it.vouched && it.role != Role::Leader)
         };
+        // A known old copy counts only in a unanimous election, since `trust` passes it over.
+        let is_up = |voter: &Member| replicas.iter().any(|it| it.replica == voter.replica);
+        let is_useless = |voter: &Member| {
+            replicas.iter().any(|it| it.replica == voter.replica && it.role != Role::Leader && !it.missing.is_empty())
+                && !voters.iter().all(is_up)
+        };
         let is_missing = |voter: &&Member| {
             survey.has_its_disk(voter) != Some(true)
+                || is_useless(voter)
                 || leader.is_some_and(|leader| leader.missing.contains(&voter.replica) || is_unvouched(voter))
         };
         let missing: Vec<_> = voters.iter().filter(is_missing).map(name).collect();
         let wiped = voters.iter().filter(|voter| survey.has_its_disk(voter) == Some(false));
         let found = voters.len() - missing.len();
         let votes = |replica: &&&ReplicaStatus| voters.iter().any(|voter| voter.replica == replica.replica);
-        let unvouched = replicas.iter().filter(votes).filter(|replica| !replica.vouched).count();
+        let useless = voters.iter().filter(|voter| is_useless(voter)).count();
+        let unvouched =
+            replicas.iter().filter(votes).filter(|replica| !replica.vouched).count().saturating_sub(useless);
+        let present = replicas.iter().filter(votes).count() - useless;
         // The half that a split has sealed is all that is left under its giver's old marker.
         let is_sealed = prefix != route.marker.prefix
             || leader.is_some_and(
@@ -127,7 +137,7 @@ impl Shard {
 
         // Unvouched replicas elect a leader only if all of a full roster agree.
         // A node on an old copy of its folder may have the disk and lack the replica, which is never made again.
-        let lacking = if unvouched > 0 { found.saturating_sub(replicas.iter().filter(votes).count()) } else { 0 };
+        let lacking = if unvouched > 0 { found.saturating_sub(present) } else { 0 };
         let can_be_unanimous = missing.is_empty() && lacking == 0 && voters.len() >= wanted;
 
         let state = match leader {

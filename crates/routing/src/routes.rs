@@ -27,14 +27,14 @@ impl Routes {
         let mut tiles = Vec::new();
         match overlapped {
             [(span, known)] if span.covers(prefix) => {
-                if known.version() >= route.version() {
+                if !route.is_later_than(known) {
                     return false;
                 }
                 tile(*span, known, &[(prefix, route)], &mut tiles);
             }
             _ => {
                 let later: Vec<Span> =
-                    overlapped.iter().filter(|(_, known)| known.version() >= route.version()).cloned().collect();
+                    overlapped.iter().filter(|(_, known)| !route.is_later_than(known)).cloned().collect();
                 tile(prefix, &route, &later, &mut tiles);
                 if tiles.len() == later.len() {
                     return false;

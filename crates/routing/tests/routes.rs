@@ -45,3 +45,15 @@ fn a_map_is_incomplete_between_the_two_halves_of_a_split() {
     });
     assert_eq!(steps, [(1, true), (2, false), (2, true), (1, true)]);
 }
+
+/// A replica that was long away starts with a roster that names nodes which its shard has left.
+#[test]
+fn of_two_leaderless_routes_the_one_with_the_later_roster_is_kept() {
+    let marker = route(Prefix::ROOT, 1, 0).marker;
+    let [stale, latest] = [1, 9].map(|version| Route::leaderless(marker, &Roster { version, ..Roster::default() }));
+    let mut routes = Routes::default();
+    assert!(routes.learn(stale.clone().into()) && routes.learn(latest.into()) && !routes.learn(stale.into()));
+
+    let roster = Roster { version: 1, ..Roster::default() };
+    assert!(routes.learn(Route { marker, roster, term: 0, leader: ReplicaId(1) }.into()), "it hid a leader in doubt");
+}

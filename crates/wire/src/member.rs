@@ -152,7 +152,18 @@ pub struct Route {
 impl Route {
     /// Says only where to ask. It is earlier than any other route of its epoch, and its roster removes no replica.
     pub fn leaderless(marker: Marker, roster: &Roster) -> Route {
-        Route { marker, roster: Roster { version: 0, ..roster.clone() }, term: 0, leader: ReplicaId(0) }
+        // The roster's true version stands where no release takes it for one. No replica draws so regular an id.
+        let leader = ReplicaId(1 << 63 | roster.version);
+        Route { marker, roster: Roster { version: 0, ..roster.clone() }, term: 0, leader }
+    }
+
+    /// Of two leaderless routes of one epoch, this is greater in the one with the later roster. It is 0 in any other route.
+    pub fn tie_breaker(&self) -> u64 {
+        if self.roster.version == 0 { self.leader.0 } else { 0 }
+    }
+
+    pub fn is_later_than(&self, other: &Route) -> bool {
+        (self.version(), self.tie_breaker()) > (other.version(), other.tie_breaker())
     }
 
     pub fn leader(&self) -> Option<&Member> {

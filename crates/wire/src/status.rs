@@ -71,6 +71,7 @@ pub struct ReplicaStatus {
     pub roster: Roster,
     pub role: Role,
     /// If it leads: the voters that are far behind, or that for a second have been silent or have synced no waiting entry.
+    /// If not: itself, if it is known to be an old copy, which `trust` passes over.
     pub missing: Vec<ReplicaId>,
     /// A leader says no for as long as it has yet to compare its shard with the archive, after a reboot.
     pub vouched: bool,

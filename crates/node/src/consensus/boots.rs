@@ -29,6 +29,8 @@ pub(crate) struct Boots {
     pub latest: Arc<[LatestBoot]>,
     /// Whether a fellow has shown this replica to be an old copy, and it has not been vouched for since.
     pub is_old_copy: bool,
+    /// The number of the boot that it named in the unanimous election which vouched for it. This is not logged.
+    pub elected: Option<u64>,
 }
 
 fn has_left(member: &LatestBoot, roster: &Roster) -> bool {
@@ -47,7 +49,11 @@ impl Consensus {
             let is_later = known.is_none_or(|known| theirs.number > known.number);
             // Two copies of one folder give their next boots the same number.
             let is_rival = known.is_some_and(|known| theirs.number == known.number && theirs.boot != known.boot);
-            if theirs.replica == self.id() && (is_later || is_rival) {
+            if theirs.replica == self.id() && is_rival && self.boots.elected == Some(theirs.number) {
+                // Every voter knew of this boot, and would have made a rival that came to an election take a later number.
+                // So the rival is the old copy. A new number keeps fellows that have heard of it from accusing this one again.
+                self.note_own_boot(theirs.number.saturating_add(1), env);
+            } else if theirs.replica == self.id() && (is_later || is_rival) {
                 self.admit_to_being_old(theirs.number, env);
             } else if is_later && !has_left(&theirs, &self.roster) {
                 self.note_boot(theirs, env);
@@ -55,6 +61,14 @@ impl Consensus {
                 self.note_boot(LatestBoot { boot: CONTESTED, ..theirs }, env);
             }
         }
+    }
+
+    /// Vouches provisionally for a replica that [is due](Consensus::is_due_vouching) it.
+    pub fn vouch_by_election(&mut self) {
+        self.vouch();
+        // A known old copy may have taken another number since it voted.
+        let own = self.boots.latest.iter().find(|it| it.replica == self.id()).filter(|_| !self.boots.is_old_copy);
+        self.boots.elected = own.map(|own| own.number);
     }
 
     fn admit_to_being_old(&mut self, rivals_number: u64, env: &mut Env) {
@@ -98,7 +112,7 @@ impl Consensus {
 
     /// The records that a checkpoint writes for these.
     pub fn restate_boots(&self) -> impl Iterator<Item = Record> + use<> {
-        let (replica, Boots { latest, is_old_copy }) = (self.id(), self.boots.clone());
+        let (replica, Boots { latest, is_old_copy, .. }) = (self.id(), self.boots.clone());
         let boots = (!latest.is_empty()).then_some(Record::Boots { replica, latest });
         boots.into_iter().chain(is_old_copy.then_some(Record::OldCopy(replica)))
     }

@@ -187,3 +187,96 @@ fn speaks_against(group: &Group, call: &RollCall) -> bool {
     shard.marker().into_iter().chain(handoff.map(|it| it.giver)).any(|marker| is_later_owner(marker, call))
         || handoff.is_some_and(|it| it.giver.group == call.group && !it.is_split() && may_have_closed())
 }
+
+/// The seeds have no node that joins late, and seldom time a restart so finely.
+#[cfg(test)]
+mod tests {
+    use ledger::{Epoch, GroupId, Handoff, Prefix, Receiver};
+    use wire::{Birth, Boot, Create, RaftEntry, RaftMessage, Roster};
+
+    use super::*;
+    use crate::{
+        ArchiveResult, Effect, Event, Now, Recovery,
+        env::wal::{HardState, Record, encode},
+        testing,
+    };
+
+    /// The numbers of these messages of Raft on the wire.
+    const REQUEST_PRE_VOTE: u8 = 4;
+    const PRE_VOTE: u8 = 5;
+    const REQUEST_VOTE: u8 = 6;
+
+    fn member(replica: u64) -> Member {
+        let name = format!("n{replica}");
+        let (addr, machine, disk) = (name.as_str().into(), name.as_str().into(), testing::IDENTITY.disk);
+        Member { replica: ReplicaId(replica), name: name.into(), addr, machine, disk, boot: Boot(1) }
+    }
+
+    /// Whether n1 stands for election after a power cut. n2 grants its pre-vote in the run that `run` gives, n3 has lost its replica,
+    /// and only the archive knows of n4. Each answers the roll call by `answer`, which is told how often it has been asked.
+    fn stands(run: impl Fn(u32) -> u64, answer: impl Fn(&str, u32) -> Option<u64>) -> bool {
+        let giver = Marker { prefix: Prefix::ROOT, epoch: Epoch(1), group: GroupId(1) };
+        let birth = Birth::Split(Handoff { giver, receiver: Receiver::New(GroupId(2)) });
+        let roster = Roster::of([1, 2, 3].map(member).into());
+        let entries = vec![RaftEntry { term: 2, index: 2, data: Default::default(), changes_roster: false }];
+        let mut recovery = Recovery::default();
+        for record in [
+            Record::Format(Format::REPAIRS),
+            Record::Joined(testing::CLUSTER),
+            Record::Created(Create { member: member(1), group: GroupId(2), roster, birth }),
+            Record::Appended { replica: ReplicaId(1), hard_state: HardState { term: 2, vote: 0, commit: 0 }, entries },
+        ] {
+            recovery.replay(&encode(&record)).unwrap();
+        }
+        let mut node = testing::start(testing::config("n1"), recovery).unwrap();
+        let (mut asked, mut polls) = (BTreeMap::<Addr, u32>::new(), 0);
+        for tick in 0..500 {
+            let now = Now { elapsed: Duration::from_millis(10 * tick), ..Now::default() };
+            let mut replies = Vec::new();
+            for effect in Vec::from_iter(node.turn(now)) {
+                match effect {
+                    Effect::Log(write) => node.handle(now, Event::Logged(write.number)),
+                    Effect::Archive(_, ArchiveTask::ListNodes(id)) => {
+                        let listed = ["n1", "n2", "n3", "n4"].map(Addr::from).into();
+                        node.handle(now, Event::Archive(ArchiveResult::Nodes(id, Some(listed))));
+                    }
+                    Effect::Send(to, packet) => replies.extend(packet.messages.into_iter().map(|it| (to.clone(), it))),
+                    _ => {}
+                }
+            }
+            for (to, message) in replies {
+                let reply = match (&message, message.raft()) {
+                    (_, Some(raft)) if raft.kind == REQUEST_VOTE => return true,
+                    (_, Some(raft)) if raft.kind == REQUEST_PRE_VOTE && raft.to == ReplicaId(2) => {
+                        polls += 1;
+                        let (from, to, run) = (raft.to, raft.from, Some(run(polls)));
+                        PeerMessage::Raft(RaftMessage { from, to, kind: PRE_VOTE, run, ..raft.clone() })
+                    }
+                    (PeerMessage::RollCall(call), _) => {
+                        let times = asked.entry(to.clone()).and_modify(|times| *times += 1).or_insert(1);
+                        PeerMessage::RollCallAnswer { id: call.id, stamp: answer(to.as_str(), *times) }
+                    }
+                    _ => continue,
+                };
+                node.handle(now, Event::Packet(to, testing::packet(vec![reply])));
+            }
+        }
+        false
+    }
+
+    #[test]
+    fn a_node_that_only_the_archive_knows_can_object() {
+        assert!(stands(|_| 1, |_, _| Some(1)));
+        assert!(!stands(|_| 1, |node, _| (node != "n4").then_some(1)));
+    }
+
+    #[test]
+    fn a_node_that_changes_between_its_answers_may_have_passed_a_replica_on() {
+        assert!(!stands(|_| 1, |node, times| Some(if node == "n4" { times.into() } else { 1 })));
+    }
+
+    #[test]
+    fn an_excuse_does_not_outlast_a_restart_of_another_voter() {
+        assert!(!stands(u64::from, |_, _| Some(1)));
+    }
+}

@@ -66,6 +66,7 @@ impl Replica {
         let Group { id, consensus, shard, applied, commands, .. } = &self.group;
         let giving = shard.giving().map(|giving| (giving.handoff(), leader::stage(giving)));
         let voters = consensus.roster().voters.iter().map(|voter| voter.replica);
+        let is_old_copy = |voter| voter == consensus.id() && consensus.is_old_copy() && !consensus.is_vouched();
         ReplicaStatus {
             replica: consensus.id(),
             group: *id,
@@ -73,7 +74,7 @@ impl Replica {
             marker: shard.marker(),
             roster: consensus.roster().clone(),
             role: consensus.role(),
-            missing: voters.filter(|&voter| consensus.misses(voter, env)).collect(),
+            missing: voters.filter(|&voter| consensus.misses(voter, env) || is_old_copy(voter)).collect(),
             vouched: consensus.is_vouched() && !(consensus.leads() && consensus.is_in_doubt()),
             outdated: shard.is_outdated(),
             term: consensus.term(),

@@ -270,7 +270,7 @@ impl Group {
             }
         }
         if consensus.is_due_vouching() {
-            consensus.vouch();
+            consensus.vouch_by_election();
         }
         // The archive has nothing against any leader here.
         if consensus.leads() {
@@ -304,7 +304,7 @@ impl Group {
                 entries: consensus.entries_after(GENESIS.index),
                 vouched,
                 boot: env.identity.boot,
-                boots: consensus.boots.clone(),
+                boots: Boots { elected: None, ..consensus.boots.clone() },
             });
             *is_deceived &= vouched;
             *is_harmed &= !vouched || *is_deceived;
@@ -372,6 +372,39 @@ fn a_candidate_tells_an_old_copy_of_a_rival_boot_that_only_a_third_replica_knew(
     copy.hear_boots(&rival.boots.latest, &mut copys_env);
     copy.hear_boots(&candidate.boots.latest, &mut copys_env);
     assert!(!copy.is_old_copy(), "the same rival was held against it twice");
+}
+
+/// One copy was put back twice, and a packet of its first boot arrives when the second has been vouched for.
+#[test]
+fn a_late_packet_of_a_dead_rival_costs_no_replica_its_vote() {
+    let mut group = Group::new(0, VOTERS);
+    let reboot = |group: &mut Group, voter: usize, boot| {
+        group.restart(voter, Disk { vouched: false, boot: Boot(boot), ..group.voters[voter].disks[0].clone() });
+    };
+    reboot(&mut group, 1, 1);
+    let Voter { consensus, env, .. } = &mut group.voters[1];
+    consensus.announce_boot(env);
+    let late = consensus.boots.latest.clone();
+    (0..VOTERS).for_each(|voter| reboot(&mut group, voter, 2));
+    let run = |group: &mut Group| {
+        for _ in 0..4 * timing::HEARTBEAT_TICKS {
+            for voter in 0..VOTERS {
+                group.advance(voter).unwrap();
+                group.sync(voter);
+                group.advance(voter).unwrap();
+            }
+            std::mem::take(&mut group.pending).into_iter().for_each(|message| _ = group.deliver(message));
+            let Voter { consensus, env, .. } = &mut group.voters[0];
+            consensus.tick(false, env);
+        }
+        assert!(group.voters.iter().all(|it| it.consensus.is_vouched_outright()), "a replica is not vouched for");
+    };
+    group.voters[0].consensus.campaign();
+    run(&mut group);
+
+    let Voter { consensus, env, .. } = &mut group.voters[0];
+    consensus.hear_boots(&late, env);
+    run(&mut group);
 }
 
 /// The searches need some 50,000 runs to make two leaders of this.
