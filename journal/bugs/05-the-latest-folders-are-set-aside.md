@@ -27,7 +27,7 @@ With that reboot, but with some other node still up, the shard stayed unreachabl
 ## What was tried to break it
 
 The test of the disk fails when the witness accuses every log of the boot before, as it did. In the [search of bug 3](03-doubt-runs-out.md#what-was-tried-to-break-it), 1,591 runs had an outdated shard, and were then
-given the cure with no reboot and no `trust`. All accounts had their latest balances again in 1,589. In the other two a shard had passed on its old copies and written a file, which is the open case below.
+given the cure with no reboot and no `trust`. All accounts had their latest balances again in 1,589. In the other two a shard had passed on its old copies and written a file, which is the idle shard below.
 
 A folder that has not changed since its copy is still set aside. To its witness that is a copy from before a reboot, which `a_copy_from_the_previous_boot_is_set_aside` requires it to refuse. That cost no shard in the search.
 
@@ -35,14 +35,34 @@ A folder that has not changed since its copy is still set aside. To its witness 
 
 The witness has 64 bytes, and had 56. A copy that holds a write which a power cut then lost is now unvouched, where it was set aside.
 
-## What it does not cover
+## An idle shard served beside the outdated ones
 
-Old copies that an operator has let serve can split, merge and replace replicas. Their routes then outrank any of the latest folders', and could have those replicas deleted. So every node must be stopped, as the guide says, and library clients started again.
+A shard that had archived nothing since the copy passed its comparison. Each set of folders then had payments that the other lacked, and neither cured the cluster.
+
+Now a file begins a *round*, which gossip spreads, and every idle shard stores a mark for it (`crates/node/src/leader/rounds.rs`). So its old copies are outdated when the others are, wherever its nodes are.
+The test is `the_latest_folders_serve_again_though_a_shard_has_been_idle_since_the_copy`, in `crates/sim/tests/rollback.rs`, which fails without that.
+
+| what lost, on paper | why |
+| --- | --- |
+| Wait while a replica on the same node is behind the marks. | That replica may only have lagged, and its shard may be away. It also misses a shard that shares no node with a busy one. |
+| Stop on hearing of an outdated shard. | The idle shard has usually confirmed something by then. |
+| Mark on a timer. | Old copies that passed would outdate the latest folders with no payment at all, and an idle cluster would never stop writing. |
+
+While any shard writes files, each idle one costs a commit, an empty object and a deletion every 10 seconds, and every node hears one piece of gossip. Old copies of an idle shard alone used to serve, and are now outdated like any others.
+
+## Old copies that were let serve had the latest replicas deleted
+
+They could split, merge and replace replicas. A node that stayed up kept those routes, and the latest replicas deleted themselves on hearing them.
+
+Such a group is now *overruled* until it has been compared with the archive, and does none of that (`crates/node/src/consensus/overruling.rs`). The test is
+`old_copies_that_are_let_serve_publish_no_route_that_deletes_the_latest_replicas`, which restarts them all and changes their leader. Without the fix the shard never answers again.
+
+So after `trust --without-archive` a shard is not repaired until the archive is back (`disks/overruled-shard-is-repaired-once-compared`). Format 3 has a record for it. In format 2 a group forgets it if all of its nodes restart.
 
 ## What stays open
 
-A shard that has archived nothing since the copy passes its comparison, and serves beside the outdated ones. Each set of folders then has payments that the other lacks, and neither cures the cluster.
-The expected failure is `known_bug_05_the_latest_folders_serve_again_though_an_idle_shard_has_served_from_the_old_ones`.
+A shard that has stored no mark since the copy still serves: it had no majority or no archive all that time, or the copy is younger than the 10 seconds between rounds. The expected failure is
+`known_bug_05_the_latest_folders_serve_again_though_a_shard_has_not_reached_the_archive_since_the_copy`.
 
-That shard cannot be made to wait. Its replicas hold what they would after a plain power cut, and the outdated shard's nodes may be away, in which case promise 9 says that it serves. Nor does an outdated replica
-on the same node prove that the node's folder is old: it may be the one sound disk, which lagged. What is left is a tool that joins two folders shard by shard, and that has not been built.
+Its nodes and the archive then hold just what they would after a plain power cut with the other shard's nodes away, when promise 10 says that it serves. Only if no shard wrote a file until every other had stored a mark
+would that be closed, and one dead shard would then stop all the others, against promise 9.

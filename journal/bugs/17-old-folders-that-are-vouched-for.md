@@ -26,7 +26,7 @@ on such storage would make every restart there a reboot, and still miss a clone.
 
 **A bug in the first version.** Seed 3175 of `--faults trust` put one copy back twice, so that two boots had one number, and each fellow kept the one that it had heard first. The copy was vouched for by an election, heard of its
 rival only afterwards, and could then not be trusted when another disk was destroyed. A fellow that hears of both now passes on that the number is contested, so the copy learns that before it votes. The test is
-`a_candidate_tells_an_old_copy_of_a_rival_boot_that_only_a_third_replica_knew`. A rival's packet that no voter has seen by then can still cost the replica its vote, until it is replaced or vouched for again.
+`a_candidate_tells_an_old_copy_of_a_rival_boot_that_only_a_third_replica_knew`. A rival's packet that comes only after the election is passed over, since that rival cannot have been elected too (`a_late_packet_of_a_dead_rival_costs_no_replica_its_vote`). After `trust` or a restart it still costs the replica its vote, until it is replaced.
 
 Seed 5509 of the same family showed that `trust` also vouched for a replica that had applied its own removal. It could not vote, so no harm came of that. It is now passed over, which
 `a_replica_that_has_applied_its_own_removal_is_not_trusted` checks.
@@ -38,7 +38,7 @@ once it had met its fellow, and the balance was spent once.
 The test of seed 5509 fails without its fix.
 
 **Cost.** Format 3 has a new message and two new records, and a cluster is not protected until it writes that format. A leader's messages carry about 25 bytes for each member that has been
-through a reboot and is still there. A replica that is known to be an old copy cannot be trusted, so if one of the other two is gone for good, that shard has lost two disks and stops. Status still advises `trust` then, and the command says why it does nothing.
+through a reboot and is still there. A replica that is known to be an old copy cannot be trusted, so if one of the other two is gone for good, that shard has lost two disks and stops. Status then says `no_majority`, and does not ask for `trust` (`status::it_does_not_ask_for_trust_that_would_pass_over_a_known_old_copy`).
 
 ### What no rule can see
 
@@ -52,6 +52,9 @@ In each open case, take the two replicas that can reach each other, with their d
 
 Whatever they do in one history they do in the other. To refuse is to break that promise whenever one node of three is away. Only something outside the pair could tell, and it would have to be written before every answer and read before every
 election: a third acknowledgement, or the archive on the path of each payment. Then one failure would stop the shard. [The archive's marks](../decisions/rollback.md) do catch these cases once the payment has been archived, some seconds later.
+
+A second reader doubted this, and found nothing to fix. The argument speaks only of what the pair can do, so the other side was tried too, on paper. A trusted clone's group could store a mark before its first answer, since it waits
+for the archive anyway. But the pair is vouched for, and must not wait for the archive (promise 16), so the second payment would still be answered before the marks came. The same holds for the marks that there are: they stop the pair, but only after its first answers.
 
 The same goes for two old copies that each hold a replica of one roster, with the node that slept since: they are that roster after a power cut. That is why the fault model counts a copy against the roster of its day.
 

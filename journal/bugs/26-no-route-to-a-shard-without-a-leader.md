@@ -16,5 +16,5 @@ Logging the routes was rejected. It would name the absent nodes, but a wrong rou
 still gets a 503, since its answer must cover every key. Status lists those keys.
 
 **What was tried to break it.** Every node lost its power and one shard's nodes stayed away, for 50 lengths of time. A payee on it was confirmed within two seconds of its return. By reading: a leaderless route's marker has been applied,
-so it can hide only a route of an earlier epoch, and its roster's version is below every replica's, so it deletes none. Two leaderless routes of one epoch are equal, though, so a node keeps the first that it hears.
-That may be a long-absent replica's roster, until the shard has a leader. That was not staged.
+so it can hide only a route of an earlier epoch, and its roster's version is below every replica's, so it deletes none. Two leaderless routes of one epoch were equal, though, so a node kept the first that it heard,
+which could be a long-absent replica's. The later roster now wins: `of_two_leaderless_routes_the_one_with_the_later_roster_is_kept`, in `crates/routing/tests/routes.rs`.

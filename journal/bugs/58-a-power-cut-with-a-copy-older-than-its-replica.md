@@ -7,7 +7,25 @@ three minutes later the node of the copy. Status then said rightly that too few 
 **Cause.** This is a price of [the fix of bug 1](01-retired-shard-comes-back.md). The node no longer makes the replica again, so the unanimous election that follows a power cut lacks its vote. `c61c1d0` made it again,
 blank, and went on. Such blank votes are what elected a retired shard.
 
-**What is left to try.** No fix has been tried. The two sound replicas cannot tell themselves from two old copies by their logs, but the archive's marks or the boots that they remember may do.
-Until then the shard waits, as it does for a wiped disk, and [`trust`](../../docs/guides/recover.md) ends the wait.
+**Fix.** [A roll call](../../docs/internals/vouching.md#a-voter-that-has-lost-its-replica-the-roll-call). If no node knows of anything that has taken the roster's place, the election is unanimous without the lost voter.
+No replica is made again, and nothing blank votes.
 
-**Test.** `known_bug_58_a_shard_serves_after_a_power_cut_though_one_folder_is_older_than_its_replica`, which is expected to fail.
+| what lost, on paper | why |
+| --- | --- |
+| Go by the boots that the two remember. | A sleeper and a copy from the day that it left remember just what two sound replicas would. |
+| Go by the archive's marks. | A shard may move or merge while the archive is away, and leave no mark. |
+| Ask the nodes that the three know. | All three may be older than the nodes that hold the shard now. So the archive lists every node that joins. |
+
+**Tests.** In `crates/sim/scripts/disks`: `power-cut-with-a-copy-older-than-its-replica` and `roll-call-finishes-a-sealed-split` serve, and `roll-call-finds-the-later-roster` and `late-mount-is-not-excused` must not.
+`crates/node/src/node/roll_call.rs` has the finer rules, and `status::a_folder_that_is_older_than_its_replica_needs_no_trust_while_every_node_is_up` the case on processes.
+
+**Cost.** Format 3 has two more messages. A node joins only once it has stored its address under `nodes/` in the archive, so not while that takes no writes. Each such shard's candidate sends every node two messages.
+A node that joined with the last release is not in the list, and is asked only if the candidate has heard of it, as it will have unless it slept through the upgrade.
+
+**What stays open.** One silent node holds the roll call up, even a released or removed one, which may have been started again. The expected failure is `known_bug_58_a_shard_serves_without_a_lost_replica_though_another_node_stays_away`.
+
+With enough silent nodes to hold a majority, no fix is possible. In `old-copy-beside-an-idle-one` the shard has moved to them, inside the fault model, and a leader would spend a balance twice. Let the archive have been away during
+that move, as promise 16 allows. The three nodes and the archive then hold just what they would after this power cut. A single silent node might be tolerated, but it can be the only sound one that holds a merge's last parcel.
+
+**A node that comes back empty** still leaves its shard waiting for `trust`, as on `c61c1d0`. Its volume may only be mounted late. In `late-mount-is-not-excused` that volume alone has a payment, one other disk is an old copy, and
+the two that are up cannot tell that from a wiped disk beside two sound ones.

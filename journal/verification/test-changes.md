@@ -1289,3 +1289,11 @@ Nobody else has checked these yet. No ordinary test allows more than it did.
 - `known_bug_24_*`, `known_bug_37_saturated_machines_*` and `known_bug_57_*` show their bugs only under some seeds. Each still asserts its promise, and now may pass. The last tries fewer seeds, and its node must be gone within 10 s in any case.
 - In `hard-cases/look-up-outlasts-its-key` two payments race to a new leader, and the other now comes first. Only the numbers of their entries and the balance between them changed.
 - `a_node_that_cannot_be_dialled_*` shares its steps with two new tests. Its claim is the same.
+## An idle shard's marks, and the roll call
+
+Nobody else has checked these yet.
+
+- `known_bug_05_the_latest_folders_serve_again_though_an_idle_shard_has_served_from_the_old_ones` demanded that the idle shard confirm a payment on its old copies, which is the bug. Its successor,
+  `the_latest_folders_serve_again_though_a_shard_has_been_idle_since_the_copy`, sends the same payment, and demands that the latest folders serve both shards, with that payment if it was confirmed.
+- `status::it_asks_for_trust_when_a_folder_is_older_than_its_replica_which_is_not_made_again` demanded the wait of bug 58. It now leaves the node that holds nothing switched off, and claims the same.
+  A new test starts all four, and demands that the shard serve with no `trust`.

@@ -156,17 +156,17 @@ fn it_does_not_ask_for_trust_that_would_pass_over_a_known_old_copy() {
         bench.cluster.nodes.iter_mut().for_each(|node| node.lose_power().unwrap());
     };
     cut_the_power(&mut bench);
-    let (data, old) = (bench.cluster.nodes[0].data.clone(), bench.cluster.nodes[0].data.with_extension("old"));
+    let (data, old) = (bench.cluster.nodes[1].data.clone(), bench.cluster.nodes[1].data.with_extension("old"));
     assert!(Command::new("cp").arg("-a").arg(&data).arg(&old).status().unwrap().success());
     bench.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
     bench.pay(1);
 
     cut_the_power(&mut bench);
-    bench.cluster.nodes[0].wipe().unwrap();
+    bench.cluster.nodes[1].wipe().unwrap();
     fs::rename(old, data).unwrap();
-    bench.cluster.nodes[..2].iter_mut().for_each(|node| node.start().unwrap());
+    bench.cluster.nodes[1..].iter_mut().for_each(|node| node.start().unwrap());
     expect(&bench, &["no_majority", "node_dead"]);
-    bench.cluster.nodes[2].start().unwrap();
+    bench.cluster.nodes[0].start().unwrap();
     assert_eq!(eventually(|| bench.is_readable().then(|| bench.balance())), 1);
 }
 
@@ -209,8 +209,8 @@ fn a_folder_that_is_older_than_its_replica_needs_no_trust_while_every_node_is_up
 fn it_asks_for_trust_when_a_folder_is_older_than_its_replica_which_is_not_made_again() {
     let (mut bench, stale, away) = with_a_folder_older_than_its_replica();
     let addr = bench.cluster.nodes[stale].addr.clone();
-    bench.cluster.nodes.swap(away, 3);
-    bench.cluster.nodes[..3].iter_mut().for_each(|node| node.start().unwrap());
+    bench.cluster.nodes.swap(away, 1);
+    [0, 2, 3].into_iter().for_each(|node| bench.cluster.nodes[node].start().unwrap());
     // The others invite it with each campaign, of which there are several in this time.
     std::thread::sleep(std::time::Duration::from_secs(2));
     eventually(|| status(&bench, &[]).1.contains("`pennyrail trust`").then_some(()));
