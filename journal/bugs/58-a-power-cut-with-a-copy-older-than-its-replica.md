@@ -19,7 +19,7 @@ No replica is made again, and nothing blank votes.
 **Tests.** In `crates/sim/scripts/disks`: `power-cut-with-a-copy-older-than-its-replica` and `roll-call-finishes-a-sealed-split` serve, and `roll-call-finds-the-later-roster` and `late-mount-is-not-excused` must not.
 `crates/node/src/node/roll_call.rs` has the finer rules, and `status::a_folder_that_is_older_than_its_replica_needs_no_trust_while_every_node_is_up` the case on processes.
 
-**What was tried to break it.** Each test that must not serve fails with its rule taken out. 10,000 seeds of `sleepers` passed. The outside check's `round` reached a verdict, with no wrong answer, and shards served within 0.6 s of each power cut.
+**What was tried to break it.** Each test that must not serve fails with its rule taken out. 10,000 seeds each of `sleepers` and `trust` passed. The outside check's `round` reached a verdict, with no wrong answer, and shards served within 0.6 s of each power cut.
 20 of its 132,839 calls to healthy nodes took over 2 s, at a load average of 81 to 154; that was not traced.
 
 **Cost.** Format 3 has two more messages. A node joins only once it has stored its address under `nodes/` in the archive, so not while that takes no writes. Each such shard's candidate sends every node two messages.
