@@ -210,7 +210,7 @@ mod tests {
             passes
         });
         let passes = flood.await.unwrap();
-        assert!(passes < 20, "100 handshakes took {passes} passes");
+        assert!(passes < 11, "100 handshakes took {passes} passes");
     }
 
     #[tokio::test]
