@@ -60,11 +60,14 @@ The late ones all ended at about the same moment, when the crowd was through. Th
 New credentials have a key on P-256, where the library's default was P-384, which took a handshake from 0.39 ms to 0.30.
 The tests are in `crates/server/src/clients/handshakes.rs`. The check is unchanged.
 
-| which step goes first, in one run each, on five busy cores | late calls | the slowest probe |
+| which step goes first, in one run each of the three attacks, on five busy cores | late calls | the slowest probe |
 | --- | --- | --- |
 | the oldest, as before | 188 | no answer in 3 s |
 | the newest step | 10 | no answer in 3 s: the crowd's hellos kept coming, long after it had connected |
 | that of the newest connection | 0 | 0.63 s |
+
+That last order still broke the check twice at load averages of 108 to 154, with 209 and 20 late calls. Handshakes that have begun were then put first, and the extra places made fewer. The whole of `hostility` ran twice on that code.
+At a load of 55 it held, and the slowest probe took 0.88 s. At up to 107 no honest call broke a limit, and the slowest probe took 1.4 s, but 118 of the crowd's own connections ran out of their 10 s, which breaks the check too. It has not run on quiet cores.
 
 **Cost.** The first of a crowd now waits for all the rest. **Open:** nothing tells a caller from a crowd that connects from its address at the same moment, or from one with thousands of addresses. The test is `known_bug_37_a_new_connection_*`.
 The binary port still takes handshakes in order. Its callers keep their connections.

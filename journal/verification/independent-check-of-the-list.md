@@ -22,7 +22,7 @@ On `1aca129`, whose ledger code is the last. CI and a search of seeds shared the
 | `wide`, `strain`, and `upgrade` from `c61c1d0` | Held. |
 | `backups`, `upkeep`, `tides`, `floods` | Broke G7 and G8, and `upkeep` B6 too, with waits of up to 3.1 s. Each breach that we looked at, in all four clusters, fell in the same five seconds, at a load average of 88. We take that for the host. |
 | `backups` and `upkeep` once more, at a load average of up to 32 | Held. `tides` and `floods` were not repeated. |
-| `hostility` | Broke G7, G8, G12 and D29 both times, and at first B11 and G9 too. A hostile token hurt 74 calls, and then 18, with waits of up to 3 s. That is probably [bug 37](../bugs/37-other-limits-of-time.md)'s handshakes from one address. |
+| `hostility` | Broke G7, G8, G12 and D29 both times, and at first B11 and G9 too. A hostile token hurt 74 calls, and then 18, with waits of up to 3 s. That was [bug 37](../bugs/37-other-limits-of-time.md)'s handshakes from one address. |
 | `round` | **No verdict.** A shard stayed without a leader after a power cut with one old folder, which is [bug 58](../bugs/58-a-power-cut-with-a-copy-older-than-its-replica.md). Later faults then took two of its disks, so the books could not be closed. |
 
 On the same commit, 100,000 seeds of `--faults sleepers` passed. Of the 56 first cases on real processes, 53 no longer show their bug, and three cannot be staged any more: one each of bugs 16, 18 and 19.
