@@ -21,7 +21,7 @@ pub struct AccountChange {
     #[schema(value_type = bool)]
     frozen: Value,
     /// The account's `version`, from a read.
-    #[schema(value_type = u64)]
+    #[schema(value_type = u64, maximum = 18446744073709551615u64)]
     version: Value,
 }
 

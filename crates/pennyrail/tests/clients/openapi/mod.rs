@@ -2,6 +2,8 @@
 
 use std::process::{Command, Stdio};
 
+use serde_json::Value;
+
 use crate::{
     python::python_with,
     up::{PROGRAM, Up},
@@ -45,4 +47,23 @@ fn schemathesis_finds_no_fault() {
     schemathesis.env("SCHEMATHESIS_HOOKS", format!("{HERE}/hooks.py"));
     assert!(schemathesis.status().unwrap().success());
     assert!(up.command("audit").env("PENNYRAIL_TOKEN", secret).status().unwrap().success());
+}
+
+/// The fields under this part of the description that take an integer of any size.
+fn unbounded<'a>(description: &'a Value, part: &'a Value) -> Vec<&'a Value> {
+    let named = part["$ref"].as_str().and_then(|name| description.pointer(&name[1..]));
+    let inner = part.as_object().into_iter().flat_map(|it| it.values()).chain(part.as_array().into_iter().flatten());
+    let takes_integers = part["type"] == "integer" || part["type"][0] == "integer";
+    let own = (takes_integers && part["maximum"].is_null()).then_some(part);
+    inner.chain(named).flat_map(|inner| unbounded(description, inner)).chain(own).collect()
+}
+
+/// A node refuses one that does not fit in 64 bits. Schemathesis draws such a number only now and then.
+#[test]
+fn every_integer_in_a_request_has_a_maximum() {
+    let printed = Command::new(PROGRAM).arg("openapi").output().unwrap().stdout;
+    let description: Value = serde_json::from_slice(&printed).unwrap();
+    let operations = description["paths"].as_object().unwrap().values().flat_map(|it| it.as_object().unwrap().values());
+    let inputs = operations.flat_map(|operation| [&operation["requestBody"], &operation["parameters"]]);
+    assert_eq!(Vec::from_iter(inputs.flat_map(|input| unbounded(&description, input))), [&Value::Null; 0]);
 }
