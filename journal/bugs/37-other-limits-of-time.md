@@ -78,6 +78,9 @@ The binary port still takes handshakes in order. Its callers keep their connecti
   where 18 are allowed and four seeds had made more. The test of [bug 44](44-late-recovery-from-an-overload-everywhere.md) checks the bound under a second seed.
 - [A probation in proportion](../decisions/slow-nodes.md#a-probation-in-proportion) names a node that stalled for 0.4 s for 4 s, and not 30. The test is `brief_stalls_bring_a_short_probation_which_grows_if_they_soon_recur`.
 
+A host that is crowded enough still starves one node more than the others, and that node is then named. At a load average of 95 on 22 cores, that failed the drill of
+`a_leader_that_stalls_or_loses_packets_is_named_and_gives_up_its_lead_within_3_s`, which allows one slow node, in 1 run of 30 on each of `b542a5d6` and `1b2a7902`. Both times the second node was named before the fault. The test is unchanged.
+
 ## Large crowds: open
 
 The cases that had been eased or dropped are [tests again](../verification/test-changes.md#the-crowds-are-back-at-their-first-strictness). The steep dusk and the one slow node now pass. Two still miss promise 12's 10 s:

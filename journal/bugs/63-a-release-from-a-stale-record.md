@@ -11,5 +11,5 @@
 
 **Cost.** A repeat for a node that is off takes a second, and needs the first key's shard, as the first release did. There is no new message.
 
-**What is left.** A node whose return neither the caller nor that majority can hear of is taken to be off. [The guide](../../docs/guides/scale.md#switching-machines-off) has always said that to stop
+**Its limit**, which breaks no promise. A node whose return neither the caller nor that majority can hear of is taken to be off. [The guide](../../docs/guides/scale.md#switching-machines-off) has always said that to stop
 a released node which has been restarted can cost a repair.

@@ -1297,3 +1297,7 @@ Nobody else has checked these yet.
   `the_latest_folders_serve_again_though_a_shard_has_been_idle_since_the_copy`, sends the same payment, and demands that the latest folders serve both shards, with that payment if it was confirmed.
 - `status::it_asks_for_trust_when_a_folder_is_older_than_its_replica_which_is_not_made_again` demanded the wait of bug 58. It now leaves the node that holds nothing switched off, and claims the same.
   A new test starts all four, and demands that the shard serve with no `trust`.
+
+## A drill that cannot add the money up
+
+`a_drill_ends_when_a_shard_is_gone_for_good_and_calls_no_money_lost` has one more assertion, that conservation is reported as not exercised. **A second reader found it stricter**: nothing else in it has changed.
