@@ -27,6 +27,9 @@ A new voter learns earlier orders only by gossip, so two orders could miss each 
 - A voter that had been wiped still counted as a keeper, so two majorities could meet at a node that had forgotten the first order. From format 3 it counts only with a replica that is vouched for:
   `a_voter_that_has_lost_its_disk_vouches_for_no_order`. So after a power cut, orders wait until the first shard's replicas are vouched for.
 
+A third reader found that a client's own edit made its next write of the whole policy a conflict. A node now counts that edit among what the connection knows: `a_clients_own_edit_does_not_make_its_write_of_the_whole_policy_a_conflict`.
+A client that has read at one node and changed the policy through another can still be refused at the first, until it reads again. Both releases' commands changed the policy at each of three nodes: with one node new, with all, with one gone back, and after the upgrade.
+
 Replacing most voters between two orders was only reasoned about: the newcomers would have to take a whole replica from nodes that have the order, and none of their gossip. No guide asks for an order while the first shard has no majority.
 
 `edits_of_the_policy_that_overlap_all_take_effect` failed when edits wrote a stale policy, but still passed without the first round, the term in the version, or the keepers' check of their leader. Those rules are sound, and now have tests

@@ -91,8 +91,8 @@ impl Client {
         }
     }
 
-    /// Replaces the cluster's scaling policy. It may be refused as a conflict if somebody else has changed that since this
-    /// client last read a status. [`edit_policy`](Client::edit_policy) is the safe way to change a field.
+    /// Replaces the cluster's scaling policy. It may be refused as a conflict if that has changed since this client last
+    /// read a status, even by its own call to another node. [`edit_policy`](Client::edit_policy) is the safe way to change a field.
     pub async fn set_policy(&self, policy: Policy) -> Result<(), Error> {
         ask!(self, Ask::SetPolicy(policy), Reply::Done)
     }

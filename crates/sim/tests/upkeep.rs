@@ -205,6 +205,19 @@ fn of_two_clients_that_write_the_whole_policy_from_one_reading_one_is_refused() 
     }
 }
 
+#[test]
+fn a_clients_own_edit_does_not_make_its_write_of_the_whole_policy_a_conflict() {
+    for node in 0..5 {
+        let mut world = cluster(0);
+        let read = status(&mut world, node).policy;
+        let edit = Ask::EditPolicy(Box::new(PolicyEdit { min_nodes: Some(3), ..PolicyEdit::default() }));
+        for change in [edit, Ask::SetPolicy(read)] {
+            let reply = ask(&mut world, change);
+            assert!(matches!(reply, Reply::Done(Ok(()))), "at n{node}: {reply:?}");
+        }
+    }
+}
+
 /// Two tasks share one client of the last release's library. To the node, that client replaces its own change on purpose.
 #[test]
 #[should_panic(expected = "a confirmed change was undone")]

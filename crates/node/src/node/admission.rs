@@ -44,6 +44,9 @@ impl Node {
 
     /// Admits a request about whose token no quorum is left to ask.
     pub(super) fn admit_checked(&mut self, caller: Caller, Request { relay, token, op, .. }: Request) {
+        if let Op::EditPolicy(edit) = &op {
+            self.orders.edited(&caller, **edit);
+        }
         // Its caller may not know that only one node takes it.
         let (op, relay) = match op {
             Op::SetPolicy(policy) if self.cx.env.format >= Format::REPAIRS => {

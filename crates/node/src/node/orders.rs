@@ -61,6 +61,14 @@ impl Orders {
         }
     }
 
+    /// A caller knows what its own edit makes of the policy.
+    pub fn edited(&mut self, caller: &Caller, edit: PolicyEdit) {
+        let Caller::Client(client, ..) = caller else { return };
+        if let Some(&last) = self.known.get(client).and_then(|known| known.last()) {
+            self.known_to(caller, edit.applied_to(last));
+        }
+    }
+
     /// The policies that a caller means to replace, if it writes this one. With none, it has read none, and means any.
     pub fn known_to(&mut self, caller: &Caller, written: Policy) -> Vec<Policy> {
         let Caller::Client(client, ..) = caller else { return Vec::new() };
