@@ -5,10 +5,13 @@
 **Cause.** The budget is for each shard, and takes no account of `--memory`, or of how many shards a node holds.
 
 **Fix.** Once a node's replicas together hold a quarter of its memory in unarchived records, the shards that it leads refuse new transfers. One that holds less than an even part of that goes on, so a busy shard does not stop a quiet one, and the sum stays under twice the limit.
-A shard that refuses writes its next file as soon as it can. In the first version it waited for its turn, up to 10 s after the archive's return.
+From a quarter of that limit on, shards write their files early, so that a working archive keeps the node below it.
 
 **Test.** `without_the_archive_all_of_a_nodes_shards_together_stop_at_its_limit`, in `crates/sim/tests/memory.rs`. Without the limit its node holds 1,677 records, where 1,100 are allowed.
 
-**Cost.** A node needs about 3 GB for each busy shard that is to reach 8 million records. With less it refuses sooner, where it used to go on until it was killed. No format changes.
+**What was tried to break it.** The first version refused transfers while the archive was healthy, since a shard wrote its file early only once it was refusing. A node with 16 shards, `--memory 350MiB` and a retry window of 10 minutes took 32 s
+to load 1.5 million accounts, and now takes 10.5 s. `a_nodes_limit_delays_no_transfer_while_the_archive_works` failed then.
+
+**Cost.** A node needs about 3 GB for each busy shard that is to reach 8 million records. With less it refuses sooner, even if its accounts leave room: one shard on a node of 2 GiB stops at 6 million. A small, busy node writes smaller files. No format changes.
 
 **What is left.** A leader goes by its own node. A follower with much less memory or many more shards than its leaders is bounded only by their limits, as it is [for accounts while it is down](36-memory-in-an-outage.md#what-is-left), and so are the credits that come from other nodes' shards. `known_bug_70_*` shows it.

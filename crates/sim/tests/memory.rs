@@ -143,6 +143,21 @@ fn without_the_archive_all_of_a_nodes_shards_together_stop_at_its_limit() {
     assert!(world.calls()[first..].iter().all(|call| call.paid().is_some()), "the shards are slow to serve again");
 }
 
+/// The limit is three seconds of this load, as the least one is of a busy node's, and each write takes a tenth of a second.
+#[test]
+fn a_nodes_limit_delays_no_transfer_while_the_archive_works() {
+    let (mut world, payers) = eight_shards(1 << 30, Limits { max_unarchived: 2400, ..Limits::default() });
+    world.inject(Fault::Archive { nodes: Parties::NODES, delay: 100 * MS, failing: 0.0 }).unwrap();
+    let first = world.calls().len();
+    for _ in 0..1000 {
+        (0..8).for_each(|shard| _ = transfer(&mut world, payers[shard], payers[(shard + 1) % 8], 1));
+        world.run_for(20 * MS).unwrap();
+    }
+    world.settle().unwrap();
+    let waits = world.calls()[first..].iter().map(|call| call.reply.as_ref().unwrap().0 - call.start);
+    assert_eq!(waits.filter(|wait| *wait > 50 * MS).count(), 0, "so many transfers were delayed");
+}
+
 #[test]
 fn without_the_archive_credits_wait_at_their_senders_once_a_shard_holds_twice_its_budget() {
     const BUDGET: u64 = 400;

@@ -40,6 +40,8 @@ pub(crate) struct Context {
     pub load: NodeLoad,
     /// The unarchived records at which a shard refuses new transfers, while all replicas together hold too many.
     pub unarchived_share: Option<u64>,
+    /// Those at which it writes a file early, from a quarter of that total on, so that a working archive keeps it from refusing.
+    pub early_file_rows: Option<u64>,
     pub batch_timer: BatchTimer,
     pub delay: QueueingDelay,
     pub intake: Intake,

@@ -171,6 +171,7 @@ impl Archiving {
         cx: &mut Context,
     ) -> bool {
         let (shard, limits) = (&group.shard, &cx.env.config.limits);
+        let file_rows = cx.early_file_rows.map_or(limits.file_rows, |rows| rows.clamp(1, limits.file_rows));
         match &mut self.state {
             State::Resting | State::Collecting if !rollback.has_passed(shard) => return false,
             State::Resting if shard.unarchived() == 0 => {
@@ -182,9 +183,8 @@ impl Archiving {
                 self.state = State::AwaitingBareMark(mark);
             }
             State::Resting => {
-                let is_due = cx.env.now >= self.next_file
-                    || shard.unarchived() >= limits.file_rows.min(limits.unarchived_records / 4)
-                    || cx.unarchived_share.is_some_and(|share| shard.unarchived() >= share);
+                let is_due =
+                    cx.env.now >= self.next_file || shard.unarchived() >= file_rows.min(limits.unarchived_records / 4);
                 if !is_due || self.archived_in_flight > 0 || !is_archive_shared(group, cx) {
                     return false;
                 }
@@ -192,7 +192,8 @@ impl Archiving {
                 self.next_file = next_slot(cx.env.now, limits.retry_window / FILES_PER_RETRY_WINDOW, group.id);
             }
             State::Collecting => {
-                let has_more = self.collecting.step(shard, step_size(shard.unarchived(), self.inflow, &cx.env));
+                let has_more =
+                    self.collecting.step(shard, step_size(shard.unarchived() / file_rows, self.inflow, &cx.env));
                 if !has_more || self.collecting.rows >= limits.file_rows {
                     self.close_file(proposals, group, &mut cx.env);
                 }
@@ -238,7 +239,7 @@ impl Archiving {
             return false;
         };
         let Some(time) = cx.clock.latest_time(cx.env.now) else { return false };
-        match forgetting.step(shard, time, step_size(excess, self.inflow, &cx.env)) {
+        match forgetting.step(shard, time, step_size(excess / limits.file_rows, self.inflow, &cx.env)) {
             Some(spans) if spans.is_empty() => {}
             Some(spans) => {
                 proposals.push(Command::Forget(spans), Waiter::Forget);
@@ -250,12 +251,10 @@ impl Archiving {
     }
 }
 
-/// How many records one step handles. Steps are small while archiving keeps up, and grow with the backlog until they
+/// How many records one step handles. Steps are small while archiving keeps up, and grow with the backlog, in files, until they
 /// outrun the load. They are also capped by the inflow: a backlog that is not growing is no reason to delay payments.
-fn step_size(backlog: u64, inflow: u64, env: &Env) -> u32 {
-    let limits = &env.config.limits;
-    let short = u64::from(limits.slice_records.div_ceil(8));
-    let files = backlog / limits.file_rows;
+fn step_size(files: u64, inflow: u64, env: &Env) -> u32 {
+    let short = u64::from(env.config.limits.slice_records.div_ceil(8));
     (short * (1 + files.min(8).pow(2)).min(32)).min(3 * short + 16 * inflow) as u32
 }
 

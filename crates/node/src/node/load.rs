@@ -35,11 +35,10 @@ impl Node {
     }
 }
 
-/// An even part of the node's limit on unarchived records, once that is reached. Each shard has a budget of its own too,
+/// An even part of a limit on the node's unarchived records, once that is reached. Each shard has a budget of its own too,
 /// but those of many shards add up to more than any memory.
-pub(super) fn unarchived_share(replicas: &Replicas, env: &Env) -> Option<u64> {
+pub(super) fn unarchived_share(replicas: &Replicas, limit: u64) -> Option<u64> {
     let held: u64 = replicas.values().map(|replica| replica.group.shard.unarchived()).sum();
-    let limit = env.config.limits.max_unarchived;
     limit.checked_div(replicas.len() as u64).filter(|_| held >= limit)
 }
 
