@@ -25,5 +25,8 @@ it takes no replica until that has answered. A folder that names no address, as 
 The tests are `a_member_takes_no_replica_while_another_clusters_archive_is_silent` and the two after it in `join.rs`, and `archives::while_no_archive_answers_only_the_members_with_the_usual_address_take_replicas`.
 It costs a record of format 3. A node whose `--archive` is changed during an outage takes no replica until that ends, and nor does a node of format 2 that restarts while it alone is cut off from the archive.
 
+A second reader restarted three nodes without their archive. On folders of the last release a shard split. After the upgrade and under a new address it was refused, with "0 answered", and a currency was still created.
+Once the archive was at that address shards split, and did so again after restarts in the next outage.
+
 **What is left.** The usual address may itself lead elsewhere, through a mount, a name or the `AWS_*` variables, and a folder of format 2 may meet both archives silent. The node then has the same files and hears the same as in an outage of its own archive, in which
 it must take replicas. Such a node has the live cluster's own folder, which no step of a rehearsal gives it. The test is `known_bug_08_*`, in `join.rs`.

@@ -76,6 +76,9 @@ What those checkpoints cost in CPU and latency has not been measured.
 It now writes what it has read of the last segment to a new file, syncs that, and renames it over the segment. That is simpler than a doublewrite buffer: there is nothing to put back, and the last release
 reads the folder after a crash at any step. It costs up to a segment of writing, about 16 MiB, at each start. Three tests beside the first fail without it: they cut the power at every step of one start, of two, and at random.
 
+**What was tried to break it.** A second reader killed a node at three sizes of its log, up to a segment of 16 MiB, and filled its disk to the last 8 KiB. It started, since the copy takes the place of the spare segment, and the last release then read the folder.
+With no space at all neither release starts. By reasoning, a last segment that has outgrown its spare needs the difference free. The witness goes by the head's inode, which the copy leaves alone.
+
 Nothing else is written in place once it is synced. The head is replaced by a rename, a snapshot grows by whole blocks, a segment is labelled only while the head does not name it, and the witness is in memory.
 
 ## A replaced cluster that cannot reach the archive
@@ -92,6 +95,8 @@ cut off from it, all went on. Either way the old cluster and the new one could e
 - The message was first sent once, so a lost packet, or a node that was restarting, missed it. It is now repeated for 3 s, in which the node does nothing else, and again at every later start. Under the guide's `Restart=always`
   that never ends. Waiting for acknowledgements was not chosen: after a disaster most nodes never give one, so the survivors would never exit. Without a supervisor, a node that is away for all of those 3 s still misses it, which is the open case below.
   Tests: the two in `crates/node/src/node/fence.rs`, and `backups::nodes_that_were_down_when_another_saw_the_fence_are_stopped_by_its_next_start`. It costs 3 s before a fenced node exits.
+  A second reader fenced three nodes under calls to six HTTP paths. No read or transfer that was sent after a node's last write was answered. Readiness and status were, for 0.15 s more. At a later start nothing was answered,
+  and an empty node at a fellow's address was not stopped.
 - Since [bug 3](03-doubt-runs-out.md), an old cluster whose machines are switched on again serves nothing until it has read the archive, and so has seen the fence.
 
 ### What stays open, and why no fix is possible

@@ -25,6 +25,8 @@ The giver would send the same bad bytes again, or the bad record may have come i
   receiver answers. `hard-cases/detours-on-slow-links` shows it. The price is that a seal of many megabytes can outlast 2 s if it needs the detour.
   That is by reasoning: the script of the large seal still passed with four times its load and slices.
 
+With three parcels in ten damaged on the link, in place of the seeds' damage in memory, all of the test's seeds passed and no copy was spoiled.
+
 The detour held in clusters of 16 and 30 nodes with seven shards, and when the giver's or the receiver's leader was killed at 30 moments within 300 ms of it. The giver was also cut off at 300 moments of a split under load, so that some splits aborted and some ended.
 
 The first pacing sent even small parcels one to a turn, which delayed them by 100 ms on a swamped node. In [the test of bug 44](44-late-recovery-from-an-overload-everywhere.md) it also shifted the run of seed 7 to 19 groups, over that test's bound of 18, where seven other seeds gave 14 to 16.

@@ -1102,13 +1102,16 @@ The same reader checked three changes that had no entry. A late client now tries
 
 ## Three rules of the outside judge are narrower
 
-None followed a failure of the code under test, and no seed's faults or draws change. **No second reader has checked these yet.**
+None followed a failure of the code under test, and no seed's faults or draws change.
 
 | rule | was | is |
 | --- | --- | --- |
 | which shards `lose_majority` and `hang_majority` leave a majority | By the last list that had come, of any age. One of 20 s made the judge say [that a minority had committed](../bugs/39-eased-tests-and-unexplained-runs.md), and such a list could as well hide that. | By a list that every node gives when asked just before the fault. If they do not agree within 30 s, that is a breach of G11, and the fault is left out. The judge is unchanged. `tests/test_steward.py` has both cases. |
 | a 503 that says "has not heard from the others" | Excused at a node that any fault named. | Excused only if the fault restarted that node, for bad input and for tokens alike. Three unit tests used a fault with no name, and now call it `kill`. A new one shows that `pause` excuses nothing. |
 | `id_in_future` for a key with the right date | Excused for every call while any clock was stated to be behind. | Excused only for a key that has had no outcome, and only while most nodes' clocks are behind (D16). Three new unit tests mark the edges. |
+
+**A second reader found each of the three stricter than before.** But the third excused nothing, in either form: no episode states a fault called `clock_behind`. So that excuse is gone,
+and one unit test, under the episode's real name, replaces its three. A key with the right date that is refused is always a breach.
 
 One episode changed after seeds 1 and 31 had met [bug 58](../bugs/58-a-power-cut-with-a-copy-older-than-its-replica.md), and had gone on to harm the disks of a shard that was waiting for `trust`.
 If status still asks for it 15 s after `power_cut_with_old_disk`, that is now a breach of G10, and the run follows the guide so that its money can be judged. Otherwise the episode only reads the status.
@@ -1263,18 +1266,28 @@ Six assertions, in `clients/commands.rs`, `holds.rs`, `terms.rs`, `history.rs`, 
 and one of them failed so ([bug 67](../bugs/67-a-new-payment-was-already-paid.md)). They still ask it of every call that ends within 100 ms, which is too soon for a leader to have been given up.
 
 The planted bug `balance-while-timing` survived the scripts, since from format 3 a new leader takes over a lost voter's silence. Its rule matters only before the upgrade, so it now names the unit test of that rule.
+
+**A second reader found the six rightly changed.** They excuse only the mark on a slow first call, and still require it on the second. The library's first resend for silence comes after 120 ms. The planted bug fails its unit test.
+The tests of [bug 59](../bugs/59-a-reserved-port-was-in-use.md) changed only in how they get a port.
+
 ## A fenced node tells the others at each start
 
 The simulator required that the first effect of a fenced node's later run be to stop. It now allows packets that hold only `Fenced` before that, and nothing else, in every turn. The planted bug `fence-stops-before-the-sync` is now caught by a unit test,
-since few syncs take the 3 s for which a node tells the others. Nobody else has checked this yet.
+since few syncs take the 3 s for which a node tells the others.
+
+**A second reader found this rightly changed.** The simulator no longer requires that a later run stops, but the unit test and the test of real processes do. The planted bug fails the unit test.
 
 ## A write of the whole policy can be refused
 
-The simulator now lets `SetPolicy` be answered with a conflict, but only for a client that has read a status. Nobody else has checked this yet.
+The simulator now lets `SetPolicy` be answered with a conflict, but only for a client that has read a status.
+
+**A second reader found that needed, but it also excused a false conflict**, after the client's own edit. That is mended, and has a test of its own.
 
 ## Parcels have a checksum
 
-The seeds and `hard-cases/spoiled-after-the-seal` now damage a parcel before its checksum is made, so that they still spoil the copy, as they did. `garble` alone damages it on the link. Nobody else has checked this yet.
+The seeds and `hard-cases/spoiled-after-the-seal` now damage a parcel before its checksum is made, so that they still spoil the copy, as they did. `garble` alone damages it on the link.
+
+**A second reader found them as strict as before.** With damage on the link instead, every seed passed and none reached `SpoiledParcel`, so the change is what keeps that path tested.
 
 ## Tests of handshakes and of cut-off nodes
 

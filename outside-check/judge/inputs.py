@@ -45,7 +45,6 @@ def judge(history, verdicts):
         for line in lines[kind]:
             if line["status"] >= 300 and not ("bearer" in line and line["status"] == 401):  # doors.py judges those
                 known = line["reply"].get("code") in CODES.get(line["status"], ()) and line["reply"].get("detail")
-                known = known or line["reply"].get("code") == "id_in_future" and is_ahead_of_most_clocks(line, history)
                 known = known or line["reply"].get("code") == "id_in_future" and line.get("misdated")  # ages.py judges those
                 verdicts.expect("form", known, "an error is not as documented", line)
     for line in lines["transfer"]:
@@ -58,12 +57,3 @@ def judge(history, verdicts):
             name = line["account"]
             expected = {"id": name, "currency": history.accounts[name].currency, "key": f"{key_of(name):016x}"}
             verdicts.expect("form", expected.items() <= line["reply"].items(), "an account is misdescribed", line)
-
-
-def is_ahead_of_most_clocks(line, history):
-    """Only a new key may be refused for its date, and a minority of wrong clocks changes nothing."""
-    faults = (f for f in history.lines["fault"] if f["do"] == "clock_behind" and f["at"] < line["end"] and line["start"] < f["until"])
-    behind = {node for fault in faults for node in fault["nodes"]}
-    rivals = history.keys.get((line.get("payer"), line.get("key")), ())
-    is_new = rivals and not any(t.answers and t.answers[0]["end"] < line["start"] for t in rivals)
-    return is_new and 2 * len(behind) > len(history.lines["node"])

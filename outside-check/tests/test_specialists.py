@@ -58,21 +58,9 @@ class Clocks(Faulted):
         self.pay(), self.pay().update(self.TOO_EARLY)
         self.breaks("clocks")
 
-    def refuse_a_right_key(self, behind, attempt=0):
-        self.ledger.lines["node"] += [{"name": name, "addr": name} for name in ("n1", "n2", "n3")]
-        self.fault("clock_behind", behind, 1, "all")
-        [self.ledger.pay("right", ANN, BOB, 5) for _ in range(2)][attempt].update(self.TOO_EARLY)
-
-    def test_most_clocks_that_are_behind_may_refuse_a_right_key(self):
-        self.refuse_a_right_key(["n1", "n2"])
-        self.holds()
-
-    def test_one_may_not(self):
-        self.refuse_a_right_key(["n1"])
-        self.breaks("form")
-
-    def test_nor_may_all_once_it_is_used(self):
-        self.refuse_a_right_key(["n1", "n2", "n3"], attempt=1)
+    def test_a_right_key_may_not_be_refused_even_while_all_clocks_are_behind(self):
+        self.fault("all_clocks_behind", [], 1)
+        self.ledger.pay("right", ANN, BOB, 5).update(self.TOO_EARLY), self.ledger.pay("right", ANN, BOB, 5)
         self.breaks("form")
 
     def test_a_key_that_is_paid_again_when_its_date_comes(self):
