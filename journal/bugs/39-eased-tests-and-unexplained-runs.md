@@ -19,7 +19,7 @@ The crowds and the runaway splits are in [bug 37](37-other-limits-of-time.md#lar
 | the calm | Work that appears after a merge may end 120 s into it. | The first form was wrong, since a merge that rightly begins in the 29th second cannot end by the 30th. No piece of work has over 30 s from when it is first seen, and what a fault left has 30 s from the calm's start. |
 | the outside judge: a 503 for a bad batch in a flood | It was a breach. | The first form was wrong. Load shedding (promise 12) refuses a batch unread. Outside a flood it is still a breach, which [bug 50](50-a-malformed-batch-gets-503.md) was. |
 | the outside judge: `node_slow` in a calm | It was a breach. | The first form was wrong. It is excused only for a node that the check itself slowed in the last 35 s, and the guide says that such a node is named. |
-| the outside judge: `id_in_future` under a clock that is behind | It was a breach. | **Narrowed** to [a new key while most clocks are behind](../verification/test-changes.md#three-rules-of-the-outside-judge-are-narrower), which is what the promise allows. |
+| the outside judge: `id_in_future` under a clock that is behind | It was a breach. | **Put back.** [The excuse is gone](../verification/test-changes.md#three-rules-of-the-outside-judge-are-narrower). |
 | the outside judge: a node that is listed as unconfirmed | It was held to the rule for the others. | The first form was wrong. It looked for a name in a list of addresses, and revocation (promise 19) has always excepted the nodes that the answer names. |
 | the outside judge: a 204 for a rejected hold | It was a breach. | The first form was wrong. A 204 says that the hold is not open and never will be, which is true of it. |
 | the outside judge: 5 ms of doubt about a fault | There was none. | **Left.** It is given only on separate machines, whose clocks are measured to differ. On one machine there is none. |

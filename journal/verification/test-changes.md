@@ -1111,7 +1111,7 @@ None followed a failure of the code under test, and no seed's faults or draws ch
 | `id_in_future` for a key with the right date | Excused for every call while any clock was stated to be behind. | Excused only for a key that has had no outcome, and only while most nodes' clocks are behind (D16). Three new unit tests mark the edges. |
 
 **A second reader found each of the three stricter than before.** But the third excused nothing, in either form: no episode states a fault called `clock_behind`. So that excuse is gone,
-and one unit test, under the episode's real name, replaces its three. A key with the right date that is refused is always a breach.
+and one unit test, under the episode's real name, replaces its three. A key with the right date that is refused is always a breach. A third reader found that it only takes an excuse away.
 
 One episode changed after seeds 1 and 31 had met [bug 58](../bugs/58-a-power-cut-with-a-copy-older-than-its-replica.md), and had gone on to harm the disks of a shard that was waiting for `trust`.
 If status still asks for it 15 s after `power_cut_with_old_disk`, that is now a breach of G10, and the run follows the guide so that its money can be judged. Otherwise the episode only reads the status.
@@ -1266,6 +1266,7 @@ Six assertions, in `clients/commands.rs`, `holds.rs`, `terms.rs`, `history.rs`, 
 and one of them failed so ([bug 67](../bugs/67-a-new-payment-was-already-paid.md)). They still ask it of every call that ends within 100 ms, which is too soon for a leader to have been given up.
 
 The planted bug `balance-while-timing` survived the scripts, since from format 3 a new leader takes over a lost voter's silence. Its rule matters only before the upgrade, so it now names the unit test of that rule.
+`split-vote-has-no-runoff` survived the scripts of failovers, whose seeds no longer split a vote. It now names `elections.rs`, which was seen to fail with it.
 
 **A second reader found the six rightly changed.** They excuse only the mark on a slow first call, and still require it on the second. The library's first resend for silence comes after 120 ms. The planted bug fails its unit test.
 The tests of [bug 59](../bugs/59-a-reserved-port-was-in-use.md) changed only in how they get a port.
