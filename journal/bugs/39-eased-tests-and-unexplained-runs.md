@@ -30,8 +30,8 @@ The crowds and the runaway splits are in [bug 37](37-other-limits-of-time.md#lar
 
 ## The runs that were repeated
 
-Each was made once, on a release build, on four cores of a shared machine whose load average was 45 to 170. Compilers ran on those cores too, and **we made that worse by letting our own runs overlap.**
-So they say something of wrong answers, and little of time. **None found a wrong answer, and all three seeds failed on time.** They are owed a run on a quiet machine.
+Each drill was made once, on a release build, on four cores of a shared machine whose load average was 45 to 170. Compilers ran on those cores too, and **we made that worse by letting our own runs overlap.**
+So they say something of wrong answers, and little of time. None found a wrong answer.
 
 ### `long-night.toml`, with one clock
 
@@ -42,34 +42,37 @@ So they say something of wrong answers, and little of time. **None found a wrong
 | `7d406ab` | 0.1 | 2,612,577, through 8 splits and 11 merges | **Passed, and each account was linearizable.** But the cores bore only 12,000 transfers a second, so from second 205 to 335 the clients ran up to 30 s late. A call counts from when it was due, so a stale read could hide there. The first 200 s, with 4 splits, had a p99 under 350 ms. |
 | `6a974db` | 0.05 | 1,305,249, with a median of 4 ms | **Each account was linearizable**, and every other promise held. **The drill failed**, since one shard carried that load, and the splits that it expects never came. |
 
-Neither has the first run's rate across many shards with prompt answers. So they support the view that its three breaches were the clocks, and do not prove it.
+`two-days.toml --scale 0.02` was stopped after 220 s, with waits of 17 s, and has no verdict.
+
+Neither run of `long-night.toml` has the first run's rate across many shards with prompt answers. So they support the view that its three breaches were the clocks, and do not prove it.
 
 ### The seeds of the outside check
 
-They ran on `6a974db`, by the commands of [the second round](../verification/independent-check-round-2.md#repeating-them) and [the third](../verification/independent-check-wallet.md#repeating-them).
+These came later, by the commands of [the second round](../verification/independent-check-round-2.md#repeating-them) and [the third](../verification/independent-check-wallet.md#repeating-them). Each had five cores of its own, and its folders in memory.
+None lost or doubled money. On `6a974db`, seeds 23, 24 and 51 had all failed on time, on crowded cores.
 
-**Seed 23 failed**, with every answer right in 353,249 attempts. It had 27 stalls of up to 5.5 s, over 12,000 calls that were late or unanswered, 10 unanswered audits, 4 late hang-ups, 2 nodes that confirmed a token late, and a calm that was never whole.
-Calls failed for about 15 s after the flood, so **its failure E recurred**. Most of the rest began with the 3,000 connections, and lasted a minute after it began. Of the nodes' 1,712 reports of slowness, 1,611 name a wait for a core,
-and in those traces their threads ran for 7 s and waited for 146. A run of `long-night.toml` shared the cores from after the flood. These are the known issues of [bug 37](37-other-limits-of-time.md): starved machines, recovery from an overload, and handshakes from one address. We mended nothing.
+| seed | commit | attempts | result |
+| --- | --- | --- | --- |
+| 1 | `b542a5d6` | | **No verdict.** [Bug 58](58-a-power-cut-with-a-copy-older-than-its-replica.md) left two shards waiting for `trust`, and later faults took two of their disks. |
+| 31 | `b542a5d6` | | **No verdict.** Bug 58 left one shard waiting, so the books could not be closed. |
+| 21 | `b542a5d6` | 442,517 | **Failed.** It found [bug 71](71-future-keys-are-paid-after-a-restart.md), whose two payments explain all that the judge said of balances. [Bug 37](37-other-limits-of-time.md)'s handshakes made 338 calls late. |
+| 36 | `b542a5d6` | 200,199 | **Failed**, with 8 reads and 2 hang-ups of up to 4.4 s. That was very likely the recorder, beside 18 nodes on five cores: those processes were then late at every node, and the probes at none. |
+| 38 | `b542a5d6` | 654,781 | **Failed** on time. Bug 37's handshakes hurt 141 payments. In two floods that saturated its cores, batches waited over 10 s or got no answer ([bug 43](43-a-flood-outlasts-a-seal.md)), and a node was still slow 13 s after one. |
+| 23 | `bca709ea` | 464,061 | **Failed.** Bug 58 stopped three shards until they were trusted. In the flood 283 of 3,571 batches had no answer, mostly after the 10 s that a new connection is given (bug 43). The handshakes hurt no payment. |
+| 24 | `bca709ea` | 363,120 | Held. |
+| 33 | `1b2a7902` | 447,970 | Held. |
+| 51 | `1b2a7902` | 528,236 | Held. |
 
-**Seed 51 failed**, with every answer right in 500,105 attempts. **Its first failure did not recur**: no malformed batch, of 360, got a wrong status. For its first four minutes it shared its cores with two drills.
-All of its 120 stalls fell in that time, as did all but 14 of its 15,072 late calls, and its late audits, credits and keys. Five calms were never whole or had no handoff. In the worst 46 s, 98% of all probes went unanswered, and two ranges answered none. Threads ran for 11 s and waited for 223.
-A probe that times out connects again with TLS, which probably kept that going. Once those drills had ended it met over 20 more faults with no stall.
+Seeds 33 and 51 had been begun on the build before, and were stopped unjudged after one and four minutes. `1b2a7902` is the only one of these with the fix of bug 58.
 
-Its judge also said 22 times that **a minority had committed, which was false.** The recorder's last list of shards was 20 s old, since its requests were timing out, and had `00*` on the two paused nodes.
-The logs show that `00*` had split 17 s before, and that `001*`, which took all 22, was on `n1`, `n4` and `n5`. Only `n5` of those was paused. The recorder now [asks every node](../verification/test-changes.md#three-rules-of-the-outside-judge-are-narrower) just before the fault.
-
-**Seed 24 failed**, with every answer right in 346,973 attempts. No other run of ours shared its cores. **Its first failure did not recur**: no range stalled beyond its limit, every audit was answered, and the three drains survived their wipes.
-But 271 calls were late or unanswered, for up to 4.2 s. All began in one span of 5 s, soon after a node was wiped, and at all five nodes. Of 781 reports of slowness in the run, 702 name a wait for a core. That is the likely cause, and is not proved.
-
-`two-days.toml --scale 0.02` was one of those two drills. We stopped it after 220 s, with waits of 17 s, to give the seed its cores. It has no verdict.
+On `6a974db` the judge of seed 51 said 22 times that **a minority had committed, which was false**: its list of shards was 20 s old. The recorder now [asks every node](../verification/test-changes.md#three-rules-of-the-outside-judge-are-narrower) just before the fault.
 
 ### What was not repeated
 
 | run | why not |
 | --- | --- |
-| Seeds 1, 21, 31, 33, 36 and 38 of the outside check, and seed 1 of the replayed attacks | There was no time. [The journal](../verification/independent-check-wallet.md#the-open-findings) has later runs of the last four, and [of seed 1](../verification/independent-check-of-the-list.md) with other options. |
-| Seeds 304 and 104, and the blind runs A, B and D | The first needs separate machines, and the last were builds with planted bugs. There was no time for 104. |
+| Seeds 1 and 31 of the outside check, since the fix of bug 58 | There was no time. |
+| Seeds 304 and 104, and the blind runs A, B and D | The first needs separate machines, and the last were builds with planted bugs. Seed 104 ran in six network namespaces, and its faults were not written down. |
 | `million-a-second.toml`, `real-machines.toml`, `small-machines.toml`, the starved `long-night.toml`, and 12 machines of one core | They need many machines. **No later build has had a power cut on separate machines.** |
 | The starved day with `--tls`, `starved-night.toml`, `thin-crowd.toml`, `two-days.toml` with a capacity, the long runs, and `pennyrail up` on 120 nodes | They need far more than four cores. |
 | A split during a bulk load; one link that is full for 20 s | There was no time. |

@@ -8,7 +8,7 @@ The other four nodes still trusted the right time, and refused such keys. Each p
 **Test.** The scene `future_keys_after_a_restart`. On `b542a5d6`, 11 of 120 such keys were paid after one node had restarted, and 120 of 120 after a power cut. It holds on `c61c1d0`.
 
 **The fix**, of the first part. If the node's peers trust a time that is not behind its log, that bounds keys at once. It cost nothing. The test is `but_a_time_that_the_peers_have_kept_...`, in `crates/node/src/cluster/clock.rs`.
-The scene has not been run since.
+On `1b2a7902` the scene had none of 120 paid after a restart.
 
 **What is left, and why.** If every node has restarted with its clock behind, a key that is a day ahead looks just like a right key after an outage of a day, and to refuse every right key stops the ledger.
 Some bound far beyond any outage is all that could be had. The test is `known_bug_71_...` in `crates/sim/tests/hold_clocks.rs`.

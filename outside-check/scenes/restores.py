@@ -137,10 +137,12 @@ async def pruning_beside_backups(stage):
     async with stage.rush(await stage.callers()):
         for _ in range(8):
             history, previous = set(stage.archive.rglob("*.parquet")), (await back_up(stage))["name"]
-            backups = asyncio.gather(back_up(stage), back_up(stage))
+            backups = asyncio.gather(*(stage.command("backup", "--timeout", "60s") for _ in range(2)))
             while not backups.done():
                 await stage.command("backups", "prune", "--keep", 2, "--from", stage.archive)
-            names = sorted({previous, *(backup["name"] for backup in await backups)})
+            for code, said in backups.result():
+                stage.claim("D26", "a backup succeeds beside another, and beside a prune", not code, said)
+            names = sorted({previous, *(said.split()[-1] for code, said in backups.result() if not code)})
             await stage.must("backups", "prune", "--keep", 2, "--from", stage.archive)
             for name in names[-2:]:
                 code, said = await stage.command("backups", "check", name, "--from", stage.archive)
