@@ -5,12 +5,15 @@
 //!
 //! A refill reads a cashier again after each payment. After a return it draws what is missing, and after a draw it returns
 //! what is over. So of refills that run at once, whichever pays a cashier last also leaves it at the balance.
+//! Customers who pay in as well as out can keep that going, so in the end the cashier's statement says whose doing it is.
 //!
 //! A balance does not show the credits that are on their way. So a cashier is first paid 1, and the rest only once that has
 //! arrived, behind whatever earlier refills have sent. Refills that are repeated while credits wait draw 1 each.
 
+use std::cmp::Ordering;
+
 use tokio::time::{Instant, sleep};
-use types::{Account, AccountId, Amount, Currency, Rejection, Transfer};
+use types::{Account, AccountId, Amount, Currency, Page, Rejection, Transfer};
 use wire::Unavailable;
 
 use crate::{Ask, Client, Error, PayError, Reply, Unknown, Wait, client::ask_all, new_transfer_id};
@@ -20,12 +23,16 @@ const NOT_CREDITED: Unknown = Unknown::Unavailable(Unavailable::NotCredited);
 /// A refill that is alone pays in two rounds, and finds nothing left to do in the next.
 const USUAL_ROUNDS: u32 = 2;
 const MAX_ROUNDS: u32 = 10;
+const PAGE_ENTRIES: u16 = 100;
 
 /// A cashier that a refill has yet to see at its balance.
 struct Cashier {
     id: AccountId,
-    /// The refill's last payment drew all that it lacked. What it lacks now has been paid out since.
-    has_drawn: bool,
+    /// How it compared with the balance, if the refill's last payment made up all of the difference. If it is on that side
+    /// again, others have moved it since.
+    levelled: Option<Ordering>,
+    /// That of its latest entry, when the refill last read it.
+    sequence: u64,
 }
 
 /// What a refill found, and what it did.
@@ -46,7 +53,8 @@ impl Client {
         if balance > Amount::MAX.get() {
             return Err(Error::Invalid("a balance is at most 2^53 - 1".into()));
         }
-        let mut cashiers = Vec::from_iter(AccountId::cashiers(currency).map(|id| Cashier { id, has_drawn: false }));
+        let mut cashiers =
+            Vec::from_iter(AccountId::cashiers(currency).map(|id| Cashier { id, levelled: None, sequence: 0 }));
         let (mut refill, mut has_settled) = (Refill { lowest: 0, drawn: 0, returned: 0 }, true);
         for round in 0..MAX_ROUNDS {
             let started = Instant::now();
@@ -62,12 +70,13 @@ impl Client {
 
             let (reserve, mut draws, mut returns) = (AccountId::reserve(currency), Vec::new(), Vec::new());
             let mut unfinished = Vec::new();
-            for (Cashier { id, has_drawn }, account) in cashiers.into_iter().zip(&found) {
-                let (list, from, to, amount, has_drawn) = match held(account) {
-                    held if held > balance => (&mut returns, id, reserve, held - balance, false),
-                    held if round > 0 && (held == balance || has_drawn) => continue,
-                    held if round == 0 && account.is_some() => (&mut draws, reserve, id, 1.min(balance - held), false),
-                    held => (&mut draws, reserve, id, balance - held, true),
+            for (Cashier { id, levelled, .. }, account) in cashiers.into_iter().zip(&found) {
+                let (side, gap) = (held(account).cmp(&balance), held(account).abs_diff(balance));
+                let (list, from, to, amount, levelled) = match side {
+                    _ if round > 0 && (gap == 0 || levelled == Some(side)) => continue,
+                    Ordering::Greater => (&mut returns, id, reserve, gap, Some(side)),
+                    _ if round == 0 && account.is_some() => (&mut draws, reserve, id, gap.min(1), None),
+                    _ => (&mut draws, reserve, id, gap, Some(side)),
                 };
                 list.extend(Amount::try_from(amount).map(|amount| Transfer {
                     id: new_transfer_id(),
@@ -75,7 +84,7 @@ impl Client {
                     to,
                     amount,
                 }));
-                unfinished.push(Cashier { id, has_drawn });
+                unfinished.push(Cashier { id, levelled, sequence: account.map_or(0, |account| account.sequence) });
             }
             if unfinished.is_empty() {
                 return has_settled.then_some(refill).ok_or(NOT_CREDITED.into());
@@ -95,9 +104,28 @@ impl Client {
                 sleep(started.elapsed().mul_f64(rand::random_range(0.0..4.0))).await;
             }
         }
-        Err(Error::Conflict(
-            "the cashiers are being paid by another refill; refill them again once it has ended".into(),
-        ))
+        for cashier in cashiers {
+            if self.count_refills(&cashier, AccountId::reserve(currency)).await? > 1 {
+                return Err(Error::Conflict(
+                    "the cashiers are being paid by another refill; refill them again once it has ended".into(),
+                ));
+            }
+        }
+        has_settled.then_some(refill).ok_or(NOT_CREDITED.into())
+    }
+
+    /// How many transfers there have been between the reserve and a cashier, since it was last read.
+    async fn count_refills(&self, cashier: &Cashier, reserve: AccountId) -> Result<usize, Error> {
+        let (mut count, mut from) = (0, None);
+        while let Some(Page { entries, next }) = self.statement(cashier.id, PAGE_ENTRIES, from).await? {
+            let since = entries.iter().filter(|it| it.sequence() > Some(cashier.sequence));
+            count += since.filter(|it| [it.transfer.from, it.transfer.to].contains(&reserve)).count();
+            from = next.filter(|next| next.sequence > cashier.sequence);
+            if from.is_none() {
+                break;
+            }
+        }
+        Ok(count)
     }
 
     /// Gives the payees whose credits were not seen to arrive.

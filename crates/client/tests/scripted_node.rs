@@ -1,6 +1,7 @@
 //! The client on real sockets, against a node that says what each test needs and a real one seldom would.
 
 use std::{
+    cmp::Reverse,
     collections::{HashMap, HashSet},
     sync::{
         Arc, Mutex,
@@ -9,14 +10,16 @@ use std::{
     time::Duration,
 };
 
-use pennyrail_client::{Bulk, Client, Commit, ConnectError, Credentials, PayError, Unknown, Wait, new_transfer_id};
+use pennyrail_client::{
+    Bulk, Client, Commit, ConnectError, Credentials, PayError, Refill, Unknown, Wait, new_transfer_id,
+};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
 };
 use types::{
-    Account, AccountId, Amount, Entry, Fact, Key, Outcome, Query, QueryResult, ReceiptId, Record, Rejection, Stream,
-    Timestamp, Transfer, TransferId,
+    Account, AccountId, Amount, Entry, Fact, Key, Outcome, Page, Query, QueryResult, ReceiptId, Record, Rejection,
+    Stream, Timestamp, Transfer, TransferId,
 };
 use wire::{Addr, Answer, Hello, Op, Request, Response, Unavailable};
 
@@ -253,6 +256,39 @@ async fn refills_that_run_at_once_leave_each_cashier_with_the_balance() {
     }
 }
 
+/// Refills to 600. Just after each read of one cashier `other` pays it 5, or if it may, takes 5 from it when it is over that.
+async fn refill_beside(other: AccountId, may_take: bool) -> Result<Refill, pennyrail_client::Error> {
+    let currency = "PNY".parse().unwrap();
+    let (reserve, busy) = (AccountId::reserve(currency), AccountId::cashier(currency, 1.into()));
+    let funds = AccountId::cashiers(currency).map(|id| (id, 600)).chain([(other, 1000), (reserve, 1 << 40)]);
+    let accounts = funds.map(|(id, balance)| (id, Account::new(id, currency, balance, 1))).collect();
+    let mut ledger = SlowLedger { accounts, ..Default::default() };
+    let node = node(move |op| {
+        let (is_read, answer) = (op == Op::Read(busy), ledger.answer(op));
+        if is_read {
+            let takes = may_take && ledger.accounts[&busy].balance > 600;
+            let (from, to) = if takes { (busy, other) } else { (other, busy) };
+            ledger.pay(Transfer { from, to, ..transfer(5) });
+            ledger.credit(ledger.credits.len() - 1);
+        }
+        Some(answer)
+    });
+    let client = Client::new(vec![node.await], Credentials::default()).with_timeout(Duration::from_secs(60));
+    client.refill_cashiers(currency, 600).await
+}
+
+#[tokio::test]
+async fn customers_who_pay_a_cashier_do_not_make_a_refill_fail() {
+    assert_eq!(refill_beside(1.into(), false).await, Ok(Refill { lowest: 600, drawn: 0, returned: 5 }));
+    refill_beside(1.into(), true).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_refill_that_another_keeps_undoing_is_no_success() {
+    let refill = refill_beside(AccountId::reserve("PNY".parse().unwrap()), true).await;
+    assert!(matches!(refill, Err(pennyrail_client::Error::Conflict(_))), "{refill:?}");
+}
+
 /// A ledger that is as slow as it may be: a credit arrives only once somebody waits for it.
 #[derive(Default)]
 struct SlowLedger {
@@ -260,6 +296,8 @@ struct SlowLedger {
     records: HashMap<(AccountId, TransferId), Record>,
     /// By the number of the receipt. Those that have arrived are `None`.
     credits: Vec<Option<Transfer>>,
+    /// The payees' records of the credits that have arrived.
+    credited: Vec<Record>,
     /// Payments that were sent, and are held up in the network.
     delayed: Vec<Transfer>,
 }
@@ -275,6 +313,13 @@ impl SlowLedger {
             Op::Read(id) => Answer::Account(self.accounts.get(&id).copied()),
             Op::Search(Query::Outcome { payer, id }) => {
                 Answer::Found(QueryResult::Outcome(self.records.get(&(payer, id)).cloned().map(Box::new)))
+            }
+            Op::Search(Query::Statement { account, .. }) => {
+                let debits = self.records.values().filter(|it| it.transfer.from == account && it.entry().is_some());
+                let credits = self.credited.iter().filter(|it| it.transfer.to == account);
+                let mut entries = Vec::from_iter(debits.chain(credits).cloned());
+                entries.sort_by_key(|it| Reverse(it.entry().map(|entry| entry.sequence)));
+                Answer::Found(QueryResult::Statement(Some(Page { entries, next: None })))
             }
             Op::Pay(transfer) => self.pay(transfer),
             Op::AwaitCredit { receipt, .. } => {
@@ -312,9 +357,11 @@ impl SlowLedger {
     }
 
     fn credit(&mut self, number: usize) {
-        if let Some(Transfer { to, amount, .. }) = self.credits[number].take() {
+        if let Some(transfer @ Transfer { to, amount, .. }) = self.credits[number].take() {
             let payee = self.accounts.get_mut(&to).unwrap();
             (payee.balance, payee.sequence) = (payee.balance + amount.get(), payee.sequence + 1);
+            let entry = Entry { currency: payee.currency, sequence: payee.sequence, balance: payee.balance };
+            self.credited.push(Record::new(Timestamp(0), transfer, Fact::Credited(entry)));
         }
     }
 
