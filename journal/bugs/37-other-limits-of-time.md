@@ -120,3 +120,8 @@ With two of five dead and a cut between two others, only the third can win. It g
 The cases without a cut keep their gain. The test is `the_only_replica_that_can_win_is_elected_whatever_ties_it_loses`, in `crates/sim/tests/wide_area.rs`, and it fails without the limit.
 
 The new dial was only read, and nothing was found.
+
+**Handshakes that never end kept every place: fixed.** One that had begun always went first, so peers that sent a byte at a time starved the new connections of their address. It now goes first for three more steps.
+`a_new_connection_does_not_wait_for_handshakes_that_never_end` waited for all of 19,000 steps without that. This was not tried on sockets.
+
+**Keys on P-256 broke nothing.** Each release issued a node's certificate under the other's authority. Four nodes were upgraded one by one from each such start, and both releases' commands, Python's `ssl` and Node's `fetch` were served.

@@ -8,7 +8,7 @@
 //! for its peer holds no place, so silent connections cannot keep others out.
 //!
 //! Addresses take turns, so a crowd at one waits only for itself. Before its request, nothing tells a caller from a crowd at
-//! its own address. So there a handshake that has begun goes first, and then that of the newest connection, as in the last-in,
+//! its own address. So there a handshake that has just begun goes first, and then that of the newest connection, as in the last-in,
 //! first-out queues of overloaded servers. Nobody waits for a crowd that connected earlier, or that says hello later.
 
 use std::{
@@ -29,6 +29,9 @@ const MAX_PLACES: usize = 128;
 /// There is a place for each of these in the latest pass. A step takes a thirtieth of it, so handshakes do not lengthen the passes
 /// that would let in more of them.
 const PASS_PER_PLACE: Duration = Duration::from_millis(10);
+/// A handshake needs two steps, or a few more if its messages come in pieces. One that has had these goes first no longer,
+/// since peers that send a byte at a time could otherwise keep every place.
+const FAVOURED_STEPS: u32 = 4;
 
 /// One thread's queue of handshakes that have work to do.
 pub struct Handshakes(Arc<Mutex<Queue>>);
@@ -45,7 +48,7 @@ struct Queue {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
-    has_begun: bool,
+    is_finishing: bool,
     connection: u64,
 }
 
@@ -60,8 +63,9 @@ impl Handshakes {
     /// Runs `handshake`, which queues again each time that it is woken. Its peer's first bytes should have come.
     /// Connections go by numbers, which must rise.
     pub async fn run<T>(&self, from: IpAddr, connection: u64, handshake: impl Future<Output = T>) -> T {
-        let (mut handshake, mut rank) = (pin!(handshake), Rank { has_begun: false, connection });
+        let (mut handshake, mut steps) = (pin!(handshake), 0);
         loop {
+            let rank = Rank { is_finishing: (1..FAVOURED_STEPS).contains(&steps), connection };
             let (sender, place) = oneshot::channel();
             lock(&self.0).push(from, rank, sender);
             give_places(&self.0);
@@ -72,7 +76,7 @@ impl Handshakes {
             if let Some(outcome) = step(&mut handshake).await {
                 return outcome;
             }
-            rank.has_begun = true;
+            steps += 1;
         }
     }
 }
@@ -190,6 +194,27 @@ mod tests {
         };
         let ahead = handshakes.run(from, 0, two_steps).await;
         assert!(ahead < 750, "{ahead} handshakes went first");
+    }
+
+    /// Their peers send a byte at a time, and always have another ready.
+    #[tokio::test]
+    async fn a_new_connection_does_not_wait_for_handshakes_that_never_end() {
+        let (handshakes, steps) = (Arc::new(Handshakes::new()), Arc::new(AtomicUsize::new(0)));
+        let from = [10, 0, 0, 1].into();
+        for number in 0..100 {
+            let (handshakes, steps) = (handshakes.clone(), steps.clone());
+            let dribble = async move {
+                while steps.fetch_add(1, Relaxed) < 20_000 {
+                    yield_now().await;
+                }
+            };
+            tokio::spawn(async move { handshakes.run(from, number, dribble).await });
+        }
+        while steps.load(Relaxed) < 1000 {
+            yield_now().await;
+        }
+        let ahead = handshakes.run(from, 100, async { steps.load(Relaxed) }).await - 1000;
+        assert!(ahead < 750, "{ahead} steps went first");
     }
 
     /// Another task takes 200 ms of every pass, as a flood of batches does.
