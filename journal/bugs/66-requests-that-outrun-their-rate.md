@@ -21,4 +21,5 @@ which allow an honest call one second, and no change of leader. The fuzzer's see
 
 **What it cost.** A token whose payments have one fee each gets half as many a second. Give it a higher `--rate`.
 
-**What was tried to break it.** Only the same floods again. An admin can still make more tokens, each with a rate of its own, and can move leads by splitting and draining.
+**What was tried to break it.** The same floods again. A second reader found that a list looked at the rate again even if it had not waited, and so was refused for its own charge: at a rate of 1, also at each retry a second later.
+Only one that has waited now looks again, and `a_list_of_tokens_is_not_refused_for_its_own_charge` fails without that. A batch with fees or a refill is let in whenever the rate is not yet spent, whatever it weighs. An admin can still make more tokens, each with a rate of its own, and can move leads by splitting and draining.

@@ -182,9 +182,13 @@ pub(crate) async fn get_tokens(
     caller: Caller,
     turns: Extension<ListTurns>,
 ) -> Result<Json<Tokens>, Problem> {
-    let _turn = turns.of(caller.id).acquire_owned().await;
+    let turns = turns.of(caller.id);
+    let must_wait = turns.available_permits() == 0;
+    let _turn = turns.acquire().await;
     // The lists that went before it may have used up the rate.
-    caller.spend(0)?;
+    if must_wait {
+        caller.spend(0)?;
+    }
     Ok(Json(list(&client).await?))
 }
 

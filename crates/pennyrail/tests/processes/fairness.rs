@@ -231,6 +231,16 @@ fn long_lists_of_tokens_that_are_asked_for_together_keep_to_the_rate() {
     assert!(lists <= 10, "{lists} lists were let in");
 }
 
+/// The first list has used up less than the burst by the time that the second is asked for.
+#[test]
+fn a_list_of_tokens_is_not_refused_for_its_own_charge() {
+    let bench = Bench::start(1);
+    let (token, _) = bench.token(Grant { rate: Some(1), ..grant(&["admin"], None) });
+    for _ in 0..2 {
+        assert_ne!(bench.http(0, &token, "GET /v1/tokens", "").0, 429);
+    }
+}
+
 #[test]
 fn frames_that_end_together_take_little_more_memory_than_their_bytes() {
     const FRAMES: usize = 64;
