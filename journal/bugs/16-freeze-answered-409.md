@@ -20,3 +20,4 @@ The Python and TypeScript packages repeat a 503 themselves, and their `Refused` 
 **What was tried to break it.** A second reader went through each answer to the read and to the change, and found no way to a 409 that is not final. At first the read took an entry too, so the case that first showed the bug lost its leader
 during the read, and staged nothing. It now runs as it is, and its freeze gets "unknown". `a_change_from_the_present_version_takes_one_entry` keeps it so.
 With either of the checker's two new rules removed, that rule's test fails.
+A third reader went through the read at a deposed leader, and ran only that case. Such a leader can say only that a version has been reached, and the 409 then comes from the change's own entry. At worst it is "unknown" where it could have been a 409.

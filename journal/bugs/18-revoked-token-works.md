@@ -51,6 +51,13 @@ Each such request takes a round trip and up to 20 ms more. A node that reaches n
 A token whose short id is by chance that of a revoked admin's is refused: one in 4 billion, for each pair. Nodes of the last release do not ask.
 The tests are the two in `revocation.rs` with a removed node, `a_node_that_has_not_enrolled_*`, `a_revoked_token_cannot_trust_one_old_folder_of_three_*`, and `a_decoy_with_its_short_id_*`.
 
+**What was tried against that.** Another reader followed the guide to recovery with an admin's token, on real processes: a power cut with one node that never returns, with the archive away, with a minority up, with only spare nodes up,
+and with one, two or all of a shard's folders wiped. Wherever `trust` could help, it worked as written. At each step of a rolling upgrade, tokens were made and revoked, also by themselves, and were then refused at every node.
+Changes of roster and a shard that is merged away were only reasoned about.
+
+But while no majority was up the tools misled. Status said that running spare nodes gave no answer and should be started. With only those up it blamed the port or the certificates, and `trust` said only to try again.
+Each now gives the reason, and status names the nodes' secret, which shows every node. The test is `while_a_minority_is_up_after_a_power_cut_*`.
+
 **What is left.** Each part has a `known_bug_18_*` test. In each, all that the node can reach is the same as in a cluster where the token is its operator's, who must be able to see status and run `trust` in an outage.
 
 - A removed node that runs on cut off shows status to a revoked token. So does a voter on an old folder, until a peer or the archive has told it. A lease would blind every dashboard in a long outage, and to name every removed node would leave no revocation confirmed again.

@@ -11,3 +11,5 @@ is abandoned before it runs, and the deletion of an archive in between.
 **Test.** `a_backup_that_is_restored_again_does_not_bring_back_a_token_that_its_first_successor_revoked` in `crates/pennyrail/tests/processes/backups.rs`, which fails without the fix.
 
 **Cost.** A replacement lists each archive that it passed, and writes one empty object for each revoked token. No format has changed.
+
+**What was tried to break it.** A second reader went through a crash after each step of `Archive::fence`, and ran nothing. The earlier fences change only after the revocations have been copied, so until then a later restore still passes every archive.

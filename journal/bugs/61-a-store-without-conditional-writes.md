@@ -10,3 +10,5 @@ A restore or a rehearsal makes that claim if its `PENNYRAIL_ARCHIVE` has not bee
 **Tests.** The two in `crates/archive/tests/stores/unconditional.rs`, against a small server of that kind. Both fail without the fix.
 
 **Cost.** Founding and restoring take four more requests, and are refused on such a store. A cluster that an earlier release founded there is not stopped: move its archive to a store that has conditional writes.
+
+**What was tried to break it.** A second reader looked for a false refusal, and ran nothing. A write that is repeated after a lost answer is judged by the object's contents, so a sound store passes. The probe stays under `history/probes/`, with those that nodes leave.

@@ -12,6 +12,10 @@ which the guide runs after the deletion.
 
 **What was tried to break it.** A member that had been replaced while it was away gave the only route to the lost shard, with its old roster, and its replacement was then called empty.
 So a route that has no leader now shows nobody to be empty, for `drain`, `remove` and status. The test is `after_every_node_has_restarted_a_former_members_roster_disowns_nobody`, which fails without that.
-A sealed split was a second way, and is [bug 68](68-a-sealed-receivers-nodes-are-disowned.md).
+A route with a leader can be old too. A node that was cut off during a repair, and outlived the shard's nodes, called the new voter empty, and its status said that no shard counted on it.
+A silent node is now empty only if every shard's leader has just confirmed its route, and status wants a majority of each roster up. `drain` waits 3 s for that, so an election does not fail it.
+The test is `a_roster_that_has_since_changed_shows_no_silent_node_to_be_empty`, in `revocation.rs`, which fails without that. `remove` deletes no folder, and asks no leader.
+A dead node was still drained and removed after a power cut and `trust`, and among nodes of the last release.
+A sealed split was another way, and is [bug 68](68-a-sealed-receivers-nodes-are-disowned.md).
 
-**Cost.** While some shard's nodes are not known, or it has had no leader since every node restarted, no silent node is called empty or can be removed. The library's `Node` has a new field.
+**Cost.** While some shard's nodes are not known, or it has had no leader since every node restarted, no silent node can be removed. None is called empty while any shard lacks a leader. The library's `Node` has a new field.

@@ -1264,6 +1264,7 @@ Somebody who wrote none of these changes read them. **Each is as strict as befor
 
 Six assertions, in `clients/commands.rs`, `holds.rs`, `terms.rs`, `history.rs`, `packages/mod.rs` and `processes/narrow_tokens.rs`, asked that the first call under a key not be marked as replayed. The reference allows the mark after a resend,
 and one of them failed so ([bug 67](../bugs/67-a-new-payment-was-already-paid.md)). They still ask it of every call that ends within 100 ms, which is too soon for a leader to have been given up.
+A second reader agrees that the old assertions were wrong. The new ones are looser only for a slow call, and every repeat must still be marked.
 
 The planted bug `balance-while-timing` survived the scripts, since from format 3 a new leader takes over a lost voter's silence. Its rule matters only before the upgrade, so it now names the unit test of that rule.
 `split-vote-has-no-runoff` survived the scripts of failovers, whose seeds no longer split a vote. It now names `elections.rs`, which was seen to fail with it.
@@ -1292,9 +1293,13 @@ The seeds and `hard-cases/spoiled-after-the-seal` now damage a parcel before its
 
 ## Tests of handshakes and of cut-off nodes
 
-Nobody else has checked these yet. Three expected failures are now ordinary tests with the same claims: two of [bug 18](../bugs/18-revoked-token-works.md), one of which also asks for `/v1/status`, and one of bug 37's handshakes.
+**A second reader found these as strict as before.** Three expected failures are now ordinary tests with the same claims: two of [bug 18](../bugs/18-revoked-token-works.md), one of which also asks for `/v1/status`, and one of bug 37's handshakes.
 The tests in `handshakes.rs` now give each connection a number. The caller at another address has the oldest, so only its address's turn can help it.
 The test of [bug 40](../bugs/40-client-never-learns-its-cluster.md) shares its command with a new one.
+`long_passes_let_in_more_handshakes` allows 10 passes where it allowed 19, which is stricter.
+
+That reader then moved the first steps of `a_majority_of_a_roster_that_has_since_changed_*` into a function that a new test shares, and had the scripted `SlowLedger` answer statements. No claim changed, and nobody else has checked that.
+
 ## Expected failures that depend on a seed
 
 Nobody else has checked these yet. No ordinary test allows more than it did.

@@ -5,7 +5,7 @@ use std::{io, sync::Arc, time::Duration};
 use access::{Credentials, TokenState};
 use tokio::time::Instant;
 use types::{Account, AccountId, Amount, Currency, Instruction, SetFrozen};
-use wire::{Addr, Denial, Scope, TokenId};
+use wire::{Addr, Denial, Scope, TokenId, Unavailable};
 
 use crate::{Ask, Commit, Error, Opened, PayError, Reply, Unknown, Wait, driver, link, new_transfer_id};
 
@@ -33,6 +33,13 @@ pub enum ConnectError {
          that the node has joined its cluster, and that PENNYRAIL_CA is set if the cluster has certificates"
     )]
     Mute(Addr),
+    /// The nodes that answered cannot tell whether the token has been revoked.
+    #[error(
+        "a node answers, but has not heard from a majority of any shard, and cannot tell which tokens are valid. Start the \
+         other nodes and check its --join, or ask one that holds a replica. To see its status meanwhile, put the nodes' secret, \
+         from `node/secret` in the credentials, in PENNYRAIL_TOKEN"
+    )]
+    Unenrolled,
     /// The node speaks another version of the wire format.
     #[error("cannot talk to {node}: {}", wire::FrameError::Version(*version))]
     Version {
@@ -116,6 +123,9 @@ impl Client {
                         Ok(_) => Ok(client.clone()),
                         Err(Error::Denied(denial)) => Err(ConnectError::Denied(denial)),
                         Err(Error::Unknown(Unknown::Version(version))) => Err(ConnectError::Version { node, version }),
+                        Err(Error::Unknown(Unknown::Unavailable(Unavailable::NoOwner))) => {
+                            Err(ConnectError::Unenrolled)
+                        }
                         Err(_) => Err(ConnectError::Mute(node)),
                     };
                 }

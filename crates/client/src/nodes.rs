@@ -1,9 +1,12 @@
 //! The cluster's nodes: what each is doing, and draining and removing them.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use routing::Routes;
-use wire::{Addr, Intent, NodeRecord, NodeStatus};
+use wire::{Addr, Intent, NodeRecord, NodeStatus, Role};
 
 use crate::{
     Ask, Client, Error, Reply,
@@ -42,11 +45,11 @@ pub enum NodeState {
 }
 
 impl Node {
-    fn new(record: NodeRecord, status: Option<NodeStatus>, routes: &Routes) -> Node {
+    fn new(record: NodeRecord, status: Option<NodeStatus>, routes: &Routes, is_current: bool) -> Node {
         let members = routes.spans().flat_map(|(_, route)| route.roster.members());
         let counted_on = members.filter(|member| member.addr == record.addr).count();
         let replicas = status.as_ref().map_or(0, |status| status.replicas.len()).max(counted_on);
-        Node { may_hold_more: status.is_none() && !names_every_member(routes), record, status, replicas }
+        Node { may_hold_more: status.is_none() && !is_current, record, status, replicas }
     }
 
     /// What the node is doing.
@@ -65,6 +68,18 @@ impl Node {
 /// which may have been replaced long ago.
 fn names_every_member(routes: &Routes) -> bool {
     routes.is_complete() && routes.spans().all(|(_, route)| route.term > 0)
+}
+
+/// Whether each route's leader has just said that it leads that shard, with no member that the route lacks. A route can have
+/// a leader and still be from before a repair.
+fn is_confirmed(routes: &Routes, statuses: &BTreeMap<Addr, NodeStatus>) -> bool {
+    routes.spans().all(|(_, route)| {
+        let replicas = route.leader().and_then(|leader| statuses.get(&leader.addr)).map_or(&[][..], |it| &it.replicas);
+        replicas.iter().any(|it| {
+            (it.role, it.marker) == (Role::Leader, Some(route.marker))
+                && it.roster.members().all(|member| route.roster.member(member.replica).is_some())
+        })
+    })
 }
 
 impl Client {
@@ -132,16 +147,29 @@ impl Client {
     }
 
     async fn visit(&self, node_records: Vec<NodeRecord>) -> Result<Vec<Node>, Error> {
-        let hasty = self.with_timeout(STATUS_TIMEOUT);
-        let asks = node_records.iter().filter(|it| it.intent.is_on()).map(|it| Ask::Status(Some(it.addr.clone())));
-        let statuses: Vec<_> = ask_all!(hasty, asks, Reply::Status).map(|status| status.ok().map(|it| *it)).collect();
-        let (routes, mut statuses) = (self.known_shards(STATUS_TIMEOUT.min(self.timeout)).await?, statuses.into_iter());
+        let on = BTreeSet::from_iter(node_records.iter().filter(|it| it.intent.is_on()).map(|it| it.addr.clone()));
+        let mut statuses = self.prompt_statuses(on.iter().cloned().collect()).await;
+        let routes = self.known_shards(STATUS_TIMEOUT.min(self.timeout)).await?;
+        let mut is_current = names_every_member(&routes);
+        if is_current && statuses.len() < on.len() {
+            let leaders =
+                BTreeSet::from_iter(routes.spans().filter_map(|(_, route)| Some(route.leader()?.addr.clone())));
+            statuses.extend(self.prompt_statuses(leaders.difference(&on).cloned().collect()).await);
+            is_current = is_confirmed(&routes, &statuses);
+        }
         let node = |record: NodeRecord| {
-            let status = if record.intent.is_on() { statuses.next().flatten() } else { None };
-            // The address may lead to another node by now, such as one that was installed in its place under a host name.
-            let status = status.filter(|status| status.addr == record.addr);
-            Node::new(record, status, &routes)
+            let status = statuses.remove(&record.addr).filter(|_| record.intent.is_on());
+            Node::new(record, status, &routes, is_current)
         };
         Ok(node_records.into_iter().map(node).collect())
+    }
+
+    /// Those of the nodes that answer in time.
+    async fn prompt_statuses(&self, nodes: Vec<Addr>) -> BTreeMap<Addr, NodeStatus> {
+        let hasty = self.with_timeout(STATUS_TIMEOUT);
+        let answers = ask_all!(hasty, nodes.iter().map(|node| Ask::Status(Some(node.clone()))), Reply::Status);
+        // The address may lead to another node by now, such as one that was installed in its place under a host name.
+        let own = nodes.into_iter().zip(answers).filter_map(|(node, status)| status.ok().filter(|it| it.addr == node));
+        own.map(|status| (status.addr.clone(), *status)).collect()
     }
 }

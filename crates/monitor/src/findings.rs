@@ -62,6 +62,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         other_versions(status, survey),
         left_behind(status),
         dead(status, survey),
+        withheld(status, survey),
         short(status, survey),
         shared_machines(status, survey),
         stuck_handoffs(status),
@@ -78,7 +79,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         strained(status),
         draining(status),
         idle(status),
-        off(status),
+        off(status, survey),
     ];
     let mut findings: Vec<_> = findings.into_iter().flatten().collect();
     findings.sort_by_key(|finding| Reverse(finding.severity));
@@ -219,9 +220,22 @@ fn upgrading(status: &Status) -> Option<Finding> {
 }
 
 fn dead(status: &Status, survey: &Survey) -> Option<Finding> {
-    let dead = nodes(status, |node| node.state == NodeState::Dead && other_version(node, survey).is_none())?;
+    let dead = nodes(status, |node| {
+        node.state == NodeState::Dead && other_version(node, survey).is_none() && !is_withheld(node, survey)
+    })?;
     let advice = "Check the machine and the end of its log, and start it again. Any way of stopping a node is safe.";
     finding(Severity::Warning, "node_dead", format!("No answer from {dead}."), advice)
+}
+
+fn is_withheld(node: &Node, survey: &Survey) -> bool {
+    survey.withheld.contains(&node.address.as_str().into())
+}
+
+fn withheld(status: &Status, survey: &Survey) -> Option<Finding> {
+    let running = nodes(status, |node| is_withheld(node, survey))?;
+    let advice = "Such a node is running, but has not heard from a majority of any shard, and cannot tell which tokens are valid. \
+                  To see it meanwhile, run this with the nodes' secret as the token.";
+    finding(Severity::Warning, "status_withheld", format!("No status for this token from {running}."), advice)
 }
 
 fn short(status: &Status, survey: &Survey) -> Option<Finding> {
@@ -383,8 +397,8 @@ fn idle(status: &Status) -> Option<Finding> {
     finding(Severity::Ok, "node_idle", format!("Nothing is kept on {idle}."), advice)
 }
 
-fn off(status: &Status) -> Option<Finding> {
-    let off = nodes(status, |node| node.state == NodeState::Off)?;
+fn off(status: &Status, survey: &Survey) -> Option<Finding> {
+    let off = nodes(status, |node| node.state == NodeState::Off && !is_withheld(node, survey))?;
     let advice = "No shard counts on such a node. If you did not switch it off, it has failed and been replaced.";
     finding(Severity::Ok, "node_off", format!("Switched off or gone: {off}."), advice)
 }

@@ -32,7 +32,7 @@ pub struct Shard {
     /// Records of history that are not archived yet.
     pub unarchived: u64,
     /// Whether `replicas` names the nodes that these keys need. Those of a sealed split's receiver are not known, and a
-    /// shard that no node has seen led since it started may be known only from a former member's roster.
+    /// shard that has no majority, or that no node has seen led since it started, may be known only by an old roster.
     #[serde(skip)]
     pub is_placed: bool,
 }
@@ -168,7 +168,8 @@ impl Shard {
             ops: latest.map_or(0, |replica| replica.ops),
             receipts: latest.map_or(0, |replica| replica.receipts),
             unarchived: latest.map_or(0, |replica| replica.unarchived),
-            is_placed: prefix == route.marker.prefix && (leader.is_some() || survey.routes.iter().any(is_led)),
+            is_placed: prefix == route.marker.prefix
+                && (leader.is_some() || 2 * present > voters.len() && survey.routes.iter().any(is_led)),
         }
     }
 }

@@ -1,10 +1,14 @@
 //! Asks every node about itself, except those that have been released.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use client::{Client, Error, Unknown};
 use tokio::task::JoinSet;
-use wire::{Addr, BackupName, ClusterConfig, Member, NodeRecord, NodeStatus, ReplicaStatus, Route};
+use wire::{Addr, BackupName, ClusterConfig, Member, NodeRecord, NodeStatus, ReplicaStatus, Route, Unavailable};
 
 /// A node that takes longer than this to speak of itself is taken to be dead.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -17,6 +21,8 @@ pub struct Survey {
     pub statuses: BTreeMap<Addr, NodeStatus>,
     /// The nodes that answered in another version of the wire format, and so count as silent, with that version.
     pub other_versions: BTreeMap<Addr, u8>,
+    /// The nodes that count as silent because they cannot tell whether the token has been revoked.
+    pub withheld: BTreeSet<Addr>,
     /// One node's hints. They place the shards of which no replica answered.
     pub routes: Vec<Arc<Route>>,
 }
@@ -27,7 +33,7 @@ impl Survey {
         let (node_records, routes) = tokio::try_join!(client.node_records(), client.routes(None))?;
         let mut unasked = node_records.iter().filter(|node_record| node_record.intent.is_on());
         let (mut asking, mut statuses) = (JoinSet::new(), BTreeMap::new());
-        let mut other_versions = BTreeMap::new();
+        let (mut other_versions, mut withheld) = (BTreeMap::new(), BTreeSet::new());
         loop {
             for node_record in unasked.by_ref().take(AT_ONCE - asking.len()) {
                 let (client, addr) = (client.with_timeout(STATUS_TIMEOUT), node_record.addr.clone());
@@ -38,8 +44,11 @@ impl Survey {
                 Some(Ok((Err(Error::Unknown(Unknown::Version(version))), addr))) => {
                     other_versions.insert(addr, version);
                 }
+                Some(Ok((Err(Error::Unknown(Unknown::Unavailable(Unavailable::NoOwner))), addr))) => {
+                    withheld.insert(addr);
+                }
                 Some(_dead) => {}
-                None => return Ok(Survey { node_records, statuses, other_versions, routes }),
+                None => return Ok(Survey { node_records, statuses, other_versions, withheld, routes }),
             }
         }
     }

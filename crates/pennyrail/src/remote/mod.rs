@@ -169,7 +169,7 @@ impl<A: Action> Remote<A> {
                 Client::connect(node.iter().map(|node| Addr::from(node.as_str())).collect(), credentials).await;
             let client = client.map_err(|error| match error {
                 ConnectError::Denied(denial) => denial.into(),
-                ConnectError::Version { .. } => Problem::unavailable(error),
+                ConnectError::Version { .. } | ConnectError::Unenrolled => Problem::unavailable(error),
                 _ => Problem::unavailable(format!(
                     "{error}. Name a node with --node, or start a cluster with `pennyrail up`"
                 )),

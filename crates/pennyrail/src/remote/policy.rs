@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use clap::{Args, builder::BoolishValueParser};
-use client::{Client, Error};
+use client::{Client, Error, Unknown};
 use http::{Problem, policy::PolicyChange};
 use ledger::Prefix;
 use serde_json::json;
+use wire::Unavailable;
 
 use super::{Action, Report, nodes::replicas};
 
@@ -81,6 +82,11 @@ pub struct Trust {
     without_archive: bool,
 }
 
+/// The answer of a node that cannot tell whether the token has been revoked.
+const NO_QUORUM: Error = Error::Unknown(Unknown::Unavailable(Unavailable::NoOwner));
+const WHY_NO_QUORUM: &str = "the token cannot be checked until a majority of some shard's nodes and the archive have answered. \
+                             Trust revives no shard that has most of its nodes down; see `pennyrail status`";
+
 impl Action for Trust {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
         let answers = match self.without_archive {
@@ -89,15 +95,16 @@ impl Action for Trust {
         };
         // Some node is dead, or there would be no need of trust. But if none has done as asked, the command has failed.
         let errors = Vec::from_iter(answers.iter().filter_map(|(_, answer)| answer.as_ref().err()));
-        let clearest = errors.iter().min_by_key(|error| matches!(error, Error::Unknown(_)));
+        let clearest = errors.iter().min_by_key(|error| (matches!(error, Error::Unknown(_)), ***error != NO_QUORUM));
         if let Some(&error) = clearest.filter(|_| errors.len() == answers.len()) {
-            return Err(error.clone().into());
+            return Err(if *error == NO_QUORUM { Problem::unavailable(WHY_NO_QUORUM) } else { error.clone().into() });
         }
         let (mut lines, mut nodes) = (Vec::new(), Vec::new());
         for (node, trusted) in answers {
             lines.push(match &trusted {
                 Ok(count) if self.without_archive => format!("{node}: {} may now serve", replicas(*count as usize)),
                 Ok(count) => format!("{node}: {} may now vote", replicas(*count as usize)),
+                Err(error) if *error == NO_QUORUM => format!("{node}: {WHY_NO_QUORUM}"),
                 Err(Error::Unknown(_)) => format!("{node}: no answer; if it is up, run this again"),
                 Err(error) => format!("{node}: {error}"),
             });

@@ -190,6 +190,32 @@ fn after_a_power_cut_a_token_shows_status_and_runs_trust_and_does_nothing_else_u
     said(bench.run(["token", "list", "--timeout", "60s"]));
 }
 
+#[test]
+fn while_a_minority_is_up_after_a_power_cut_the_operator_is_told_why_a_token_is_not_enough() {
+    let mut bench = Bench::start(4);
+    let (busy, idle) = busy_and_idle(&mut bench);
+    bench.cluster.nodes.iter_mut().for_each(|node| node.lose_power().unwrap());
+    let all = format!("--node={}", Vec::from_iter(bench.cluster.nodes.iter().map(|node| node.addr.as_str())).join(","));
+    let await_words = |bench: &Bench, command: &[&str], words: &str| {
+        eventually(|| {
+            let output = bench.run(command.iter().chain([&all.as_str()]));
+            let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+            text.contains(words).then_some(text)
+        })
+    };
+
+    bench.cluster.nodes[idle[0]].start().unwrap();
+    await_words(&bench, &["status"], "put the nodes' secret");
+    let as_nodes = || String::from_utf8(bench.run_as_nodes(["status", &all]).stdout).unwrap();
+    eventually(|| as_nodes().contains("1 of 4 up").then_some(()));
+
+    bench.cluster.nodes[busy[0]].start().unwrap();
+    let status = await_words(&bench, &["status"], &format!("No status for this token from n{}.", idle[0] + 1));
+    await_words(&bench, &["status"], &format!("No answer from n{} and n{}.", busy[1] + 1, busy[2] + 1));
+    assert!(status.contains("No majority"), "{status}");
+    await_words(&bench, &["trust", "--timeout=2s"], "until a majority of some shard's nodes");
+}
+
 fn start_and_wait(bench: &mut Bench) {
     bench.cluster.nodes[0].start().unwrap();
     eventually(|| TcpStream::connect(bench.cluster.nodes[0].addr.as_str()).ok());
@@ -249,28 +275,50 @@ fn isolate(bench: &Bench, node: usize, deaf_to_clients: bool) {
     bench.cluster.nodes[node].remote().set_faults(&faults).unwrap();
 }
 
-#[test]
-fn a_majority_of_a_roster_that_has_since_changed_confirms_no_revocation() {
-    let mut bench = Bench::start(5);
-    let ((_, id), (busy, idle)) = (stolen_token(&bench), busy_and_idle(&mut bench));
+/// The last busy node gives its place to the second idle one, while the first is cut off. Gives a client of the first.
+fn replace_a_voter_unseen(bench: &Bench, busy: &[usize], idle: &[usize]) -> Client {
     let (stale, spare) = (bench.cluster.nodes[idle[0]].addr.clone(), bench.cluster.nodes[idle[1]].addr.clone());
     let seeded = || bench.runtime.block_on(async { Client::new(vec![stale.clone()], bench.cluster.admin.clone()) });
     eventually(|| {
         let routes = bench.runtime.block_on(seeded().routes(Some(stale.clone()))).ok()?;
         (routes.first()?.roster.voters.len() == 3 && !routes[0].roster.is_changing()).then_some(())
     });
-    isolate(&bench, idle[0], false);
+    isolate(bench, idle[0], false);
     let (client, drain) = (seeded(), format!("POST /v1/nodes/n{}/drain", busy[2] + 1));
     eventually(|| (bench.http(busy[0], &bench.cluster.admin, &drain, "").0 == 202).then_some(()));
     eventually(|| {
         let roster = bench.cluster.nodes[busy[0]].remote().status().ok()?.replicas.pop()?.roster;
         (!roster.is_changing() && roster.voters.iter().any(|voter| voter.addr == spare)).then_some(())
     });
+    client
+}
+
+#[test]
+fn a_majority_of_a_roster_that_has_since_changed_confirms_no_revocation() {
+    let mut bench = Bench::start(5);
+    let ((_, id), (busy, idle)) = (stolen_token(&bench), busy_and_idle(&mut bench));
+    let client = replace_a_voter_unseen(&bench, &busy, &idle);
 
     // These two are now a majority, and could enrol a newcomer.
     [busy[1], idle[1]].into_iter().for_each(|node| bench.cluster.nodes[node].kill());
     let revoked = bench.runtime.block_on(client.with_timeout(TEST_TIMEOUT).revoke_token(id));
     assert!(matches!(revoked, Err(Error::Unconfirmed(_) | Error::Unknown(_))), "{revoked:?}");
+}
+
+/// The one node that is left has a route with a leader, from before the silent node became a voter.
+#[test]
+fn a_roster_that_has_since_changed_shows_no_silent_node_to_be_empty() {
+    let mut bench = Bench::start(5);
+    let (busy, idle) = busy_and_idle(&mut bench);
+    expect(&bench, &[(&bench.cluster.admin, 200)]);
+    let client = replace_a_voter_unseen(&bench, &busy, &idle);
+    busy.iter().chain(&idle[1..]).for_each(|&node| bench.cluster.nodes[node].kill());
+
+    let found = eventually(|| bench.runtime.block_on(client.node(&bench.cluster.nodes[idle[1]].name)).ok()?);
+    assert!(found.replicas > 0 || found.may_hold_more, "a voter was called empty");
+    let (_, status) =
+        eventually(|| Some(bench.http(idle[0], &bench.cluster.admin, "GET /v1/status", "")).filter(|it| it.0 == 200));
+    assert!(!status["findings"].to_string().contains("node_off"), "{status}");
 }
 
 #[test]
