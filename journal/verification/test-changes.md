@@ -1155,6 +1155,10 @@ refused because the archive is behind, which are retried for as long. Their size
 - `batches_that_would_only_queue_are_refused_at_once` and `one_tokens_unanswered_batches_leave_room_for_anothers`, in `crates/pennyrail/tests/processes`, killed two nodes of three.
 - `a_call_that_was_given_up_in_the_queue_is_never_sent`, in `crates/client/tests/scripted_node.rs`, had its node answer `Crowded`.
 
+`one_tokens_unanswered_batches_leave_room_for_anothers` then failed on a busy machine, with no batch refused. A trace showed why: the node had been held up, so its HTTP port took the shard for silent, and by that same fix
+the waiting calls took no room. It had 47,000 of them, and counted 5,000. The test now stages the batches again if none was refused, and makes the same claims of the first round that fills the room. Nobody else has checked this yet.
+With twelve copies on two cores, the old test also failed its other claims in 3 runs of 36. In the one that was looked at, batches were refused after a second, as a late thread does by design. That is not mended.
+
 ## The `trust` seeds destroyed a node that owed an answer
 
 Seed 3092 of the new `--faults trust` was stuck on a call of `trust` to a node that was down, and was then destroyed. Nothing can answer that. In this family alone, a node's disk is now not harmed while such a call to it is open.

@@ -311,19 +311,28 @@ fn a_node_that_was_paused_validates_the_batches_that_waited_for_it() {
 fn one_tokens_unanswered_batches_leave_room_for_anothers() {
     let bench = Bench::start_with_a_full_backlog();
     let (greedy, _) = bench.token(grant(&["reserve"], None));
-    let (body, refused) = (batch(1000), AtomicUsize::new(0));
-    thread::scope(|scope| {
-        for mut web in Vec::from_iter((0..48).map(|_| bench.web(0, &greedy))) {
+    // Calls take no room while their shard is silent. So if a busy machine holds the node up, the room may never fill.
+    let refused = eventually(|| {
+        let (body, refused) = (batch(1000), AtomicUsize::new(0));
+        thread::scope(|scope| {
             let (body, refused) = (&body, &refused);
-            scope.spawn(move || {
-                let (status, _) = web.send("POST /v1/transfers/batch", body).unwrap();
-                refused.fetch_add(usize::from(status == 503), Relaxed);
-            });
-        }
-        eventually(|| (refused.load(Relaxed) > 0).then_some(()));
-        assert_eq!(bench.http(0, &bench.cluster.admin, "POST /v1/transfers/batch", &body).0, 200);
+            let webs = Vec::from_iter((0..48).map(|_| bench.web(0, &greedy)));
+            let callers = Vec::from_iter(webs.into_iter().map(|mut web| {
+                scope.spawn(move || {
+                    let (status, _) = web.send("POST /v1/transfers/batch", body).unwrap();
+                    refused.fetch_add(usize::from(status == 503), Relaxed);
+                })
+            }));
+            eventually(|| (refused.load(Relaxed) > 0 || callers.iter().all(|it| it.is_finished())).then_some(()));
+            let has_filled = refused.load(Relaxed) > 0;
+            if has_filled {
+                assert_eq!(bench.http(0, &bench.cluster.admin, "POST /v1/transfers/batch", body).0, 200);
+            }
+            has_filled
+        })
+        .then(|| refused.into_inner())
     });
-    assert!(refused.into_inner() <= 16, "a token that is alone may have 32 batches unanswered");
+    assert!(refused <= 16, "a token that is alone may have 32 batches unanswered");
 }
 
 /// Sends the same requests again and again until the node refuses some for `reason`, and goes on while another token
