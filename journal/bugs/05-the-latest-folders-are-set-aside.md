@@ -59,6 +59,10 @@ Such a group is now *overruled* until it has been compared with the archive, and
 
 So after `trust --without-archive` a shard is not repaired until the archive is back (`disks/overruled-shard-is-repaired-once-compared`). Format 3 has a record for it. In format 2 a group forgets it if all of its nodes restart.
 
+**What was tried to break it.** A second reader cut the power at each stage of a split and of a merge, and overruled both sides. Sealed handoffs finished, and the others went on or were aborted once the archive was back.
+But a giver that was copying stopped taking payments for as long as the archive was away, once its uncopied changes reached their bound, since it could neither copy nor abort. That bound now holds no overruled group back:
+`disks/overruled-shard-serves-beside-its-copy` committed 256 of 1,500 payments before. The seeds fail on any outdated shard, and [those that were run](58-a-power-cut-with-a-copy-older-than-its-replica.md) had none.
+
 ## What stays open
 
 A shard that has stored no mark since the copy still serves: it had no majority or no archive all that time, or the copy is younger than the 10 seconds between rounds. The expected failure is
@@ -66,3 +70,7 @@ A shard that has stored no mark since the copy still serves: it had no majority 
 
 Its nodes and the archive then hold just what they would after a plain power cut with the other shard's nodes away, when promise 10 says that it serves. Only if no shard wrote a file until every other had stored a mark
 would that be closed, and one dead shard would then stop all the others, against promise 9.
+
+The rounds make that case worse in one way. A node that stayed up prompts such old copies to store a mark, so the latest folders are outdated though the copies have confirmed nothing:
+`known_bug_05_old_copies_that_confirm_nothing_do_not_outdate_the_latest_folders`. If a leader passed over the round that it finds after a power cut, a sound idle shard would miss its mark instead, and in a busy cluster
+the next round would do the same harm. That was weighed on paper and not built. The rounds stay, since without them a copy of any age let an idle shard serve.

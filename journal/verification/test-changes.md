@@ -1314,7 +1314,8 @@ Nobody else has checked these yet. No ordinary test allows more than it did.
 - `a_node_that_cannot_be_dialled_*` shares its steps with two new tests. Its claim is the same.
 ## An idle shard's marks, and the roll call
 
-Nobody else has checked these yet.
+A second reader checked both, and found them as strict. The first fails when idle shards store no mark, and its old claim, that the latest folders serve with every confirmed payment, is kept whole.
+The second keeps every assertion, and the case that it no longer stages is the new test's.
 
 - `known_bug_05_the_latest_folders_serve_again_though_an_idle_shard_has_served_from_the_old_ones` demanded that the idle shard confirm a payment on its old copies, which is the bug. Its successor,
   `the_latest_folders_serve_again_though_a_shard_has_been_idle_since_the_copy`, sends the same payment, and demands that the latest folders serve both shards, with that payment if it was confirmed.

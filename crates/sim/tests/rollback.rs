@@ -189,3 +189,27 @@ fn old_copies_that_are_let_serve_publish_no_route_that_deletes_the_latest_replic
     world.heal(outage).unwrap();
     assert_eq!(balance(&mut world, upper[0]), Some(0));
 }
+
+/// The lower shard's nodes go back to copies that lack only a payment of the last moment, and nobody pays there. A node that
+/// stayed up still has the last round, for which their new leader stores a mark.
+#[test]
+#[should_panic(expected = "the latest folders are outdated")]
+fn known_bug_05_old_copies_that_confirm_nothing_do_not_outdate_the_latest_folders() {
+    let (mut world, [[from, to], _]) = two_shards(6, 0);
+    let nodes = nodes_of(&world, from);
+    let pay_at_once = |world: &mut World| {
+        let id = TransferId::new(world.date(), world.calls().len() as u128);
+        let call = world.ask(0, Ask::Pay(Transfer { id, from, to, amount: 50.try_into().unwrap() }, Wait::Committed));
+        world.run_for(SECOND / 10).unwrap();
+        assert!(matches!(world.calls()[call.unwrap()].reply, Some((_, Reply::Paid(Ok(_))))));
+    };
+    // The first goes into a file at once, and the second waits for the next.
+    pay_at_once(&mut world);
+    back_up(&mut world);
+    pay_at_once(&mut world);
+
+    exchange_folders_of(&mut world, &nodes, true);
+    assert_eq!(balance(&mut world, from), Some(50));
+    exchange_folders_of(&mut world, &nodes, false);
+    assert_eq!(balance(&mut world, from), Some(0), "the latest folders are outdated");
+}

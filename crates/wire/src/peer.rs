@@ -189,6 +189,8 @@ pub struct RollCall {
     /// The roster's version.
     pub roster: u64,
     pub absent: Vec<Member>,
+    /// A digest of the addresses that the candidate knows.
+    pub nodes: u64,
 }
 
 /// The latest boot in which a replica is known to have started unvouched.

@@ -119,7 +119,8 @@ impl Proposals {
 
     /// The most commands that the next entry may hold, besides a step.
     fn entry_limit(&mut self, group: &Group, env: &Env) -> usize {
-        let unsealed = group.shard.giving().filter(|giving| !giving.is_sealed());
+        // An overruled group neither copies nor aborts, so nothing would ever make room.
+        let unsealed = group.shard.giving().filter(|giving| !giving.is_sealed() && !group.consensus.is_overruled());
         let backlog = unsealed.map_or(0, |giving| giving.unpacked_changes() as u64);
         self.copy.observe(backlog, env.now);
         let room = self.copy.room(backlog, Bounds::uncopied(&env.config.limits), env.now).unwrap_or(u64::MAX);

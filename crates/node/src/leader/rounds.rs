@@ -2,7 +2,7 @@
 //! Otherwise it would serve beside them, and neither set of folders would then have every payment.
 //!
 //! **Invariant:** only a file begins a *round*, and a leader stores one mark at most for each. So the archive of an idle
-//! cluster does not change, and old copies that write no file do not outdate the latest folders.
+//! cluster changes only when a shard gets a new leader, which cannot tell whether the last round has been marked.
 
 use std::time::Duration;
 

@@ -7,12 +7,14 @@
 //! cannot tell that among themselves: a sleeper and an old copy of a roster that was left behind look just the same. But
 //! whatever took its place lies on a majority of sound disks, on some of the cluster's nodes. So the candidate asks them all.
 //!
-//! - Old folders may not know the nodes that have joined since. Each node is therefore listed in the archive before it joins.
+//! - Old folders may not know the nodes that have joined since. Each node is therefore listed in the archive before it joins. The
+//!   release before listed none, so a node also objects unless the candidate knows of the same nodes as it does.
 //! - Replicas move, and could slip between two answers. So every node is asked before that list is read, and again afterwards,
 //!   and must have neither restarted nor deleted a replica in between. The reading is the one moment.
 //! - A disk may be put back later. So the excuse names the runs of the other voters, which began before the roll call did.
 //!
-//! A node on another disk is not excused. Its volume may only be mounted late, and be the one that holds a payment.
+//! A node on another disk is not excused. Its volume may only be mounted late, and be the one that holds a payment. For the
+//! same reason a node objects in its disk's first boot, unless that disk holds a replica of the group: the volume may hold a later one.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -25,6 +27,7 @@ use wire::{Addr, Format, Member, PeerMessage, ReplicaId, RollCall};
 
 use crate::{
     ArchiveTask, Node,
+    cluster::gossip::Hints,
     consensus::Excuse,
     env::Env,
     group::{Change, Group},
@@ -39,6 +42,8 @@ pub(super) struct RollCalls {
     calls: BTreeMap<ReplicaId, Call>,
     /// Drawn when this process first answers one.
     nonce: Option<u64>,
+    /// The replicas that this process deleted because they remembered nothing. Any other tombstone may show that a roster was left behind.
+    pub found_empty: Vec<ReplicaId>,
 }
 
 struct Call {
@@ -64,12 +69,12 @@ enum Stage {
 }
 
 impl Call {
-    fn new(excuse: Excuse, group: &Group, env: &mut Env) -> Call {
+    fn new(excuse: Excuse, group: &Group, hints: &Hints, env: &mut Env) -> Call {
         let (roster, (anchor, epoch)) = (group.consensus.roster(), group.shard.anchor());
         let absent = Vec::from_iter(roster.voters.iter().filter(|it| excuse.covers(it.replica)).cloned());
         let awaited = absent.iter().map(|it| it.addr.clone()).collect();
-        let question =
-            RollCall { id: env.rng.random(), group: group.id, anchor, epoch, roster: roster.version, absent };
+        let (id, nodes) = (env.rng.random(), ledger::digest(&known_nodes(hints)));
+        let question = RollCall { id, group: group.id, anchor, epoch, roster: roster.version, absent, nodes };
         Call { excuse, question, stage: Stage::AskingAbsentees, awaited, stamps: BTreeMap::new() }
     }
 
@@ -101,7 +106,7 @@ impl Node {
             let Some(excuse) = replica.group.consensus.wanted_excuse() else { continue };
             let has_lapsed = |it: &Call| matches!(it.stage, Stage::Failed { retry_at } if env.now >= retry_at);
             let call = earlier.remove(id).filter(|it| it.excuse == excuse && !has_lapsed(it));
-            let call = call.unwrap_or_else(|| Call::new(excuse, &replica.group, env));
+            let call = call.unwrap_or_else(|| Call::new(excuse, &replica.group, &self.cx.hints, env));
             call.ask(env);
             self.roll_calls.calls.insert(*id, call);
         }
@@ -120,10 +125,7 @@ impl Node {
         }
         match call.stage {
             _ if !call.awaited.is_empty() => {}
-            Stage::AskingAbsentees => {
-                let known = hints.nodes().iter().chain(hints.node_records().keys()).cloned().collect();
-                call.begin(Stage::Asking, known, env);
-            }
+            Stage::AskingAbsentees => call.begin(Stage::Asking, known_nodes(hints), env),
             Stage::Asking => call.begin(Stage::Listing, BTreeSet::new(), env),
             Stage::AskingAgain => {
                 let candidate = self.replicas.get_mut(candidate);
@@ -154,15 +156,26 @@ impl Node {
     fn objects_to(&self, call: &RollCall) -> bool {
         let env = &self.cx.env;
         let is_lost = |it: &Member| {
-            it.disk == env.identity.disk && it.boot != env.identity.boot && !self.replicas.contains_key(&it.replica)
+            let has_ended = self.tombstones.contains(&it.replica) && !self.roll_calls.found_empty.contains(&it.replica);
+            let is_known = has_ended || self.replicas.contains_key(&it.replica);
+            it.disk == env.identity.disk && it.boot != env.identity.boot && !is_known
         };
         let route = self.cx.hints.routes().get(call.anchor);
+        let may_hide_a_volume =
+            env.identity.boot == env.identity.disk.first_boot() && self.replicas.all_of(call.group).next().is_none();
         !call.absent.iter().filter(|it| it.addr == env.config.addr).all(is_lost)
+            || may_hide_a_volume
+            || call.nodes != ledger::digest(&known_nodes(&self.cx.hints))
             || route.is_some_and(|it| {
                 is_later_owner(it.marker, call) || it.marker.group == call.group && it.roster.version > call.roster
             })
             || self.replicas.values().any(|it| speaks_against(&it.group, call))
     }
+}
+
+/// Those that are released or removed too, since they may have been started again.
+fn known_nodes(hints: &Hints) -> BTreeSet<Addr> {
+    hints.nodes().iter().chain(hints.node_records().keys()).cloned().collect()
 }
 
 fn is_later_owner(marker: Marker, call: &RollCall) -> bool {
@@ -191,7 +204,7 @@ fn speaks_against(group: &Group, call: &RollCall) -> bool {
 /// The seeds have no node that joins late, and seldom time a restart so finely.
 #[cfg(test)]
 mod tests {
-    use ledger::{Epoch, GroupId, Handoff, Prefix, Receiver};
+    use ledger::{Epoch, GroupId, Handoff, Key, Prefix, Receiver};
     use wire::{Birth, Boot, Create, RaftEntry, RaftMessage, Roster};
 
     use super::*;
@@ -273,6 +286,53 @@ mod tests {
     #[test]
     fn a_node_that_changes_between_its_answers_may_have_passed_a_replica_on() {
         assert!(!stands(|_| 1, |node, times| Some(if node == "n4" { times.into() } else { 1 })));
+    }
+
+    fn call(nodes: u64) -> RollCall {
+        RollCall {
+            id: 1,
+            group: GroupId(2),
+            anchor: Key(0),
+            epoch: Epoch(2),
+            roster: 1,
+            absent: vec![member(3)],
+            nodes,
+        }
+    }
+
+    /// Whether n4 objects to a candidate that knows of these nodes. It has met n1, and n5, which the archive may not list.
+    fn objects(candidate_knows: &[&str]) -> bool {
+        let mut recovery = Recovery::default();
+        for record in [Record::Joined(testing::CLUSTER), Record::Met(["n1", "n5"].map(Addr::from).into())] {
+            recovery.replay(&encode(&record)).unwrap();
+        }
+        let mut node = testing::start(testing::config("n4"), recovery).unwrap();
+        node.cx.env.identity.boot = Boot(2);
+        node.objects_to(&call(ledger::digest(&BTreeSet::from_iter(candidate_knows.iter().copied().map(Addr::from)))))
+    }
+
+    #[test]
+    fn a_node_objects_while_it_knows_of_one_that_the_candidate_would_not_ask() {
+        assert!(objects(&["n1", "n4"]) && !objects(&["n1", "n4", "n5"]));
+    }
+
+    #[test]
+    fn a_voter_is_excused_if_its_copy_has_an_empty_replica_but_not_if_it_has_a_tombstone() {
+        let objects = |records: &[Record]| {
+            let mut recovery = Recovery::default();
+            for record in [Record::Joined(testing::CLUSTER)].iter().chain(records) {
+                recovery.replay(&encode(record)).unwrap();
+            }
+            let mut node = testing::start(testing::config("n3"), recovery).unwrap();
+            node.cx.env.identity.boot = Boot(2);
+            node.objects_to(&call(ledger::digest(&known_nodes(&node.cx.hints))))
+        };
+        let (roster, birth) =
+            (Roster::of([1, 2, 3].map(member).into()), Birth::Blank { anchor: Key(0), epoch: Epoch(2) });
+        let created =
+            || Record::Created(Create { member: member(3), group: GroupId(2), roster: roster.clone(), birth });
+        assert!(!objects(&[]) && !objects(&[created()]));
+        assert!(objects(&[created(), Record::Dropped(ReplicaId(3))]));
     }
 
     #[test]
