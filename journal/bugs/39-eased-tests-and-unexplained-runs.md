@@ -60,6 +60,7 @@ None lost or doubled money. On `6a974db`, seeds 23, 24 and 51 had all failed on 
 | 38 | `b542a5d6` | 654,781 | **Failed** on time. Bug 37's handshakes hurt 141 payments. In two floods that saturated its cores, batches waited over 10 s or got no answer ([bug 43](43-a-flood-outlasts-a-seal.md)), and a node was still slow 13 s after one. |
 | 23 | `bca709ea` | 464,061 | **Failed.** Bug 58 stopped three shards until they were trusted. In the flood 283 of 3,571 batches had no answer, mostly after the 10 s that a new connection is given (bug 43). The handshakes hurt no payment. |
 | 24 | `bca709ea` | 363,120 | Held. |
+| 31 | `1b2a7902` | 800,402 | Held, after the fix of bug 58, on ten cores. |
 | 33 | `1b2a7902` | 447,970 | Held. |
 | 51 | `1b2a7902` | 528,236 | Held. |
 
@@ -71,7 +72,7 @@ On `6a974db` the judge of seed 51 said 22 times that **a minority had committed,
 
 | run | why not |
 | --- | --- |
-| Seeds 1 and 31 of the outside check, since the fix of bug 58 | There was no time. |
+| Seed 1 of the outside check, since the fix of bug 58 | There was no time. |
 | Seeds 304 and 104, and the blind runs A, B and D | The first needs separate machines, and the last were builds with planted bugs. Seed 104 ran in six network namespaces, and its faults were not written down. |
 | `million-a-second.toml`, `real-machines.toml`, `small-machines.toml`, the starved `long-night.toml`, and 12 machines of one core | They need many machines. **No later build has had a power cut on separate machines.** |
 | The starved day with `--tls`, `starved-night.toml`, `thin-crowd.toml`, `two-days.toml` with a capacity, the long runs, and `pennyrail up` on 120 nodes | They need far more than four cores. |
