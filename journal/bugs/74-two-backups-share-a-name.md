@@ -5,4 +5,8 @@ It said "a backup is missing, incomplete or damaged", which was false. The other
 
 **Cause.** A backup is named by its time. Both wrote their parts into one folder, and the second to write a manifest logged "has the name of another".
 
-**What is left.** No fix has been tried. No backup that was confirmed is harmed, and the command can be run again.
+**Fix.** A backup that finds its manifest's name taken begins again under a new one. Its first parts stay in the other's folder, and are deleted with that.
+
+**Test.** `backups_that_begin_in_one_millisecond_are_all_completed_under_names_of_their_own`, in `crates/sim/tests/backups.rs`, which fails without the fix.
+
+**Cost.** The later of two such backups takes twice as long. No format changes.

@@ -114,7 +114,7 @@ impl Archive {
             }
             Location::Bucket { .. } => self.create(path, contents).await?,
         };
-        is_ours.then_some(()).ok_or_else(|| Error::BadBackup(name, "has the name of another".into()))
+        is_ours.then_some(()).ok_or(Error::NameTaken(name))
     }
 }
 

@@ -140,7 +140,8 @@ pub enum ArchiveResult {
     MarkWritten(ArchiveMark, Result<(), String>),
     Marks(GroupId, Result<Vec<ArchiveMark>, String>),
     PartWritten(PartId, Result<(), String>),
-    ManifestWritten(Result<(), String>),
+    /// False if another backup has the name.
+    ManifestWritten(Result<bool, String>),
     BackupFound(Result<Option<BackupName>, String>),
     /// With those that the archive had before.
     RevocationsWritten(Result<BTreeSet<Fingerprint>, String>),

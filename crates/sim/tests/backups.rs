@@ -1,6 +1,6 @@
 //! Backups of a cluster that has no fault, and is never left alone.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use client::{Ask, Reply};
 use ledger::{Key, Prefix};
@@ -77,4 +77,20 @@ fn a_backup_is_completed_though_every_round_finds_a_new_shard() {
     }
     back_up(&mut world, 10 * SECOND, churn);
     world.settle().unwrap();
+}
+
+#[test]
+fn backups_that_begin_in_one_millisecond_are_all_completed_under_names_of_their_own() {
+    let mut world = cluster(Formats::OF_THIS_BUILD, 1, 1, MS / 100, 10 * MS);
+    let ask_all = |world: &mut World| {
+        let calls = [0, 1, 2, 3].map(|node| world.ask(0, Ask::Backup(Party::Node(node).addr(), 1)).unwrap());
+        world.run_for(5 * SECOND).unwrap();
+        calls
+    };
+    ask_all(&mut world);
+    let names = ask_all(&mut world).map(|call| match &world.calls()[call].reply {
+        Some((_, Reply::Backup(Ok(BackupProgress::Done(name))))) => *name,
+        other => panic!("a backup was not completed: {other:?}"),
+    });
+    assert_eq!(BTreeSet::from(names).len(), names.len());
 }

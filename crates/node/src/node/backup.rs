@@ -133,12 +133,27 @@ impl Backups {
         }
     }
 
-    /// Ends the running backup. Without an error, its manifest is durable.
-    pub fn conclude(&mut self, result: Result<(), String>, cx: &mut Context) {
-        let Backup { request, name, .. } = self.running.take().expect("a backup ended while none was running");
-        for shard in shards_in(Prefix::ROOT, cx.hints.routes()) {
-            cx.call(PeerOp::EndCopy { key: shard.first(), backup: name }, Target::Owner, RpcTag::Nobody);
+    /// A backup that another node began in the same millisecond has the same name. The later to end begins again.
+    pub fn manifest_written(&mut self, result: Result<bool, String>, cx: &mut Context) {
+        if result == Ok(false) {
+            let request = self.stop(cx).request;
+            self.running = Some(Backup::new(request, cx));
+        } else {
+            self.conclude(result.map(drop), cx);
         }
+    }
+
+    fn stop(&mut self, cx: &mut Context) -> Backup {
+        let backup = self.running.take().expect("a backup ended while none was running");
+        for shard in shards_in(Prefix::ROOT, cx.hints.routes()) {
+            cx.call(PeerOp::EndCopy { key: shard.first(), backup: backup.name }, Target::Owner, RpcTag::Nobody);
+        }
+        backup
+    }
+
+    /// Ends the running backup. Without an error, its manifest is durable.
+    fn conclude(&mut self, result: Result<(), String>, cx: &mut Context) {
+        let Backup { request, name, .. } = self.stop(cx);
         self.trouble = result.err();
         self.newest = if self.trouble.is_none() { Some(name) } else { self.newest };
         cx.env.output.note(Note::BackedUp { name, trouble: self.trouble.clone() });

@@ -1,11 +1,10 @@
 //! The command line.
 
-use std::{fs::File, process::Output, thread, time::Duration};
+use std::{fs::File, process::Output};
 
-use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::up::{NODES, Up, eventually, new_key};
+use crate::up::{Up, eventually, new_key};
 
 #[track_caller]
 fn assert_fails(output: Output, hint: &str) {
@@ -99,18 +98,8 @@ fn a_payment_or_a_hold_whose_result_is_never_printed_has_printed_its_key() {
 fn a_command_that_made_its_own_key_never_says_that_it_was_done_already() {
     let up = Up::with_accounts(1, 2);
     for (command, done) in [("pay 1 2 10", "paid 10 "), ("hold 1 10 --expires-in 1h", "held 10 ")] {
-        let leader = eventually("the shard has a leader", || {
-            up.get("/v1/shards").body["shards"][0]["leader"].as_str()?[1..].parse::<usize>().ok()
-        }) - 1;
-        // The leader logs the first attempt and steps down. The command's next attempt then finds its outcome.
-        let signal_followers = |signal| (0..NODES).filter(|&it| it != leader).for_each(|it| up.signal(it, signal));
-        signal_followers(Signal::STOP);
-        let said = thread::scope(|scope| {
-            let command = scope.spawn(|| up.says(&format!("{command} --timeout 60s --node {}", up.addr(leader))));
-            thread::sleep(Duration::from_millis(1500));
-            signal_followers(Signal::CONT);
-            command.join().unwrap()
-        });
+        let run = |leader| up.says(&format!("{command} --timeout 60s --node {}", up.addr(leader)));
+        let said = up.while_its_leader_is_alone(run);
         assert!(said.starts_with(done), "{said}");
     }
     assert_eq!(up.says("balance 1"), "90 PNY, 80 available\n");

@@ -125,6 +125,22 @@ impl Up {
         kill_process(Pid::from_raw(self.nodes[node]["pid"].as_i64().unwrap() as i32).unwrap(), signal).unwrap();
     }
 
+    /// Gives `call` the first shard's leader, and pauses the other nodes for a while. So the leader logs a write and
+    /// steps down, and the next attempt finds the outcome of the first.
+    pub fn while_its_leader_is_alone<T: Send>(&self, call: impl FnOnce(usize) -> T + Send) -> T {
+        let leader = eventually("the shard has a leader", || {
+            self.get("/v1/shards").body["shards"][0]["leader"].as_str()?[1..].parse::<usize>().ok()
+        }) - 1;
+        let signal_followers = |signal| (0..NODES).filter(|&it| it != leader).for_each(|it| self.signal(it, signal));
+        signal_followers(Signal::STOP);
+        thread::scope(|scope| {
+            let call = scope.spawn(|| call(leader));
+            thread::sleep(Duration::from_millis(1500));
+            signal_followers(Signal::CONT);
+            call.join().unwrap()
+        })
+    }
+
     pub fn request(&self, node: usize, method: &str, path: &str, key: Option<&str>, body: &str) -> Answer {
         let url = format!("{}{path}", self.url(node));
         let mut request = ureq::http::Request::builder().method(method).uri(url);

@@ -65,7 +65,7 @@ impl Gate {
                     ArchiveResult::Read(query, _) => ArchiveResult::Read(query, None),
                     ArchiveResult::Marks(group, _) => ArchiveResult::Marks(group, cut.map(|()| Vec::new())),
                     ArchiveResult::PartWritten(part, _) => ArchiveResult::PartWritten(part, cut),
-                    ArchiveResult::ManifestWritten(_) => ArchiveResult::ManifestWritten(cut),
+                    ArchiveResult::ManifestWritten(_) => ArchiveResult::ManifestWritten(cut.map(|()| true)),
                     ArchiveResult::BackupFound(_) => ArchiveResult::BackupFound(cut.map(|()| None)),
                     ArchiveResult::RevocationsWritten(had) => ArchiveResult::RevocationsWritten(cut.and(had)),
                     lost @ ArchiveResult::Lost(_) => lost,

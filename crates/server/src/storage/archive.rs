@@ -247,7 +247,12 @@ impl Store {
                 ArchiveResult::PartWritten(part, self.within(WRITE_TIMEOUT, write).await)
             }
             ArchiveTask::WriteManifest(manifest) => {
-                let write = async { self.archive(cluster)?.write_manifest(&manifest).await };
+                let write = async {
+                    match self.archive(cluster)?.write_manifest(&manifest).await {
+                        Err(archive::Error::NameTaken(_)) => Ok(false),
+                        written => written.map(|()| true),
+                    }
+                };
                 ArchiveResult::ManifestWritten(self.within(WRITE_TIMEOUT, write).await)
             }
             ArchiveTask::WriteRevocations(revoked) => {

@@ -147,13 +147,13 @@ impl World {
                 ArchiveResult::PartWritten(part, result)
             }
             ArchiveTask::WriteManifest(manifest) if self.backups.manifests.contains_key(&manifest.name) => {
-                ArchiveResult::ManifestWritten(Err("another backup has this name".into()))
+                ArchiveResult::ManifestWritten(result.map(|()| false))
             }
             ArchiveTask::WriteManifest(manifest) => {
                 if result.is_ok() || self.rng.random() {
                     self.backups.complete(*manifest);
                 }
-                ArchiveResult::ManifestWritten(result)
+                ArchiveResult::ManifestWritten(result.map(|()| true))
             }
             // The simulated nodes have no credentials, so there is no token to keep.
             ArchiveTask::WriteRevocations(_) => ArchiveResult::RevocationsWritten(result.map(|()| Default::default())),
