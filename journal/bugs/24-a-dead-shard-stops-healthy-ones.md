@@ -23,10 +23,15 @@ uncached payees or refunds is partly told to try again.
 
 **What is left.** On four small machines, two of them dead and the others three quarters busy, 10,000 callers still congest the survivors in an outage's first seconds: each must find out that each shard is lost.
 They used to do so all through it, by asking again every 3 s. With a rest of 9 s, the first seed's 657 late payments in 10 s became none in 30 s, and the longest took 0.46 s.
-The test is `a_node_that_calls_a_shard_lost_is_seldom_asked_again_and_the_shard_is_still_soon_found`, in `crates/routing/tests/calls/main.rs`. It costs a caller that can reach no other node of that shard up to 9 s at its return.
+The test is `a_node_that_calls_a_shard_lost_is_seldom_asked_again_and_the_shard_is_still_soon_found`, in `crates/routing/tests/calls/main.rs`.
 
-Two other seeds still had 148 and 1,722 payments of 59,578 wait over a second. A node now also says at once that a shard is lost, before its caller asks a second node. In the first 6 s those seeds then had 5 and 1,324, and the longest took 2.2 s.
-So `the_other_shards_serve_while_the_dead_ones_are_called_too`, which allows 2 s, does not hold under every seed either.
+That rest kept a caller that reached no other node of the shard waiting for up to 9 s after its return. The node now answers such a caller's question a second time, when the shard is back.
+The test is `a_crowd_that_reaches_only_the_last_node_soon_hears_that_the_shard_is_back`, in which 1,323 of 1,500 payments still waited after 3 s. A congested node puts that off, so there the 9 s remain.
+
+A node also says at once that a shard is lost, before its caller asks a second node. About half of the crowd's questions were then answered with a later route, one shard at a time. So a node that calls a shard lost now sends each caller
+the routes of its own shards with its first answer: see `a_crowd_that_asks_about_one_shard_in_an_outage_learns_the_new_leaders_of_others`. Neither answer is a new message, and the last release's library takes both.
+
+`the_other_shards_serve_while_the_dead_ones_are_called_too`, which allows 2 s, had failed under 3 seeds of 11. It now fails under 1 of 35, where one payment took 2.1 s, and under 25 of them none takes a second.
 `known_bug_24_saturated_survivors_answer_within_a_second_while_a_crowd_calls_the_dead_shards` asserts the promise, and may pass.
 
 Attempts that failed: resting a witness for all of its shards at once kept a healthy shard's callers from its new leader, for up to 9 s. Asking no outsider in the first round left 17 and 614 late, and asking the former leader at once 3 and 1,193.

@@ -30,4 +30,5 @@ one that wrote more slowly than the shard grew, and one whose every copy ended a
 A copy now fails once more has been added to the shard than there was to copy, which also bounds the changes that its leader keeps for it. A learner that needs a third copy is given up.
 Those repairs now end in 41 and 19 s. The tests are in `crates/sim/tests/catching_up.rs`, with one that a slow spare which does gain is kept.
 
-It costs a copy that goes at under about one and a half times the shard's growth, which would have ended at last. A spare that crawls under no load is still waited for, however long it takes.
+That broke a repair whose only spare was slow: one that had taken 53 s had not ended after 400, since every copy was outgrown alike. A node's next copy is now given eight times as long, while the changes that wait for it stay within the first bound.
+The test is `a_slow_spare_is_given_longer_when_there_is_no_other`. The first copy is still wasted: repairs of 35 to 162 s now take 92 to 286, and one of 212 s had not ended after 400. A spare that crawls under no load is still waited for, however long it takes.

@@ -57,7 +57,10 @@ Now all the copies to a node share [one window](../../docs/internals/storage.md#
 The same 3 MB take under 3.7 MB at any rate down to 50 KB/s, with one snapshot for each shard: 4 to 7 s at 500 KB/s, and 47 to 69 at 50. The test is `a_node_behind_a_narrow_link_catches_up_with_one_snapshot_of_each_shard`,
 in `crates/sim/tests/catching_up.rs`. No message is new: the sender learns what the link has carried from the answer to an empty slice, which the last release gives too. A copy's first slices are smaller, so it takes a few more round trips and writes.
 The first version let a small window hold the copy under the shard's growth, so a member that answered late never caught up under load: see `a_node_that_answers_late_catches_up_under_a_heavy_load`.
-This was not tried on real processes behind a narrow link. A handoff's parcels have no such window.
+A link's window was forgotten only when some route changed, so a copy over a link that had since narrowed began with the wide window of the last. It now goes after 10 s unused: see `a_link_that_has_narrowed_since_its_last_copy_is_not_filled_by_the_next`.
+
+No leak of the window was found. In 121 runs, eight copies over a narrow link met four random crashes, pauses, hung disks, cuts or delays, and every node was level within 5 s of the healing.
+On real processes beside `c61c1d0`, a wiped node of either release took four shards with 400,000 accounts from leaders of the other within 3 s. It was not tried on real processes behind a narrow link. A handoff's parcels have no such window.
 
 ## What it costs
 

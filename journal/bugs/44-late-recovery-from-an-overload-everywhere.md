@@ -13,4 +13,6 @@ All twelve seeds now recover in 2 or 3 s, and the longest wait is 11 to 18 s, wh
 **Cost.** For up to a minute after such an overload a payment's p99 is about 20 ms, where it would be 10. The rule was not measured on real machines. Callers must be rebuilt to gain it.
 
 **What was tried to break it.** Under one seed of six, the gateways left a node cool for a moment, and six saturated shards split at once: 22 shards, where `a_cluster_that_is_overloaded_everywhere_stops_splitting` allows 18.
-A saturated shard that is within one node's share now does not split once there are three shards for every two nodes. Nobody else has attacked it.
+A saturated shard that is within one node's share now does not split once there are three shards for every two nodes.
+
+A leader, and so some callers' gateway, was killed 11 s after the overload, under three seeds. No payment took over 0.64 s. Without the diversion the longest took 0.6, 1.9 and 4.9 s.

@@ -17,3 +17,6 @@ The test is `a_new_leader_at_once_pays_every_account_that_was_paid_in_the_outage
 The test is the script `failover/new-leader-knows-the-payees-of-the-old`. It costs a follower one look-up in the cache for each payment to another shard, and the cache's memory. We did not measure that.
 
 A node that has restarted, or has taken a snapshot since, knows only the payees that it has seen paid since then. It refuses the others while their shard has no node up, as promise 9 allows.
+
+The followers' cache was checked for wrong entries by reading, and none was found. It takes only committed entries, and only what their proposer had found of each account, whatever the payment's outcome. That comes from a replica that has the account,
+here and in `c61c1d0`. A finding is filed under the account that was asked about, also when a fee goes to the payee itself, and a hold's opening carries none.

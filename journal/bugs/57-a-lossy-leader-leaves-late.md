@@ -15,6 +15,7 @@ A slow node's election timeout is now doubled, which the test itself shows. It c
 
 - Raft gives a transfer of the lead 250 ms, which is less than a round trip on such links, and a handover took up to 1.7 s. A slow leader now tells its successor to campaign when that time is up, and steps down.
   The test is `a_slow_leader_hands_over_though_its_successor_cannot_confirm_in_time`. If the successor lacks entries after all, that costs an ordinary election.
+  In 60 runs a follower was paused, cut off, or given a hung or slow disk just as the leader was named slow. The longest wait was 0.89 s, and a paused successor cost 0.6 s where it had cost 0.34.
 - A peer published the worst of its last four figures, though the older ones were only vaguer. One that shows no loss is now left out. The test is `a_node_that_is_spared_publishes_its_surest_figure_and_one_that_is_not_its_worst`.
 
 **What is left.** Of 1,500 seeds one was late, where 37 would have been: it had lost its lead, and was named after 3.6 s. Runs of random losses have no bound.

@@ -58,7 +58,7 @@ had one. `LookUp::descend` is the only place that chooses files, so a filter for
 
 Eight planted bugs are aimed at this rule, and all are caught. The seeds catch four within the first 22, and the ledger's own tests catch three.
 The eighth answers a look-up from a search that began before it was asked, and **survived 6,000 seeds**. It needs a key to leave a node, be paid
-and forgotten elsewhere, and come back while that node still searches. `hard-cases/look-up-outlasts-its-key` stages that.
+and forgotten elsewhere, and come back while that node still searches. `many-seeds/look-up-outlasts-its-key` stages that.
 
 **An exhaustive model** (`crates/ledger/tests/rules/late_keys.rs`) was added by a reviewer. It runs the shard's own code through every order of payments,
 look-ups, archiving by a slow leader, forgetting, opening the payer, and splits, merges and aborts, and checks each state again after a snapshot.

@@ -1306,7 +1306,12 @@ That reader then moved the first steps of `a_majority_of_a_roster_that_has_since
 
 ## Expected failures that depend on a seed
 
-Nobody else has checked these yet. No ordinary test allows more than it did.
+No ordinary test allows more than it did, as a second reader confirms. That reader made two changes, which nobody else has checked:
+
+- `known_bug_24_*` had come to pass on any panic, even a broken invariant. It now passes only on late payments.
+- Nothing promises the order in `look-up-outlasts-its-key`, which had been rewritten three times. The script is unchanged, and is now in `many-seeds`. Under each of 20 seeds it must give that output, or the same with the other payment first.
+
+The first changes were these.
 
 - The expected failures of bugs 44 and 45, and the first one of bug 34, are ordinary tests with the same claims. Both tests of bug 34 now try ten callers, and the one that sees an overload end has a second case.
 - `known_bug_24_*`, `known_bug_37_saturated_machines_*` and `known_bug_57_*` show their bugs only under some seeds. Each still asserts its promise, and now may pass. The last tries fewer seeds, and its node must be gone within 10 s in any case.

@@ -98,6 +98,11 @@ impl Shard {
         postcard::to_stdvec(&Contents { batch, ending }).expect("a snapshot slice could not be encoded").into()
     }
 
+    /// The changes that wait in memory for this copy's next slices.
+    pub fn unsent_changes(&self, copy: CopyId) -> u64 {
+        self.copies.running.get(&copy).map_or(0, |copier| copier.changes() as u64)
+    }
+
     pub fn cancel_copy(&mut self, copy: CopyId) {
         self.copies.running.remove(&copy);
         self.copies.backups.remove(&copy);

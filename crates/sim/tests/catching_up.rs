@@ -87,6 +87,24 @@ fn a_node_behind_a_narrow_link_catches_up_with_one_snapshot_of_each_shard() {
     }
 }
 
+/// The first copy opened the link's window wide. The whole of the next would fit in it, and hold up all else for seconds.
+#[test]
+fn a_link_that_has_narrowed_since_its_last_copy_is_not_filled_by_the_next() {
+    let limits = Limits { tail_bytes: 512 << 10, ..Limits::default() };
+    let mut cluster = Cluster::new(Shape { limits, ..Shape::plain(3) }, &[]);
+    let [wide, narrow] = [100_000_000, 50_000].map(|bandwidth| {
+        let stop = cluster.world.inject(Fault::Stop(2)).unwrap();
+        (0..20).for_each(|_| cluster.pay_for_a_second(2_000));
+        let link = cluster.world.inject(Fault::Narrow { node: 2, bandwidth }).unwrap();
+        cluster.world.heal(stop).unwrap();
+        cluster.world.count_traffic();
+        (0..3).for_each(|_| cluster.pay_for_a_second(100));
+        cluster.world.heal(link).unwrap();
+        (0..2).filter_map(|node| Some(cluster.world.traffic(node)?.get("snapshot")?.bytes)).sum::<u64>()
+    });
+    assert!(wide > 1_000_000 && (1..400_000).contains(&narrow), "the copies sent {wide} and {narrow} bytes in 3 s");
+}
+
 /// Its answers come late once the copy has begun, as a busy node's do, which keeps the link's window small.
 #[test]
 fn a_node_that_answers_late_catches_up_under_a_heavy_load() {
@@ -111,7 +129,11 @@ fn a_node_that_answers_late_catches_up_under_a_heavy_load() {
 /// A follower dies, and the first spare's writes each take `delay`. Another spare is away until that one has been chosen.
 /// Gives the seconds until the dead node is replaced, and whether the slow spare then votes.
 fn repair(limits: Limits, delay: Duration) -> Option<(u32, bool)> {
-    let mut cluster = Cluster::new(Shape { limits, ..Shape::plain(5) }, &[]);
+    repair_among(5, limits, delay, 100)
+}
+
+fn repair_among(nodes: usize, limits: Limits, delay: Duration, seconds: u32) -> Option<(u32, bool)> {
+    let mut cluster = Cluster::new(Shape { limits, ..Shape::plain(nodes) }, &[]);
     let world = &mut cluster.world;
     let role = |node| world.replicas(node).first().map(|replica| replica.role);
     let [spare, lost] = [None, Some(Role::Follower)].map(|it| world.nodes().find(|node| role(*node) == it).unwrap());
@@ -119,7 +141,7 @@ fn repair(limits: Limits, delay: Duration) -> Option<(u32, bool)> {
     let mut pause = other.map(|node| world.inject(Fault::Pause { node, suspended: false }).unwrap());
     world.inject(Fault::SlowDisk { node: spare, delay }).unwrap();
     world.inject(Fault::Crash { node: lost, loses_power: true, damage: None }).unwrap();
-    (1..=100).find_map(|second| {
+    (1..=seconds).find_map(|second| {
         cluster.pay_for_a_second(400);
         let roster = cluster.leaders().pop()?.roster;
         pause.take_if(|_| !roster.learners.is_empty()).into_iter().for_each(|it| cluster.world.heal(it).unwrap());
@@ -144,5 +166,12 @@ fn a_spare_whose_every_copy_comes_too_late_for_the_log_gives_way_to_another() {
 #[test]
 fn a_slow_spare_that_gains_on_the_shard_is_kept() {
     let repaired = repair(Limits { slice_records: 16, ..Limits::default() }, 200 * MS);
+    assert!(matches!(repaired, Some((_, true))), "{repaired:?}");
+}
+
+/// Its first copy is outgrown, though it gains on the shard.
+#[test]
+fn a_slow_spare_is_given_longer_when_there_is_no_other() {
+    let repaired = repair_among(4, Limits { slice_records: 16, ..Limits::default() }, 600 * MS, 200);
     assert!(matches!(repaired, Some((_, true))), "{repaired:?}");
 }

@@ -335,6 +335,34 @@ fn receipts_go_around_a_node_that_stops_forwarding() {
     cluster.world.finish(Vec::new()).unwrap();
 }
 
+/// At first each shard pays only the next, so some of the stopped node's neighbours have had nothing for it to forward.
+#[test]
+fn a_node_that_stops_forwarding_is_known_even_to_neighbours_that_seldom_need_it() {
+    let mut cluster = Cluster::new(32);
+    cluster.reshard(5);
+    let slowest_of = |cluster: &mut Cluster, round: usize| {
+        let (accounts, first) = (cluster.accounts.clone(), cluster.world.calls().len());
+        for (place, &from) in accounts.iter().enumerate() {
+            cluster.pay_and(Wait::Settled, from, accounts[(place + 2 * round) % accounts.len()], 1);
+        }
+        while cluster.world.open_calls() > 0 {
+            cluster.world.run_for(MS).unwrap();
+        }
+        cluster.world.calls()[first..].iter().map(|call| call.settled.unwrap() - call.start).max().unwrap()
+    };
+    for node in 0..2 {
+        cluster.world.inject(Fault::Pause { node, suspended: false }).unwrap();
+        let since = cluster.world.now();
+        while cluster.world.now() < since + 1_500 * MS {
+            slowest_of(&mut cluster, 1);
+        }
+        let slowest = Vec::from_iter((2..32).map(|round| slowest_of(&mut cluster, round)));
+        assert!(slowest.iter().all(|&took| took < 100 * MS), "with node {node} stopped: {slowest:?}");
+        cluster.run([]);
+        cluster.world.run_for(1_000 * MS).unwrap();
+    }
+}
+
 /// Large deliveries go direct. The small ones behind them cross the overlay and are answered, so the leader is never silent.
 #[test]
 fn a_backlog_of_receipts_goes_around_a_cut_link_that_the_overlay_hides() {

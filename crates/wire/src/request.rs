@@ -105,6 +105,7 @@ pub enum Op {
     /// Refused from clients.
     Peer(PeerOp),
     /// `Redirect` to a later route than the `known` one, or `StillLeads`. The node holds it until it can tell which.
+    /// While a shard is lost, `Routes` may come first, and a `Retry` may be followed by one of those when it is back.
     WhoLeads { key: Key, known: RouteVersion },
     /// `Pay`, for a transfer that has terms. [`Op::payment`] treats the two alike.
     PayWith(Box<Instruction>),

@@ -5,14 +5,18 @@
 //!
 //! Every caller of a shard that has lost its majority asks several times a second, and that could crowd out the other shards
 //! of a node that survives. So a node that is asked by a crowd says when a shard seems lost, and is then left alone for a while.
-//! It says so at once, unless it has heard from the leader in the time for which it would have held the question.
+//! It says so at once, unless it has heard from the leader in the time for which it would have held the question. A caller may
+//! reach no other node, so its question is answered a second time if the shard comes back meanwhile.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use ledger::Key;
 use wire::{Answer, Op, PeerMessage, Request, RouteVersion, Unavailable};
 
-use crate::{Node, context::HOLD_TIMEOUT, env::output::Caller};
+use crate::{ClientId, Node, context::HOLD_TIMEOUT, env::output::Caller};
 
 /// A shard seems lost once questions about it have found no evidence for this long, which is longer than an election takes.
 const LOST_AFTER: Duration = Duration::from_millis(500);
@@ -20,12 +24,22 @@ const LOST_AFTER: Duration = Duration::from_millis(500);
 const CROWD: f32 = 200.0;
 /// They are forgotten when nobody has asked for this long.
 const FORGET_AFTER: Duration = Duration::from_secs(1);
+/// A caller that has been told of a loss asks again within this time.
+const TOLD_FOR: Duration = Duration::from_secs(10);
+/// So many callers hear of a shard's return in one tick, which leaves its new leader time for their calls.
+const RETOLD_PER_TICK: usize = 32;
+/// The most routes that a caller is sent unasked.
+const MAX_BRIEFED_ROUTES: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Inquiries {
     held: Vec<Inquiry>,
     /// For the route to each shard, by its lowest key.
     fruitless: BTreeMap<(Key, RouteVersion), Fruitless>,
+    /// The callers that have been told that each route's shard is lost, and when. The oldest is first.
+    told: BTreeMap<(Key, RouteVersion), VecDeque<(Caller, Duration)>>,
+    /// The callers that have been sent this node's routes, since every question last found evidence.
+    briefed: BTreeSet<ClientId>,
 }
 
 /// The questions that have found no evidence, since the last that did.
@@ -54,7 +68,7 @@ impl Node {
     pub(crate) fn take_inquiry(&mut self, caller: Caller, key: Key, known: RouteVersion) {
         let now = self.cx.env.now;
         if let Some(answer) = self.answer_from_evidence(key, known, now) {
-            return self.cx.env.output.answer(caller, answer);
+            return self.answer_inquiry(caller, answer);
         }
         if self.inquiries.held.len() >= self.cx.env.config.limits.open_requests {
             let answer = self.answer_from_evidence(key, known, now.saturating_sub(HOLD_TIMEOUT));
@@ -80,6 +94,9 @@ impl Node {
     pub(crate) fn answer_inquiries(&mut self) {
         let now = self.cx.env.now;
         self.inquiries.fruitless.retain(|_, fruitless| now < fruitless.last + FORGET_AFTER);
+        if self.inquiries.fruitless.is_empty() {
+            self.inquiries.briefed.clear();
+        }
         for inquiry in std::mem::take(&mut self.inquiries.held) {
             let answer = match self.answer_from_evidence(inquiry.key, inquiry.known, inquiry.arrival) {
                 Some(answer) => {
@@ -92,8 +109,49 @@ impl Node {
                     continue;
                 }
             };
-            self.cx.env.output.answer(inquiry.caller, answer);
+            if answer == Answer::Retry(Unavailable::Unreachable)
+                && let Some(route) = self.route_to(inquiry.key)
+            {
+                let told = self.inquiries.told.entry(route).or_default();
+                told.push_back((inquiry.caller.clone(), now));
+                told.drain(..told.len().saturating_sub(self.cx.env.config.limits.open_requests));
+            }
+            self.answer_inquiry(inquiry.caller, answer);
         }
+    }
+
+    /// Tells of each lost shard's return. The callers that would be the last to ask again come first.
+    pub(crate) fn retell_inquirers(&mut self) {
+        let (now, mut told) = (self.cx.env.now, std::mem::take(&mut self.inquiries.told));
+        let mut room = if self.cx.delay.is_congested() { 0 } else { RETOLD_PER_TICK };
+        told.retain(|&(key, known), callers| {
+            while callers.pop_front_if(|(_, at)| now >= *at + TOLD_FOR).is_some() {}
+            while room > 0
+                && let Some(answer) = callers.back().and_then(|&(_, at)| self.answer_from_evidence(key, known, at))
+                && let Some((caller, _)) = callers.pop_back()
+            {
+                self.cx.env.output.answer(caller, answer);
+                room -= 1;
+            }
+            !callers.is_empty()
+        });
+        self.inquiries.told = told;
+    }
+
+    /// The failure that took one shard has most likely moved the leads of this node's others. Each of a crowd would ask
+    /// about them one by one, so it is told of them all with its first answer.
+    fn answer_inquiry(&mut self, caller: Caller, answer: Answer) {
+        let Inquiries { fruitless, briefed, .. } = &mut self.inquiries;
+        if let Caller::Client(client, ..) = caller
+            && fruitless.values().any(|it| it.seems_lost(self.cx.env.now))
+            && briefed.len() < self.cx.env.config.limits.open_requests
+            && briefed.insert(client)
+        {
+            let keys = self.replicas.values().filter_map(|it| Some(it.group.shard.marker()?.prefix.first()));
+            let routes = keys.filter_map(|key| self.cx.hints.routes().get(key)).take(MAX_BRIEFED_ROUTES);
+            self.cx.env.output.answer(caller.clone(), Answer::Routes(routes.cloned().collect()));
+        }
+        self.cx.env.output.answer(caller, answer);
     }
 
     fn route_to(&self, key: Key) -> Option<(Key, RouteVersion)> {

@@ -28,7 +28,7 @@ const QUICK_ROUNDS: usize = 8;
 const REPEAT_AFTER: Duration = Duration::from_secs(1);
 
 /// A node that has said that a shard is lost is not asked about it again for this long. Ten thousand callers then
-/// leave it most of its time. The shard's other nodes are asked as before, so its return is noticed no later for that.
+/// leave it most of its time. The shard's other nodes are asked as before, and this one tells of its return unasked.
 const WITNESS_REST: Duration = Duration::from_secs(9);
 
 /// A doubt that no call has needed for this long is dropped.

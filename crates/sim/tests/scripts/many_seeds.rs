@@ -150,3 +150,22 @@ fn assert_served_despite(damage: &str) {
         "a damaged parcel closed the range for over 2 seconds"
     );
 }
+
+/// Two late keys race to a new leader, and either may be paid first. Every other line must be as written.
+#[test]
+fn a_look_up_that_outlasts_its_key_gives_the_first_outcome() {
+    let fare_first = include_str!("../../scripts/many-seeds/look-up-outlasts-its-key");
+    let toll_first =
+        fare_first.replace("entry 82 of the payer, leaving 113", "entry 83 of the payer, leaving 110").replace(
+            "toll: committed as entry 83 of the payer, leaving 110",
+            "toll: committed as entry 82 of the payer, leaving 117",
+        );
+    (0..20).into_par_iter().for_each(|seed| {
+        let output = goldenscript::generate(&mut Runner::new(seed), fare_first).unwrap();
+        // Their answers may be told in either order too.
+        let mut lines = Vec::from_iter(output.split_inclusive('\n'));
+        let first = lines.iter().position(|line| line.contains(": committed as")).unwrap();
+        lines[first..first + 2].sort();
+        assert!([fare_first, &toll_first].contains(&&*lines.concat()), "with seed {seed}: {output}");
+    });
+}

@@ -46,6 +46,8 @@ pub(crate) struct Overlay {
     detours: Paths,
     links: BTreeMap<Addr, Link>,
     round: Duration,
+    /// Whether it has sent or forwarded more than probes since the last review.
+    has_carried: bool,
     /// The id of the latest call. Ids rise, so a request with no higher id is a retry.
     latest_call: u64,
     /// The ids of the calls that this node has begun in this turn as a client's gateway or for a refund, in order.
@@ -69,11 +71,14 @@ impl Overlay {
         let is_slow = |node: &&Addr| peers.report(node).is_some_and(|report| report.condition.is_slow());
         self.avoided = self.graph.neighbours(own).filter(is_slow).cloned().collect();
         self.detours = self.graph.paths(own, &self.avoided);
+        let is_in_use = std::mem::take(&mut self.has_carried);
         self.links.retain(|node, link| !link.is_idle(env.now) && hints.nodes().contains(node));
         self.unanswered_since.retain(|node, _| hints.nodes().contains(node));
         // A new shard's first payments all check their payees, so its connections are opened while it is being copied.
-        let unheard = self.graph.neighbours(own).filter(|node| holds_replicas && peers.report(node).is_none());
-        for neighbour in Vec::from_iter(unheard.cloned()) {
+        let is_unheard = |node: &Addr| holds_replicas && peers.report(node).is_none();
+        // A neighbour that seldom lies on a path would otherwise be found to have stopped only by losing an envelope.
+        let to_probe = self.graph.neighbours(own).filter(|node| is_in_use || is_unheard(node));
+        for neighbour in Vec::from_iter(to_probe.cloned()) {
             self.forwards(&neighbour, env);
         }
     }
@@ -158,6 +163,7 @@ impl Overlay {
 
     fn enqueue(&mut self, mut envelope: Envelope, env: &Env) {
         let hop = self.choose_hop(&mut envelope, env).unwrap_or_else(|| envelope.to.clone());
+        self.has_carried |= envelope.payload != Payload::Probe;
         let link = self.links.entry(hop).or_default();
         link.is_urgent |= matches!(
             envelope.payload,

@@ -30,6 +30,8 @@ const LINK_POLL_TICKS: u32 = 10;
 /// However small its link's window, a slice covers about twice what has been added to the shard since the last. A busy
 /// member keeps that window small too.
 const MIN_RECORDS_PER_INFLOW: u64 = 4;
+/// A node whose copy was outgrown is given this many times as long for its next.
+const PATIENCE_GROWTH: u64 = 8;
 
 fn resend_time(env: &Env) -> Duration {
     env.now + env.config.limits.abort_after / ATTEMPTS
@@ -64,8 +66,11 @@ pub(crate) struct Sending {
     marker: u64,
     /// The group's inflow when the last slice was taken.
     inflow: u64,
-    /// The group's inflow at which the shard has outgrown this copy.
+    /// The group's inflow when the member made room for this copy, and [`max_inflow`] at that time.
+    first_inflow: u64,
     max_inflow: u64,
+    /// How many times that inflow it may take.
+    patience: u64,
 }
 
 impl Replica {
@@ -89,6 +94,12 @@ impl Replica {
             {
                 leader.copy_failed(sending.to.replica, group);
             }
+            // There may be no faster member, and any copy that gains on the shard must end at last.
+            if sending.is_outgrown(group) {
+                self.copy_patience.insert(sending.to.addr.clone(), sending.patience.saturating_mul(PATIENCE_GROWTH));
+            } else if sending.index.is_some() {
+                self.copy_patience.clear();
+            }
             sending.end(group);
         }
         lagging.retain(|member| {
@@ -97,12 +108,15 @@ impl Replica {
         if let Some(leader) = &mut self.leader {
             lagging.iter().for_each(|member| leader.copy_began(member.replica, group));
         }
-        self.sending.extend(lagging.into_iter().map(|member| Sending::new(member, group, env)));
+        for member in lagging {
+            let patience = self.copy_patience.get(&member.addr).copied().unwrap_or(1);
+            self.sending.push(Sending::new(member, patience, group, env));
+        }
     }
 }
 
 impl Sending {
-    fn new(to: Member, group: &mut Group, env: &mut Env) -> Sending {
+    fn new(to: Member, patience: u64, group: &mut Group, env: &mut Env) -> Sending {
         Sending {
             to,
             term: group.consensus.term(),
@@ -118,7 +132,9 @@ impl Sending {
             is_lost: false,
             marker: 0,
             inflow: group.inflow(),
+            first_inflow: group.inflow(),
             max_inflow: u64::MAX,
+            patience,
         }
     }
 
@@ -126,7 +142,7 @@ impl Sending {
         let (env, has_begun) = (&mut cx.env, self.has_begun());
         let link = cx.links.to(&self.to.addr, env.now);
         if !has_begun {
-            self.max_inflow = group.inflow() + max_inflow(group, env);
+            (self.first_inflow, self.max_inflow) = (group.inflow(), max_inflow(group, env));
         }
         if env.now >= self.resend_at {
             if link.has_room(has_begun) && link.has_carried(self.marker) {
@@ -213,8 +229,14 @@ impl Sending {
 
     /// Whether to abandon this copy and start another. While a copy gets nowhere, its unsent changes pile up in memory.
     fn has_failed(&self, group: &Group, env: &Env) -> bool {
-        let is_outgrown = self.index.is_none() && group.inflow() > self.max_inflow;
-        self.is_lost || is_outgrown || env.now - self.heard_at > env.config.limits.abort_after
+        self.is_lost || self.is_outgrown(group) || env.now - self.heard_at > env.config.limits.abort_after
+    }
+
+    /// However patient it is, it keeps no more changes than a first copy could.
+    fn is_outgrown(&self, group: &Group) -> bool {
+        self.index.is_none()
+            && (group.inflow() > self.max_inflow.saturating_mul(self.patience).saturating_add(self.first_inflow)
+                || group.shard.unsent_changes(self.copy) > self.max_inflow)
     }
 
     pub(super) fn end(self, group: &mut Group) {
