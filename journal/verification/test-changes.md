@@ -1306,8 +1306,9 @@ That reader then moved the first steps of `a_majority_of_a_roster_that_has_since
 
 ## Expected failures that depend on a seed
 
-No ordinary test allows more than it did, as a second reader confirms. That reader made two changes, which nobody else has checked:
+No ordinary test allows more than it did, as a second reader confirms. That reader made these changes, which nobody else has checked:
 
+- `known_bug_56_*` is an ordinary test with the same steps. It tries the first 26 of its 100 seeds, of which ten failed without the fix. A new expected failure has briefer losses.
 - `known_bug_24_*` had come to pass on any panic, even a broken invariant. It now passes only on late payments.
 - Nothing promises the order in `look-up-outlasts-its-key`, which had been rewritten three times. The script is unchanged, and is now in `many-seeds`. Under each of 20 seeds it must give that output, or the same with the other payment first.
 

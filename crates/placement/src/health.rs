@@ -52,6 +52,8 @@ pub struct HealthMonitor {
     probing_since: Option<Duration>,
     /// When it last lost a packet that it had sent.
     last_loss: Option<Duration>,
+    /// What its median peer has lately admitted to losing, in percent, while this node had long been probing too.
+    shared_losses: VecDeque<(Duration, u8)>,
     /// The last [`HEALTH_SAMPLES`], oldest first.
     recent: VecDeque<Figures>,
     /// What it tells its peers.
@@ -121,7 +123,9 @@ impl HealthMonitor {
         let fresh = peers.reports().into_iter().filter(|report| report.heard >= previous);
         let fresh: Vec<Health> = fresh.map(|report| report.health).collect();
         let stalls = self.stands_out(|it| Some(it.stalled), MIN_STALLED, fresh.iter().map(|it| it.stalled_percent));
-        let loses = self.stands_out(|it| Some(it.loss?.low), MIN_LOSS, fresh.iter().map(|it| it.loss_percent));
+        let shared = self.recall_shared_loss(&fresh, now);
+        let peers_losses = fresh.iter().map(|it| Some(it.loss_percent?.max(shared)));
+        let loses = self.stands_out(|it| Some(it.loss?.low), MIN_LOSS, peers_losses);
         if stalls || loses && !self.has_loss_ended(now) {
             let spell = self.spell.get_or_insert_default();
             spell.add_verdict(now);
@@ -172,6 +176,17 @@ impl HealthMonitor {
     /// its peers have told of their losses is older still.
     fn has_loss_ended(&self, now: Duration) -> bool {
         self.last_loss.is_some_and(|at| (ONSET_WINDOW..2 * LOSS_WINDOW).contains(&(now - at)))
+    }
+
+    /// The worst loss that its peers have lately shared. If that comes back, their figures from the clean spell come late.
+    /// Their first figures are left out, since those are vague enough to excuse a node that is alone in its trouble.
+    fn recall_shared_loss(&mut self, peers: &[Health], now: Duration) -> u8 {
+        if self.probing_since.is_some_and(|since| now - since >= 2 * LOSS_WINDOW) {
+            let typical = lower_median(peers.iter().filter_map(|it| Some(it.loss_percent?.into())));
+            self.shared_losses.extend(typical.map(|percent| (now, percent as u8)));
+        }
+        self.shared_losses.retain(|(at, _)| now - *at < 4 * LOSS_WINDOW);
+        self.shared_losses.iter().map(|&(_, percent)| percent).max().unwrap_or(0)
     }
 
     /// None unless it is probing and two links have carried enough packets. The loss on one could be the other end's fault.

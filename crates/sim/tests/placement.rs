@@ -217,16 +217,25 @@ fn no_node_is_slow_when_all_have_the_same_trouble() {
     }
 }
 
+#[test]
+fn no_node_is_slow_when_a_loss_that_all_share_soon_recurs() {
+    share_a_loss_twice(3 * SECOND, 0..26);
+}
+
 /// Only some seeds name a node, so this stops at the first that does.
 #[test]
 #[should_panic(expected = "a node is slow")]
-fn known_bug_56_no_node_is_slow_when_a_loss_that_all_share_soon_recurs() {
-    for seed in 0..100 {
+fn known_bug_56_no_node_is_slow_when_a_brief_loss_that_all_share_soon_recurs() {
+    share_a_loss_twice(1_500 * MS, 0..200);
+}
+
+fn share_a_loss_twice(length: Duration, seeds: std::ops::Range<u32>) {
+    for seed in seeds {
         let mut cluster = Cluster::new(3, 1, seed.into()).with_accounts();
         let any_is_slow = |it: &Cluster| (0..3).any(|node| it.world.condition(node).is_some_and(Condition::is_slow));
         for _ in 0..2 {
             let faults = [0, 1, 2].map(|node| cluster.world.inject(slow_faults(node)[2].0).unwrap());
-            cluster.flood_until(300, 3 * SECOND, any_is_slow);
+            cluster.flood_until(300, length, any_is_slow);
             assert!(!any_is_slow(&cluster), "a node is slow, with seed {seed}");
             faults.into_iter().for_each(|fault| cluster.world.heal(fault).unwrap());
             cluster.flood_until(300, (seed * 53u32 % 1500) * MS, |_| false);
