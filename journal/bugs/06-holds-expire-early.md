@@ -65,3 +65,16 @@ The hold outlasts that date, so no capture is lost. Before the upgrade to format
 
 **Polls and timers were tried** in 300 random stories on 3 to 9 nodes, with a minority of clocks that stepped, stood still or were wrong from a restart, many with the shard cut off. No hold was short, or closed before its date.
 The 29 that were long had all been opened while the shard was cut off from the rest, which is what is left of bugs 54 and 55.
+
+**What was tried to break them.** A second reader played 300 stories on 3 to 9 nodes, most with every spare node dead, through splits, merges, restarts, pauses, hung disks, stalled and repeated packets, and one clock that was wrong
+or ran at half to ten times its rate. It timed failovers in 144 settings against format 2, and ran 300 simulated nodes, and 80 real ones with TLS. A rolling upgrade from `c61c1d0` under holds kept every promise that it tried.
+Timers came whole through handoffs, and through a backup, which now has a test. These holes were found. Each test is in `hold_clocks.rs`, and failed before its fix.
+
+| hole | fix | test |
+| --- | --- | --- |
+| A leader whose monotonic clock ran fast closed holds up to 3 s early. The median could be an old reading, which that clock had carried ahead. Format 2 had this too. | That reading bounds the earliest time, as recent ones do. | `a_monotonic_clock_that_runs_fast_...` |
+| A leader that trusted no time did so too, since its timers went by the median. | They go by the earliest clock that agrees with it. | `nor_does_it_at_a_leader_that_trusts_no_time` |
+| While polls failed, the old leader and the new one each waited for one, so that a failover took up to 1.3 s. | In a doubt that lasts, followers poll beforehand. A hold waits a quarter of a second at most. | `polls_that_fail_make_no_failover_...`, `a_hold_waits_only_briefly_...` |
+| A poll opened a link to every node at once. Among 80 real nodes that may keep 70 links, 30 holds a second displaced Raft's: leaders changed 27 times in 15 s, and payments took up to 2 s. | A poll asks 32 at a time, stops once it is decided, and takes a quarter of the links at most. No leader then changed, and payments took up to 72 ms. | `a_poll_asks_a_few_dozen_...`, `a_node_with_few_links_...` |
+
+With enough links, those 30 holds a second added a sixth to the CPU of the 80 nodes, and took 49 ms at the median. After the fixes no hold of the stories was short, or closed before its date.

@@ -5,11 +5,11 @@
 **The cause.** The trusted time was kept only in memory, so after a power cut every node believed the clocks.
 
 **The fix.** Every node logs its trusted time every second if it writes anyway, and every 10 if it is idle, as `Record::Time`. If the clocks are behind that after a start, they are provably wrong, and nothing says for how long the
-power was off. The node then refuses no key for its date, dates entries by the logged time, reports `clock_wrong`, and does not trust the clocks until they have held still for ten minutes.
+power was off. The node then takes keys that are [up to a day ahead](71-future-keys-are-paid-after-a-restart.md) of its log, dates entries by the logged time, reports `clock_wrong`, and does not trust the clocks until they have held still for ten minutes.
 
 **The tests** are the scripts `clocks/power-cut-during-a-step-back` and `clocks/long-power-cut-with-clocks-reset`. The second shows why the logged time cannot serve as a bound on keys: it is behind by the whole outage.
 
-**What it cost.** The record needs format 3, and an idle node now syncs once in 10 seconds. While the clocks are behind the log, a key from the future is not refused.
+**What it cost.** The record needs format 3, and an idle node now syncs once in 10 seconds. While the clocks are behind the log, a key that is under a day early is not refused.
 
 **A failed attempt.** At first every node logged the time, whatever its disk did. Writes then piled up behind a hung disk, which `disks/hung-leader` caught.
 Busy nodes also made a write for the record alone, and idle ones did so every 5 seconds. Those writes changed the simulator's random draws, and one case of `a_slow_leader_soon_leads_nothing_and_latency_returns_to_normal`
@@ -19,6 +19,7 @@ because a node judged itself slower than its peers just as their equal losses en
 **What is left, and why no fix is possible.** Clocks that come back a minute behind after a cut of two minutes show the nodes exactly what right clocks show after a cut of one. In that second case
 a key that is a minute ahead must be refused, so in the first a right one is. Likewise a step back that lasts ten minutes cannot be told from the correction of clocks that were ahead.
 A timer, which saves a hold in the same case, does not help: the answer is due at once, and depends on nothing but the date. Nor does a poll, since every clock agrees. The refusal is not final, and the key is paid when its date comes.
+Right keys are also refused if the clocks are behind the log after an outage of over a day, which is the price of bug 71's bound.
 The test is `known_bug_33_...` in `crates/sim/tests/hold_clocks.rs`.
 
 **What was tried to break it.** A second reader found two holes. Both tests are in `hold_clocks.rs`, and failed before their fixes.

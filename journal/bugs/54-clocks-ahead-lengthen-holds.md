@@ -17,4 +17,7 @@ It counts only if it was asked after the last step of any clock. An earlier fix,
 
 **What is left.** If the clocks that answer hold no majority that agrees, entries are dated by the latest. Of two clocks that are an hour apart, with the third node down, either may be the right one. To wait would stop a shard that has its majority,
 and the earlier clock would date entries before they were sent whenever it is the wrong one. A hold must not close before the date that it was answered with, so it is long. Before format 3 there are no polls.
-The tests are the two `known_bug_54_...`.
+The tests are `known_bug_54_...`.
+
+A second reader found one more case, in format 2 as well. A leader whose monotonic clock runs several times too fast dates entries ahead, as one does that has just restarted. The times that it has kept or logged run on by that clock,
+and no poll overrules those, since they may be the only right ones. Holds were long by up to two minutes in 15 of 300 stories that had clocks of ten times the rate, and in none with twice the rate.

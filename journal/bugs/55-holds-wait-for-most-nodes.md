@@ -18,3 +18,6 @@ No monotonic clock ran meanwhile, and the hold's key is as old in both. In the s
 For the same reason a hold with a timer does not count an outage. In format 2 nothing is logged or timed, and no hold expires. The test is `known_bug_55_...`.
 
 **What an operator can do.** Start the other nodes, or remove them, which needs the first shard's majority. Captures and releases work meanwhile.
+
+**What was tried to break it.** The stories of [bug 6](06-holds-expire-early.md#polls-and-timers) found one early expiry, which is fixed. Two limits of the rule are left, and neither shortens a lifetime.
+A timer is slow if its leader's monotonic clock is. And if the clocks that are left are ahead, a hold closes before its `expires_at` by as much as its key was early. To the nodes that is just like a right key and right clocks. It has its own `known_bug_55_...`.

@@ -10,5 +10,10 @@ The other four nodes still trusted the right time, and refused such keys. Each p
 **The fix**, of the first part. If the node's peers trust a time that is not behind its log, that bounds keys at once. It cost nothing. The test is `but_a_time_that_the_peers_have_kept_...`, in `crates/node/src/cluster/clock.rs`.
 On `1b2a7902` the scene had none of 120 paid after a restart.
 
-**What is left, and why.** If every node has restarted with its clock behind, a key that is a day ahead looks just like a right key after an outage of a day, and to refuse every right key stops the ledger.
-Some bound far beyond any outage is all that could be had. The test is `known_bug_71_...` in `crates/sim/tests/hold_clocks.rs`.
+**What was tried to break it.** With that fix the scene's first part held, and after the power cut 120 of 120 keys were still paid.
+
+**The second fix** is a bound. A node whose clocks are behind its log takes keys as if it had been off for a day at most. The whole scene now holds. The test is `an_early_key_is_refused_...` in `crates/sim/tests/hold_clocks.rs`.
+It costs this: if the clocks are behind the log after an outage of over a day, right keys are refused until the clocks are set, as they were in `c61c1d0`. That refusal is not final.
+
+**What is left, and why.** A key that is under a day ahead is still paid. If every node has restarted with its clock behind its log, a key that is an hour ahead looks just like a right key after an outage of an hour:
+the logs, the clocks and the request are the same in both. One must be refused and the other paid, so any bound only trades this bug for bug 33. The test is `known_bug_71_...`.

@@ -1228,7 +1228,11 @@ The old line was wrong. Of 20 seeds it failed under 8 on `c61c1d0`, and under 7 
 it does not ask whether the survivors have restarted. It comes only after the faults, and does nothing to a hold that expires early.
 
 **The removal has since been taken out again**, now that such holds have timers. With that change, three expected failures in `hold_clocks.rs`, two of bug 54 and one of bug 55, became ordinary tests with the same bodies.
-The two of bug 6 assert a hold's date and not its life, so they still fail, under new names. One has a new message. Nobody else has checked this yet.
+The two of bug 6 assert a hold's date and not its life, so they still fail, under new names. One has a new message.
+
+**A second reader found these as strict**, and the end of a run stricter. The planted bugs that moved plant the same faults. Two changes came after that, which nobody else has checked.
+The expected failure of bug 71 is an ordinary test with the same claim, and a new one has a key that is an hour early. The unit test `but_a_time_that_the_peers_have_kept_...` asks of a key that is an hour early what it asked of one that is a year early,
+which it now requires to be refused in both cases.
 
 ## The fuzzer follows the fixes of bugs 8 and 17
 

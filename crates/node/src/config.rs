@@ -69,6 +69,8 @@ pub struct Limits {
     /// The same on all of a node's replicas together, at which the shards that it leads refuse new transfers, unless they
     /// hold less than an even part of it. See [`max_unarchived`].
     pub max_unarchived: u64,
+    /// The most nodes that one poll of the clocks asks. If they are no majority, every hold gets a timer.
+    pub max_polled: usize,
     /// Rows in one file of the archive, roughly.
     pub file_rows: u64,
     /// Accounts beyond which replicas are not consolidated on a node. A slow machine of 2 cores hands over half of these
@@ -110,6 +112,7 @@ impl Default for Limits {
             remembered_records: 4_000_000,
             unarchived_records: 8_000_000,
             max_unarchived: u64::MAX,
+            max_polled: usize::MAX,
             file_rows: 1 << 18,
             consolidated_accounts: 24_000_000,
             max_accounts: u64::MAX,

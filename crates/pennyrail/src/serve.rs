@@ -126,6 +126,7 @@ impl Args {
         config.memory_bytes = self.memory.map_or(config.memory_bytes, |size| size.0);
         config.limits.max_accounts = node::max_accounts(config.memory_bytes);
         config.limits.max_unarchived = node::max_unarchived(config.memory_bytes);
+        config.limits.max_polled = server::max_polled();
         config.limits.capacity = self.capacity;
         config.limits.retry_window = self.retry_window.unwrap_or(config.limits.retry_window);
         config.limits.unarchived_records = self.archive_budget;

@@ -1,8 +1,13 @@
 //! Restoring cuts that catch a handoff half way.
 
+use std::time::Duration;
+
 use ledger::*;
 
-use crate::support::*;
+use crate::{
+    holds::{key, timed_hold},
+    support::*,
+};
 
 /// Backs the shards up at cut 1, and restores them.
 fn restore<const N: usize>(shards: [&mut Shard; N]) -> Result<Restored, Invalid> {
@@ -58,4 +63,16 @@ fn audits_add_nothing_to_a_copy() {
     shard.run(Command::Cut(BACKUP_CUT_STRIDE + 1)).unwrap();
     let endings = Vec::from_iter(shard.take_backup_slices(copy).into_iter().filter_map(|slice| slice.ends));
     assert!(matches!(&endings[..], [cut] if cut.numbers.contains(&BACKUP_CUT_STRIDE)), "{endings:?}");
+}
+
+#[test]
+fn a_hold_is_restored_with_its_timer() {
+    let rider = under("", 0);
+    let mut shard = funded(&[rider]);
+    timed_hold(&mut shard, 1, rider, 10);
+    shard.run(Command::TimeHolds(vec![(rider, key(1), Timing::Aged(Duration::from_secs(7)))])).unwrap();
+    let restored = restore([&mut shard]).unwrap().into_shards().remove(0);
+    let [before, after] = [&shard, &restored].map(|shard| Vec::from_iter(shard.timed_holds(None)));
+    assert_eq!((&after, after[0].age.as_secs()), (&before, 7));
+    assert_eq!(restored.with_expired_holds(after[0].expires).count(), 0);
 }

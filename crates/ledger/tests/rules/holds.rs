@@ -4,7 +4,7 @@ use ledger::*;
 
 use crate::support::*;
 
-fn key(id: u64) -> TransferId {
+pub fn key(id: u64) -> TransferId {
     TransferId::new(Timestamp(NOW.0 + id), 0)
 }
 
@@ -165,7 +165,7 @@ fn holds_move_with_their_accounts_at_any_moment_of_a_handoff_and_expire_only_the
 }
 
 /// For a minute.
-fn timed_hold(shard: &mut Shard, id: u64, account: AccountId, amount: u64) {
+pub fn timed_hold(shard: &mut Shard, id: u64, account: AccountId, amount: u64) {
     let instruction = Box::new(opening(id, account, amount, 60));
     shard.run(Command::OpenTimedHold { instruction, absence: Absence::default() }).unwrap();
 }

@@ -12,7 +12,7 @@
 //! the trusted time from its peers, and its log says what time it was at least.
 //!
 //! Packets that come unasked cannot tell a clock that has leapt ahead from others that have stood still. So while the time
-//! is *in doubt*, the node dates nothing until it has [polled](super::poll) every node, or that has failed.
+//! is *in doubt*, the node dates nothing until it has [polled](super::poll) the others, or that has failed.
 //!
 //! Every clock is held as its *origin*: what it would have read when this run's `elapsed` was zero.
 
@@ -43,6 +43,8 @@ const READING_TIMEOUT: Duration = Duration::from_secs(3);
 const ASKING_INTERVAL: Duration = Duration::from_millis(200);
 /// A node that has just started cannot tell that all its packets have waited. It allows for as long as a node may be silent.
 const MAX_DELAY: Duration = Duration::from_secs(10);
+/// A node that can tell only that its clocks are behind its log takes ids as if it had been off for this long at most.
+const MAX_OUTAGE: Duration = Duration::from_hours(24);
 /// For this long after a pause, packets are taken to have waited through it, and their clocks are ignored.
 const BACKLOG_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -109,6 +111,8 @@ pub(crate) struct ClusterClock {
     /// The interval, as of the last review that heard a quorum.
     earliest: Option<Timestamp>,
     latest: Timestamp,
+    /// The earliest of the clocks that agreed with the median then.
+    earliest_heard: Timestamp,
     /// What `own` was then.
     own_at_review: Timestamp,
     /// Whether the last review heard a quorum, and the node has not been paused nor its clock stepped since.
@@ -155,6 +159,7 @@ impl ClusterClock {
             logged: logged.map(|time| time.minus(now.elapsed)),
             earliest: None,
             latest: own,
+            earliest_heard: own,
             own_at_review: own,
             is_current: false,
             is_disputed: true,
@@ -238,7 +243,9 @@ impl ClusterClock {
         self.review_trust(is_confirmed);
 
         let trusted = self.trusted.map(|trusted| trusted.origin).or(inherited);
-        let agreeing = recent.iter().filter(|reading| agree(reading.wall, median));
+        // The median may be an old reading's, which a monotonic clock that runs fast has carried ahead.
+        let old = self.readings.values().filter(|reading| !is_recent(reading) && reading.wall == median);
+        let agreeing = recent.iter().filter(|reading| agree(reading.wall, median)).chain(old);
         let spans = agreeing.map(|reading| carry(reading.wall, reading.own, own));
         let (earliest, latest) = spans.fold((median, median), |all, one| (all.0.min(one.0), all.1.max(one.1)));
         // A packet that has waited makes its sender look behind, so the median alone rules out no later time.
@@ -271,7 +278,7 @@ impl ClusterClock {
                 self.logged.max(lower).map(|passed| earliest.min(passed))
             }
         };
-        self.own_at_review = own;
+        (self.earliest_heard, self.own_at_review) = (earliest, own);
         let agreed = trusted.or(is_confirmed.then_some(median)).filter(|_| !self.is_before_the_log(median));
         let mut heard = self.readings.values().map(|reading| reading.wall).chain([own]);
         self.is_disputed = agreed.is_none_or(|time| heard.any(|wall| !agree(wall, time)));
@@ -299,6 +306,17 @@ impl ClusterClock {
             None => self.polls.want(self.fresh_poll),
         }
         self.polled().is_none() && elapsed < *self.waits_since.get_or_insert(elapsed) + POLL_TIMEOUT
+    }
+
+    /// In a doubt that lasts, it has its one wait for failing polls beforehand, so that no failover is longer by that.
+    pub fn prepare_to_lead(&mut self, elapsed: Duration) {
+        if self.is_steady() && self.waits_since.is_none() {
+            self.awaits_poll(elapsed);
+        }
+    }
+
+    fn is_steady(&self) -> bool {
+        self.is_current && self.read_at - self.steady_since >= TRUST_FIRST_AFTER
     }
 
     fn votes(&self, census: &Census, origin: impl Fn(&Reading) -> Option<Timestamp>) -> Vec<Vote> {
@@ -356,9 +374,12 @@ impl ClusterClock {
 
     /// A time that has surely passed. None while the node has nothing to hold its clocks against, or has heard too few.
     pub fn earliest_time(&self, elapsed: Duration) -> Option<Timestamp> {
-        let earliest = self.earliest.filter(|_| self.is_current)?;
+        self.earliest.filter(|_| self.is_current).map(|origin| self.at_least(origin, elapsed))
+    }
+
+    fn at_least(&self, origin: Timestamp, elapsed: Duration) -> Timestamp {
         // A date drops the fraction of its millisecond.
-        Some(carry(earliest, self.own_at_review, self.own).0.plus(elapsed).minus(Duration::from_millis(1)))
+        carry(origin, self.own_at_review, self.own).0.plus(elapsed).minus(Duration::from_millis(1))
     }
 
     /// The latest that the time might be. None while the node has heard too few clocks.
@@ -367,10 +388,11 @@ impl ClusterClock {
     }
 
     /// Whether this date has surely not come yet. If the clocks are behind the log, then nothing says for how long the node
-    /// was off, unless its peers have kept the time. To refuse every fresh id is worse than to admit one that is early.
+    /// was off, unless its peers have kept the time. To refuse every fresh id is worse than to admit one that is a day early.
     pub fn is_in_the_future(&self, date: Timestamp, elapsed: Duration) -> bool {
         let has_a_time = [self.median()].into_iter().chain(self.inherited).any(|time| !self.is_before_the_log(time));
-        date > self.latest.plus(elapsed) && has_a_time
+        let after_outage = self.logged.filter(|_| !has_a_time).map(|logged| logged.plus(MAX_OUTAGE));
+        date > after_outage.unwrap_or(self.latest).plus(elapsed)
     }
 
     /// Whether it has no time to go by, or its clocks allow a very different one.
@@ -380,8 +402,8 @@ impl ClusterClock {
 
     /// What the clocks that it hears say, if they have held still and yet it can trust no time.
     pub fn untrusted_time(&self, elapsed: Duration) -> Option<Timestamp> {
-        let is_steady = self.is_current && self.read_at - self.steady_since >= TRUST_FIRST_AFTER;
-        (is_steady && self.trusted.is_none() && self.is_in_doubt).then(|| self.time(elapsed))
+        let is_untrusted = self.is_steady() && self.trusted.is_none() && self.is_in_doubt;
+        is_untrusted.then(|| self.at_least(self.earliest_heard, elapsed))
     }
 
     /// Whether the node should hear more of the cluster's clocks than it does anyway.
@@ -605,7 +627,7 @@ mod tests {
             rig.peers_trust = Some(kept);
             rig.play(1, &[-YEAR; 3]);
             let is_refused = |skew| rig.clock.is_in_the_future(origin(skew).plus(rig.elapsed), rig.elapsed);
-            assert_eq!((is_refused(0), is_refused(YEAR)), (false, refuses));
+            assert_eq!((is_refused(0), is_refused(3_600_000), is_refused(YEAR)), (false, refuses, true));
         }
     }
 

@@ -1,4 +1,4 @@
-//! Asks every node what time it is.
+//! Asks the other nodes what time it is, until most of all agree.
 //!
 //! **Invariant:** while most of the cluster's clocks are right, a poll's time is no earlier than the moment at which it was
 //! asked. Each answer repeats the poll's question, so it was made afterwards, and a majority has a right clock in it.
@@ -11,9 +11,12 @@ use wire::Addr;
 
 use super::clock::Census;
 
-/// A poll fails if most clocks have not agreed by then. A working majority answers well within this.
+/// A poll fails if most clocks have not agreed so long after its last question. A working majority answers well within this.
 pub(crate) const POLL_TIMEOUT: Duration = Duration::from_millis(500);
-/// Polls are this far apart for each node that they ask, so that a node sends a thousand questions a second at most.
+/// Questions go in waves of this many. A larger one would hold up heartbeats with its handshakes, and could take the
+/// place of every link that the node has.
+const WAVE: usize = 32;
+/// Waves are this far apart for each node that they ask, so that a node sends a thousand questions a second at most.
 const QUESTION_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
@@ -32,6 +35,8 @@ pub(crate) struct Polls {
 struct Open {
     question: u64,
     asked: Duration,
+    unasked: Vec<Addr>,
+    deadline: Duration,
     own: Timestamp,
     answers: BTreeMap<Addr, Timestamp>,
     has_news: bool,
@@ -69,15 +74,28 @@ impl Polls {
         self.verdict.filter(|_| self.has_ended(number))
     }
 
-    /// When the next is to begin.
+    /// When the next wave is to go.
     pub fn due(&self) -> Option<Duration> {
-        (self.is_wanted && self.open.is_none()).then_some(self.next_at)
+        self.open.as_ref().map_or(self.is_wanted, |open| !open.unasked.is_empty()).then_some(self.next_at)
     }
 
-    /// `own` is this node's answer. The question must be one that no poll of any of its runs has had.
-    pub fn begin(&mut self, question: u64, own: Timestamp, nodes: usize, now: Duration) {
-        self.open = Some(Open { question, asked: now, own, answers: BTreeMap::new(), has_news: true });
-        (self.begun, self.is_wanted, self.next_at) = (self.begun + 1, false, now + QUESTION_INTERVAL * nodes as u32);
+    /// Gives the question and the nodes of the next wave. If no poll is open, it begins one that asks the `others` in that order.
+    /// `own` is then this node's answer, and `question` must be one that no poll of any of its runs has had.
+    pub fn ask<'a>(
+        &mut self,
+        question: u64,
+        own: Timestamp,
+        others: impl Iterator<Item = &'a Addr>,
+        now: Duration,
+    ) -> (u64, Vec<Addr>) {
+        let open = self.open.get_or_insert_with(|| {
+            (self.begun, self.is_wanted) = (self.begun + 1, false);
+            let (unasked, answers) = (others.cloned().collect(), BTreeMap::new());
+            Open { question, asked: now, unasked, deadline: now, own, answers, has_news: true }
+        });
+        let wave = Vec::from_iter(open.unasked.drain(..WAVE.min(open.unasked.len())));
+        (open.deadline, self.next_at) = (now + POLL_TIMEOUT, now + QUESTION_INTERVAL * (1 + wave.len() as u32));
+        (open.question, wave)
     }
 
     pub fn hear(&mut self, from: &Addr, question: u64, time: Timestamp) {
@@ -89,8 +107,9 @@ impl Polls {
     /// Ends the open poll if it has been decided, and says whether it has.
     pub fn count(&mut self, census: &Census, now: Duration) -> bool {
         let Some(open) = &mut self.open else { return false };
-        let time = std::mem::take(&mut open.has_news).then(|| census.agreed(open.own, &open.answers)).flatten();
-        if time.is_none() && now < open.asked + POLL_TIMEOUT {
+        let may_be_decided = std::mem::take(&mut open.has_news) && open.answers.len() >= census.nodes.len() / 2;
+        let time = may_be_decided.then(|| census.agreed(open.own, &open.answers)).flatten();
+        if time.is_none() && now < open.deadline {
             return false;
         }
         self.verdict = time.map(|time| Verdict { time, asked: open.asked });
@@ -112,7 +131,7 @@ mod tests {
         let (nodes, mut polls) = (BTreeSet::from(["a", "b", "c", "d", "e"].map(Addr::from)), Polls::default());
         let machine_of = &|node: &Addr| Some(node.as_str().into());
         let census = Census { nodes: &nodes, machines: 5, own_machine: "a".into(), machine_of, quorum: 2 };
-        polls.begin(7, Timestamp(HOUR), 5, Duration::ZERO);
+        polls.ask(7, Timestamp(HOUR), nodes.iter().skip(1), Duration::ZERO);
         for &(node, question, time) in answers {
             polls.hear(&node.into(), question, Timestamp(time));
             polls.count(&census, Duration::ZERO);

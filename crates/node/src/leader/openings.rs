@@ -4,7 +4,7 @@
 //! than the request. Any other hold gets a [timer](super::timers). So clocks that are behind shorten no hold, even if they
 //! are all that the leader hears.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use ledger::{Command, Payee, Shard, Timestamp};
 use wire::Op;
@@ -12,10 +12,13 @@ use wire::Op;
 use super::proposals::{Proposals, Waiter};
 use crate::context::{Context, PendingRequest};
 
+/// A hold waits no longer for its poll, which may be slow in a large cluster, and may come on top of a failover.
+const MAX_WAIT: Duration = Duration::from_millis(250);
+
 #[derive(Default)]
 pub(super) struct Openings {
-    /// Each with the number of the poll that it waits for.
-    waiting: VecDeque<(u64, PendingRequest)>,
+    /// Each with the number of the poll that it waits for, and until when.
+    waiting: VecDeque<(u64, Duration, PendingRequest)>,
 }
 
 impl Openings {
@@ -27,12 +30,13 @@ impl Openings {
         }
         let poll = cx.clock.polls.next();
         cx.clock.polls.want(poll);
-        self.waiting.push_back((poll, request));
+        self.waiting.push_back((poll, cx.env.now + MAX_WAIT, request));
     }
 
     pub fn advance(&mut self, proposals: &mut Proposals, cx: &Context) {
         let polls = &cx.clock.polls;
-        while let Some((poll, request)) = self.waiting.pop_front_if(|it| polls.has_ended(it.0) || polls.are_failing()) {
+        let has_waited = |poll, until| polls.has_ended(poll) || polls.are_failing() || cx.env.now >= until;
+        while let Some((poll, _, request)) = self.waiting.pop_front_if(|it| has_waited(it.0, it.1)) {
             let verdict = polls.verdict_since(poll).filter(|_| !cx.clock.is_in_doubt());
             propose(request, verdict.map(|verdict| verdict.time), proposals);
         }
@@ -43,7 +47,7 @@ impl Openings {
     }
 
     pub fn into_requests(self) -> impl Iterator<Item = PendingRequest> {
-        self.waiting.into_iter().map(|(_, request)| request)
+        self.waiting.into_iter().map(|(.., request)| request)
     }
 }
 

@@ -42,15 +42,17 @@ impl Node {
         );
     }
 
-    /// Runs after the leaders have had their turn, and begins a poll if one of them wants it.
+    /// Runs after the leaders have had their turn, and goes on with a poll, or begins one if it is wanted.
     pub(super) fn poll_clocks(&mut self, now: Now) {
         let (clock, env, nodes) = (&mut self.cx.clock, &mut self.cx.env, self.cx.hints.nodes());
         if clock.polls.due().is_some_and(|due| env.is_due(due)) {
             let question = ledger::digest(&(env.config.entropy, clock.polls.next()));
-            clock.polls.begin(question, vote(now.wall, clock.trusted_time(now.elapsed)), nodes.len(), now.elapsed);
-            for node in nodes.iter().filter(|node| **node != env.config.addr) {
-                env.output.send(node, PeerMessage::WhatTime(question));
-            }
+            // Each node begins elsewhere, and each of its polls finds the links of its last.
+            let (own, vote) = (&env.config.addr, vote(now.wall, clock.trusted_time(now.elapsed)));
+            let others = nodes.range::<Addr, _>(own..).chain(nodes.range::<Addr, _>(..own)).filter(|node| *node != own);
+            let (question, wave) =
+                clock.polls.ask(question, vote, others.take(env.config.limits.max_polled), now.elapsed);
+            wave.iter().for_each(|node| env.output.send(node, PeerMessage::WhatTime(question)));
             // Its own answer may be a majority.
             env.wake_by(env.now);
         }
@@ -59,7 +61,10 @@ impl Node {
     /// Runs once in each round of gossip.
     pub(super) fn keep_time(&mut self) {
         self.with_census(ClusterClock::review);
-        let (clock, env) = (&self.cx.clock, &mut self.cx.env);
+        let (clock, env) = (&mut self.cx.clock, &mut self.cx.env);
+        if env.format >= Format::REPAIRS && !self.replicas.is_empty() {
+            clock.prepare_to_lead(env.now);
+        }
         if clock.is_disputed() {
             let unheard = self.cx.hints.nodes().iter().filter(|it| **it != env.config.addr && !clock.has_heard(it));
             let unheard = unheard.min_by_key(|node| ledger::digest(&(node, env.config.entropy, self.ticks)));

@@ -71,6 +71,11 @@ pub fn max_links() -> usize {
     (open_files() / 8).clamp(1, MAX_LINKS)
 }
 
+/// How many nodes a poll of the clocks may ask. About as many poll this one, and the links of neither may displace Raft's.
+pub fn max_polled() -> usize {
+    max_links().div_ceil(4)
+}
+
 /// Moves a socket to a descriptor above those of clients, so that it is among the first to close if the process is killed.
 ///
 /// Linux closes a dead process's descriptors from the highest down, and 10,000 clients' sockets take it about 100 ms. Links
