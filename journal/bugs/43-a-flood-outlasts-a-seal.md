@@ -3,9 +3,35 @@
 **How it showed.** With 36 nodes on 20 cores, a split met a flood. [The range was sealed for 2.06 s, and 58 batches waited over 10 s](../verification/independent-check-at-scale.md#a-a-flood-that-meets-a-split-on-18-nodes)
 (promises 7 and 12). With the machine to itself, the same run had 0.16 and 0.9 s.
 
-**Cause.** Probably the want of CPU, which is not proved. A seal needs two commits and a hop, and its work is bounded in records and not in time. No timeout may undo it.
+The batches need neither a split nor another tenant. With five nodes and the flood's own senders on six cores, 38 waited up to 13.9 s, and a 503 took up to 9.4. On three cores, 698 of 2,494 waited over 10 s:
 
-**Open.** In the simulator we slowed nodes by 3 to 30 times, stopped them for up to 95% of the time, and split their shard in a flood. Each split was either sealed for 0.4 s at most, or never sealed.
+```sh
+sudo taskset -c 0-2 outside-check/check.py run /tmp/surge --seed 2705 --rate 400 --faults surge
+```
+
+**Cause, for the batches.** We flooded five nodes with 400 batches a second, on three cores beside 14 busy loops, and timed their HTTP threads. Each got about a fourteenth of a core.
+
+- Most of that goes to the batches that it has *taken in*, and not to those that it refuses. Its client of the cluster keeps up to 32,000 calls open, and wakes and retries each for 5 s.
+  One turn of that client held the thread for up to 1 s. In a profile of a milder flood, JSON and TLS were small beside it.
+- So passes are long, and a request needs many. A handshake took a median of 2 to 3 s for a batch that was then refused. Reading that batch took 5.5 turns more, or 2 to 3 s, since hyper gives up the thread after each piece of a body.
+  Only then is a batch refused, or do its 5 s begin. A connection that has shown no token after 10 s is closed.
+- The thread calls itself late only once a *single* beat has waited 750 ms. That was seldom so, and it went on taking in its full share.
+
+**An attempt that failed.** It had two parts, each with a test that failed without it. A connection read all that had come of a body in one turn. And the share of unanswered transfers shrank in proportion once two beats in a row had waited over 100 ms.
+
+| | batches that waited over 10 s, in each run of that flood | in the case above |
+| --- | --- | --- |
+| as it is | 707, 418, 223 | 698, and up to 15 s |
+| a body in one turn | 425, 623 | |
+| both parts | 28, 0 | 479, and up to 12.9 s |
+
+So it helped, but did not keep the promise. It also cost a lone token its documented share: with seven copies on three busy cores, `one_tokens_unanswered_batches_leave_room_for_anothers` failed 7 times in 21, and never without it.
+We did not keep it. Giving handshakes five times as many places did not help either. The host was shared, so all these counts are rough.
+Shrinking the share at the *first* slow beat left no batch late in two runs of the flood, but was not tried on the case, and would cost that share more often. What is left to try is to make a waiting batch cost its thread one timer, and not a thousand.
+
+**Cause, for the seal.** Probably the want of CPU, which is not proved. A seal needs two commits and a hop, and its work is bounded in records and not in time. No timeout may undo it.
+
+In the simulator we slowed nodes by 3 to 30 times, stopped them for up to 95% of the time, and split their shard in a flood. Each split was either sealed for 0.4 s at most, or never sealed.
 So we found no cause in the ledger to mend. Only machines that are starved *after* the seal broke the limit, when we slowed them a thousandfold.
 
 **Test.** `known_bug_43_a_range_is_sealed_for_two_seconds_at_most_though_its_machines_are_starved`, in `crates/sim/tests/crowd.rs`, does that. The simulator has no HTTP server.
