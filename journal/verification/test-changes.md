@@ -1156,7 +1156,8 @@ refused because the archive is behind, which are retried for as long. Their size
 - `a_call_that_was_given_up_in_the_queue_is_never_sent`, in `crates/client/tests/scripted_node.rs`, had its node answer `Crowded`.
 
 `one_tokens_unanswered_batches_leave_room_for_anothers` then failed on a busy machine, with no batch refused. A trace showed why: the node had been held up, so its HTTP port took the shard for silent, and by that same fix
-the waiting calls took no room. It had 47,000 of them, and counted 5,000. The test now stages the batches again if none was refused, and makes the same claims of the first round that fills the room. Nobody else has checked this yet.
+the waiting calls took no room. It had 47,000 of them, and counted 5,000. The test now stages the batches again if none was refused, and makes the same claims of the first round that fills the room.
+A second reader found it as strict: only the staging is repeated, no failed claim is, and a room that never fills still fails the test.
 With twelve copies on two cores, the old test also failed its other claims in 3 runs of 36. In the one that was looked at, batches were refused after a second, as a late thread does by design. That is not mended.
 
 ## The `trust` seeds destroyed a node that owed an answer
@@ -1230,7 +1231,7 @@ it does not ask whether the survivors have restarted. It comes only after the fa
 **The removal has since been taken out again**, now that such holds have timers. With that change, three expected failures in `hold_clocks.rs`, two of bug 54 and one of bug 55, became ordinary tests with the same bodies.
 The two of bug 6 assert a hold's date and not its life, so they still fail, under new names. One has a new message.
 
-**A second reader found these as strict**, and the end of a run stricter. The planted bugs that moved plant the same faults. Two changes came after that, which nobody else has checked.
+**A second reader found these as strict**, and the end of a run stricter. The planted bugs that moved plant the same faults. Two changes came after that, which a third reader found as strict.
 The expected failure of bug 71 is an ordinary test with the same claim, and a new one has a key that is an hour early. The unit test `but_a_time_that_the_peers_have_kept_...` asks of a key that is an hour early what it asked of one that is a year early,
 which it now requires to be refused in both cases.
 
@@ -1306,11 +1307,11 @@ The tests in `handshakes.rs` now give each connection a number. The caller at an
 The test of [bug 40](../bugs/40-client-never-learns-its-cluster.md) shares its command with a new one.
 `long_passes_let_in_more_handshakes` allows 10 passes where it allowed 19, which is stricter.
 
-That reader then moved the first steps of `a_majority_of_a_roster_that_has_since_changed_*` into a function that a new test shares, and had the scripted `SlowLedger` answer statements. No claim changed, and nobody else has checked that.
+That reader then moved the first steps of `a_majority_of_a_roster_that_has_since_changed_*` into a function that a new test shares, and had the scripted `SlowLedger` answer statements. No claim changed, as a third reader confirms.
 
 ## Expected failures that depend on a seed
 
-No ordinary test allows more than it did, as a second reader confirms. That reader made these changes, which nobody else has checked:
+No ordinary test allows more than it did, as a second reader confirms. That reader made these changes, which a third found to ask all that is promised:
 
 - `known_bug_56_*` is an ordinary test with the same steps. It tries the first 26 of its 100 seeds, of which ten failed without the fix. A new expected failure has briefer losses.
 - `known_bug_24_*` had come to pass on any panic, even a broken invariant. It now passes only on late payments.
