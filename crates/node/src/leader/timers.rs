@@ -6,6 +6,7 @@
 //!
 //! A node that can trust no time has one other witness that a date has passed. A hold's key is dated by its caller's clock,
 //! which has since run on by the hold's age at least. So at such a node a hold that seems due gets a timer too.
+//! Format 2 can log no timer, so there the leader keeps those in its memory alone.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -92,6 +93,44 @@ impl Timers {
 
     pub fn applied(&mut self) {
         self.is_outstanding = false;
+    }
+}
+
+/// The timers of format 2, which only holds that seem due have. The next leader begins them again.
+#[derive(Default)]
+pub(super) struct UnloggedTimers {
+    last_pass: Duration,
+    watches: BTreeMap<(AccountId, TransferId), Watch>,
+}
+
+impl UnloggedTimers {
+    /// Some accounts, and a date by which only those of their holds are due whose timers have run out.
+    pub fn run(&mut self, shard: &Shard, cx: &Context) -> Option<(Vec<AccountId>, Timestamp)> {
+        let (clock, now) = (&cx.clock, cx.env.now);
+        if now - self.last_pass < PASS_INTERVAL {
+            return None;
+        }
+        let mut watches = std::mem::take(&mut self.watches);
+        // Its clock may have leapt.
+        if now - std::mem::replace(&mut self.last_pass, now) > LOG_INTERVAL {
+            watches.clear();
+        }
+        let time = clock.untrusted_time(now).filter(|_| cx.env.format < Format::REPAIRS)?;
+        let (mut accounts, mut passed) = (Vec::new(), time);
+        for account in shard.with_expired_holds(time).take(MAX_HOLDS) {
+            let holds = shard.dated_holds(account).filter(|hold| hold.expires <= time);
+            let (over, running): (Vec<_>, Vec<_>) = holds.partition(|hold| {
+                let (key, new) = ((account, hold.id), Watch { since: (now, time), age: hold.age, poll: 0 });
+                let watch = self.watches.entry(key).or_insert_with(|| watches.remove(&key).unwrap_or(new));
+                is_over(hold, watch.count(now, time), clock, now)
+            });
+            let limit = running.iter().map(|hold| hold.expires.minus(Duration::from_millis(1))).fold(time, Ord::min);
+            if over.iter().any(|hold| hold.expires <= limit) {
+                accounts.push(account);
+                passed = passed.min(limit);
+            }
+        }
+        (!accounts.is_empty()).then_some((accounts, passed))
     }
 }
 
