@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use wire::{Condition, Intent, NodeRecord, NodeStatus, Role};
+use wire::{Addr, Condition, Intent, NodeRecord, NodeStatus, Role};
 
 use crate::{Shard, Survey};
 
@@ -56,11 +56,11 @@ pub enum NodeState {
 
 /// By name, with n2 before n10.
 pub(crate) fn nodes(survey: &Survey, shards: &[Shard]) -> Vec<Node> {
-    let mut votes = HashMap::<&str, usize>::new();
-    shards.iter().flat_map(|shard| &shard.replicas).for_each(|name| *votes.entry(name).or_default() += 1);
+    let mut votes = HashMap::<&Addr, usize>::new();
+    shards.iter().flat_map(|shard| &shard.addresses).for_each(|addr| *votes.entry(addr).or_default() += 1);
     let are_all_placed = shards.iter().all(|shard| shard.is_placed);
     let node = |node_record: &NodeRecord| {
-        let votes = *votes.get(&*node_record.name).unwrap_or(&0);
+        let votes = *votes.get(&node_record.addr).unwrap_or(&0);
         Node::new(node_record, survey.statuses.get(&node_record.addr), votes, are_all_placed)
     };
     let mut nodes: Vec<_> = survey.node_records.iter().map(node).collect();

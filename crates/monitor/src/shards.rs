@@ -6,7 +6,7 @@ use client::Routes;
 use ledger::{GroupId, Prefix};
 use serde::Serialize;
 use utoipa::ToSchema;
-use wire::{Member, ReplicaId, ReplicaStatus, Role, Route, Stage};
+use wire::{Addr, Member, ReplicaId, ReplicaStatus, Role, Route, Stage};
 
 use crate::Survey;
 
@@ -20,6 +20,9 @@ pub struct Shard {
     pub leader: Option<String>,
     /// The names of the nodes that vote.
     pub replicas: Vec<String>,
+    /// Their addresses, since two nodes can have one name.
+    #[serde(skip)]
+    pub addresses: Vec<Addr>,
     /// Those of them that are dead, have lost their disk, or do not keep up with the leader.
     pub missing: Vec<String>,
     /// Those of the missing that answer, but from another data folder than the one that held the replica.
@@ -162,6 +165,7 @@ impl Shard {
             state,
             leader: leader.and_then(|leader| leader.roster.member(leader.replica)).map(name),
             replicas: voters.iter().map(name).collect(),
+            addresses: voters.iter().map(|voter| voter.addr.clone()).collect(),
             missing,
             wiped: wiped.map(name).collect(),
             accounts: latest.map_or(0, |replica| replica.accounts),

@@ -460,3 +460,30 @@ fn a_dead_voter_that_had_been_renamed_is_not_taken_for_a_spare_node() {
     let ill = expect(&bench, &["node_dead", "short_of_replicas"]);
     assert_eq!(ill["shards"][0]["missing"], json!(["renamed"]));
 }
+
+/// A machine that is made from another's image has its folder and its name, and another address.
+#[test]
+fn a_clone_that_is_gone_does_not_make_its_original_dead() {
+    let mut bench = Bench::start(4);
+    let spare = eventually(|| bench.cluster.statuses().into_iter().find(|node| node.replicas.is_empty())).addr;
+    let (twin, nodes) = (bench.cluster.nodes.iter().position(|it| it.addr == spare).unwrap(), &mut bench.cluster.nodes);
+    // The first node is the original, and status is asked at the last.
+    nodes.swap(twin, 1);
+    let [original, twin, ..] = &mut nodes[..] else { unreachable!() };
+    twin.kill();
+    original.kill();
+    fs::remove_dir_all(&twin.data).unwrap();
+    assert!(Command::new("cp").arg("-r").args([&original.data, &twin.data]).status().unwrap().success());
+    let at = twin.command.iter().position(|word| word == "--name").unwrap();
+    twin.command[at + 1] = original.name.clone();
+    original.start().and_then(|()| twin.start()).unwrap();
+    let (name, address) = (original.name.clone(), twin.addr.clone());
+    let twin_in =
+        |status: &Value| status["nodes"].as_array()?.iter().find(|it| it["address"] == address.as_str()).cloned();
+    eventually(|| twin_in(&serde_json::from_str(&status(&bench, &["--json"]).1).ok()?).filter(|it| it["name"] == name));
+
+    bench.cluster.nodes[1].kill();
+    let well = eventually(|| Some(expect(&bench, &[])).filter(|it| twin_in(it).unwrap()["state"] == "off"));
+    assert_eq!(twin_in(&well).unwrap()["replicas"], 0);
+    bench.pay(1);
+}
