@@ -9,13 +9,16 @@ Their leaders had no time in their logs. With one, holds are late by the outage.
 The hold's key tells the two cases apart, since its caller's clock dated it. A hold closes once its lifetime has been counted, and both the nodes' clocks and its key's date plus its age have reached `expires_at`.
 So a hold that is opened with a fresh key expires on time, and one that seems due gets a timer, even if no log has a time. The simulator's operator no longer removes destroyed nodes.
 
-**The tests** are `holds_expire_on_time_after_a_restart_...` and the three after it, in `crates/sim/tests/hold_clocks.rs`.
+Seeds 40491 and 41455 of `--faults upgrade`, the only two of 3,000 to fail, then showed the same in format 2: four nodes of seven were destroyed, which also kept the cluster from its upgrade.
+That format can log no timer, so the leader keeps in its memory those of holds that seem due. It closes them with the old command, dated before any hold of those accounts whose timer still runs.
+
+**The tests** are `holds_expire_on_time_after_a_restart_...` and the five after it, in `crates/sim/tests/hold_clocks.rs`.
 
 **What it cost.** A shard logs the ages of such holds, a thousand a second at most. If the caller's clock is ahead as well as every node's that is up, the hold lasts its lifetime, and reaches its date only by those clocks.
 
 **What is left, and why.** A hold from before the restart is late by up to the outage. Three nodes of seven that return after an hour, with the rest dead, see just what they would after a second, with clocks an hour ahead and the rest cut off.
 No monotonic clock ran meanwhile, and the hold's key is as old in both. In the second case to expire it is a wrong answer. The keys of *other* callers would tell, but then one caller's wrong clock could close everybody's holds.
-For the same reason a hold with a timer does not count an outage. In format 2 nothing is logged or timed, and no hold expires. The test is `known_bug_55_...`.
+For the same reason a hold with a timer does not count an outage. In format 2 a timer begins only when its hold seems due, and again with each leader, and 1,024 accounts of a shard are timed at once. The test is `known_bug_55_...`.
 
 **What an operator can do.** Start the other nodes, or remove them, which needs the first shard's majority. Captures and releases work meanwhile.
 

@@ -46,7 +46,7 @@ Two drafts of scenes failed, and were changed:
 
 - `restores_of_restores` repeated freezes at versions that the restore had lost. The ledger rightly refused them, and the judge takes a version that is named for one that was reached.
 - A clone was started at another address, and then destroyed. The others went on calling its original dead, though it ran, and two shards needed `trust` once two more folders had lost their witnesses.
-  The guide forbids a clone, so those faults are now two scenes, and `clone_beside_its_original` restarts the original as status advises. **A node does not refuse a folder that had another address.**
+  The guide forbids a clone, so those faults are now two scenes, and `clone_beside_its_original` restarts the original as status advises. **A node does not refuse a folder that had another address.** [Bug 75](../bugs/75-a-clone-leaves-its-original-dead.md) is one way to that status.
 
 ## Each promise
 
