@@ -1336,3 +1336,9 @@ The second keeps every assertion, and the case that it no longer stages is the n
 ## A drill that cannot add the money up
 
 `a_drill_ends_when_a_shard_is_gone_for_good_and_calls_no_money_lost` has one more assertion, that conservation is reported as not exercised. **A second reader found it stricter**: nothing else in it has changed.
+
+## A hold that is dated early at the end of a run
+
+At the end of a run the simulator releases the holds that are not due within 5 s, and demands that the others expire. It went by `expires_at` alone. In seed 42382 of `--faults upgrade` on the fix of bug 55 for format 2,
+every clock was 16 days behind when a hold of an hour was opened. Its timer rightly kept it open, and the run failed. Such a hold is now released too, if its lifetime, counted from the first request, has over 5 s left.
+Every hold that the promise lets expire must still do so. **No second reader has checked this.**
