@@ -23,22 +23,30 @@ No replica is made again, and nothing blank votes.
 20 of its 132,839 calls to healthy nodes took over 2 s, at a load average of 81 to 154; that was not traced.
 
 A second reader broke it. **A node whose volume was mounted late answered that it knew of nothing.** With one old copy, one laggard and one late mount, four nodes spent a balance twice, which neither
-`c61c1d0` nor the fix of bug 1 allowed. The excused voter had even deleted its replica on hearing of its removal. Now such a tombstone objects, and so does a disk in its first boot. The scripts
-`roll-call-meets-a-late-mount` and `roll-call-meets-late-mounts` fail without those rules. An empty folder that has been through another reboot does not object, and counts as a wiped disk.
+`c61c1d0` nor the fix of bug 1 allowed. The excused voter had even deleted its replica on hearing of its removal. Now such a tombstone objects, and so does a new disk. The scripts
+`roll-call-meets-a-late-mount` and `roll-call-meets-late-mounts` fail without those rules.
+
+A third reader broke that mend, under which a disk objected only in its first boot. **If the power went again before the volumes were mounted, the shard had two leaders**: `roll-call-meets-mounts-that-are-late-twice`.
+A disk now objects until it has seen every shard do without the node's earlier disks (`crates/node/src/node/succession.rs`). Gossip alone cannot show that, so voters confirm the routes:
+`roll-call-meets-late-mounts-and-a-stale-route`. To object for ever would have brought the bug back to any cluster that had once lost a disk: `roll-call-believes-a-disk-that-has-replaced-another`.
+`roll-call-excuses-what-only-the-leader-has` held before the change too. Later rosters that are not yet applied, five replicas, children, and removed, released or older nodes were gone through on paper only. The first two scripts fail without their rules.
+700 seeds each of `sleepers`, `volumes` and `trust` passed with this change. The outside check was not run on it.
 
 Nodes that joined with the last release are not listed, and a candidate could begin before gossip had told it of them. A node now objects until the candidate knows the nodes that it does; that was found on paper, and has a unit test.
 The rule for a merge's unapplied last parcel held, and `roll-call-finds-a-merges-last-parcel` fails without it. Joint rosters, a restored cluster's list, and answers from before a reboot were gone through on paper.
 In 1,000 seeds of `sleepers` a voter was excused 542 times: 19 times in a joint roster, 77 times among five replicas, and in 56 of those two at once. With these rules 4,000 seeds each of `sleepers` and `trust` passed, and 1,500 of `volumes`.
 After each of four power cuts with an old disk in the outside check, every shard served within 1.1 s.
 
-**Cost.** Format 3 has two more messages. A node joins only once it has stored its address under `nodes/` in the archive, so not while that takes no writes. Each such shard's candidate sends every node two messages.
+**Cost.** Format 3 has four more messages, and a record. A disk that is not the first at its address asks the voters of each shard that it does not hold, five shards a second. A node joins only once it has stored its address under `nodes/` in the archive, so not while that takes no writes. Each such shard's candidate sends every node two messages.
 A node that joined with the last release is not in the list, and is asked only if some node that answers has heard of it.
 
 **What stays open.** One silent node holds the roll call up, even a released or removed one, which may have been started again. To pass even one over is unsafe: it may have come back after two copies were made, replaced one of those
-voters, and taken a payment with the other while the third slept. A node that has not rebooted since it joined holds it up too, so a power cut of only some machines may still need `trust`. The expected failure is `known_bug_58_a_shard_serves_without_a_lost_replica_though_another_node_stays_away`.
+voters, and taken a payment with the other while the third slept. A new disk that has not yet seen every shard serve holds it up too. The expected failure is `known_bug_58_a_shard_serves_without_a_lost_replica_though_another_node_stays_away`.
 
 With enough silent nodes to hold a majority, no fix is possible. In `old-copy-beside-an-idle-one` the shard has moved to them, inside the fault model, and a leader would spend a balance twice. Let the archive have been away during
 that move, as promise 16 allows. The three nodes and the archive then hold just what they would after this power cut. A single silent node might be tolerated, but it can be the only sound one that holds a merge's last parcel.
+
+A second late mount may uncover the folder that the first one left. That folder cannot tell itself from the node's true disk, and counts as an old copy.
 
 **A node that comes back empty** still leaves its shard waiting for `trust`, as on `c61c1d0`. Its volume may only be mounted late. In `late-mount-is-not-excused` that volume alone has a payment, one other disk is an old copy, and
 the two that are up cannot tell that from a wiped disk beside two sound ones.

@@ -11,12 +11,13 @@ const FOLDER: &str = "nodes";
 
 impl Archive {
     /// Stores those that the archive does not have yet.
-    pub async fn add_nodes(&self, nodes: &[Addr]) -> Result<(), Error> {
+    /// Returns those that were listed before.
+    pub async fn add_nodes(&self, nodes: &[Addr]) -> Result<Vec<Addr>, Error> {
         let stored = self.nodes().await?;
         for node in nodes.iter().filter(|node| !stored.contains(node)) {
             self.create(&format!("{FOLDER}/{}", hex::encode(node.as_str())).into(), Bytes::new()).await?;
         }
-        Ok(())
+        Ok(stored)
     }
 
     pub async fn nodes(&self) -> Result<Vec<Addr>, Error> {

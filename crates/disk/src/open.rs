@@ -78,8 +78,7 @@ struct Admitted {
 impl Admitted {
     fn new_disk(rng: &mut SmallRng) -> Admitted {
         let head = Head::empty(DiskId(rng.random()));
-        let run = Run { boot: head.disk.first_boot(), ..unvouched_run(rng) };
-        Admitted { head, run, previous_boot: None, last_record: 0, snapshots: Vec::new() }
+        Admitted { head, run: unvouched_run(rng), previous_boot: None, last_record: 0, snapshots: Vec::new() }
     }
 
     fn identity(&self) -> Identity {

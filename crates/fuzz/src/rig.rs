@@ -91,7 +91,7 @@ impl Rig {
                 snapshots.write(id, write).unwrap().into_iter().for_each(|event| node.handle(self.now, event));
             }
             Effect::Archive(cluster, ArchiveTask::FindOwner(_)) => {
-                node.handle(self.now, Event::Archive(ArchiveResult::Owner(Some(cluster))))
+                node.handle(self.now, Event::Archive(ArchiveResult::Owner(Some(cluster), true)))
             }
             Effect::Stop(reason) => panic!("the node stopped: {reason}"),
             _ => {}

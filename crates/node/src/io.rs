@@ -131,8 +131,8 @@ pub enum ArchiveResult {
     Fenced,
     /// Another result of a check: this node has been given the archive of another cluster.
     Foreign(String),
-    /// None if the archive could not be read, or belongs to nobody.
-    Owner(Option<ClusterId>),
+    /// None if the archive could not be read, or belongs to nobody. True if it had not listed this node before.
+    Owner(Option<ClusterId>, bool),
     /// None if they could not be listed.
     Nodes(u64, Option<Vec<Addr>>),
     /// `Ok` only once the file is durable. After an error it may or may not exist.

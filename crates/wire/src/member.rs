@@ -48,13 +48,6 @@ pub struct ClusterId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DiskId(pub u64);
 
-impl DiskId {
-    /// The boot in which the disk was empty. The release before drew that one at random too.
-    pub fn first_boot(self) -> Boot {
-        Boot(self.0)
-    }
-}
-
 /// A stretch of time over which a disk is known to have forgotten nothing. It outlasts restarts of the process,
 /// and is drawn anew when a node starts without its witness.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use types::{Epoch, GroupId, Handoff, Key, Timestamp, Watermark};
 
 use crate::{
-    Addr, Boot, ClusterConfig, ClusterId, Condition, Format, Health, Member, NodeRecord, Op, PacketCounts, PeerOp,
-    Policy, ReplicaId, Request, Response, Roster, Route, Token, TokensVersion,
+    Addr, Boot, ClusterConfig, ClusterId, Condition, DiskId, Format, Health, Member, NodeRecord, Op, PacketCounts,
+    PeerOp, Policy, ReplicaId, Request, Response, Roster, Route, Token, TokensVersion,
 };
 
 /// What one node has for another in one turn.
@@ -92,6 +92,10 @@ pub enum PeerMessage {
         id: u64,
         stamp: Option<u64>,
     },
+    /// Asks a voter, for this disk, whether the route is still its shard's. Since [`Format::REPAIRS`](crate::Format::REPAIRS).
+    ConfirmRoute(DiskId, Arc<Route>),
+    /// Says that it is. Otherwise there is no answer.
+    RouteConfirmed(DiskId, Arc<Route>),
 }
 
 /// A message on its way through the overlay, in which nodes forward for each other.

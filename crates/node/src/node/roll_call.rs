@@ -14,24 +14,19 @@
 //! - A disk may be put back later. So the excuse names the runs of the other voters, which began before the roll call did.
 //!
 //! A node on another disk is not excused. Its volume may only be mounted late, and be the one that holds a payment. For the
-//! same reason a node objects in its disk's first boot, unless that disk holds a replica of the group: the volume may hold a later one.
+//! same reason a node objects until its disk has [succeeded](super::succession) any earlier one, unless that disk was given a replica
+//! of the group: the volume may hold a later one.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use ledger::{Command, Marker};
+use ledger::Marker;
 use rand::Rng;
 use wire::{Addr, Format, Member, PeerMessage, ReplicaId, RollCall};
 
-use crate::{
-    ArchiveTask, Node,
-    cluster::gossip::Hints,
-    consensus::Excuse,
-    env::Env,
-    group::{Change, Group},
-};
+use crate::{ArchiveTask, Node, cluster::gossip::Hints, consensus::Excuse, env::Env, group::Group};
 
 /// The pause after an objection, or after the archive has failed.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -161,8 +156,9 @@ impl Node {
             it.disk == env.identity.disk && it.boot != env.identity.boot && !is_known
         };
         let route = self.cx.hints.routes().get(call.anchor);
-        let may_hide_a_volume =
-            env.identity.boot == env.identity.disk.first_boot() && self.replicas.all_of(call.group).next().is_none();
+        let is_of_the_group = self.replicas.all_of(call.group).next().is_some()
+            || call.absent.iter().any(|it| it.disk == env.identity.disk);
+        let may_hide_a_volume = !self.succession.is_done() && !is_of_the_group;
         !call.absent.iter().filter(|it| it.addr == env.config.addr).all(is_lost)
             || may_hide_a_volume
             || call.nodes != ledger::digest(&known_nodes(&self.cx.hints))
@@ -184,19 +180,14 @@ fn is_later_owner(marker: Marker, call: &RollCall) -> bool {
 
 /// Whether this replica shows that the roster may have been left behind, or that a second of its disks is harmed.
 fn speaks_against(group: &Group, call: &RollCall) -> bool {
-    let Group { id, consensus, shard, applied, .. } = group;
+    let Group { id, consensus, shard, .. } = group;
     if *id == call.group {
         let is_voter = consensus.roster().voters.iter().any(|it| it.replica == consensus.id());
         return consensus.roster().version > call.roster || is_voter && consensus.is_old_copy();
     }
     let handoff = shard.taking().map(|taking| taking.handoff());
     // A replica may hold the parcel that closed a merge, and not know that it was committed.
-    let may_have_closed = || {
-        consensus.entries_after(applied.index).iter().any(|entry| {
-            let is_step = |command: &Command| matches!(command, Command::Handoff(_));
-            matches!(Change::of(entry), Ok(Change::Batch(batch)) if batch.commands.iter().any(is_step))
-        })
-    };
+    let may_have_closed = || group.has_unapplied_handoff_step();
     shard.marker().into_iter().chain(handoff.map(|it| it.giver)).any(|marker| is_later_owner(marker, call))
         || handoff.is_some_and(|it| it.giver.group == call.group && !it.is_split() && may_have_closed())
 }
@@ -303,11 +294,12 @@ mod tests {
     /// Whether n4 objects to a candidate that knows of these nodes. It has met n1, and n5, which the archive may not list.
     fn objects(candidate_knows: &[&str]) -> bool {
         let mut recovery = Recovery::default();
-        for record in [Record::Joined(testing::CLUSTER), Record::Met(["n1", "n5"].map(Addr::from).into())] {
+        for record in
+            [Record::Joined(testing::CLUSTER), Record::Succeeded, Record::Met(["n1", "n5"].map(Addr::from).into())]
+        {
             recovery.replay(&encode(&record)).unwrap();
         }
-        let mut node = testing::start(testing::config("n4"), recovery).unwrap();
-        node.cx.env.identity.boot = Boot(2);
+        let node = testing::start(testing::config("n4"), recovery).unwrap();
         node.objects_to(&call(ledger::digest(&BTreeSet::from_iter(candidate_knows.iter().copied().map(Addr::from)))))
     }
 

@@ -58,7 +58,7 @@ impl Gate {
                     ArchiveResult::Checked(_) | ArchiveResult::Fenced | ArchiveResult::Foreign(_) => {
                         ArchiveResult::Checked(cut)
                     }
-                    ArchiveResult::Owner(_) => ArchiveResult::Owner(None),
+                    ArchiveResult::Owner(..) => ArchiveResult::Owner(None, false),
                     ArchiveResult::Nodes(id, _) => ArchiveResult::Nodes(id, None),
                     ArchiveResult::Written(file, _) => ArchiveResult::Written(file, cut),
                     ArchiveResult::MarkWritten(mark, _) => ArchiveResult::MarkWritten(mark, cut),

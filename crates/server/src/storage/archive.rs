@@ -209,12 +209,14 @@ impl Store {
                     let owner = archive.owner().await?;
                     match archive.add_nodes(&nodes).await {
                         // It will not join the first, and the second stops it as soon as it has.
-                        Err(archive::Error::Foreign(_)) if owner != cluster.0 => Ok(owner),
-                        Ok(()) | Err(archive::Error::Fenced(_)) => Ok(owner),
+                        Err(archive::Error::Foreign(_)) if owner != cluster.0 => Ok((owner, false)),
+                        Err(archive::Error::Fenced(_)) => Ok((owner, false)),
+                        Ok(listed) => Ok((owner, !listed.contains(&nodes[0]))),
                         Err(error) => Err(error),
                     }
                 };
-                ArchiveResult::Owner(self.within(CHECK_TIMEOUT, find).await.ok().map(ClusterId))
+                let (owner, is_new) = self.within(CHECK_TIMEOUT, find).await.ok().unzip();
+                ArchiveResult::Owner(owner.map(ClusterId), is_new == Some(true))
             }
             ArchiveTask::ListNodes(id) => {
                 let list = async { self.archive(cluster)?.nodes().await };

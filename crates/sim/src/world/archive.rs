@@ -109,8 +109,9 @@ impl World {
         let result = match task {
             ArchiveTask::Check => ArchiveResult::Checked(result),
             ArchiveTask::FindOwner(nodes) => {
+                let is_new = result.is_ok() && !self.listed_nodes.contains(&nodes[0]);
                 self.listed_nodes.extend(nodes.into_iter().filter(|_| result.is_ok()));
-                ArchiveResult::Owner(result.is_ok().then_some(self.cluster))
+                ArchiveResult::Owner(result.is_ok().then_some(self.cluster), is_new)
             }
             ArchiveTask::ListNodes(id) => {
                 ArchiveResult::Nodes(id, result.is_ok().then(|| self.listed_nodes.iter().cloned().collect()))
