@@ -22,7 +22,14 @@ The check had ten of 32 cores to itself, while the others were busy. Its folders
 | `b542a5d6` | 9 runs and 41 scenes | 4,314,396 | 294 | 47 held, and 3 did not |
 | `1b2a7902` | `hostility` and 65 scenes | 638,747 | 315 | 62 held, and 4 did not |
 
-The other eight runs have not been repeated on `1b2a7902`.
+The fixes of what those found, and of what their reviewers found, were then checked:
+
+| commit | what | requests | faults | result |
+| --- | --- | --- | --- | --- |
+| `02894e7c` | `round`, `wide`, `upkeep`, `backups`, `upgrade`, `tides` and the scene of bug 74 | 2,828,925 | 123 | 6 held. `tides` broke G12 881 times, as it had for bug 43 |
+| `b1216dc7` | `round`, `hostility`, `upgrade` and 65 scenes | 1,480,712 | 351 | 67 held. `power_cut_without_archive` is bug 52 |
+
+`floods` and `strain` were last run on `b542a5d6`. The only change to the ledger after `b1216dc7` is the fix of bug 76.
 
 | commit | where | promises | what happened |
 | --- | --- | --- | --- |

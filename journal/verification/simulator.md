@@ -95,6 +95,10 @@ failover's wait is a caller, or a node that relays for it, waiting on the old le
 **Planted bugs.** All 58 were caught with the runs on `07f3e18` and `eea9c16`, and all 59 on `2c0bccb` and `eb11a07`. Of the present 68, 62 were caught on `4ada74d`, and the other six on the last code.
 One of those, `trust-in-the-wrong-one`, **survived at first**: it was tried only on the seeds that had ever failed, and its seed had since taken another course. It is now tried on all seeds, and the 280th catches it.
 
+On `b542a5d6`, 221 of 224 were caught, on a crowded machine, where a test of real processes may also fail by chance. Two [had come to name the wrong tests](test-changes.md#a-first-call-that-is-replayed-by-its-own-attempt).
+`queues-too-long` had no verdict, since its test failed without the bug. `plant` had been started without cargo, and so without the allocator's setting in `.cargo/config.toml`; with that setting it was caught.
+Those three, and each that has been added or changed since, were caught on `02894e7c` or `b1216dc7`. `late-mount-is-excused` survived at first, because a second rule now guards its case. It now takes out both.
+
 **Lasting faults.** With `--faults lasting`, the deaf voter's bug fails 17 seeds in 200. A node that lost the archive for good was tried too, and left 13 of
 2,000 seeds with a retry of a forgotten key waiting at its leader. We left that fault out, wrongly taking promise 15 to allow it. It is back, and the leader is [mended](bugs.md#a-leader-that-alone-had-lost-the-archive-kept-old-history-out-of-reach).
 Of seeds 10,000..15,000 on `e880155` **two failed**, and the giver was [mended](bugs.md#one-slow-disk-drew-a-small-merge-out-for-more-than-eight-seconds). Seeds 10,000..25,000 then passed.

@@ -1342,3 +1342,7 @@ The second keeps every assertion, and the case that it no longer stages is the n
 At the end of a run the simulator releases the holds that are not due within 5 s, and demands that the others expire. It went by `expires_at` alone. In seed 42382 of `--faults upgrade` on the fix of bug 55 for format 2,
 every clock was 16 days behind when a hold of an hour was opened. Its timer rightly kept it open, and the run failed. Such a hold is now released too, if its lifetime, counted from the first request, has over 5 s left.
 Every hold that the promise lets expire must still do so. **A second reader agrees**: the old check demanded that a hold close before its lifetime, which promise 25 forbids.
+
+## The roll call's unit test
+
+The node in `roll_call.rs`'s test of unlisted nodes is now set up with `Record::Succeeded`, in place of a second boot, since that is the rule now. A second reader found its assertions the same.

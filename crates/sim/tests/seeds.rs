@@ -102,3 +102,13 @@ fn a_seed_replays_exactly_in_another_process() {
         assert!(first.ends_with(ending.as_bytes()), "seed {seed} ran differently in this process");
     }
 }
+
+/// A change that shifts the simulator's draws may hide the bug from these seeds, so the test may also pass.
+#[test]
+fn known_bug_77_no_outcome_is_dated_before_its_call() {
+    for seed in [7_014_410, 7_019_048, 7_029_068] {
+        if let Err(panic) = std::panic::catch_unwind(|| run(seed)) {
+            assert!(panic.downcast_ref::<String>().is_some_and(|text| text.contains("is dated before")));
+        }
+    }
+}

@@ -126,12 +126,13 @@ impl ReceiptSender {
         if std::mem::replace(&mut self.layout, layout) == layout {
             return;
         }
-        self.prefixes = hints.routes().spans().map(|(prefix, _)| prefix).collect();
-        self.backpressure.retain(|&prefix, _| is_among(prefix, &self.prefixes));
+        let before = std::mem::replace(&mut self.prefixes, hints.routes().spans().map(|(prefix, _)| prefix).collect());
+        let gone = gone(&before, &self.prefixes);
+        gone.iter().for_each(|prefix| _ = self.backpressure.remove(prefix));
         for stream in shard.outboxes().map(|(stream, _)| stream).chain([Stream(shard.anchor().0)]) {
             let inherited = shard.outbox(stream).map_or(0, Outbox::last);
             let queues = self.streams.entry(stream).or_insert(StreamQueues { inherited, ..StreamQueues::default() });
-            queues.divide(&self.prefixes);
+            queues.divide(&gone);
         }
     }
 
@@ -173,8 +174,8 @@ impl ReceiptSender {
 impl StreamQueues {
     /// Keeps the queues that still have a shard. Among hundreds of shards some other is always changing, and to begin
     /// them all again would send every delivery that is on its way a second time.
-    fn divide(&mut self, prefixes: &[Prefix]) {
-        self.by_prefix.retain(|&prefix, _| is_among(prefix, prefixes));
+    fn divide(&mut self, gone: &[Prefix]) {
+        gone.iter().for_each(|prefix| _ = self.by_prefix.remove(prefix));
         self.sorted = 0;
     }
 
@@ -205,8 +206,12 @@ fn prefix_of(key: Key, prefixes: &[Prefix]) -> Option<Prefix> {
     prefixes.get(prefixes.partition_point(|prefix| prefix.last() < key)).copied().filter(|prefix| prefix.contains(key))
 }
 
-fn is_among(prefix: Prefix, prefixes: &[Prefix]) -> bool {
-    prefix_of(prefix.first(), prefixes) == Some(prefix)
+/// The prefixes that a new layout lacks. Every leader asks this at every handoff, so only the part that differs is searched.
+fn gone(before: &[Prefix], after: &[Prefix]) -> Vec<Prefix> {
+    let changed = &before[before.iter().zip(after).take_while(|(old, new)| old == new).count()..];
+    let same_at_end = changed.iter().rev().zip(after.iter().rev()).take_while(|(old, new)| old == new).count();
+    let is_gone = |prefix: &Prefix| prefix_of(prefix.first(), after) != Some(*prefix);
+    changed[..changed.len() - same_at_end].iter().copied().filter(is_gone).collect()
 }
 
 impl DeliveryQueue {
