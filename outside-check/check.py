@@ -116,11 +116,17 @@ def arguments():
     everything = commands.add_parser("all", help="every run and every scene, and a verdict on each listed promise (needs root)")
     for command in (local, remote, judging, scene, everything):
         command.add_argument("folder", type=lambda path: Path(path).resolve(), help="where the record is")
+    # Give this to compare two judgements call by call. It is off because one stall can make thousands of breaches. It
+    # has no gain to measure, and no entry in the journal.
     judging.add_argument("--all", action="store_true", help="list every breach, and not only ten of each promise")
     for command in (local, remote):
         command.add_argument("--seed", type=int, default=1)
         command.add_argument("--rate", type=int, default=1600, help="client actions a second, each one or more requests")
         command.add_argument("--guests", **ON, help="clients of batches, tokens and locked doors")
+        # This and the next two try promises that the plain clients do not reach. They are off because each adds load,
+        # and so that the journal's earlier seeds repeat as they were run. Turn them on for any new run that has the
+        # cores. Their gain has not been measured. See independent-check-round-2.md, independent-check-wallet.md and
+        # independent-check-at-scale.md, in journal/verification.
         command.add_argument("--specialists", action="store_true", help="clients of late keys, credits, cashiers and /readyz")
         command.add_argument("--wallet", action="store_true", help="clients of terms, holds, freezes, periods and narrow tokens")
     local.add_argument("--wide", action="store_true", help="18 nodes and 16 to 32 shards, so that nodes forward receipts")
@@ -132,6 +138,8 @@ def arguments():
     scene.add_argument("name", choices=scenes.SCENES)
     scene.add_argument("--seed", type=int, default=1)
     everything.add_argument("--only", nargs="+", help="the names of some runs and scenes; or `runs`, or `scenes`")
+    # Give this to judge the records again. It is off because a run's files take gigabytes. It has no gain to measure,
+    # and no entry in the journal.
     everything.add_argument("--keep", action="store_true", help="the records and disks of those that held, too")
     everything.add_argument("--crowding", type=int, default=1, help="how many of them share each core")
     local.add_argument("--newer", help="the program that the fault `upgrade` installs in place of --binary")

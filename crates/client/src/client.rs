@@ -93,6 +93,10 @@ impl Client {
         Client::spawn(seeds, credentials, false)
     }
 
+    // This keeps a dead shard's callers from filling a server's places and connections, which healthy shards' callers
+    // need. It is not the default because a call may then be refused for up to a second after its shard is back, where
+    // another client would have waited and succeeded. Its gain was not measured apart from the rest of that design. See
+    // journal/bugs/24-a-dead-shard-stops-healthy-ones.md.
     /// Like [`Client::new`], for a server whose own callers retry. A call that needs a shard which is known to be down
     /// ends at once, where another client would go on trying until its timeout.
     pub fn failing_fast(seeds: Vec<Addr>, credentials: Credentials) -> Client {

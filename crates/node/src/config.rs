@@ -116,6 +116,8 @@ impl Default for Limits {
             file_rows: 1 << 18,
             consolidated_accounts: 24_000_000,
             max_accounts: u64::MAX,
+            // The flag `--capacity`, in `crates/pennyrail/src/serve.rs`, says what this gains and when to set it. It is
+            // off because the operator must measure it. See journal/decisions/night.md.
             capacity: None,
             cached_payees: 1 << 19,
             replace_after: Duration::from_secs(10),

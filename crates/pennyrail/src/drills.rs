@@ -30,9 +30,14 @@ pub struct Drill {
     /// Write the report as JSON
     #[arg(long, value_name = "FILE.json")]
     report: Option<PathBuf>,
+    // Give this to look into a failure afterwards. It is off because the folders fill the disk. It has no gain to
+    // measure, and no entry in the journal.
     /// Put the nodes' folders and logs in this empty folder, and leave them there
     #[arg(long, value_name = "DIR")]
     keep: Option<PathBuf>,
+    // This makes a drill pay for TLS as a real cluster does: 14% more CPU, in one pair of runs. It is off as it was for
+    // most recorded runs, so that a new run compares with those. Turn it on to size a cluster. See "TLS" in
+    // journal/measurements/earlier-builds.md.
     /// Use TLS for every connection: clients, nodes and controls
     #[arg(long)]
     tls: bool,
@@ -93,6 +98,10 @@ struct Scenario {
     /// In place of the scenario's own
     #[arg(long)]
     seed: Option<u64>,
+    // This drills the path that most callers take. It is off because it sends only reads and plain transfers, and costs
+    // more: with TLS, 1,391 s of CPU against 982, and a commit p99 of 315 ms against 78, in one run each. Turn it on to
+    // size a cluster whose callers use HTTP. See journal/decisions/http-tier.md, and "The day" in
+    // journal/decisions/beats.md.
     /// Send the load over HTTP, to any node, instead of in the binary protocol to the leaders
     #[arg(long)]
     http: bool,

@@ -19,11 +19,17 @@ pub struct Args {
     /// Copies of each shard. The cluster serves once it has nodes on this many machines [default: 3, or the backup's]
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=9))]
     replicas: Option<u8>,
+    // This keeps the shards where an operator or a test has put them. It is off because a ledger that never splits
+    // cannot follow its load. Turn it on to split and merge by hand. The gain has not been measured.
+    // journal/decisions/placement.md explains the policy that it stops.
     /// Split and merge only when told to
     #[arg(long)]
     no_autoscale: bool,
     #[command(flatten)]
     source: Source,
+    // This fences the old cluster, so that only one ledger is live. It is off because a fence cannot be undone, and a
+    // restore without one is a harmless rehearsal. Give it only when the old cluster is lost. Such a restore took 7 s
+    // in the recorded run, 6 of them waiting for old nodes. See journal/decisions/backups.md.
     /// Make the restored cluster the live ledger, and fence this one for good. Stop its nodes first
     #[arg(long, value_name = "CLUSTER_ID", requires = "restore", value_parser = cluster_id)]
     replace: Option<ClusterId>,

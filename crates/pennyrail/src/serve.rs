@@ -25,15 +25,25 @@ pub struct Args {
     /// Nodes of the cluster. Any one that is up is enough
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = address)]
     join: Vec<Addr>,
+    // This keeps strangers out, with TLS and tokens. It is off only because a node cannot make its cluster's
+    // certificates, so turn it on wherever there is real money. In one pair of runs of the rush, TLS cost 14% more CPU,
+    // and the commit p99 was 53 ms against 14. See journal/decisions/security.md, and "TLS" in
+    // journal/measurements/earlier-builds.md.
     /// The `node` folder that `pennyrail credentials` made. Without it, whoever reaches this node may do anything
     #[arg(long, value_name = "DIR")]
     credentials: Option<PathBuf>,
+    // This saves making certificates, and the 14% of CPU that TLS cost in one pair of runs. It is off because whoever
+    // reaches the port can then read the traffic. Turn it on only to measure, on a private network. See "TLS" in
+    // journal/measurements/earlier-builds.md.
     /// Listen beyond loopback without TLS. Never for real money
     #[arg(long)]
     insecure: bool,
     /// The memory that this node may use, such as 8GiB [default: all of the machine's]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
+    // With this, small machines are used in proportion to the load: in one simulated run, 12 nodes of 24 carried a peak
+    // that took all 24 without it, at a p99 of 5.7 ms against 5.3. It is off because the operator must measure the
+    // number. Set it on machines that look busy at a light load. See journal/decisions/night.md.
     /// The transfers and reads a second that this machine can lead. Set it on small machines, which look busy at any load
     #[arg(long, value_name = "OPS", env = "PENNYRAIL_CAPACITY", value_parser = clap::value_parser!(u32).range(1..))]
     capacity: Option<u32>,
@@ -43,12 +53,21 @@ pub struct Args {
     /// Unarchived records, of 50 to 90 bytes and two to a transfer, at which a shard refuses new transfers
     #[arg(long, value_name = "RECORDS", env = "PENNYRAIL_ARCHIVE_BUDGET", default_value_t = Limits::default().unarchived_records, value_parser = clap::value_parser!(u64).range(1..))]
     archive_budget: u64,
+    // This catches another cluster's volume that is mounted by mistake. It is off because the id is known only once
+    // `init` has run. Set it wherever the folders of several clusters could be mixed up, as `up` does. The gain has not
+    // been measured, and the journal has no entry on it.
     /// Refuse a data folder of any other cluster than this, as `init` printed it
     #[arg(long, value_name = "ID", value_parser = cluster_id)]
     cluster: Option<ClusterId>,
+    // This lets a drill land a fault at an exact step of a handoff. It is off because an admin's token could then stall
+    // the ledger. Turn it on only in a cluster that is made for a drill. It has no gain to measure. See "Faults at a
+    // moment" in journal/verification/drill.md.
     /// Let an admin cut, delay and hold this node. Never for real money
     #[arg(long)]
     drill: bool,
+    // This leaves no node behind when `up`, a drill or a test is killed. It is off because a service has no standard
+    // input, and would stop at once. Turn it on only from a parent that holds the pipe. It has no gain to measure, and
+    // no entry in the journal.
     /// For a parent that starts nodes: they then end with it, however it ends
     #[arg(long, hide = true)]
     stop_with_stdin: bool,
@@ -81,6 +100,8 @@ pub struct Whereabouts {
     /// A folder that a power cut empties and a restart of the process does not. It must never be backed up or restored
     #[arg(long, value_name = "DIR", default_value = server::WITNESS_DIR)]
     witness_dir: PathBuf,
+    // This lets one program play several releases. It is off because a real node must say what its build supports. Set
+    // it only in tests of upgrades. It has no gain to measure. journal/decisions/upgrades.md explains the formats.
     /// For tests of upgrades: behave like a build that supports these formats, such as 1-2
     #[arg(long, hide = true)]
     formats: Option<Formats>,

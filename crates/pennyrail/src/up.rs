@@ -39,6 +39,9 @@ pub struct Args {
     /// Where a new cluster keeps its history: a folder, s3://BUCKET/PREFIX or http(s)://HOST/BUCKET/PREFIX [default: DIR/archive]
     #[arg(long, value_name = "PLACE", env = "PENNYRAIL_ARCHIVE")]
     archive: Option<archive::Location>,
+    // This keeps the shards where an operator or a test has put them. It is off because a ledger that never splits
+    // cannot follow its load. Turn it on to split and merge by hand. The gain has not been measured.
+    // journal/decisions/placement.md explains the policy that it stops.
     /// Split and merge only when told to. Each start sets the policy's `autoscale` by this flag
     #[arg(long)]
     no_autoscale: bool,

@@ -37,6 +37,8 @@ enum Command {
     /// Runs one seed and prints what happens
     Trace {
         seed: u64,
+        // Turn this on when a trace does not show why a seed failed. It is off because the packets bury everything
+        // else. It has no gain to measure. journal/verification/simulator.md describes the seeds.
         /// Prints every message too
         #[arg(long)]
         messages: bool,

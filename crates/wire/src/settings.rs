@@ -74,10 +74,25 @@ impl Default for Policy {
     fn default() -> Self {
         Policy {
             autoscale: true,
+            // A stated rate makes splits come at a load that the operator has chosen. It is off because no one rate
+            // suits every machine, and a node's own heat needs no setting. Set it to make drills repeatable, or if you
+            // have measured what a shard can take. Its gain over heat has not been measured. See
+            // journal/decisions/placement.md.
             split_above: None,
+            // The same holds for merges, and that gain has not been measured either. Set it with `split_above`, or to 0
+            // to stop merges before a rush that you can foresee. See journal/decisions/placement.md.
             merge_below: None,
             merge_after: Duration::from_secs(120),
+            // A floor keeps the night's shards spread, so that a steep rise does not meet a few nodes: from three nodes
+            // of 2 cores, one dusk had a commit p99 of 116 s. The floor was not tried against that run, so its gain has
+            // not been measured. It is off because it keeps machines on all night. Raise it on slow machines, or before
+            // a rush that you can foresee. See journal/measurements/small-machines.md.
             min_nodes: 0,
+            // Backups are the only remedy for a shard that has lost most of its disks, and the interval bounds what a
+            // restore loses. They are off because they take room until they are pruned, and slow payments: at the rush
+            // one wrote 2.2 GiB in 17 s, and changed the commit p99 by -1% to 11% in two runs and by 25% to 68% in a
+            // third. Set an interval wherever there is real money. See journal/decisions/backups.md and
+            // journal/decisions/backup-cost.md.
             backup_every: None,
         }
     }

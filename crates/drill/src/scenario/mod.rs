@@ -41,6 +41,9 @@ pub struct Scenario {
     pub seed: u64,
     pub duration: Seconds,
     pub cluster: Cluster,
+    // With a scheduler a drill shows how many machines the ledger can do without: two days took 34% to 50% of the
+    // peak's, by how they are counted. It is off because most scenarios are about faults on a fixed set of nodes. Give
+    // it in a scenario of whole days. See journal/decisions/night.md.
     pub scheduler: Option<Scheduler>,
     pub accounts: Accounts,
     pub clients: Clients,
@@ -105,6 +108,10 @@ pub struct Expect {
     pub merges: usize,
     /// Exactly so many nodes must call themselves slow, and each must give up its leads.
     pub slow_nodes: Option<usize>,
+    // This and `failover` make a drill catch stalls of over a second, where it otherwise allows two. They are off
+    // because each fails a drill that lacks its fault, and a flood or a crowded machine would break them too. Turn them
+    // on in a scenario of that fault, on a machine with CPU to spare. They have no gain to measure. See
+    // journal/bugs/38-blind-spots-of-the-checks.md.
     /// Some shard must be out, and meanwhile each call that needs only the others must be answered within a second.
     pub isolation: bool,
     /// Some leader must fail, and no payment of its shards may then wait over a second.

@@ -155,6 +155,8 @@ pub struct Remote<A: Action> {
     /// How long to keep trying
     #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
     timeout: Duration,
+    // Turn this on in scripts, which can then parse the result. It is off because people read text more easily. It has
+    // no gain to measure, and no entry in the journal.
     /// Print the result, or the problem, as JSON
     #[arg(long)]
     json: bool,

@@ -68,6 +68,9 @@ pub struct Pay {
     /// Capture the payer's open hold with this key, and free the rest of it
     #[arg(long, value_name = "KEY")]
     hold: Option<UsedKey>,
+    // This saves the wait for the credit: at the rush the median commit took about 8 ms, and the median settlement
+    // about 21. It is off so that a read of the payee shows the payment once the command has returned. Turn it on if
+    // nothing reads the payee next. See journal/measurements/three-days.md.
     /// Return once the payer is debited, without waiting to see the credit
     #[arg(long)]
     no_settle: bool,

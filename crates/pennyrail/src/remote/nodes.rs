@@ -71,9 +71,14 @@ impl Action for Release {
 pub struct Drain {
     /// The node's name or address
     name: String,
+    // This orders the opposite of a drain, so it is off. Give it when a drained node is to serve again. It has no gain
+    // to measure. journal/decisions/placement.md explains drains.
     /// Let it hold replicas again
     #[arg(long)]
     undo: bool,
+    // This lets a script order several drains at once. It is off so that success means that the node may be stopped.
+    // Turn it on only if something else waits for the node to be empty. The gain has not been measured.
+    // journal/decisions/placement.md explains drains.
     /// Return at once, and not when it is empty
     #[arg(long, conflicts_with = "undo")]
     no_wait: bool,

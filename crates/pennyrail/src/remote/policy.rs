@@ -76,6 +76,10 @@ pub struct Trust {
     /// Only the shards under this prefix, such as 01
     #[arg(default_value = "")]
     prefix: Prefix,
+    // This ends the wait of shards that have lost power while the archive is away. It is off because only the archive
+    // can tell the latest folders from old copies. Turn it on only if you know that no folder has been put back. What
+    // it saves is the rest of the archive's outage, which has not been measured. See
+    // journal/bugs/52-a-power-cut-needs-the-archive.md.
     /// Vouch for no disk, but let the shards that wait for the archive serve without it. If their folders are old copies,
     /// balances can then be spent twice
     #[arg(long)]

@@ -32,6 +32,9 @@ struct Options {
     /// Takes every Nth bug, starting with the Kth, so that N machines can share the list
     #[arg(long, value_name = "K/N", value_parser = parse_part, default_value = "1/1")]
     part: (usize, usize),
+    // Turn this on after a refactoring, to learn soon whether every planted bug still compiles. It is off because it
+    // shows none to be caught. The time that it saves has not been measured. journal/verification/simulator.md
+    // describes the planted bugs.
     /// Only checks that the tree compiles with each bug, and runs no test
     #[arg(long)]
     check: bool,
