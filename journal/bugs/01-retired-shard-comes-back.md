@@ -1,5 +1,7 @@
 # 1. A retired shard came back to life, and a balance was spent twice
 
+**Found by** the review of `c61c1d0`.
+
 **How it showed.** Two nodes were put back to copies that had been made while they held nothing. That harms no replica, so it is inside the fault model. A third node had been down while
 its shard moved, split or was merged away. The three started before they heard from anybody else, and elected the third. The false shard confirmed a second payment of the same money.
 Its route could displace the true one, its mark could condemn the true shard, and two splits of its own made the true child delete all of its replicas. One old copy and `trust` did the same.

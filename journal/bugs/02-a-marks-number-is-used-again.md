@@ -1,5 +1,7 @@
 # Bug 2: a mark's number is used again
 
+**Found by** a test that failed now and then in CI, and the review of `c61c1d0`.
+
 ## How it showed
 
 The two tests `rollback::old_folders_*` failed in 11 runs of 100. All three nodes had started on old copies of their folders, and status said "All is well". The shard served, wrote to

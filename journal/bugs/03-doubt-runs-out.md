@@ -1,5 +1,7 @@
 # Bug 3: an outdated shard serves, because its doubt runs out
 
+**Found by** the review of `c61c1d0`.
+
 ## How it showed
 
 Three nodes started on old copies of different ages. The newest was elected, took over a second to bring another up to date, and then confirmed a second payment of the same money, though the

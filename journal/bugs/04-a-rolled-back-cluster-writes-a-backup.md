@@ -1,5 +1,7 @@
 # Bug 4: a rolled-back cluster writes a backup
 
+**Found by** the review of `c61c1d0`.
+
 ## How it showed
 
 Old folders started without the archive, and took five payments. The archive came back, and a backup ran in the second before the leader read the marks again. It became the newest backup, and

@@ -1,5 +1,7 @@
 # Bug 5: the cure for `shard_outdated` sets the latest folders aside
 
+**Found by** the review of `c61c1d0`.
+
 ## How it showed
 
 An operator did as status advised: stopped every node, and put the latest folders back. Each node called its folder an old copy, moved it to `rejected-1/`, and waited to join. The project's own test

@@ -1,5 +1,7 @@
 # 6. Holds expired early
 
+**Found by** the review of `c61c1d0`.
+
 **How it showed.** A hold of two hours was gone in seconds, its money was spent, and its capture got a final `hold_not_open`. There were four triggers:
 one machine's clock stepped ahead; a node led just after it had started with a wrong clock; a node started beside one clock that was behind; and, with every clock right,
 a leader woke from a pause. Entries were also dated before they were sent.

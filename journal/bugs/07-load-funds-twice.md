@@ -1,5 +1,7 @@
 # 7. `pennyrail load`, run again, funded accounts twice
 
+**Found by** the review of `c61c1d0`.
+
 **How it showed.** A load was stopped by a partition or by Ctrl-C, and run again as its error advised. In one run 145 accounts held twice
 their balance. In another, where the first run's packets arrived during the second, 16,384 did. The audit could not notice, since no money was made.
 

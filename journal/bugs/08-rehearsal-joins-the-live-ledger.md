@@ -1,5 +1,7 @@
 # 8. A rehearsal joins the live ledger
 
+**Found by** the review of `c61c1d0`.
+
 **How it showed.** The guide gave a rehearsal's machines the live kit, and changed only its archive. Their empty nodes joined the live cluster, later splits put whole
 shards on them, and throwing the rehearsal away destroyed half of the keys. It took no fault.
 

@@ -1,5 +1,7 @@
 # 9. After a fork the Python package reported `Rejected` for a payment that had settled
 
+**Found by** the review of `c61c1d0`.
+
 **How it showed.** Two workers inherited one client. In 20 forks, 11 payments were reported as rejected and were settled in the ledger.
 
 **Cause.** The workers shared a pooled socket, and read each other's answers. A 201 was checked against the key, but a 422 named none.

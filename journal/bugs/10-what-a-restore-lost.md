@@ -1,5 +1,7 @@
 # 10. After a restore, the tools miscount what was lost
 
+**Found by** the review of `c61c1d0`.
+
 **How it showed.** After machines were lost under load, `backups lost` left out 22,397 payments whose credits were in the archive. The analyst's view, filtered by that list,
 came to 5,573,580 more than the supply. And a statement's cursor from after the cut showed the lost entries in the new cluster.
 

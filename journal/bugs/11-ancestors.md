@@ -1,5 +1,7 @@
 # 11. A new file hides an ancestor's, and an edit of `ancestors` is ignored
 
+**Found by** the review of `c61c1d0`.
+
 **How it showed.** A restored archive took a file under a name that its ancestor had. Reads found the new file first, so a used key read as unused. By chance that needs 48 equal bits
 on the day of the restore: about 3 restores in 10,000, with 64 shards. Separately, after the old archive was moved and `ancestors` edited, old keys got 503 until each node restarted.
 

@@ -1,5 +1,7 @@
 # 12. A refill answered 200 before the cashiers were credited
 
+**Found by** the review of `c61c1d0`.
+
 **How it showed.** A partition held up the credits for over 5 s. The refill answered 200, and a top-up just after it was rejected for good.
 
 **Cause.** `Client::refill_cashiers` waited for the credits, and then ignored whether they had arrived.

@@ -1,5 +1,7 @@
 # 13. Confirmed orders were lost
 
+**Found by** the review of `c61c1d0`.
+
 | how it showed | the cause | the fix | the test |
 | --- | --- | --- | --- |
 | Two changes of different fields of the policy both got 200, and one was undone, which could switch backups off. | Each read the whole policy from any node, and wrote the whole of it back. | `Op::EditPolicy` names fields, and only the first key's leader applies it. | `policy::changes_that_overlap_all_take_effect`, and `edits_of_the_policy_that_overlap_all_take_effect` in `crates/sim/tests/upkeep.rs` |

@@ -1,5 +1,7 @@
 # 14. The schedule stops, `prune` deletes the latest backup, and a restore drops replicas
 
+**Found by** the review of `c61c1d0`.
+
 ## One crash stops the schedule
 
 A kill during a backup's first part left a folder with no object. The search for the newest backup failed on it, and the schedule only asked again, for ever.

@@ -1,5 +1,7 @@
 # 15. An interrupted `pennyrail pay` paid and printed no key
 
+**Found by** the review of `c61c1d0`.
+
 **How it showed.** Ctrl-C during a payment printed nothing, so the command could only be run again, and paid again.
 
 **Cause.** The key was printed with the result or the error. A signal or a failed write prevents both.

@@ -1,5 +1,7 @@
 # 16. A 409 to a freeze or a thaw was not final
 
+**Found by** the review of `c61c1d0`.
+
 **How it showed.** A freeze was committed, its leader died, somebody thawed the account, and the node's own retry got 409. And a thaw that named a version which the account had yet to reach got 409,
 but a late copy of it was applied once a freeze had made that version.
 

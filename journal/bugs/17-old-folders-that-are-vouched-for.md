@@ -1,5 +1,7 @@
 # Bug 17: old folders that are vouched for, and a replaced cluster that goes on
 
+**Found by** the review of `c61c1d0`.
+
 ## A witness, or `trust`, vouched for an old folder
 
 **How it showed.** These were listed as limits, and no test showed them. Each now has a script in `crates/sim/scripts`. In all of them a payment is committed on two replicas of three. One of

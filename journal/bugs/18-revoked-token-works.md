@@ -1,5 +1,7 @@
 # 18. A revoked token worked, and made a new one
 
+**Found by** the review of `c61c1d0`.
+
 **How it showed.** An admin's token was revoked with no node unconfirmed. A released node was switched on, and on 9 mornings of 10 the thief made a new admin's token
 there and paid from the reserve. The token also worked on an old copy of a folder, at a node that had joined through an unconfirmed one, and after a restore. The revoked
 first token worked at a newcomer that had restarted half way through joining.

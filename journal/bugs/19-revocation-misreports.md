@@ -1,5 +1,7 @@
 # 19. A revocation was confirmed by the wrong node, denied that its token existed, or could not be made at all
 
+**Found by** the review of `c61c1d0`.
+
 | how it showed | the cause | the fix |
 | --- | --- | --- |
 | A relay with no key passed one node's connections to another, and the answer named nobody | All nodes have one certificate, and neither the request nor its answer named a node | `Op::PutTokenAt` names the node, and no other answers it |

@@ -1,5 +1,7 @@
 # Bug 20: frames that hang a node, or fill its memory
 
+**Found by** the review of `c61c1d0`.
+
 ## How it showed
 
 With any token, 150 frames of 1 MiB that ended together held each node's event loop for 9 s. Each had twelve small requests, and a node's `Deliver` with 148,000 terms.

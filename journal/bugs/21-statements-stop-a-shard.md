@@ -1,5 +1,7 @@
 # Bug 21: a reader's statements stop a shard
 
+**Found by** the review of `c61c1d0`.
+
 ## How it showed
 
 A token with only `read` asked each of five nodes for 500 statements a second, which is its default rate. Their period left out a busy account's latest entries. Payments stopped for 4 to 9 s at a time, and the leader changed 15 to 28 times in 20 s.

@@ -1,5 +1,7 @@
 # 22. Audits, or handoffs, keep every backup from completing
 
+**Found by** the review of `c61c1d0`.
+
 ## Audits
 
 **How it showed.** With 420 audits a second, which a `read` token's default rate allows, and a store that took 0.4 s over a write, the backup of an idle ledger failed after 33 s.

@@ -1,5 +1,7 @@
 # 23. The binary port took keys that HTTP could not name
 
+**Found by** the review of `c61c1d0`.
+
 **How it showed.** A gate's token paid a fare and opened eight holds of 31 days, under UUIDs of version 4. An admin's look-up, refund and releases all got 400, and the rider could open no other hold.
 
 **The cause.** A key was checked only when it was read from text. A frame may hold any 128 bits.

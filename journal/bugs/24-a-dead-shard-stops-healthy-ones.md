@@ -1,5 +1,7 @@
 # 24. A dead shard stops healthy ones
 
+**Found by** the review of `c61c1d0`.
+
 **How it showed.** While one shard was out and its callers retried, payments within a healthy shard waited for seconds and got 503, from 2,000 calls a second on. Batches were refused too.
 
 **Cause.** Nothing knew that a shard was down, and every budget was shared. A payee check or a refund's look-up held one of a node's open requests for a second. The refusals that followed

@@ -1,5 +1,7 @@
 # 25. A surviving leader confirms no payee, and opening an account needs the reserve's shard
 
+**Found by** the review of `c61c1d0`.
+
 **How it showed.** With both followers of a shard dead, transfers to its uncached accounts were refused, though its former leader held them all. With the reserve's shard out of reach,
 a healthy shard whose leader had a cold cache opened no account.
 

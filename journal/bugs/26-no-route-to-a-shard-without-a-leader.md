@@ -1,5 +1,7 @@
 # 26. After a full restart nobody has a route to a shard without a leader
 
+**Found by** the review of `c61c1d0`.
+
 **How it showed.** After every node had restarted, one shard that lacked its majority made every node unready, and transfers to it were refused though two of its replicas were up.
 If all of its nodes stayed away, status said that they had been replaced, which invites wiping the only copies.
 

@@ -1,5 +1,7 @@
 # 27. A merge overfills the outbox
 
+**Found by** the review of `c61c1d0`.
+
 **How it showed.** Two siblings each held receipts for a dead shard, within their limits. Once they had merged, the merged shard refused transfers to every other shard.
 
 **Cause.** A destination's hard limit was eight times the room left in the outbox. With no room left it was zero, even for a destination with nothing waiting.

@@ -1,5 +1,7 @@
 # 28. A sealed range stayed unserved while the giver's leader could not reach the receiver
 
+**Found by** the review of `c61c1d0`.
+
 **How it showed.** At the seal, the giver's leader lost its links to the receiver's nodes. Both groups had a majority, and the range was not served until the cut healed.
 
 **Cause.** Only that leader sent the closing parcel, and only straight to the receiver's voters.

@@ -1,5 +1,7 @@
 # 29. Many refunds at once block their own look-ups
 
+**Found by** the review of `c61c1d0`.
+
 **How it showed.** Of 50,000 refunds that were sent at once, none was paid for 16 s, with no fault. The same token's plain payments waited too.
 
 **Cause.** A refund keeps its place among its token's open requests while its payment is looked up. The look-up needed a second place in the same share, and was refused.

@@ -1,5 +1,7 @@
 # 30. A rebooted node with many shards never caught up
 
+**Found by** the review of `c61c1d0`.
+
 **How it showed.** With 256 shards and 40 ms a sync, 197 shards still lacked their copy after two minutes.
 
 **Cause.** Every shard sent its snapshot at once, into one queue to the disk. A sender started again after 5 s with no slice written, and what it had queued was still written. So the queue only grew.

@@ -1,5 +1,7 @@
 # 31. A repair never ended, or began late
 
+**Found by** the review of `c61c1d0`.
+
 **How it showed.** A spare whose disk hung in the copy, or was full, was never given up, though another spare was idle. Under load, a spare 20 ms away was never promoted.
 Each new leader counted a dead node's 10 s from zero.
 

@@ -1,5 +1,7 @@
 # 32. Once a node's `--machine` changed, one machine could hold a majority
 
+**Found by** the review of `c61c1d0`.
+
 **How it showed.** A voter was restarted with another voter's label. Nothing moved, though a third machine was idle, and the loss of that one machine stopped the shard. A repair could also put a second copy there.
 
 **Cause.** A roster keeps the label of when each replica was made, and placement went by that.

@@ -1,5 +1,7 @@
 # 33. After a power cut with the clocks behind, every rightly dated key was refused
 
+**Found by** the review of `c61c1d0`.
+
 **How it showed.** Every machine came back with its clock a minute behind, and every new key got `id_in_future` until the clocks were corrected. Status then called the right clocks wrong for ten minutes.
 
 **The cause.** The trusted time was kept only in memory, so after a power cut every node believed the clocks.

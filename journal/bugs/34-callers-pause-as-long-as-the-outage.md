@@ -1,5 +1,7 @@
 # Bug 34: callers pause as long as the outage
 
+**Found by** the review of `c61c1d0`.
+
 Three ways in which a caller stayed away from a shard that served. Two are fixed, and the third in part. The tests are in `crates/routing/tests/calls/main.rs`, unless another file is named.
 
 ## After a long pause

@@ -1,5 +1,7 @@
 # 35. The packages outlasted their timeouts, and never got the outcome of a key without hyphens
 
+**Found by** the review of `c61c1d0`.
+
 **How it showed.** The TypeScript package waited five minutes for the rest of an answer. The Python one took 23 s over an answer that trickled in.
 Both paid with a key that had no hyphens, and called the outcome unknown for ever.
 

@@ -1,5 +1,7 @@
 # Bug 36: memory is not bounded in an outage
 
+**Found by** the review of `c61c1d0`.
+
 ## The log that is kept for a dead node
 
 Each replica kept up to 64 MiB of applied entries for a member that lagged. With one node of three dead and 32 shards, a node with `--memory 512MiB` reached 1,006 MiB in two minutes, and was still growing.

@@ -1,5 +1,7 @@
 # 37. Other limits of time are missed
 
+**Found by** the review of `c61c1d0`.
+
 None of these gives a wrong answer. Each part says whether it is fixed. Somebody else has [tried to break the fixes](#what-was-tried-to-break-it), and mended two.
 
 ## An audit was refused behind a backlog of receipts: fixed

@@ -1,5 +1,7 @@
 # 38. The checks could not see these bugs
 
+**Found by** the review of `c61c1d0`.
+
 | blind spot | what closes it | how it fails on the old code |
 | --- | --- | --- |
 | The simulator harmed fewer disks than the fault model allows. | The seeds `--faults sleepers` keep only the documented bound. | See [bug 1](01-retired-shard-comes-back.md). |

@@ -1,5 +1,7 @@
 # 39. Tests were eased, and failed runs were never explained
 
+**Found by** the review of `c61c1d0`.
+
 **How it showed.** A reading of the journal and the history at `c61c1d0` found tests that had been loosened after they failed, failed runs that nobody had repeated, and statements that were false.
 Nothing in the ledger changed for this bug, so it costs nothing. A second reader has [checked the changes to tests](../verification/test-changes.md#the-other-eased-tests-are-back-at-their-first-strictness), but not the rows that change nothing.
 

@@ -1,5 +1,7 @@
 # 40. A library client that met a node before it had joined never learns its cluster
 
+**Found by** a developer, on a suspicion of the review of `c61c1d0`.
+
 **How it showed.** A client asked a new node for its status while that node waited to join, and went on using it. When another cluster later took that address, the client
 used it too, against promise 23 (one live ledger). A review suspected it, and the test below showed it, without credentials.
 

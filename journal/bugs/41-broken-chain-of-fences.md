@@ -1,5 +1,7 @@
 # 41. Deleting an abandoned restore's archive hides the live cluster from the next restore
 
+**Found by** a developer, on a suspicion of the review of `c61c1d0`.
+
 **How it showed.** A restore fails half way, the second attempt succeeds, and the operator deletes the first attempt's archive. The old archive's fence led only there, so a later restore
 from the old archive failed. The guide then said to delete the fence, after which that restore left the live cluster unfenced: two live ledgers. A review suspected it, and the test
 below showed the broken chain.

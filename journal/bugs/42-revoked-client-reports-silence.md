@@ -1,5 +1,7 @@
 # 42. A client whose token was revoked reported silence
 
+**Found by** a test of real processes, on a crowded machine.
+
 **How it showed.** On a crowded machine, `a_revocation_is_in_force_on_open_connections_by_the_time_that_it_is_answered` failed once: its payment waited a minute and ended in `Silence`, not `Denied(Revoked)`.
 
 **The cause.** The node had already closed the client's connection. A call whose leader hangs up waits unsent until some node answers an inquiry about that leader. Every node denied the inquiry, and a denial was ignored.

@@ -1,5 +1,7 @@
 # 43. A flood on a saturated machine outlasts the limits of a seal and of a batch
 
+**Found by** the outside check.
+
 **How it showed.** With 36 nodes on 20 cores, a split met a flood. [The range was sealed for 2.06 s, and 58 batches waited over 10 s](../verification/independent-check-at-scale.md#a-a-flood-that-meets-a-split-on-18-nodes)
 (promises 7 and 12). With the machine to itself, the same run had 0.16 and 0.9 s.
 

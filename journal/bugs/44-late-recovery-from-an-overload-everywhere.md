@@ -1,5 +1,7 @@
 # 44. A cluster that was overloaded everywhere could take over 10 seconds to recover
 
+**Found by** a developer, in the simulator.
+
 **How it showed.** In the simulator, 2,000 callers that never give up swamp nine slow nodes for 30 s. Promise 12 gives the cluster 10 s from when the load falls. Under seeds 1 to 12 it needed 5 to 14 s, and five of them were late.
 
 **Cause.** It was a regression of [the new rule for gateways](../decisions/gateways.md#the-caller-decides-and-stays), in `d96b85a`. When the load fell, the slowest node had 35,000 calls waiting, and paid for a frame for every few of them.

@@ -1,5 +1,7 @@
 # 45. A new leader refuses payments to a dead shard that the old one took
 
+**Found by** a developer, in the simulator.
+
 **How it showed.** A rehearsal noted that a new leader's cache of payees is empty. That costs only time while the payees' shards answer. But with all nodes of a merchant's shard dead,
 payments to the merchant went on until the payers' shard changed its leader, and were then refused (promise 9).
 

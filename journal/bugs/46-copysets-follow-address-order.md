@@ -1,5 +1,7 @@
 # 46. Neighbouring machines hold the same shards
 
+**Found by** a developer, after the run on 863 machines.
+
 **How it showed.** In [the run on 863 machines](../measurements/many-small-machines.md#a-million-a-second-on-863-machines-run-and-not-checked), a shard lost `n108` and `n109` at once. We do not know that they shared a host,
 and no promise was broken, since they had different `--machine` labels.
 

@@ -1,5 +1,7 @@
 # 47. Probes at one node were late on a crowded host
 
+**Found by** the outside check.
+
 **How it showed.** In [seed 31 of the outside check](../verification/independent-check-wallet.md#the-open-findings), at a load average of 850 on six cores, 35 probes took up to 2.4 s (promise 8). All went to one node in one second.
 
 **Cause.** Unknown. That node's event loop was on time. Other processes on its cores waited up to 3 s to run, so an HTTP thread that waited likewise would fit, but those threads are not traced.

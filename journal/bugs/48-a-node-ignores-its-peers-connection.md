@@ -1,5 +1,7 @@
 # 48. A node that could not dial another ignored that one's connection
 
+**Found by** a developer, by reading.
+
 It sent the other nothing for as long as its own dials failed. When both dial at once the lower address keeps its own connection, and a node that fails again and again is nearly always dialling.
 Since `d96b85a`, a node whose dial fails writes to the connection that the other opened. [The full entry](../verification/bugs.md#a-node-that-could-not-dial-another-ignored-that-ones-connection) says what else was tried.
 

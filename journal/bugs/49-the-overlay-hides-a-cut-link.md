@@ -1,5 +1,7 @@
 # 49. The overlay hid a cut link
 
+**Found by** a developer, by reading.
+
 With over 12 nodes and the link between two leaders cut, a backlog of receipts never settled, and a merge never ended. Large calls go direct, while small ones crossed the overlay and made the other node seem well.
 Since `d96b85a`, a node sends a lost call through another replica. Each large delivery still tries the dead link first. [The full entry](../verification/bugs.md#the-overlay-hid-a-cut-link) has the figures.
 

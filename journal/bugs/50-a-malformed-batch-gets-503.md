@@ -1,5 +1,7 @@
 # 50. A node that had been paused refused a malformed batch with a 503
 
+**Found by** the outside check.
+
 So its caller was told to repeat a batch that could never succeed (promise 13). A thread that is late refused batches unparsed. Since `d96b85a` it validates up to a megabyte of them four times a second.
 In a flood it still refuses the rest unread, as load shedding allows. See [the full entry](../verification/bugs.md#a-node-that-had-been-paused-refused-a-malformed-batch-with-a-503).
 

@@ -1,5 +1,7 @@
 # 51. A shard that was owed more credits than it could apply stalled its own payers
 
+**Found by** a developer, in the simulator.
+
 They waited for seconds in one queue with the deliveries, and senders that timed out added copies to it. Since `d96b85a`, two entries' worth of credits is in the log at a time, the rest is refused, and a refused
 delivery is halved. [The decision](../decisions/deliveries.md#a-merchant-that-its-shard-cannot-keep-up-with) has the figures.
 

@@ -1,5 +1,7 @@
 # 52. After a power cut no shard serves without the archive
 
+**Found by** the outside check.
+
 **How it showed.** The outside check cut the power with the archive away (`outside-check/check.py scene FOLDER power_cut_without_archive`). No shard served, which breaks
 power-cut recovery (promise 10). `c61c1d0` served after a second.
 

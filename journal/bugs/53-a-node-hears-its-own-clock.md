@@ -1,5 +1,7 @@
 # 53. A node that was relayed to itself panicked
 
+**Found by** a second reader of the fix of bug 18.
+
 **How it showed.** On busy cores, `a_node_that_is_passed_off_as_another_does_not_confirm_for_it` failed in 22 runs of 24. Its relay, which has no key, passes a dead node's connections to a live one. The live node panicked with `min <= max`.
 
 **The cause.** That node dialled the dead one's address, reached itself, and took its own packet for a peer's. Since the fix for [bug 6](06-holds-expire-early.md), it then had four clocks for three nodes, and the bounds

@@ -1,5 +1,7 @@
 # 54. A minority of clocks that are ahead can lengthen a hold
 
+**Found by** a second reader of the fix of bug 6, with random stories.
+
 **How it showed.** In 15 of 400 random stories, entries were dated an hour ahead, and so holds lasted an hour too long, though most clocks were right. It happened just after a minority had stepped, or every node had restarted.
 
 **The cause.** It is the rule of [bug 6](06-holds-expire-early.md): a hold is dated by the latest that the time might be. Until a leader has heard most nodes, the clocks that it has heard may be the right ones.

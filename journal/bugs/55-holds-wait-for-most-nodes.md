@@ -1,5 +1,7 @@
 # 55. After a restart, holds wait for most nodes
 
+**Found by** the simulator's seeds.
+
 **How it showed.** Two seeds of 12,000, of `--faults sleepers` and `--faults trust`, ended with a hold that was never closed. At least half of their nodes were destroyed and never removed, and the rest had restarted.
 Their leaders had no time in their logs. With one, holds are late by the outage.
 

@@ -1,5 +1,7 @@
 # 56. A node called itself slow after a loss that all had shared
 
+**Found by** a developer, in the simulator.
+
 **How it showed.** The script `slow/equally-slow` had an election under 1 seed of 60, and as often on `c61c1d0`. It came a second after the loss had ended.
 
 **The cause.** A node learns of loss on the way in from its peers' probes, and kept the last one's count for a second. Peers stop probing when their loss ends, so those counts stayed at their worst while the peers' own figures fell.

@@ -1,5 +1,7 @@
 # 57. A lossy leader can take over 3 seconds to give up its lead
 
+**Found by** a developer, in the simulator.
+
 **How it showed.** `a_slow_leader_soon_leads_nothing_and_latency_returns_to_normal` has twelve cases. One of them, a single shard on three nodes whose leader loses a tenth of its packets over TCP, took 3.0 to 3.5 s
 under 4 seeds of 40, and under 3 of 40 on `c61c1d0`. The other eleven never failed.
 

@@ -1,5 +1,7 @@
 # 58. After a power cut, a shard waits for `trust` if one folder is older than its replica
 
+**Found by** the outside check.
+
 **How it showed.** In the outside check's run `round` on `1aca129`, a node's folder was copied, a split then gave it a replica, and the power was cut with that copy put back.
 The new shard never had a leader again, though its other two folders were sound. The run does not give `trust` after that fault, and went on to harm disks: first one of the two, and
 three minutes later the node of the copy. Status then said rightly that too few copies were left.

@@ -1,5 +1,7 @@
 # 59. A test's reserved port was in use
 
+**Found by** a test that failed in CI.
+
 **How it showed.** In one run of CI, `history::without_its_folder_the_ledger_serves_to_its_budget_and_then_catches_up` failed before its cluster had started.
 `pennyrail up` said "cannot use port 28111: Address already in use", just after the test had reserved that port. The test beside it was starting its S3 server.
 

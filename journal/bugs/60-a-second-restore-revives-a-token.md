@@ -1,5 +1,7 @@
 # 60. A second restore of a backup brought back a revoked token
 
+**Found by** a developer who searched for more bugs.
+
 **How it showed.** A backup was restored, a token was revoked in the new cluster, and the same backup was restored again. The token worked in the third cluster, as an admin's.
 
 **Cause.** Two fixes met. A restore finds later revocations by following the fences from the backup's archive ([bug 18](18-revoked-token-works.md)). But it has just pointed those fences at itself

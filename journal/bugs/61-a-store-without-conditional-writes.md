@@ -1,5 +1,7 @@
 # 61. On a store without conditional writes, one cluster could take another's archive
 
+**Found by** a developer who searched for more bugs.
+
 **How it showed.** Against a server that speaks S3 and ignores `If-None-Match`, a second cluster's claim of a live archive succeeded, and the live cluster was then refused there.
 A restore or a rehearsal makes that claim if its `PENNYRAIL_ARCHIVE` has not been changed. No document said that the store must honour the header.
 

@@ -1,5 +1,7 @@
 # 62. `drain` called a node empty that held a shard
 
+**Found by** a developer who searched for more bugs.
+
 **How it showed.** After every node had stopped, the three of one shard stayed away. `pennyrail drain` of such a node said at once that it "is empty, and may be stopped".
 The guide's next step deletes the node's folder, which then held one of the only copies of that shard.
 

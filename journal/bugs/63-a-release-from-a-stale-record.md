@@ -1,5 +1,7 @@
 # 63. A repeated release was confirmed from a stale record
 
+**Found by** a developer who searched for more bugs.
+
 **How it showed.** A released node was started again, and was given a replica. A node that had been cut off meanwhile still answered that it "may be switched off".
 `examples/scheduler.py` asks again for just this reason, and then stops the machine.
 

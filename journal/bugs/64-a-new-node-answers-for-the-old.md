@@ -1,5 +1,7 @@
 # 64. A new node at an old one's port answered for it
 
+**Found by** a developer who searched for more bugs.
+
 **How it showed.** A machine was installed afresh, and advertised by its host name where it had been by its number. `pennyrail nodes` then listed both as serving, status warned that the old one did not answer,
 and `pennyrail remove` refused for as long as the new one ran: "n3 is running". The replicas were repaired, and no payment was affected.
 

@@ -1,5 +1,7 @@
 # 65. Two refills at once both answered 200, and left the cashiers with twice their balance
 
+**Found by** a developer who searched for more bugs.
+
 **How it showed.** Two refills to 600 read the same balances, and each drew what was missing. Both succeeded, and every cashier held 1,188.
 
 **Cause.** A refill paid by a balance that it had read, and did not look again.

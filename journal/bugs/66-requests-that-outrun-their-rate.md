@@ -1,5 +1,7 @@
 # 66. Refills, lists of tokens and fees cost more than a token's rate paid for
 
+**Found by** a developer who measured what each request costs.
+
 **How it showed.** We sent the requests that [bug 21](21-statements-stop-a-shard.md#what-other-requests-cost) had left out, at the default rate to each of three nodes with one shard, for 6 s, while another token paid.
 The nodes and the callers shared five busy cores. Three requests did harm. Each figure is from one run, and the memory is how far the peak rose.
 

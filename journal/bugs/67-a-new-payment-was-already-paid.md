@@ -1,5 +1,7 @@
 # 67. A new payment was reported as "already paid"
 
+**Found by** a test of real processes, on a crowded machine.
+
 **How it showed.** `a_person_can_do_the_whole_job` failed once while syncs took 200 ms: its first `pennyrail pay` said "already paid". The payment was made once, but such words can lead a person to think that somebody else had made it.
 
 **Cause.** The library sends a call again when its leader fails or is slow, and the second attempt can find the outcome of the first. It cannot tell that from the outcome of an earlier call, so `replayed` covers both, as the reference says.

@@ -1,5 +1,7 @@
 # 68. The absent nodes of a sealed split's receiver were disowned
 
+**Found by** a second reader of the fixes to status and drains.
+
 **How it showed.** A split was sealed, and the three nodes of its receiver went down. Status said of them that "no shard counts on such a node", `drain` said that each was empty, and `remove` forgot it.
 An operator who then deleted their folders, as the guide says, would have ended half of the ledger: nothing undoes a seal, and no other group can take those keys.
 

@@ -1,5 +1,7 @@
 # 69. Status took a dead voter for a spare node, if it had been renamed
 
+**Found by** a second reader of the fixes to status and drains.
+
 **How it showed.** A voter was restarted with another `--name`, and later died. Status gave no `node_dead`, and so listed it among the nodes on which no shard counts, while it asked for the old name to be brought back.
 
 **Cause.** A roster keeps the name that a node had when its replica was made, and status matched voters to nodes by name.

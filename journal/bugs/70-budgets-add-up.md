@@ -1,5 +1,7 @@
 # 70. Without the archive, the shards' budgets added up to more than a node's memory
 
+**Found by** a developer, in a run under a limit on memory.
+
 **How it showed.** In a run of [bug 36](36-memory-in-an-outage.md#under-a-limit) with the default `--archive-budget`, two nodes of three reached their 512 MiB after 200 s without the archive, and were killed. No shard was near its own budget.
 
 **Cause.** The budget is for each shard, and takes no account of `--memory`, or of how many shards a node holds.

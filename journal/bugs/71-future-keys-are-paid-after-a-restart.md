@@ -1,5 +1,7 @@
 # 71. Keys of any future date are paid if the clocks step back soon after a restart
 
+**Found by** the outside check.
+
 **How it showed.** In seed 21 of the outside check, on `b542a5d6`, two new keys that were dated 30 days ahead were paid (D16). A node had restarted 3 s before, and led their shard, when every clock stepped back a day.
 The other four nodes still trusted the right time, and refused such keys. Each payment was made once, as asked, so no money was lost.
 

@@ -1,5 +1,7 @@
 # 72. The API's description allowed a version that a node refuses
 
+**Found by** a test that CI runs.
+
 **How it showed.** `schemathesis_finds_no_fault` failed in 2 runs of 8. In the one whose output was kept, a freeze named the version 15005537446603889670356992, which fitted the description, and got a 400.
 
 **Cause.** `version` was the one integer in any request that had no `maximum`. The test draws its cases at random.

@@ -1,5 +1,7 @@
 # 75. A clone that was gone left its original dead in status
 
+**Found by** the outside check.
+
 **How it showed.** A draft of the scene `clone_beside_its_original` started a copy of a node's folder at another address, and then destroyed it. The others went on calling the original dead, though it ran.
 
 **Cause.** Status counted each node's votes by its name. A node that is gone and has a live one's name, as the clone of a machine does, was given the live one's votes. So it was `dead` and not `off`,

@@ -1,5 +1,7 @@
 # 76. Splits slowed to a crawl on a node that led hundreds of shards
 
+**Found by** a test that CI runs.
+
 **How it showed.** `dashboard::each_of_a_thousand_shards_is_large_enough_to_click` splits one node's keys into 1,000 shards under load, and allows each round of splits a minute. On `b1216dc7` its last round
 did not end in time, in CI and again on quiet cores. Each 64 splits took longer than the 64 before: 2, 3, 4, 8 and then 11 s. `b542a5d6` passed in one run; we did not find which later change tipped it.
 

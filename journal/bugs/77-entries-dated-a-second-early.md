@@ -1,5 +1,7 @@
 # 77. An outcome can be dated about a second before it was asked for
 
+**Found by** the simulator's seeds.
+
 **How it showed.** A search of ordinary seeds from 7,000,000 on `b1216dc7` was stopped at about its 30,000th, and three had failed. In each a payment's record was dated 0.3 to 1.3 s before its first call, which
 the rule of [bug 6](06-holds-expire-early.md) forbids. That was the only failure that they reported.
 
