@@ -40,7 +40,7 @@ cargo run --release -p sim -- seeds 0..100000 --faults trust
 ```
 
 **Cost.** No change of format. A split begins to copy only when the slowest of its new replicas has synced once. If one of their nodes fails in those milliseconds, the split is aborted, where it
-used to go on with two. After a power cut, a folder that is older than its replica counts as a wiped one, so the shard waits for `trust`, unless [every node answers a roll call](58-a-power-cut-with-a-copy-older-than-its-replica.md).
+used to go on with two. After a power cut, a folder that is older than its replica counts as a wiped one, so the shard waits for `trust`: that is [bug 58](58-a-power-cut-with-a-copy-older-than-its-replica.md).
 A node of the last release still has the bug, and a split whose receiver it leads does not wait.
 
 **What was tried to break it.** A second reader went through the ways back for a retired roster on paper: beside provisional votes, the boots of bug 17, a clone that holds the tombstone, and the routes with no leader

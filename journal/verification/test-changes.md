@@ -1346,3 +1346,12 @@ Every hold that the promise lets expire must still do so. **A second reader agre
 ## The roll call's unit test
 
 The node in `roll_call.rs`'s test of unlisted nodes is now set up with `Record::Succeeded`, in place of a second boot, since that is the rule now. A second reader found its assertions the same.
+
+## The roll call is taken out
+
+[Bug 78](../bugs/78-a-roll-call-revives-a-roster.md) undoes the fix of bug 58. **Not yet checked.**
+
+- `power-cut-with-a-copy-older-than-its-replica` is an expected failure again, unchanged, and `status::it_asks_for_trust_when_a_folder_is_older_than_its_replica_which_is_not_made_again` is as it was before the roll call.
+- Five tests demanded in other ways that such a shard serve, and are gone: `status::a_folder_that_is_older_than_its_replica_needs_no_trust_while_every_node_is_up`, the expected failure `roll-call-with-a-node-away`, and the scripts
+  `roll-call-finishes-a-sealed-split`, `roll-call-believes-a-disk-that-has-replaced-another` and `roll-call-excuses-what-only-the-leader-has`. So are the roll call's unit tests, and the four bugs that were planted in its code.
+- The six scripts that demand that a shard must not serve are unchanged, but for their names: `disks/left-behind-*`.

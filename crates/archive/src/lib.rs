@@ -16,7 +16,6 @@ mod index;
 mod lineage;
 mod location;
 mod marks;
-mod nodes;
 mod reader;
 mod revocations;
 mod scan;

@@ -90,8 +90,8 @@ impl Rig {
             Effect::Snapshot(id, write) => {
                 snapshots.write(id, write).unwrap().into_iter().for_each(|event| node.handle(self.now, event));
             }
-            Effect::Archive(cluster, ArchiveTask::FindOwner(_)) => {
-                node.handle(self.now, Event::Archive(ArchiveResult::Owner(Some(cluster), true)))
+            Effect::Archive(cluster, ArchiveTask::FindOwner) => {
+                node.handle(self.now, Event::Archive(ArchiveResult::Owner(Some(cluster))))
             }
             Effect::Stop(reason) => panic!("the node stopped: {reason}"),
             _ => {}

@@ -67,13 +67,6 @@ impl Group {
         if self.consensus.is_in_doubt() { 0 } else { self.consensus.term() }
     }
 
-    pub fn has_unapplied_handoff_step(&self) -> bool {
-        self.consensus.entries_after(self.applied.index).iter().any(|entry| {
-            let is_step = |command: &Command| matches!(command, Command::Handoff(_));
-            matches!(Change::of(entry), Ok(Change::Batch(batch)) if batch.commands.iter().any(is_step))
-        })
-    }
-
     pub fn change_roster(&mut self, roster: Roster, cx: &mut Context) {
         if let Err(invalid) = self.consensus.apply_roster(roster, &mut cx.env) {
             return self.stop(invalid.0, &mut cx.env);

@@ -91,10 +91,8 @@ pub enum ArchiveTask {
     /// Checks that the archive can be reached, and that it is the one that the cluster was founded with.
     Check,
     /// Asks which cluster the archive belongs to, for a node that has joined none. The effect names the cluster that has
-    /// welcomed the node. If it is that one's, these nodes are first added to its list.
-    FindOwner([Addr; 2]),
-    /// Every node that has joined, for the roll call with this id.
-    ListNodes(u64),
+    /// welcomed the node.
+    FindOwner,
     /// Stores the mark, and only then the file. Once the mark is durable, the `redundant` ones may be deleted.
     Write {
         file: FileId,
@@ -131,10 +129,8 @@ pub enum ArchiveResult {
     Fenced,
     /// Another result of a check: this node has been given the archive of another cluster.
     Foreign(String),
-    /// None if the archive could not be read, or belongs to nobody. True if it had not listed this node before.
-    Owner(Option<ClusterId>, bool),
-    /// None if they could not be listed.
-    Nodes(u64, Option<Vec<Addr>>),
+    /// None if the archive could not be read, or belongs to nobody.
+    Owner(Option<ClusterId>),
     /// `Ok` only once the file is durable. After an error it may or may not exist.
     Written(FileId, Result<(), String>),
     MarkWritten(ArchiveMark, Result<(), String>),

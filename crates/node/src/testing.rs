@@ -49,6 +49,6 @@ pub fn start(config: Config, recovery: Recovery) -> Result<Node, Damaged> {
 
 /// Makes an empty node join [`CLUSTER`] through this seed.
 pub fn join(node: &mut Node, seed: &str) {
-    node.handle(Now::default(), Event::Archive(ArchiveResult::Owner(Some(CLUSTER.cluster), true)));
+    node.handle(Now::default(), Event::Archive(ArchiveResult::Owner(Some(CLUSTER.cluster))));
     node.handle(Now::default(), Event::Packet(seed.into(), packet(vec![PeerMessage::Welcome(CLUSTER)])));
 }

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use types::{Epoch, GroupId, Handoff, Key, Timestamp, Watermark};
 
 use crate::{
-    Addr, Boot, ClusterConfig, ClusterId, Condition, DiskId, Format, Health, Member, NodeRecord, Op, PacketCounts,
-    PeerOp, Policy, ReplicaId, Request, Response, Roster, Route, Token, TokensVersion,
+    Addr, Boot, ClusterConfig, ClusterId, Condition, Format, Health, Member, NodeRecord, Op, PacketCounts, PeerOp,
+    Policy, ReplicaId, Request, Response, Roster, Route, Token, TokensVersion,
 };
 
 /// What one node has for another in one turn.
@@ -85,17 +85,6 @@ pub enum PeerMessage {
     WhatTime(u64),
     /// The clocks in this packet were read after that question had come.
     ThisTime(u64),
-    /// From a candidate to every node. Since [`Format::REPAIRS`].
-    RollCall(Box<RollCall>),
-    /// The stamp changes whenever the node restarts or deletes a replica. None is an objection. Since [`Format::REPAIRS`].
-    RollCallAnswer {
-        id: u64,
-        stamp: Option<u64>,
-    },
-    /// Asks a voter, for this disk, whether the route is still its shard's. Since [`Format::REPAIRS`](crate::Format::REPAIRS).
-    ConfirmRoute(DiskId, Arc<Route>),
-    /// Says that it is. Otherwise there is no answer.
-    RouteConfirmed(DiskId, Arc<Route>),
 }
 
 /// A message on its way through the overlay, in which nodes forward for each other.
@@ -180,21 +169,6 @@ pub struct RaftMessage {
     pub replicated: u64,
     /// Entries that the sender knows to be committed, and has yet to apply.
     pub unapplied: u64,
-}
-
-/// "Has anything taken the place of this group's roster, and have these voters lost their replicas?"
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct RollCall {
-    pub id: u64,
-    pub group: GroupId,
-    /// The group's lowest key, and its epoch.
-    pub anchor: Key,
-    pub epoch: Epoch,
-    /// The roster's version.
-    pub roster: u64,
-    pub absent: Vec<Member>,
-    /// A digest of the addresses that the candidate knows.
-    pub nodes: u64,
 }
 
 /// The latest boot in which a replica is known to have started unvouched.

@@ -1,7 +1,7 @@
 //! Joins the cluster through the seed nodes.
 //!
 //! **Invariant:** a disk belongs to one cluster for life. An empty disk takes the `ClusterConfig` of a node that it was
-//! told to join, but only once its own archive has been found to belong to that cluster and lists the node, and never founds a cluster.
+//! told to join, but only once its own archive has been found to belong to that cluster, and never founds a cluster.
 //! Packets from any other cluster are ignored.
 //!
 //! The seeds alone cannot say which cluster is meant: a rehearsal's machines have the live ledger's credentials, and may
@@ -25,8 +25,6 @@ pub(crate) struct Joining {
     stage: Stage,
     /// Only an empty disk asks for it.
     archive_owner: Owner,
-    /// The cluster that had welcomed it when it asked. Only that one's archive has listed it.
-    sought_for: Option<ClusterId>,
 }
 
 #[derive(Default)]
@@ -89,19 +87,13 @@ impl Joining {
             return;
         }
         if env.cluster_config.is_none() {
-            let cluster = cluster_config.cluster;
-            if self.may_join(cluster) && self.sought_for.is_some_and(|other| other != cluster) {
-                self.archive_owner = Owner::Unknown;
-            }
             match self.archive_owner {
                 Owner::Unknown => {
-                    (self.archive_owner, self.sought_for) = (Owner::Sought, Some(cluster));
-                    // A founder never joins, so the first node that it welcomes lists it.
-                    let task = ArchiveTask::FindOwner([env.config.addr.clone(), from.clone()]);
-                    return env.output.effects.push(Effect::Archive(cluster, task));
+                    self.archive_owner = Owner::Sought;
+                    return env.output.effects.push(Effect::Archive(cluster_config.cluster, ArchiveTask::FindOwner));
                 }
                 Owner::Sought => return,
-                Owner::Found(owner) if owner != cluster => {}
+                Owner::Found(owner) if owner != cluster_config.cluster => {}
                 Owner::Found(_) => {
                     env.cluster_config = Some(cluster_config);
                     env.wal.append(&Record::Format(env.format));

@@ -17,7 +17,6 @@
 //! that remembers nothing never votes**: no node makes a replica for an earlier boot, and one that starts unvouched
 //! with no entry is deleted. A roster that has been left behind thus never gets a leader, and without a leader it has no
 //! route and no mark with which to displace, condemn or delete the live group.
-//! A roster that a roll call of every node has shown to be the latest may do without such a voter: see [`Excuse`].
 //!
 //! Messages from before the reboot may still be in flight, so each step names a *run* of a replica:
 //! - A vote counts only for the run that asked for it.
@@ -37,15 +36,13 @@
 //! like any other, but says in its votes that it is provisional, and logs nothing, so that it is unvouched again after a
 //! restart. It is vouched for outright by a leader that is not in doubt. So no change of leader and no restart ends a doubt.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use bytes::Bytes;
 use raft::{
     StateRole,
     eraftpb::{Message, MessageType},
 };
 use rand::Rng;
-use wire::{RaftMessage, ReplicaId};
+use wire::RaftMessage;
 
 use super::Raft;
 use crate::env::Env;
@@ -70,22 +67,6 @@ pub(super) struct Vouching {
     /// The last request for a vote that Raft was given.
     last_request: Option<VoteRequest>,
     poll: Poll,
-    pub excuse: Option<Excuse>,
-}
-
-/// Makes an election unanimous without voters that have lost their replicas. Those are among the minority of harmed disks,
-/// so one of the others still has each committed entry. It holds for as long as none of the others has restarted.
-#[derive(Clone, PartialEq)]
-pub(crate) struct Excuse {
-    absent: BTreeSet<u64>,
-    /// The candidate's too.
-    runs: BTreeMap<u64, u64>,
-}
-
-impl Excuse {
-    pub fn covers(&self, voter: ReplicaId) -> bool {
-        self.absent.contains(&voter.0)
-    }
 }
 
 struct VoteRequest {
@@ -128,7 +109,6 @@ impl Vouching {
             full_size,
             last_request: None,
             poll: Poll::default(),
-            excuse: None,
         }
     }
 
@@ -194,23 +174,6 @@ impl Vouching {
         self.poll.unanimous && self.poll.round == Some((term, MessageType::MsgRequestVoteResponse))
     }
 
-    pub fn wanted_excuse(&self, raft: &Raft) -> Option<Excuse> {
-        let is_polling = self.poll.round == Some((raft.term + 1, MessageType::MsgRequestPreVoteResponse));
-        let is_stuck = is_polling && !self.poll.unanimous && raft.leader_id == raft::INVALID_ID;
-        let excuse = (is_stuck && self.has_full_roster(raft)).then(|| self.excuse_for_poll(raft))?;
-        excuse.filter(|excuse| self.excuse.as_ref() != Some(excuse))
-    }
-
-    /// The excuse with which the present poll would be unanimous. None unless a quorum has agreed.
-    fn excuse_for_poll(&self, raft: &Raft) -> Option<Excuse> {
-        let voters = raft.prs().conf().voters().ids();
-        let run_of = |voter| if voter == raft.id { Some(self.run) } else { self.poll.run_of(voter) };
-        let runs = BTreeMap::from_iter(voters.iter().filter_map(|voter| Some((voter, run_of(voter)?))));
-        let absent = BTreeSet::from_iter(voters.iter().filter(|voter| !runs.contains_key(voter)));
-        (!absent.is_empty() && raft.prs().has_quorum(&runs.keys().copied().collect()))
-            .then_some(Excuse { absent, runs })
-    }
-
     /// Decides what Raft may see of a message.
     pub fn admit(&mut self, raft: &Raft, envelope: &RaftMessage, message: Message) -> Verdict {
         use MessageType::*;
@@ -262,9 +225,7 @@ impl Vouching {
         grants.push((grant.clone(), envelope.run));
 
         let agrees = |voter| voter == raft.id || grants.iter().any(|(grant, _)| grant.from == voter);
-        let all_agree = raft.prs().conf().voters().ids().iter().all(agrees);
-        let is_excused = || self.excuse.is_some() && self.excuse == self.excuse_for_poll(raft);
-        self.poll.unanimous = (all_agree || is_excused()) && self.has_full_roster(raft);
+        self.poll.unanimous = raft.prs().conf().voters().ids().iter().all(agrees) && self.has_full_roster(raft);
         if self.poll.unanimous {
             Verdict::StepAll(self.poll.grants.iter().map(|(grant, _)| grant.clone()).collect())
         } else if self.vouched && envelope.vouched {

@@ -63,8 +63,6 @@ pub(crate) enum Record {
         replica: ReplicaId,
         is_overruled: bool,
     },
-    /// No shard needs another disk that this node has had. Since [`Format::REPAIRS`].
-    Succeeded,
 }
 
 /// Raft's hard state.

@@ -28,8 +28,7 @@ impl Node {
     /// It is called before any message is taken, so that such a replica gives no vote, and cannot be trusted.
     pub(crate) fn drop_replicas_that_remember_nothing(&mut self) {
         let empty = self.replicas.iter().filter(|(_, it)| it.group.consensus.remembers_nothing());
-        self.roll_calls.found_empty = empty.map(|(id, _)| *id).collect();
-        self.drop_replicas(self.roll_calls.found_empty.clone());
+        self.drop_replicas(empty.map(|(id, _)| *id).collect());
     }
 
     fn drop_replicas(&mut self, ids: Vec<ReplicaId>) {

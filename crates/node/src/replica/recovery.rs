@@ -40,7 +40,6 @@ pub struct Recovery {
     /// Each sync of the log takes whole blocks of this size.
     pub(crate) block_bytes: u64,
     pub(crate) is_fenced: bool,
-    pub(crate) has_succeeded: bool,
 }
 
 /// One replica, as the log left it.
@@ -118,7 +117,6 @@ impl Recovery {
             Record::Format(format) => self.format = self.format.max(Some(format)),
             Record::Time(time) => self.time = Some(time),
             Record::Archive(address) => self.archive = Some(address),
-            Record::Succeeded => self.has_succeeded = true,
             Record::Fenced => self.is_fenced = true,
             Record::Created(origin) => {
                 self.replicas.entry(origin.member.replica).or_insert_with(|| Recovered::new(origin));

@@ -4,6 +4,7 @@ mod archives;
 mod authentication;
 mod backups;
 mod browser;
+mod clones;
 mod controls;
 mod dashboard;
 mod disks;

@@ -170,9 +170,8 @@ fn it_does_not_ask_for_trust_that_would_pass_over_a_known_old_copy() {
     assert_eq!(eventually(|| bench.is_readable().then(|| bench.balance())), 1);
 }
 
-/// Four stopped nodes, after a power cut. The first number is that of the node whose folder is older than its replica, and the
-/// second that of the one which holds none.
-fn with_a_folder_older_than_its_replica() -> (Bench, usize, usize) {
+#[test]
+fn it_asks_for_trust_when_a_folder_is_older_than_its_replica_which_is_not_made_again() {
     let mut bench = Bench::start(4);
     let nodes = expect(&bench, &[])["nodes"].as_array().unwrap().clone();
     let idle = nodes.iter().position(|node| node["state"] == "idle").unwrap();
@@ -194,23 +193,7 @@ fn with_a_folder_older_than_its_replica() -> (Bench, usize, usize) {
     bench.cluster.nodes.iter_mut().for_each(|node| node.lose_power().unwrap());
     bench.cluster.nodes[idle].wipe().unwrap();
     fs::rename(old, &bench.cluster.nodes[idle].data).unwrap();
-    (bench, idle, (idle + 1) % 4)
-}
-
-#[test]
-fn a_folder_that_is_older_than_its_replica_needs_no_trust_while_every_node_is_up() {
-    let (mut bench, _, _) = with_a_folder_older_than_its_replica();
     bench.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
-    eventually(|| bench.is_readable().then_some(()));
-}
-
-/// The node that stays away might hold the shard's later replicas.
-#[test]
-fn it_asks_for_trust_when_a_folder_is_older_than_its_replica_which_is_not_made_again() {
-    let (mut bench, stale, away) = with_a_folder_older_than_its_replica();
-    let addr = bench.cluster.nodes[stale].addr.clone();
-    bench.cluster.nodes.swap(away, 1);
-    [0, 2, 3].into_iter().for_each(|node| bench.cluster.nodes[node].start().unwrap());
     // The others invite it with each campaign, of which there are several in this time.
     std::thread::sleep(std::time::Duration::from_secs(2));
     eventually(|| status(&bench, &[]).1.contains("`pennyrail trust`").then_some(()));

@@ -58,8 +58,7 @@ impl Gate {
                     ArchiveResult::Checked(_) | ArchiveResult::Fenced | ArchiveResult::Foreign(_) => {
                         ArchiveResult::Checked(cut)
                     }
-                    ArchiveResult::Owner(..) => ArchiveResult::Owner(None, false),
-                    ArchiveResult::Nodes(id, _) => ArchiveResult::Nodes(id, None),
+                    ArchiveResult::Owner(_) => ArchiveResult::Owner(None),
                     ArchiveResult::Written(file, _) => ArchiveResult::Written(file, cut),
                     ArchiveResult::MarkWritten(mark, _) => ArchiveResult::MarkWritten(mark, cut),
                     ArchiveResult::Read(query, _) => ArchiveResult::Read(query, None),

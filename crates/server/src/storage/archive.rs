@@ -112,7 +112,7 @@ impl Archiver {
 
     pub fn start(&self, cluster: ClusterId, task: ArchiveTask) {
         // A node's first task of any other kind comes as soon as it has joined its cluster.
-        if !matches!(task, ArchiveTask::FindOwner(_)) {
+        if !matches!(task, ArchiveTask::FindOwner) {
             self.watching.call_once(|| {
                 self.writing.runtime.spawn(self.writing.store.clone().watch(cluster));
                 self.searching.runtime.spawn(self.searching.store.clone().watch_lost_files(cluster));
@@ -202,25 +202,10 @@ impl Store {
     async fn run(&self, cluster: ClusterId, task: ArchiveTask) -> ArchiveResult {
         match task {
             ArchiveTask::Check => self.check(cluster).await,
-            ArchiveTask::FindOwner(nodes) => {
+            ArchiveTask::FindOwner => {
                 // The connection is not kept, since the node may join another cluster than this one.
-                let find = async {
-                    let archive = self.place.connect(cluster)?;
-                    let owner = archive.owner().await?;
-                    match archive.add_nodes(&nodes).await {
-                        // It will not join the first, and the second stops it as soon as it has.
-                        Err(archive::Error::Foreign(_)) if owner != cluster.0 => Ok((owner, false)),
-                        Err(archive::Error::Fenced(_)) => Ok((owner, false)),
-                        Ok(listed) => Ok((owner, !listed.contains(&nodes[0]))),
-                        Err(error) => Err(error),
-                    }
-                };
-                let (owner, is_new) = self.within(CHECK_TIMEOUT, find).await.ok().unzip();
-                ArchiveResult::Owner(owner.map(ClusterId), is_new == Some(true))
-            }
-            ArchiveTask::ListNodes(id) => {
-                let list = async { self.archive(cluster)?.nodes().await };
-                ArchiveResult::Nodes(id, self.within(CHECK_TIMEOUT, list).await.ok())
+                let find = async { self.place.connect(cluster)?.owner().await };
+                ArchiveResult::Owner(self.within(CHECK_TIMEOUT, find).await.ok().map(ClusterId))
             }
             ArchiveTask::Write { file, contents, mark, redundant } => {
                 self.probe_from().get_or_insert(Instant::now() + CHECK_TIMEOUT);

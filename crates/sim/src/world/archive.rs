@@ -108,14 +108,7 @@ impl World {
         }
         let result = match task {
             ArchiveTask::Check => ArchiveResult::Checked(result),
-            ArchiveTask::FindOwner(nodes) => {
-                let is_new = result.is_ok() && !self.listed_nodes.contains(&nodes[0]);
-                self.listed_nodes.extend(nodes.into_iter().filter(|_| result.is_ok()));
-                ArchiveResult::Owner(result.is_ok().then_some(self.cluster), is_new)
-            }
-            ArchiveTask::ListNodes(id) => {
-                ArchiveResult::Nodes(id, result.is_ok().then(|| self.listed_nodes.iter().cloned().collect()))
-            }
+            ArchiveTask::FindOwner => ArchiveResult::Owner(result.is_ok().then_some(self.cluster)),
             ArchiveTask::Write { file, contents, mark, redundant } => {
                 self.coverage.count(if result.is_ok() { Path::FileWritten } else { Path::FileNotWritten });
                 let stray = contents.rows().find(|row| Day::of(row.record.at) != file.day());
@@ -183,8 +176,7 @@ impl World {
     fn rows_moved(&self, ArchiveRequest { task, part }: &ArchiveRequest) -> usize {
         match task {
             ArchiveTask::Check
-            | ArchiveTask::FindOwner(_)
-            | ArchiveTask::ListNodes(_)
+            | ArchiveTask::FindOwner
             | ArchiveTask::WriteMark { .. }
             | ArchiveTask::ReadMarks(_)
             | ArchiveTask::WriteManifest(_)
@@ -217,7 +209,6 @@ fn refusal(task: &ArchiveTask) -> Option<ArchiveResult> {
         ArchiveTask::WriteManifest(_) => ArchiveResult::ManifestWritten(Err(fenced())),
         ArchiveTask::WriteRevocations(_) => ArchiveResult::RevocationsWritten(Err(fenced())),
         ArchiveTask::FindBackup(_) => ArchiveResult::BackupFound(Err(fenced())),
-        ArchiveTask::ListNodes(id) => ArchiveResult::Nodes(id, None),
-        ArchiveTask::FindOwner(_) | ArchiveTask::ReadMarks(_) | ArchiveTask::Read { .. } => return None,
+        ArchiveTask::FindOwner | ArchiveTask::ReadMarks(_) | ArchiveTask::Read { .. } => return None,
     })
 }

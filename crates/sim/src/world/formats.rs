@@ -10,8 +10,6 @@ fn since(message: &PeerMessage) -> Format {
     let own = match message {
         PeerMessage::Absent { .. } | PeerMessage::Fenced | PeerMessage::RaftWithBoots(..) => Format::REPAIRS,
         PeerMessage::WhatTime(_) | PeerMessage::ThisTime(_) => Format::REPAIRS,
-        PeerMessage::RollCall(_) | PeerMessage::RollCallAnswer { .. } => Format::REPAIRS,
-        PeerMessage::ConfirmRoute(..) | PeerMessage::RouteConfirmed(..) => Format::REPAIRS,
         PeerMessage::Response(Response { answer: Answer::Backlog { .. }, .. }) => Format::REPAIRS,
         PeerMessage::Request(Request { op: Op::EditPolicy(_) | Op::EditPolicyIf(..), .. }) => Format::REPAIRS,
         PeerMessage::Request(Request { op: Op::Peer(PeerOp::CheckedImport { .. }), .. }) => Format::REPAIRS,

@@ -117,7 +117,6 @@ pub struct World {
     cluster: ClusterId,
     archive: archive::Files,
     marks: BTreeSet<ArchiveMark>,
-    listed_nodes: BTreeSet<wire::Addr>,
     backups: archive::Backups,
     /// None unless it was restored from another world's backup.
     inheritance: Option<restore::Inheritance>,
@@ -176,7 +175,6 @@ impl World {
             cluster: ClusterId(seed),
             archive: archive::Files::new(),
             marks: BTreeSet::new(),
-            listed_nodes: BTreeSet::new(),
             backups: archive::Backups::default(),
             inheritance: None,
             fence: None,

@@ -62,8 +62,8 @@ fn known_bug_52_a_shard_serves_after_a_power_cut_though_the_archive_is_away() {
 
 #[test]
 #[should_panic(expected = "fare: no answer yet")]
-fn known_bug_58_a_shard_serves_without_a_lost_replica_though_another_node_stays_away() {
-    let script = include_str!("../../scripts/known-bugs/roll-call-with-a-node-away");
+fn known_bug_58_a_shard_serves_after_a_power_cut_though_one_folder_is_older_than_its_replica() {
+    let script = include_str!("../../scripts/known-bugs/power-cut-with-a-copy-older-than-its-replica");
     assert_eq!(goldenscript::generate(&mut Runner::new(0), script).unwrap(), script);
 }
 
