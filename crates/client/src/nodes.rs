@@ -1,4 +1,7 @@
 //! The cluster's nodes: what each is doing, and draining and removing them.
+//!
+//! **Invariant:** a node that is drained or silent is called empty only on the word of every shard's leader. Its own report is not
+//! enough: its volume may not be mounted, and a leader may have chosen it for a replica that it has yet to hear of.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -25,7 +28,7 @@ pub struct Node {
     pub status: Option<NodeStatus>,
     /// The replicas that it holds, or that shards still expect it to hold.
     pub replicas: usize,
-    /// It did not answer, and some shard's nodes are not known. So it may hold replicas that are not counted.
+    /// None are counted, but some shard has not shown that it does without this node. Its folder must be kept.
     pub may_hold_more: bool,
 }
 
@@ -36,7 +39,7 @@ pub enum NodeState {
     Serving,
     /// It holds nothing, and may be released.
     Idle,
-    /// It has been drained, and is not empty yet.
+    /// It has been drained, and is not known to be empty yet.
     Draining,
     /// It has agreed to be switched off, and has not been started since.
     Released,
@@ -45,11 +48,17 @@ pub enum NodeState {
 }
 
 impl Node {
-    fn new(record: NodeRecord, status: Option<NodeStatus>, routes: &Routes, is_current: bool) -> Node {
+    fn new(record: NodeRecord, status: Option<NodeStatus>, routes: &Routes) -> Node {
         let members = routes.spans().flat_map(|(_, route)| route.roster.members());
         let counted_on = members.filter(|member| member.addr == record.addr).count();
         let replicas = status.as_ref().map_or(0, |status| status.replicas.len()).max(counted_on);
-        Node { may_hold_more: status.is_none() && !is_current, record, status, replicas }
+        Node { may_hold_more: replicas == 0 && !names_every_member(routes), record, status, replicas }
+    }
+
+    /// Whether an operator may be about to delete its folder, because nothing so far says that it is needed.
+    fn seems_disposable(&self) -> bool {
+        let is_dead = self.status.is_none() && self.record.intent.is_on();
+        self.replicas == 0 && !self.may_hold_more && (is_dead || self.record.intent == Intent::Drain)
     }
 
     /// What the node is doing.
@@ -57,6 +66,7 @@ impl Node {
         match (&self.status, self.replicas, self.record.intent) {
             (_, 0, Intent::Released) => NodeState::Released,
             (None, ..) => NodeState::Dead,
+            (_, 0, Intent::Drain) if self.may_hold_more => NodeState::Draining,
             (_, 0, _) => NodeState::Idle,
             (.., Intent::Drain) => NodeState::Draining,
             _ => NodeState::Serving,
@@ -80,6 +90,11 @@ fn is_confirmed(routes: &Routes, statuses: &BTreeMap<Addr, NodeStatus>) -> bool 
                 && it.roster.members().all(|member| route.roster.member(member.replica).is_some())
         })
     })
+}
+
+/// No route names the nodes of a split's receiver before its activation.
+fn is_splitting(status: &NodeStatus) -> bool {
+    status.replicas.iter().any(|it| it.role == Role::Leader && it.handoff.is_some_and(|(it, _)| it.is_split()))
 }
 
 impl Client {
@@ -147,21 +162,41 @@ impl Client {
     }
 
     async fn visit(&self, node_records: Vec<NodeRecord>) -> Result<Vec<Node>, Error> {
-        let on = BTreeSet::from_iter(node_records.iter().filter(|it| it.intent.is_on()).map(|it| it.addr.clone()));
-        let mut statuses = self.prompt_statuses(on.iter().cloned().collect()).await;
+        let on = node_records.iter().filter(|it| it.intent.is_on()).map(|it| it.addr.clone());
+        let mut statuses = self.prompt_statuses(on.collect()).await;
         let routes = self.known_shards(STATUS_TIMEOUT.min(self.timeout)).await?;
-        let mut is_current = names_every_member(&routes);
-        if is_current && statuses.len() < on.len() {
-            let leaders =
-                BTreeSet::from_iter(routes.spans().filter_map(|(_, route)| Some(route.leader()?.addr.clone())));
-            statuses.extend(self.prompt_statuses(leaders.difference(&on).cloned().collect()).await);
-            is_current = is_confirmed(&routes, &statuses);
-        }
         let node = |record: NodeRecord| {
-            let status = statuses.remove(&record.addr).filter(|_| record.intent.is_on());
-            Node::new(record, status, &routes, is_current)
+            let status = statuses.remove(&record.addr);
+            Node::new(record, status, &routes)
         };
-        Ok(node_records.into_iter().map(node).collect())
+        let mut nodes = Vec::from_iter(node_records.into_iter().map(node));
+        self.confirm_empty(nodes.iter_mut().filter(|it| it.seems_disposable()).collect(), &routes).await;
+        Ok(nodes)
+    }
+
+    /// A leader that has heard of a drain chooses that node no more, and aborts an unsealed split that has chosen it. So the
+    /// leaders' records are read first, and only then what they and the nodes hold.
+    async fn confirm_empty(&self, nodes: Vec<&mut Node>, routes: &Routes) {
+        if nodes.is_empty() {
+            return;
+        }
+        let leaders = BTreeSet::from_iter(routes.spans().filter_map(|(_, route)| Some(route.leader()?.addr.clone())));
+        let has_drained = nodes.iter().any(|it| it.record.intent == Intent::Drain);
+        let asks = leaders.iter().filter(|_| has_drained).cloned().map(Ask::NodeRecordsAt);
+        let hasty = self.with_timeout(STATUS_TIMEOUT);
+        let heard = Vec::from_iter(ask_all!(hasty, asks, Reply::NodeRecords));
+        let answering = nodes.iter().filter(|it| it.status.is_some()).map(|it| it.record.addr.clone());
+        let statuses = self.prompt_statuses(Vec::from_iter(&leaders | &answering.collect())).await;
+        let (is_current, is_any_splitting) = (is_confirmed(routes, &statuses), statuses.values().any(is_splitting));
+        for node in nodes {
+            let NodeRecord { addr, version, intent, .. } = &node.record;
+            let is_the_drain = |it: &NodeRecord| it.addr == *addr && it.version >= *version && it.intent == *intent;
+            let is_heard = *intent != Intent::Drain
+                || heard.iter().all(|records| records.as_ref().is_ok_and(|records| records.iter().any(is_the_drain)));
+            // A split's seal may be in its log already, and only a node that answers can show that it has no part in that.
+            let holds_nothing = statuses.get(addr).map_or(!is_any_splitting, |it| it.replicas.is_empty());
+            node.may_hold_more = !(is_current && is_heard && holds_nothing);
+        }
     }
 
     /// Those of the nodes that answer in time.

@@ -71,6 +71,8 @@ pub enum Ask {
     Upgrade(Format),
     /// Ends in [`Reply::NodeRecords`].
     NodeRecords,
+    /// Ends in [`Reply::NodeRecords`], from that node.
+    NodeRecordsAt(Addr),
     /// Ends in [`Reply::Done`].
     Assign(Addr, Intent),
     /// Ends in [`Reply::Done`], from any node, if the latest record of that one says that it is released.
@@ -128,7 +130,7 @@ impl Ask {
             Ask::Status(_) => Kind::Status,
             Ask::SetPolicy(_) | Ask::EditPolicy(_) | Ask::Upgrade(_) | Ask::Assign(..) => Kind::Done,
             Ask::ConfirmRelease(_) => Kind::Done,
-            Ask::NodeRecords => Kind::NodeRecords,
+            Ask::NodeRecords | Ask::NodeRecordsAt(_) => Kind::NodeRecords,
             Ask::Trust(..) | Ask::TrustWithoutArchive(..) => Kind::Trusted,
             Ask::Audit => Kind::Audited,
             Ask::Backup(..) => Kind::Backup,
@@ -158,6 +160,7 @@ impl Ask {
             Ask::EditPolicy(edit) => (Op::EditPolicy(edit), None),
             Ask::SetPolicy(policy) => (Op::SetPolicy(policy), None),
             Ask::NodeRecords => (Op::NodeRecords, None),
+            Ask::NodeRecordsAt(node) => (Op::NodeRecords, Some(node)),
             Ask::Assign(node, Intent::Released) => (Op::Assign(node.clone(), Intent::Released), Some(node)),
             Ask::Assign(node, intent) => (Op::Assign(node, intent), None),
             Ask::ConfirmRelease(node) => (Op::Assign(node, Intent::Released), None),

@@ -389,8 +389,8 @@ fn draining(status: &Status) -> Option<Finding> {
 }
 
 fn idle(status: &Status) -> Option<Finding> {
-    // While a shard lacks a copy, an idle node is where the next one goes.
-    let is_spare = status.shards.iter().all(|shard| shard.missing.is_empty());
+    // While a shard lacks a copy, an idle node is where the next one goes. While its nodes are not known, one that looks idle may only lack its mount.
+    let is_spare = status.shards.iter().all(|shard| shard.missing.is_empty() && shard.is_placed);
     let idle = nodes(status, |node| is_spare && node.state == NodeState::Idle)?;
     let advice =
         "`pennyrail fleet` says which can be released and switched off. Until then, splits and repairs can use them.";

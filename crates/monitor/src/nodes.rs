@@ -79,7 +79,7 @@ impl Node {
                 (None, 0) if node_record.intent == Intent::Released => NodeState::Released,
                 (None, 0) if are_all_placed => NodeState::Off,
                 (None, _) => NodeState::Dead,
-                (_, 0) => NodeState::Idle,
+                (_, 0) if are_all_placed || !drained => NodeState::Idle,
                 _ if drained => NodeState::Draining,
                 _ => NodeState::Serving,
             },

@@ -13,7 +13,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use ledger::{Giving, Handoff, Parcel, Receiver, Step};
 use rand::seq::IteratorRandom;
 use routing::{Routes, Target};
-use wire::{Addr, Answer, Birth, Create, Note, Op, PeerMessage, PeerOp, ReplicaId, Roster, Stage};
+use wire::{Addr, Answer, Birth, Create, Intent, Note, Op, PeerMessage, PeerOp, ReplicaId, Roster, Stage};
 
 use super::proposals::Proposals;
 use crate::{
@@ -58,6 +58,8 @@ pub(super) struct Giver {
     /// The latest stage reported.
     stage: Stage,
     receiver: ReceiverState,
+    /// The nodes that a split has chosen. A merge has none.
+    first_members: Vec<Addr>,
     /// Why this leader no longer wants the handoff.
     withdrawn: Option<&'static str>,
     /// The receiver has every parcel before `imported`. Those before `sent` are on their way.
@@ -116,10 +118,12 @@ impl Giver {
             Stage::Copying if policy.autoscale && policy.split_above.is_none() => Priority::Urgent,
             _ => Priority::High,
         };
+        let voters = handoff.is_split().then(|| first_roster(giving).voters).unwrap_or_default();
         Giver {
             handoff,
             stage,
             receiver,
+            first_members: voters.into_iter().map(|member| member.addr).collect(),
             withdrawn: None,
             imported: 0,
             sent: 0,
@@ -284,7 +288,7 @@ impl Giver {
                 .filter(|_| handoff.is_split() && !cx.env.is_at_failpoint(handoff, Stage::Activated));
             return ending.map(|route| Step::Release(route.marker));
         }
-        if let Some(reason) = self.reason_to_abort(giving, &cx.env) {
+        if let Some(reason) = self.reason_to_abort(giving, cx) {
             cx.decided(group.id, format!("abort the handoff of {:?}: {reason}", handoff.moving()));
             cx.env.metrics.explain(handoff, &reason, cx.env.now);
             return Some(Step::Abort(handoff));
@@ -331,7 +335,7 @@ impl Giver {
     /// too many only makes a small parcel.
     pub fn pack_ahead(&mut self, proposals: &Proposals, group: &Group, cx: &mut Context) -> Option<Step> {
         let giving = group.shard.giving().filter(|giving| !giving.is_packed())?;
-        self.reason_to_abort(giving, &cx.env).is_none().then(|| self.pack(proposals, group, cx))?
+        self.reason_to_abort(giving, cx).is_none().then(|| self.pack(proposals, group, cx))?
     }
 
     fn pack(&mut self, proposals: &Proposals, group: &Group, cx: &mut Context) -> Option<Step> {
@@ -361,7 +365,8 @@ impl Giver {
     }
 
     /// Why the handoff should be aborted, if it should. A sealed handoff never is, however long it takes.
-    fn reason_to_abort(&self, giving: &Giving, env: &Env) -> Option<String> {
+    fn reason_to_abort(&self, giving: &Giving, cx: &Context) -> Option<String> {
+        let (env, is_drained) = (&cx.env, |node| cx.hints.intent(node) == Intent::Drain);
         match &self.receiver {
             _ if giving.is_sealed() => None,
             ReceiverState::Refused(reason) => Some(reason.clone()),
@@ -369,6 +374,8 @@ impl Giver {
             _ if giving.unpacked_changes() as u64 >= Bounds::uncopied(&env.config.limits).hard() => {
                 Some("the copy is too far behind".into())
             }
+            // Its operator may have been told that it is empty.
+            _ if self.first_members.iter().any(is_drained) => Some("a node of the new shard has been drained".into()),
             _ => self.withdrawn.map(String::from),
         }
     }

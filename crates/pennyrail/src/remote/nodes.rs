@@ -16,8 +16,8 @@ use super::{Action, Report};
 const POLL: Duration = Duration::from_millis(200);
 /// The largest shard moves well within this.
 const STUCK_AFTER: Duration = Duration::from_secs(120);
-/// Outlasts an election or a seal, during which no silent node can be shown to be empty.
-const UNSURE_AFTER: Duration = Duration::from_secs(3);
+/// Outlasts an election, a seal and most splits, during which a node may not be shown to be empty.
+const UNSURE_AFTER: Duration = Duration::from_secs(10);
 
 pub fn replicas(count: usize) -> String {
     format!("{count} replica{}", if count == 1 { "" } else { "s" })
@@ -99,10 +99,11 @@ impl Action for Drain {
         loop {
             let found = nodes::find(client, name).await?;
             let (may_hold_more, node) = (found.may_hold_more, Node::from(found));
-            unsure_since = (may_hold_more && node.replicas == 0).then(|| unsure_since.unwrap_or_else(Instant::now));
+            unsure_since = may_hold_more.then(|| unsure_since.unwrap_or_else(Instant::now));
             let failure = match node.replicas {
-                0 if let Some(since) = unsure_since => (since.elapsed() > UNSURE_AFTER)
-                    .then_some("it does not answer, and may hold a shard whose nodes are not known; keep its folder"),
+                0 if let Some(since) = unsure_since => (since.elapsed() > UNSURE_AFTER).then_some(
+                    "it may hold a shard whose nodes are not known; keep its folder, and see `pennyrail status`",
+                ),
                 0 => return Ok(Report::new(format!("{name} is empty, and may be stopped"), node)),
                 left if left < progress.0 => {
                     progress = (left, Instant::now());

@@ -11,7 +11,7 @@ use std::{
 
 use client::{Credentials, Wait};
 use ledger::{AccountId, Prefix, Transfer};
-use wire::{Failpoint, Route, Stage};
+use wire::{Failpoint, NodeStatus, Role, Route, Stage};
 
 use crate::harness::{Bench, TEST_TIMEOUT, assert_fails, currency, eventually, top_up};
 
@@ -237,4 +237,63 @@ fn after_every_node_has_restarted_a_former_members_roster_disowns_nobody() {
     assert_fails(&drained, "may hold a shard whose nodes are not known");
     let findings = pair.get("/v1/status").1["findings"].to_string();
     assert!(findings.contains("node_dead") && !findings.contains("node_off"), "{findings}");
+}
+
+#[test]
+fn a_node_whose_volume_is_not_mounted_is_not_called_empty() {
+    let mut pair = Pair::start();
+    // An order needs the first key's shard.
+    if pair.stranger.key() < pair.neighbour.key() {
+        std::mem::swap(&mut pair.healthy, &mut pair.doomed);
+    }
+    pair.kill(0..6);
+    pair.start_again(pair.healthy.clone());
+    pair.wait_until_ready();
+    let late = pair.doomed[0];
+    let node = &pair.bench.cluster.nodes[late];
+    std::fs::rename(&node.data, node.data.with_extension("volume")).unwrap();
+    pair.start_again([late]);
+    let node = &pair.bench.cluster.nodes[late];
+    eventually(|| pair.bench.runtime.block_on(pair.bench.client.status(Some(node.addr.clone()))).ok());
+
+    let status = String::from_utf8(pair.run(&["status"]).stdout).unwrap();
+    assert!(status.contains("No majority") && !status.contains("Nothing is kept"), "{status}");
+    assert_fails(&pair.run(&["drain", &node.name]), "may hold a shard whose nodes are not known");
+}
+
+/// Six nodes, of which a split has chosen the three that held nothing. It is held at this stage. Gives one of those.
+fn with_a_split_held_at(stage: Stage) -> (Bench, usize) {
+    loop {
+        let mut bench = Bench::start(6);
+        let giver = bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap().remove(0);
+        let holds = [Failpoint { prefix: Prefix::ROOT, stage }];
+        bench.cluster.nodes.iter().for_each(|node| node.remote().set_holds(&holds).unwrap());
+        eventually(|| bench.runtime.block_on(bench.client.split(Prefix::ROOT)).ok());
+        eventually(|| (stage_of_the_split(&bench) == Some(stage)).then_some(()));
+        let is_chosen = |it: &NodeStatus| it.replicas.iter().any(|it| it.group != giver.marker.group);
+        let is_giver = |it: &NodeStatus| it.replicas.iter().any(|it| it.group == giver.marker.group);
+        let chosen = eventually(|| Some(bench.cluster.statuses()).filter(|all| all.iter().any(is_chosen)));
+        // Nodes that are slow to answer may be passed over.
+        if let Some(chosen) = chosen.iter().find(|it| is_chosen(it) && !is_giver(it)) {
+            let node = bench.cluster.nodes.iter().position(|node| node.addr == chosen.addr).unwrap();
+            return (bench, node);
+        }
+    }
+}
+
+fn stage_of_the_split(bench: &Bench) -> Option<Stage> {
+    let replicas = bench.cluster.statuses().into_iter().flat_map(|node| node.replicas);
+    replicas.filter(|it| it.marker.is_some()).filter_map(|it| Some(it.handoff?.1)).max()
+}
+
+#[test]
+fn a_silent_node_is_not_called_empty_while_a_split_that_has_chosen_it_goes_on() {
+    let (mut bench, chosen) = with_a_split_held_at(Stage::Copying);
+    bench.cluster.nodes[chosen].kill();
+    let seed = bench.cluster.nodes[(chosen + 1) % 6].addr.clone();
+    let drained = bench.run(["drain", &bench.cluster.nodes[chosen].name, "--node", seed.as_str()]);
+    let leaders =
+        bench.cluster.statuses().into_iter().flat_map(|node| node.replicas).filter(|it| it.role == Role::Leader);
+    let goes_on = leaders.filter(|it| it.marker.is_some()).any(|it| it.handoff.is_some());
+    assert!(!(drained.status.success() && goes_on), "{}", String::from_utf8_lossy(&drained.stdout));
 }

@@ -1,0 +1,16 @@
+# 80. `drain` called nodes empty that a split had chosen
+
+**Found by** a tester of the operator's tools and a tester of the fixes of [bugs 62](62-drain-calls-an-absent-node-empty.md) and [68](68-a-sealed-receivers-nodes-are-disowned.md), each on real processes.
+
+**How it showed.** A split chose three idle nodes. Two of them were drained, and each "is empty, and may be stopped". The split then ended on them. With their folders deleted, as the guide says, the new shard was lost for good (D20, B18).
+It took a pause of 2 s at those nodes during the copy, or of 0.5 s at the giver's followers before it. It showed in 10 runs of 10.
+
+**Cause.** No route names a receiver's nodes before its activation. Bug 68's fix saw a split only from its seal, and believed any node that answered. A split also went on though its nodes had been drained.
+
+**Fix.** One rule, in `crates/client/src/nodes.rs`, for this and [bug 81](81-drain-believes-a-node-without-its-volume.md): a node is empty only on the word of every shard's leader. Each must have heard of the drain, and must then confirm its route.
+A leader that has heard of it chooses that node no more, and aborts an unsealed split that has chosen it. A seal may be in the log already, so a silent node is empty only while no shard is splitting.
+
+**Tests.** `a_silent_node_is_not_called_empty_while_a_split_that_has_chosen_it_goes_on`, in `crates/pennyrail/tests/processes/isolation.rs`, and the script `nodes/drain-aborts-a-split`. Both testers' cases now lose nothing.
+
+**Cost.** A drain can abort a split. `drain` waits up to 10 s for the leaders' word, where it waited 3. While a drained node holds nothing, listing the nodes asks every leader for its records and its status.
+A leader of the last release aborts no split, so until all nodes have this one, a split that it has begun can still reach a node that answers and is empty.
