@@ -17,7 +17,7 @@ Versions only rise, so a leader says without a log entry that the account has re
 and accepts "unknown" only where a later change was asked for.
 
 **What it cost.** A change takes two round trips, and one commit. One that two rivals overtake between those gets 503 where it got 409, and its repeat gets the 409. A caller built with the last release's library still sends blind.
-The Python and TypeScript packages repeat a 503 themselves, and their `Refused` says nothing about earlier attempts, as before.
+The Python and TypeScript packages had the same fault above the nodes, which is [bug 82](82-the-packages-refusals-are-not-final.md).
 
 **What was tried to break it.** A second reader went through each answer to the read and to the change, and found no way to a 409 that is not final. At first the read took an entry too, so the case that first showed the bug lost its leader
 during the read, and staged nothing. It now runs as it is, and its freeze gets "unknown". `a_change_from_the_present_version_takes_one_entry` keeps it so.

@@ -1,9 +1,10 @@
 /** The calls that a wallet makes. */
 
 import { NoAnswer, Refused } from "./errors.js";
+import { newKey } from "./keys.js";
 import type * as models from "./models.js";
 import type { Outcome } from "./outcomes.js";
-import { type Options, Transport } from "./transport.js";
+import { type Options, RefusedRetry, Transport } from "./transport.js";
 
 export interface EntriesOptions {
   /** The earliest time, inclusive. */
@@ -32,9 +33,13 @@ export class Client {
     return this.#once("/v1/holds", key, hold);
   }
 
-  /** Frees what the hold reserves, if it is still open. */
+  /** Frees what the hold reserves, if it is still open. After `hold_not_found` this call will free nothing. */
   async releaseHold(account: string, key: string): Promise<void> {
-    await this.#call("DELETE", path("accounts", account, "holds", key));
+    try {
+      await this.#call("DELETE", path("accounts", account, "holds", key));
+    } catch (error) {
+      throw error instanceof RefusedRetry && error.problem.status === 404 ? unanswered(error) : error;
+    }
   }
 
   /** What became of a key. Null is not final: an attempt may still be on its way. */
@@ -52,19 +57,16 @@ export class Client {
     return this.#call("PUT", path("accounts", id), { currency });
   }
 
-  /** Freezes or thaws an account that has this version. Otherwise it is `Refused` with `version_mismatch`. */
+  /** Freezes or thaws an account that has this version. After `version_mismatch` this call changes nothing. */
   async setFrozen(id: string, frozen: boolean, version: number): Promise<models.Account> {
     try {
-      return await this.#call("PATCH", path("accounts", id), { frozen, version });
+      const change = { frozen, version };
+      return (await this.#transport.send<models.Account>("PATCH", path("accounts", id), change, newKey(), false)).body;
     } catch (error) {
-      // An attempt whose answer was lost may itself have raised the version.
-      if (error instanceof Refused && error.code === "version_mismatch") {
-        const account = await this.account(id).catch((cause) =>
-          Promise.reject(cause instanceof Refused ? error : cause),
-        );
-        if (account?.frozen === frozen && account.version === version + 1) return account;
-      }
-      throw error;
+      if (!(error instanceof RefusedRetry && [404, 409].includes(error.problem.status))) throw error;
+      // Only the opposite change, from that very version, shows that no attempt has taken effect or ever will.
+      const account = await this.account(id).catch((cause) => (cause instanceof Refused ? null : Promise.reject(cause)));
+      throw account?.frozen === !frozen && account.version === version + 1 ? error : unanswered(error);
     }
   }
 
@@ -123,6 +125,10 @@ export class Client {
       return { kind: "rejected", code: code as models.RejectionCode, problem, replayed };
     }
   }
+}
+
+function unanswered(refusal: Refused): NoAnswer {
+  return new NoAnswer(`one attempt had no answer, and may take effect; a later one got ${refusal.message}`);
 }
 
 function path(...segments: string[]): string {

@@ -3,6 +3,7 @@
  *
  * Invariant: every attempt has the same key and the same bytes, and only what has the ledger's own form counts as an
  * answer. So a proxy's error page is never taken for a rejection, and neither is the outcome of another key.
+ * A refusal says whether an earlier attempt may have reached a node, which may act on it yet.
  */
 
 import { setTimeout as sleep } from "node:timers/promises";
@@ -35,7 +36,11 @@ export interface Answer<T> {
 interface Failure {
   reason: string;
   retryAfterMs: number;
+  wasNotSent?: boolean;
 }
+
+/** A refusal that came after an attempt which may have taken effect, or may yet. */
+export class RefusedRetry extends Refused {}
 
 export class Transport {
   readonly #nodes: string[];
@@ -54,8 +59,8 @@ export class Transport {
     this.#attemptTimeoutMs = attemptTimeoutMs;
   }
 
-  /** Returns a success, or throws `Refused` or `NoAnswer`. */
-  async send<T>(method: string, path: string, body?: object, key?: string): Promise<Answer<T>> {
+  /** Returns a success, or throws `Refused` or `NoAnswer`. With `isNamed`, a success must have the key as its id. */
+  async send<T>(method: string, path: string, body?: object, key?: string, isNamed = true): Promise<Answer<T>> {
     const headers = new Headers({ Authorization: `Bearer ${this.#token}`, "Content-Type": "application/json" });
     if (key !== undefined) headers.set("Idempotency-Key", key);
     // With `redirect: "error"`, Node.js 20 may collect what joins the signal to the answer's body, which then has no timeout.
@@ -65,24 +70,31 @@ export class Transport {
     let attemptTimeoutMs = this.#attemptTimeoutMs;
     let backoffMs = MIN_BACKOFF_MS;
     let reason = "no node was asked";
+    let isRetry = false;
     for (;;) {
       const first = this.#preferred;
       let retryAfterMs = 0;
+      let unauthorized: Refused | undefined;
       for (let step = 0; step < this.#nodes.length; step++) {
         const leftMs = deadline - performance.now();
-        if (leftMs <= 0) throw new NoAnswer(`no answer in ${this.#timeoutMs} ms; ${reason}`);
+        if (leftMs <= 0) throw unauthorized ?? new NoAnswer(`no answer in ${this.#timeoutMs} ms; ${reason}`);
         const index = (first + step) % this.#nodes.length;
         const signal = AbortSignal.timeout(Math.ceil(Math.min(attemptTimeoutMs, leftMs, MAX_TIMER_MS)));
-        const result = await attempt<T>(this.#nodes[index] + path, { ...request, signal }, key);
+        const result = await attempt<T>(this.#nodes[index] + path, { ...request, signal }, isNamed ? key : undefined);
         if ("reason" in result) {
           reason = `${this.#nodes[index]}: ${result.reason}`;
           retryAfterMs = Math.max(retryAfterMs, result.retryAfterMs);
-          continue;
+          isRetry ||= !result.wasNotSent;
+        } else if (result instanceof Refused && result.code === "unauthorized") {
+          // A node that is cut off may not have heard of a new token.
+          unauthorized = result;
+        } else {
+          this.#preferred = index;
+          if (result instanceof Refused) throw isRetry ? new RefusedRetry(result.problem, result.replayed) : result;
+          return result;
         }
-        this.#preferred = index;
-        if (result instanceof Refused) throw result;
-        return result;
       }
+      if (unauthorized) throw unauthorized;
       const pauseMs = retryAfterMs + Math.random() * backoffMs;
       await sleep(Math.max(0, Math.min(pauseMs, Math.ceil(deadline - performance.now()) + 1)));
       backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
@@ -100,7 +112,8 @@ async function attempt<T>(url: string, request: RequestInit, key?: string): Prom
     body = response.status === 204 ? {} : await response.json();
   } catch (error) {
     // The message of a network error is only "fetch failed", and its cause says why.
-    return { reason: String((error as Error).cause ?? error), retryAfterMs: 0 };
+    const cause = (error as Error).cause;
+    return { reason: String(cause ?? error), retryAfterMs: 0, wasNotSent: isObject(cause) && cause.code === "ECONNREFUSED" };
   }
 
   const replayed = response.headers.get("Idempotent-Replayed") === "true";

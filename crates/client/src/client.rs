@@ -223,7 +223,12 @@ impl Client {
     pub async fn set_frozen(&self, account: AccountId, frozen: bool, version: u64) -> Result<Option<Account>, Error> {
         // The low half of an id is random.
         let nonce = u128::from(new_transfer_id()) as u64;
-        ask!(self, Ask::SetFrozen(SetFrozen { account, frozen, version, nonce }), Reply::Read)
+        self.make_change(SetFrozen { account, frozen, version, nonce }).await
+    }
+
+    /// Like [`Client::set_frozen`], for a caller that repeats the change itself, with the same nonce.
+    pub async fn make_change(&self, change: SetFrozen) -> Result<Option<Account>, Error> {
+        ask!(self, Ask::SetFrozen(change), Reply::Read)
     }
 
     /// Opens an empty account, unless it exists with this currency.

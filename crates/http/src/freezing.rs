@@ -1,6 +1,6 @@
 //! Freezes and thaws accounts.
 
-use axum::Json;
+use axum::{Json, http::HeaderMap};
 use ledger::SetFrozen;
 use serde::Deserialize;
 use serde_json::Value;
@@ -10,6 +10,7 @@ use wire::Op;
 use crate::{
     Body, Problem, Segment,
     guard::{Caller, CallersClient},
+    money::idempotency_keys,
     parse,
     problem::MEDIA_TYPE,
     schema, view,
@@ -28,10 +29,11 @@ pub struct AccountChange {
 /// Freeze or thaw an account
 ///
 /// From the answer on, a frozen account pays nothing but the holds that it has open. It is still credited.
-/// Each change raises the version, so a delayed duplicate changes nothing. If an answer is lost, read the account.
+/// Each change raises the version, so a delayed duplicate changes nothing. If an answer is lost, read the account,
+/// or repeat the request with its `Idempotency-Key`: that is recognised until the account is changed again.
 #[utoipa::path(
     patch, path = "/v1/accounts/{id}",
-    params(("id" = schema::AccountId, Path)),
+    params(("id" = schema::AccountId, Path), ("Idempotency-Key" = Option<schema::IdempotencyKey>, Header, nullable = false)),
     request_body = AccountChange,
     responses(
         (status = 200, description = "The account, as the change left it", body = view::Account),
@@ -44,13 +46,17 @@ pub async fn patch_account(
     CallersClient(client): CallersClient,
     caller: Caller,
     id: Segment,
+    headers: HeaderMap,
     body: Body,
 ) -> Result<Json<view::Account>, Problem> {
     let account = parse::text("id", &id?)?;
     let AccountChange { frozen, version } = parse::object(&body?, r#"{"frozen": true, "version": 0}"#)?;
     let frozen = frozen.as_bool().ok_or_else(|| Problem::invalid("frozen: give true or false"))?;
     let version = version.as_u64().ok_or_else(|| Problem::invalid("version: give the account's, from a read of it"))?;
-    caller.permit(&Op::SetFrozen(SetFrozen { account, frozen, version, nonce: 0 }))?;
-    let changed = client.set_frozen(account, frozen, version).await?;
+    let keys = idempotency_keys(&headers);
+    let key = if keys.is_empty() { client::new_transfer_id() } else { parse::key(&keys)? };
+    let change = SetFrozen { account, frozen, version, nonce: ledger::digest(&key) };
+    caller.permit(&Op::SetFrozen(change))?;
+    let changed = client.make_change(change).await?;
     Ok(Json(changed.ok_or_else(|| Problem::no_such_account(account))?.into()))
 }

@@ -15,6 +15,9 @@ import httpcore
 # What a request can end in, besides an answer. An `OSError` includes a `TimeoutError` and an `SSLError`.
 ERRORS = (httpcore.TimeoutException, httpcore.NetworkError, httpcore.ProtocolError, OSError)
 
+# Those that come before any of the request has been sent.
+CONNECT_ERRORS = (httpcore.ConnectError, httpcore.ConnectTimeout)
+
 # A node closes a connection that has been idle for long. This many seconds is well short of that.
 _KEEP_ALIVE = 5.0
 _MAX_CONNECTIONS = 100

@@ -2,6 +2,7 @@
 
 Invariant: every attempt has the same key and the same bytes, and only what has the ledger's own form counts as an
 answer. So a proxy's error page is never taken for a rejection, and neither is the outcome of another key.
+A refusal says whether an earlier attempt may have reached a node, which may act on it yet.
 """
 
 import json
@@ -12,7 +13,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeGuard
 
-from ._connections import ERRORS, Connections
+from ._connections import CONNECT_ERRORS, ERRORS, Connections
 from .errors import NoAnswer, Refused
 from .models import Problem
 
@@ -34,6 +35,11 @@ class Answer:
 class _Failure:
     reason: str
     retry_after: float = 0
+    may_have_arrived: bool = True
+
+
+class RefusedRetry(Refused):
+    """A refusal that came after an attempt which may have taken effect, or may yet."""
 
 
 class Transport:
@@ -52,28 +58,44 @@ class Transport:
     def close(self) -> None:
         self._connections.close()
 
-    def send(self, method: str, path: str, body: Mapping[str, object] | None = None, key: str | None = None) -> Answer:
-        """Returns a success, or raises `Refused` or `NoAnswer`."""
+    def send(
+        self,
+        method: str,
+        path: str,
+        body: Mapping[str, object] | None = None,
+        key: str | None = None,
+        *,
+        is_named: bool = True,
+    ) -> Answer:
+        """Returns a success, or raises `Refused` or `NoAnswer`. With `is_named`, a success must have the key as its id."""
+        headers = self._headers if key is None else self._headers | {"Idempotency-Key": key}
         content = None if body is None else json.dumps(body).encode()
         deadline = time.monotonic() + self._timeout
         attempt_timeout, backoff = self._attempt_timeout, _MIN_BACKOFF
-        reason = "no node was asked"
+        reason, is_retry = "no node was asked", False
         while True:
-            first, retry_after = self._preferred, 0.0
+            first, retry_after, unauthorized = self._preferred, 0.0, None
             for step in range(len(self._nodes)):
                 left = deadline - time.monotonic()
                 if left <= 0:
-                    raise NoAnswer(f"no answer in {self._timeout} s; {reason}")
+                    raise unauthorized or NoAnswer(f"no answer in {self._timeout} s; {reason}")
                 index = (first + step) % len(self._nodes)
-                result = self._attempt(method, self._nodes[index] + path, content, key, min(attempt_timeout, left))
+                url, timeout = self._nodes[index] + path, min(attempt_timeout, left)
+                result = self._attempt(method, url, headers, content, key if is_named else None, timeout)
                 if isinstance(result, _Failure):
                     reason = f"{self._nodes[index]}: {result.reason}"
                     retry_after = max(retry_after, result.retry_after)
-                    continue
-                self._preferred = index
-                if isinstance(result, Refused):
-                    raise result
-                return result
+                    is_retry |= result.may_have_arrived
+                elif isinstance(result, Refused) and result.code == "unauthorized":
+                    # A node that is cut off may not have heard of a new token.
+                    unauthorized = result
+                else:
+                    self._preferred = index
+                    if isinstance(result, Refused):
+                        raise RefusedRetry(result.problem, result.replayed) if is_retry else result
+                    return result
+            if unauthorized is not None:
+                raise unauthorized
             pause = retry_after + random.uniform(0, backoff)
             time.sleep(max(0, min(pause, deadline - time.monotonic())))
             backoff = min(2 * backoff, _MAX_BACKOFF)
@@ -81,14 +103,13 @@ class Transport:
             attempt_timeout = min(2 * attempt_timeout, self._timeout)
 
     def _attempt(
-        self, method: str, url: str, content: bytes | None, key: str | None, timeout: float
+        self, method: str, url: str, headers: Mapping[str, str], content: bytes | None, key: str | None, timeout: float
     ) -> Answer | Refused | _Failure:
-        headers = self._headers if key is None else self._headers | {"Idempotency-Key": key}
         try:
             response = self._connections.request(method, url, headers, content, timeout)
             body = {} if response.status == 204 else json.loads(response.content)
         except (*ERRORS, ValueError) as error:
-            return _Failure(repr(error))
+            return _Failure(repr(error), may_have_arrived=not isinstance(error, CONNECT_ERRORS))
 
         status, is_success = response.status, 200 <= response.status < 300
         fields = {name.decode("latin-1").lower(): value.decode("latin-1") for name, value in response.headers}

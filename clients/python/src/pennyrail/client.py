@@ -7,8 +7,9 @@ from typing import Any, Self, cast
 from urllib.parse import quote, urlencode
 
 from . import models
-from ._transport import Transport
+from ._transport import RefusedRetry, Transport
 from .errors import NoAnswer, Refused
+from .keys import new_key
 from .outcomes import Committed, Conflict, Outcome, Rejected, Unknown
 
 
@@ -48,8 +49,13 @@ class Client:
         return self._once("/v1/holds", key, hold)
 
     def release_hold(self, account: str, key: str) -> None:
-        """Frees what the hold reserves, if it is still open."""
-        self._call("DELETE", _path("accounts", account, "holds", key))
+        """Frees what the hold reserves, if it is still open. After `hold_not_found` this call will free nothing."""
+        try:
+            self._call("DELETE", _path("accounts", account, "holds", key))
+        except RefusedRetry as refusal:
+            if refusal.problem["status"] == 404:
+                raise _unanswered(refusal) from refusal
+            raise
 
     def look_up(self, payer: str, key: str) -> models.PastTransfer | None:
         """What became of a key. None is not final: an attempt may still be on its way."""
@@ -65,19 +71,20 @@ class Client:
         return cast(models.Account, self._call("PUT", _path("accounts", id), {"currency": currency}))
 
     def set_frozen(self, id: str, frozen: bool, version: int) -> models.Account:
-        """Freezes or thaws an account that has this version. Otherwise it is `Refused` with `version_mismatch`."""
+        """Freezes or thaws an account that has this version. After `version_mismatch` this call changes nothing."""
+        path, change = _path("accounts", id), {"frozen": frozen, "version": version}
         try:
-            return cast(
-                models.Account, self._call("PATCH", _path("accounts", id), {"frozen": frozen, "version": version})
-            )
-        except Refused as refusal:
-            # An attempt whose answer was lost may itself have raised the version.
-            if refusal.code == "version_mismatch":
-                with suppress(Refused):
-                    account = self.account(id)
-                    if account is not None and (account["frozen"], account["version"]) == (frozen, version + 1):
-                        return account
-            raise
+            return cast(models.Account, self._transport.send("PATCH", path, change, new_key(), is_named=False).body)
+        except RefusedRetry as refusal:
+            if refusal.problem["status"] not in (404, 409):
+                raise
+            # Only the opposite change, from that very version, shows that no attempt has taken effect or ever will.
+            account = None
+            with suppress(Refused):
+                account = self.account(id)
+            if account is not None and (account["frozen"], account["version"]) == (not frozen, version + 1):
+                raise
+            raise _unanswered(refusal) from refusal
 
     def entries(
         self, account: str, *, since: datetime | None = None, until: datetime | None = None, page_size: int = 100
@@ -128,6 +135,10 @@ class Client:
                 return Conflict(refusal.problem)
             return Rejected(cast(models.RejectionCode, refusal.code), refusal.problem, refusal.replayed)
         return Committed(answer.body, answer.replayed)
+
+
+def _unanswered(refusal: Refused) -> NoAnswer:
+    return NoAnswer(f"one attempt had no answer, and may take effect; a later one got {refusal}")
 
 
 def _path(*segments: str) -> str:

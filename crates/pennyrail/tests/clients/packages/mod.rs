@@ -43,6 +43,9 @@ in_each_language![
     keys_are_those_of_the_rust_library,
     every_call_reaches_the_ledger,
     every_wallet_operation_survives_a_lost_answer,
+    a_refusal_is_final_only_if_no_attempt_can_still_take_effect,
+    a_freeze_succeeds_only_if_it_made_the_change,
+    a_node_that_does_not_know_the_token_is_passed_over,
     spoiled_answers_are_never_taken_for_rejections,
     an_answer_that_stalls_or_trickles_is_given_up,
     a_key_has_its_outcome_however_it_is_written,
@@ -171,6 +174,43 @@ fn every_wallet_operation_survives_a_lost_answer(language: Language) {
     let entries = package.call(json!(["entries", "1", 1]));
     let between = package.call(json!(["entries", "1", 1, entries[1]["time"], entries[0]["time"]]));
     assert_eq!(between, json!([entries[1]]));
+}
+
+/// An attempt with no answer might be waiting at a paused node, for the hold to be opened or the version to be reached.
+fn a_refusal_is_final_only_if_no_attempt_can_still_take_effect(language: Language) {
+    let up = Up::with_accounts(1, 1);
+    let lossy = proxy(up.url(0), |_| Reply::Lost);
+    for (call, refusal) in [
+        (json!(["release_hold", "1", new_key()]), "hold_not_found"),
+        (json!(["set_frozen", "1", false, 1]), "version_mismatch"),
+        (json!(["set_frozen", "2", true, 0]), "account_not_found"),
+    ] {
+        let after = |first: &str| Driver::start(language, &[first, up.url(1)], &up.token, LONG).call(call.clone());
+        assert_eq!(after(&lossy), json!({ "error": "no_answer" }));
+        // Nothing listens there, so nothing was sent.
+        assert_eq!(after("http://127.0.0.1:2"), json!({ "error": refusal }));
+    }
+}
+
+fn a_freeze_succeeds_only_if_it_made_the_change(language: Language) {
+    let up = Up::with_accounts(1, 1);
+    let (lossy, freeze) = (proxy(up.url(0), |_| Reply::Lost), json!(["set_frozen", "1", true, 0]));
+    let mut admin = Driver::start(language, &all_nodes(&up), &up.token, LONG);
+    let token = admin.call(json!(["create_token", { "name": "fraud", "scopes": ["freeze"] }]));
+    let mut unable_to_read = Driver::start(language, &[&lossy, up.url(1)], token["token"].as_str().unwrap(), LONG);
+    assert_eq!(unable_to_read.call(freeze.clone())["version"], 1);
+
+    assert_eq!(admin.call(freeze.clone()), json!({ "error": "version_mismatch" }));
+    let mut rival = Driver::start(language, &[&lossy, up.url(1)], &up.token, LONG);
+    assert_eq!(rival.call(freeze), json!({ "error": "no_answer" }));
+}
+
+fn a_node_that_does_not_know_the_token_is_passed_over(language: Language) {
+    let up = Up::with_accounts(1, 2);
+    let unknown_token =
+        Reply::Forged(401, r#"{"status": 401, "code": "unauthorized", "detail": "not this cluster's"}"#);
+    let cut_off = proxy(up.url(0), move |_| unknown_token);
+    committed(Driver::start(language, &[&cut_off, up.url(1)], &up.token, LONG).call(pay(&new_key(), 1, 2, 1)));
 }
 
 /// In every case the ledger pays, and the answer is spoiled on its way back.

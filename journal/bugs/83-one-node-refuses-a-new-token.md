@@ -1,0 +1,13 @@
+# 83. One node that was cut off made a package refuse a valid token
+
+**Found by** a tester of the clients, on real processes.
+
+**How it showed.** A token was made while the first of three nodes was cut off. Every payment of the Python package with it ended in `unauthorized` for as long as the cut lasted, though the other two served (B8).
+
+**Cause.** The node had not heard of the token, and said 401. The packages took that for the answer, and went first to that node from then on.
+
+**Fix.** After a 401 they ask each other node once, and prefer none that has given one.
+
+**Test.** `a_node_that_does_not_know_the_token_is_passed_over`, in `crates/pennyrail/tests/clients/packages/mod.rs`, in both languages. The first case now passes.
+
+**Cost.** A wrong or revoked token takes a request to each node, and 2 s more for each that hangs. A revoked token may so reach a node that its revocation's answer named as unconfirmed, as it could when that node came first.
