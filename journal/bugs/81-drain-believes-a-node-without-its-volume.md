@@ -9,6 +9,6 @@ The guide's next step deleted the true folders, which had been mounted meanwhile
 
 **Fix.** The rule of [bug 80](80-drain-overlooks-an-unsealed-split.md). While any shard's nodes are not known, status does not say that nothing is kept on a node either, and shows a drained one as `draining`.
 
-**Test.** `a_node_whose_volume_is_not_mounted_is_not_called_empty`, in `crates/pennyrail/tests/processes/isolation.rs`. The first case now loses nothing.
+**Test.** `a_node_whose_volume_is_not_mounted_is_not_called_empty`, in `crates/pennyrail/tests/processes/isolation.rs`. In the first case both drains now fail, and the shard serves once those nodes are restarted on their volumes.
 
 **Cost.** No drain ends while any shard has no leader.

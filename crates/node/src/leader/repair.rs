@@ -162,10 +162,19 @@ impl Repair {
     }
 
     fn is_lost(&self, member: &Member, group: &Group, env: &Env) -> bool {
-        let silence = group.consensus.silence(member.replica, env);
-        let has_refused = self.refusals.get(&member.replica).is_some_and(|&at| env.now - at < silence);
         let is_absent = group.consensus.absence(member.replica, env) > env.config.limits.replace_after;
-        (is_absent || has_refused) && !group.is_responsive(member, env)
+        is_absent && !group.is_responsive(member, env) || self.has_refused(member, group, env)
+    }
+
+    /// Whether its node has said that it will not follow, and it has not answered since.
+    fn has_refused(&self, member: &Member, group: &Group, env: &Env) -> bool {
+        let silence = group.consensus.silence(member.replica, env);
+        self.refusals.get(&member.replica).is_some_and(|&at| env.now - at < silence)
+            && !group.is_responsive(member, env)
+    }
+
+    pub fn is_refused_by_a_voter(&self, group: &Group, env: &Env) -> bool {
+        group.consensus.roster().voters.iter().any(|voter| self.has_refused(voter, group, env))
     }
 
     /// Whether the learner answers, and yet gets nowhere, as when its disk is full or hangs.

@@ -108,6 +108,12 @@ impl Leader {
                 return self.awaiting_members.push(request);
             }
             Op::Peer(PeerOp::Expect(handoff)) => Ok(Step::Expect(**handoff).into()),
+            // No route names a new group, so its node passes for ready, and an operator may go on to restart the next.
+            Op::Peer(PeerOp::Import { is_sealed: false, .. })
+                if shard.marker().is_none() && self.repair.is_refused_by_a_voter(group, &cx.env) =>
+            {
+                Err(Answer::Conflict("a node of the new shard has been rebooted or wiped; try again".into()))
+            }
             Op::Peer(PeerOp::Import { handoff, parcel, .. }) => {
                 let handoff = **handoff;
                 let taking = shard.taking().filter(|taking| taking.handoff() == handoff);

@@ -11,6 +11,7 @@ use std::{
 
 use client::{Credentials, Wait};
 use ledger::{AccountId, Prefix, Transfer};
+use server::local::Process;
 use wire::{Failpoint, NodeStatus, Role, Route, Stage};
 
 use crate::harness::{Bench, TEST_TIMEOUT, assert_fails, currency, eventually, top_up};
@@ -296,4 +297,16 @@ fn a_silent_node_is_not_called_empty_while_a_split_that_has_chosen_it_goes_on() 
         bench.cluster.statuses().into_iter().flat_map(|node| node.replicas).filter(|it| it.role == Role::Leader);
     let goes_on = leaders.filter(|it| it.marker.is_some()).any(|it| it.handoff.is_some());
     assert!(!(drained.status.success() && goes_on), "{}", String::from_utf8_lossy(&drained.stdout));
+}
+
+/// Otherwise the node would pass for ready, and the loss of the next disk in a rolling round would end the new shard.
+#[test]
+fn a_split_is_not_sealed_once_one_of_its_nodes_has_come_back_without_its_replica() {
+    for harm in [Process::wipe, Process::lose_power] {
+        let (mut bench, chosen) = with_a_split_held_at(Stage::Copying);
+        harm(&mut bench.cluster.nodes[chosen]).unwrap();
+        bench.cluster.nodes[chosen].start().unwrap();
+        eventually(|| stage_of_the_split(&bench).is_none().then_some(()));
+        assert_eq!(bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap().len(), 1);
+    }
 }
