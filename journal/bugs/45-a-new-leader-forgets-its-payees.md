@@ -22,3 +22,5 @@ A node that has restarted, or has taken a snapshot since, knows only the payees 
 
 The followers' cache was checked for wrong entries by reading, and none was found. It takes only committed entries, and only what their proposer had found of each account, whatever the payment's outcome. That comes from a replica that has the account,
 here and in `c61c1d0`. A finding is filed under the account that was asked about, also when a fee goes to the payee itself, and a hold's opening carries none.
+
+On real processes, with the payees' shard dead, three new leaders in a row each paid all 30 accounts that had been paid before the outage. None paid an account of another currency, or one that did not exist, though both kinds had been tried before.

@@ -13,7 +13,7 @@ blank, and went on. Such blank votes are what elected a retired shard.
 see `status::it_asks_for_trust_when_a_folder_is_older_than_its_replica_which_is_not_made_again`. A node that comes back empty leaves its shard waiting in the same way, as it did on `c61c1d0`.
 
 **The attempt that failed: a roll call** (`8821ee4f` to `b1216dc7`). Every node was listed in the archive before it joined. A candidate asked them all whether anything had taken its roster's place, and if none knew of
-anything, its election was unanimous without the lost voter. Shards then served within 1.1 s of such a power cut, and 10,000 seeds each of `sleepers` and `trust` passed.
+anything, its election was unanimous without the lost voter. Shards then served within 1.1 s of such a power cut, 24 more amid handoffs lost nothing, and 10,000 seeds each of `sleepers` and `trust` passed.
 But three people in turn got two owners out of it, so it was taken out. That is [bug 78](78-a-roll-call-revives-a-roster.md).
 
 | what lost, on paper | why |

@@ -15,3 +15,6 @@ is abandoned before it runs, and the deletion of an archive in between.
 **Cost.** A replacement lists each archive that it passed, and writes one empty object for each revoked token. No format has changed.
 
 **What was tried to break it.** A second reader went through a crash after each step of `Archive::fence`, and ran nothing. The earlier fences change only after the revocations have been copied, so until then a later restore still passes every archive.
+
+On real processes, six restores in a row, of old and new backups, revived no token, though three followed a restore that was killed as it left its fence.
+At `30d53e97` a token did come back when the *latest* restore was abandoned, its archive deleted, and the fence then deleted as the guide says: nothing led to the archive in between any more.

@@ -14,3 +14,5 @@ A restore or a rehearsal makes that claim if its `PENNYRAIL_ARCHIVE` has not bee
 **Cost.** Founding and restoring take four more requests, and are refused on such a store. A cluster that an earlier release founded there is not stopped: move its archive to a store that has conditional writes.
 
 **What was tried to break it.** A second reader looked for a false refusal, and ran nothing. A write that is repeated after a lost answer is judged by the object's contents, so a sound store passes. The probe stays under `history/probes/`, with those that nodes leave.
+
+The real program was then run against `moto`, behind a proxy that dropped the header, or that spoiled three requests in ten, or both. None of 11 foundings succeeded without the header, none of 11 was falsely refused for it, and a claimed archive was not taken.

@@ -15,3 +15,5 @@
 
 **Its limit**, which breaks no promise. A node whose return neither the caller nor that majority can hear of is taken to be off. [The guide](../../docs/guides/scale.md#switching-machines-off) has always said that to stop
 a released node which has been restarted can cost a repair.
+
+**What was tried to break it.** On real processes, a released node came back and took a replica, and a node that was cut off was asked to release it again, while it ran, was paused, and had been killed. None of the five requests was confirmed.

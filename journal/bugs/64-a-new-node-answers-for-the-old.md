@@ -12,3 +12,5 @@ and `pennyrail remove` refused for as long as the new one ran: "n3 is running". 
 **Test.** `a_node_that_was_installed_afresh_under_another_address_is_not_taken_for_the_old_one` in `crates/pennyrail/tests/processes/nodes.rs`, which fails without the fix.
 
 **Cost.** None.
+
+**What was tried to break it.** On real processes, a voter came back at its port under a host name, with its own folder. The old address was listed as dead, its replica was replaced, and `remove` forgot it and kept the new one.

@@ -10,3 +10,6 @@
 Six assertions had asked that a first call under a given key never be replayed. [They were wrong](../verification/test-changes.md#a-first-call-that-is-replayed-by-its-own-attempt), and could fail CI by chance.
 
 **Test.** `a_command_that_made_its_own_key_never_says_that_it_was_done_already`, which fails without the fix. **Cost.** None.
+
+**What was tried to break it.** On real processes, 80 payments met slow syncs and a leader that was killed or paused, and 400 more waited in crowds of 200 for a shard that had lost its majority. Each said "paid", and was made once.
+Of 400 in such crowds from the last release's command, one said "already paid".

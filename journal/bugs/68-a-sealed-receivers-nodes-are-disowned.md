@@ -13,3 +13,5 @@ had a route, and the sealed keys still had the giver's old one.
 **Test.** `an_absent_node_of_a_sealed_splits_receiver_is_not_disowned` in `crates/pennyrail/tests/processes/isolation.rs`, which fails without the fix.
 
 **Cost.** That holds for every silent node, since the receiver's are not named. So a status that is taken in the milliseconds of a seal shows a node that is `off` as `dead`.
+
+**What was tried to break it.** A tester found two gaps on real processes, which are [bug 80](80-drain-overlooks-an-unsealed-split.md) and [bug 81](81-drain-believes-a-node-without-its-volume.md).

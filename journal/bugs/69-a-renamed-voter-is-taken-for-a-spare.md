@@ -11,3 +11,5 @@
 **Test.** `a_dead_voter_that_had_been_renamed_is_not_taken_for_a_spare_node` in `crates/pennyrail/tests/processes/status.rs`, which fails without the fix.
 
 **Cost.** None.
+
+**What was tried to break it.** On real processes, a voter and a spare exchanged names, and the voter then died: status and `remove` were right. At `30d53e97`, `pennyrail shards` and `/v1/shards` still gave the old name, and so put the shard on the spare.

@@ -9,3 +9,5 @@
 **Fix.** The description gives the greatest version that a node reads, 2^64 - 1. No answer has changed.
 
 **Test.** `every_integer_in_a_request_has_a_maximum` in `crates/pennyrail/tests/clients/openapi/mod.rs`, which fails without the fix.
+
+**What was tried to break it.** On real processes, freezes with the versions 2^53 + 1, 2^63 and 2^64 - 1 got 409, and those with 2^64 and -1 got 400. None changed the account.

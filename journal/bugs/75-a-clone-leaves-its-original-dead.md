@@ -17,3 +17,5 @@ and "No answer from" that name stayed until it was removed. Repairs go by addres
 it always ended with the original serving and holding its replicas. Two nodes' records cannot displace each other, since each is filed under its own address.
 
 A node still starts on a folder that had another address. It is then a new node, whose old replicas are unvouched, since a witness is named after its node's address.
+
+**What was tried to break it.** On real processes, a spare took a voter's name, and each of the two died in turn. Status warned only when the voter did, and `drain` by that name asked for an address.

@@ -9,4 +9,6 @@ did not end in time, in CI and again on quiet cores. Each 64 splits took longer 
 
 **Fix.** A leader compares the two layouts, and drops only the queues of the prefixes that have gone. It keeps the same queues as before. Each 64 splits now take about 3 s to the end.
 
-**Test.** That test, which is unchanged. **Cost.** None. Nobody else has tried to break the fix.
+**Test.** That test, which is unchanged. **Cost.** None.
+
+**What was tried to break it.** By reading, the same queues are dropped as before. On real processes, a cluster of about 30 shards split and merged through 10,000 transfer requests while its nodes were paused in turn, and every credit arrived once.

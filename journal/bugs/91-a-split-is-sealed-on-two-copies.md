@@ -10,6 +10,6 @@ The operator went on to the next node, as the guide says, and the new shard was 
 **Fix.** A new group's leader refuses any parcel from before the seal once a voter's node has said that it will not follow. The giver then aborts, and keeps its three copies.
 A node that is still down at the seal needs no such rule, since a route names it by the time that it is back.
 
-**Test.** `a_split_is_not_sealed_once_one_of_its_nodes_has_come_back_without_its_replica`, in `crates/pennyrail/tests/processes/isolation.rs`.
+**Test.** `a_split_is_not_sealed_once_one_of_its_nodes_has_come_back_without_its_replica`, in `crates/pennyrail/tests/processes/isolation.rs`. The first case now loses nothing, in both of its forms.
 
 **Cost.** Such a split must begin again, where its new shard used to be repaired afterwards. There is no new message. The new group needs about a tenth of a second to notice, so a seal can still come that long after the node's return.
