@@ -6,13 +6,12 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use futures_util::TryStreamExt;
 use ledger::Timestamp;
-use object_store::{ObjectMeta, ObjectStoreExt, path::Path};
+use object_store::path::Path;
 use serde::{Serialize, de::DeserializeOwned};
 use wire::{BackupName, Format, Formats, Manifest, PartId};
 
-use crate::{Archive, Error, Location, compute, folder::create_in_pieces};
+use crate::{Archive, Error, compute, folder::Pace, store::Object};
 
 const FOLDER: &str = "backups";
 
@@ -34,8 +33,8 @@ impl Archive {
 
     /// Every backup, complete or not, in the order of their names.
     pub async fn backups(&self) -> Result<Vec<BackupName>, Error> {
-        let folders = self.store.list_with_delimiter(Some(&FOLDER.into())).await?.common_prefixes;
-        let names = BTreeSet::from_iter(folders.iter().filter_map(|folder| folder.filename()?.parse().ok()));
+        let folders = self.store.names(&FOLDER.into()).await?;
+        let names = BTreeSet::from_iter(folders.iter().filter_map(|folder| folder.parse().ok()));
         Ok(names.into_iter().collect())
     }
 
@@ -54,23 +53,19 @@ impl Archive {
 
     pub async fn manifest(&self, name: BackupName) -> Result<Manifest, Error> {
         let path = manifest_path(name);
-        match self.get(&path).await {
-            Err(object_store::Error::NotFound { .. }) if self.objects(name).await?.is_empty() => {
-                Err(Error::NoBackup(name, self.location.clone()))
-            }
-            Err(object_store::Error::NotFound { .. }) => {
-                Err(Error::BadBackup(name, "is incomplete: it has no manifest".into()))
-            }
-            contents => unseal_manifest(name, &path, &contents?),
+        match self.store.get(&path).await? {
+            None if self.objects(name).await?.is_empty() => Err(Error::NoBackup(name, self.location.clone())),
+            None => Err(Error::BadBackup(name, "is incomplete: it has no manifest".into())),
+            Some(contents) => unseal_manifest(name, &path, &contents),
         }
     }
 
     /// In bytes. It fails if any part is missing.
     pub async fn size_of_parts(&self, manifest: &Manifest) -> Result<u64, Error> {
         let mut objects = self.objects(manifest.name).await?;
-        objects.sort_by(|a, b| a.location.cmp(&b.location));
+        objects.sort_by(|a, b| a.path.cmp(&b.path));
         let size = |part| {
-            let found = objects.binary_search_by_key(&&part_path(part), |object| &object.location);
+            let found = objects.binary_search_by_key(&&part_path(part), |object| &object.path);
             found.map(|at| objects[at].size).map_err(|_| missing(part))
         };
         manifest.shards.iter().flat_map(|shard| manifest.parts(shard)).map(size).sum()
@@ -78,42 +73,32 @@ impl Archive {
 
     /// When the first of its objects was written, by the store's clock. Its name is by the cluster's.
     pub async fn first_written(&self, name: BackupName) -> Result<Timestamp, Error> {
-        let first = self.objects(name).await?.iter().map(|object| object.last_modified).min();
-        let first = first.ok_or_else(|| Error::NoBackup(name, self.location.clone()))?;
-        Ok(Timestamp(first.timestamp_millis().max(0) as u64))
+        let first = self.objects(name).await?.iter().map(|object| object.written).min();
+        first.ok_or_else(|| Error::NoBackup(name, self.location.clone()))
     }
 
     /// A part's slices, and its size.
     pub async fn read_part(&self, part: PartId) -> Result<(Vec<Bytes>, u64), Error> {
-        match self.get(&part_path(part)).await {
-            Err(object_store::Error::NotFound { .. }) => Err(missing(part)),
-            Err(error) => Err(error.into()),
-            Ok(contents) => Ok((unseal(part.backup, &part_path(part), &contents)?, contents.len() as u64)),
-        }
+        let contents = self.store.get(&part_path(part)).await?.ok_or_else(|| missing(part))?;
+        Ok((unseal(part.backup, &part_path(part), &contents)?, contents.len() as u64))
     }
 
     /// Deletes nothing outside the backup's own folder.
     pub async fn delete_backup(&self, name: BackupName) -> Result<(), Error> {
         let mut objects = self.objects(name).await?;
-        objects.sort_by_key(|object| object.location != manifest_path(name));
+        objects.sort_by_key(|object| object.path != manifest_path(name));
         for object in objects {
-            self.store.delete(&object.location).await?;
+            self.store.delete(&object.path).await?;
         }
         Ok(())
     }
 
-    async fn objects(&self, name: BackupName) -> Result<Vec<ObjectMeta>, Error> {
-        Ok(self.store.list(Some(&format!("{FOLDER}/{name}").into())).try_collect().await?)
+    async fn objects(&self, name: BackupName) -> Result<Vec<Object>, Error> {
+        self.store.objects(&format!("{FOLDER}/{name}").into()).await
     }
 
     async fn create_once(&self, name: BackupName, path: &Path, contents: Bytes) -> Result<(), Error> {
-        let is_ours = match &self.location {
-            Location::Folder(folder) => {
-                let path = folder.join(path.as_ref());
-                compute(move || create_in_pieces(&path, &contents)).await?
-            }
-            Location::Bucket { .. } => self.create(path, contents).await?,
-        };
+        let is_ours = self.store.create_at(Pace::InPieces, path, contents).await?;
         is_ours.then_some(()).ok_or(Error::NameTaken(name))
     }
 }

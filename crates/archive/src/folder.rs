@@ -1,17 +1,33 @@
-//! Making folders and files that survive a power cut, for the archive and for a node's data.
+//! An archive in a folder, and making folders that survive a power cut.
+//!
+//! **Invariant:** each request opens the folder once, reads there whose archive it is, and does all else relative to that
+//! descriptor. So what was checked is what is used, though a shared folder may be unmounted or mounted at any moment, and
+//! its path then leads to an empty folder on this machine's own disk.
 
 use std::{
-    fs::{self, File, Permissions},
-    io::{self, ErrorKind, Write},
-    os::unix::fs::PermissionsExt,
+    fs::{self, File},
+    io::{self, ErrorKind, Read, Seek, SeekFrom, Write},
+    ops::Range,
     path::{self, Path, PathBuf},
+    sync::Arc,
 };
 
-use rustix::fs::{Advice, fadvise};
+use bytes::Bytes;
+use ledger::Timestamp;
+use rustix::{
+    fs::{
+        Advice, AtFlags, FileType, Mode, OFlags, RawDir, fadvise, linkat, mkdirat, openat, renameat, statat, unlinkat,
+    },
+    io::Errno,
+};
+
+use crate::{Error, Location, OWNER, compute, owner_in, store::Object};
 
 /// The most that is written between two syncs. A node's log may be on the same disk, and its syncs wait behind these.
 /// Every shard writes its part of a backup at the same time, so this is smaller than what a snapshot allows itself.
 const PIECE_BYTES: usize = 128 << 10;
+/// A listing is read in pieces of this size, each of about a thousand names.
+const LISTING_BYTES: usize = 64 << 10;
 
 /// Makes a folder and any missing ancestors, and returns its canonical path. Syncing what is inside a folder does not
 /// make its own name durable, so without this a power cut could take the folder and all that is in it.
@@ -30,25 +46,197 @@ fn make_with(folder: &Path, mut sync: impl FnMut(&Path) -> io::Result<()>) -> io
     Ok(folder)
 }
 
-/// Creates a large file that nobody will read soon, without holding up the disk's other users or filling the page cache.
-/// It appears whole or not at all. Returns whether the file now has these contents: one that exists is never replaced.
-pub(crate) fn create_in_pieces(path: &Path, contents: &[u8]) -> io::Result<bool> {
-    let folder = make_folder(path.parent().expect("a file has no folder"))?;
-    // The umask decides who may read it, as for any other file of the archive.
-    let mut staged = tempfile::Builder::new().permissions(Permissions::from_mode(0o666)).tempfile_in(&folder)?;
-    for piece in contents.chunks(PIECE_BYTES) {
-        staged.write_all(piece)?;
-        staged.as_file().sync_data()?;
-        // This is only advice, and not every file system takes it.
-        let _ = fadvise(&staged, 0, None, Advice::DontNeed);
+#[derive(Clone)]
+pub(crate) struct Folder {
+    path: Arc<Path>,
+    /// The cluster whose archive it must be. With none, any will do.
+    cluster: Option<u64>,
+}
+
+/// How a file is written.
+#[derive(Clone, Copy)]
+pub(crate) enum Pace {
+    AtOnce,
+    /// For a large file that nobody will read soon. It neither holds up the disk's other users nor fills the page cache.
+    InPieces,
+}
+
+impl Folder {
+    pub fn new(path: &Path, cluster: Option<u64>) -> Folder {
+        Folder { path: path.into(), cluster }
     }
-    let is_ours = match staged.persist_noclobber(path).map_err(|failed| failed.error) {
-        Ok(file) => file.sync_all().map(|()| true)?,
-        Err(error) if error.kind() == ErrorKind::AlreadyExists => fs::read(path)? == contents,
-        Err(error) => return Err(error),
-    };
-    File::open(folder)?.sync_all()?;
-    Ok(is_ours)
+
+    pub async fn owner(&self) -> Result<Option<Bytes>, Error> {
+        let folder = self.clone();
+        compute(move || Ok(folder.open()?.map(|(_, owner)| owner))).await
+    }
+
+    /// This alone writes in a folder that has no owner.
+    pub async fn claim(&self, owner: Bytes) -> Result<bool, Error> {
+        let folder = self.clone();
+        compute(move || {
+            let claim = || OpenFolder(File::open(&folder.path)?).create(OWNER, &owner, Pace::AtOnce);
+            claim().map_err(|error| folder.failure(OWNER, error))
+        })
+        .await
+    }
+
+    /// Makes one request about `path`, unless the folder is not the archive.
+    pub async fn with<T: Send + 'static>(
+        &self,
+        path: impl AsRef<str>,
+        request: impl FnOnce(&OpenFolder, &str) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Error> {
+        let (folder, path) = (self.clone(), path.as_ref().to_owned());
+        compute(move || {
+            let location = || Location::Folder(folder.path.to_path_buf());
+            match (folder.open()?, folder.cluster) {
+                (None, None) => Err(Error::NoArchive(location())),
+                (None, Some(_)) => Err(Error::NotShared(location())),
+                (Some((_, owner)), Some(cluster)) if owner_in(&owner) != Some(cluster) => {
+                    Err(Error::Foreign(location()))
+                }
+                (Some((root, _)), _) => request(&root, &path).map_err(|error| folder.failure(&path, error)),
+            }
+        })
+        .await
+    }
+
+    /// What the path leads to now, and the object there that names its owner. None if either is missing.
+    fn open(&self) -> Result<Option<(OpenFolder, Bytes)>, Error> {
+        let open = || {
+            let Some(root) = found(File::open(&self.path))?.map(OpenFolder) else { return Ok(None) };
+            Ok(root.read(OWNER)?.map(|owner| (root, owner)))
+        };
+        open().map_err(|error| self.failure(OWNER, error))
+    }
+
+    fn failure(&self, path: &str, error: io::Error) -> Error {
+        Error::Unreachable(format!("{}: {error}", self.path.join(path).display()))
+    }
+}
+
+/// A folder that stays the same one, wherever its path comes to lead. Paths are relative to it.
+pub(crate) struct OpenFolder(File);
+
+impl OpenFolder {
+    pub fn read(&self, path: &str) -> io::Result<Option<Bytes>> {
+        let Some(mut file) = found(self.open(path, OFlags::RDONLY))? else { return Ok(None) };
+        let mut contents = Vec::new();
+        file.read_to_end(&mut contents)?;
+        Ok(Some(contents.into()))
+    }
+
+    pub fn read_range(&self, path: &str, range: Range<u64>) -> io::Result<Option<Bytes>> {
+        let Some(mut file) = found(self.open(path, OFlags::RDONLY))? else { return Ok(None) };
+        let mut contents = vec![0; range.end.min(file.metadata()?.len()).saturating_sub(range.start) as usize];
+        file.seek(SeekFrom::Start(range.start))?;
+        file.read_exact(&mut contents)?;
+        Ok(Some(contents.into()))
+    }
+
+    pub fn size(&self, path: &str) -> io::Result<Option<u64>> {
+        // A network file system checks what it has cached only when a file is opened.
+        found(self.open(path, OFlags::RDONLY))?.map(|file| Ok(file.metadata()?.len())).transpose()
+    }
+
+    /// The file appears whole or not at all. Returns whether it now has these contents: one that exists is never replaced.
+    pub fn create(&self, path: &str, contents: &[u8], pace: Pace) -> io::Result<bool> {
+        let (folder, name) = self.make_parent(path)?;
+        let staged = folder.stage(name, contents, pace)?;
+        let linked = linkat(&folder.0, &staged, &folder.0, name, AtFlags::empty());
+        _ = unlinkat(&folder.0, &staged, AtFlags::empty());
+        let is_ours = match linked {
+            Err(Errno::EXIST) => folder.read(name)?.ok_or(ErrorKind::NotFound)? == contents,
+            linked => linked.map(|()| true)?,
+        };
+        folder.0.sync_all()?;
+        Ok(is_ours)
+    }
+
+    pub fn replace(&self, path: &str, contents: &[u8]) -> io::Result<()> {
+        let (folder, name) = self.make_parent(path)?;
+        renameat(&folder.0, folder.stage(name, contents, Pace::AtOnce)?, &folder.0, name)?;
+        folder.0.sync_all()
+    }
+
+    /// As in a bucket, a folder goes with its last object.
+    pub fn delete(&self, mut path: &str) -> io::Result<()> {
+        unlinkat(&self.0, path, AtFlags::empty())?;
+        while let Some((parent, _)) = path.rsplit_once('/')
+            && unlinkat(&self.0, parent, AtFlags::REMOVEDIR).is_ok()
+        {
+            path = parent;
+        }
+        Ok(())
+    }
+
+    pub fn names(&self, path: &str) -> io::Result<Vec<String>> {
+        let Some(folder) = found(self.open(path, OFlags::DIRECTORY))? else { return Ok(Vec::new()) };
+        let (mut buffer, mut names) = (Vec::with_capacity(LISTING_BYTES), Vec::new());
+        let mut entries = RawDir::new(folder, buffer.spare_capacity_mut());
+        // A folder that is deleted meanwhile has no more names.
+        while let Some(entry) = found(entries.next().transpose())?.flatten() {
+            names.extend(entry.file_name().to_str().ok().filter(|name| ![".", ".."].contains(name)).map(String::from));
+        }
+        Ok(names)
+    }
+
+    pub fn objects(&self, path: &str) -> io::Result<Vec<Object>> {
+        let mut objects = Vec::new();
+        for path in self.names(path)?.iter().map(|name| format!("{path}/{name}")) {
+            let Some(stat) = found(statat(&self.0, &path, AtFlags::empty()))? else { continue };
+            if FileType::from_raw_mode(stat.st_mode).is_dir() {
+                objects.extend(self.objects(&path)?);
+            } else if let Ok(path) = object_store::path::Path::parse(path) {
+                let written = Timestamp(stat.st_mtime.max(0) as u64 * 1000 + stat.st_mtime_nsec / 1_000_000);
+                objects.push(Object { path, size: stat.st_size as u64, written });
+            }
+        }
+        Ok(objects)
+    }
+
+    /// Makes the folder that is to hold `path`, and gives it and the name in it.
+    fn make_parent<'a>(&self, path: &'a str) -> io::Result<(OpenFolder, &'a str)> {
+        let Some((first, rest)) = path.split_once('/') else { return Ok((OpenFolder(self.0.try_clone()?), path)) };
+        match mkdirat(&self.0, first, Mode::from(0o777)) {
+            // Whoever made it may not have synced its name.
+            Ok(()) | Err(Errno::EXIST) => self.0.sync_all()?,
+            Err(error) => return Err(error.into()),
+        }
+        OpenFolder(self.open(first, OFlags::DIRECTORY)?).make_parent(rest)
+    }
+
+    /// Writes and syncs a file under a name that means nothing to the archive, and gives that name.
+    fn stage(&self, name: &str, contents: &[u8], pace: Pace) -> io::Result<String> {
+        let staged = format!("{name}#{}", rand::random::<u64>());
+        let mut file = self.open(&staged, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
+        let written = match pace {
+            Pace::AtOnce => file.write_all(contents),
+            Pace::InPieces => contents.chunks(PIECE_BYTES).try_for_each(|piece| {
+                file.write_all(piece)?;
+                file.sync_data()?;
+                // This is only advice, and not every file system takes it.
+                _ = fadvise(&file, 0, None, Advice::DontNeed);
+                Ok(())
+            }),
+        };
+        written.and_then(|()| file.sync_all()).inspect_err(|_| _ = unlinkat(&self.0, &staged, AtFlags::empty()))?;
+        Ok(staged)
+    }
+
+    /// The umask decides who may read a new file.
+    fn open(&self, path: &str, flags: OFlags) -> io::Result<File> {
+        Ok(openat(&self.0, path, flags | OFlags::CLOEXEC, Mode::from(0o666))?.into())
+    }
+}
+
+/// As in a bucket, there is nothing under the name of a file.
+fn found<T>(result: Result<T, impl Into<io::Error>>) -> io::Result<Option<T>> {
+    match result.map_err(Into::into) {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 #[cfg(test)]
@@ -58,12 +246,28 @@ mod tests {
     #[test]
     fn a_file_in_pieces_is_whole_and_is_never_replaced() {
         let dir = tempfile::tempdir().unwrap();
-        let path = dir.path().join("backups/part");
+        let root = OpenFolder(File::open(dir.path()).unwrap());
         let contents = Vec::from_iter((0..2 * PIECE_BYTES + 7).map(|at| (at % 251) as u8));
         let attempts = [&contents[..], &contents[1..], &contents[..]];
-        assert_eq!(attempts.map(|it| create_in_pieces(&path, it).unwrap()), [true, false, true]);
-        assert_eq!(fs::read(&path).unwrap(), contents);
+        assert_eq!(attempts.map(|it| root.create("backups/part", it, Pace::InPieces).unwrap()), [true, false, true]);
+        assert_eq!(fs::read(dir.path().join("backups/part")).unwrap(), contents);
         assert_eq!(fs::read_dir(dir.path().join("backups")).unwrap().count(), 1);
+    }
+
+    #[tokio::test]
+    async fn a_request_keeps_to_the_folder_that_it_has_checked() {
+        let dir = tempfile::tempdir().unwrap();
+        let [share, detached] = ["share", "detached"].map(|name| dir.path().join(name));
+        let folder = Folder::new(&make_folder(&share).unwrap(), Some(1));
+        assert!(folder.claim("1\n".into()).await.unwrap());
+        let listed = folder.with("marks/new", move |root, path| {
+            fs::rename(&share, detached)?;
+            fs::create_dir(share)?;
+            root.create(path, &[], Pace::AtOnce)?;
+            root.names("marks")
+        });
+        assert_eq!(listed.await.unwrap(), ["new"]);
+        assert!(dir.path().join("detached/marks/new").exists() && !dir.path().join("share/marks").exists());
     }
 
     #[test]

@@ -19,19 +19,21 @@ mod marks;
 mod reader;
 mod revocations;
 mod scan;
+mod store;
 
-use std::{ffi::OsString, sync::Arc};
+use std::ffi::OsString;
 
 use bytes::Bytes;
 use chrono::DateTime;
 use ledger::{Contents, Excerpt, FileId, Wanted};
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path};
+use object_store::path::Path;
 use tokio::sync::OnceCell;
 
 pub use crate::{error::Error, folder::make_folder, location::Location};
 use crate::{
     lineage::{Ancestors, REPLACED_BY},
     reader::Reader,
+    store::Store,
 };
 pub use index::VERSION;
 
@@ -40,7 +42,7 @@ const OWNER: &str = "cluster";
 
 /// One cluster's archive.
 pub struct Archive {
-    store: Arc<dyn ObjectStore>,
+    store: Store,
     location: Location,
     variables: Vec<(String, String)>,
     cluster: u64,
@@ -63,8 +65,14 @@ impl Archive {
         cluster: u64,
         variables: impl IntoIterator<Item = (String, String)>,
     ) -> Result<Archive, Error> {
-        let variables = Vec::from_iter(variables);
-        let (store, owner) = (location.connect(variables.clone())?, format!("{cluster:016x}\n").into());
+        if let Location::Folder(folder) = &location {
+            make_folder(folder)?;
+        }
+        Archive::connect(location, cluster, Vec::from_iter(variables))
+    }
+
+    fn connect(location: Location, cluster: u64, variables: Vec<(String, String)>) -> Result<Archive, Error> {
+        let (store, owner) = (location.connect(Some(cluster), variables.clone())?, format!("{cluster:016x}\n").into());
         let reader = Reader::new(store.clone(), Ancestors::new(variables.clone()));
         Ok(Archive {
             reader,
@@ -90,7 +98,7 @@ impl Archive {
             Err(Error::NotShared(_)) => self.check_conditional_writes().await?,
             claimed => return claimed,
         }
-        let is_ours = self.create(&OWNER.into(), self.owner.clone()).await?;
+        let is_ours = self.store.claim(self.owner.clone()).await?;
         is_ours.then_some(()).ok_or_else(|| Error::Foreign(self.location.clone()))
     }
 
@@ -98,8 +106,8 @@ impl Archive {
     async fn check_conditional_writes(&self) -> Result<(), Error> {
         if let Location::Bucket { .. } = self.location {
             let path = probe_path(self.cluster);
-            self.create(&path, self.owner.clone()).await?;
-            if self.create(&path, "a second write".into()).await? {
+            self.store.create(&path, self.owner.clone()).await?;
+            if self.store.create(&path, "a second write".into()).await? {
                 return Err(Error::Overwrites(self.location.clone()));
             }
         }
@@ -108,14 +116,13 @@ impl Archive {
 
     /// Checks that this is the archive which the cluster's founder claimed, and that it has not been fenced.
     pub async fn verify(&self) -> Result<(), Error> {
-        match self.get(&OWNER.into()).await {
-            Ok(owner) if owner == self.owner => Ok(()),
-            Ok(owner) if owner.starts_with(&[&self.owner, REPLACED_BY.as_bytes()].concat()) => {
+        match self.store.owner().await? {
+            Some(owner) if owner == self.owner => Ok(()),
+            Some(owner) if owner.starts_with(&[&self.owner, REPLACED_BY.as_bytes()].concat()) => {
                 Err(Error::Fenced(self.location.clone()))
             }
-            Ok(_) => Err(Error::Foreign(self.location.clone())),
-            Err(object_store::Error::NotFound { .. }) => Err(Error::NotShared(self.location.clone())),
-            Err(error) => Err(error.into()),
+            Some(_) => Err(Error::Foreign(self.location.clone())),
+            None => Err(Error::NotShared(self.location.clone())),
         }
     }
 
@@ -123,7 +130,7 @@ impl Archive {
     /// [`Archive::verify`]. It leaves one small object, under `history/probes/`, which nothing reads.
     pub async fn probe(&self, name: u64) -> Result<(), Error> {
         self.marks().await?;
-        self.create(&probe_path(name), self.owner.clone()).await?;
+        self.store.create(&probe_path(name), self.owner.clone()).await?;
         Ok(())
     }
 
@@ -131,9 +138,8 @@ impl Archive {
     pub async fn write(&self, id: FileId, contents: Contents) -> Result<u64, Error> {
         let contents = compute(move || file::encode(id, contents)).await;
         let size = contents.len() as u64;
-        // A shared folder that was unmounted since the start looks just like an empty one.
         self.verify().await?;
-        let is_ours = !self.inherits(id).await? && self.create(&path(id), contents).await?;
+        let is_ours = !self.inherits(id).await? && self.store.create(&path(id), contents).await?;
         is_ours.then_some(size).ok_or(Error::Taken(id))
     }
 
@@ -147,18 +153,11 @@ impl Archive {
     pub async fn read_all(&self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Excerpt>, Error> {
         self.reader.read_all(parts).await
     }
+}
 
-    async fn get(&self, path: &Path) -> object_store::Result<Bytes> {
-        self.store.get(path).await?.bytes().await
-    }
-
-    /// Whether the object now has these contents. One that exists is never replaced.
-    async fn create(&self, path: &Path, contents: Bytes) -> object_store::Result<bool> {
-        match self.store.put_opts(path, contents.clone().into(), PutMode::Create.into()).await {
-            Err(object_store::Error::AlreadyExists { .. }) => Ok(self.get(path).await? == contents),
-            result => result.map(|_| true),
-        }
-    }
+/// The cluster that the object [`OWNER`] names, whether or not it has been fenced since.
+fn owner_in(object: &[u8]) -> Option<u64> {
+    u64::from_str_radix(str::from_utf8(object).ok()?.lines().next()?, 16).ok()
 }
 
 /// In a folder for each day, named as Hive names a partition, so that a query for one day opens no other.

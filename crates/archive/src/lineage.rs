@@ -11,13 +11,12 @@
 //! fenced the end of that chain. And a file's name means one file: an archive's own files are read first, so none takes
 //! the name of one that it inherited.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 
 use bytes::Bytes;
 use ledger::FileId;
-use object_store::{ObjectStore, ObjectStoreExt};
 
-use crate::{Archive, Error, Location, OWNER, environment, path};
+use crate::{Archive, Error, Location, OWNER, environment, owner_in, path, store::Store};
 
 const ANCESTORS: &str = "ancestors";
 const INHERITED_DAYS: &str = "inherited-days";
@@ -32,28 +31,24 @@ impl Archive {
     }
 
     async fn open_with(location: Location, variables: &[(String, String)]) -> Result<Archive, Error> {
-        if matches!(&location, Location::Folder(folder) if !folder.is_dir()) {
-            return Err(Error::NoArchive(location));
-        }
-        let unowned = Archive::with_variables(location.clone(), 0, variables.to_vec())?;
+        let unowned = Archive::connect(location.clone(), 0, variables.to_vec())?;
         match unowned.owner().await {
             Err(Error::NotShared(_)) => Err(Error::NoArchive(location)),
-            cluster => Archive::with_variables(location, cluster?, variables.to_vec()),
+            cluster => Archive::connect(location, cluster?, variables.to_vec()),
         }
     }
 
     /// The cluster that has claimed this place, whether or not it has been fenced since.
     pub async fn owner(&self) -> Result<u64, Error> {
-        let owner = read_text(&*self.store, OWNER).await?.unwrap_or_default();
-        let cluster = owner.lines().next().and_then(|id| u64::from_str_radix(id, 16).ok());
+        let cluster = self.store.owner().await?.and_then(|owner| owner_in(&owner));
         cluster.ok_or_else(|| Error::NotShared(self.location.clone()))
     }
 
     /// Lets this archive read the history of that one, and of its ancestors. It writes nothing there.
     pub async fn descend_from(&self, parent: &Archive) -> Result<(), Error> {
-        let older = read_text(&*parent.store, ANCESTORS).await?.unwrap_or_default();
+        let older = read_text(&parent.store, ANCESTORS).await?.unwrap_or_default();
         let lines = format!("{}\n{older}", parent.location.absolute()?);
-        let is_ours = self.create(&ANCESTORS.into(), lines.into()).await?;
+        let is_ours = self.store.create(&ANCESTORS.into(), lines.into()).await?;
         is_ours.then_some(()).ok_or_else(|| Error::Foreign(self.location.clone()))
     }
 
@@ -63,9 +58,8 @@ impl Archive {
         let (path, days) = (path(file), self.inherited_days.get_or_try_init(|| self.find_inherited_days()).await?);
         if path.parts().any(|folder| days.lines().any(|day| day == folder.as_ref())) {
             for store in self.ancestor_stores().await? {
-                match store.head(&path).await {
-                    Err(object_store::Error::NotFound { .. }) => {}
-                    found => return Ok(found.map(|_| true)?),
+                if store.size(&path).await?.is_some() {
+                    return Ok(true);
                 }
             }
         }
@@ -74,28 +68,25 @@ impl Archive {
 
     /// The first node that needs them lists them. Any list will do, since every file that the backup names is older.
     async fn find_inherited_days(&self) -> Result<String, Error> {
-        if let Some(days) = read_text(&*self.store, INHERITED_DAYS).await? {
+        if let Some(days) = read_text(&self.store, INHERITED_DAYS).await? {
             return Ok(days);
         }
         let (stores, mut days) = (self.ancestor_stores().await?, String::new());
         for store in &stores {
-            let folders = store.list_with_delimiter(Some(&"history".into())).await?.common_prefixes;
-            days.extend(folders.iter().filter_map(|folder| Some(format!("{}\n", folder.filename()?))));
+            days.extend(store.names(&"history".into()).await?.iter().map(|folder| format!("{folder}\n")));
         }
-        // A folder that has been unmounted seems to have no ancestors.
-        self.verify().await?;
         if !stores.is_empty() {
-            self.create(&INHERITED_DAYS.into(), days.clone().into()).await?;
+            self.store.create(&INHERITED_DAYS.into(), days.clone().into()).await?;
         }
         Ok(days)
     }
 
-    /// It fails if any is not an archive, since a folder that is not mounted seems to have no files.
-    async fn ancestor_stores(&self) -> Result<Vec<Arc<dyn ObjectStore>>, Error> {
+    /// It fails if any is not an archive, since a prefix that has been moved seems to have no files.
+    async fn ancestor_stores(&self) -> Result<Vec<Store>, Error> {
         let mut stores = Vec::new();
-        for location in Ancestors::list(&*self.store).await? {
+        for location in Ancestors::list(&self.store).await? {
             let store = self.reader.ancestors.store(&location)?;
-            read_text(&*store, OWNER).await?.ok_or(Error::NoArchive(location))?;
+            store.owner().await?.ok_or(Error::NoArchive(location))?;
             stores.push(store);
         }
         Ok(stores)
@@ -115,7 +106,7 @@ impl Archive {
 
     /// The archive of the cluster that has replaced this one's, if any has.
     pub(crate) async fn successor(&self) -> Result<Option<Archive>, Error> {
-        let Some(fence) = read_text(&*self.store, FENCE).await? else { return Ok(None) };
+        let Some(fence) = read_text(&self.store, FENCE).await? else { return Ok(None) };
         let unreadable = || Error::BadLineage(self.location.clone(), FENCE);
         let (id, location) = fence.trim_end().split_once('\n').ok_or_else(unreadable)?;
         let next = Archive::open_with(location.parse().map_err(|_| unreadable())?, &self.variables).await?;
@@ -128,19 +119,19 @@ impl Archive {
     /// Tells this archive's cluster to stop for good. It fails if any other has replaced that cluster.
     pub async fn fence(&self, successor: &Archive) -> Result<(), Error> {
         let fence = format!("{:016x}\n{}\n", successor.cluster, successor.location.absolute()?);
-        if !self.create(&FENCE.into(), fence.clone().into()).await? {
+        if !self.store.create(&FENCE.into(), fence.clone().into()).await? {
             return Err(Error::Fenced(self.location.clone()));
         }
         self.disown(successor.cluster).await?;
         self.bequeath_revocations(successor).await?;
         // Earlier fences now lead straight to the successor (path compression), so that the archive of a restore that was
         // abandoned can be deleted. One that cannot be changed still leads there, by way of this one.
-        for earlier in self.predecessors.iter().chain(&Ancestors::list(&*successor.store).await?) {
+        for earlier in self.predecessors.iter().chain(&Ancestors::list(&successor.store).await?) {
             if *earlier != self.location
                 && let Ok(store) = self.reader.ancestors.store(earlier)
-                && let Ok(Some(_)) = read_text(&*store, FENCE).await
+                && let Ok(Some(_)) = read_text(&store, FENCE).await
             {
-                _ = store.put(&FENCE.into(), fence.clone().into()).await;
+                _ = store.replace(&FENCE.into(), fence.clone().into()).await;
             }
         }
         Ok(())
@@ -157,7 +148,7 @@ impl Archive {
 
     async fn disown(&self, successor: u64) -> Result<(), Error> {
         let owner = Bytes::from(format!("{:016x}\n{REPLACED_BY}{successor:016x}\n", self.cluster));
-        Ok(self.store.put(&OWNER.into(), owner.into()).await.map(drop)?)
+        self.store.replace(&OWNER.into(), owner).await
     }
 }
 
@@ -165,7 +156,7 @@ impl Archive {
 #[derive(Default)]
 pub(crate) struct Ancestors {
     variables: Vec<(String, String)>,
-    stores: Mutex<Vec<(Location, Arc<dyn ObjectStore>)>>,
+    stores: Mutex<Vec<(Location, Store)>>,
 }
 
 impl Ancestors {
@@ -174,28 +165,22 @@ impl Ancestors {
     }
 
     /// The parent first. The list is never remembered, since an operator who moves an archive edits it.
-    pub async fn list(own: &dyn ObjectStore) -> Result<Vec<Location>, Error> {
+    pub async fn list(own: &Store) -> Result<Vec<Location>, Error> {
         let lines = read_text(own, ANCESTORS).await?.unwrap_or_default();
         Ok(lines.lines().filter_map(|line| line.parse().ok()).collect())
     }
 
-    pub fn store(&self, location: &Location) -> Result<Arc<dyn ObjectStore>, Error> {
+    pub fn store(&self, location: &Location) -> Result<Store, Error> {
         let stores = || self.stores.lock().expect("a thread panicked while it held this lock");
         if let Some((_, store)) = stores().iter().find(|(known, _)| known == location) {
             return Ok(store.clone());
         }
-        if matches!(location, Location::Folder(folder) if !folder.is_dir()) {
-            return Err(Error::NoArchive(location.clone()));
-        }
-        let store = location.connect(self.variables.clone())?;
+        let store = location.connect(None, self.variables.clone())?;
         stores().push((location.clone(), store.clone()));
         Ok(store)
     }
 }
 
-async fn read_text(store: &dyn ObjectStore, name: &str) -> Result<Option<String>, Error> {
-    match store.get(&name.into()).await {
-        Err(object_store::Error::NotFound { .. }) => Ok(None),
-        found => Ok(Some(String::from_utf8_lossy(&found?.bytes().await?).into())),
-    }
+async fn read_text(store: &Store, name: &str) -> Result<Option<String>, Error> {
+    Ok(store.get(&name.into()).await?.map(|text| String::from_utf8_lossy(&text).into()))
 }

@@ -3,9 +3,9 @@
 use std::{fmt, path::PathBuf, str::FromStr, sync::Arc, time::Duration};
 
 use ledger::Invalid;
-use object_store::{ObjectStore, RetryConfig, aws::AmazonS3Builder, local::LocalFileSystem, prefix::PrefixStore};
+use object_store::{RetryConfig, aws::AmazonS3Builder, prefix::PrefixStore};
 
-use crate::{Error, make_folder};
+use crate::{Error, folder::Folder, store::Store};
 
 /// A folder, `s3://BUCKET/PREFIX`, or `http(s)://HOST/BUCKET/PREFIX` for any other server that speaks S3.
 /// Credentials and the region come from the usual `AWS_*` variables.
@@ -25,15 +25,14 @@ impl Location {
         })
     }
 
+    /// A folder takes requests only while it holds the archive of `cluster`, or with none, of any cluster.
     pub(crate) fn connect(
         &self,
+        cluster: Option<u64>,
         variables: impl IntoIterator<Item = (String, String)>,
-    ) -> Result<Arc<dyn ObjectStore>, Error> {
+    ) -> Result<Store, Error> {
         Ok(match self {
-            Location::Folder(folder) => {
-                make_folder(folder)?;
-                Arc::new(LocalFileSystem::new_with_prefix(folder)?.with_fsync(true).with_automatic_cleanup(true))
-            }
+            Location::Folder(folder) => Store::Folder(Folder::new(folder, cluster)),
             Location::Bucket { endpoint, bucket, prefix } => {
                 // Callers try again by themselves, and must soon hear that the store is down.
                 let retry = RetryConfig { max_retries: 2, retry_timeout: Duration::from_secs(2), ..Default::default() };
@@ -47,7 +46,7 @@ impl Location {
                 if let Some(endpoint) = endpoint {
                     s3 = s3.with_endpoint(endpoint).with_allow_http(endpoint.starts_with("http:"));
                 }
-                Arc::new(PrefixStore::new(s3.build()?, prefix.as_str()))
+                Store::Bucket(Arc::new(PrefixStore::new(s3.build()?, prefix.as_str())))
             }
         })
     }

@@ -1,9 +1,8 @@
 //! The shards' [`ArchiveMark`]s: empty objects under `marks/`, whose names say everything, so that one request reads them all.
 
 use bytes::Bytes;
-use futures_util::TryStreamExt;
 use ledger::ArchiveMark;
-use object_store::{ObjectStoreExt, path::Path};
+use object_store::path::Path;
 
 use crate::{Archive, Error};
 
@@ -13,7 +12,7 @@ impl Archive {
     /// Stores a mark, and then drops those that it makes redundant. One that is left behind is still true.
     pub async fn put_mark(&self, mark: ArchiveMark, redundant: &[ArchiveMark]) -> Result<(), Error> {
         self.verify().await?;
-        self.create(&path(mark), Bytes::new()).await?;
+        self.store.create(&path(mark), Bytes::new()).await?;
         for &old in redundant {
             if self.store.delete(&path(old)).await.is_err() {
                 break;
@@ -24,10 +23,8 @@ impl Archive {
 
     /// The marks of every shard.
     pub async fn marks(&self) -> Result<Vec<ArchiveMark>, Error> {
-        // A shared folder that is not mounted has no marks either.
         self.verify().await?;
-        let objects: Vec<_> = self.store.list(Some(&FOLDER.into())).try_collect().await?;
-        Ok(objects.iter().filter_map(|object| parse(object.location.filename()?)).collect())
+        Ok(self.store.names(&FOLDER.into()).await?.iter().filter_map(|name| parse(name)).collect())
     }
 }
 

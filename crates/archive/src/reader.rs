@@ -12,7 +12,6 @@ use std::{any::Any, ops::Range, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger::{AccountId, Excerpt, FileId, Key, Link, Row, Rows, Wanted};
-use object_store::{ObjectStore, ObjectStoreExt};
 use parquet::errors::ParquetError;
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter, sync::Cache};
 use tokio::{sync::Semaphore, time::timeout};
@@ -26,6 +25,7 @@ use crate::{
     index::{Extent, Group, Index},
     lineage::Ancestors,
     path,
+    store::Store,
 };
 
 /// Enough for the row groups of a million transfers, or for the indexes and filters of fifty million.
@@ -41,7 +41,7 @@ const MAX_REQUESTS_PER_SEARCH: usize = MAX_REQUESTS / 2;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Reader {
-    store: Arc<dyn ObjectStore>,
+    store: Store,
     pub ancestors: Ancestors,
     /// By file and offset. No part starts at 0, so that stands for the index.
     cache: Cache<(FileId, u64), Cached, ByMemory>,
@@ -64,7 +64,7 @@ impl Weighter<(FileId, u64), Cached> for ByMemory {
 }
 
 impl Reader {
-    pub fn new(store: Arc<dyn ObjectStore>, ancestors: Ancestors) -> Reader {
+    pub fn new(store: Store, ancestors: Ancestors) -> Reader {
         // One shard, because a part must fit in its shard's share of the capacity.
         let options =
             OptionsBuilder::new().shards(1).estimated_items_capacity(4096).weight_capacity(CACHE_BYTES).build();
@@ -167,7 +167,7 @@ impl Reader {
 
     async fn fetch_index(&self, file: FileId) -> Result<Index, Error> {
         // Not every server can give "the last n bytes" of a shorter object, so ask for its size.
-        let size = self.request(file, |store| async move { store.head(&path(file)).await }).await?.size;
+        let size = self.request(file, |store| async move { store.size(&path(file)).await }).await?;
         let mut length = TAIL_BYTES;
         loop {
             let tail = self.read_range(file, size.saturating_sub(length)..size).await?;
@@ -201,24 +201,20 @@ impl Reader {
     }
 
     /// A file that this archive lacks may be from before a restore, and so is asked of each ancestor in turn.
-    async fn request<T, F: Future<Output = object_store::Result<T>>>(
+    async fn request<T, F: Future<Output = Result<Option<T>, Error>>>(
         &self,
         file: FileId,
-        send: impl Fn(Arc<dyn ObjectStore>) -> F,
+        send: impl Fn(Store) -> F,
     ) -> Result<T, Error> {
         // Its time starts with its turn, or under a long queue every request would be given up half done.
         let _turn = self.requests.acquire().await;
         let search = async {
-            let found = |result| match result {
-                Err(object_store::Error::NotFound { .. }) => None,
-                result => Some(result.map_err(Error::from)),
-            };
-            if let Some(result) = found(send(self.store.clone()).await) {
-                return result;
+            if let Some(found) = send(self.store.clone()).await? {
+                return Ok(found);
             }
-            for location in Ancestors::list(&*self.store).await? {
-                if let Some(result) = found(send(self.ancestors.store(&location)?).await) {
-                    return result;
+            for location in Ancestors::list(&self.store).await? {
+                if let Some(found) = send(self.ancestors.store(&location)?).await? {
+                    return Ok(found);
                 }
             }
             Err(Error::Missing(file))

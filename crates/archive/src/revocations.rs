@@ -4,7 +4,6 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use futures_util::TryStreamExt;
 use hex::FromHex;
 use wire::Fingerprint;
 
@@ -23,7 +22,7 @@ impl Archive {
     pub(crate) async fn store_revocations(&self, revoked: &[Fingerprint]) -> Result<BTreeSet<Fingerprint>, Error> {
         let stored = self.own_revocations().await?;
         for fingerprint in revoked.iter().filter(|fingerprint| !stored.contains(fingerprint)) {
-            self.create(&format!("{FOLDER}/{}", hex::encode(fingerprint.0)).into(), Bytes::new()).await?;
+            self.store.create(&format!("{FOLDER}/{}", hex::encode(fingerprint.0)).into(), Bytes::new()).await?;
         }
         Ok(stored)
     }
@@ -44,7 +43,7 @@ impl Archive {
     }
 
     pub(crate) async fn own_revocations(&self) -> Result<BTreeSet<Fingerprint>, Error> {
-        let objects: Vec<_> = self.store.list(Some(&FOLDER.into())).try_collect().await?;
-        Ok(objects.iter().filter_map(|it| FromHex::from_hex(it.location.filename()?).ok()).map(Fingerprint).collect())
+        let names = self.store.names(&FOLDER.into()).await?;
+        Ok(names.iter().filter_map(|name| FromHex::from_hex(name).ok()).map(Fingerprint).collect())
     }
 }

@@ -2,7 +2,6 @@
 
 use std::num::NonZeroU64;
 
-use futures_util::TryStreamExt;
 use ledger::{FileId, Record, Timestamp};
 
 use crate::{
@@ -16,17 +15,17 @@ use crate::{
 impl Archive {
     /// The files that the store says were written at or after this time, whether or not any shard has named them.
     pub async fn files_since(&self, since: Timestamp) -> Result<Vec<FileId>, Error> {
-        let objects = self.store.list(Some(&"history".into())).try_filter_map(|object| async move {
-            let name = object.location.filename().and_then(|name| name.strip_suffix(".parquet"));
-            let file = name.and_then(|name| NonZeroU64::new(u64::from_str_radix(name, 16).ok()?)).map(FileId);
-            Ok(file.filter(|_| object.last_modified.timestamp_millis() >= since.0 as i64))
+        let objects = self.store.objects(&"history".into()).await?;
+        let files = objects.iter().filter(|object| object.written >= since).filter_map(|object| {
+            let name = object.path.filename()?.strip_suffix(".parquet")?;
+            NonZeroU64::new(u64::from_str_radix(name, 16).ok()?).map(FileId)
         });
-        Ok(objects.try_collect().await?)
+        Ok(files.collect())
     }
 
     /// Every record of a file.
     pub async fn records(&self, file: FileId) -> Result<Vec<Record>, Error> {
-        let bytes = self.get(&path(file)).await?;
+        let bytes = self.store.get(&path(file)).await?.ok_or(Error::Missing(file))?;
         let decode = move || {
             let mut records = Vec::new();
             for Group { rows, layout, .. } in Index::parse(file, &bytes)?.groups {

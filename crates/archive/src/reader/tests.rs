@@ -5,6 +5,7 @@ use std::num::NonZeroU64;
 use futures_util::future::join_all;
 use ledger::{Amount, Contents, Fact, Record, Rejection, Timestamp, Transfer, TransferId};
 use object_store::{
+    ObjectStoreExt,
     memory::InMemory,
     throttle::{ThrottleConfig, ThrottledStore},
 };
@@ -41,7 +42,7 @@ async fn store_with(rows: Vec<Row>) -> Arc<ThrottledStore<InMemory>> {
 
 #[tokio::test(start_paused = true)]
 async fn reads_of_one_group_share_their_requests() {
-    let (reader, began) = (Reader::new(store_with(rows()).await, Ancestors::default()), Instant::now());
+    let (reader, began) = (Reader::new(Store::Bucket(store_with(rows()).await), Ancestors::default()), Instant::now());
     let rows = Vec::from_iter(rows().into_iter().take(200));
     let excerpts = join_all(rows.iter().map(|row| reader.read(FILE, outcome(row)))).await;
     assert!(excerpts.into_iter().zip(rows).all(|(excerpt, row)| excerpt.unwrap() == Excerpt::Rows(vec![row])));
@@ -51,7 +52,7 @@ async fn reads_of_one_group_share_their_requests() {
 
 #[tokio::test(start_paused = true)]
 async fn unused_ids_need_no_rows() {
-    let (reader, began) = (Reader::new(store_with(rows()).await, Ancestors::default()), Instant::now());
+    let (reader, began) = (Reader::new(Store::Bucket(store_with(rows()).await), Ancestors::default()), Instant::now());
     for (date, requests) in [(NOW - HOUR, 2), (NOW, 3)] {
         for payer in 2000..2010 {
             assert_eq!(reader.read(FILE, outcome(&row(payer, date))).await.unwrap(), Excerpt::Rows(Vec::new()));
@@ -63,7 +64,7 @@ async fn unused_ids_need_no_rows() {
 #[tokio::test(start_paused = true)]
 async fn when_the_store_hangs_only_reads_that_need_it_wait() {
     let store = store_with(rows()).await;
-    let (reader, used) = (Reader::new(store.clone(), Ancestors::default()), rows().remove(0));
+    let (reader, used) = (Reader::new(Store::Bucket(store.clone()), Ancestors::default()), rows().remove(0));
     reader.read(FILE, outcome(&used)).await.unwrap();
 
     store.config_mut(|config| config.wait_get_per_call = Duration::from_secs(3600));
@@ -80,7 +81,7 @@ async fn when_the_store_hangs_only_reads_that_need_it_wait() {
 #[tokio::test(start_paused = true)]
 async fn a_failure_is_not_cached() {
     let store = store_with(rows()).await;
-    let (reader, used) = (Reader::new(store.clone(), Ancestors::default()), rows().remove(0));
+    let (reader, used) = (Reader::new(Store::Bucket(store.clone()), Ancestors::default()), rows().remove(0));
     reader.read(FILE, Wanted::Fork(Key(0))).await.unwrap();
     store.config_mut(|config| config.wait_get_per_call = 2 * REQUEST_TIMEOUT);
     assert!(reader.read(FILE, outcome(&used)).await.is_err());
@@ -91,6 +92,6 @@ async fn a_failure_is_not_cached() {
 #[tokio::test(start_paused = true)]
 async fn an_index_that_is_longer_than_the_first_guess_is_fetched_whole() {
     let rows = Vec::from_iter((0..TAIL_BYTES).map(|payer| row(payer.into(), NOW - HOUR)));
-    let reader = Reader::new(store_with(rows.clone()).await, Ancestors::default());
+    let reader = Reader::new(Store::Bucket(store_with(rows.clone()).await), Ancestors::default());
     assert_eq!(reader.read(FILE, outcome(&rows[7])).await.unwrap(), Excerpt::Rows(vec![rows[7].clone()]));
 }

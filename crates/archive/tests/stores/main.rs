@@ -3,6 +3,7 @@
 mod disasters;
 mod s3;
 mod unconditional;
+mod unmounts;
 
 use std::{collections::HashMap, num::NonZeroU64, path::Path, time::Instant};
 

@@ -1,0 +1,29 @@
+# 86. A folder that was unmounted during a write swallowed a file of history
+
+**Found by** a tester of the clients and connectors.
+
+**How it showed.** The archive was a shared folder, which was unmounted lazily for a moment, as one that hangs would be. A file of history was written beneath the mount point, the shard forgot its records, and
+the share then hid the file. Statements and retries failed for good, an analyst missed 2,057 confirmed debits, and status said that all was well. With 5 ms for each open, the first unmount did it.
+
+**Cause.** The archive read `cluster` by its path, and then wrote by path, making any folders that were missing. Nothing tied the two to one file system. Marks, revocations, backups and fences were written in the same way.
+Lists and reads had the same gap: an empty list of marks could hide a rollback, and a fence that was not found let a restore take a replaced cluster for the live one.
+
+**Fix.** A folder is no longer reached through the `object_store` crate. Each request in `crates/archive/src/folder.rs` opens the folder once, reads `cluster` relative to that descriptor, and does all else relative to it too.
+So every request either fails or is answered by the cluster's archive, however the steps of an operation fall between unmounts.
+A write that finds its file there already now syncs the folder too, and every write syncs the folders above it, since an earlier attempt may have failed before it did.
+
+| option | why not |
+| --- | --- |
+| Check again after the write | The share may be back by then |
+| Compare the device's number before and after | The same |
+| Tell operators to make the mount point read-only | It stops the writes, but not an empty list |
+
+**Tests.** `crates/archive/tests/stores/unmounts.rs` takes the folder away before each step of eight operations, and puts it back before each later one. All eight fail without the fix. `a_request_keeps_to_the_folder_that_it_has_checked` takes it away
+within one request. They exchange two folders, and need no root. The added syncs have no test, since nothing here can cut the power of an archive.
+
+**Cost.** Each request to a folder opens and reads `cluster` once more, and each write syncs one or two more folders. While a restored cluster's parent archive is unmounted, files of older ancestors cannot be read either.
+A backup's parts now need hard links, as history always did. No format has changed.
+
+**What was tried to break it.** The first case was run again with real mounts. No real NFS server was tried.
+
+**What is left.** A copy of the same cluster's archive that lies beneath the mount point, with its `cluster`, cannot be told from the archive. Files that an earlier release hid there must be moved by hand.
