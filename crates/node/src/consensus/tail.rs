@@ -17,6 +17,9 @@ use crate::env::Env;
 /// The budget is one part in this many of the node's memory, or what one replica may keep if that is more.
 const MEMORY_PER_BUDGET: u64 = 8;
 
+/// A tail keeps room for so many entries, which is more than it holds while every member keeps up.
+const MIN_SLOTS: usize = 256;
+
 /// A place in a group's log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Position {
@@ -28,7 +31,8 @@ pub(super) struct Tail {
     initial: RaftState,
     /// The entry before the first that is held.
     trimmed: Position,
-    entries: VecDeque<Entry>,
+    /// Boxed, since a queue has up to four slots for each entry, and one large block is seldom of use again once it is freed.
+    entries: VecDeque<Box<Entry>>,
     bytes: usize,
     /// Its part of the node's budget.
     claim: Option<Claim>,
@@ -46,7 +50,7 @@ impl Tail {
         }
         assert_eq!(entry.index, self.last() + 1, "an appended entry would leave a gap in the log");
         self.bytes += size(&entry);
-        self.entries.push_back(entry);
+        self.entries.push_back(Box::new(entry));
     }
 
     /// Drops applied entries from the front: those that every member has, and then any that exceed its share of the budget.
@@ -62,6 +66,10 @@ impl Tail {
             self.bytes -= size(&entry);
             self.trimmed = Position { index: entry.index, term: entry.term };
         }
+        // The slots of a long tail would otherwise outlast its entries, outside any budget.
+        if self.entries.capacity() > MIN_SLOTS.max(4 * self.entries.len()) {
+            self.entries.shrink_to(MIN_SLOTS.max(2 * self.entries.len()));
+        }
         self.claim = (self.trimmed.index < applied).then(|| env.kept_log.claim(self.bytes));
     }
 
@@ -70,7 +78,7 @@ impl Tail {
     }
 
     pub fn after(&self, index: u64) -> impl Iterator<Item = &Entry> {
-        self.entries.range((index - self.trimmed.index) as usize..)
+        self.entries.range((index - self.trimmed.index) as usize..).map(Box::as_ref)
     }
 
     fn last(&self) -> u64 {
@@ -125,5 +133,24 @@ impl Storage for Tail {
     /// Snapshots are streamed beside Raft, not through it: see `replica::snapshot`.
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
         Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::{env::wal::Wal, testing};
+
+    #[test]
+    fn a_tail_that_was_long_gives_back_its_slots() {
+        let env = Env::new(testing::config("a"), testing::IDENTITY, None, Wal::new(0, 1), Duration::ZERO);
+        let mut tail = Tail::new(RaftState::default(), Position::default());
+        (1..=100_000).for_each(|index| tail.push(Entry { index, term: 1, ..Entry::default() }));
+        for (replicated, most) in [(90_000, 40_000), (100_000, MIN_SLOTS)] {
+            tail.trim(100_000, replicated, &env);
+            assert!(tail.entries.capacity() <= most, "it keeps {} slots", tail.entries.capacity());
+        }
     }
 }

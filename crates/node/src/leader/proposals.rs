@@ -131,7 +131,7 @@ impl Proposals {
         let limit = self.entry_limit(group, &cx.env);
         if let Some((accounts, at)) = self.expired.take_if(|_| limit > 0 && group.consensus.can_propose()) {
             self.copy.spend(accounts.len() as u64 * CHANGES_PER_COMMAND);
-            let index = group.consensus.propose(encode(&Batch { at, commands: vec![Command::ExpireHolds(accounts)] }));
+            let index = group.consensus.propose(&encode(&Batch { at, commands: vec![Command::ExpireHolds(accounts)] }));
             let (proposed, waiters) = (cx.env.now, vec![Waiter::Expiry]);
             self.in_flight.push_back(Proposal { index, proposed, waiters, reads: Vec::new() });
         }
@@ -177,7 +177,7 @@ impl Proposals {
             commands.push(command);
             waiters.push(waiter);
         }
-        let index = group.consensus.propose(encode(&Batch { at: at.max(self.not_before), commands }));
+        let index = group.consensus.propose(&encode(&Batch { at: at.max(self.not_before), commands }));
         self.in_flight.push_back(Proposal {
             index,
             proposed: cx.env.now,

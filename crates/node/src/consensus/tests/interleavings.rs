@@ -198,7 +198,7 @@ impl Group {
             Upset::Reset => {
                 consensus.leader().into_iter().for_each(|it| consensus.disconnected(&member(place(it)).addr, env))
             }
-            Upset::Propose if consensus.can_propose() => _ = consensus.propose(self.rng.random::<[u8; 8]>().to_vec()),
+            Upset::Propose if consensus.can_propose() => _ = consensus.propose(&self.rng.random::<[u8; 8]>()),
             Upset::Swap if consensus.can_change_roster() => {
                 next_roster(consensus, member(other).replica)
                     .into_iter()
