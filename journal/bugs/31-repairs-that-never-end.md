@@ -33,4 +33,21 @@ A copy now fails once more has been added to the shard than there was to copy, w
 Those repairs now end in 41 and 19 s. The tests are in `crates/sim/tests/catching_up.rs`, with one that a slow spare which does gain is kept.
 
 That broke a repair whose only spare was slow: one that had taken 53 s had not ended after 400, since every copy was outgrown alike. A node's next copy is now given eight times as long, while the changes that wait for it stay within the first bound.
-The test is `a_slow_spare_is_given_longer_when_there_is_no_other`. The first copy is still wasted: repairs of 35 to 162 s now take 92 to 286, and one of 212 s had not ended after 400. A spare that crawls under no load is still waited for, however long it takes.
+The test is `a_slow_spare_is_given_longer_when_there_is_no_other`. The first copy is still wasted: repairs of 35 to 162 s now take 92 to 286, and one of 212 s had not ended after 400.
+
+## The only spare
+
+**The trace.** With the only spare's writes taking 1.5 s, its copy was given up after 27 s, and the same node was chosen again in the same second. The second copy found a shard three times as large, and took 438 s.
+So nothing was stuck: the time of a copy grows with the shard at its start, and the wasted one had let the shard grow. With writes of 3 s there was a second cause. A copy of 36 minutes arrived, and was thrown away 21 s later, because its learner stayed behind.
+
+**The fix.** A slow copy no longer fails. It fails only if its member is silent, has lost it, or lets its unsent changes pile up. A leader whose learner is outgrown, or stays behind in a repair, surveys the spares, and gives the learner up only if another answers.
+Each time that a node has been given up, a change to it or from it needs a copy that is outgrown eight times as far, so slow spares do not take turns for ever. A voter's copy has no other node to go to, and is never begun again for being slow.
+
+| each write of the only spare takes | 0.5 s | 0.6 s | 0.8 s | 1 s | 1.2 s | 1.5 s | 3 s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| the repair took, in seconds | 112 | 133 | 166 | 242 | 364 | 481 | |
+| it now takes, with one copy | 50 | 54 | 101 | 130 | 180 | 269 | 2,178 |
+
+**Tests.** `the_only_spares_copy_is_not_begun_again_though_the_shard_outgrows_it`, in `crates/sim/tests/catching_up.rs`, and `the_only_spare_keeps_its_first_copy_though_it_stays_behind`, in `distant_spare.rs`. Each fails without the fix.
+
+**Cost.** While its learner is outgrown, a leader surveys a few nodes up to five times a second. No format changes. A spare that crawls under no load is still waited for, however long it takes, since it does make progress.

@@ -175,3 +175,10 @@ fn a_slow_spare_is_given_longer_when_there_is_no_other() {
     let repaired = repair_among(4, Limits { slice_records: 16, ..Limits::default() }, 600 * MS, 200);
     assert!(matches!(repaired, Some((_, true))), "{repaired:?}");
 }
+
+/// One copy takes two minutes. A second would find a larger shard, and take twice as long.
+#[test]
+fn the_only_spares_copy_is_not_begun_again_though_the_shard_outgrows_it() {
+    let repaired = repair_among(4, Limits { slice_records: 16, ..Limits::default() }, 1000 * MS, 160);
+    assert!(matches!(repaired, Some((_, true))), "{repaired:?}");
+}

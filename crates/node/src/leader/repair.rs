@@ -11,6 +11,9 @@
 //! A learner whose copy has failed, or keeps coming too late for the log, would start from nothing again. So it is given up,
 //! and another node is tried first.
 //! So is one that stays behind, unless the group is short of a voter and has no other node left to try.
+//!
+//! A copy that goes on is never begun again for being slow. Once the shard has outgrown it, it gives way only to another
+//! node that has answered, and could take its place. In a repair the same holds for a learner that stays behind.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -30,6 +33,10 @@ const MAX_SETBACKS: u32 = 5;
 
 /// A learner that needs more copies than this writes so slowly that the log is always trimmed before it can go on from there.
 const MAX_COPIES: u32 = 2;
+
+/// Each time that a node has been given up, a copy is allowed this many times as long before it gives way to that node, or
+/// that node's gives way to another. So spares that are all slow do not take turns for ever.
+const PATIENCE_GROWTH: u64 = 8;
 
 /// A sound voter, and the replica that is to take its place.
 pub(super) struct Move {
@@ -73,6 +80,10 @@ pub(super) struct Repair {
     failed: Option<ReplicaId>,
     /// The learner that was last sent a copy, and how many it has been sent.
     copies: Option<(ReplicaId, u32)>,
+    /// The learner whose copy is under way, and how many times over the shard has outgrown it.
+    outgrown: Option<(ReplicaId, u64)>,
+    /// How often each node's learner has been given up since the last promotion.
+    given_up: BTreeMap<Addr, u32>,
     pub shunned: Shunned,
     /// When each member last said that it will not follow.
     refusals: BTreeMap<ReplicaId, Duration>,
@@ -133,6 +144,12 @@ impl Repair {
         }
     }
 
+    pub fn copy_goes_on(&mut self, member: ReplicaId, times_outgrown: u64, group: &Group) {
+        if group.consensus.roster().learners.iter().any(|learner| learner.replica == member) {
+            self.outgrown = Some((member, times_outgrown));
+        }
+    }
+
     pub fn tick(&mut self, group: &mut Group, cx: &mut Context) {
         self.refusals.retain(|&member, _| group.consensus.roster().member(member).is_some());
         // A learner is invited at once: until it exists, its node tells others that it has room.
@@ -156,6 +173,7 @@ impl Repair {
         }
         if let Some((mut roster, reason)) = self.next_roster(may_retry, group, cx) {
             roster.version += 1;
+            self.survey = None;
             cx.decided(group.id, reason);
             group.consensus.propose_roster(&roster);
         }
@@ -187,6 +205,42 @@ impl Repair {
     /// Whether the learner gets on, but no faster than the log does, as when its disk is very slow.
     fn stays_behind(&self, learner: &Member) -> bool {
         self.round.as_ref().is_some_and(|it| it.learner == learner.replica && it.setbacks >= MAX_SETBACKS)
+    }
+
+    /// Whether the learner is so slow that its copy is worth less than a fresh start on this node. That takes more, the
+    /// more often either node has been given up.
+    fn should_yield(&self, learner: &Member, to: &Addr) -> bool {
+        let outgrown = self.outgrown.filter(|&(member, _)| member == learner.replica).map_or(0, |(_, times)| times);
+        let given_up = [&learner.addr, to].map(|node| self.given_up.get(node).copied().unwrap_or(0));
+        given_up.into_iter().all(|times| outgrown >= PATIENCE_GROWTH.saturating_pow(times))
+            || self.stays_behind(learner) && [&learner.addr, to].iter().all(|node| !self.shunned.0.contains(node))
+    }
+
+    /// Looks for a node that a slow learner should yield to, beside the voters that are `staying`. None until that is known.
+    fn find_rival(
+        &mut self,
+        learner: &Member,
+        staying: &[&Member],
+        may_ask: bool,
+        group: &Group,
+        cx: &mut Context,
+    ) -> Option<Result<Addr, ()>> {
+        if self.survey.is_none() && may_ask {
+            self.survey = Some(survey_spares(staying, group, cx));
+        }
+        let (survey, need) = self.survey.as_ref()?;
+        let moved = self.moving.as_ref().and_then(|it| group.consensus.roster().member(it.from));
+        let is_other = |node: &Addr| *node != learner.addr && moved.is_none_or(|voter| voter.addr != *node);
+        let is_rival = |node: &&NodeCapacity| is_other(&node.addr) && self.should_yield(learner, &node.addr);
+        let rivals = Vec::from_iter(survey.answers(&mut cx.env)?.iter().filter(is_rival).cloned());
+        let rival = survey.conclude(need.choose(&rivals).map(|node| node.addr.clone()).ok_or(()))?;
+        self.survey = None;
+        Some(rival)
+    }
+
+    fn give_up(&mut self, learner: &Member) {
+        self.shunned.0.push(learner.addr.clone());
+        *self.given_up.entry(learner.addr.clone()).or_default() += 1;
     }
 
     /// Whether the learner has just ended a short round. One that `must_do` may have ended a long one, if it stays behind.
@@ -231,19 +285,31 @@ impl Repair {
         }
         if let Some(learner) = roster.learners.first() {
             let moved = self.moving.as_ref().map(|it| it.from).filter(|_| !is_short);
-            let mut staying = kept().filter(|voter| Some(voter.replica) != moved);
-            let shares_machine = |voter: &Member| cx.hints.machine_of(voter) == cx.hints.machine_of(learner);
-            if !is_short && moved.is_none() || staying.any(shares_machine) {
+            let staying = Vec::from_iter(kept().filter(|voter| Some(voter.replica) != moved));
+            if !is_short && moved.is_none() || staying.iter().any(|voter| shares_machine(voter, learner, cx)) {
                 let reason = format!("remove the learner on {}: it is replaced or not needed", learner.name);
                 return Some((without(roster, learner), reason));
             }
-            let must_do = is_short && self.shunned.0.contains(&learner.addr);
-            let is_too_slow = !must_do && self.stays_behind(learner);
+            let is_too_slow = !is_short && self.stays_behind(learner);
             if is_too_slow || self.is_lost(learner, group, &cx.env) || self.is_stuck(learner, group, &cx.env) {
-                self.shunned.0.push(learner.addr.clone());
+                self.give_up(learner);
                 let reason = format!("remove the learner on {}: it is lost, or makes no progress", learner.name);
                 return Some((without(roster, learner), reason));
             }
+            if self.should_yield(learner, &learner.addr) {
+                match self.find_rival(learner, &staying, may_place, group, cx) {
+                    Some(Ok(rival)) => {
+                        self.give_up(learner);
+                        self.shunned.0.retain(|node| *node != rival);
+                        let reason = format!("remove the learner on {}: {rival} may be faster", learner.name);
+                        return Some((without(roster, learner), reason));
+                    }
+                    // It has had its turn, and so must do.
+                    Some(Err(())) if self.stays_behind(learner) => self.shunned.0.push(learner.addr.clone()),
+                    Some(Err(())) | None => {}
+                }
+            }
+            let must_do = is_short && self.shunned.0.contains(&learner.addr);
             if !self.has_caught_up(learner, must_do, group, &cx.env)
                 || !group.is_responsive(learner, &cx.env)
                 || moved.is_some() && !all_answer(group, &cx.env)
@@ -251,11 +317,12 @@ impl Repair {
                 return None;
             }
             self.shunned.0.clear();
+            self.given_up.clear();
             let mut promoted = without(roster, learner);
             promoted.voters.push(learner.clone());
             // Of several lost voters, one on the learner's machine must go first.
             let lost = roster.voters.iter().filter(|voter| self.is_lost(voter, group, &cx.env));
-            let replaced = lost.max_by_key(|voter| shares_machine(voter));
+            let replaced = lost.max_by_key(|voter| shares_machine(voter, learner, cx));
             promoted.leaving = replaced.filter(|_| roster.voters.len() >= wanted).map(|voter| voter.replica).or(moved);
             return Some((promoted, format!("promote the learner on {}: it has caught up", learner.name)));
         }
@@ -264,9 +331,7 @@ impl Repair {
         if !is_short {
             self.survey = None;
         } else if self.survey.is_none() && may_place {
-            let (view, rng) = cx.placement_view();
-            let need = Need::replacement(&staying, group.shard.size(), &view);
-            self.survey = Some((Survey::of(need.candidates(&view, rng), group, cx), need));
+            self.survey = Some(survey_spares(&staying, group, cx));
         }
         let (survey, need) = self.survey.as_ref()?;
         let chosen = self.shunned.choose(survey.answers(&mut cx.env)?, |answers| need.choose(answers).cloned());
@@ -290,6 +355,16 @@ impl Repair {
             _ => format!("{} has lost its replica, or nothing vouches for its disk", lost.name),
         }
     }
+}
+
+fn survey_spares(staying: &[&Member], group: &Group, cx: &mut Context) -> (Survey, Need) {
+    let (view, rng) = cx.placement_view();
+    let need = Need::replacement(staying, group.shard.size(), &view);
+    (Survey::of(need.candidates(&view, rng), group, cx), need)
+}
+
+fn shares_machine(one: &Member, other: &Member, cx: &Context) -> bool {
+    cx.hints.machine_of(one) == cx.hints.machine_of(other)
 }
 
 fn all_answer(group: &Group, env: &Env) -> bool {

@@ -1,7 +1,8 @@
 //! Streams a leader's shard to one member, with a sliding window and go-back-N retransmission.
 //!
-//! A copy goes on for as long as the member answers, however slow its disk or its link, unless the shard outgrows it.
-//! Starting again would only add to the queue. `flow::links` keeps slices from filling the link.
+//! A copy goes on for as long as the member answers, however slow its disk or its link. Starting again would only find a
+//! larger shard, and add to the queue. Whether another node would do better is for `leader::repair` to find out.
+//! `flow::links` keeps slices from filling the link.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -30,14 +31,12 @@ const LINK_POLL_TICKS: u32 = 10;
 /// However small its link's window, a slice covers about twice what has been added to the shard since the last. A busy
 /// member keeps that window small too.
 const MIN_RECORDS_PER_INFLOW: u64 = 4;
-/// A node whose copy was outgrown is given this many times as long for its next.
-const PATIENCE_GROWTH: u64 = 8;
 
 fn resend_time(env: &Env) -> Duration {
     env.now + env.config.limits.abort_after / ATTEMPTS
 }
 
-/// A copy has lost its race once more has been added to the shard than it had to copy, in which a record of history counts
+/// A copy has been *outgrown* once more has been added to the shard than it had to copy, in which a record of history counts
 /// as three accounts. A sound copy ends after about a tenth of that.
 fn max_inflow(group: &Group, env: &Env) -> u64 {
     let shard = &group.shard;
@@ -69,8 +68,6 @@ pub(crate) struct Sending {
     /// The group's inflow when the member made room for this copy, and [`max_inflow`] at that time.
     first_inflow: u64,
     max_inflow: u64,
-    /// How many times that inflow it may take.
-    patience: u64,
 }
 
 impl Replica {
@@ -94,12 +91,6 @@ impl Replica {
             {
                 leader.copy_failed(sending.to.replica, group);
             }
-            // There may be no faster member, and any copy that gains on the shard must end at last.
-            if sending.is_outgrown(group) {
-                self.copy_patience.insert(sending.to.addr.clone(), sending.patience.saturating_mul(PATIENCE_GROWTH));
-            } else if sending.index.is_some() {
-                self.copy_patience.clear();
-            }
             sending.end(group);
         }
         lagging.retain(|member| {
@@ -107,16 +98,14 @@ impl Replica {
         });
         if let Some(leader) = &mut self.leader {
             lagging.iter().for_each(|member| leader.copy_began(member.replica, group));
+            self.sending.iter().for_each(|it| leader.copy_goes_on(it.to.replica, it.times_outgrown(group), group));
         }
-        for member in lagging {
-            let patience = self.copy_patience.get(&member.addr).copied().unwrap_or(1);
-            self.sending.push(Sending::new(member, patience, group, env));
-        }
+        self.sending.extend(lagging.into_iter().map(|member| Sending::new(member, group, env)));
     }
 }
 
 impl Sending {
-    fn new(to: Member, patience: u64, group: &mut Group, env: &mut Env) -> Sending {
+    fn new(to: Member, group: &mut Group, env: &mut Env) -> Sending {
         Sending {
             to,
             term: group.consensus.term(),
@@ -134,7 +123,6 @@ impl Sending {
             inflow: group.inflow(),
             first_inflow: group.inflow(),
             max_inflow: u64::MAX,
-            patience,
         }
     }
 
@@ -229,14 +217,14 @@ impl Sending {
 
     /// Whether to abandon this copy and start another. While a copy gets nowhere, its unsent changes pile up in memory.
     fn has_failed(&self, group: &Group, env: &Env) -> bool {
-        self.is_lost || self.is_outgrown(group) || env.now - self.heard_at > env.config.limits.abort_after
+        let is_swamped = self.index.is_none() && group.shard.unsent_changes(self.copy) > self.max_inflow;
+        self.is_lost || is_swamped || env.now - self.heard_at > env.config.limits.abort_after
     }
 
-    /// However patient it is, it keeps no more changes than a first copy could.
-    fn is_outgrown(&self, group: &Group) -> bool {
-        self.index.is_none()
-            && (group.inflow() > self.max_inflow.saturating_mul(self.patience).saturating_add(self.first_inflow)
-                || group.shard.unsent_changes(self.copy) > self.max_inflow)
+    /// How many times over the shard has been given what there was to copy. It is 0 again once the last slice is taken.
+    fn times_outgrown(&self, group: &Group) -> u64 {
+        let added = group.inflow().saturating_sub(self.first_inflow);
+        if self.index.is_none() { added / self.max_inflow.max(1) } else { 0 }
     }
 
     pub(super) fn end(self, group: &mut Group) {
