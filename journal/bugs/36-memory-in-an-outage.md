@@ -42,11 +42,21 @@ The same cluster and load were run with a watcher that read each node's peak res
 
 The three runs that survived ended with an audit that added up, and nothing in flight.
 
-## What is left
+## A node that is down or draining
 
-A node that is down or draining does not say that it is out of memory, so its shards can still open more accounts than its own limit. The limits of their other replicas bound that. It is not mended.
-A leader knows neither a silent node's limit nor what other shards give it, and to refuse new accounts whenever a member is silent would let one dead node stop them. A draining node could say so only with a new condition,
-which callers of the last release could not read in its status. `known_bug_36_a_small_node_that_is_down_is_given_no_more_accounts_than_it_can_hold` shows it.
+A node said only "I am full", in the condition of each packet. So it said nothing while it was down, and while it drained its condition was another. Its shards then opened more accounts than its own limit.
+
+Each node now tells its *fellows*, the nodes that vote in some shard with it, how much the shards that they share may hold together: what they hold, and their part of what is left (`crates/node/src/cluster/rooms.rs`).
+A fellow has a replica of each of those shards, so it adds them up for itself, and its leaders refuse at that bound. The word stays true while its node is silent, so a dead node with room stops nothing.
+It is logged, so it outlasts the fellow's restarts. The same word bounds [unarchived records](70-budgets-add-up.md#followers-and-credits).
+
+The tests are in `crates/sim/tests/memory.rs`: `a_small_node_that_is_down_is_given_no_more_accounts_than_it_can_hold`, which was the expected failure and now has eight shards too, its like for a node that is draining,
+and `a_small_nodes_limit_outlasts_restarts_of_the_others_and_rises_with_its_memory`. Without the fix a node with room for 40 accounts holds about 100.
+
+**Cost.** Format 3 has a new message and a new record. The message goes to each fellow once a second, and every 200 ms while the room changes. A node that dies full stops new accounts in its shards until it is replaced or has more memory.
+
+**What is left.** Format 2 cannot carry the word: `known_bug_36_nor_is_it_before_the_upgrade`. A logged word may be off by a 64th. Where a silent node's shards have different fellows, two of those can each spend the part of a shard that both share.
+Accounts spread evenly, so only holds could do that, and such a cluster has nodes to replace the silent one after 10 s.
 
 ## What was tried to break it
 

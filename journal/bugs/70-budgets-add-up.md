@@ -16,4 +16,14 @@ to load 1.5 million accounts, and now takes 10.5 s. `a_nodes_limit_delays_no_tra
 
 **Cost.** A node needs about 3 GB for each busy shard that is to reach 8 million records. With less it refuses sooner, even if its accounts leave room: one shard on a node of 2 GiB stops at 6 million. A small, busy node writes smaller files. No format changes.
 
-**What is left.** A leader goes by its own node. A follower with much less memory or many more shards than its leaders is bounded only by their limits, as it is [for accounts while it is down](36-memory-in-an-outage.md#what-is-left), and so are the credits that come from other nodes' shards. `known_bug_70_*` shows it.
+## Followers and credits
+
+A leader went by its own node. So a follower with much less memory or many more shards was bounded only by its leaders' limits, and credits from other nodes' shards only by twice each shard's budget.
+
+A leader now applies the same rule for each voter, by [the room that its node last named](36-memory-in-an-outage.md#a-node-that-is-down-or-draining), whether it is up or down. It writes files early for that node's sake too.
+Once a node holds twice its limit, credits wait at their senders, except for shards with less than an even part of the limit.
+
+The tests are `a_small_follower_is_given_no_more_unarchived_records_than_it_can_hold`, which was the expected failure and now also has the follower down, and `credits_wait_at_their_senders_once_a_node_holds_twice_its_limit`.
+Each fails without the fix. `a_small_followers_limit_delays_no_transfer_while_the_archive_works` guards against the first version's mistake.
+
+**Cost.** In an outage of the archive a shard stops at the limit of its smallest node, even a dead one. Before the upgrade to format 3 a leader still goes by its own node alone.

@@ -1355,3 +1355,11 @@ The node in `roll_call.rs`'s test of unlisted nodes is now set up with `Record::
 - Five tests demanded in other ways that such a shard serve, and are gone: `status::a_folder_that_is_older_than_its_replica_needs_no_trust_while_every_node_is_up`, the expected failure `roll-call-with-a-node-away`, and the scripts
   `roll-call-finishes-a-sealed-split`, `roll-call-believes-a-disk-that-has-replaced-another` and `roll-call-excuses-what-only-the-leader-has`. So are the roll call's unit tests, and the four bugs that were planted in its code.
 - The six scripts that demand that a shard must not serve are unchanged, but for their names: `disks/left-behind-*`.
+
+## Expected failures of bugs 36 and 70
+
+**Not yet checked by a second reader.**
+
+- The expected failures of bugs 36 and 70 in `crates/sim/tests/memory.rs` are ordinary tests now, with more cases and closer bounds. Their small node is restarted by a shared helper, and is up for 2 s before anything else happens,
+  as the test of a node that is up always had it. Bug 36's node used to get its limit only on its return, which no leader could have known beforehand.
+- Seeded runs now give their nodes the limits on accounts and unarchived records that a node of 1 GiB has, where they had none. No run comes near them, but the nodes then tell each other of their room, as real ones do.

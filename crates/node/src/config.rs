@@ -66,7 +66,7 @@ pub struct Limits {
     pub remembered_records: u64,
     /// Unarchived records on one shard, at which it refuses new transfers: the budget for the archive's outages.
     pub unarchived_records: u64,
-    /// The same on all of a node's replicas together, at which the shards that it leads refuse new transfers, unless they
+    /// The same on all of a node's replicas together, at which the shards that it votes in refuse new transfers, unless they
     /// hold less than an even part of it. See [`max_unarchived`].
     pub max_unarchived: u64,
     /// The most nodes that one poll of the clocks asks. If they are no majority, every hold gets a timer.

@@ -1,11 +1,12 @@
 //! Memory is bounded: holds and terms count against the limits on accounts and on history, and no outage lifts a limit.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use client::{Ask, Wait};
 use ledger::{AccountId, Fee, Hold, Instruction, Lifetime, Outcome, Prefix, Terms, Transfer, TransferId};
 use node::Limits;
-use sim::{Capacity, Fault, Parties, Shape, World};
+use sim::{Capacity, Fault, Parties, Party, Shape, World};
+use wire::{Condition, Format, Formats, Intent, ReplicaStatus};
 
 const MS: Duration = Duration::from_millis(1);
 const RIDERS: u128 = 10;
@@ -83,7 +84,10 @@ fn without_the_archive_a_shard_takes_fewer_transfers_the_more_terms_they_have() 
 
 /// Eight shards on three nodes, and a payer with money on each. The payers are in the order of their shards.
 fn eight_shards(memory_bytes: u64, limits: Limits) -> (World, Vec<AccountId>) {
-    let shape = Shape { memory_bytes, limits, ..Shape::plain(3) };
+    eight_shards_of(Shape { memory_bytes, limits, ..Shape::plain(3) })
+}
+
+fn eight_shards_of(shape: Shape) -> (World, Vec<AccountId>) {
     let (mut world, currency) = (World::new(shape, 0, 0).unwrap(), "PNY".parse().unwrap());
     let mut run = |ask| world.ask(0, ask).and_then(|_| world.settle()).unwrap();
     run(Ask::Issue(currency, 1_000_000.try_into().unwrap()));
@@ -148,14 +152,19 @@ fn without_the_archive_all_of_a_nodes_shards_together_stop_at_its_limit() {
 fn a_nodes_limit_delays_no_transfer_while_the_archive_works() {
     let (mut world, payers) = eight_shards(1 << 30, Limits { max_unarchived: 2400, ..Limits::default() });
     world.inject(Fault::Archive { nodes: Parties::NODES, delay: 100 * MS, failing: 0.0 }).unwrap();
+    assert_eq!(delayed_transfers(&mut world, &payers), 0, "so many transfers were delayed");
+}
+
+/// How many take over 50 ms, of 400 transfers a second for 20 s.
+fn delayed_transfers(world: &mut World, payers: &[AccountId]) -> usize {
     let first = world.calls().len();
     for _ in 0..1000 {
-        (0..8).for_each(|shard| _ = transfer(&mut world, payers[shard], payers[(shard + 1) % 8], 1));
+        (0..8).for_each(|shard| _ = transfer(world, payers[shard], payers[(shard + 1) % 8], 1));
         world.run_for(20 * MS).unwrap();
     }
     world.settle().unwrap();
     let waits = world.calls()[first..].iter().map(|call| call.reply.as_ref().unwrap().0 - call.start);
-    assert_eq!(waits.filter(|wait| *wait > 50 * MS).count(), 0, "so many transfers were delayed");
+    waits.filter(|wait| *wait > 50 * MS).count()
 }
 
 #[test]
@@ -175,46 +184,142 @@ fn without_the_archive_credits_wait_at_their_senders_once_a_shard_holds_twice_it
     world.finish(Vec::new()).unwrap();
 }
 
-/// How many accounts a node holds that has room for 40, after 100 were asked for.
-fn accounts_on_a_small_node(is_down_meanwhile: bool) -> u64 {
-    let mut world = cluster(Limits::default(), Capacity::default());
-    world.set_limits(Limits { max_accounts: 40, ..Limits::default() });
-    let stop = world.inject(Fault::Stop(2)).unwrap();
-    world.run_for(1000 * MS).unwrap();
-    if !is_down_meanwhile {
-        world.heal(stop).and_then(|()| world.run_for(2000 * MS)).unwrap();
-    }
-    for account in RIDERS..100 {
+/// Node 2 starts again with these limits, and the others keep theirs.
+fn shrink_a_node(world: &mut World, limits: Limits) {
+    let usual = world.shape().limits.clone();
+    world.set_limits(limits);
+    restart(world, 2);
+    world.set_limits(usual);
+}
+
+fn restart(world: &mut World, node: usize) {
+    let stop = world.inject(Fault::Stop(node)).unwrap();
+    world.run_for(1000 * MS).and_then(|()| world.heal(stop)).and_then(|()| world.run_for(2000 * MS)).unwrap();
+}
+
+fn held(world: &World, node: usize, count: fn(&ReplicaStatus) -> u64) -> u64 {
+    world.replicas(node).iter().map(count).sum()
+}
+
+fn open_accounts(world: &mut World, accounts: Range<u128>) {
+    for account in accounts {
         world.ask(0, Ask::Open(account.into(), "PNY".parse().unwrap())).and_then(|_| world.run_for(50 * MS)).unwrap();
     }
-    world.heal(stop).and_then(|()| world.run_for(2000 * MS)).unwrap();
-    world.replicas(2)[0].accounts
+}
+
+/// How many accounts a node holds that has room for 40, after 100 were asked for.
+fn accounts_on_a_small_node(mut world: World, is_down_meanwhile: bool) -> u64 {
+    world.set_limits(Limits { max_accounts: 40, ..Limits::default() });
+    restart(&mut world, 2);
+    let stop = is_down_meanwhile.then(|| world.inject(Fault::Stop(2)).unwrap());
+    world.run_for(1000 * MS).unwrap();
+    open_accounts(&mut world, RIDERS..100);
+    stop.into_iter().for_each(|stop| world.heal(stop).unwrap());
+    world.run_for(2000 * MS).unwrap();
+    held(&world, 2, |replica| replica.accounts)
 }
 
 #[test]
 fn a_small_node_that_is_up_is_given_no_more_accounts_than_it_can_hold() {
-    assert!((40..45).contains(&accounts_on_a_small_node(false)));
+    assert!((40..45).contains(&accounts_on_a_small_node(cluster(Limits::default(), Capacity::default()), false)));
+}
+
+#[test]
+fn a_small_node_that_is_down_is_given_no_more_accounts_than_it_can_hold() {
+    for world in [cluster(Limits::default(), Capacity::default()), eight_shards(1 << 30, Limits::default()).0] {
+        let accounts = accounts_on_a_small_node(world, true);
+        assert!((40..45).contains(&accounts), "the node holds {accounts} accounts, and its limit is 40");
+    }
 }
 
 #[test]
 #[should_panic(expected = "over its limit")]
-fn known_bug_36_a_small_node_that_is_down_is_given_no_more_accounts_than_it_can_hold() {
-    let accounts = accounts_on_a_small_node(true);
+fn known_bug_36_nor_is_it_before_the_upgrade() {
+    let last_release = Formats { oldest: Format::FIRST, newest: Format::ACKNOWLEDGED_GAPS };
+    let mut world = World::of_build(last_release, Shape::plain(3), 0, 0).unwrap();
+    world.ask(0, Ask::Issue("PNY".parse().unwrap(), 1.try_into().unwrap())).and_then(|_| world.settle()).unwrap();
+    let accounts = accounts_on_a_small_node(world, true);
     assert!(accounts < 45, "the node holds {accounts} accounts, which is over its limit");
 }
 
+/// The others checkpoint all the time, so the record of its word is trimmed from their logs.
 #[test]
-#[should_panic(expected = "over its limit")]
-fn known_bug_70_a_small_follower_is_given_no_more_unarchived_records_than_it_can_hold() {
-    let mut world = cluster(Limits::default(), Capacity::default());
-    world.set_limits(Limits { max_unarchived: 50, ..Limits::default() });
+fn a_small_nodes_limit_outlasts_restarts_of_the_others_and_rises_with_its_memory() {
+    let (mut world, _) = eight_shards(1 << 30, Limits { log_bytes: 1, max_accounts: 1000, ..Limits::default() });
+    shrink_a_node(&mut world, Limits { max_accounts: 40, ..Limits::default() });
     let stop = world.inject(Fault::Stop(2)).unwrap();
-    world.run_for(1000 * MS).and_then(|()| world.heal(stop)).and_then(|()| world.run_for(1000 * MS)).unwrap();
-    world.inject(Fault::Archive { nodes: Parties::NODES, delay: MS, failing: 1.0 }).unwrap();
-    for _ in 0..100 {
-        transfer(&mut world, 0.into(), 1.into(), 1);
-        world.run_for(20 * MS).unwrap();
+    open_accounts(&mut world, 100..120);
+    (0..2).for_each(|node| restart(&mut world, node));
+    open_accounts(&mut world, 120..200);
+    assert!((40..45).contains(&held(&world, 0, |replica| replica.accounts)));
+
+    world.heal(stop).and_then(|()| world.settle()).unwrap();
+    assert_eq!(held(&world, 0, |replica| replica.accounts), 109);
+}
+
+/// The only spare is away, so the node keeps its replica.
+#[test]
+fn a_small_node_that_is_draining_is_given_no_more_accounts_than_it_can_hold() {
+    let mut world = World::new(Shape::plain(4), 0, 0).unwrap();
+    world.ask(0, Ask::Issue("PNY".parse().unwrap(), 1.try_into().unwrap())).and_then(|_| world.settle()).unwrap();
+    let spare = world.nodes().find(|&node| world.replicas(node).is_empty()).unwrap();
+    let small = world.nodes().filter(|&node| node != spare).last().unwrap();
+    world.inject(Fault::Stop(spare)).unwrap();
+    world.set_limits(Limits { max_accounts: 40, ..Limits::default() });
+    restart(&mut world, small);
+    world.ask(0, Ask::Assign(Party::Node(small).addr(), Intent::Drain)).and_then(|_| world.run_for(1000 * MS)).unwrap();
+    open_accounts(&mut world, 0..100);
+    assert_eq!(world.condition(small), Some(Condition::Leaving));
+    let accounts = held(&world, small, |replica| replica.accounts);
+    assert!((40..45).contains(&accounts), "the node holds {accounts} accounts, and its limit is 40");
+}
+
+#[test]
+fn a_small_follower_is_given_no_more_unarchived_records_than_it_can_hold() {
+    for is_down_meanwhile in [false, true] {
+        let mut world = cluster(Limits::default(), Capacity::default());
+        world.set_limits(Limits { max_unarchived: 50, ..Limits::default() });
+        restart(&mut world, 2);
+        world.inject(Fault::Archive { nodes: Parties::NODES, delay: MS, failing: 1.0 }).unwrap();
+        let stop = is_down_meanwhile.then(|| world.inject(Fault::Stop(2)).unwrap());
+        for _ in 0..100 {
+            transfer(&mut world, 0.into(), 1.into(), 1);
+            world.run_for(20 * MS).unwrap();
+        }
+        stop.into_iter().for_each(|stop| world.heal(stop).and_then(|()| world.run_for(1000 * MS)).unwrap());
+        let held = held(&world, 2, |replica| replica.unarchived);
+        assert!((50..60).contains(&held), "the node holds {held} unarchived records, and its limit is 50");
     }
-    let held = world.replicas(2)[0].unarchived;
-    assert!(held < 100, "the node holds {held} unarchived records, which is over its limit");
+}
+
+/// Its leaders write their files early for its sake, as they do for their own nodes'.
+#[test]
+fn a_small_followers_limit_delays_no_transfer_while_the_archive_works() {
+    let (mut world, payers) = eight_shards(1 << 30, Limits::default());
+    shrink_a_node(&mut world, Limits { max_unarchived: 2400, ..Limits::default() });
+    world.inject(Fault::Archive { nodes: Parties::NODES, delay: 100 * MS, failing: 0.0 }).unwrap();
+    world.inject(Fault::Stop(2)).and_then(|_| world.run_for(2000 * MS)).unwrap();
+    assert_eq!(delayed_transfers(&mut world, &payers), 0, "so many transfers were delayed");
+}
+
+/// The small node has no part in the payer's shard, which therefore goes on taking transfers.
+#[test]
+fn credits_wait_at_their_senders_once_a_node_holds_twice_its_limit() {
+    let (mut world, payers) = eight_shards_of(Shape::plain(6));
+    let has = |node, payer: AccountId| {
+        world.replicas(node).iter().any(|it| it.marker.is_some_and(|marker| marker.prefix.contains(payer.key())))
+    };
+    let small = world.nodes().find(|&node| has(node, payers[0])).unwrap();
+    let payer = *payers.iter().find(|&&payer| !has(small, payer)).unwrap();
+    world.set_limits(Limits { max_unarchived: 100, ..Limits::default() });
+    restart(&mut world, small);
+    world.inject(Fault::Archive { nodes: Parties::NODES, delay: MS, failing: 1.0 }).unwrap();
+    for _ in 0..400 {
+        let call = transfer(&mut world, payer, payers[0], 1);
+        world.run_for(20 * MS).unwrap();
+        assert!(world.calls()[call].paid().is_some());
+    }
+    let held = held(&world, small, |replica| replica.unarchived);
+    assert!((200..220).contains(&held), "the node holds {held} unarchived records, and its limit is 100");
+    world.finish(Vec::new()).unwrap();
 }

@@ -27,8 +27,8 @@ pub use member::{Addr, Boot, ClusterId, DiskId, Member, ReplicaId, Roster, Route
 pub use node_record::{Condition, Intent, NodeRecord};
 pub use note::{Failpoint, Note, Stage};
 pub use peer::{
-    Birth, Create, Envelope, Gossip, LatestBoot, Packet, Payload, PeerMessage, RaftEntry, RaftMessage, SnapshotEnd,
-    SnapshotSlice,
+    Birth, Create, Envelope, Gossip, LatestBoot, Packet, Payload, PeerMessage, RaftEntry, RaftMessage, Room,
+    SnapshotEnd, SnapshotSlice,
 };
 pub use request::{Answer, NodeCapacity, Op, Order, PeerOp, Relay, Request, Response, Unavailable};
 pub use settings::{ClusterConfig, DEFAULT_RETRY_WINDOW, Origin, Policy, PolicyEdit};

@@ -85,6 +85,18 @@ pub enum PeerMessage {
     WhatTime(u64),
     /// The clocks in this packet were read after that question had come.
     ThisTime(u64),
+    /// To each node that votes in some shard with the sender. Since [`Format::REPAIRS`].
+    Room(Room),
+}
+
+/// The most that the sender's memory allows the shards in which both it and the receiver vote, all together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Room {
+    /// Holds and freezes count as accounts.
+    pub accounts: u64,
+    pub unarchived: u64,
+    /// The sender's limit on unarchived records, divided by the number of all its replicas.
+    pub even_part: u64,
 }
 
 /// A message on its way through the overlay, in which nodes forward for each other.

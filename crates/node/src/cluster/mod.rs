@@ -7,4 +7,5 @@ pub(crate) mod nodes;
 pub(crate) mod overlay;
 pub(crate) mod peers;
 pub(crate) mod poll;
+pub(crate) mod rooms;
 pub(crate) mod tokens;

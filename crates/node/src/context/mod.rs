@@ -14,7 +14,7 @@ use wire::{Note, Op, PeerOp, TokenId};
 use self::archive::Archive;
 pub(crate) use self::pending::{Check, HOLD_TIMEOUT, LeaderRpc, LongRead, PendingRequest, RPC_TIMEOUT, RpcTag, View};
 use crate::{
-    cluster::{clock::ClusterClock, gossip::Hints, overlay::Overlay, peers::Peers},
+    cluster::{clock::ClusterClock, gossip::Hints, overlay::Overlay, peers::Peers, rooms::Rooms},
     env::Env,
     flow::{
         batching::BatchTimer,
@@ -38,10 +38,7 @@ pub(crate) struct Context {
     pub overlay: Overlay,
     pub archive: Archive,
     pub load: NodeLoad,
-    /// The unarchived records at which a shard refuses new transfers, while all replicas together hold too many.
-    pub unarchived_share: Option<u64>,
-    /// Those at which it writes a file early, from a quarter of that total on, so that a working archive keeps it from refusing.
-    pub early_file_rows: Option<u64>,
+    pub rooms: Rooms,
     pub batch_timer: BatchTimer,
     pub delay: QueueingDelay,
     pub intake: Intake,

@@ -8,7 +8,8 @@ use std::{collections::VecDeque, sync::Arc};
 use ledger::Timestamp;
 use serde::{Deserialize, Serialize};
 use wire::{
-    Addr, Boot, ClusterConfig, Create, Format, LatestBoot, NodeRecord, Policy, RaftEntry, ReplicaId, SnapshotEnd, Token,
+    Addr, Boot, ClusterConfig, Create, Format, LatestBoot, NodeRecord, Policy, RaftEntry, ReplicaId, Room, SnapshotEnd,
+    Token,
 };
 
 use crate::{Effect, LogWrite, SnapshotId};
@@ -63,6 +64,8 @@ pub(crate) enum Record {
         replica: ReplicaId,
         is_overruled: bool,
     },
+    /// What that node last said of its memory. Since [`Format::REPAIRS`].
+    Room(Addr, Room),
 }
 
 /// Raft's hard state.

@@ -112,9 +112,9 @@ impl Archiving {
     }
 
     /// Whether a new transfer may add its records, the payer's and the payees'. If so, they are counted.
-    pub fn admits_transfer(&mut self, terms: &Terms, shard: &Shard, cx: &Context) -> bool {
-        let env = &cx.env;
-        cx.unarchived_share.is_none_or(|share| shard.unarchived() < share)
+    pub fn admits_transfer(&mut self, terms: &Terms, group: &Group, cx: &Context) -> bool {
+        let (shard, env) = (&group.shard, &cx.env);
+        shard.unarchived() < cx.rooms.restraint(group.consensus.roster()).transfers_until
             && self.backpressure.admits(
                 max_records_of(terms),
                 shard.unarchived(),
@@ -171,7 +171,7 @@ impl Archiving {
         cx: &mut Context,
     ) -> bool {
         let (shard, limits) = (&group.shard, &cx.env.config.limits);
-        let file_rows = cx.early_file_rows.map_or(limits.file_rows, |rows| rows.clamp(1, limits.file_rows));
+        let file_rows = cx.rooms.restraint(group.consensus.roster()).file_at.clamp(1, limits.file_rows);
         match &mut self.state {
             State::Resting | State::Collecting if !rollback.has_passed(shard) => return false,
             State::Resting if shard.unarchived() == 0 => {

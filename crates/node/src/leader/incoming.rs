@@ -4,8 +4,8 @@
 //! that finds no room in time is refused. That loses nothing, since its receipts stay in their outbox, and its sender
 //! then makes smaller ones.
 //!
-//! Nor does any delivery find room while the shard holds twice its budget of unarchived records. So an outage of the
-//! archive leaves each shard's memory bounded by its own budget, and not by the sum of all the shards that pay it.
+//! Nor does any delivery find room while the shard holds twice its budget of unarchived records, or one of its nodes twice
+//! its limit. So an outage of the archive leaves memory bounded by those, and not by the sum of all the shards that pay this one.
 //!
 //! A delivery rides in the next payment's entry. It gets an entry of its own at once only if a caller waits to settle.
 
@@ -15,7 +15,10 @@ use ledger::Command;
 use wire::{Answer, Op, PeerOp, Unavailable};
 
 use super::proposals::{Proposals, Waiter};
-use crate::{context::PendingRequest, env::Env};
+use crate::{
+    context::{Context, PendingRequest},
+    group::Group,
+};
 
 /// The credits that may be on their way through the log, in full entries. With two, one is applied while the next is synced.
 const MAX_ENTRIES: usize = 2;
@@ -40,11 +43,13 @@ impl IncomingDeliveries {
         self.waiting.len()
     }
 
-    /// `awaiting` has the requests that wait for a credit, and `unarchived` counts the shard's records.
-    pub fn advance(&mut self, proposals: &mut Proposals, awaiting: &[PendingRequest], unarchived: u64, env: &mut Env) {
+    /// `awaiting` has the requests that wait for a credit.
+    pub fn advance(&mut self, proposals: &mut Proposals, awaiting: &[PendingRequest], group: &Group, cx: &mut Context) {
+        let (restraint, env) = (cx.rooms.restraint(group.consensus.roster()), &mut cx.env);
         // A shard that takes many payments is owed as many credits, which must keep up with them.
         let limit = MAX_ENTRIES * env.config.limits.batch_commands + proposals.len();
-        let room = MAX_ARCHIVE_BUDGETS.saturating_mul(env.config.limits.unarchived_records).saturating_sub(unarchived);
+        let budget = MAX_ARCHIVE_BUDGETS.saturating_mul(env.config.limits.unarchived_records);
+        let room = budget.min(restraint.credits_until).saturating_sub(group.shard.unarchived());
         let limit = limit.min(room as usize);
         while let Some(request) = self.waiting.pop_front_if(|_| self.unapplied < limit) {
             let Op::Peer(PeerOp::Deliver(delivery)) = &request.op else { unreachable!("it is not a delivery") };

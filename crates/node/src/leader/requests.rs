@@ -181,7 +181,7 @@ impl Leader {
             Unavailable::OutOfMemory
         } else if let Some(reason) = others.find_map(|payee| self.receipts.admit(payee, shard.receipts(), env).err()) {
             reason
-        } else if !self.archiving.admits_transfer(terms, shard, cx) {
+        } else if !self.archiving.admits_transfer(terms, group, cx) {
             Unavailable::ArchiveBehind
         } else {
             return None;
@@ -255,7 +255,8 @@ impl Leader {
 
 /// Whether the shard may open another account or hold. A follower must apply whatever is committed, so the leader refuses for it.
 fn has_memory(group: &Group, cx: &Context) -> bool {
-    !group.consensus.roster().members().any(|member| cx.is_out_of_memory(&member.addr))
+    let roster = group.consensus.roster();
+    !cx.rooms.restraint(roster).refuses_accounts && !roster.members().any(|member| cx.is_out_of_memory(&member.addr))
 }
 
 /// Turns the result of a command into its caller's answer.

@@ -1,10 +1,13 @@
 //! Adds up what this node's replicas carry, for the `placement` crate and for other nodes that ask.
 
+use std::collections::BTreeMap;
+
 use placement::{ReplicaLoad, node_load::accounts_that_fit};
-use wire::{Condition, NodeCapacity, PeerMessage};
+use wire::{Addr, Condition, Format, NodeCapacity, PeerMessage};
 
 use super::Node;
 use crate::{
+    cluster::rooms::Held,
     context::Context,
     env::Env,
     leader::Leader,
@@ -35,11 +38,28 @@ impl Node {
     }
 }
 
-/// An even part of a limit on the node's unarchived records, once that is reached. Each shard has a budget of its own too,
-/// but those of many shards add up to more than any memory.
-pub(super) fn unarchived_share(replicas: &Replicas, limit: u64) -> Option<u64> {
-    let held: u64 = replicas.values().map(|replica| replica.group.shard.unarchived()).sum();
-    limit.checked_div(replicas.len() as u64).filter(|_| held >= limit)
+/// Adds up what the replicas hold, in all and with each node that votes beside this one. If it `tells`, those nodes hear
+/// what room is left.
+pub(super) fn weigh_memory(replicas: &Replicas, tells: bool, cx: &mut Context) {
+    let (mut all, mut shared) = (Held::default(), BTreeMap::<&Addr, Held>::new());
+    for Replica { group, .. } in replicas.values() {
+        let (accounts, unarchived) = (group.shard.size(), group.shard.unarchived());
+        let add_to = |held: &mut Held| {
+            held.replicas += 1;
+            held.accounts += accounts;
+            held.unarchived += unarchived;
+        };
+        add_to(&mut all);
+        let voters = &group.consensus.roster().voters;
+        if voters.iter().any(|voter| voter.replica == group.consensus.id()) {
+            let fellows = voters.iter().filter(|voter| voter.addr != cx.env.config.addr);
+            fellows.for_each(|voter| add_to(shared.entry(&voter.addr).or_default()));
+        }
+    }
+    cx.rooms.weigh(all, &shared, &cx.env);
+    if tells && cx.env.format >= Format::REPAIRS {
+        cx.rooms.review(all, &shared, &mut cx.env);
+    }
 }
 
 /// While a link loses packets, sends the probes that tell which end is at fault.

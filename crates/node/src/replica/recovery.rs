@@ -9,7 +9,7 @@ use std::{
 };
 
 use ledger::{HashSecret, MAX_DEPTH, Restore, Shard, Timestamp};
-use wire::{Addr, Birth, Boot, ClusterConfig, Create, Format, NodeRecord, Policy, RaftEntry, ReplicaId};
+use wire::{Addr, Birth, Boot, ClusterConfig, Create, Format, NodeRecord, Policy, RaftEntry, ReplicaId, Room};
 
 use crate::{
     Replay, SnapshotId, Tokens,
@@ -34,6 +34,7 @@ pub struct Recovery {
     pub(crate) time: Option<Timestamp>,
     pub(crate) archive: Option<Arc<str>>,
     pub(crate) tokens: Tokens,
+    pub(crate) rooms: BTreeMap<Addr, Room>,
     pub(crate) replicas: BTreeMap<ReplicaId, Recovered>,
     pub(crate) tombstones: BTreeSet<ReplicaId>,
     pub(crate) log_bytes: u64,
@@ -117,6 +118,7 @@ impl Recovery {
             Record::Format(format) => self.format = self.format.max(Some(format)),
             Record::Time(time) => self.time = Some(time),
             Record::Archive(address) => self.archive = Some(address),
+            Record::Room(node, room) => _ = self.rooms.insert(node, room),
             Record::Fenced => self.is_fenced = true,
             Record::Created(origin) => {
                 self.replicas.entry(origin.member.replica).or_insert_with(|| Recovered::new(origin));

@@ -66,6 +66,9 @@ pub fn healthy(rng: &mut SmallRng) -> Shape {
             retry_window: Duration::from_millis(pick(rng, &[30, 300, 3000, 12_000])),
             // With the default, so few nodes never forward for each other.
             direct_nodes: pick(rng, &[0, 0, Limits::default().direct_nodes]),
+            // No run comes near these, but nodes that have limits tell each other of their room.
+            max_accounts: node::max_accounts(1 << 30),
+            max_unarchived: node::max_unarchived(1 << 30),
             ..Limits::default()
         },
         sizes: Sizes { first_segment_bytes: 2 << 10, largest_segment_bytes: pick(rng, &[4 << 10, 32 << 10]) },

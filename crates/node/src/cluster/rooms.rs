@@ -1,0 +1,145 @@
+//! What each node's memory allows the shards that it votes in. A follower must apply whatever is committed, so their
+//! leaders refuse for it.
+//!
+//! **Invariant:** a node's last word on its [`Room`] holds until its next, through its silence and through this node's
+//! restarts. It stays true meanwhile, since it bounds what the shards may hold, and not what may be added to them.
+//!
+//! A node tells each of its *fellows*, the nodes that vote in some shard with it. A fellow has a replica of every shard
+//! that the word is about, so it can add them up for itself.
+
+use std::collections::BTreeMap;
+
+use wire::{Addr, PeerMessage, Room, Roster};
+
+use crate::env::{Env, wal::Record};
+
+/// A room that has not changed is told again after so many reviews, in case the message was lost.
+const REVIEWS_PER_REPEAT: u64 = 5;
+/// A room is logged again once it has changed by one part in this many.
+const LOGGED_PRECISION: u64 = 64;
+
+/// What some replicas hold together.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Held {
+    pub replicas: u64,
+    pub accounts: u64,
+    pub unarchived: u64,
+}
+
+impl Held {
+    /// The room for these replicas, on a node that holds `all`: what they hold, and their part of what is left.
+    pub fn room(self, all: Held, env: &Env) -> Room {
+        let replicas = all.replicas.max(1);
+        let bound = |held: u64, total: u64, limit: u64| {
+            let left = (i128::from(limit) - i128::from(total)) * i128::from(self.replicas) / i128::from(replicas);
+            (i128::from(held) + left).max(0) as u64
+        };
+        let limits = &env.config.limits;
+        Room {
+            accounts: bound(self.accounts, all.accounts, limits.max_accounts),
+            unarchived: bound(self.unarchived, all.unarchived, limits.max_unarchived),
+            even_part: limits.max_unarchived / replicas,
+        }
+    }
+}
+
+/// What a shard must do for want of memory. Each number is of the shard's own unarchived records.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Restraint {
+    pub refuses_accounts: bool,
+    /// From here it writes its file early, so that a working archive keeps it from refusing.
+    pub file_at: u64,
+    pub transfers_until: u64,
+    pub credits_until: u64,
+}
+
+impl Restraint {
+    const NONE: Restraint =
+        Restraint { refuses_accounts: false, file_at: u64::MAX, transfers_until: u64::MAX, credits_until: u64::MAX };
+
+    /// Files are early from a quarter of the node's limit, transfers stop at the limit, and credits at twice that. A shard
+    /// with less than an even part goes on, so that a busy one does not stop a quiet one.
+    fn of(held: Held, room: Room) -> Restraint {
+        let parts = room.even_part.saturating_mul(held.replicas);
+        let from = |threshold: u64, bound: u64| if held.unarchived >= threshold { bound } else { u64::MAX };
+        Restraint {
+            refuses_accounts: held.accounts >= room.accounts,
+            file_at: from(room.unarchived.saturating_sub(parts - parts / 4), room.even_part / 4),
+            transfers_until: from(room.unarchived, room.even_part),
+            credits_until: from(room.unarchived.saturating_add(parts), room.even_part),
+        }
+    }
+
+    fn and(self, other: &Restraint) -> Restraint {
+        Restraint {
+            refuses_accounts: self.refuses_accounts || other.refuses_accounts,
+            file_at: self.file_at.min(other.file_at),
+            transfers_until: self.transfers_until.min(other.transfers_until),
+            credits_until: self.credits_until.min(other.credits_until),
+        }
+    }
+}
+
+pub(crate) struct Rooms {
+    /// Each fellow's last word, and the last that is in the log.
+    heard: BTreeMap<Addr, Room>,
+    logged: BTreeMap<Addr, Room>,
+    /// What this node last told each.
+    told: BTreeMap<Addr, Room>,
+    reviews: u64,
+    /// Of the nodes that are short of memory, this one included.
+    restraints: BTreeMap<Addr, Restraint>,
+}
+
+impl Rooms {
+    pub fn new(logged: BTreeMap<Addr, Room>) -> Rooms {
+        Rooms { heard: logged.clone(), logged, told: BTreeMap::new(), reviews: 0, restraints: BTreeMap::new() }
+    }
+
+    /// What the memory of all its voters asks of a shard.
+    pub fn restraint(&self, roster: &Roster) -> Restraint {
+        let restraints = roster.voters.iter().filter_map(|voter| self.restraints.get(&voter.addr));
+        restraints.fold(Restraint::NONE, Restraint::and)
+    }
+
+    pub fn hear(&mut self, from: &Addr, room: Room, env: &mut Env) {
+        let numbers = |room: &Room| [room.accounts, room.unarchived, room.even_part].into_iter();
+        let is_near = |old: &Room| numbers(old).zip(numbers(&room)).all(|(a, b)| a.abs_diff(b) <= a / LOGGED_PRECISION);
+        if !self.logged.get(from).is_some_and(is_near) {
+            env.wal.append(&Record::Room(from.clone(), room));
+            self.logged.insert(from.clone(), room);
+        }
+        self.heard.insert(from.clone(), room);
+    }
+
+    /// Compares what this node holds, in `all` and with each fellow, with the room that there is for it.
+    pub fn weigh(&mut self, all: Held, shared: &BTreeMap<&Addr, Held>, env: &Env) {
+        let fellows = shared.iter().filter_map(|(&fellow, &held)| Some((fellow, held, *self.heard.get(fellow)?)));
+        let nodes = fellows.chain([(&env.config.addr, all, all.room(all, env))]);
+        let restraints = nodes.map(|(node, held, room)| (node, Restraint::of(held, room)));
+        self.restraints =
+            restraints.filter(|(_, it)| *it != Restraint::NONE).map(|(node, it)| (node.clone(), it)).collect();
+    }
+
+    /// Forgets the nodes that are fellows no longer, and tells the others of this node's room, if it has any limit.
+    pub fn review(&mut self, all: Held, shared: &BTreeMap<&Addr, Held>, env: &mut Env) {
+        for rooms in [&mut self.heard, &mut self.logged, &mut self.told] {
+            rooms.retain(|node, _| shared.contains_key(node));
+        }
+        if env.config.limits.max_accounts == u64::MAX && env.config.limits.max_unarchived == u64::MAX {
+            return;
+        }
+        self.reviews += 1;
+        for (&fellow, held) in shared {
+            let room = held.room(all, env);
+            if self.told.insert(fellow.clone(), room) != Some(room) || self.reviews.is_multiple_of(REVIEWS_PER_REPEAT) {
+                env.output.send(fellow, PeerMessage::Room(room));
+            }
+        }
+    }
+
+    /// The records that a checkpoint writes.
+    pub fn restate(&self) -> impl Iterator<Item = Record> {
+        self.logged.iter().map(|(node, &room)| Record::Room(node.clone(), room))
+    }
+}
