@@ -35,12 +35,34 @@ The same cluster and load were run with a watcher that read each node's peak res
 
 | outage | highest peak | outcome |
 | --- | --- | --- |
-| one node dead | 403 MiB, then 416 as it caught up | All 4.5 million transfers were committed. At the end the peak still rose by about 3 MiB a minute, which was not traced. |
+| one node dead | 403 MiB, then 416 as it caught up | All 4.5 million transfers were committed. At the end the peak still rose by about 3 MiB a minute, which is [traced below](#what-still-grew-with-a-node-dead). |
 | no archive, a budget of 50,000, one merchant | 163 MiB, then 233 | Refusals slowed the callers to 600 transfers a second. |
 | no archive, the default budget, even load | over 512 MiB | **Two nodes were killed** after 200 s. That is [bug 70](70-budgets-add-up.md). |
 | the same, with the fix of bug 70 | 234 MiB, then 307 | Most transfers were refused after 45 s. |
 
 The three runs that survived ended with an audit that added up, and nothing in flight.
+
+## What still grew with a node dead
+
+We ran that cluster and load again, with 200,000 accounts, killed a node after 20 s, and read the others' resident memory every 20 s. It rose in steps, at 140, 280 and 560 s, and did not with every node up. A heap profile showed two things that the log's budget did not count.
+
+- Each replica's queue of entries kept its capacity after the entries had gone. As each shard lost the dead node's place in its log, the rest took over its share, doubled their queues, and left those behind in their turn. After 200 s the queues held 58 MiB.
+- A leader kept each entry in the buffer that it had been encoded in, which is up to half empty.
+
+A queue now gives back its slots once three quarters are empty, it holds its entries boxed so that a slot is small, and a leader copies an entry to a buffer of its own size.
+The test is `a_tail_that_was_long_gives_back_its_slots`, in `crates/node/src/consensus/tail.rs`. The size of a leader's buffer has no test of its own.
+
+| MiB in the fuller of two nodes, in one run each | after 100 s | 200 s | 300 s | 560 s | 860 s | 1,300 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| every node up | 404 | 404 | 404 | 404 | | |
+| one dead, before | 530 | 628 | 660 | 691 | 690 | 690 |
+| with queues that shrink, and the copy | 493 | 493 | 498 | 531 | | |
+| with boxed entries too, as it is now | 451 | 484 | 485 | 485 | 488 | |
+
+So a dead node cost the others 290 MiB, which took them beyond their `--memory`, and now costs about 80, of which 72 are the budget. The last 3 MiB of that run were not traced.
+The only other part of the profile that grows with age is the catalogue of archived files, which was 18 MiB. It grows by the logarithm of their number, whether or not a node is dead.
+
+**Cost.** One more small allocation for each entry on each replica, and one more copy of it on the leader. Neither was timed.
 
 ## A node that is down or draining
 
@@ -55,7 +77,7 @@ and `a_small_nodes_limit_outlasts_restarts_of_the_others_and_rises_with_its_memo
 
 **Cost.** Format 3 has a new message and a new record. The message goes to each fellow once a second, and every 200 ms while the room changes. A node that dies full stops new accounts in its shards until it is replaced or has more memory.
 
-**What is left.** Format 2 cannot carry the word: `known_bug_36_nor_is_it_before_the_upgrade`. A logged word may be off by a 64th. Where a silent node's shards have different fellows, two of those can each spend the part of a shard that both share.
+**What is left.** Format 2 cannot carry the word: `known_bug_36_nor_is_it_before_the_upgrade`. Nobody can know that a node will come back with less memory than it had. A logged word may be off by a 64th. Where a silent node's shards have different fellows, two of those can each spend the part of a shard that both share.
 Accounts spread evenly, so only holds could do that, and such a cluster has nodes to replace the silent one after 10 s.
 
 ## What was tried to break it
