@@ -23,6 +23,9 @@ receipts. A replica's last four cuts keep the receipts of their moments in memor
 A longer wait would name a dead shard later, and the test's caller gives up after 2 s in any case. The first commit cannot go, since it proves that the cut is later than the request.
 The test is `known_bug_37_nor_does_one_whose_credits_take_two_seconds`.
 
+**An attempt that failed.** An audit's calls were given 4 s, and not one. The test still failed, since its caller had given up. A caller that waited 5 s got all five audits, where with the present wait it is refused.
+But that caller would wait 4 s to hear which shard is dead, and one that waits 2 s would never hear it, though no script shows that. It was not kept. What is left to try is to wait longer only for a leader that is still heard.
+
 ## Failover over long round trips: fixed at 100 ms, open beyond
 
 **How it showed.** At round trips of 100 ms, 48 failovers of 100 took over a second (promise 8). Traces showed three causes.
@@ -42,6 +45,9 @@ The present rule passes that test's 100,000 failovers.
 
 **Open.** The last messages, two rounds of votes, the first entry and the caller's own call take about seven round trips. So at 150 ms failovers are late.
 Only dropping pre-votes would save one. The test is `known_bug_37_a_leader_is_replaced_within_a_second_over_round_trips_of_150_ms`.
+
+**An attempt that failed.** A follower that had given up on its leader asked for votes at once, with no pre-vote. At 150 ms all 100 failovers were still late, and the longest rose from 1.74 s to 2.15.
+At 100 ms, where none had been late, 27 were. The rule that breaks a tie works on pre-votes, so that is probably the votes that are then split. It was not kept.
 
 ## Failover just after a cut has healed: fixed
 
@@ -93,13 +99,39 @@ The cases that had been eased or dropped are [tests again](../verification/test-
 [Earlier attempts](../decisions/flow-control.md#why-a-crowd-outlasts-a-leader-of-3000-frames-a-second) found that no change to callers helps once a leader needs over 3 s to serve each of them once.
 In the first case the callers, who never give up, have 160,000 calls open when the load falls, and the cluster clears about 19,000 of them a second. The busiest shard alone needs over 10 s, so fewer inquiries cannot mend it. Under six seeds it took 17 to 22 s.
 
+We then built three changes to the nodes, and ran that case once with each. None was kept.
+
+| change | normal again after |
+| --- | --- |
+| none | 18 s |
+| no pause is longer than 0.5 s, so that the last callers are not left waiting while leaders are idle | 17 s |
+| a frame with four answers counts as full, and brings no pause | 18 s |
+| a congested node that leads another shard leaves inquiries unanswered | 21 s |
+
+For the first 7 s the leaders commit 17,000 to 19,000 a second, and 10 s after the load fell they still commit 10,000, of which 3,000 are new. So they are busy with payments that must each be made, and no order of serving them ends that sooner.
+
 In the second we tried four changes to callers, under six seeds. Asking a node that owes an answer only every 4 s, taking a late answer for a sign of lag, and relaying only after the feared lag each left the worst at 10.6 s.
 Doubling the time between unanswered rounds made it 11.0. With no early inquiry it was 9.0, but failover after an overload would then take seconds for every caller.
 
 ## Saturated machines: open
 
-With nodes a third as fast, stopped 80% of the time and overloaded, a failover took 3.3 s in the simulator. An election needs the followers' CPU, and we made no attempt at a fix.
+With nodes a third as fast, stopped 80% of the time and overloaded, a failover took 3.3 s in the simulator.
 The test is `known_bug_37_saturated_machines_replace_a_leader_within_a_second`, in `crates/sim/tests/crowd.rs`. Bugs [43](43-a-flood-outlasts-a-seal.md) and [47](47-late-probes-on-a-crowded-host.md) are probably of this kind.
+
+**The cause** is mostly the failure detector. It counts ticks, and a node does not make up the ticks that it missed, so that one which wakes does not suspect everybody. A starved follower therefore waits 3 s for a silence of a quarter of one.
+
+**An attempt that failed.** A follower also gave up once the silence was that long by its clock, if it had itself run for a few ticks of it. We also let a congested candidate read no requests. Failovers were run under three to eight seeds, which hardly differed.
+Then all three nodes of an idle shard were paused for 150 ms, under 20 seeds, as when their host stalls.
+
+| | the failover took | needless elections, if all wake together | if the leader wakes 40 ms later |
+| --- | --- | --- | --- |
+| as it is | 3.28 s | 0 | 0 |
+| a candidate reads no requests | 3.18 s | not run | not run |
+| by the clock, after 7 ticks | 1.48 s | 0 | 19 |
+| by the clock, after 4 ticks | 1.18 s | 18 | 19 |
+| the same, and a candidate reads no requests | 1.08 s | not run | not run |
+
+None keeps the promise, and those that come near it depose sound leaders after a short stall. So none was kept.
 
 ## What was tried to break it
 

@@ -29,7 +29,19 @@ sudo taskset -c 0-2 outside-check/check.py run /tmp/surge --seed 2705 --rate 400
 
 So it helped, but did not keep the promise. It also cost a lone token its documented share: with seven copies on three busy cores, `one_tokens_unanswered_batches_leave_room_for_anothers` failed 7 times in 21, and never without it.
 We did not keep it. Giving handshakes five times as many places did not help either. The host was shared, so all these counts are rough.
-Shrinking the share at the *first* slow beat left no batch late in two runs of the flood, but was not tried on the case, and would cost that share more often. What is left to try is to make a waiting batch cost its thread one timer, and not a thousand.
+Shrinking the share at the *first* slow beat left no batch late in two runs of the flood, but was not tried on the case, and would cost that share more often.
+
+**A second attempt that failed: one timer for each batch.** Payments that left for one leader at one instant shared a timer in `routing::Calls`. It woke only the first of them that still waited, and the rest only if that one did more than go on waiting.
+Both builds were run on a crowded host, at load averages of about 100.
+
+| | as it is | one timer |
+| --- | --- | --- |
+| 128 batches at a node that runs for 5 ms in every 700: those that waited over 10 s, in four runs | 6, 13, 22, 27 | 4, 6, 13, 18 |
+| the longest wait in those runs | 10.5 to 18.5 s | 11.1 to 16.3 s |
+| the case above, once: breaches of load shedding (promise 12) | 835 | 740 |
+
+The first difference is within the noise, and every run broke the limit. At that node five batches in six were refused, and a refused batch has no timer. In the case above the breaches that were printed are probes that a node left unanswered for 3 s,
+and the second run also broke other limits of time. It was not kept.
 
 **Cause, for the seal.** Probably the want of CPU, which is not proved. A seal needs two commits and a hop, and its work is bounded in records and not in time. No timeout may undo it.
 
