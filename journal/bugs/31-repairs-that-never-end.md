@@ -51,3 +51,6 @@ Each time that a node has been given up, a change to it or from it needs a copy 
 **Tests.** `the_only_spares_copy_is_not_begun_again_though_the_shard_outgrows_it`, in `crates/sim/tests/catching_up.rs`, and `the_only_spare_keeps_its_first_copy_though_it_stays_behind`, in `distant_spare.rs`. Each fails without the fix.
 
 **Cost.** While its learner is outgrown, a leader surveys a few nodes up to five times a second. No format changes. A spare that crawls under no load is still waited for, however long it takes, since it does make progress.
+
+**What was tried to break it.** Every spare's writes took 0.6 s. With two and three such spares each was tried once, and the last was kept: those repairs ended in 180 and 312 s. So a copy that makes progress is still thrown away for a spare
+that turns out no faster. Drains towards one and two such spares ended in 39 and 113 s.

@@ -74,6 +74,7 @@ It is logged, so it outlasts the fellow's restarts. The same word bounds [unarch
 
 The tests are in `crates/sim/tests/memory.rs`: `a_small_node_that_is_down_is_given_no_more_accounts_than_it_can_hold`, which was the expected failure and now has eight shards too, its like for a node that is draining,
 and `a_small_nodes_limit_outlasts_restarts_of_the_others_and_rises_with_its_memory`. Without the fix a node with room for 40 accounts holds about 100.
+On three real nodes, one with room for 10,000 accounts was killed, and a load of 100,000 was then refused for want of memory. We did not count how many it had opened by then.
 
 **Cost.** Format 3 has a new message and a new record. The message goes to each fellow once a second, and every 200 ms while the room changes. A node that dies full stops new accounts in its shards until it is replaced or has more memory.
 
