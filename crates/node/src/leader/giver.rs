@@ -118,7 +118,7 @@ impl Giver {
             Stage::Copying if policy.autoscale && policy.split_above.is_none() => Priority::Urgent,
             _ => Priority::High,
         };
-        let voters = handoff.is_split().then(|| first_roster(giving).voters).unwrap_or_default();
+        let voters = if handoff.is_split() { first_roster(giving).voters } else { Vec::new() };
         Giver {
             handoff,
             stage,
