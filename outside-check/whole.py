@@ -27,7 +27,7 @@ RUNS = {  # cores, and arguments. The longest come first
 UPGRADE = (4, "--seed 2709 --wallet --rate 400 --faults upgrade")
 SCENE_CORES = defaultdict(lambda: 1, one_machines_clock=2, pauses_under_holds=2, rolled_back_unevenly=2)
 SCENE_CORES.update({scene.__name__: 3 for scene in scenes.costs.SCENES + scenes.outages.UNDER_RETRIES})
-SCENE_CORES.update(lagging_merge=3, unreliable_s3=2)
+SCENE_CORES.update(lagging_merge=3, unreliable_s3=2, terms_in_batches=2, rival_openings=2)
 
 
 class Job(NamedTuple):

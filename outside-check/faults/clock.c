@@ -1,4 +1,4 @@
-// Preloaded into a node. Its wall clock is wrong by the seconds in $SYNC_FAULT.clock, a 64-bit integer that may change at any time.
+// Preloaded into a node. Its wall clock is wrong by the nanoseconds in $SYNC_FAULT.clock, a 64-bit integer that may change at any time.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -24,6 +24,9 @@ __attribute__((constructor)) static void map(void) {
 int clock_gettime(clockid_t clock, struct timespec *time) {
     if (!real) real = dlsym(RTLD_NEXT, "clock_gettime");
     int result = real(clock, time);
-    if (error && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) time->tv_sec += *error;
+    if (error && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) {
+        int64_t wrong = time->tv_sec * 1000000000 + time->tv_nsec + *error;
+        *time = (struct timespec){wrong / 1000000000, wrong % 1000000000};
+    }
     return result;
 }

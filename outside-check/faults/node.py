@@ -82,7 +82,7 @@ class Node:
 
     def set_clock(self, error):
         with open(self.flag("clock"), "r+b") as file:  # not truncated, since the node has it mapped
-            file.write(struct.pack("q", error))
+            file.write(struct.pack("q", round(error * 10**9)))
 
     def flag(self, fault):
         return self.witnesses.with_suffix(f".{fault}")

@@ -1,12 +1,12 @@
 """Judges a record against each promise, from what the clients saw and the faults that were stated."""
 
 from judge import ages, balances, cashiers, crossings, doors, fairness, floods, inputs, mending, outcomes
-from judge import backups, freezes, holds, periods, refunds, terms
+from judge import backups, freezes, holds, periods, positions, refunds, repeats, terms
 from judge import readiness, scaling, service, shards, slowness, stalls, statements, totals, upkeep
 from judge.history import History
 from judge.verdicts import Verdicts
 
-MONEY = (outcomes, balances, totals, statements, ages, cashiers)
+MONEY = (outcomes, balances, totals, statements, positions, repeats, ages, cashiers)
 WALLET = (terms, refunds, holds, freezes, periods)
 SERVICE = (shards, stalls, service, floods, mending, scaling, crossings, slowness, fairness)
 OPERATING = (inputs, doors, upkeep, readiness, backups)

@@ -82,9 +82,9 @@ class History:
                 self.accounts[line["reply"]["reserve"]] = Account(code, -inf, line["end"], supply)
         for line in self.lines["open"]:
             account = self.accounts[line["account"]]
-            account.currency, account.asked = line["currency"], min(account.asked, line["start"])
+            account.currency, account.asked = account.currency or line["currency"], min(account.asked, line["start"])
             if line["status"] in (200, 201):
-                account.opened = min(account.opened, line["end"])
+                account.currency, account.opened = line["currency"], min(account.opened, line["end"])
         for line in self.lines["read"]:
             self.accounts[line["account"]].reads.append(line)
 

@@ -10,15 +10,17 @@ from pathlib import Path
 
 import record
 from faults.cluster import search_for_tokens
-from scenes import archives, costs, edges, handoffs, holds, members, operators, outages, packages, restores, revivals, revocations, rollbacks, tools, volumes
+from scenes import archives, costs, edges, handoffs, holds, members, operators, outages, packages
+from scenes import remains, restores, revivals, revocations, rollbacks, storms, tools, volumes
 from scenes.stage import Stage, Unstaged
 
-KINDS = (revivals, rollbacks, holds, tools, restores, packages, revocations, costs, outages, operators, volumes, archives, members, handoffs, edges)
+KINDS = (revivals, rollbacks, holds, tools, restores, packages, revocations, costs, outages, operators, volumes, archives, members, handoffs, edges, storms, remains)
 SCENES = {scene.__name__: scene for kind in KINDS for scene in kind.SCENES}
 INSTALLS = {  # what must come from a registry, before the network is left
     "python_package": packages.install_python,
     "typescript_package": packages.install_typescript,
     "disaster_under_load": restores.install_duckdb,
+    "terms_in_batches": restores.install_duckdb,
 }
 
 

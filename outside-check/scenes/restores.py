@@ -20,10 +20,10 @@ def install_duckdb(_, folder):
     subprocess.run([sys.executable, "-m", "pip", "install", "--quiet", "--target", folder / "packages", "duckdb"], check=True)
 
 
-async def archived_entries(stage, archive):
+async def archived_entries(stage, archive, query=ENTRIES):
     program = "import duckdb, json, sys; print(json.dumps(duckdb.sql(sys.argv[1]).fetchall(), default=str))"
     options = {"cwd": archive, "env": {"PYTHONPATH": stage.folder / "packages"}, "stdout": subprocess.PIPE, "check": True}
-    return json.loads((await asyncio.to_thread(subprocess.run, [sys.executable, "-c", program, ENTRIES], **options)).stdout)
+    return json.loads((await asyncio.to_thread(subprocess.run, [sys.executable, "-c", program, query], **options)).stdout)
 
 
 async def back_up(stage):

@@ -1,6 +1,7 @@
 """A tiny ledger that keeps every promise, and writes the record that its clients would."""
 
 from collections import defaultdict
+from datetime import UTC, datetime
 
 from ids import key_of
 
@@ -27,8 +28,8 @@ class Ledger:
         entries = self.entries[account]
         return {"sequence": len(entries), "balance": sum(entry["amount"] for entry in entries)}
 
-    def post(self, account, key, amount):
-        self.entries[account].append({"transfer": key, "amount": amount})
+    def post(self, account, key, amount, other=None):
+        self.entries[account].append({"transfer": key, "amount": amount, "currency": "PNY", "counterparty": other, "time": stamp(self.now + 0.015)})
         self.entries[account][-1].update(self.state(account))
 
     def pay(self, key, payer, payee, amount, **about):
@@ -43,11 +44,11 @@ class Ledger:
 
     def decide(self, key, payer, payee, amount):
         if payee not in self.entries:
-            return refusal("unknown_account")
+            return refusal("unknown_account", field="to")
         if self.state(payer)["balance"] < amount:
-            return refusal("insufficient_funds")
-        self.post(payer, key, -amount)
-        self.post(payee, key, amount)
+            return refusal("insufficient_funds", **self.state(payer))
+        self.post(payer, key, -amount, payee)
+        self.post(payee, key, amount, payer)
         return 201, {"id": key, "status": "settled", "from": payer, "to": payee, "amount": amount, **self.state(payer)}
 
     def read(self, account, **about):
@@ -83,5 +84,9 @@ class Ledger:
         return self.lines
 
 
-def refusal(code):
-    return 422, {"code": code, "detail": "pay with a new key"}
+def refusal(code, **about):
+    return 422, {"code": code, "detail": "pay with a new key", **about}
+
+
+def stamp(seconds):
+    return datetime.fromtimestamp(seconds, UTC).isoformat()

@@ -162,7 +162,7 @@ class Statements(Case):
         self.pages = {account: self.ledger.statement(account)["reply"] for account in self.ledger.entries}
 
     def look_up(self, **changes):
-        self.ledger.note("look_up", 200, {**self.paid["reply"], **changes}, payer=ANN, key="a")
+        self.ledger.note("look_up", 200, {**self.paid["reply"], "time": self.ledger.entries[ANN][-1]["time"], **changes}, payer=ANN, key="a")
 
     def test_honest_ones_pass(self):
         self.look_up()

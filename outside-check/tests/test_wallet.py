@@ -1,17 +1,11 @@
 """As test_judge.py, for terms, refunds, holds, freezes, periods, narrow tokens and backups."""
 
-from datetime import UTC, datetime
-
 from judge import judge
-from tests.honest import ANN, BOB, RESERVE, SUPPLY, refusal
+from tests.honest import ANN, BOB, RESERVE, SUPPLY, refusal, stamp
 from tests.test_judge import Case
 from tests.test_operating import Knocking
 
 FEES = {"fees": [{"to": RESERVE, "amount": 5}], "reference": "trip"}
-
-
-def stamp(seconds):
-    return datetime.fromtimestamp(seconds, UTC).isoformat()
 
 
 class Wallet(Case):
@@ -34,11 +28,11 @@ class Wallet(Case):
         if code:
             return self.ledger.note("transfer", *refusal(code), **about)
         legs = [(payee, amount), *((fee["to"], fee["amount"]) for fee in terms.get("fees", ()))]
-        self.ledger.post(payer, key, -sum(amount for _, amount in legs))
+        self.ledger.post(payer, key, -sum(amount for _, amount in legs), payee)
         self.ledger.entries[payer][-1].update(terms)
         reply = {"id": key, "status": "settled", "from": payer, "to": payee, "amount": amount, **terms, **self.ledger.state(payer)}
         for account, part in legs:
-            self.ledger.post(account, key, part)
+            self.ledger.post(account, key, part, payer)
             self.ledger.entries[account][-1].update({name: terms[name] for name in ("reference", "refund_of") if name in terms})
         return self.ledger.note("transfer", 201, reply, **about)
 
@@ -86,7 +80,7 @@ class Terms(Wallet):
         self.breaks("terms")
 
     def test_a_look_up_without_it(self):
-        reply = {**self.pay("a", 30, **FEES)["reply"], "reference": "other"}
+        reply = {**self.pay("a", 30, **FEES)["reply"], "reference": "other", "time": stamp(self.ledger.now)}
         self.ledger.note("look_up", 200, reply, payer=ANN, key="a")
         self.breaks("terms")
 
@@ -280,6 +274,7 @@ class Freezes(Wallet):
 class Periods(Wallet):
     def period(self, *sequences):
         """Ann's entries 1 to 4 have the times 10, 20, 5 and 30. The period is from 10 until 30."""
+        self.ledger.lines["fault"].append({"do": "all_clocks_behind", "scope": "one", "nodes": [], "at": 0, "until": self.ledger.now})
         for key in "abc":
             self.pay(key, 1)
         for entry, at in zip(self.ledger.entries[ANN], (10, 20, 5, 30)):

@@ -1,0 +1,168 @@
+"""What the README's known issues say is left of a bug. Each scene asserts the promise, so it fails for as long as its bug is open."""
+
+from asyncio import sleep
+
+from ids import new_key
+from recorder.api import insist
+from recorder.opening import WALLET
+from scenes.holds import HOURS
+from scenes.rollbacks import copy, roll_back
+from scenes.stage import within
+
+
+async def restart_with_clocks(stage, nodes, error, off=0):
+    await sleep(5)  # for the time to be trusted, and logged
+    await stage.pay(*stage.world.wallets[:2], 1)
+    await stage.kill(*nodes, reboot=True)
+    await sleep(off)
+    for node in nodes:
+        node.set_clock(error)
+    await stage.start(*nodes)
+    await stage.await_service()
+
+
+async def spend_unarchived(stage, payer, payee, door):
+    key = new_key(stage.rng)
+    await insist(lambda: stage.api.transfer(key, payer, payee, WALLET, node=door.name), (201,))
+
+
+async def must_stay_spent(stage, promises, text, payer):
+    """To answer nothing is fair. The books are not read, since they may be another history's."""
+    account = await insist(lambda: stage.ask("GET", f"/v1/accounts/{payer}"), (200,), tries=10)
+    stage.claim(promises, text, not account or account["balance"] == 0, account)
+    stage.is_closed = True
+
+
+async def old_folders_that_nothing_outdates(stage):
+    """Bug 5. Every folder is put back from a copy, and the archive has been away since that was made."""
+    nodes = await stage.found(3)
+    payer, payee = await stage.accounts("", 2)
+    await stage.await_archive()
+    await copy(stage, nodes)
+    await stage.await_service()
+    with stage.without_archive():
+        await spend_unarchived(stage, payer, payee, nodes[0])
+        await roll_back(stage, nodes)
+    await stage.start(*nodes)
+    await must_stay_spent(stage, "B17 B18", "old folders do not undo a payment", payer)
+
+
+async def trusted_old_copy(stage):
+    """Bug 17. `trust` is given beside the node that missed the payment, while the other that has it is away."""
+    restored, behind, away = nodes = await stage.found(3)
+    payer, payee = await stage.accounts("", 2)
+    await stage.await_archive()
+    await stage.kill(restored, behind)
+    restored.back_up()
+    with stage.without_archive():
+        await stage.start(restored)
+        await spend_unarchived(stage, payer, payee, away)
+        await stage.kill(*nodes, reboot=True)
+    restored.roll_back()
+    await stage.start(restored, behind)
+    await sleep(3)
+    await stage.command("trust")
+    await must_stay_spent(stage, "B17 B18", "one old folder does not undo a payment", payer)
+
+
+async def clocks_behind_by_less_than_the_outage(stage):
+    """Bug 33."""
+    nodes = await stage.found(3)
+    with stage.fault("all_clocks_behind", "one", [], by=-15):
+        await restart_with_clocks(stage, nodes, -15, off=20)
+        async with stage.served("G10", "a shard serves after a power cut, whatever its clocks say", stage.world.wallets, nodes, 2):
+            await sleep(3)
+        for node in nodes:
+            node.set_clock(0)
+    stage.is_closed = True
+
+
+async def one_of_two_clocks_ahead(stage):
+    """Bug 54. The third node is down, so the right clock has no majority. The judge finds the dates and the hold that are late."""
+    nodes = await stage.found(3)
+    await sleep(5)
+    with stage.fault("die", "one", nodes[2:]):
+        await stage.kill(*nodes)
+        with stage.fault("wrong_clock", "one", [], skewed=[nodes[0].name], by=HOURS, minority=True):
+            nodes[0].set_clock(HOURS)
+            await stage.start(*nodes[:2])
+            async with stage.load(nodes[:2]), stage.repeating(stage.api_for(nodes[:2]).health, 2):
+                await sleep(5)
+                await stage.api.hold(new_key(stage.rng), stage.world.wallets[-1], 1, 2, node=nodes[1].name)
+            nodes[0].set_clock(0)
+
+
+async def holds_while_half_the_nodes_are_down(stage):
+    """Bug 55. The hold falls due in a power cut, and only its shard's nodes come back."""
+    nodes = await stage.found(6, first=3)
+    await stage.start(*nodes[3:])
+    await stage.await_nodes(6)
+    await sleep(5)
+    [rider], key = await stage.accounts("", 1), new_key(stage.rng)
+    await insist(lambda: stage.api.hold(key, rider, WALLET, 15))
+    holders = await stage.holders("")
+    await stage.kill(*nodes, reboot=True)
+    await sleep(16)
+    await stage.start(*holders)
+    await stage.await_service(holders)
+
+    async def has_expired():
+        return (await stage.ask("GET", f"/v1/accounts/{rider}"))[1].get("available") == WALLET
+
+    stage.claim("G25", "a hold that is due expires soon after its shard has a leader", await within(7, has_expired), key)
+    stage.is_closed = True
+
+
+async def old_copy_and_an_absent_node(stage):
+    """Bug 58. After a power cut one replica's node has a folder from before it held the shard, and an idle node stays off."""
+    nodes = await stage.found(7, first=3)
+    await stage.start(*nodes[3:6])
+    await stage.await_nodes(6)
+    await copy(stage, nodes[3:4])
+    await stage.split_apart()
+    await stage.start(nodes[6])
+    await stage.await_nodes(7)
+    accounts = await stage.accounts("1", 2)
+    await stage.await_holders("1", nodes[3:6])
+    await stage.kill(*nodes, reboot=True)
+    nodes[3].roll_back()
+    await stage.start(*nodes[:6])
+    await sleep(5)
+    async with stage.served("G10", "a shard serves once its last replica is up", accounts, nodes[:3], 2, rate=2):
+        await sleep(3)
+
+
+async def keys_of_the_next_hour(stage):
+    """Bug 71. The clocks are behind the logs after a power cut."""
+    nodes = await stage.found(3)
+    with stage.fault("all_clocks_behind", "one", [], by=-HOURS):
+        await restart_with_clocks(stage, nodes, -HOURS)
+        for _ in range(10):
+            status, reply = await stage.api.transfer(new_key(stage.rng, age=-HOURS), *stage.rng.sample(stage.world.wallets, 2), 1)
+            stage.claim("D16", "a new key of the next hour is refused", status != 201, reply)
+    stage.is_closed = True
+
+
+async def clock_that_slips_back(stage):
+    """It aims at bug 77. One clock at a time is under a second behind, while a node is paused or restarted. The judge compares each date with its request."""
+    nodes = await stage.found(3)
+    await stage.split_to(2)
+    await sleep(3)
+    async with stage.load(), stage.load(), stage.repeating(stage.api.health, 2):
+        for _ in range(20):
+            slipping, other = stage.rng.choice(nodes), stage.rng.choice(nodes)
+            with stage.fault("slip", "one", []):
+                slipping.set_clock(-stage.rng.uniform(0.3, 0.95))
+                if stage.rng.random() < 0.7:
+                    with stage.pausing(other):
+                        await sleep(stage.rng.uniform(0.2, 2))
+                else:
+                    await stage.kill(other)
+                    await stage.start(other)
+                await sleep(1)
+                slipping.set_clock(0)
+            await sleep(0.5)
+
+
+SCENES = [old_folders_that_nothing_outdates, trusted_old_copy, clocks_behind_by_less_than_the_outage, one_of_two_clocks_ahead]
+SCENES += [holds_while_half_the_nodes_are_down, old_copy_and_an_absent_node, keys_of_the_next_hour, clock_that_slips_back]
