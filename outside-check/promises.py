@@ -21,7 +21,7 @@ BEARS_ON = {
     "input": "G13",
     "statements": "G14 D15",
     "periods": "G14",
-    "dates": "G14 D16",
+    "dates": "D16",
     "look_ups": "D7",
     "forgotten": "B3 G15",
     "late": "G15",

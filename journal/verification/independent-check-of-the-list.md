@@ -9,9 +9,9 @@ cargo build --release
 sudo outside-check/check.py all /dev/shm/check --older PROGRAM   # a release build of c61c1d0, to upgrade from
 ```
 
-On ten cores that took 38 minutes with 41 scenes, and so should take about 42 with the 65 that there are now. The longest run takes 12.
+On ten cores that took 41 minutes with 65 scenes, and ten short ones have been added since. The longest run takes 12.
 
-**No run or scene found money lost or doubled, or a wrong balance.** Two kinds of answer were wrong: [bug 71](../bugs/71-future-keys-are-paid-after-a-restart.md) and [bug 73](../bugs/73-a-first-opening-gets-200.md).
+**Up to `b1216dc7` no run or scene found money lost or doubled, or a wrong balance.** [The latest check](#on-30d53e97-with-a-stricter-judge) also stages two known issues that do lose a payment. Two kinds of answer were wrong: [bug 71](../bugs/71-future-keys-are-paid-after-a-restart.md) and [bug 73](../bugs/73-a-first-opening-gets-200.md).
 
 The check had ten of 32 cores to itself, while the others were busy. Its folders were in memory, since syncs on the shared disk took up to 0.8 s. So these runs say nothing of slow syncs that the check did not cause.
 
@@ -29,7 +29,7 @@ The fixes of what those found, and of what their reviewers found, were then chec
 | `02894e7c` | `round`, `wide`, `upkeep`, `backups`, `upgrade`, `tides` and the scene of bug 74 | 2,828,925 | 123 | 6 held. `tides` broke G12 881 times, as it had for bug 43 |
 | `b1216dc7` | `round`, `hostility`, `upgrade` and 65 scenes | 1,480,712 | 351 | 67 held. `power_cut_without_archive` is bug 52 |
 
-`floods` and `strain` were last run on `b542a5d6`. The only change to the ledger after `b1216dc7` is the fix of bug 76.
+`floods` and `strain` were not among those. The only change to the ledger after `b1216dc7` is the fix of bug 76.
 
 | commit | where | promises | what happened |
 | --- | --- | --- | --- |
@@ -140,3 +140,58 @@ One breach is counted against every promise that its verdict [bears on](../../ou
 | D30 | held, 386 | held, 385 |
 | D31 | held, 992 | held, 992 |
 | D32 | not exercised | held, 2 |
+
+## On `30d53e97`, with a stricter judge
+
+The 9 runs and 65 scenes made 4,643,293 requests through 462 faults, at a load average of up to 232. By the judge as it was, all held but `power_cut_without_archive`.
+
+That judge never looked at an entry's date or counterparty, at what `insufficient_funds` shows, or at the answer to an opening. It let a look-up miss an outcome, two attempts both be called new, and a credit be seen before its debit.
+[`positions.py`](../../outside-check/judge/positions.py) and [`repeats.py`](../../outside-check/judge/repeats.py) now judge those, and made 17.8 million further checks of the same records. They found only bug 73, three times.
+In 65 of the records 4.2 million rows of the archive were also compared with the statements and the outcomes. None differed, and none was missing after 15 s unless its shard or the archive was down.
+
+Then 26 scenes and a run made 998,121 more requests. Most were of ten new scenes, eight of which stage what the known issues say is left of a bug.
+**Money was lost only where old folders were put back beyond the fault model.** Without its fault, each scene of bugs 5 to 71 below held, but for that of bug 52, which was not so tried.
+
+| where | promises | what happened |
+| --- | --- | --- |
+| `old_folders_that_nothing_outdates` | B17, B18 | [Bug 5](../bugs/05-the-latest-folders-are-set-aside.md). Every folder was put back, and a payment that was never archived was undone. |
+| `trusted_old_copy` | B17, B18 | [Bug 17](../bugs/17-old-folders-that-are-vouched-for.md). So was one after `trust`. A folder that was overwritten in place, witness and all, was not vouched for. |
+| `rival_openings`, `terms_in_batches`, `upkeep`, `strain` | D8 | Bug 73. The request that opened an account got 200, 44 times. |
+| `one_of_two_clocks_ahead` | D16, G25 | [Bug 54](../bugs/54-clocks-ahead-lengthen-holds.md). 316 entries and a hold were dated an hour late. The hold also counts against D12 and D13. |
+| `keys_of_the_next_hour` | D16 | Bug 71. All 10 keys were paid. |
+| `clock_that_slips_back` | D16 | New. A leader's clock was under a second behind, and was set right. For a moment it dated entries by as much later than any clock, 99 in all. `c61c1d0` does not. No date was early, as in [bug 77](../bugs/77-entries-dated-a-second-early.md). |
+| `holds_while_half_the_nodes_are_down` | G25 | [Bug 55](../bugs/55-holds-wait-for-most-nodes.md). A hold that was due was still open 7 s after its shard served. |
+| `power_cut_without_archive` | G10, D17 | Bug 52. |
+| `old_copy_and_an_absent_node` | G10 | [Bug 58](../bugs/58-a-power-cut-with-a-copy-older-than-its-replica.md). The shard did not serve. |
+| `clocks_behind_by_less_than_the_outage` | G10 | [Bug 33](../bugs/33-power-cut-with-clocks-behind.md). Right keys got `id_in_future`. |
+
+A draft of `rival_openings` named currencies with seven characters, and rightly got 400. Its claims about them are not counted.
+
+| promise | verdict | promise | verdict | promise | verdict |
+| --- | --- | --- | --- | --- | --- |
+| B1 | held, 5,372,427 | G8 | held, 1,280,681 | D7 | held, 7,016,621 |
+| B2 | held, 6,275,264 | G9 | held, 31,394 | D8 | **broken**, 44 of 71,976 |
+| B3 | held, 6,318,652 | G10 | **broken**, 46 of 21,625 | D9 | held, 7,503,444 |
+| B4 | held, 11,520,207 | G11 | held, 2,609,044 | D10 | held, 208,353 |
+| B5 | held, 64,341 | G12 | held, 338,778 | D11 | held, 6,040,458 |
+| B6 | held, 44,458 | G13 | held, 37,090 | D12 | **broken**, 1 of 437,654 |
+| B7 | held, 1,042 | G14 | held, 16,122,172 | D13 | **broken**, 1 of 437,654 |
+| B8 | held, 3,173 | G15 | held, 942,724 | D14 | held, 181,056 |
+| B9 | held, 2,643,758 | G16 | held, 4,127 | D15 | held, 16,098,140 |
+| B10 | held, 26 | G17 | held, 17,627 | D16 | **broken**, 425 of 3,864,914 |
+| B11 | held, 5,399,916 | G18 | held, 99,906 | D17 | **broken**, 3 of 5,130 |
+| B12 | not exercised | G19 | held, 98,322 | D18 | held, 702 |
+| B13 | not exercised | G20 | held, 208,359 | D19 | held, 16,941 |
+| B14 | held, 87 | G21 | held, 48,328 | D20 | held, 82 |
+| B15 | held, 11 | G22 | held, 307,974 | D21 | held, 66 |
+| B16 | held, 16,891,185 | G23 | held, 5 | D22 | held, 4 |
+| B17 | **broken**, 7 of 1,501 | G24 | held, 536 | D23 | held, 14 |
+| B18 | **broken**, 7 of 5,372,008 | G25 | **broken**, 2 of 437,661 | D24 | held, 7 |
+| B19 | not exercised | G26 | held, 181,056 | D25 | held, 45 |
+| G1 | held, 12,751,468 | G27 | held, 13 | D26 | held, 308,595 |
+| G2 | held, 6,275,264 | D1 | held, 2,643,038 | D27 | held, 80,413 |
+| G3 | held, 5,500,158 | D2 | held, 103 | D28 | held, 122,586 |
+| G4 | held, 11,520,207 | D3 | held, 16 | D29 | held, 11,453 |
+| G5 | held, 64,341 | D4 | held, 1 | D30 | held, 386 |
+| G6 | held, 2,643,758 | D5 | held, 3 | D31 | held, 992 |
+| G7 | held, 863,627 | D6 | held, 23,673 | D32 | held, 2 |

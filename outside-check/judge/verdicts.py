@@ -32,7 +32,7 @@ PROMISES = {
     "overload": "12. Overload is told to try again, and service is normal 10 s after it",
     "input": "13. Bad input gets an error, and no node stops",
     "statements": "14. Statements are complete and in order",
-    "dates": "14. An entry is dated between its request and its answer, unless most clocks are wrong",
+    "dates": "Clocks: an entry is dated between its request and its answer, unless most clocks are wrong",
     "look_ups": "14. A look-up gives the transfer's outcome",
     "forgotten": "15. A key that is forgotten still has its first outcome",
     "late": "15. A late first attempt gets an outcome, and keeps it",
