@@ -1363,3 +1363,8 @@ The node in `roll_call.rs`'s test of unlisted nodes is now set up with `Record::
 - The expected failures of bugs 36 and 70 in `crates/sim/tests/memory.rs` are ordinary tests now, with more cases and closer bounds. Their small node is restarted by a shared helper, and is up for 2 s before anything else happens,
   as the test of a node that is up always had it. Bug 36's node used to get its limit only on its return, which no leader could have known beforehand.
 - Seeded runs now give their nodes the limits on accounts and unarchived records that a node of 1 GiB has, where they had none. No run comes near them, but the nodes then tell each other of their room, as real ones do.
+
+## Idle nodes beside a shard that nobody can find
+
+`a_crowd_of_impatient_viewers_costs_a_hundred_calls_a_second_and_an_empty_room_none` has 200 nodes and no route. It demanded that status say "Nothing is kept on" them, which is [bug 81](../bugs/81-drain-believes-a-node-without-its-volume.md).
+It now demands that status not say so. The shortening of the list, which that line also showed, has a unit test of its own. **Not yet checked.**

@@ -443,6 +443,12 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_long_list_names_only_the_first_few() {
+        let names = (0..200).map(|node| format!("n{node}")).collect();
+        assert_eq!(list(names).unwrap(), "n0, n1, n2, n3, n4 and 195 more");
+    }
+
+    #[test]
     fn old_folders_go_back_one_at_a_time_only_if_the_new_ones_hold_a_majority() {
         let names = |names: &str| names.split_whitespace().map(String::from).collect();
         let advice = |others| {

@@ -123,6 +123,5 @@ async fn a_crowd_of_impatient_viewers_costs_a_hundred_calls_a_second_and_an_empt
 
     assert!(status.nodes.len() == NODES && status.nodes.iter().all(|node| node.state == NodeState::Idle));
     let said: Vec<_> = status.findings.iter().map(|finding| &finding.summary[..]).collect();
-    let idle = "Nothing is kept on n0, n1, n2, n3, n4 and 195 more.";
-    assert_eq!(said, ["No majority, and so no payments, for shard *.", idle]);
+    assert_eq!(said, ["No majority, and so no payments, for shard *."]);
 }
