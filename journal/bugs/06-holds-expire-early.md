@@ -65,6 +65,12 @@ loses them in the restart that puts the clocks right.
 **What is left.** In those two cases the *date* is still early: that of entries, and the `expires_at` in the answer. The shard sees just what it would with right clocks, when it must serve and has no other date to give.
 The hold outlasts that date, so no capture is lost. Before the upgrade to format 3 the hold itself is short, since the last release could not apply a timer. The tests are the three `known_bug_06_...`.
 
+**Why no fix is possible.** Three nodes of seven hold a shard, and the rest are dead. In one run they are off for two minutes, and return with clocks a minute behind. In another they are off for one, and every clock is right.
+A request whose key has the date that those clocks show is the same in both, and so are the logs and the packets. The shard has its majority, so it must answer, and the date that is right in the second run is a minute early in the first.
+A freeze of the three with their clocks, beside a run with no freeze, is the same. In format 2 the hold is short too, if the nodes then restart with right clocks. Its log has only the hold's key and its date, so the first run is then
+just like one with right clocks, in which the hold was opened a minute sooner and that restart took a minute longer. There it is due, and must expire. To write anything more would make a log that the last release cannot read.
+Format 2 now [has polls](54-clocks-ahead-lengthen-holds.md), so there too this takes a shard that hears no majority of all nodes, or a leader of the last release.
+
 **Polls and timers were tried** in 300 random stories on 3 to 9 nodes, with a minority of clocks that stepped, stood still or were wrong from a restart, many with the shard cut off. No hold was short, or closed before its date.
 The 29 that were long had all been opened while the shard was cut off from the rest, which is what is left of bugs 54 and 55.
 

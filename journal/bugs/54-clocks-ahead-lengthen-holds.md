@@ -9,7 +9,7 @@
 A node whose two clocks leapt ahead together did the same, for ten minutes if it led: that looks just like other machines whose clocks have stood still.
 
 **The fix.** The leader asks. While the time is in doubt it dates nothing until a [poll](06-holds-expire-early.md#polls-and-timers) of all nodes has ended, and a poll that succeeds overrules the clocks that are ahead.
-It counts only if it was asked after the last step of any clock. An earlier fix, which renews the oldest reading in a dispute, stays for format 2.
+It counts only if it was asked after the last step of any clock. An earlier fix, which renews the oldest reading in a dispute, stays.
 
 **The tests** are `a_minority_that_is_ahead_...`, `a_follower_whose_two_clocks_leap_...` and the two `nor_does_...` in `crates/sim/tests/hold_clocks.rs`.
 
@@ -17,9 +17,17 @@ It counts only if it was asked after the last step of any clock. An earlier fix,
 
 **What was tried to break it.** A leader that had leapt dated an entry ahead when it had heard only one follower, since a tie goes to the trusted time. Peers that trust another time now put it in doubt too.
 
-**What is left.** If the clocks that answer hold no majority that agrees, entries are dated by the latest. Of two clocks that are an hour apart, with the third node down, either may be the right one. To wait would stop a shard that has its majority,
-and the earlier clock would date entries before they were sent whenever it is the wrong one. A hold must not close before the date that it was answered with, so it is long. Before format 3 there are no polls.
-The tests are `known_bug_54_...`.
+**Before the upgrade.** At first format 2 had no polls, since it has no such question. But every release answers `Op::Cluster` at once, with the request's id, in a packet that carries its clocks. So that is the question in format 2,
+where holds now wait for a poll too. The tests are `nor_does_it_before_the_upgrade` and `so_has_one_before_the_upgrade`. A node of the last release answers polls, but asks none while it leads.
 
-A second reader found one more case, in format 2 as well. A leader whose monotonic clock runs several times too fast dates entries ahead, as one does that has just restarted. The times that it has kept or logged run on by that clock,
-and no poll overrules those, since they may be the only right ones. Holds were long by up to two minutes in 15 of 300 stories that had clocks of ten times the rate, and in none with twice the rate.
+**A fast monotonic clock.** A second reader found that holds were long by up to two minutes in 15 of 300 stories that had clocks of ten times the rate. The trusted time, the logged time and the highest confirmed time all run on by the monotonic clock,
+and no poll overrules the first two, since they may be the only right ones. The trusted time was replaced only if the leader's own wall clock or most of all clocks agreed with its peers. So the lead could grow without bound: by a minute in 30 s at three times the rate.
+
+The node has a witness to the rate, even if its wall clock shows the wrong time. It now adds up by how much the monotonic clock has outrun the wall clock, steps apart. If a peer's kept time agrees with the median, or no peer has one and most clocks agree,
+the kept times go back by up to that much. A step back of most clocks adds nothing to that sum, so it is still doubted for ten minutes. The [watermark](77-entries-dated-a-second-early.md) keeps this from dating anything early.
+It cost nothing. The tests are `a_leader_whose_monotonic_clock_runs_ten_times_too_fast_...` and the one after it. Such a leader's dates can still be ahead by the age of its readings, which is a few seconds at most.
+
+**What is left, and why no fix is possible.** If the clocks that answer hold no majority that agrees, entries are dated by the latest. Take three nodes, of which one is down. In one run both clocks of the follower leap an hour ahead.
+In another the follower is paused for an hour, while the leader is frozen with both of its clocks. Each node sees the same in both, and so does a request whose key is two minutes old by the leader's clock. In each, one clock of three is wrong, and the shard has its majority, so it must answer.
+The leader's date is right in the first run, and an hour before the call in the second. The follower's is right in the second, and an hour late in the first. A hold must not close before the date that it was answered with, so it is long.
+The test is `known_bug_54_...`.

@@ -3,11 +3,31 @@
 **Found by** the simulator's seeds.
 
 **How it showed.** A search of ordinary seeds from 7,000,000 on `b1216dc7` was stopped at about its 30,000th, and three had failed. In each a payment's record was dated 0.3 to 1.3 s before its first call, which
-the rule of [bug 6](06-holds-expire-early.md) forbids. That was the only failure that they reported.
+the rule of [bug 6](06-holds-expire-early.md) forbids. A new kind of run, `--faults clocks`, has only pauses, late and repeated packets, and a minority of wrong clocks. It showed the same in 26 of 1,500 seeds.
 
-**Cause.** Not traced. In seeds 7019048 and 7029068 one node's clock had just been set back by two thirds of a second, and slowed to a quarter of its rate. That is within the second in which clocks are taken to agree,
-so its node may have seen no reason to poll. In seed 7014410 two machines of three had been suspended in turn, for under 2 s each.
+**The cause.** The latest end of the interval was worked out afresh at each review, from each peer's last packet, so it could go back.
 
-**What is left.** No fix has been tried. A hold should not be affected, since it expires by its date only if a poll confirms that.
+| seed | what happened |
+| --- | --- |
+| 7014410 | Every wall clock was right. The leader had been suspended, so the time that it kept was behind. Packets from a stalled link agreed with that time, and it took its own wall clock for the wrong one. |
+| 7019048 | The leader's wall clock was 0.6 s behind. Old packets came a second time, were most of the clocks, and replaced its trusted time. |
+| 7029068 | The leader's wall clock slipped back, and its monotonic clock slowed to a quarter. The slip hid how far the first then outran the second, and newer packets waited for the next review. |
 
-**Test.** `known_bug_77_no_outcome_is_dated_before_its_call`, in `crates/sim/tests/seeds.rs`, replays those seeds.
+**The fix** is one rule, in `crates/node/src/cluster/watermark.rs`: **a packet that comes unasked can show that a time has come, but never that one has not.** A node keeps a watermark, which runs on by the faster of its two clocks and
+rises with the latest end. A packet that overtakes it brings a review at once. Only the answers to a challenge take it back, and no further than their measured delay allows. While it is over a second ahead, and after a step
+of the node's own clock, entries wait for those answers. A challenge is no poll: it goes to the peers that the node hears, and at worst needs only as many answers as a commit does, so it stops no shard that has its majority.
+
+**The tests** are `a_machine_that_wakes_to_old_packets_...` and the four after it in `crates/sim/tests/hold_clocks.rs`, each in formats 2 and 3, and `a_minority_of_wrong_clocks_...` in `crates/sim/tests/seeds.rs`.
+
+**What it cost.** A round trip before the next entry in those two cases, or half a second if the answers disagree. No format changed. A date may be up to 50 ms ahead for ten seconds after a clock has wavered.
+
+**What was tried to break it.** Seeds of `--faults clocks` found these holes in earlier versions, and also [bug 79](79-a-leap-of-both-clocks-expires-holds.md) and [bug 85](85-a-duplicate-slice-stalls-a-snapshot.md).
+
+| seed | hole | fix |
+| --- | --- | --- |
+| 1311, 1542 | The wall clock gained on the monotonic clock, and was set back before the next review. The gain was lost. | The watermark keeps it. After any step the node asks. |
+| 1940 | The only answer agreed with the watermark, and was ignored because it disagreed with the kept time. | Such an answer upholds the watermark. |
+| 1651 | The first answer came from a peer with a wrong clock, whom the same old packets had misled. | For half a second, most of the clocks that are heard must answer. |
+| 2115 | A node that had just started went by the time that one wrong peer had kept, though no wall clock agreed with it. | A kept time that the median does not bear out rules out no later clock. A challenge after a step goes to the peers that were heard before it too. |
+
+A node cannot notice that both of its clocks have stood still until a fresh packet comes. That is what is left of bug 6.

@@ -80,7 +80,7 @@ If no peer has a trusted time, nothing can tell that the clocks have stepped: th
 The script `clocks/restart-around-a-step-back` fails without the fix. The check's own reproduction (seed 26, unchanged, load average about 65) had 1,011 undocumented errors
 and broke promises 7, 8 and 11 before the fix, and broke nothing after it.
 
-Since then the time has become an interval, and is logged: see bugs [6](../bugs/06-holds-expire-early.md) and [33](../bugs/33-power-cut-with-clocks-behind.md).
+Since then the time has become an interval, and is logged: see bugs [6](../bugs/06-holds-expire-early.md) and [33](../bugs/33-power-cut-with-clocks-behind.md). Its latest end goes back only on the answers to a question: see [bug 77](../bugs/77-entries-dated-a-second-early.md).
 
 ## What else takes a date
 

@@ -59,6 +59,15 @@ fn nodes_may_stall_and_lose_packets() {
 }
 
 #[test]
+fn a_minority_of_wrong_clocks_and_old_packets_date_nothing_early() {
+    // The last five once failed.
+    (0..40).into_par_iter().chain([140, 279, 1311, 1940, 2588]).for_each(|seed| {
+        let hint = "to see why: cargo run --release -p sim -- trace --faults clocks";
+        seeded::run(Faults::Clocks, seed, 0).unwrap_or_else(|failure| panic!("seed {seed}: {failure}\n{hint} {seed}"));
+    });
+}
+
+#[test]
 fn backups_are_taken_and_restored_under_faults() {
     (0..100).into_par_iter().for_each(|seed| {
         let hint = "to see why: cargo run --release -p sim -- trace --faults disaster";
@@ -100,15 +109,5 @@ fn a_seed_replays_exactly_in_another_process() {
         assert!(first == second, "seed {seed} left two different traces");
         let ending = format!("passed, with fingerprint {:016x}\n", run(seed).fingerprint);
         assert!(first.ends_with(ending.as_bytes()), "seed {seed} ran differently in this process");
-    }
-}
-
-/// A change that shifts the simulator's draws may hide the bug from these seeds, so the test may also pass.
-#[test]
-fn known_bug_77_no_outcome_is_dated_before_its_call() {
-    for seed in [7_014_410, 7_019_048, 7_029_068] {
-        if let Err(panic) = std::panic::catch_unwind(|| run(seed)) {
-            assert!(panic.downcast_ref::<String>().is_some_and(|text| text.contains("is dated before")));
-        }
     }
 }

@@ -81,7 +81,7 @@ pub enum PeerMessage {
     /// From a replica that knows of members that have started unvouched. Since [`Format::REPAIRS`].
     #[strum(serialize = "raft")]
     RaftWithBoots(RaftMessage, Arc<[LatestBoot]>),
-    /// "What time is it?" The number is new for each poll. Since [`Format::REPAIRS`].
+    /// "What time is it?" The number is new for each poll or challenge. Since [`Format::REPAIRS`].
     WhatTime(u64),
     /// The clocks in this packet were read after that question had come.
     ThisTime(u64),

@@ -13,6 +13,7 @@
 //!
 //! Packets that come unasked cannot tell a clock that has leapt ahead from others that have stood still. So while the time
 //! is *in doubt*, the node dates nothing until it has [polled](super::poll) the others, or that has failed.
+//! Nor can they show that a time has *not* come, so the latest end never falls below the node's [watermark](super::watermark).
 //!
 //! Every clock is held as its *origin*: what it would have read when this run's `elapsed` was zero.
 
@@ -25,18 +26,21 @@ use std::{
 use ledger::Timestamp;
 use wire::Addr;
 
-use super::poll::{POLL_TIMEOUT, Polls};
+use super::{
+    poll::{POLL_TIMEOUT, Polls},
+    watermark::Watermark,
+};
 use crate::Now;
 
 /// Clocks that differ by no more than this agree. A larger change between two readings is a step.
-const TOLERANCE: Duration = Duration::from_secs(1);
+pub(super) const TOLERANCE: Duration = Duration::from_secs(1);
 /// How long the median must hold still to be trusted, in a node that trusts no time yet.
 const TRUST_FIRST_AFTER: Duration = Duration::from_secs(3);
 /// How long it must hold still to replace the trusted time.
 const TRUST_STEP_AFTER: Duration = Duration::from_secs(600);
 /// The most by which one review sets the trusted time back. That outruns the drift of any working clock, but not a queue
 /// that grows, whose packets make every peer look further and further behind.
-const MAX_SLEW: Duration = Duration::from_millis(1);
+pub(super) const MAX_SLEW: Duration = Duration::from_millis(1);
 /// A reading takes part in the median for this long.
 const READING_TIMEOUT: Duration = Duration::from_secs(3);
 /// It counts towards a majority for this much longer for each node of the cluster, which is the time to ask them all.
@@ -96,11 +100,15 @@ pub(crate) struct ClusterClock {
     /// by an earlier reading, a pause in between would make their senders look ahead.
     arrived: Vec<(Addr, Timestamp, Option<Timestamp>)>,
     readings: BTreeMap<Addr, Reading>,
+    /// The nodes whose recent readings a pause or a step has dropped, until the watermark has its answers.
+    dropped: BTreeSet<Addr>,
     /// None until a quorum of clocks has been heard.
     median: Option<Timestamp>,
     /// When the median last stepped, or too few clocks were heard to know it.
     steady_since: Duration,
     trusted: Option<Trusted>,
+    /// Whether most clocks have agreed with the trusted time since the node's own clocks last leapt ahead, or seemed to.
+    is_proven: bool,
     /// The median of the times that its peers trust.
     inherited: Option<Timestamp>,
     /// The highest time that most clocks have shown, or the peers have trusted, since the node's own clock last stepped.
@@ -108,6 +116,8 @@ pub(crate) struct ClusterClock {
     highest: Option<Timestamp>,
     /// The last trusted time in the log. It is kept until the node trusts another.
     logged: Option<Timestamp>,
+    /// By how much the monotonic clock has outrun the wall clock, steps apart, and has not yet been made up for.
+    gained: Duration,
     /// The interval, as of the last review that heard a quorum.
     earliest: Option<Timestamp>,
     latest: Timestamp,
@@ -119,6 +129,9 @@ pub(crate) struct ClusterClock {
     is_current: bool,
     is_disputed: bool,
     is_in_doubt: bool,
+    pub watermark: Watermark,
+    /// Whether the watermark's challenge has had an answer since the node last read its clock.
+    is_answered: bool,
     pub polls: Polls,
     /// The first poll that was asked after the last step of any clock, or will be.
     fresh_poll: u64,
@@ -143,7 +156,7 @@ struct Trusted {
 }
 
 impl ClusterClock {
-    pub fn new(now: Now, logged: Option<Timestamp>) -> ClusterClock {
+    pub fn new(now: Now, logged: Option<Timestamp>, entropy: u64) -> ClusterClock {
         let own = now.wall.minus(now.elapsed);
         ClusterClock {
             own,
@@ -151,12 +164,15 @@ impl ClusterClock {
             ignores_until: now.elapsed,
             arrived: Vec::new(),
             readings: BTreeMap::new(),
+            dropped: BTreeSet::new(),
             median: None,
             steady_since: now.elapsed,
             trusted: None,
+            is_proven: false,
             inherited: None,
             highest: None,
             logged: logged.map(|time| time.minus(now.elapsed)),
+            gained: Duration::ZERO,
             earliest: None,
             latest: own,
             earliest_heard: own,
@@ -164,6 +180,8 @@ impl ClusterClock {
             is_current: false,
             is_disputed: true,
             is_in_doubt: true,
+            watermark: Watermark::new(own, ledger::digest(&entropy)),
+            is_answered: false,
             polls: Polls::default(),
             fresh_poll: 0,
             waits_since: None,
@@ -174,26 +192,40 @@ impl ClusterClock {
         self.arrived.push((from.clone(), wall, trusted));
     }
 
+    pub fn hear_answer(&mut self, from: &Addr, question: u64, time: Timestamp, elapsed: Duration) {
+        self.polls.hear(from, question, time);
+        self.is_answered |= self.watermark.hear(from, question, time, elapsed);
+    }
+
     /// Reads the node's own clock, as every turn must. Returns whether there is news that cannot wait for the next review.
     pub fn read(&mut self, now: Now) -> bool {
         let (own, heard) = (now.wall.minus(now.elapsed), now.elapsed);
         // To a machine that was suspended, its pause looks like a step of its wall clock.
         let mut has_news = !agree(own, self.own) || heard > self.read_at + TOLERANCE;
         if has_news {
+            self.dropped = self.witnesses();
             self.readings.clear();
             (self.is_current, self.ignores_until) = (false, heard + BACKLOG_TIMEOUT);
         }
         self.highest = self.highest.filter(|_| agree(own, self.own));
+        self.is_proven &= own <= self.own.plus(TOLERANCE) && heard <= self.read_at + TOLERANCE;
+        if !has_news {
+            let fell = Duration::from_millis(self.own.0.saturating_sub(own.0)).min(heard.saturating_sub(self.read_at));
+            self.gained = (self.gained + fell).saturating_sub(Duration::from_millis(own.0.saturating_sub(self.own.0)));
+        }
+        let has_jumped = self.watermark.read(self.own, own);
         (self.own, self.read_at) = (own, heard);
+        let (watermark, mut is_overtaken) = (self.watermark.origin(own), false);
         for (node, wall, trusted) in self.arrived.drain(..).filter(|_| heard >= self.ignores_until) {
             let (wall, trusted) = (wall.minus(heard), trusted.map(|time| time.minus(heard)));
             let before = self.readings.insert(node, Reading { wall, trusted, heard, own });
             has_news |= !self.is_current || before.is_none_or(|before| !agree(before.wall, wall));
+            is_overtaken |= before.is_some_and(|before| before.wall <= watermark && watermark < wall);
         }
         if has_news {
             self.fresh_poll = self.polls.next();
         }
-        has_news
+        std::mem::take(&mut self.is_answered) || has_news || has_jumped || is_overtaken
     }
 
     /// Works the interval out afresh.
@@ -233,6 +265,9 @@ impl ClusterClock {
         }
         self.median = Some(median);
         let is_confirmed = census.confirms(&all, median);
+        if peers_trust.iter().any(|&time| agree(time, median)) || is_confirmed && peers_trust.is_empty() {
+            self.give_back_gain(median);
+        }
         let has_lasted = is_confirmed && now - self.steady_since >= TRUST_STEP_AFTER;
         self.highest = self.highest.filter(|_| !has_lasted).max(is_confirmed.then_some(median)).max(inherited);
         self.inherited = inherited;
@@ -241,15 +276,19 @@ impl ClusterClock {
             self.logged = None;
         }
         self.review_trust(is_confirmed);
+        self.is_proven |= is_confirmed && self.trusted.is_some_and(|trusted| agree(trusted.origin, median));
 
         let trusted = self.trusted.map(|trusted| trusted.origin).or(inherited);
         // The median may be an old reading's, which a monotonic clock that runs fast has carried ahead.
         let old = self.readings.values().filter(|reading| !is_recent(reading) && reading.wall == median);
         let agreeing = recent.iter().filter(|reading| agree(reading.wall, median)).chain(old);
-        let spans = agreeing.map(|reading| carry(reading.wall, reading.own, own));
+        // The watermark allows for a monotonic clock that has been slow since a reading, as this does for a fast one.
+        let spans = agreeing.map(|reading| (carry(reading.wall, reading.own, own).0, reading.wall));
         let (earliest, latest) = spans.fold((median, median), |all, one| (all.0.min(one.0), all.1.max(one.1)));
         // A packet that has waited makes its sender look behind, so the median alone rules out no later time.
-        let at_most = trusted.or(bounds.map(|(_, upper)| upper)).unwrap_or(walls[walls.len() - 1]);
+        // Nor does a kept time that the median does not bear out.
+        let by_walls = bounds.map_or(walls[walls.len() - 1], |(_, upper)| upper);
+        let at_most = trusted.map_or(by_walls, |time| if agree(time, median) { time } else { time.max(by_walls) });
         let is_own_backed = peers_trust.iter().chain(&self.highest).chain([&at_most]).any(|&time| agree(time, own));
         let unrefuted = Some(own).filter(|&own| distance(own, median) <= MAX_DELAY);
         let until_trusted = self.highest.max(self.logged).max(unrefuted).filter(|_| self.trusted.is_none());
@@ -263,6 +302,10 @@ impl ClusterClock {
             Some(polled) => trusted.max(self.logged).into_iter().fold(latest.max(polled), Timestamp::max),
             None => unpolled,
         };
+        self.watermark.review(self.latest, own, 1 + self.witnesses().len(), census.quorum, now);
+        if !self.watermark.awaits_answers() {
+            self.dropped.clear();
+        }
         self.earliest = match self.trusted {
             // A time that was believed only briefly, as before a time server had answered, is as likely to be the wrong one.
             Some(Trusted { since, .. })
@@ -270,7 +313,18 @@ impl ClusterClock {
             {
                 Some(earliest)
             }
-            Some(Trusted { origin, .. }) => Some(earliest.min(origin)),
+            Some(Trusted { origin, .. }) if is_confirmed => Some(earliest.min(origin)),
+            // Both of this machine's clocks may have leapt ahead, so without a majority any peer can hold a time back.
+            // One that has restarted may have inherited the wrong time, so until that is proven its wall clock counts.
+            // After a pause, which is what a leap looks like, the peers are given a moment to be heard.
+            Some(Trusted { origin, .. }) => {
+                let time = |it: &Reading| if self.is_proven { vote(it.wall, it.trusted) } else { it.wall };
+                let peers = self.readings.values().filter(|it| is_recent(it));
+                let votes =
+                    peers.map(|it| carry(time(it), it.own, own).0).chain([if self.is_proven { origin } else { own }]);
+                let undisputed = votes.min().filter(|_| now - self.steady_since >= TOLERANCE);
+                undisputed.max(bounds.map(|(lower, _)| lower)).map(|passed| earliest.min(origin).min(passed))
+            }
             // Whether the clocks or the log is right, the earlier of the two has passed. So has a time that most clocks are
             // beyond, even if no two of them agree.
             None => {
@@ -285,6 +339,19 @@ impl ClusterClock {
         let mut rivals = [median, unpolled].into_iter().chain(inherited);
         self.is_in_doubt = agreed.is_none_or(|time| rivals.any(|rival| !agree(rival, time)));
         self.waits_since = self.waits_since.filter(|_| self.is_in_doubt && self.polled().is_none());
+    }
+
+    /// The times that the node keeps run on by its monotonic clock. If that has outrun both its wall clock and the time that
+    /// its peers keep, then it is fast, and they go back by as much.
+    fn give_back_gain(&mut self, median: Timestamp) {
+        let kept = self.trusted.iter_mut().map(|trusted| &mut trusted.origin);
+        let mut given = Duration::ZERO;
+        for origin in kept.chain(&mut self.highest).chain(&mut self.logged).filter(|origin| **origin > median) {
+            let excess = distance(*origin, median).min(self.gained);
+            (*origin, given) = (origin.minus(excess), given.max(excess));
+        }
+        // That clock has carried the readings ahead too, so the median shows the rest of the gain only once they are renewed.
+        self.gained = (self.gained - given).min(READING_TIMEOUT);
     }
 
     /// The origin that a recent poll has found, unless a clock has stepped since it was asked.
@@ -382,9 +449,9 @@ impl ClusterClock {
         carry(origin, self.own_at_review, self.own).0.plus(elapsed).minus(Duration::from_millis(1))
     }
 
-    /// The latest that the time might be. None while the node has heard too few clocks.
+    /// The latest that the time might be. None while the node has heard too few clocks, or waits to hear them afresh.
     pub fn latest_time(&self, elapsed: Duration) -> Option<Timestamp> {
-        self.is_current.then(|| carry(self.latest, self.own_at_review, self.own).1.plus(elapsed))
+        (self.is_current && !self.watermark.awaits_answers()).then(|| self.watermark.origin(self.own).plus(elapsed))
     }
 
     /// Whether this date has surely not come yet. If the clocks are behind the log, then nothing says for how long the node
@@ -411,6 +478,12 @@ impl ClusterClock {
         self.is_disputed
     }
 
+    /// The nodes that the watermark challenges. The first that are heard after a step may all have wrong clocks.
+    pub fn witnesses(&self) -> BTreeSet<Addr> {
+        let recent = self.readings.iter().filter(|(_, it)| self.read_at - it.heard < READING_TIMEOUT);
+        recent.map(|(node, _)| node).chain(&self.dropped).cloned().collect()
+    }
+
     pub fn has_heard(&self, node: &Addr) -> bool {
         self.readings.contains_key(node)
     }
@@ -428,9 +501,14 @@ impl ClusterClock {
     }
 }
 
+/// What a node says when it is asked the time. Either of its two times may be the right one, so it is the later.
+pub(crate) fn vote(wall: Timestamp, trusted: Option<Timestamp>) -> Timestamp {
+    trusted.map_or(wall, |trusted| trusted.max(wall))
+}
+
 /// The earliest and the latest that an origin may be by now. They differ by as much as the node's own origin has moved
 /// since it was taken, because either of the node's two clocks may be the wrong one.
-fn carry(origin: Timestamp, before: Timestamp, own: Timestamp) -> (Timestamp, Timestamp) {
+pub(super) fn carry(origin: Timestamp, before: Timestamp, own: Timestamp) -> (Timestamp, Timestamp) {
     let moved = distance(before, own);
     if own < before { (origin.minus(moved), origin) } else { (origin, origin.plus(moved)) }
 }
@@ -441,11 +519,11 @@ fn sorted(times: impl Iterator<Item = Timestamp>) -> Vec<Timestamp> {
     times
 }
 
-fn distance(one: Timestamp, other: Timestamp) -> Duration {
+pub(super) fn distance(one: Timestamp, other: Timestamp) -> Duration {
     Duration::from_millis(one.0.abs_diff(other.0))
 }
 
-fn agree(one: Timestamp, other: Timestamp) -> bool {
+pub(super) fn agree(one: Timestamp, other: Timestamp) -> bool {
     distance(one, other) <= TOLERANCE
 }
 
@@ -485,7 +563,7 @@ mod tests {
         fn new(skew: i64, nodes: usize, logged: Option<i64>) -> Rig {
             let (elapsed, nodes) =
                 (Duration::ZERO, (0..nodes).map(|node| format!("n{node}").as_str().into()).collect());
-            let clock = ClusterClock::new(Now { elapsed, wall: origin(skew) }, logged.map(origin));
+            let clock = ClusterClock::new(Now { elapsed, wall: origin(skew) }, logged.map(origin), 0);
             Rig { clock, elapsed, nodes, peers_trust: None }
         }
 
@@ -497,7 +575,11 @@ mod tests {
         fn review_after(&mut self, span: Duration, skews: &[i64]) {
             self.elapsed += span;
             let (elapsed, time) = (self.elapsed, |skew| origin(skew).plus(self.elapsed));
+            let question = self.clock.watermark.ask(elapsed);
             for (node, &skew) in self.nodes.iter().zip(skews).skip(1) {
+                if let Some(question) = question {
+                    self.clock.hear_answer(node, question, vote(time(skew), self.peers_trust.map(time)), elapsed);
+                }
                 self.clock.hear(node, time(skew), self.peers_trust.map(time));
             }
             self.clock.read(Now { elapsed, wall: time(skews[0]) });
@@ -586,6 +668,14 @@ mod tests {
         rig.play(1, &[0; 3]);
         rig.play(1, &[0, -60_000, -60_000]);
         assert_eq!(rig.interval(), [None, Some(0)]);
+    }
+
+    #[test]
+    fn nor_does_a_time_that_peers_have_kept_if_the_median_is_far_from_it() {
+        let mut rig = Rig::new(-2 * YEAR, 7, None);
+        rig.peers_trust = Some(-4000);
+        rig.play(1, &[-2 * YEAR, -YEAR, 0]);
+        assert_eq!(rig.interval()[1], Some(0));
     }
 
     #[test]

@@ -9,3 +9,4 @@ pub(crate) mod peers;
 pub(crate) mod poll;
 pub(crate) mod rooms;
 pub(crate) mod tokens;
+pub(crate) mod watermark;

@@ -7,7 +7,6 @@
 use std::{collections::VecDeque, time::Duration};
 
 use ledger::{AccountId, Collected, Command, Timestamp};
-use wire::Format;
 
 use crate::{
     context::{Context, PendingRequest},
@@ -136,7 +135,7 @@ impl Proposals {
             self.in_flight.push_back(Proposal { index, proposed, waiters, reads: Vec::new() });
         }
         let (Some(due), Some(at)) = (self.due, cx.clock.latest_time(cx.env.now)) else { return };
-        if cx.env.format >= Format::REPAIRS && cx.clock.awaits_poll(cx.env.now) {
+        if cx.clock.awaits_poll(cx.env.now) {
             return;
         }
         let is_held_back = limit == 0 && self.steps.is_empty() && self.reads.is_empty();

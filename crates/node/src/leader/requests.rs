@@ -57,7 +57,7 @@ impl Leader {
             Op::PayWith(instruction) => {
                 match self.reason_to_defer(instruction.transfer, &instruction.terms, request.absence, group, cx) {
                     Some(reason) => Err(Answer::Retry(reason)),
-                    None if instruction.terms.opens_hold().is_some() && cx.env.format >= Format::REPAIRS => {
+                    None if instruction.terms.opens_hold().is_some() => {
                         return self.openings.push(request, shard, &mut self.proposals, cx);
                     }
                     None => Ok(Command::PayWith {

@@ -3,21 +3,26 @@
 
 use std::time::Duration;
 
-use ledger::Timestamp;
-use wire::{Addr, Format, PeerMessage};
+use wire::{Addr, Format, Op, PeerMessage, Request};
 
 use crate::{
     Node, Now,
-    cluster::clock::{Census, ClusterClock},
-    env::wal::Record,
+    cluster::clock::{Census, ClusterClock, vote},
+    env::{Env, wal::Record},
 };
 
 /// The longest between two records of the trusted time. It is as much as a key may be ahead anyway.
 pub(super) const RECORD_INTERVAL: Duration = Duration::from_secs(10);
 
-/// A node's answer to a poll. Either of its two times may be the right one, so it is the later.
-pub(super) fn vote(wall: Timestamp, trusted: Option<Timestamp>) -> Timestamp {
-    trusted.map_or(wall, |trusted| trusted.max(wall))
+/// Format 2 has no such question. But every release answers [`Op::Cluster`] at once, with the request's id, and in a packet
+/// that carries its clocks. A node asks that for nothing else.
+fn ask_the_time(node: &Addr, question: u64, env: &mut Env) {
+    let message = if env.format >= Format::REPAIRS {
+        PeerMessage::WhatTime(question)
+    } else {
+        PeerMessage::Request(Request::new(question, false, Op::Cluster))
+    };
+    env.output.send(node, message);
 }
 
 impl Node {
@@ -43,8 +48,12 @@ impl Node {
     }
 
     /// Runs after the leaders have had their turn, and goes on with a poll, or begins one if it is wanted.
+    /// It also sends the watermark's challenge.
     pub(super) fn poll_clocks(&mut self, now: Now) {
         let (clock, env, nodes) = (&mut self.cx.clock, &mut self.cx.env, self.cx.hints.nodes());
+        if let Some(question) = clock.watermark.ask(now.elapsed) {
+            clock.witnesses().iter().for_each(|node| ask_the_time(node, question, env));
+        }
         if clock.polls.due().is_some_and(|due| env.is_due(due)) {
             let question = ledger::digest(&(env.config.entropy, clock.polls.next()));
             // Each node begins elsewhere, and each of its polls finds the links of its last.
@@ -52,7 +61,7 @@ impl Node {
             let others = nodes.range::<Addr, _>(own..).chain(nodes.range::<Addr, _>(..own)).filter(|node| *node != own);
             let (question, wave) =
                 clock.polls.ask(question, vote, others.take(env.config.limits.max_polled), now.elapsed);
-            wave.iter().for_each(|node| env.output.send(node, PeerMessage::WhatTime(question)));
+            wave.iter().for_each(|node| ask_the_time(node, question, env));
             // Its own answer may be a majority.
             env.wake_by(env.now);
         }
@@ -62,7 +71,7 @@ impl Node {
     pub(super) fn keep_time(&mut self) {
         self.with_census(ClusterClock::review);
         let (clock, env) = (&mut self.cx.clock, &mut self.cx.env);
-        if env.format >= Format::REPAIRS && !self.replicas.is_empty() {
+        if !self.replicas.is_empty() {
             clock.prepare_to_lead(env.now);
         }
         if clock.is_disputed() {

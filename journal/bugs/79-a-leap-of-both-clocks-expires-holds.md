@@ -1,0 +1,20 @@
+# 79. A leader whose two clocks leap ahead together expired holds early
+
+**Found by** the simulator's seeds: 2588 of `--faults clocks`, while [bug 77](77-entries-dated-a-second-early.md) was fixed.
+
+**How it showed.** A hold was closed over a second before its date, with one wrong clock among four. In a script, a leader whose clocks leapt three hours closed a hold of two hours at once, and its capture was rejected.
+
+**The cause.** The leader heard only one peer: it had just dropped its readings, or the third node was down. A tie goes to the clock that is nearer to the trusted time, which was the leader's own. The earliest end was the earlier
+of those two, and both were ahead. The latest end already allowed for a peer whose clocks had run on, but the earliest end had no such rule.
+
+**The fix.** Unless most of all clocks confirm the median, any peer holds the earliest end back to the later of its two times. After a pause, a step forward or a start, and until most clocks have agreed with the trusted time,
+wall clocks alone count, since a peer that has restarted may have inherited the wrong time. A node that hears no majority also expires nothing in the first second after a pause, so that its peers are heard.
+
+**The tests** are `a_leader_whose_two_clocks_leap_ahead_expires_no_hold` and the two after it, in `crates/sim/tests/hold_clocks.rs`.
+
+**What it cost.** While no majority agrees, a peer whose two clocks have stood still makes holds late by as much. So does one wall clock that is behind, if the leader has since been paused or restarted. Both look just like the leap.
+
+**What was tried to break it.** A restart of either node after the leap, which broke the first version and has its test, and the seeds of `--faults clocks`.
+
+**What is left, and why no fix is possible.** Three nodes of seven hold a shard, and the rest are dead. In one run both clocks of all three leap three hours ahead. In another all three are paused for three hours, and every clock is right.
+Each node reads the same clocks and gets the same packets in both. A hold of two hours must stay open in the first, and expire in the second. The test is `known_bug_79_...`.
