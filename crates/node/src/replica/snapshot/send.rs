@@ -203,7 +203,11 @@ impl Sending {
         if nonce != self.nonce {
             return;
         }
-        self.heard_at = env.now;
+        // A lower count is an old answer, or that of a member that has dropped the copy and begun it again with a duplicate of
+        // the first slice. That one waits for a slice that is no longer kept, so its answers must not keep the copy alive.
+        if next >= self.taken - self.unacknowledged.len() as u64 {
+            self.heard_at = env.now;
+        }
         self.is_lost |= next == 0 && self.has_begun();
         while self.unacknowledged.pop_front_if(|slice| slice.number < next).is_some() {
             self.resend_at = resend_time(env);
@@ -218,7 +222,11 @@ impl Sending {
     /// Whether to abandon this copy and start another. While a copy gets nowhere, its unsent changes pile up in memory.
     fn has_failed(&self, group: &Group, env: &Env) -> bool {
         let is_swamped = self.index.is_none() && group.shard.unsent_changes(self.copy) > self.max_inflow;
-        self.is_lost || is_swamped || env.now - self.heard_at > env.config.limits.abort_after
+        self.is_lost || is_swamped || self.is_unanswered(env)
+    }
+
+    fn is_unanswered(&self, env: &Env) -> bool {
+        env.now - self.heard_at > env.config.limits.abort_after
     }
 
     /// How many times over the shard has been given what there was to copy. It is 0 again once the last slice is taken.
@@ -230,6 +238,55 @@ impl Sending {
     pub(super) fn end(self, group: &mut Group) {
         if self.index.is_none() {
             group.shard.cancel_copy(self.copy);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::{GroupId, HashSecret, Shard};
+    use wire::{Boot, DiskId};
+
+    use super::*;
+    use crate::{env::wal::Wal, testing};
+
+    const NONCE: u64 = 7;
+
+    /// A copy whose first two slices have been acknowledged, and whose third has not.
+    fn under_way() -> Sending {
+        let (replica, name, addr, machine) = (ReplicaId(2), "n2".into(), "n2".into(), "n2".into());
+        let (from, to, contents) = (ReplicaId(1), replica, Bytes::new());
+        Sending {
+            to: Member { replica, name, addr, machine, disk: DiskId(0), boot: Boot(0) },
+            term: 1,
+            copy: Shard::root(GroupId(1), 8, HashSecret::new(0)).start_copy(),
+            index: None,
+            nonce: NONCE,
+            taken: 3,
+            unacknowledged: [SnapshotSlice { from, to, term: 1, copy: NONCE, number: 2, contents, end: None }].into(),
+            job: CopyJob::new(0),
+            resend_at: Duration::ZERO,
+            ask_at: Duration::ZERO,
+            heard_at: Duration::ZERO,
+            is_lost: false,
+            marker: 0,
+            inflow: 0,
+            first_inflow: 0,
+            max_inflow: u64::MAX,
+        }
+    }
+
+    #[test]
+    fn a_member_that_wants_a_slice_which_it_has_acknowledged_does_not_keep_its_copy_alive() {
+        for (next, fails) in [(1, true), (2, false)] {
+            let (config, wal) = (testing::config("n1"), Wal::new(0, 1));
+            let mut env = Env::new(config, testing::IDENTITY, Some(testing::CLUSTER), wal, Duration::ZERO);
+            let mut sending = under_way();
+            for _ in 0..=ATTEMPTS {
+                env.now = resend_time(&env);
+                sending.acknowledged(NONCE, next, &env);
+            }
+            assert_eq!(sending.is_unanswered(&env), fails);
         }
     }
 }
