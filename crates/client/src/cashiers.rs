@@ -61,7 +61,7 @@ impl Client {
             let ids = Vec::from_iter(cashiers.iter().map(|cashier| cashier.id));
             let found = self.account_batch(&ids).await.into_iter().collect::<Result<Vec<_>, _>>()?;
             let missing = ids.iter().zip(&found).filter(|(_, account)| account.is_none());
-            ask_all!(self, missing.map(|(&id, _)| Ask::Open(id, currency)), Reply::Opened)
+            ask_all!(self, missing.map(|(&id, _)| Ask::EnsureOpen(id, currency)), Reply::Opened)
                 .try_for_each(|it| it.map(drop))?;
             let held = |account: &Option<Account>| account.map_or(0, |account| account.balance);
             if round == 0 {

@@ -85,7 +85,7 @@ pub struct Held {
 /// The account or currency now exists as requested.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Opened {
-    /// False if it already existed, perhaps through an earlier attempt of this same call.
+    /// Whether this call created it, however often it was sent. No two calls are told so of one account or currency.
     pub created: bool,
 }
 
@@ -199,6 +199,9 @@ pub enum Unknown {
     /// A freeze or a thaw may have been made, but the account has been changed again since.
     #[error("the account has been changed again, and no longer shows whether this change was made")]
     Overtaken,
+    /// The account or currency now exists as requested, but its shard cannot tell whether this call created it.
+    #[error("it exists now, but the ledger cannot tell whether this request created it or another")]
+    Opener,
     /// The client's background task has ended, as it does when the runtime shuts down.
     #[error("the client has stopped")]
     Stopped,
@@ -249,6 +252,7 @@ impl Kind {
             (Kind::Statement, Answer::Found(QueryResult::Statement(page))) => Reply::Statement(Ok(page)),
             (Kind::LookedUp, Answer::Found(QueryResult::Outcome(record))) => Reply::LookedUp(Ok(record)),
             (Kind::Opened, Answer::Opened { created }) => Reply::Opened(Ok(Opened { created })),
+            (Kind::Opened, Answer::OpenerForgotten) => self.failed(Unknown::Opener.into()),
             (Kind::Opened, Answer::UnknownCurrency) => self.failed(Error::UnknownCurrency),
             (Kind::Begun, Answer::Begun(handoff)) => Reply::Begun(Ok(*handoff)),
             (Kind::Routes, Answer::Routes(routes)) => Reply::Routes(Ok(routes)),

@@ -7,7 +7,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use routing::{Calls, Routes, Target, Work};
 use types::{
-    AccountId, Amount, Currency, Hold, Instruction, Prefix, Query, ReceiptId, SetFrozen, Terms, Transfer, TransferId,
+    AccountId, Amount, Currency, Hold, Instruction, Opener, Prefix, Query, ReceiptId, SetFrozen, Terms, Transfer,
+    TransferId,
 };
 use wire::{
     Addr, Answer, Denial, Fingerprint, Format, Intent, NodesDigest, Op, Policy, PolicyEdit, Request, Response, Token,
@@ -51,9 +52,13 @@ pub enum Ask {
     ReleaseHold(AccountId, TransferId),
     /// Ends in [`Reply::Statement`] or [`Reply::LookedUp`].
     Search(Query),
-    /// Ends in [`Reply::Opened`].
+    /// Ends in [`Reply::Opened`]. A [probe](Request::probe_id) goes first, and the opening is sent only if that finds no
+    /// account. So the call never takes its own earlier attempt for somebody else's.
     Open(AccountId, Currency),
-    /// Ends in [`Reply::Opened`].
+    /// `Open` with no probe, for a caller to whom it is all one who opened the account. The reply may say that the account
+    /// existed although an earlier attempt of this call opened it.
+    EnsureOpen(AccountId, Currency),
+    /// Ends in [`Reply::Opened`]. It is probed like `Open`.
     Issue(Currency, Amount),
     /// Ends in [`Reply::Begun`].
     Split(Prefix),
@@ -124,7 +129,7 @@ impl Ask {
             Ask::Read(_) | Ask::SetFrozen(_) => Kind::Read,
             Ask::Search(Query::Statement { .. }) => Kind::Statement,
             Ask::Search(Query::Outcome { .. } | Query::RefundMark { .. }) => Kind::LookedUp,
-            Ask::Open(..) | Ask::Issue(..) => Kind::Opened,
+            Ask::Open(..) | Ask::EnsureOpen(..) | Ask::Issue(..) => Kind::Opened,
             Ask::Split(_) | Ask::Merge(_) => Kind::Begun,
             Ask::Routes(_) => Kind::Routes,
             Ask::Status(_) => Kind::Status,
@@ -150,7 +155,7 @@ impl Ask {
             Ask::Hold(hold) => (Op::pay(hold.into()), None),
             Ask::ReleaseHold(account, id) => (Op::ReadHold { account, id }, None),
             Ask::Search(query) => (Op::Search(query), None),
-            Ask::Open(account, currency) => (Op::Open { account, currency }, None),
+            Ask::Open(account, currency) | Ask::EnsureOpen(account, currency) => (Op::Open { account, currency }, None),
             Ask::Issue(currency, supply) => (Op::Issue { currency, supply }, None),
             Ask::Split(prefix) => (Op::Split(prefix), None),
             Ask::Merge(prefix) => (Op::Merge(prefix), None),
@@ -183,6 +188,8 @@ pub struct Session<T> {
     routes: Routes,
     calls: Calls<Pending<T>>,
     replies: Vec<(T, Reply)>,
+    /// That of the latest [`Opener`]. The first is random.
+    nonce: u64,
     /// The nodes of another cluster, or of another version of the wire format: which of those, and when it last showed.
     incompatible: BTreeMap<Addr, (Unknown, Duration)>,
 }
@@ -205,6 +212,10 @@ enum FollowUp {
     Change(SetFrozen, TokenId, Duration),
     /// The change has been sent to an account that was at this version, so any attempt at it may have been applied.
     Changing(u64),
+    /// It is sent, with this deadline, if the probe finds no account.
+    Open(Work, Duration),
+    /// The opening has been sent without an [`Opener`], since the cluster's format has none yet.
+    OpeningUnnamed,
 }
 
 /// The credits that are awaited after a commit, one after another.
@@ -220,7 +231,13 @@ impl<T: Clone> Session<T> {
     pub fn new(entropy: u64, seeds: Vec<Addr>) -> Self {
         let mut calls = Calls::new(entropy);
         calls.set_seeds(seeds);
-        Session { routes: Routes::default(), calls, replies: Vec::new(), incompatible: BTreeMap::new() }
+        Session {
+            routes: Routes::default(),
+            calls,
+            replies: Vec::new(),
+            nonce: types::mix(entropy),
+            incompatible: BTreeMap::new(),
+        }
     }
 
     /// From now on a call that needs a shard which is known to be down ends at once, and not at its deadline.
@@ -250,7 +267,13 @@ impl<T: Clone> Session<T> {
         } else if let Ask::SetFrozen(change) = ask {
             follow_up = Some(Box::new(FollowUp::Change(change, token, deadline)));
         }
+        let is_probed = matches!(ask, Ask::Open(..) | Ask::Issue(..));
         let (kind, (op, node)) = (ask.kind(), ask.into_call());
+        if is_probed {
+            let follow_up = Some(Box::new(FollowUp::Open(Work { op: op.clone(), token }, deadline)));
+            let pending = Pending { tag, kind, started: now, node, follow_up };
+            return self.calls.start_probe(now, &self.routes, Work { op, token }, true, deadline, pending);
+        }
         let target = node.clone().map_or(Target::Owner, Target::Node);
         self.calls.start(
             now,
@@ -287,8 +310,21 @@ impl<T: Clone> Session<T> {
             Some(FollowUp::Changing(named)) if matches!(answer, Answer::OtherVersion(it) if it > named + 1) => {
                 return self.replies.push((tag, kind.failed(Unknown::Overtaken.into())));
             }
+            Some(FollowUp::Open(Work { op, token }, deadline)) if let Answer::NotOpen { since } = answer => {
+                self.nonce = self.nonce.wrapping_add(1);
+                let (op, follow_up) = match since {
+                    Some(since) => (op.with_opener(Opener { nonce: self.nonce, since }), None),
+                    None => (op, Some(Box::new(FollowUp::OpeningUnnamed))),
+                };
+                let pending = Pending { tag, kind, started, node, follow_up };
+                self.calls.start(now, &self.routes, Work { op, token }, Target::Owner, deadline, pending);
+                return;
+            }
+            Some(FollowUp::OpeningUnnamed) if answer == (Answer::Opened { created: false }) => {
+                return self.replies.push((tag, kind.failed(Unknown::Opener.into())));
+            }
             Some(FollowUp::Settling(settling)) => Some(settling),
-            Some(FollowUp::Release(..) | FollowUp::Change(..) | FollowUp::Changing(_)) | None => None,
+            Some(_) | None => None,
         };
         let reply = kind.answered(answer);
         if let Reply::Routes(Ok(routes)) = &reply {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Absence, Account, AccountId, Amount, ArchiveMark, Collected, Currency, Delivery, FileId, Handoff, Instruction,
-    Mark, Marker, Original, Outcome, Parcel, Prefix, SetFrozen, Span, Stream, Timestamp, Transfer, TransferId,
+    Mark, Marker, Opener, Original, Outcome, Parcel, Prefix, SetFrozen, Span, Stream, Timestamp, Transfer, TransferId,
     Watermark,
 };
 
@@ -56,6 +56,10 @@ pub enum Command {
     OpenTimedHold { instruction: Box<Instruction>, absence: Absence },
     /// Says how much time has passed for each of these holds, if it is open. Since format 3.
     TimeHolds(Vec<(AccountId, TransferId, Timing)>),
+    /// `Issue`, which says `created` to every attempt of the call that did create it. Since format 3.
+    IssueAs { currency: Currency, supply: Amount, opener: Opener },
+    /// `Open`, likewise. Since format 3.
+    OpenAs { account: AccountId, currency: Currency, opener: Opener },
 }
 
 /// What a leader has found out about the time of one hold.
@@ -230,4 +234,6 @@ pub enum Refusal {
     /// The exception: it may have been applied in part. See [`Shard::is_broken`](crate::Shard::is_broken).
     #[error("the command contradicts what the shard holds")]
     Impossible,
+    #[error("the account exists, and the shard no longer remembers which call opened it")]
+    OpenerForgotten,
 }

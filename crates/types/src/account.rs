@@ -152,6 +152,15 @@ impl Account {
     }
 }
 
+/// The call that opens an account or creates a currency. By it a shard tells that call's retry from a rival.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opener {
+    /// Random, and the same in each retry of one call.
+    pub nonce: u64,
+    /// How many openers the account's bucket had counted at some moment before the call's first attempt.
+    pub since: u64,
+}
+
 /// Freezes or thaws an account, by compare-and-set on its version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SetFrozen {

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use types::{
-    Account, AccountId, Amount, Currency, Cursors, Delivery, Handoff, Instruction, Key, Marker, Outcome, Parcel,
-    Prefix, Query, QueryResult, ReceiptId, SetFrozen, Stream, Sums, Terms, Total, Transfer, TransferId,
+    Account, AccountId, Amount, Currency, Cursors, Delivery, Handoff, Instruction, Key, Marker, Opener, Outcome,
+    Parcel, Prefix, Query, QueryResult, ReceiptId, SetFrozen, Stream, Sums, Terms, Total, Transfer, TransferId,
 };
 
 use crate::{
@@ -15,7 +15,7 @@ use crate::{
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Request {
-    /// The caller's own number, repeated in the response.
+    /// The caller's own number, repeated in the response. It also marks a [probe](Request::probe_id).
     pub id: u64,
     pub relay: Relay,
     /// Only a node is believed, when it passes on a request that came over HTTP or that it relays.
@@ -34,7 +34,23 @@ pub enum Relay {
     Gateway,
 }
 
+/// The top 16 bits of a probe's id. No release gives any other call an id so high.
+const PROBE_TAG: u64 = 0xf0f0 << 48;
+const PROBE_TAG_MASK: u64 = 0xffff << 48;
+
 impl Request {
+    /// The id that makes a *probe* of an `Open` or an `Issue`. A probe creates nothing, and gets `NotOpen` where it would have.
+    ///
+    /// It is no operation of its own because a caller cannot tell a node's release. A node of the last one would close the
+    /// connection on a new operation, but takes a probe for the request itself.
+    pub fn probe_id(number: u64) -> u64 {
+        PROBE_TAG | number & !PROBE_TAG_MASK
+    }
+
+    pub fn is_probe_id(id: u64) -> bool {
+        id & PROBE_TAG_MASK == PROBE_TAG
+    }
+
     pub fn new(id: u64, is_detour: bool, op: Op) -> Request {
         Request { id, relay: if is_detour { Relay::Detour } else { Relay::No }, token: TokenId::NONE, op }
     }
@@ -134,6 +150,11 @@ pub enum Op {
     /// `EditPolicy`, or `Conflict` if the policy is none of these. A node makes it of a `SetPolicy`, from
     /// [`Format::REPAIRS`] on, with the policies that its caller knows.
     EditPolicyIf(Box<PolicyEdit>, Vec<Policy>),
+    /// `Open`, which says whether this call created the account, or else `OpenerForgotten`. It is sent only after a probe's
+    /// `NotOpen` has given a count.
+    OpenAs { account: AccountId, currency: Currency, opener: Opener },
+    /// `Issue`, likewise.
+    IssueAs { currency: Currency, supply: Amount, opener: Opener },
 }
 
 // A payment is moved a dozen times, and no rarer operation may make it larger.
@@ -214,6 +235,15 @@ impl Op {
         }
     }
 
+    /// The same `Open` or `Issue`, by this call. Any other operation stays as it is.
+    pub fn with_opener(self, opener: Opener) -> Op {
+        match self {
+            Op::Open { account, currency } => Op::OpenAs { account, currency, opener },
+            Op::Issue { currency, supply } => Op::IssueAs { currency, supply, opener },
+            op => op,
+        }
+    }
+
     /// Whether it is part of an ordinary payment. Such requests are small and many, so they are worth gathering.
     pub fn is_routine(&self) -> bool {
         matches!(self, Op::Pay(_) | Op::PayWith(_) | Op::Read(_) | Op::AwaitCredit { .. })
@@ -229,11 +259,12 @@ impl Op {
             | Op::ReadHold { account, .. }
             | Op::SetFrozen(SetFrozen { account, .. })
             | Op::Open { account, .. }
+            | Op::OpenAs { account, .. }
             | Op::Peer(PeerOp::CurrencyOf(account)) => Some(account.key()),
             Op::PayWith(instruction) => Some(instruction.transfer.from.key()),
             Op::Peer(PeerOp::CurrenciesOf(accounts)) => accounts.first().map(|account| account.key()),
             Op::Search(query) => Some(query.account().key()),
-            Op::Issue { currency, .. } => Some(AccountId::reserve(*currency).key()),
+            Op::Issue { currency, .. } | Op::IssueAs { currency, .. } => Some(AccountId::reserve(*currency).key()),
             Op::Upgrade(_) | Op::EditPolicy(_) | Op::EditPolicyIf(..) => Some(Key(0)),
             Op::Split(prefix) => Some(prefix.first()),
             // The 1-sibling gives, so it decides.
@@ -361,6 +392,12 @@ pub enum Answer {
     },
     /// What is not credited of that backlog, with the shard's marker in that cut. None if it does not have the cut.
     InFlight(Option<Box<(Marker, BTreeMap<Currency, u64>)>>),
+    /// The [probe](Request::probe_id) found no such account. From format 3 on, it has the count for the call's [`Opener`].
+    NotOpen {
+        since: Option<u64>,
+    },
+    /// The account exists, and an earlier attempt of this call may have opened it.
+    OpenerForgotten,
 }
 
 // Likewise, no rarer answer may make a payment's larger.

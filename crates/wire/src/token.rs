@@ -185,7 +185,7 @@ impl Grant {
             Op::Routes | Op::Cluster | Op::WhoLeads { .. } => true,
             Op::Pay(transfer) => self.may_make(*transfer, Terms::NONE),
             Op::PayWith(instruction) => self.may_make(instruction.transfer, &instruction.terms),
-            Op::Open { account, .. } => self.may_use(*account, Scope::Open),
+            Op::Open { account, .. } | Op::OpenAs { account, .. } => self.may_use(*account, Scope::Open),
             Op::ReadHold { account, .. } | Op::ReleaseHold { account, .. } => self.may_pay_from(*account),
             Op::SetFrozen(change) => self.may_freeze(change.account),
             // It is part of paying, and of looking up an outcome.
@@ -194,6 +194,7 @@ impl Grant {
             Op::Read(_) | Op::Search(Query::Statement { .. }) => self.has(Scope::Read),
             Op::Status | Op::NodeRecords | Op::Audit => self.has(Scope::Read),
             Op::Issue { .. }
+            | Op::IssueAs { .. }
             | Op::Split(_)
             | Op::Merge(_)
             | Op::SetPolicy(_)

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Change, accounts::Accounts, dates::ForgottenDates, history::History, restrictions::Restricted};
+use super::{Change, Openers, accounts::Accounts, dates::ForgottenDates, history::History, restrictions::Restricted};
 use crate::{AccountId, Amount, Currency, HashSecret, Key, Link, Outbox, Stream, Timestamp};
 
 pub(crate) struct Bucket {
@@ -17,6 +17,7 @@ pub(crate) struct Bucket {
     pub history: History,
     pub(super) restricted: Restricted,
     pub outboxes: BTreeMap<Stream, Outbox>,
+    pub openers: Openers,
 }
 
 /// How much of a bucket's history has left it.
@@ -48,6 +49,8 @@ pub(super) enum Part {
     Restrictions(AccountId),
     /// By receipt number. Number 0 is the stream's count.
     Outbox(Stream, u64),
+    /// Since format 3.
+    Openers,
 }
 
 impl Bucket {
@@ -62,6 +65,7 @@ impl Bucket {
             history: History::new(secret),
             restricted: Restricted::default(),
             outboxes: BTreeMap::new(),
+            openers: Openers::default(),
         })
     }
 
@@ -107,16 +111,18 @@ impl Bucket {
     pub(super) fn tail(&self, key: Key, from: Part) -> impl Iterator<Item = (Part, Change)> {
         let terms = self.history.terms.range(match from {
             Part::Terms(position) => position..,
-            Part::Restrictions(_) | Part::Outbox(..) => u64::MAX..,
+            Part::Restrictions(_) | Part::Outbox(..) | Part::Openers => u64::MAX..,
             _ => 0..,
         });
         let terms = terms.map(move |(at, terms)| (Part::Terms(at), Change::Terms(key, at, Box::new(terms.clone()))));
         let first = if let Part::Restrictions(id) = from { id } else { AccountId::from(0) };
-        let restrictions = self.restricted.from(first).take_while(move |_| !matches!(from, Part::Outbox(..)));
+        let restrictions =
+            self.restricted.from(first).take_while(move |_| !matches!(from, Part::Outbox(..) | Part::Openers));
         let restrictions = restrictions.map(|(id, it)| (Part::Restrictions(id), it.to_change(id)));
         let (reached, number) =
             if let Part::Outbox(stream, number) = from { (stream, number) } else { (Stream(key), 0) };
-        let outboxes = self.outboxes.range(reached..).flat_map(move |(&stream, outbox)| {
+        let outboxes = self.outboxes.range(reached..).take_while(move |_| from != Part::Openers);
+        let outboxes = outboxes.flat_map(move |(&stream, outbox)| {
             let receipts = outbox.after(if stream == reached { number.saturating_sub(1) } else { 0 });
             let receipts = receipts.map(move |&receipt| {
                 let terms = outbox.terms.get(&receipt.number).cloned();
@@ -124,7 +130,8 @@ impl Bucket {
             });
             std::iter::once((Part::Outbox(stream, 0), Change::Stream(stream, outbox.last()))).chain(receipts)
         });
-        terms.chain(restrictions).chain(outboxes).filter(move |(part, _)| *part >= from)
+        let openers = self.openers.if_any().map(|openers| (Part::Openers, Change::Openers(key, openers.clone())));
+        terms.chain(restrictions).chain(outboxes).chain(openers).filter(move |(part, _)| *part >= from)
     }
 
     /// Sets or drops the link with this start, and gives the one that was there.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Header, Restrictions, Store, StoredAccount, StoredRecord, Timer,
+    Header, Openers, Restrictions, Store, StoredAccount, StoredRecord, Timer,
     accounts::{MAX_DATE, MAX_NUMBER},
 };
 use crate::{AccountId, Amount, Currency, Invalid, Key, Link, Prefix, Receipt, Stream, Terms, Timestamp};
@@ -33,6 +33,8 @@ pub(super) enum Change {
     Clear(Prefix),
     /// `Restrictions`, with the timers of the account's holds. Since format 3.
     TimedRestrictions(AccountId, Box<Restrictions>, Vec<Timer>),
+    /// Replaces the openers of this key's bucket. Since format 3.
+    Openers(Key, Openers),
 }
 
 impl Change {
@@ -44,7 +46,7 @@ impl Change {
             | Change::Restrictions(id, _)
             | Change::TimedRestrictions(id, ..) => id.key(),
             Change::Record(_, ref record) => record.account().key(),
-            Change::Terms(key, ..) => key,
+            Change::Terms(key, ..) | Change::Openers(key, _) => key,
             Change::Stream(stream, _) | Change::Receipt(stream, ..) | Change::Acknowledged(stream, _) => stream.0,
             Change::Clear(prefix) => prefix.first(),
         }
@@ -77,6 +79,7 @@ impl Store {
             Change::Receipt(_, receipt, ref terms) => self.edit(key).put_receipt(receipt, terms.clone()),
             Change::Acknowledged(_, number) => self.edit(key).acknowledge(number),
             Change::Clear(prefix) => self.clear(prefix),
+            Change::Openers(_, ref openers) => self.edit(key).set_openers(openers.clone()),
         }
         Ok(())
     }
@@ -107,6 +110,7 @@ impl Store {
             Change::TimedRestrictions(_, ref restrictions, ref timers) if !restrictions.may_have(timers) => {
                 "a timer belongs to no hold"
             }
+            Change::Openers(_, ref openers) if !openers.is_possible() => "a number is larger than any ledger makes",
             Change::Record(position, _) if position != held().end => "a history has no gaps",
             Change::Terms(_, position, _) if !held().contains(&position) => "terms belong to no record",
             Change::Receipt(_, Receipt { number: 0, .. }, _) => "receipts are numbered from 1",

@@ -99,7 +99,7 @@ impl Copier {
             Part::Header | Part::Dates(_) | Part::Link(_) | Part::Supply(_) => (0, positions.start),
             Part::Account(slot) => (slot, positions.start),
             Part::Record(position) => (total, position.clamp(positions.start, positions.end)),
-            Part::Terms(_) | Part::Restrictions(_) | Part::Outbox(..) => (total, positions.end),
+            Part::Terms(_) | Part::Restrictions(_) | Part::Outbox(..) | Part::Openers => (total, positions.end),
         };
 
         let count = (total - slot).min(*room);
@@ -159,7 +159,7 @@ impl Copier {
     }
 
     fn write(&mut self, piece: &Piece) {
-        // A slice is much quicker to write to than a vector, and only the longest terms do not fit.
+        // A slice is much quicker to write to than a vector, and only openers and the longest terms do not fit.
         match postcard::to_slice(piece, &mut [0; 256]) {
             Ok(bytes) => self.backlog.extend_from_slice(bytes),
             Err(_) => self.backlog.extend(postcard::to_stdvec(piece).expect("a piece could not be encoded")),

@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, num::Wrapping};
 use serde::Serialize;
 
 use super::{
-    Bucket, Change, Counts, Found, Header, Part, Place, Restrictions, Store, StoredAccount, StoredRecord,
+    Bucket, Change, Counts, Found, Header, Openers, Part, Place, Restrictions, Store, StoredAccount, StoredRecord,
     accounts::Base, chunks::Copied, dates::DateSpan,
 };
 use crate::{AccountId, Amount, Currency, Key, Link, Receipt, Stream, Terms, Timestamp, TransferId, digest};
@@ -95,6 +95,12 @@ impl Editor<'_> {
         let old = self.bucket.supplies.insert(currency, supply);
         replace(self.digest, old.map(|old| (currency, old)), Some((currency, supply)));
         self.note(Part::Supply(currency), |_| Change::Supply(currency, supply));
+    }
+
+    pub fn set_openers(&mut self, openers: Openers) {
+        replace(self.digest, self.bucket.openers.if_any(), openers.if_any());
+        self.note(Part::Openers, |key| Change::Openers(key, openers.clone()));
+        self.bucket.openers = openers;
     }
 
     /// Makes room for the accounts that a copy is about to bring. Only speed depends on the number.

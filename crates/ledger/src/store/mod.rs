@@ -16,6 +16,7 @@ mod editor;
 mod garbage;
 mod history;
 mod index;
+mod openers;
 mod prefetch;
 mod record;
 mod restrictions;
@@ -36,8 +37,8 @@ pub(crate) use self::{
     record::StoredRecord,
     restrictions::{OpenHold, Restrictions, Timer},
 };
-use self::{bucket::Part, change::Change};
-pub use self::{garbage::Garbage, terms::max_records_of};
+use self::{bucket::Part, change::Change, openers::Openers};
+pub use self::{garbage::Garbage, openers::MAX_OPENERS, terms::max_records_of};
 use crate::{
     Absence, AccountId, Currency, HashSecret, Key, Link, Outbox, Prefix, Record, Stream, Timestamp, TransferId,
 };

@@ -9,6 +9,7 @@ mod history;
 mod holds;
 mod late_keys;
 mod marks;
+mod opening;
 mod payments;
 mod receipts;
 mod refunds;

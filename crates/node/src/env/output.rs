@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use wire::{Addr, Answer, Note, Packet, PeerMessage, Response, TokenId};
+use wire::{Addr, Answer, Note, Packet, PeerMessage, Request, Response, TokenId};
 
 use crate::{ClientId, Effect, SnapshotId, SnapshotWrite};
 
@@ -14,6 +14,14 @@ pub(crate) enum Caller {
     Node(Addr, u64),
     /// A node whose request came through the overlay. The answer returns that way.
     Overlay(Addr, u64),
+}
+
+impl Caller {
+    /// Whether its request is a [probe](Request::probe_id).
+    pub fn is_probing(&self) -> bool {
+        let (Caller::Client(.., id) | Caller::Node(_, id) | Caller::Overlay(_, id)) = *self;
+        Request::is_probe_id(id)
+    }
 }
 
 pub(crate) struct ClientResponse {

@@ -2,11 +2,13 @@
 //!
 //! **Invariant:** every answer about money comes from an entry that was proposed after the request arrived, at the
 //! moment that it is applied. A leader that has been deposed without knowing it can commit nothing, so it can answer
-//! nothing. What is said without an entry is "try again", or a fact that stays true once it is.
+//! nothing. What is said without an entry is "try again", "go on", or a fact that stays true once it is.
 
 use std::time::Duration;
 
-use ledger::{Absence, Applied, Command, Cut, Giving, Payee, Prefix, Query, Refusal, Step, Terms, Transfer};
+use ledger::{
+    Absence, AccountId, Applied, Command, Cut, Giving, Payee, Prefix, Query, Refusal, Shard, Step, Terms, Transfer,
+};
 use wire::{Answer, Format, Note, Op, PeerOp, Stage, Unavailable};
 
 use super::{Leader, proposals::Waiter};
@@ -68,16 +70,27 @@ impl Leader {
                     }),
                 }
             }
-            &Op::Open { account, currency } => match request.checked {
+            // Its caller has heard of the upgrade before this node.
+            Op::OpenAs { .. } | Op::IssueAs { .. } if cx.env.format < Format::REPAIRS => {
+                Err(Answer::Retry(Unavailable::NoOwner))
+            }
+            &(Op::Open { account, currency } | Op::OpenAs { account, currency, .. }) => match request.checked {
                 // Opening an account again takes no memory.
                 Some(Payee::Holds(_)) if !has_memory(group, cx) && shard.currency_of(account).is_none() => {
                     Err(Answer::Retry(Unavailable::OutOfMemory))
                 }
-                Some(Payee::Holds(_)) => Ok(Command::Open { account, currency }),
+                Some(Payee::Holds(_)) if let Op::OpenAs { opener, .. } = request.op => {
+                    Ok(Command::OpenAs { account, currency, opener })
+                }
+                Some(Payee::Holds(_)) => {
+                    answer_probe(&request, account, shard, &cx.env).map(|()| Command::Open { account, currency })
+                }
                 Some(Payee::Missing) => Err(Answer::UnknownCurrency),
                 Some(Payee::Unchecked) | None => Err(Answer::Retry(Unavailable::Unreachable)),
             },
-            &Op::Issue { currency, supply } => Ok(Command::Issue { currency, supply }),
+            &Op::Issue { currency, supply } => answer_probe(&request, AccountId::reserve(currency), shard, &cx.env)
+                .map(|()| Command::Issue { currency, supply }),
+            &Op::IssueAs { currency, supply, opener } => Ok(Command::IssueAs { currency, supply, opener }),
             &Op::ReleaseHold { account, id } => Ok(Command::ReleaseHold { account, id }),
             // Versions only rise, so that the account has reached this one stays true.
             Op::SetFrozen(probe)
@@ -259,6 +272,15 @@ fn has_memory(group: &Group, cx: &Context) -> bool {
     !cx.rooms.restraint(roster).refuses_accounts && !roster.members().any(|member| cx.is_out_of_memory(&member.addr))
 }
 
+/// Keeps a probe out of the log unless its account exists, so that it creates nothing. `NotOpen` may be stale, since it only
+/// tells the caller to go on.
+fn answer_probe(request: &PendingRequest, account: AccountId, shard: &Shard, env: &Env) -> Result<(), Answer> {
+    if !request.caller.is_probing() || shard.currency_of(account).is_some() {
+        return Ok(());
+    }
+    Err(Answer::NotOpen { since: (env.format >= Format::REPAIRS).then(|| shard.opener_count(account.key())) })
+}
+
 /// Turns the result of a command into its caller's answer.
 fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Group, cx: &mut Context) {
     let answer = match (result, &request.op) {
@@ -294,6 +316,7 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
         (Err(Refusal::MarkForgotten), _) if let Some((refund, id)) = request.refund() => {
             return cx.search(Query::RefundMark { refunder: refund.from, payer: refund.to, id }, request, &group.shard);
         }
+        (Err(Refusal::OpenerForgotten), _) => Answer::OpenerForgotten,
         (Err(Refusal::Outdated), _) => Answer::Retry(Unavailable::Outdated),
         (Err(Refusal::Spoiled { parcel }), _) => Answer::Spoiled { parcel },
         (Err(Refusal::PayeeUnchecked), _) if request.is_unanswered() => Answer::Retry(Unavailable::Unreachable),

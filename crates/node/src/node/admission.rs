@@ -53,7 +53,11 @@ impl Node {
                 (Op::EditPolicyIf(Box::new(policy.into()), self.orders.known_to(&caller, policy)), Relay::Detour)
             }
             // A node of the last release could not read it.
-            Op::EditPolicy(_) | Op::EditPolicyIf(..) if self.cx.env.format < Format::REPAIRS => (op, Relay::No),
+            Op::EditPolicy(_) | Op::EditPolicyIf(..) | Op::OpenAs { .. } | Op::IssueAs { .. }
+                if self.cx.env.format < Format::REPAIRS =>
+            {
+                (op, Relay::No)
+            }
             Op::Peer(PeerOp::CheckedImport { handoff, parcel, is_sealed, checksum }) => {
                 if ledger::digest(&parcel) != checksum {
                     return self.cx.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
@@ -71,7 +75,9 @@ impl Node {
             };
         let invalid = match &op {
             _ if let Some((transfer, terms)) = op.payment() => terms.validate(transfer).err().map(|invalid| invalid.0),
-            Op::Open { account, .. } if account.is_reserve() => Some("that id is kept for a reserve; choose another"),
+            Op::Open { account, .. } | Op::OpenAs { account, .. } if account.is_reserve() => {
+                Some("that id is kept for a reserve; choose another")
+            }
             Op::SetPolicy(policy) => policy.problem(),
             Op::EditPolicy(edit) | Op::EditPolicyIf(edit, _) => edit.applied_to(Policy::default()).problem(),
             Op::Peer(_) if matches!(caller, Caller::Client(..)) => Some("only a node may ask that"),

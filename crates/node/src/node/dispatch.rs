@@ -184,14 +184,13 @@ impl Node {
             Op::Peer(op) => Op::Peer(op.with_checksum(cx.env.format)),
             op => op,
         };
-        let id = cx.calls.start_direct(
-            cx.env.now,
-            cx.hints.routes(),
-            Work { op, token: request.token },
-            target,
-            cx.env.now + RPC_TIMEOUT,
-            RpcTag::Relay { caller: request.caller, is_gathered, _claim: request.claim, _wait: wait },
-        );
+        let is_probe = request.caller.is_probing() && matches!(op, Op::Open { .. } | Op::Issue { .. });
+        let (work, deadline) = (Work { op, token: request.token }, cx.env.now + RPC_TIMEOUT);
+        let tag = RpcTag::Relay { caller: request.caller, is_gathered, _claim: request.claim, _wait: wait };
+        if is_probe {
+            return cx.calls.start_probe(cx.env.now, cx.hints.routes(), work, false, deadline, tag);
+        }
+        let id = cx.calls.start_direct(cx.env.now, cx.hints.routes(), work, target, deadline, tag);
         if is_gathered {
             cx.overlay.carry(id);
         }
@@ -261,7 +260,7 @@ enum Check {
 /// They are made one at a time: the payee, the payee of each fee, and then a refund's payment.
 fn next_check(request: &PendingRequest, shard: &Shard) -> Option<Check> {
     let Some((transfer, terms)) = request.op.payment() else {
-        let Op::Open { currency, .. } = request.op else { return None };
+        let (Op::Open { currency, .. } | Op::OpenAs { currency, .. }) = request.op else { return None };
         return request.checked.is_none().then(|| Check::Account(AccountId::reserve(currency)));
     };
     if request.checked.is_none() && !shard.serves(transfer.to.key()) {

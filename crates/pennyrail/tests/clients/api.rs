@@ -182,11 +182,9 @@ fn a_batch_has_an_outcome_for_each_transfer_and_is_safe_to_repeat() {
 }
 
 /// The leader logs the only request and steps down, and the node's next attempt finds the account (bug 73).
-/// That depends on timing, so the test may also pass.
 #[test]
-fn known_bug_73_the_only_request_that_opens_an_account_is_told_that_it_did() {
+fn the_only_request_that_opens_an_account_is_told_that_it_did() {
     let up = Up::with_accounts(1, 2);
     let open = |node| up.request(node, "PUT", "/v1/accounts/77", None, r#"{"currency": "PNY"}"#);
-    let status = up.while_its_leader_is_alone(open).status;
-    _ = std::panic::catch_unwind(|| assert_eq!(status, 201));
+    assert_eq!(up.while_its_leader_is_alone(open).status, 201);
 }

@@ -148,6 +148,7 @@ impl<T> Call<T> {
                 | Op::PayWith(_)
                 | Op::Read(_)
                 | Op::Open { .. }
+                | Op::OpenAs { .. }
                 | Op::SetFrozen(_)
                 | Op::ReleaseHold { .. }
                 | Op::ReadHold { .. }

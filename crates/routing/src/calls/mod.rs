@@ -154,6 +154,21 @@ impl<T> Calls<T> {
         id
     }
 
+    /// Starts a [probe](Request::probe_id) of the key's owner. One that is itself a relay may not ask a node to relay.
+    pub fn start_probe(
+        &mut self,
+        now: Duration,
+        routes: &Routes,
+        work: Work,
+        may_relay: bool,
+        deadline: Duration,
+        tag: T,
+    ) {
+        let mut call = self.new_call(work, Target::Owner, deadline, tag);
+        (call.id, call.may_relay) = (Request::probe_id(call.id), may_relay);
+        self.begin(now, routes, call);
+    }
+
     /// Returns the call that this response ends, if any. The answer is never `Redirect`, and `Retry` only for a delivery.
     pub fn handle(
         &mut self,

@@ -3,8 +3,11 @@
 use std::{hash::Hash, time::Duration};
 
 use check::{Audit, Freeze, History, Open, Paid, Payment, Read, Release, Settlement};
-use client::{Ask, Commit, Error, Held, PayError, Reply, Session, Wait};
-use ledger::{Account, Currency, Entry, Instruction, Outcome, Period, Query, Record, Rejection, Total};
+use client::{Ask, Commit, Error, Held, Opened, PayError, Reply, Session, Wait};
+use ledger::{
+    Account, AccountId, Currency, Entry, Instruction, MAX_OPENERS, Outcome, Period, Query, Record, Rejection, Total,
+};
+use wire::Format;
 
 use super::{Party, World, network::Message};
 use crate::{Failure, Path};
@@ -30,6 +33,15 @@ impl Call {
         match (self.ask.payment(), &self.reply) {
             (Some((.., Wait::Settled)), Some((_, Reply::Paid(Ok(_))))) => self.settled.is_none(),
             (_, reply) => reply.is_none(),
+        }
+    }
+
+    /// The account that it opens, which for a currency is the reserve.
+    fn opens(&self) -> Option<AccountId> {
+        match self.ask {
+            Ask::Open(account, _) | Ask::EnsureOpen(account, _) => Some(account),
+            Ask::Issue(currency, _) => Some(AccountId::reserve(currency)),
+            _ => None,
         }
     }
 
@@ -111,6 +123,32 @@ impl World {
         Ok(())
     }
 
+    /// Only one call may be told that it created an account. Another may be told that it did not only if some call may have.
+    fn judge_opening(&mut self, number: usize, created: bool) -> Result<(), Failure> {
+        let call = &self.calls[number];
+        let account = call.opens().expect("a call that opens nothing was told that it had");
+        let may_have = |(other, call): (usize, &Call)| {
+            let has_not = matches!(call.reply, Some((_, Reply::Opened(Ok(_) | Err(Error::Conflict(_))))));
+            call.opens() == Some(account) && (matches!(call.ask, Ask::EnsureOpen(..)) || other != number && !has_not)
+        };
+        let is_right = match created {
+            true => self.created.insert(account),
+            false => {
+                self.created.contains(&account)
+                    || self.inheritance.is_some()
+                    || self.calls.iter().enumerate().any(may_have)
+            }
+        };
+        is_right.then_some(()).ok_or_else(|| Failure::Senseless(format!("created: {created} to {:?}", call.ask)))
+    }
+
+    /// Whether the cluster began in a format without openers, or enough other openings have overlapped with this one.
+    fn may_forget_opener(&self, number: usize) -> bool {
+        let start = self.calls[number].start;
+        let overlaps = |call: &&Call| call.opens().is_some() && call.reply.as_ref().is_none_or(|(at, _)| *at >= start);
+        self.first_format < Format::REPAIRS || self.calls.iter().filter(overlaps).count() > MAX_OPENERS
+    }
+
     fn count_reply(&mut self, call: usize, reply: &Reply) -> Result<(), Failure> {
         if let (Some((transfer, ..)), Reply::Paid(Ok(commit))) = (self.calls[call].ask.payment(), reply) {
             self.count_late_key(transfer, commit.replayed);
@@ -165,7 +203,11 @@ impl World {
             Reply::Trusted(Ok(1..)) => Path::OperatorTrusted,
             Reply::Backup(Ok(_) | Err(Error::Unknown(_))) => return Ok(()),
             Reply::NodeRecords(Ok(_)) | Reply::Status(Ok(_)) => return Ok(()),
-            Reply::Read(Ok(_)) | Reply::Opened(Ok(_) | Err(Error::Conflict(_))) | Reply::Trusted(Ok(_)) => {
+            &Reply::Opened(Ok(Opened { created })) => return self.judge_opening(call, created),
+            Reply::Opened(Err(Error::Unknown(client::Unknown::Opener))) if self.may_forget_opener(call) => {
+                return Ok(());
+            }
+            Reply::Read(Ok(_)) | Reply::Opened(Err(Error::Conflict(_))) | Reply::Trusted(Ok(_)) => {
                 return Ok(());
             }
             Reply::Begun(Ok(_) | Err(Error::Unknown(_))) | Reply::Done(Ok(())) => return Ok(()),
@@ -240,8 +282,9 @@ impl World {
                     let is_overtaken = reply.is_some_and(|(_, reply)| *reply == overtaken);
                     history.freezes.push(Freeze { change, start, answer, is_overtaken });
                 }
-                Ask::Open(account, currency) => {
-                    let answer = reply.map(|(at, reply)| (at, matches!(reply, Reply::Opened(Ok(_)))));
+                Ask::Open(account, currency) | Ask::EnsureOpen(account, currency) => {
+                    let answer =
+                        reply.map(|(at, reply)| (at, !matches!(reply, Reply::Opened(Err(Error::Conflict(_))))));
                     history.opens.push(Open { account, currency, start, answer });
                 }
                 Ask::Audit if let Some((at, Reply::Audited(Ok(totals)))) = reply => {

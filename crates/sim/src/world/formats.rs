@@ -13,6 +13,7 @@ fn since(message: &PeerMessage) -> Format {
         PeerMessage::Room(_) => Format::REPAIRS,
         PeerMessage::Response(Response { answer: Answer::Backlog { .. }, .. }) => Format::REPAIRS,
         PeerMessage::Request(Request { op: Op::EditPolicy(_) | Op::EditPolicyIf(..), .. }) => Format::REPAIRS,
+        PeerMessage::Request(Request { op: Op::OpenAs { .. } | Op::IssueAs { .. }, .. }) => Format::REPAIRS,
         PeerMessage::Request(Request { op: Op::Peer(PeerOp::CheckedImport { .. }), .. }) => Format::REPAIRS,
         _ => Format::FIRST,
     };
@@ -22,6 +23,7 @@ fn since(message: &PeerMessage) -> Format {
     });
     let since = |command| match command {
         Command::AcknowledgeGaps { .. } => Format::ACKNOWLEDGED_GAPS,
+        Command::OpenAs { .. } | Command::IssueAs { .. } => Format::REPAIRS,
         Command::OpenTimedHold { .. } | Command::TimeHolds(_) => Format::REPAIRS,
         _ => Format::FIRST,
     };
