@@ -18,8 +18,22 @@ Behind the first and the third was one cause: an order was kept by any one voter
 The leader refuses the write if the policy is by then anything else: `of_two_clients_that_write_the_whole_policy_from_one_reading_one_is_refused`. It costs an operation of format 3, and a caller that has once read a status may be refused and have to read it again. A write that another change overtakes just after it was made is refused too, though it may have taken effect.
 Before the upgrade the library sends edits as soon as every node has this release, and only the leader takes them: `policy::changes_that_overlap_all_take_effect_before_the_upgrade_is_ordered`.
 
-**What is left.** Two tasks that write the whole policy through one connection send the very bytes of a caller that replaces its own change on purpose, which must work: see `known_bug_13_...` in `upkeep.rs`. A write on a connection that has read nothing is not checked either, and a client may read at one node and write at another: if it is busy with other calls, or retries during an election.
-Before the upgrade, a node of the last release takes any write, whole writes at two nodes are each checked only there, and keepers cannot turn a deposed leader away.
+**The policy that was read travels with the write.** A connection is the wrong thing to remember by: tasks share one, and a client reads at one node and writes at another. So a `Policy` that this release's library has read
+carries a digest of itself, its `basis`, which `Policy { min_nodes: 3, ..read }` keeps. `set_policy` sends that to the leader, which refuses the write if the policy is anything but the basis or the write itself. A program gains this by being rebuilt.
+It is a digest and not a version because a status has no room for one, and a policy that has come back to the same values has nothing to undo. The HTTP API and the command line name fields, and `pennyrail up` now does too.
+A node no longer counts a connection's edits among what it knows, and keeps the rest of that memory for the last release alone.
+The tests are `of_two_writes_of_the_whole_policy_through_one_client_one_is_refused`, in `upkeep.rs` through a failover and in `policy.rs` on real processes. Both fail if the basis is left out.
+It costs a status before each write, and a caller must read again before it changes its own change.
+
+**A change of leader before the upgrade.** Keepers could not turn a deposed leader away, since in format 2 any node may bring them a whole policy. An editor's requests now have a tagged id, which the last release ignores, and keepers
+take those by the rules of format 3: `the_late_edit_of_a_deposed_leader_neither_undoes_nor_is_undone_before_the_upgrade` fails without that. So such an edit also waits for keepers that are vouched for.
+
+**What is left** needs the last release, and no change of this one can close it.
+
+- Its library's write has no basis. When two tasks share a connection, a node sees a read, a write, perhaps more reads, and another write. One caller that reads and then replaces its own change sends the very same bytes, and promise 27 says that it keeps working.
+  Likewise a write on a connection that has read nothing is the same as that of a caller who means to set the whole policy. See `known_bug_13_...` in `upkeep.rs`. Only refusing all of that library's writes would close it.
+- Until the upgrade, one of its nodes confirms any write by itself and one other disk. A node of this release takes that library's write too, since it may not pass it on in a form that the leader might not read.
+
 A new voter learns earlier orders only by gossip, so two orders could miss each other if most voters were replaced between them and no gossip reached the newcomers.
 
 **What was tried to break it.** A second reader found two more ways to lose a confirmed order. Both tests are in `upkeep.rs`, and failed before their fixes.
@@ -29,8 +43,8 @@ A new voter learns earlier orders only by gossip, so two orders could miss each 
 - A voter that had been wiped still counted as a keeper, so two majorities could meet at a node that had forgotten the first order. From format 3 it counts only with a replica that is vouched for:
   `a_voter_that_has_lost_its_disk_vouches_for_no_order`. So after a power cut, orders wait until the first shard's replicas are vouched for.
 
-A third reader found that a client's own edit made its next write of the whole policy a conflict. A node now counts that edit among what the connection knows: `a_clients_own_edit_does_not_make_its_write_of_the_whole_policy_a_conflict`.
-A client that has read at one node and changed the policy through another can still be refused at the first, until it reads again. Both releases' commands changed the policy at each of three nodes: with one node new, with all, with one gone back, and after the upgrade.
+A third reader found that a client's own edit made its next write of the whole policy a conflict. A node then counted that edit among what the connection knew, which let one task undo another's edit. The basis has replaced that.
+Both releases' commands changed the policy at each of three nodes: with one node new, with all, with one gone back, and after the upgrade.
 
 Replacing most voters between two orders was only reasoned about: the newcomers would have to take a whole replica from nodes that have the order, and none of their gossip. No guide asks for an order while the first shard has no majority.
 

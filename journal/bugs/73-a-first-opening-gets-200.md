@@ -1,7 +1,5 @@
 # 73. The first opening of an account could be answered "it already exists"
 
-**Found by** the independent check of the list of promises.
-
 **Found by** the outside check.
 
 **How it showed.** In the scene `what_a_dead_shard_leaves`, on `1b2a7902`, the only request that ever named a new account got 200, and not 201 (D8). The account was opened, and empty.

@@ -1368,3 +1368,10 @@ The node in `roll_call.rs`'s test of unlisted nodes is now set up with `Record::
 
 `a_crowd_of_impatient_viewers_costs_a_hundred_calls_a_second_and_an_empty_room_none` has 200 nodes and no route. It demanded that status say "Nothing is kept on" them, which is [bug 81](../bugs/81-drain-believes-a-node-without-its-volume.md).
 It now demands that status not say so. The shortening of the list, which that line also showed, has a unit test of its own. **Not yet checked.**
+
+## A client's own edit and its write of the whole policy
+
+`a_clients_own_edit_does_not_make_its_write_of_the_whole_policy_a_conflict` demanded that a write which was based on an earlier reading undo a confirmed edit of the same client. That is bug 13 when two tasks share the client.
+Its successor, `a_write_of_the_whole_policy_replaces_its_clients_own_edit_only_if_it_has_read_that`, demands that such a write be refused, and that one which is based on the edit succeed, at each of the same nodes. **Not yet checked by a second reader.**
+
+The simulator now lets an opening end as "unknown", but only in a cluster that began in format 2, or if over 32 openings overlapped with it (bug 73). It also judges `created`, which it did not. **Not yet checked by a second reader.**

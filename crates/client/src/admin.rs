@@ -91,23 +91,36 @@ impl Client {
         }
     }
 
-    /// Replaces the cluster's scaling policy. It may be refused as a conflict if that has changed since this client last
-    /// read a status, even by its own call to another node. [`edit_policy`](Client::edit_policy) is the safe way to change a field.
+    /// Replaces the cluster's scaling policy. If `policy` was made of one that was read, as by `Policy { min_nodes: 3, ..status.policy }`,
+    /// it is refused as a conflict once anybody has changed what was read. So read again before each change, or use
+    /// [`edit_policy`](Client::edit_policy). One that was made afresh replaces whatever is there.
     pub async fn set_policy(&self, policy: Policy) -> Result<(), Error> {
-        ask!(self, Ask::SetPolicy(policy), Reply::Done)
+        let status = self.status(None).await?;
+        if self.takes_edits(&status).await? {
+            ask!(self, Ask::ReplacePolicy(policy), Reply::Done)
+        } else if status.policy.is_other_than(&policy.may_replace()) {
+            Err(Error::Conflict(Policy::HAS_CHANGED.into()))
+        } else {
+            ask!(self, Ask::SetPolicy(policy), Reply::Done)
+        }
     }
 
     /// Changes some of the policy's fields, and returns the policy. Its other fields may trail another change by a moment.
     pub async fn edit_policy(&self, edit: PolicyEdit) -> Result<Policy, Error> {
         let status = self.status(None).await?;
-        let policy = edit.applied_to(status.policy);
+        let policy = edit.applied_to(status.policy).as_read();
         // It is sent even if that node has it already, since it may be on that disk alone.
         if edit != PolicyEdit::default() {
-            let takes_edits = |node: &NodeRecord| !node.intent.is_on() || node.formats.newest >= Format::REPAIRS;
-            let has_edits = status.format >= Format::REPAIRS || self.node_records().await?.iter().all(takes_edits);
+            let has_edits = self.takes_edits(&status).await?;
             ask!(self, if has_edits { Ask::EditPolicy(Box::new(edit)) } else { Ask::SetPolicy(policy) }, Reply::Done)?;
         }
         Ok(policy)
+    }
+
+    /// Whether no node that is meant to be on has the last release.
+    async fn takes_edits(&self, status: &NodeStatus) -> Result<bool, Error> {
+        let takes_edits = |node: &NodeRecord| !node.intent.is_on() || node.formats.newest >= Format::REPAIRS;
+        Ok(status.format >= Format::REPAIRS || self.node_records().await?.iter().all(takes_edits))
     }
 
     /// Makes the cluster write the newest format that any node supports, and returns it. **No node can then go back to

@@ -57,8 +57,8 @@ pub use types::{
     Total, Transfer, TransferId,
 };
 pub use wire::{
-    Addr, BackupName, BackupProgress, Denial, Format, Formats, Grant, Intent, NodeRecord, NodeStatus, Policy,
-    PolicyEdit, Route, Scope, Secret, Token, TokenId, Unavailable,
+    Addr, BackupName, BackupProgress, Basis, Denial, Format, Formats, Grant, Intent, NodeRecord, NodeStatus, Policy,
+    PolicyDigest, PolicyEdit, Route, Scope, Secret, Token, TokenId, Unavailable,
 };
 // For the rarer types inside those above, such as the parts of a `NodeStatus`.
 pub use {types, wire};

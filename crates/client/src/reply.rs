@@ -256,7 +256,10 @@ impl Kind {
             (Kind::Opened, Answer::UnknownCurrency) => self.failed(Error::UnknownCurrency),
             (Kind::Begun, Answer::Begun(handoff)) => Reply::Begun(Ok(*handoff)),
             (Kind::Routes, Answer::Routes(routes)) => Reply::Routes(Ok(routes)),
-            (Kind::Status, Answer::Status(status)) => Reply::Status(Ok(status)),
+            (Kind::Status, Answer::Status(mut status)) => {
+                status.policy = status.policy.as_read();
+                Reply::Status(Ok(status))
+            }
             (Kind::NodeRecords, Answer::NodeRecords(node_records)) => Reply::NodeRecords(Ok(node_records)),
             (Kind::Done, Answer::Done) => Reply::Done(Ok(())),
             (Kind::Trusted, Answer::Trusted(replicas)) => Reply::Trusted(Ok(replicas)),

@@ -52,7 +52,7 @@ pub enum Ask {
     ReleaseHold(AccountId, TransferId),
     /// Ends in [`Reply::Statement`] or [`Reply::LookedUp`].
     Search(Query),
-    /// Ends in [`Reply::Opened`]. A [probe](Request::probe_id) goes first, and the opening is sent only if that finds no
+    /// Ends in [`Reply::Opened`]. A [probe](Request::tag_id) goes first, and the opening is sent only if that finds no
     /// account. So the call never takes its own earlier attempt for somebody else's.
     Open(AccountId, Currency),
     /// `Open` with no probe, for a caller to whom it is all one who opened the account. The reply may say that the account
@@ -68,10 +68,12 @@ pub enum Ask {
     Routes(Option<Addr>),
     /// Ends in [`Reply::Status`], of that node or of any.
     Status(Option<Addr>),
-    /// Ends in [`Reply::Done`].
+    /// Ends in [`Reply::Done`]. It is the only change of policy that the last release takes, and leaves out the policy's basis.
     SetPolicy(Policy),
-    /// Ends in [`Reply::Done`]. The cluster's format must have reached [`Format::REPAIRS`].
+    /// Ends in [`Reply::Done`]. Every node must support [`Format::REPAIRS`].
     EditPolicy(Box<PolicyEdit>),
+    /// `EditPolicy` of every field, which is refused if the cluster's policy is no longer this one's basis.
+    ReplacePolicy(Policy),
     /// Ends in [`Reply::Done`].
     Upgrade(Format),
     /// Ends in [`Reply::NodeRecords`].
@@ -134,8 +136,8 @@ impl Ask {
             Ask::Routes(_) => Kind::Routes,
             Ask::Status(_) => Kind::Status,
             Ask::SetPolicy(_) | Ask::EditPolicy(_) | Ask::Upgrade(_) | Ask::Assign(..) => Kind::Done,
-            Ask::ConfirmRelease(_) => Kind::Done,
             Ask::NodeRecords | Ask::NodeRecordsAt(_) => Kind::NodeRecords,
+            Ask::ReplacePolicy(_) | Ask::ConfirmRelease(_) => Kind::Done,
             Ask::Trust(..) | Ask::TrustWithoutArchive(..) => Kind::Trusted,
             Ask::Audit => Kind::Audited,
             Ask::Backup(..) => Kind::Backup,
@@ -163,7 +165,8 @@ impl Ask {
             Ask::Status(node) => (Op::Status, node),
             Ask::Upgrade(format) => (Op::Upgrade(format), None),
             Ask::EditPolicy(edit) => (Op::EditPolicy(edit), None),
-            Ask::SetPolicy(policy) => (Op::SetPolicy(policy), None),
+            Ask::SetPolicy(policy) => (Op::SetPolicy(Box::new(policy)), None),
+            Ask::ReplacePolicy(policy) => (Op::EditPolicyIf(Box::new(policy.into()), policy.may_replace()), None),
             Ask::NodeRecords => (Op::NodeRecords, None),
             Ask::NodeRecordsAt(node) => (Op::NodeRecords, Some(node)),
             Ask::Assign(node, Intent::Released) => (Op::Assign(node.clone(), Intent::Released), Some(node)),
@@ -272,7 +275,7 @@ impl<T: Clone> Session<T> {
         if is_probed {
             let follow_up = Some(Box::new(FollowUp::Open(Work { op: op.clone(), token }, deadline)));
             let pending = Pending { tag, kind, started: now, node, follow_up };
-            return self.calls.start_probe(now, &self.routes, Work { op, token }, true, deadline, pending);
+            return self.calls.start_tagged(now, &self.routes, Work { op, token }, deadline, pending);
         }
         let target = node.clone().map_or(Target::Owner, Target::Node);
         self.calls.start(

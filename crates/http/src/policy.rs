@@ -27,7 +27,8 @@ pub struct Policy {
 
 impl From<wire::Policy> for Policy {
     fn from(policy: wire::Policy) -> Policy {
-        let wire::Policy { autoscale, split_above, merge_below, merge_after, min_nodes, backup_every } = policy;
+        let wire::Policy { autoscale, split_above, merge_below, merge_after, min_nodes, backup_every, basis: _ } =
+            policy;
         let backup_every_s = backup_every.map(|span| span.as_secs_f64());
         Policy {
             autoscale,

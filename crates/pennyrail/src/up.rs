@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use server::local::{Cluster, NotReady, Plan};
-use wire::Policy;
+use wire::PolicyEdit;
 
 use crate::{init::REPLICAS, restore};
 
@@ -98,8 +98,7 @@ impl Args {
     /// Safe to repeat.
     fn shape(&self, cluster: &mut Cluster) -> Result<()> {
         cluster.split_to(if cluster.founded { self.shards.into() } else { 1 }, POLL)?;
-        let Some(status) = cluster.statuses().into_iter().next() else { return Ok(()) };
-        cluster.set_policy(Policy { autoscale: !self.no_autoscale, ..status.policy }, COMPLAIN_AFTER)
+        cluster.set_policy(PolicyEdit { autoscale: Some(!self.no_autoscale), ..PolicyEdit::default() }, COMPLAIN_AFTER)
     }
 }
 

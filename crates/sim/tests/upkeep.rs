@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use client::{Ask, Error, Reply};
 use sim::{Damage, Fault, FaultId, Parties, Party, Shape, World};
-use wire::{Intent, NodeStatus, Policy, PolicyEdit};
+use wire::{Formats, Intent, NodeStatus, Policy, PolicyEdit};
 
 const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
@@ -205,16 +205,38 @@ fn of_two_clients_that_write_the_whole_policy_from_one_reading_one_is_refused() 
     }
 }
 
+/// What a client has edited may be another task's change, so only a write that is based on it may replace it.
 #[test]
-fn a_clients_own_edit_does_not_make_its_write_of_the_whole_policy_a_conflict() {
+fn a_write_of_the_whole_policy_replaces_its_clients_own_edit_only_if_it_has_read_that() {
     for node in 0..5 {
         let mut world = cluster(0);
         let read = status(&mut world, node).policy;
-        let edit = Ask::EditPolicy(Box::new(PolicyEdit { min_nodes: Some(3), ..PolicyEdit::default() }));
-        for change in [edit, Ask::SetPolicy(read)] {
-            let reply = ask(&mut world, change);
-            assert!(matches!(reply, Reply::Done(Ok(()))), "at n{node}: {reply:?}");
-        }
+        assert_eq!(ask(&mut world, Ask::EditPolicy(Box::new(min_nodes()))), Reply::Done(Ok(())));
+        let reply = ask(&mut world, Ask::ReplacePolicy(read));
+        assert!(matches!(reply, Reply::Done(Err(Error::Conflict(_)))), "at n{node}: {reply:?}");
+
+        let edited = min_nodes().applied_to(read).as_read();
+        let reply = ask(&mut world, Ask::ReplacePolicy(Policy { min_nodes: read.min_nodes, ..edited }));
+        assert_eq!(reply, Reply::Done(Ok(())), "at n{node}");
+    }
+}
+
+/// Two tasks share a client, and read at any two nodes. In most runs the leader fails while they write.
+#[test]
+fn of_two_writes_of_the_whole_policy_through_one_client_one_is_refused() {
+    for seed in 0..54 {
+        let (mut world, leader) = if seed % 2 == 0 { trio(seed) } else { trio_before_the_upgrade(seed) };
+        let [first, second] = [seed / 2, seed / 6].map(|node| status(&mut world, node as usize % 3).policy);
+        let changes = [Policy { min_nodes: 3, ..first }, Policy { split_above: Some(12_345), ..second }];
+        let calls = changes.map(|policy| world.ask(0, Ask::ReplacePolicy(policy)).unwrap());
+        world.run_for(MS / 6 * seed as u32).unwrap();
+        let outage = kill(&mut world, leader, None);
+        world.run_for(2 * SECOND).and_then(|()| world.heal(outage)).and_then(|()| world.run_for(3 * SECOND)).unwrap();
+
+        let replies = calls.map(|call| world.calls()[call].reply.clone().expect("no reply").1);
+        let done = replies.iter().position(|reply| *reply == Reply::Done(Ok(()))).expect("both were refused");
+        assert!(matches!(replies[1 - done], Reply::Done(Err(Error::Conflict(_)))), "seed {seed}: {replies:?}");
+        (0..3).for_each(|node| assert_eq!(status(&mut world, node).policy, changes[done], "seed {seed}, n{node}"));
     }
 }
 
@@ -303,6 +325,20 @@ fn trio(seed: u64) -> (World, usize) {
     (world, leader)
 }
 
+/// The same, founded by the last release. Every node now has this one, but the upgrade has not been ordered.
+fn trio_before_the_upgrade(seed: u64) -> (World, usize) {
+    let old = Formats { newest: Formats::OF_THIS_BUILD.oldest, ..Formats::OF_THIS_BUILD };
+    let mut world = World::of_build(old, Shape { clients: 2, ..Shape::plain(3) }, seed, 0).unwrap();
+    world.run_for(3 * SECOND).unwrap();
+    for node in 0..3 {
+        world.install(node, Formats::OF_THIS_BUILD);
+        let outage = kill(&mut world, node, None);
+        world.heal(outage).and_then(|()| world.run_for(SECOND)).unwrap();
+    }
+    let (_, leader) = world.groups().values().find_map(|group| group.leader).unwrap();
+    (world, leader)
+}
+
 fn assert_both_edits_took_effect(world: &mut World, seed: u64) {
     world.run_for(5 * SECOND).unwrap();
     assert!(world.calls().iter().all(|call| matches!(call.reply, Some((_, Reply::Done(Ok(())))))), "seed {seed}");
@@ -345,6 +381,15 @@ fn stall_at_its_edit(world: &mut World, nodes: &[usize], edit: PolicyEdit) -> Fa
 /// A leader's edit is held up until its successor has made another. It arrives just before that one, or just after.
 #[test]
 fn the_late_edit_of_a_deposed_leader_neither_undoes_nor_is_undone() {
+    depose_an_editor(trio);
+}
+
+#[test]
+fn the_late_edit_of_a_deposed_leader_neither_undoes_nor_is_undone_before_the_upgrade() {
+    depose_an_editor(trio_before_the_upgrade);
+}
+
+fn depose_an_editor(trio: fn(u64) -> (World, usize)) {
     for seed in 0..20 {
         let (mut world, leader) = trio(seed);
         world.ask(0, Ask::EditPolicy(Box::new(split_above()))).unwrap();

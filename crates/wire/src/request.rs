@@ -10,12 +10,12 @@ use types::{
 
 use crate::{
     Addr, BackupName, BackupProgress, Boot, ClusterId, Condition, CopyProgress, Denial, DiskId, Fingerprint, Format,
-    Intent, NodeRecord, NodeStatus, NodesDigest, Policy, PolicyEdit, Route, RouteVersion, Token, TokenId,
+    Intent, NodeRecord, NodeStatus, NodesDigest, Policy, PolicyDigest, PolicyEdit, Route, RouteVersion, Token, TokenId,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Request {
-    /// The caller's own number, repeated in the response. It also marks a [probe](Request::probe_id).
+    /// The caller's own number, repeated in the response. It may have a [tag](Request::tag_id).
     pub id: u64,
     pub relay: Relay,
     /// Only a node is believed, when it passes on a request that came over HTTP or that it relays.
@@ -34,21 +34,22 @@ pub enum Relay {
     Gateway,
 }
 
-/// The top 16 bits of a probe's id. No release gives any other call an id so high.
-const PROBE_TAG: u64 = 0xf0f0 << 48;
-const PROBE_TAG_MASK: u64 = 0xffff << 48;
+/// The top 16 bits of a tagged id. No release gives any other call an id so high.
+const ID_TAG: u64 = 0xf0f0 << 48;
+const ID_TAG_MASK: u64 = 0xffff << 48;
 
 impl Request {
-    /// The id that makes a *probe* of an `Open` or an `Issue`. A probe creates nothing, and gets `NotOpen` where it would have.
+    /// A tagged id asks for what only this release can do, where the caller cannot tell a node's release. A node of the last
+    /// one would close the connection on a new operation, but takes a tagged request for a plain one.
     ///
-    /// It is no operation of its own because a caller cannot tell a node's release. A node of the last one would close the
-    /// connection on a new operation, but takes a probe for the request itself.
-    pub fn probe_id(number: u64) -> u64 {
-        PROBE_TAG | number & !PROBE_TAG_MASK
+    /// - An `Open` or an `Issue` becomes a *probe*, which creates nothing, and gets `NotOpen` where it would have.
+    /// - A `Keep` is taken by the rules of [`Format::REPAIRS`], whatever the format.
+    pub fn tag_id(id: u64) -> u64 {
+        ID_TAG | id & !ID_TAG_MASK
     }
 
-    pub fn is_probe_id(id: u64) -> bool {
-        id & PROBE_TAG_MASK == PROBE_TAG
+    pub fn is_tagged(id: u64) -> bool {
+        id & ID_TAG_MASK == ID_TAG
     }
 
     pub fn new(id: u64, is_detour: bool, op: Op) -> Request {
@@ -101,7 +102,7 @@ pub enum Op {
     /// `Status` of this node.
     Status,
     /// `Done`, once it is on two disks at least, with those of most voters of the first key's shard. Gossip spreads it.
-    SetPolicy(Policy),
+    SetPolicy(Box<Policy>),
     /// `NodeRecords` of every node that has not been removed.
     NodeRecords,
     /// `Done` like `SetPolicy`, or `Conflict`.
@@ -147,9 +148,9 @@ pub enum Op {
     /// `Done` like `SetPolicy`. It goes to the leader of the first key. Until the format has reached [`Format::REPAIRS`] it
     /// is sent only if every node supports that, and no node passes it on.
     EditPolicy(Box<PolicyEdit>),
-    /// `EditPolicy`, or `Conflict` if the policy is none of these. A node makes it of a `SetPolicy`, from
-    /// [`Format::REPAIRS`] on, with the policies that its caller knows.
-    EditPolicyIf(Box<PolicyEdit>, Vec<Policy>),
+    /// `EditPolicy`, or `Conflict` if the policy is none of these. With none, it may be any. From [`Format::REPAIRS`] on,
+    /// a node also makes it of a `SetPolicy`, with the policies that its connection knows.
+    EditPolicyIf(Box<PolicyEdit>, Vec<PolicyDigest>),
     /// `Open`, which says whether this call created the account, or else `OpenerForgotten`. It is sent only after a probe's
     /// `NotOpen` has given a count.
     OpenAs { account: AccountId, currency: Currency, opener: Opener },
@@ -392,7 +393,7 @@ pub enum Answer {
     },
     /// What is not credited of that backlog, with the shard's marker in that cut. None if it does not have the cut.
     InFlight(Option<Box<(Marker, BTreeMap<Currency, u64>)>>),
-    /// The [probe](Request::probe_id) found no such account. From format 3 on, it has the count for the call's [`Opener`].
+    /// The [probe](Request::tag_id) found no such account. From format 3 on, it has the count for the call's [`Opener`].
     NotOpen {
         since: Option<u64>,
     },

@@ -1,6 +1,6 @@
 //! What is the same on every node of a cluster.
 
-use std::{ops::RangeInclusive, time::Duration};
+use std::{cmp::Ordering, num::NonZeroU64, ops::RangeInclusive, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -51,12 +51,65 @@ pub struct Policy {
     pub min_nodes: u32,
     /// A backup is taken whenever the newest is this old.
     pub backup_every: Option<Duration>,
+    /// It travels with a policy that the library has read, and with any that is made of one by `Policy { .., ..read }`.
+    #[serde(skip)]
+    pub basis: Basis,
+}
+
+/// Stands for the values of a [`Policy`]. Only an admin can write one, so it need only detect accidents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PolicyDigest(NonZeroU64);
+
+/// What the cluster's policy was when a [`Policy`] was read, if it was. A write of that value replaces nothing else.
+///
+/// It is no setting, so it is never stored, and policies compare without it.
+#[derive(Clone, Copy, Debug, Default, Eq)]
+pub struct Basis(pub Option<PolicyDigest>);
+
+impl PartialEq for Basis {
+    fn eq(&self, _: &Basis) -> bool {
+        true
+    }
+}
+
+impl PartialOrd for Basis {
+    fn partial_cmp(&self, other: &Basis) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Ord for Basis {
+    fn cmp(&self, _: &Basis) -> Ordering {
+        Ordering::Equal
+    }
 }
 
 impl Policy {
+    /// Why a write is refused if the policy [is other](Policy::is_other_than) than its caller knows.
+    pub const HAS_CHANGED: &str = "the policy has changed since it was read; read it again, and repeat the change";
     /// Each leader keeps its measurements for this long.
     pub const LONGEST_MERGE_AFTER: Duration = Duration::from_secs(3600);
     pub const BACKUP_INTERVALS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(365 * 86_400);
+
+    pub fn digest(&self) -> PolicyDigest {
+        PolicyDigest(NonZeroU64::MIN | types::digest(self))
+    }
+
+    /// The same policy, as its own [`Basis`].
+    pub fn as_read(self) -> Policy {
+        Policy { basis: Basis(Some(self.digest())), ..self }
+    }
+
+    /// The policies that a write of this one may replace: its basis, and itself, which an earlier attempt may have written.
+    /// With no basis there are none, and it replaces any.
+    pub fn may_replace(&self) -> Vec<PolicyDigest> {
+        self.basis.0.map_or_else(Vec::new, |basis| vec![basis, self.digest()])
+    }
+
+    /// Whether a write that may replace those policies would undo a change that its caller has not seen.
+    pub fn is_other_than(&self, known: &[PolicyDigest]) -> bool {
+        !known.is_empty() && !known.contains(&self.digest())
+    }
 
     /// What is wrong with it, if anything is.
     pub fn problem(&self) -> Option<&'static str> {
@@ -94,6 +147,7 @@ impl Default for Policy {
             // third. Set an interval wherever there is real money. See journal/decisions/backups.md and
             // journal/decisions/backup-cost.md.
             backup_every: None,
+            basis: Basis::default(),
         }
     }
 }
@@ -118,13 +172,16 @@ impl PolicyEdit {
             merge_after: self.merge_after.unwrap_or(old.merge_after),
             min_nodes: self.min_nodes.unwrap_or(old.min_nodes),
             backup_every: self.backup_every.unwrap_or(old.backup_every),
+            basis: old.basis,
         }
     }
 }
 
 /// The edit that replaces every field.
 impl From<Policy> for PolicyEdit {
-    fn from(Policy { autoscale, split_above, merge_below, merge_after, min_nodes, backup_every }: Policy) -> Self {
+    fn from(
+        Policy { autoscale, split_above, merge_below, merge_after, min_nodes, backup_every, basis: _ }: Policy,
+    ) -> Self {
         PolicyEdit {
             autoscale: Some(autoscale),
             split_above: Some(split_above),

@@ -140,7 +140,7 @@ impl Scenario {
             merge_below,
             merge_after: merge_after.map_or(self.end() / 10, |span| span.0),
             min_nodes,
-            backup_every: None,
+            ..Policy::default()
         }
     }
 

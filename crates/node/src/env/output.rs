@@ -17,10 +17,10 @@ pub(crate) enum Caller {
 }
 
 impl Caller {
-    /// Whether its request is a [probe](Request::probe_id).
-    pub fn is_probing(&self) -> bool {
+    /// Whether its request has a [tagged](Request::tag_id) id.
+    pub fn is_tagged(&self) -> bool {
         let (Caller::Client(.., id) | Caller::Node(_, id) | Caller::Overlay(_, id)) = *self;
-        Request::is_probe_id(id)
+        Request::is_tagged(id)
     }
 }
 

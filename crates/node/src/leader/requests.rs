@@ -275,7 +275,7 @@ fn has_memory(group: &Group, cx: &Context) -> bool {
 /// Keeps a probe out of the log unless its account exists, so that it creates nothing. `NotOpen` may be stale, since it only
 /// tells the caller to go on.
 fn answer_probe(request: &PendingRequest, account: AccountId, shard: &Shard, env: &Env) -> Result<(), Answer> {
-    if !request.caller.is_probing() || shard.currency_of(account).is_some() {
+    if !request.caller.is_tagged() || shard.currency_of(account).is_some() {
         return Ok(());
     }
     Err(Answer::NotOpen { since: (env.format >= Format::REPAIRS).then(|| shard.opener_count(account.key())) })

@@ -44,13 +44,10 @@ impl Node {
 
     /// Admits a request about whose token no quorum is left to ask.
     pub(super) fn admit_checked(&mut self, caller: Caller, Request { relay, token, op, .. }: Request) {
-        if let Op::EditPolicy(edit) = &op {
-            self.orders.edited(&caller, **edit);
-        }
         // Its caller may not know that only one node takes it.
         let (op, relay) = match op {
             Op::SetPolicy(policy) if self.cx.env.format >= Format::REPAIRS => {
-                (Op::EditPolicyIf(Box::new(policy.into()), self.orders.known_to(&caller, policy)), Relay::Detour)
+                (Op::EditPolicyIf(Box::new((*policy).into()), self.orders.known_to(&caller, *policy)), Relay::Detour)
             }
             // A node of the last release could not read it.
             Op::EditPolicy(_) | Op::EditPolicyIf(..) | Op::OpenAs { .. } | Op::IssueAs { .. }
@@ -105,7 +102,7 @@ impl Node {
             (_, Op::Peer(PeerOp::Capacity)) => Answer::Capacity(Box::new(self.capacity())),
             _ if self.cx.env.cluster_config.is_none() => Answer::Retry(Unavailable::NoOwner),
             (_, &Op::WhoLeads { key, known }) => return self.take_inquiry(caller, key, known),
-            (_, &Op::SetPolicy(policy)) => return self.set_policy(caller, policy),
+            (_, Op::SetPolicy(policy)) => return self.set_policy(caller, **policy),
             // A node that is not enrolled lets a release in only so that a retry can learn of its success.
             (_, Op::Assign(_, Intent::Released)) if !self.is_enrolled() && !self.cx.hints.is_released => {
                 Answer::Retry(Unavailable::NoOwner)

@@ -184,11 +184,11 @@ impl Node {
             Op::Peer(op) => Op::Peer(op.with_checksum(cx.env.format)),
             op => op,
         };
-        let is_probe = request.caller.is_probing() && matches!(op, Op::Open { .. } | Op::Issue { .. });
+        let is_probe = request.caller.is_tagged() && matches!(op, Op::Open { .. } | Op::Issue { .. });
         let (work, deadline) = (Work { op, token: request.token }, cx.env.now + RPC_TIMEOUT);
         let tag = RpcTag::Relay { caller: request.caller, is_gathered, _claim: request.claim, _wait: wait };
         if is_probe {
-            return cx.calls.start_probe(cx.env.now, cx.hints.routes(), work, false, deadline, tag);
+            return cx.calls.start_direct_tagged(cx.env.now, cx.hints.routes(), work, target, deadline, tag);
         }
         let id = cx.calls.start_direct(cx.env.now, cx.hints.routes(), work, target, deadline, tag);
         if is_gathered {

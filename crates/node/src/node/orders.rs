@@ -12,15 +12,16 @@
 //! has the present policy kept, which brings any later one to light, and then the edited one. Keepers take a policy only
 //! from their leader, and its version begins with the leader's term, so a deposed leader's edit can undo nothing.
 //!
-//! A write of the whole policy does not say what it was based on. So a node remembers what each connection has read and
-//! written, and such a write is refused if the policy has since become anything else.
+//! A write of the whole policy is an edit that names the policy it was based on, and is refused if that has become anything
+//! else. The last release's `SetPolicy` names none, so for that a node remembers what each connection has read and written.
 
 use std::collections::BTreeMap;
 
 use ledger::Key;
 use routing::{Target, Work};
 use wire::{
-    Addr, Answer, Format, Gossip, Intent, Op, Order, PeerMessage, PeerOp, Policy, PolicyEdit, TokenId, Unavailable,
+    Addr, Answer, Format, Gossip, Intent, Op, Order, PeerMessage, PeerOp, Policy, PolicyDigest, PolicyEdit, TokenId,
+    Unavailable,
 };
 
 use crate::{
@@ -38,9 +39,6 @@ const MAX_POLICY_READERS: usize = 4096;
 /// For one connection: the policy that it read, or its last writes, any of which may have failed.
 const MAX_KNOWN_POLICIES: usize = 8;
 
-const POLICY_HAS_CHANGED: &str =
-    "the policy has changed since this client read it; read it again, and repeat the change";
-
 #[derive(Default)]
 pub(crate) struct Orders {
     next_id: u64,
@@ -49,48 +47,45 @@ pub(crate) struct Orders {
     /// Callers who are answered once the log write with that number is synced here, each with its order and its answer.
     syncing: Vec<(u64, Caller, Order, Answer)>,
     /// The policy that each connection was last shown, and then those that it has written.
-    known: BTreeMap<ClientId, Vec<Policy>>,
+    known: BTreeMap<ClientId, Vec<PolicyDigest>>,
 }
 
 impl Orders {
     pub fn shown(&mut self, caller: &Caller, policy: Policy) {
         let &Caller::Client(client, ..) = caller else { return };
-        self.known.insert(client, vec![policy]);
+        self.known.insert(client, vec![policy.digest()]);
         if self.known.len() > MAX_POLICY_READERS {
             self.known.pop_first();
         }
     }
 
-    /// A caller knows what its own edit makes of the policy.
-    pub fn edited(&mut self, caller: &Caller, edit: PolicyEdit) {
-        let Caller::Client(client, ..) = caller else { return };
-        if let Some(&last) = self.known.get(client).and_then(|known| known.last()) {
-            self.known_to(caller, edit.applied_to(last));
-        }
-    }
-
     /// The policies that a caller means to replace, if it writes this one. With none, it has read none, and means any.
-    pub fn known_to(&mut self, caller: &Caller, written: Policy) -> Vec<Policy> {
+    pub fn known_to(&mut self, caller: &Caller, written: Policy) -> Vec<PolicyDigest> {
         let Caller::Client(client, ..) = caller else { return Vec::new() };
         let Some(known) = self.known.get_mut(client) else { return Vec::new() };
-        known.retain(|policy| *policy != written);
-        known.push(written);
+        known.retain(|policy| *policy != written.digest());
+        known.push(written.digest());
         known.drain(..known.len().saturating_sub(MAX_KNOWN_POLICIES));
         known.clone()
     }
 }
 
-fn is_stale(known: &[Policy], hints: &Hints) -> bool {
-    !known.is_empty() && !known.contains(&hints.policy())
+/// Why the keepers are asked to sync an order.
+#[derive(Clone, Copy)]
+enum Round {
+    /// It is not an edit, so any node may give it, in one round.
+    Only,
+    /// This edit is made once the present policy is known to be the latest.
+    BeforeEdit(PolicyEdit),
+    Edited,
 }
 
 struct Copying {
     caller: Caller,
     order: Order,
-    /// The edit that is made once this policy is known to be the latest.
-    edit: Option<PolicyEdit>,
+    round: Round,
     /// For a write of the whole policy, those that its caller knows.
-    known: Vec<Policy>,
+    known: Vec<PolicyDigest>,
     /// How many more keepers must sync it, and how many may still answer.
     needed: usize,
     unanswered: usize,
@@ -101,27 +96,27 @@ impl Node {
     pub(crate) fn set_policy(&mut self, caller: Caller, policy: Policy) {
         let hints = &mut self.cx.hints;
         let known = self.orders.known_to(&caller, policy);
-        if is_stale(&known, hints) {
-            return self.cx.env.output.answer(caller, Answer::Conflict(POLICY_HAS_CHANGED.into()));
+        if hints.policy().is_other_than(&known) {
+            return self.cx.env.output.answer(caller, Answer::Conflict(Policy::HAS_CHANGED.into()));
         }
         let version = hints.policy_version() + u64::from(policy != hints.policy());
         hints.adopt_policy((version, policy), &mut self.cx.env);
-        self.ask_keepers(caller, Order::Policy(version, policy), None, known);
+        self.ask_keepers(caller, Order::Policy(version, policy), Round::Only, known);
     }
 
-    pub(crate) fn edit_policy(&mut self, caller: Caller, edit: PolicyEdit, known: Vec<Policy>) {
+    pub(crate) fn edit_policy(&mut self, caller: Caller, edit: PolicyEdit, known: Vec<PolicyDigest>) {
         let hints = &self.cx.hints;
-        self.ask_keepers(caller, Order::Policy(hints.policy_version(), hints.policy()), Some(edit), known);
+        self.ask_keepers(caller, Order::Policy(hints.policy_version(), hints.policy()), Round::BeforeEdit(edit), known);
     }
 
-    fn make_edit(&mut self, caller: Caller, edit: PolicyEdit, known: Vec<Policy>) {
+    fn make_edit(&mut self, caller: Caller, edit: PolicyEdit, known: Vec<PolicyDigest>) {
         let (hints, env) = (&mut self.cx.hints, &mut self.cx.env);
         let first = self.replicas.values().find(|it| it.leader.is_some() && it.group.shard.serves(Key(0)));
         let Some(first) = first else { return env.output.answer(caller, Answer::Retry(Unavailable::NoOwner)) };
         let version = (hints.policy_version() + 1).max(first.group.consensus.term() << TERM_SHIFT);
         let policy = edit.applied_to(hints.policy());
         hints.adopt_policy((version, policy), env);
-        self.ask_keepers(caller, Order::Policy(version, policy), None, known);
+        self.ask_keepers(caller, Order::Policy(version, policy), Round::Edited, known);
     }
 
     pub(crate) fn assign(&mut self, caller: Caller, node: &Addr, intent: Intent) {
@@ -139,10 +134,10 @@ impl Node {
 
     /// An order that changed nothing is copied too: it may be the retry of one that is on this disk alone.
     pub(super) fn copy_order(&mut self, caller: Caller, order: Order) {
-        self.ask_keepers(caller, order, None, Vec::new());
+        self.ask_keepers(caller, order, Round::Only, Vec::new());
     }
 
-    fn ask_keepers(&mut self, caller: Caller, order: Order, edit: Option<PolicyEdit>, known: Vec<Policy>) {
+    fn ask_keepers(&mut self, caller: Caller, order: Order, round: Round, known: Vec<PolicyDigest>) {
         let (remembers, cx) = (!self.may_have_lost_orders(), &mut self.cx);
         let Some((keepers, needed)) = cx.hints.keepers(&cx.env.config.addr, remembers) else {
             return cx.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
@@ -152,16 +147,24 @@ impl Node {
         for keeper in keepers {
             let work = Work { op: Op::Peer(PeerOp::Keep(Box::new(order.clone()))), token: TokenId::NONE };
             let (target, deadline) = (Target::Node(keeper), cx.env.now + RPC_TIMEOUT);
-            cx.calls.start_direct(cx.env.now, cx.hints.routes(), work, target, deadline, RpcTag::Order(id));
+            let (now, routes, tag) = (cx.env.now, cx.hints.routes(), RpcTag::Order(id));
+            match round {
+                Round::Only => _ = cx.calls.start_direct(now, routes, work, target, deadline, tag),
+                // Before the upgrade, only the tag tells a keeper that the order must come from its leader.
+                Round::BeforeEdit(_) | Round::Edited => {
+                    cx.calls.start_direct_tagged(now, routes, work, target, deadline, tag)
+                }
+            }
         }
-        self.advance_order(id, Copying { caller, order, edit, known, needed, unanswered });
+        self.advance_order(id, Copying { caller, order, round, known, needed, unanswered });
     }
 
     /// Logs an order that another node took.
     pub(crate) fn keep_order(&mut self, caller: Caller, order: Order) {
+        let is_strict = self.cx.env.format >= Format::REPAIRS || caller.is_tagged();
         match order.clone() {
             Order::Node(node_record) => self.cx.hints.adopt_node_record(node_record, &mut self.cx.env),
-            Order::Policy(..) if self.cx.env.format >= Format::REPAIRS && self.follows_another_than(&caller) => {
+            Order::Policy(..) if is_strict && self.follows_another_than(&caller) => {
                 return self.cx.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
             }
             Order::Policy(version, policy) => self.cx.hints.adopt_policy((version, policy), &mut self.cx.env),
@@ -169,7 +172,7 @@ impl Node {
             Order::Format => {}
         }
         // Nodes of the last release would pass that answer on to the operator, as if it were final.
-        let answer = if self.cx.env.format >= Format::REPAIRS && self.may_have_lost_orders() {
+        let answer = if is_strict && self.may_have_lost_orders() {
             Answer::Conflict("this node may have lost earlier orders".into())
         } else {
             Answer::Done
@@ -209,12 +212,12 @@ impl Node {
     fn advance_order(&mut self, id: u64, copying: Copying) {
         if copying.needed > 0 {
             self.orders.copying.insert(id, copying);
-        } else if is_stale(&copying.known, &self.cx.hints) {
+        } else if self.cx.hints.policy().is_other_than(&copying.known) {
             // If it were told to try again, it would do so at another node, which does not know what it has read.
-            self.cx.env.output.answer(copying.caller, Answer::Conflict(POLICY_HAS_CHANGED.into()));
+            self.cx.env.output.answer(copying.caller, Answer::Conflict(Policy::HAS_CHANGED.into()));
         } else if successor(&copying.order, &self.cx.hints).is_some() {
             self.cx.env.output.answer(copying.caller, Answer::Retry(Unavailable::NoOwner));
-        } else if let Some(edit) = copying.edit {
+        } else if let Round::BeforeEdit(edit) = copying.round {
             self.make_edit(copying.caller, edit, copying.known);
         } else {
             self.orders.syncing.push((self.cx.env.wal.latest(), copying.caller, copying.order, Answer::Done));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use client::Client;
+use client::{Client, Error, Policy};
 use http::policy::PolicyChange;
 use wire::{Formats, NodeRecord};
 
@@ -37,6 +37,18 @@ fn overlap_changes(bench: &Bench) {
         let has_both = |policy: wire::Policy| (policy.min_nodes, policy.split_above) == (round, Some(100_000 + round));
         eventually(|| bench.cluster.statuses().iter().all(|status| has_both(status.policy)).then_some(()));
     }
+}
+
+#[test]
+fn of_two_writes_of_the_whole_policy_through_one_client_one_is_refused() {
+    let bench = Bench::start(3);
+    bench.pay(1);
+    let read = || bench.runtime.block_on(bench.client.status(None)).unwrap().policy;
+    let changes = [Policy { min_nodes: 3, ..read() }, Policy { split_above: Some(12_345), ..read() }];
+    let results = changes.map(|policy| bench.runtime.block_on(bench.client.set_policy(policy)));
+    assert!(matches!(results, [Ok(()), Err(Error::Conflict(_))]), "{results:?}");
+    eventually(|| bench.cluster.statuses().iter().all(|status| status.policy == changes[0]).then_some(()));
+    bench.runtime.block_on(bench.client.set_policy(Policy { split_above: Some(12_345), ..read() })).unwrap();
 }
 
 #[test]

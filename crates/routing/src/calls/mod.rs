@@ -154,18 +154,25 @@ impl<T> Calls<T> {
         id
     }
 
-    /// Starts a [probe](Request::probe_id) of the key's owner. One that is itself a relay may not ask a node to relay.
-    pub fn start_probe(
+    /// Like `start` for the key's owner, with a [tagged](Request::tag_id) id.
+    pub fn start_tagged(&mut self, now: Duration, routes: &Routes, work: Work, deadline: Duration, tag: T) {
+        let mut call = self.new_call(work, Target::Owner, deadline, tag);
+        call.id = Request::tag_id(call.id);
+        self.begin(now, routes, call);
+    }
+
+    /// Like `start_direct`, with a [tagged](Request::tag_id) id.
+    pub fn start_direct_tagged(
         &mut self,
         now: Duration,
         routes: &Routes,
         work: Work,
-        may_relay: bool,
+        target: Target,
         deadline: Duration,
         tag: T,
     ) {
-        let mut call = self.new_call(work, Target::Owner, deadline, tag);
-        (call.id, call.may_relay) = (Request::probe_id(call.id), may_relay);
+        let mut call = self.new_call(work, target, deadline, tag);
+        (call.id, call.may_relay) = (Request::tag_id(call.id), false);
         self.begin(now, routes, call);
     }
 

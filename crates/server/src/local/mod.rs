@@ -21,7 +21,7 @@ pub use ports::{Reservation, reserve_any};
 pub use process::Process;
 use serde_json::json;
 pub use survey::{Shard, ask};
-use wire::{Answer, BackupName, NodeStatus, Op, Policy};
+use wire::{Answer, BackupName, NodeStatus, Op, PolicyEdit};
 
 use crate::{
     MAX_DEPTH,
@@ -188,13 +188,17 @@ impl Cluster {
         Ok(())
     }
 
-    /// Waits until every running node has it.
-    pub fn set_policy(&mut self, policy: Policy, timeout: Duration) -> Result<()> {
-        let mut taken = false;
+    /// Sets a whole policy, or some of its fields, and waits until every running node has them.
+    pub fn set_policy(&mut self, edit: impl Into<PolicyEdit>, timeout: Duration) -> Result<()> {
+        let (edit, mut taken) = (edit.into(), false);
         self.wait(timeout, |cluster| {
             let statuses = cluster.statuses();
-            let Some(behind) = statuses.iter().find(|status| status.policy != policy) else { return Ok(()) };
-            taken = taken || matches!(ask(&behind.addr, &cluster.own, Op::SetPolicy(policy)), Ok(Answer::Done));
+            let Some(behind) = statuses.iter().find(|it| edit.applied_to(it.policy) != it.policy) else {
+                return Ok(());
+            };
+            // Only the first shard's leader takes it.
+            let takes = |node| matches!(ask(node, &cluster.own, Op::EditPolicy(Box::new(edit))), Ok(Answer::Done));
+            taken = taken || statuses.iter().any(|status| takes(&status.addr));
             Err(NotReady(format!("{} does not have the new policy", behind.name)))
         })
     }

@@ -48,7 +48,7 @@ pub fn healthy(rng: &mut SmallRng) -> Shape {
         merge_below: Some(pick(rng, &[4, 8])),
         merge_after: Duration::from_millis(pick(rng, &[500, 2000])),
         min_nodes: 0,
-        backup_every: None,
+        ..Policy::default()
     };
     Shape {
         nodes,

@@ -45,7 +45,7 @@ pub fn shape(command: &Command) -> Result<Shape> {
             merge_below,
             merge_after: Duration::from_secs(2),
             min_nodes: 0,
-            backup_every: None,
+            ..Policy::default()
         },
         memory_bytes: accounts.map_or(1 << 30, |accounts| accounts * 128),
         limits: Limits {
