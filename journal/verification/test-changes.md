@@ -1375,3 +1375,8 @@ It now demands that status not say so. The shortening of the list, which that li
 Its successor, `a_write_of_the_whole_policy_replaces_its_clients_own_edit_only_if_it_has_read_that`, demands that such a write be refused, and that one which is based on the edit succeed, at each of the same nodes. **Not yet checked by a second reader.**
 
 The simulator now lets an opening end as "unknown", but only in a cluster that began in format 2, or if over 32 openings overlapped with it (bug 73). It also judges `created`, which it did not. **Not yet checked by a second reader.**
+
+## Which two nodes die beside the dead shards
+
+`serve_beside_dead_shards`, in `crates/sim/tests/dead_shards.rs`, stopped nodes 0 and 1, and asserted first that they shared four of the eight shards. That is a matter of chance in its set-up, and once an opening took two round trips (bug 73) they shared three.
+It now stops the first two nodes that share four, which are 0 and 1 whenever those do. Its seed, load and limits are unchanged. **Not yet checked by a second reader.**
