@@ -170,6 +170,50 @@ fn a_drain_that_a_stale_node_confirms_takes_effect() {
     }
 }
 
+/// Four machines can spare one. Two nodes are each asked to drain themselves, while one of them hears nothing for a time.
+/// Gives the replies, and the intents that the nodes are left with.
+fn drain_two_at_once(formats: Formats, seed: u64) -> [(Reply, Intent); 2] {
+    let mut world = World::of_build(formats, Shape { clients: 2, ..Shape::plain(4) }, seed, 0).unwrap();
+    world.run_for(3 * SECOND).unwrap();
+    let nodes = [seed as usize % 4, (seed as usize + 1) % 4];
+    // A client turns first to the node that it heard last.
+    for (client, node) in nodes.into_iter().enumerate() {
+        world.ask(client, Ask::Status(Some(Party::Node(node).addr()))).and_then(|_| world.run_for(50 * MS)).unwrap();
+    }
+    let cut = world.inject(Fault::Cut { from: Parties::node(nodes[1]), to: Parties::NODES, both_ways: true }).unwrap();
+    let drain = |client: usize| Ask::Assign(Party::Node(nodes[client]).addr(), Intent::Drain);
+    let calls = [0, 1].map(|client| world.ask(client, drain(client)).unwrap());
+    world.run_for(50 * MS * (seed as u32 / 4 % 3).pow(3)).and_then(|()| world.heal(cut)).unwrap();
+    world.run_for(3 * SECOND).unwrap();
+    [0, 1].map(|client| (world.calls()[calls[client]].reply.clone().unwrap().1, intent_of(&mut world, nodes[client])))
+}
+
+#[test]
+fn of_two_drains_that_together_leave_too_few_machines_one_is_refused() {
+    for seed in 0..24 {
+        let mut ends = drain_two_at_once(Formats::OF_THIS_BUILD, seed);
+        ends.sort_by_key(|(_, intent)| *intent == Intent::Serve);
+        assert!(
+            matches!(
+                ends,
+                [(Reply::Done(Ok(())), Intent::Drain), (Reply::Done(Err(Error::Conflict(_))), Intent::Serve)]
+            ),
+            "seed {seed}: {ends:?}"
+        );
+    }
+}
+
+#[test]
+fn before_the_upgrade_two_such_drains_are_not_both_confirmed() {
+    for seed in 0..24 {
+        let ends = drain_two_at_once(Formats { newest: Formats::OF_THIS_BUILD.oldest, ..Formats::OF_THIS_BUILD }, seed);
+        assert!(
+            ends.iter().any(|(reply, _)| matches!(reply, Reply::Done(Err(Error::Conflict(_))))),
+            "seed {seed}: {ends:?}"
+        );
+    }
+}
+
 /// The last release's library reads the policy and writes the whole of it back. Two clients do so, at any two nodes.
 #[test]
 fn of_two_clients_that_write_the_whole_policy_from_one_reading_one_is_refused() {

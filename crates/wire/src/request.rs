@@ -43,7 +43,8 @@ impl Request {
     /// one would close the connection on a new operation, but takes a tagged request for a plain one.
     ///
     /// - An `Open` or an `Issue` becomes a *probe*, which creates nothing, and gets `NotOpen` where it would have.
-    /// - A `Keep` is taken by the rules of [`Format::REPAIRS`], whatever the format.
+    /// - A `Keep` is taken by the rules of [`Format::REPAIRS`], whatever the format. If it is of a node's record, gossip
+    ///   of every node's comes before its answer.
     pub fn tag_id(id: u64) -> u64 {
         ID_TAG | id & !ID_TAG_MASK
     }
@@ -156,6 +157,9 @@ pub enum Op {
     OpenAs { account: AccountId, currency: Currency, opener: Opener },
     /// `Issue`, likewise.
     IssueAs { currency: Currency, supply: Amount, opener: Opener },
+    /// `Assign` of a drain, which goes to the leader of the first key. A node makes it of one, from [`Format::REPAIRS`] on.
+    /// It is refused from clients.
+    Drain(Addr),
 }
 
 // A payment is moved a dozen times, and no rarer operation may make it larger.
@@ -266,7 +270,7 @@ impl Op {
             Op::Peer(PeerOp::CurrenciesOf(accounts)) => accounts.first().map(|account| account.key()),
             Op::Search(query) => Some(query.account().key()),
             Op::Issue { currency, .. } | Op::IssueAs { currency, .. } => Some(AccountId::reserve(*currency).key()),
-            Op::Upgrade(_) | Op::EditPolicy(_) | Op::EditPolicyIf(..) => Some(Key(0)),
+            Op::Upgrade(_) | Op::EditPolicy(_) | Op::EditPolicyIf(..) | Op::Drain(_) => Some(Key(0)),
             Op::Split(prefix) => Some(prefix.first()),
             // The 1-sibling gives, so it decides.
             Op::Merge(prefix) => Some(prefix.parent().unwrap_or(*prefix).last()),

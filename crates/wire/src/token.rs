@@ -204,7 +204,7 @@ impl Grant {
             Op::Assign(..) | Op::Backup(_) | Op::Tokens | Op::PutToken(..) => self.has(Scope::Admin),
             Op::TokensAfter(_) | Op::TokenAt(..) | Op::PutTokenAt(..) => self.has(Scope::Admin),
             Op::EditPolicy(_) | Op::EditPolicyIf(..) => self.has(Scope::Admin),
-            Op::Peer(_) | Op::Search(Query::RefundMark { .. }) => false,
+            Op::Peer(_) | Op::Drain(_) | Op::Search(Query::RefundMark { .. }) => false,
         }
     }
 }

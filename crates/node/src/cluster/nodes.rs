@@ -107,7 +107,8 @@ impl Hints {
         )
     }
 
-    fn why_still_needed(&self, node_record: &NodeRecord, env: &Env) -> Option<String> {
+    /// Why too few machines would serve without this node, if so.
+    pub fn why_still_needed(&self, node_record: &NodeRecord, env: &Env) -> Option<String> {
         let others = self
             .node_records()
             .values()

@@ -49,6 +49,9 @@ impl Node {
             Op::SetPolicy(policy) if self.cx.env.format >= Format::REPAIRS => {
                 (Op::EditPolicyIf(Box::new((*policy).into()), self.orders.known_to(&caller, *policy)), Relay::Detour)
             }
+            Op::Assign(node, Intent::Drain) if self.cx.env.format >= Format::REPAIRS => {
+                (Op::Drain(node), Relay::Detour)
+            }
             // A node of the last release could not read it.
             Op::EditPolicy(_) | Op::EditPolicyIf(..) | Op::OpenAs { .. } | Op::IssueAs { .. }
                 if self.cx.env.format < Format::REPAIRS =>

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use ledger::{Absence, AccountId, GroupId, Handoff, Key, Query, Shard, Transfer, TransferId};
 use routing::{Target, Work};
-use wire::{Answer, Claim, Op, PeerOp, Relay, TokenId, Unavailable};
+use wire::{Answer, Claim, Intent, Op, PeerOp, Relay, TokenId, Unavailable};
 
 use crate::{
     Node,
@@ -104,6 +104,9 @@ impl Node {
             }
             if let Op::Upgrade(format) = request.op {
                 return self.upgrade(request.caller, format);
+            }
+            if let Op::Drain(node) = &request.op {
+                return self.assign(request.caller, node, Intent::Drain);
             }
             if let Op::EditPolicy(edit) = request.op {
                 return self.edit_policy(request.caller, *edit, Vec::new());

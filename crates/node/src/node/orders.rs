@@ -12,6 +12,10 @@
 //! has the present policy kept, which brings any later one to light, and then the edited one. Keepers take a policy only
 //! from their leader, and its version begins with the leader's term, so a deposed leader's edit can undo nothing.
 //!
+//! A drain must leave enough machines, whatever other nodes are being drained. So it too takes two rounds, in which the keepers
+//! tell of every node's record, and is judged after each. Of two drains, one at least then sees the other. From
+//! [`Format::REPAIRS`] on, only that shard's leader makes one, so the later is refused before it has any effect.
+//!
 //! A write of the whole policy is an edit that names the policy it was based on, and is refused if that has become anything
 //! else. The last release's `SetPolicy` names none, so for that a node remembers what each connection has read and written.
 
@@ -73,11 +77,14 @@ impl Orders {
 /// Why the keepers are asked to sync an order.
 #[derive(Clone, Copy)]
 enum Round {
-    /// It is not an edit, so any node may give it, in one round.
+    /// It is neither an edit nor a drain, and takes one round.
     Only,
     /// This edit is made once the present policy is known to be the latest.
     BeforeEdit(PolicyEdit),
     Edited,
+    /// The node of this record is drained once the other nodes' records are known too.
+    BeforeDrain,
+    Drained,
 }
 
 struct Copying {
@@ -120,6 +127,13 @@ impl Node {
     }
 
     pub(crate) fn assign(&mut self, caller: Caller, node: &Addr, intent: Intent) {
+        match self.cx.hints.node_records().get(node).filter(|_| intent == Intent::Drain) {
+            Some(record) => self.ask_keepers(caller, Order::Node(record.clone()), Round::BeforeDrain, Vec::new()),
+            None => self.change_intent(caller, node, intent, Round::Only),
+        }
+    }
+
+    fn change_intent(&mut self, caller: Caller, node: &Addr, intent: Intent, round: Round) {
         let (hints, env) = (&mut self.cx.hints, &mut self.cx.env);
         let answer = match intent {
             Intent::Released if *node == env.config.addr => hints.release(self.replicas.len(), env),
@@ -129,7 +143,7 @@ impl Node {
             return env.output.answer(caller, answer);
         }
         let node_record = hints.node_records()[node].clone();
-        self.copy_order(caller, Order::Node(node_record));
+        self.ask_keepers(caller, Order::Node(node_record), round, Vec::new());
     }
 
     /// An order that changed nothing is copied too: it may be the retry of one that is on this disk alone.
@@ -150,8 +164,8 @@ impl Node {
             let (now, routes, tag) = (cx.env.now, cx.hints.routes(), RpcTag::Order(id));
             match round {
                 Round::Only => _ = cx.calls.start_direct(now, routes, work, target, deadline, tag),
-                // Before the upgrade, only the tag tells a keeper that the order must come from its leader.
-                Round::BeforeEdit(_) | Round::Edited => {
+                // Before the upgrade, only the tag tells a keeper that an edit must come from its leader.
+                Round::BeforeEdit(_) | Round::Edited | Round::BeforeDrain | Round::Drained => {
                     cx.calls.start_direct_tagged(now, routes, work, target, deadline, tag)
                 }
             }
@@ -219,6 +233,14 @@ impl Node {
             self.cx.env.output.answer(copying.caller, Answer::Retry(Unavailable::NoOwner));
         } else if let Round::BeforeEdit(edit) = copying.round {
             self.make_edit(copying.caller, edit, copying.known);
+        } else if let (Round::BeforeDrain, Order::Node(record)) = (copying.round, &copying.order) {
+            self.change_intent(copying.caller, &record.addr, Intent::Drain, Round::Drained);
+        } else if let (Round::Drained, Order::Node(record)) = (copying.round, &copying.order)
+            && let Some(why) = self.cx.hints.why_still_needed(record, &self.cx.env)
+        {
+            // To take it back could undo the same drain, which another attempt or caller has had confirmed.
+            let why = format!("{} is draining, but cannot finish: {why}, or undo a drain", record.name);
+            self.cx.env.output.answer(copying.caller, Answer::Conflict(why));
         } else {
             self.orders.syncing.push((self.cx.env.wal.latest(), copying.caller, copying.order, Answer::Done));
         }
@@ -227,9 +249,16 @@ impl Node {
     pub(crate) fn confirm_synced_orders(&mut self) {
         let env = &mut self.cx.env;
         for (_, caller, order, answer) in self.orders.syncing.extract_if(.., |(write, ..)| env.wal.is_synced(*write)) {
+            let news = match order {
+                Order::Node(_) if caller.is_tagged() => {
+                    let node_records = self.cx.hints.node_records().values().cloned().collect();
+                    Some(Gossip { node_records, ..Gossip::default() })
+                }
+                _ => successor(&order, &self.cx.hints),
+            };
             // It goes in the same packet as the answer, so it cannot be lost alone.
-            if let (Caller::Node(node, _), Some(later)) = (&caller, successor(&order, &self.cx.hints)) {
-                env.output.send(node, PeerMessage::Gossip(Box::new(later)));
+            if let (Caller::Node(node, _), Some(news)) = (&caller, news) {
+                env.output.send(node, PeerMessage::Gossip(Box::new(news)));
             }
             env.output.answer(caller, answer);
         }

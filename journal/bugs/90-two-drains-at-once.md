@@ -1,0 +1,20 @@
+# 90. Two drains at once were both confirmed, though too few machines remained
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** On four nodes with three replicas, and with no fault, two nodes were each asked to drain at the same moment, and both got 202 (D20). One then stayed `draining` for ever, and the cluster had no spare. No data was lost.
+
+**Cause.** The node that was asked counted the machines once, by its own records. A keeper told only of later records of the same node, so orders about different nodes never met.
+
+**The fix** is in `crates/node/src/node/orders.rs`. A drain takes two rounds at the keepers, who tell of every node's record in each. The machines are counted after the first, before anything is changed, and again after the second.
+Any two majorities meet, so of two drains one at least sees the other. From format 3 a node passes a drain on to the first shard's leader, so the later one is refused at the first count, and has no effect.
+
+A drain that fails only the second count is refused with the words that it has begun and cannot finish. That takes a change of leader between the two drains, or format 2. To take it back lost on paper: a slow attempt
+could then undo the drain that its own retry had had confirmed, which is bug 13.
+
+**The tests** are `of_two_drains_that_together_leave_too_few_machines_one_is_refused` and `before_the_upgrade_two_such_drains_are_not_both_confirmed`, in `crates/sim/tests/upkeep.rs`. Both fail without the fix.
+
+**What it cost.** A drain takes two rounds of syncs, in each of which every keeper sends all the nodes' records. Format 3 has one more operation, and a drain then needs the first shard's leader.
+A drain that cannot reach the keepers no longer begins, and one that would be refused is "unknown" then. The repeat of a drain is refused while too few machines remain.
+
+**What it does not cover.** A node of the last release still counts once. A release is judged only by the node that agrees to it, which must never take that back, so one that crosses a drain can leave the drain waiting until that node is started again.
