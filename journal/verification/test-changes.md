@@ -1380,3 +1380,8 @@ The simulator now lets an opening end as "unknown", but only in a cluster that b
 
 `serve_beside_dead_shards`, in `crates/sim/tests/dead_shards.rs`, stopped nodes 0 and 1, and asserted first that they shared four of the eight shards. That is a matter of chance in its set-up, and once an opening took two round trips (bug 73) they shared three.
 It now stops the first two nodes that share four, which are 0 and 1 whenever those do. Its seed, load and limits are unchanged. **Not yet checked by a second reader.**
+
+## Whether a replica moves after the rush
+
+The last line of the script `nodes/no-gathering-in-the-rush` demanded that three nodes hold one replica each, and also that some replica had been created on the way. With the timing of bug 73's fix, the two shards merged with none created.
+That line now ignores moves, as other scripts do where they are chance. The counts, and the line that demands that nothing move in the rush, are unchanged. **Not yet checked by a second reader.**

@@ -114,8 +114,14 @@ fn an_opening_that_is_relayed_is_recognised_too() {
         world.inject(Fault::Cut { from: client, to: Parties::node(leader), both_ways: true }).unwrap();
         let accounts = |world: &World| world.replicas(leader)[0].accounts;
         let (before, call) = (accounts(&world), world.ask(0, opening(seed)).unwrap());
-        while accounts(&world) == before {
+        // What the leader sends in the step that opens the account never arrives.
+        loop {
+            let stall = world.inject(Fault::Stall { from: Parties::node(leader), to: Parties::NODES }).unwrap();
             assert!(world.step(Duration::MAX).unwrap());
+            if accounts(&world) > before {
+                break;
+            }
+            world.heal(stall).unwrap();
         }
         world.inject(Fault::Crash { node: leader, loses_power: false, damage: None }).unwrap();
         world.run_for(5 * SECOND).unwrap();
