@@ -1385,3 +1385,5 @@ It now stops the first two nodes that share four, which are 0 and 1 whenever tho
 
 The last line of the script `nodes/no-gathering-in-the-rush` demanded that three nodes hold one replica each, and also that some replica had been created on the way. With the timing of bug 73's fix, the two shards merged with none created.
 That line now ignores moves, as other scripts do where they are chance. The counts, and the line that demands that nothing move in the rush, are unchanged. **Not yet checked by a second reader.**
+
+In the script `nodes/drain-aborts-a-split`, the same two answers now come in the other order, since the leader that aborts the split is the one that makes the drain (bug 90). **Not yet checked by a second reader.**
