@@ -10,7 +10,7 @@
 Whichever refill pays a cashier last therefore leaves it at the balance. Refills that correct each other pause at random. One that has not ended in ten rounds reads the statements of the cashiers that are left,
 and gets 409 if another refill has paid one since it last read it.
 
-Keys in a series, as [a load's](07-load-funds-twice.md), were the other design. Every refill would then have needed the archive.
+Keys in a series, as [a load's](07-load-funds-twice.md), were the other design. Every refill would then have needed the archive. [Bug 92](92-a-failed-refill-lands-late.md) later found a way without it, and since then only the last of refills that overlap succeeds.
 
 **Test.** `refills_that_run_at_once_leave_each_cashier_with_the_balance` in `crates/client/tests/scripted_node.rs`, which fails without the fix.
 

@@ -15,8 +15,12 @@ pub fn new_transfer_id() -> TransferId {
 /// `created` must be the time **stored with the order**, to the millisecond: any other gives another key, and pays
 /// again. It may be of any age.
 pub fn transfer_id_for(order: impl AsRef<[u8]>, created: SystemTime) -> TransferId {
-    let hash = digest(&SHA256, order.as_ref());
-    TransferId::new(date(created), u128::from_be_bytes(*hash.as_ref().first_chunk().expect("a SHA-256 is too short")))
+    key_for(order, date(created))
+}
+
+pub(crate) fn key_for(name: impl AsRef<[u8]>, date: Timestamp) -> TransferId {
+    let hash = digest(&SHA256, name.as_ref());
+    TransferId::new(date, u128::from_be_bytes(*hash.as_ref().first_chunk().expect("a SHA-256 is too short")))
 }
 
 fn date(time: SystemTime) -> Timestamp {

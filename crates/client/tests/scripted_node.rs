@@ -18,8 +18,8 @@ use tokio::{
     net::{TcpListener, TcpStream},
 };
 use types::{
-    Account, AccountId, Amount, Entry, Fact, Key, Outcome, Page, Query, QueryResult, ReceiptId, Record, Rejection,
-    Stream, Timestamp, Transfer, TransferId,
+    Account, AccountId, Amount, Entry, Fact, Instruction, Key, Outcome, Page, Query, QueryResult, ReceiptId, Record,
+    Rejection, SetFrozen, Stream, Timestamp, Transfer, TransferId,
 };
 use wire::{Addr, Answer, Hello, Op, Request, Response, Unavailable};
 
@@ -322,6 +322,23 @@ impl SlowLedger {
                 Answer::Found(QueryResult::Statement(Some(Page { entries, next: None })))
             }
             Op::Pay(transfer) => self.pay(transfer),
+            // No hold is ever open.
+            Op::PayWith(capture) => {
+                let Instruction { transfer, terms } = *capture;
+                let rejected = Record::new(Timestamp(0), transfer, Fact::Rejected(Rejection::HoldNotOpen));
+                let key = (transfer.from, transfer.id);
+                let first = self.records.entry(key).or_insert(Record { terms: terms.boxed(), ..rejected });
+                let (outcome, replayed) = first.answer(&transfer, &terms);
+                Answer::Paid { outcome, replayed }
+            }
+            Op::SetFrozen(SetFrozen { account, frozen, version, .. }) => {
+                let account = self.accounts.get_mut(&account).unwrap();
+                if account.version != version {
+                    return Answer::OtherVersion(account.version);
+                }
+                (account.frozen, account.version) = (frozen, version + 1);
+                Answer::Account(Some(*account))
+            }
             Op::AwaitCredit { receipt, .. } => {
                 self.credit(receipt.number as usize);
                 Answer::Done
@@ -346,7 +363,9 @@ impl SlowLedger {
             Record::new(Timestamp(0), transfer, Fact::Debited(entry, Some(receipt)))
         });
         let outcome = match record.fact {
-            _ if record.transfer != transfer => Outcome::Rejected(Rejection::IdempotencyConflict),
+            _ if record.transfer != transfer || record.terms.is_some() => {
+                Outcome::Rejected(Rejection::IdempotencyConflict)
+            }
             Fact::Debited(Entry { sequence, balance, .. }, receipt) => {
                 Outcome::Committed { sequence, balance, receipt }
             }
@@ -460,4 +479,144 @@ async fn a_refill_that_is_repeated_while_credits_are_held_up_draws_their_money_o
     is_cut.store(false, Relaxed);
     client.refill_cashiers(currency, 100).await.unwrap();
     assert_eq!((balance(cut_off), balance(reserve)), (100, SUPPLY - 1024 * 100));
+}
+
+/// Cashiers that hold 600 each, but for one that holds `held`. Gives that one too.
+fn cashiers_at_600(held: u64, reserve: u64) -> (Arc<Mutex<SlowLedger>>, AccountId) {
+    let currency = "PNY".parse().unwrap();
+    let odd = AccountId::cashier(currency, 1.into());
+    let funds = AccountId::cashiers(currency).map(|id| (id, if id == odd { held } else { 600 }));
+    let funds = funds.chain([(AccountId::reserve(currency), reserve)]);
+    let accounts = funds.map(|(id, balance)| (id, Account::new(id, currency, balance, 1))).collect();
+    (Arc::new(Mutex::new(SlowLedger { accounts, ..Default::default() })), odd)
+}
+
+/// Refills to 600. `intercept` may answer a request in the ledger's place.
+async fn refill_through(
+    ledger: &Arc<Mutex<SlowLedger>>,
+    mut intercept: impl FnMut(&Op, &mut SlowLedger) -> Option<Answer> + Send + 'static,
+) -> Result<Refill, pennyrail_client::Error> {
+    let ledger = ledger.clone();
+    let node = node(move |op| {
+        let mut ledger = ledger.lock().unwrap();
+        Some(intercept(&op, &mut ledger).unwrap_or_else(|| ledger.answer(op)))
+    });
+    let client = Client::new(vec![node.await], Credentials::default()).with_timeout(Duration::from_secs(60));
+    client.refill_cashiers("PNY".parse().unwrap(), 600).await
+}
+
+fn is_change(op: &Op) -> bool {
+    op.payment().is_some() || matches!(op, Op::SetFrozen(change) if change.probed_version().is_none())
+}
+
+/// Holds up the `cut`th change of a refill and all after it, and gives those.
+async fn cut_refill(ledger: &Arc<Mutex<SlowLedger>>, cut: usize) -> Vec<Op> {
+    let (delayed, mut changes) = (Arc::new(Mutex::new(Vec::new())), 0);
+    let network = delayed.clone();
+    let intercept = move |op: &Op, _: &mut SlowLedger| {
+        changes += usize::from(is_change(op));
+        (is_change(op) && changes >= cut).then(|| {
+            network.lock().unwrap().push(op.clone());
+            Answer::Invalid("interrupted".into())
+        })
+    };
+    _ = refill_through(ledger, intercept).await;
+    std::mem::take(&mut delayed.lock().unwrap())
+}
+
+fn balance_in_the_end(ledger: &Arc<Mutex<SlowLedger>>, delayed: Vec<Op>, id: AccountId) -> u64 {
+    let mut ledger = ledger.lock().unwrap();
+    delayed.into_iter().for_each(|op| _ = ledger.answer(op));
+    (0..ledger.credits.len()).for_each(|number| ledger.credit(number));
+    ledger.accounts[&id].balance
+}
+
+/// A whole run makes 6 changes at most. What was held up arrives before one of the repeat's first changes, or after it all.
+#[tokio::test]
+async fn a_refill_that_is_run_again_leaves_the_balance_however_late_its_first_payments_arrive() {
+    for (held, cut) in [1200, 100].into_iter().flat_map(|held| (1..=6).map(move |cut| (held, cut))) {
+        for late in [usize::MAX, 3, 5] {
+            let (ledger, odd) = cashiers_at_600(held, 10_000);
+            let delayed = cut_refill(&ledger, cut).await;
+            let (mut meanwhile, mut changes) = (delayed.clone(), 0);
+            let intercept = move |op: &Op, ledger: &mut SlowLedger| {
+                changes += usize::from(is_change(op));
+                if changes == late {
+                    meanwhile.drain(..).for_each(|op| _ = ledger.answer(op));
+                }
+                None
+            };
+            refill_through(&ledger, intercept).await.unwrap();
+            assert_eq!(balance_in_the_end(&ledger, delayed, odd), 600, "from {held}, cut at {cut}, late at {late}");
+        }
+    }
+}
+
+/// The second run is cut as it pays, or as it shuts out the first.
+#[tokio::test]
+async fn a_refill_shuts_out_every_run_that_has_failed_before_it() {
+    for (first, second) in [(1, 1000), (4, 2), (4, 3), (4, 5), (4, 1000)] {
+        let (ledger, odd) = cashiers_at_600(1200, 10_000);
+        let delayed = [cut_refill(&ledger, first).await, cut_refill(&ledger, second).await].concat();
+        refill_through(&ledger, |_, _| None).await.unwrap();
+        assert_eq!(balance_in_the_end(&ledger, delayed, odd), 600, "cut at {first} and {second}");
+    }
+}
+
+#[tokio::test]
+async fn a_refill_that_was_paused_pays_nothing_once_a_later_one_has_succeeded() {
+    let (ledger, odd) = cashiers_at_600(1200, 10_000);
+    let (paused, mut pauses) = tokio::sync::mpsc::unbounded_channel();
+    let may_go_on = Arc::new(AtomicBool::new(false));
+    let is_resumed = may_go_on.clone();
+    let first = refill_through(&ledger, move |op, _| {
+        (matches!(op, Op::Pay(_)) && !is_resumed.load(Relaxed)).then(|| {
+            paused.send(()).unwrap();
+            Answer::Retry(Unavailable::Crowded)
+        })
+    });
+    let (first, sequence) = tokio::join!(first, async {
+        pauses.recv().await;
+        refill_through(&ledger, |_, _| None).await.unwrap();
+        may_go_on.store(true, Relaxed);
+        ledger.lock().unwrap().accounts[&odd].sequence
+    });
+    assert_eq!(ledger.lock().unwrap().accounts[&odd].sequence, sequence);
+    assert!(matches!(first, Err(pennyrail_client::Error::Conflict(_))), "{first:?}");
+}
+
+/// A customer's payment makes up what the cashier lacks, while the first refill's credit is held up.
+#[tokio::test]
+async fn a_refill_waits_for_an_earlier_ones_credits_though_it_has_nothing_to_pay() {
+    let (ledger, odd) = cashiers_at_600(599, 10_000);
+    let cut_off =
+        |op: &Op, _: &mut SlowLedger| matches!(op, Op::AwaitCredit { .. }).then(|| Answer::Invalid("cut off".into()));
+    refill_through(&ledger, cut_off).await.unwrap_err();
+    ledger.lock().unwrap().accounts.get_mut(&odd).unwrap().balance += 1;
+    refill_through(&ledger, cut_off).await.unwrap_err();
+    refill_through(&ledger, |_, _| None).await.unwrap();
+    assert_eq!(balance_in_the_end(&ledger, Vec::new(), odd), 600);
+}
+
+#[tokio::test]
+async fn a_refill_that_cannot_shut_out_an_earlier_one_still_funds_the_cashiers() {
+    let (ledger, odd) = cashiers_at_600(100, 500);
+    cut_refill(&ledger, 4).await;
+    let known = Vec::from_iter(ledger.lock().unwrap().records.keys().copied());
+    let without_archive = move |op: &Op, _: &mut SlowLedger| {
+        let is_forgotten = matches!(*op, Op::Search(Query::Outcome { payer, id }) if known.contains(&(payer, id)));
+        is_forgotten.then(|| Answer::Invalid("no archive".into()))
+    };
+    refill_through(&ledger, without_archive).await.unwrap_err();
+    assert_eq!(balance_in_the_end(&ledger, Vec::new(), odd), 600);
+}
+
+/// Such a node takes the logbook for a wallet.
+#[tokio::test]
+async fn a_refill_needs_no_more_scopes_at_a_node_of_the_last_release() {
+    let (ledger, odd) = cashiers_at_600(100, 500);
+    let last_release =
+        |op: &Op, _: &mut SlowLedger| matches!(op, Op::SetFrozen(_)).then_some(Answer::Denied(wire::Denial::Forbidden));
+    refill_through(&ledger, last_release).await.unwrap();
+    assert_eq!(balance_in_the_end(&ledger, Vec::new(), odd), 600);
 }

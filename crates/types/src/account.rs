@@ -15,6 +15,8 @@ pub struct AccountId(u64, u64);
 const RESERVES: u64 = 0x5245_5345_5256_0045;
 /// Likewise for every cashier: "CASHIER".
 const CASHIERS: u64 = 0x4341_5348_4945_0052;
+/// Likewise for every logbook: "LOGBOOK".
+const LOGBOOKS: u64 = 0x4c4f_4742_4f4f_004b;
 /// The length of the prefix that one cashier pays. It can never change, or a retried top-up would reach another payer.
 const CASHIER_DEPTH: u8 = 10;
 
@@ -60,6 +62,20 @@ impl AccountId {
     /// A cashier holds the reserve's money, so paying from it takes the same authority.
     pub fn is_cashier(self) -> bool {
         self.0 == CASHIERS
+    }
+
+    /// The account by whose version a currency's refills number themselves. It holds no money.
+    pub fn logbook(currency: Currency) -> AccountId {
+        AccountId(LOGBOOKS, u32::from(currency).into())
+    }
+
+    pub fn is_logbook(self) -> bool {
+        self.0 == LOGBOOKS
+    }
+
+    /// Whether it is the reserve or works for it, so that to use it takes the same authority.
+    pub fn serves_reserve(self) -> bool {
+        self.is_reserve() || self.is_cashier() || self.is_logbook()
     }
 
     /// `mix(mix(high) ^ low)`, over the id's two 64-bit halves. Stored data depends on this: it can never change.

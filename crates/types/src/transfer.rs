@@ -27,6 +27,7 @@ impl Timestamp {
 pub struct Amount(u64);
 
 impl Amount {
+    pub const MIN: Amount = Amount(1);
     pub const MAX: Amount = Amount((1 << 53) - 1);
 
     pub fn get(self) -> u64 {

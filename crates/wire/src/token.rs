@@ -75,12 +75,12 @@ pub enum Scope {
     Read,
     /// Paying from wallets.
     Pay,
-    /// Paying from a reserve or from its cashiers, and opening those.
+    /// Paying from a reserve or from the accounts that [serve it](AccountId::serves_reserve), and opening those.
     Reserve,
     /// Every other scope, and running the cluster. Whoever can make tokens could have the rest anyway.
     Admin,
     /// Freezing and thawing accounts, which also shows their balances. It is apart from `Pay`, so that a gate cannot thaw
-    /// a lost card. A reserve or a cashier needs `Reserve` too.
+    /// a lost card. An account that serves a reserve needs `Reserve` too.
     Freeze,
     /// Opening wallets. It is apart from `Pay`, because an account is never deleted and takes memory for ever.
     Open,
@@ -147,9 +147,9 @@ impl Grant {
         self.scopes.contains(&Scope::Admin) || self.scopes.contains(&scope)
     }
 
-    /// A wallet takes this scope, and a reserve or a cashier takes `Reserve`.
+    /// A wallet takes this scope, and an account that serves a reserve takes `Reserve`.
     fn may_use(&self, account: AccountId, scope: Scope) -> bool {
-        self.has(if account.is_reserve() || account.is_cashier() { Scope::Reserve } else { scope })
+        self.has(if account.serves_reserve() { Scope::Reserve } else { scope })
             && self.payers.as_ref().is_none_or(|payers| payers.contains(&account))
     }
 
@@ -174,8 +174,9 @@ impl Grant {
     }
 
     fn may_freeze(&self, account: AccountId) -> bool {
-        self.has(Scope::Freeze)
-            && (self.has(Scope::Reserve) || !account.is_reserve() && !account.is_cashier())
+        // A refill freezes and thaws its currency's logbook.
+        (self.has(Scope::Freeze) || account.is_logbook())
+            && (self.has(Scope::Reserve) || !account.serves_reserve())
             && self.payers.as_ref().is_none_or(|payers| payers.contains(&account))
     }
 

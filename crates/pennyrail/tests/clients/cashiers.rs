@@ -1,8 +1,14 @@
 //! Top-ups from cashiers, over HTTP and the command line.
 
+use std::fs;
+
+use client::AccountId;
 use serde_json::json;
 
-use crate::up::{Up, new_key};
+use crate::{
+    history::wait_until_forgotten,
+    up::{Up, new_key},
+};
 
 #[test]
 fn a_top_up_is_paid_once_through_splits_and_though_its_cashier_runs_dry() {
@@ -37,4 +43,26 @@ fn a_top_up_is_paid_once_through_splits_and_though_its_cashier_runs_dry() {
     refill(1_000).assert_problem(409, "conflict");
     up.says("cashiers PNY 0");
     assert_eq!(up.says("balance reserve:PNY"), "999935 PNY\n");
+}
+
+#[test]
+fn a_refill_needs_the_archive_only_to_shut_out_one_that_has_failed() {
+    let up = Up::start_with(2, vec![("PENNYRAIL_RETRY_WINDOW", "500ms".into())]);
+    up.says("currency PNY 1000000");
+    up.says("cashiers PNY 100");
+    let (archive, away) = (up.path("archive"), up.path("away"));
+    wait_until_forgotten(&up);
+    fs::rename(&archive, &away).unwrap();
+    up.says("cashiers PNY 200");
+    assert!(!up.run("cashiers PNY 1000").status.success());
+    up.says("cashiers PNY 50");
+    fs::rename(&away, &archive).unwrap();
+
+    // The logbook is left as by a refill that was killed.
+    let logbook = AccountId::logbook("PNY".parse().unwrap());
+    up.says(&format!("freeze {logbook}"));
+    wait_until_forgotten(&up);
+    up.says("cashiers PNY 0");
+    assert_eq!(up.says("balance reserve:PNY"), "1000000 PNY\n");
+    assert_eq!(up.get(&format!("/v1/accounts/{logbook}")).body["frozen"], false);
 }

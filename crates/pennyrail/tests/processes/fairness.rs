@@ -10,7 +10,7 @@ use std::{
 };
 
 use client::{Credentials, Error, Unknown, Wait};
-use ledger::{Delivery, Fee, Instruction, Prefix, Query, Stream, Terms, Transfer};
+use ledger::{AccountId, Delivery, Fee, Instruction, Prefix, Query, Stream, Terms, Transfer};
 use serde_json::json;
 use server::local::ask;
 use wire::{Answer, Grant, Hello, MAX_FRAME_BYTES, Op, PeerOp, Request, Response, TokenId, Unavailable};
@@ -211,6 +211,21 @@ fn refills_whose_bodies_are_held_back_keep_to_the_rate() {
     let (token, _) = bench.token(Grant { rate: Some(100), ..grant(&["reserve", "read"], None) });
     let refills = count_let_in_together(&bench, &token, "PUT /v1/currencies/PNY/cashiers", r#"{"balance": 0}"#);
     assert!(refills <= 3, "{refills} refills were let in");
+}
+
+/// The request is held up as a proxy or a paused node would hold it.
+#[test]
+#[should_panic(expected = "a late request has undone a refill")]
+fn known_bug_95_a_request_to_refill_that_arrives_late_does_not_undo_a_later_refill() {
+    let bench = Bench::start(1);
+    let (token, _) = bench.token(grant(&["reserve", "read"], None));
+    let (mut socket, body) = (connect(&bench, true), r#"{"balance": 5}"#);
+    let request = head("PUT /v1/currencies/PNY/cashiers", &token, body.len()) + body;
+    bench.runtime.block_on(bench.client.refill_cashiers(currency(), 0)).unwrap();
+    socket.write_all(request.as_bytes()).unwrap();
+    socket.read_exact(&mut [0; 12]).unwrap();
+    let cashier = bench.runtime.block_on(bench.client.account(AccountId::cashier(currency(), wallet())));
+    assert_eq!(cashier.unwrap().unwrap().balance, 0, "a late request has undone a refill");
 }
 
 /// Each list uses up 10 s of this rate.

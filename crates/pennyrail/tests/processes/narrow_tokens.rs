@@ -185,6 +185,20 @@ fn a_refill_of_the_cashiers_is_no_way_around_a_limit() {
 }
 
 #[test]
+fn a_refills_logbook_takes_the_scope_reserve_and_no_other() {
+    let (bench, logbook) = (start(), AccountId::logbook(currency()));
+    let refiller = bench.client_with(&bench.token(grant(&["read", "reserve"], None)).0);
+    bench.runtime.block_on(refiller.refill_cashiers(currency(), 6)).unwrap();
+    assert_eq!(bench.runtime.block_on(refiller.account(logbook)).unwrap().map(|it| it.version), Some(2));
+
+    let others = bench.token(grant(&["read", "open", "pay", "freeze"], None)).0;
+    let note = Transfer { from: logbook, ..fare(THIEF, 1).transfer };
+    assert!(!is_allowed(&bench, &others, &note.into()));
+    let frozen = bench.runtime.block_on(bench.client_with(&others).set_frozen(logbook, true, 2));
+    assert_eq!(frozen, Err(Error::Denied(Denial::Forbidden)));
+}
+
+#[test]
 fn a_rejection_shows_the_balance_only_to_a_token_that_may_read() {
     let bench = start();
     for (scopes, may_read) in [(&["pay"][..], false), (&["pay", "read"], true)] {

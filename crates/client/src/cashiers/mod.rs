@@ -9,16 +9,19 @@
 //!
 //! A balance does not show the credits that are on their way. So a cashier is first paid 1, and the rest only once that has
 //! arrived, behind whatever earlier refills have sent. Refills that are repeated while credits wait draw 1 each.
+//!
+//! Nor does it show the payments of a refill that has failed, or is paused. So a refill succeeds only if it has levelled the
+//! cashiers after its [`Run`] has shut out all earlier ones, and no later one has begun.
+
+mod run;
 
 use std::cmp::Ordering;
 
 use tokio::time::{Instant, sleep};
-use types::{Account, AccountId, Amount, Currency, Page, Rejection, Transfer};
-use wire::Unavailable;
+use types::{Account, AccountId, Amount, Currency, Page};
 
-use crate::{Ask, Client, Error, PayError, Reply, Unknown, Wait, client::ask_all, new_transfer_id};
-
-const NOT_CREDITED: Unknown = Unknown::Unavailable(Unavailable::NotCredited);
+use self::run::{Pair, Run};
+use crate::{Ask, Client, Error, Reply, client::ask_all};
 
 /// A refill that is alone pays in two rounds, and finds nothing left to do in the next.
 const USUAL_ROUNDS: u32 = 2;
@@ -49,13 +52,37 @@ pub struct Refill {
 impl Client {
     /// Brings each of the currency's cashiers to this balance, and opens any that does not exist. Top-ups may go on
     /// meanwhile, and it is safe to repeat. The token needs the scopes `reserve` and `read`.
+    ///
+    /// After a success, no payment of an earlier refill can still arrive. One that a later refill overtakes gets a conflict.
     pub async fn refill_cashiers(&self, currency: Currency, balance: u64) -> Result<Refill, Error> {
         if balance > Amount::MAX.get() {
             return Err(Error::Invalid("a balance is at most 2^53 - 1".into()));
         }
+        let mut run = Run::prepare(self, currency).await?;
+        let mut refill = Refill { lowest: 0, drawn: 0, returned: 0 };
+        // The cashiers get their money first. They must not run dry because the archive is away, or because each refill is
+        // shut out by the next.
+        let mut levelled = self.level(&mut run, currency, balance, &mut refill).await;
+        if run.follows_unfinished() {
+            run.check_can_go_on(&levelled)?;
+            run.shut_out_earlier().await?;
+            levelled = self.level(&mut run, currency, balance, &mut refill).await;
+        }
+        run.check_can_go_on(&levelled)?;
+        run.end().await?;
+        levelled.map(|()| refill)
+    }
+
+    /// Pays each cashier until it is seen at the balance, or a credit to it is not seen to arrive.
+    async fn level(
+        &self,
+        run: &mut Run<'_>,
+        currency: Currency,
+        balance: u64,
+        refill: &mut Refill,
+    ) -> Result<(), Error> {
         let mut cashiers =
             Vec::from_iter(AccountId::cashiers(currency).map(|id| Cashier { id, levelled: None, sequence: 0 }));
-        let (mut refill, mut has_settled) = (Refill { lowest: 0, drawn: 0, returned: 0 }, true);
         for round in 0..MAX_ROUNDS {
             let started = Instant::now();
             let ids = Vec::from_iter(cashiers.iter().map(|cashier| cashier.id));
@@ -64,8 +91,9 @@ impl Client {
             ask_all!(self, missing.map(|(&id, _)| Ask::EnsureOpen(id, currency)), Reply::Opened)
                 .try_for_each(|it| it.map(drop))?;
             let held = |account: &Option<Account>| account.map_or(0, |account| account.balance);
-            if round == 0 {
+            if !run.has_begun() {
                 refill.lowest = found.iter().map(held).min().unwrap_or(0);
+                run.begin().await?;
             }
 
             let (reserve, mut draws, mut returns) = (AccountId::reserve(currency), Vec::new(), Vec::new());
@@ -78,25 +106,19 @@ impl Client {
                     _ if round == 0 && account.is_some() => (&mut draws, reserve, id, gap.min(1), None),
                     _ => (&mut draws, reserve, id, gap, Some(side)),
                 };
-                list.extend(Amount::try_from(amount).map(|amount| Transfer {
-                    id: new_transfer_id(),
-                    from,
-                    to,
-                    amount,
-                }));
+                list.extend(Amount::try_from(amount).map(|amount| ((from, to), amount)));
                 unfinished.push(Cashier { id, levelled, sequence: account.map_or(0, |account| account.sequence) });
             }
             if unfinished.is_empty() {
-                return has_settled.then_some(refill).ok_or(NOT_CREDITED.into());
+                return Ok(());
             }
-            if !self.move_funds(&returns).await?.is_empty() {
-                return Err(NOT_CREDITED.into());
+            if !run.pay(&returns).await?.is_empty() {
+                return Ok(());
             }
-            let unsettled = self.move_funds(&draws).await?;
-            has_settled &= unsettled.is_empty();
+            let unsettled = run.pay(&draws).await?;
             unfinished.retain(|cashier| !unsettled.contains(&cashier.id));
             cashiers = unfinished;
-            let sum = |transfers: &[Transfer]| transfers.iter().map(|transfer| transfer.amount.get()).sum::<u64>();
+            let sum = |payments: &[(Pair, Amount)]| payments.iter().map(|(_, amount)| amount.get()).sum::<u64>();
             refill.drawn = refill.drawn.saturating_add(sum(&draws));
             refill.returned = refill.returned.saturating_add(sum(&returns));
             // Refills that undo each other's work in step would go on doing so, without a random backoff.
@@ -111,7 +133,7 @@ impl Client {
                 ));
             }
         }
-        has_settled.then_some(refill).ok_or(NOT_CREDITED.into())
+        Ok(())
     }
 
     /// How many transfers there have been between the reserve and a cashier, since it was last read.
@@ -126,22 +148,5 @@ impl Client {
             }
         }
         Ok(count)
-    }
-
-    /// Gives the payees whose credits were not seen to arrive.
-    async fn move_funds(&self, transfers: &[Transfer]) -> Result<Vec<AccountId>, Error> {
-        let outcomes = self.with_settle_timeout(self.timeout).transfer_batch(transfers, Wait::Settled).await;
-        let unsettled =
-            outcomes.into_iter().zip(transfers).map(|(outcome, &Transfer { from, to, .. })| match outcome {
-                Ok(commit) => Ok((!commit.settled).then_some(to)),
-                Err(PayError::Unknown(reason)) => Err(reason.into()),
-                Err(PayError::Rejected { reason: Rejection::InsufficientFunds { .. }, .. }) if from.is_reserve() => {
-                    Err(Error::Conflict("the reserve ran out; refill the cashiers again with a smaller balance".into()))
-                }
-                Err(error) => {
-                    Err(Error::Conflict(format!("{from} could not pay; refill the cashiers again ({error})")))
-                }
-            });
-        unsettled.filter_map(Result::transpose).collect()
     }
 }
