@@ -26,7 +26,7 @@ A load with nothing left to fund still draws 1 from the reserve, and returns it.
 The test of a killed load slept for 3 s, and so never met that. A load now looks again before it blames the reserve. The test is `a_load_that_is_run_again_needs_no_money_for_the_accounts_that_late_payments_have_funded`, which fails without that.
 
 These held, on three processes with a retry window of 0.1 s, splits and merges throughout, and exact supplies: four equal loads of 100,000 at once, eight small ones at once, and a load killed twelve times.
-Loads that run at once take each other's money and must draw again, so the four took 33 s, against 6 for the first to end. None failed to end, but nothing bounds their rounds.
+Loads that run at once take each other's money and must draw again, so the four took 33 s, against 6 for the first to end. None failed to end, but nothing bounded their rounds before [bug 93](93-a-load-is-robbed.md).
 A frozen distributor, or a hold on one, stops the load with an error, and it finishes once that is gone. With the archive away, a currency's first load ran, and a later one failed after 60 s, and finished when the archive was back.
 A token of 1,000 requests a second finished a load that looked up 20,000 keys. `a_load_is_finished_after_a_restore_that_lost_a_part_of_it` covers a restore, and `backups lost`.
 By reading, the keys' old dates close no gap among a bucket's later dates, and no query uses a key's date.

@@ -11,7 +11,7 @@ use std::{
 };
 
 use pennyrail_client::{
-    Bulk, Client, Commit, ConnectError, Credentials, PayError, Refill, Unknown, Wait, new_transfer_id,
+    Bulk, BulkError, Client, Commit, ConnectError, Credentials, PayError, Refill, Unknown, Wait, new_transfer_id,
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -442,6 +442,50 @@ async fn a_load_that_is_run_again_needs_no_money_for_the_accounts_that_late_paym
             assert_eq!(load_twice(cut, late, 1, 4 * 7).await, expected, "cut at {cut}, late at {late}");
         }
     }
+}
+
+/// Loads four accounts with 7 each. Just before each payment that `is_robbed` picks, 7 are taken from its payer for an account
+/// that the load does not name, under `key`'s result for that account. Gives what the reserve has lost, too.
+async fn load_beside_a_thief(
+    is_robbed: fn(Transfer) -> bool,
+    key: fn(u64) -> TransferId,
+) -> (Result<(), BulkError>, u64) {
+    const SUPPLY: u64 = 1 << 20;
+    let currency = "PNY".parse().unwrap();
+    let reserve = Account::new(AccountId::reserve(currency), currency, SUPPLY, 1);
+    let ledger = Arc::new(Mutex::new(SlowLedger { accounts: [(reserve.id, reserve)].into(), ..Default::default() }));
+    let (shared, mut thief) = (ledger.clone(), 1000);
+    let node = node(move |op| {
+        let mut ledger = shared.lock().unwrap();
+        if let Op::Pay(payment) = op
+            && is_robbed(payment)
+        {
+            thief += 1;
+            ledger.pay(Transfer { id: key(thief), from: payment.from, to: u128::from(thief).into(), ..transfer(7) });
+        }
+        Some(ledger.answer(op))
+    });
+    let bulk = Bulk { accounts: 1..5, currency, balance: Amount::try_from(7).ok() };
+    let client = Client::new(vec![node.await], Credentials::default());
+    let loaded = tokio::time::timeout(Duration::from_secs(60), client.load(bulk, |_| {})).await;
+    (loaded.expect("the load went on drawing"), SUPPLY - ledger.lock().unwrap().accounts[&reserve.id].balance)
+}
+
+/// The thief strikes as the accounts are funded, or as the first distributor pays the others.
+#[tokio::test]
+async fn a_load_that_is_robbed_says_so_and_does_not_draw_again() {
+    let moments: [fn(Transfer) -> bool; 2] =
+        [|it| u128::from(it.to) < 5, |it| !it.from.is_reserve() && !it.to.is_reserve() && u128::from(it.to) >= 5];
+    for is_robbed in moments {
+        let (loaded, lost) = load_beside_a_thief(is_robbed, |_| new_transfer_id()).await;
+        assert!(matches!(loaded, Err(BulkError::Leak(_))) && lost <= 4 * 7, "{loaded:?}, and {lost} lost");
+    }
+}
+
+#[tokio::test]
+async fn a_load_whose_money_is_always_taken_by_others_ends() {
+    let (loaded, _) = load_beside_a_thief(|it| it.to == 1.into(), |payee| TransferId::new(Timestamp(payee), 0)).await;
+    assert!(matches!(loaded, Err(BulkError::Contended)), "{loaded:?}");
 }
 
 /// The credits to one cashier are held up. They arrive in order, as a stream's do.

@@ -17,6 +17,11 @@ const RESERVES: u64 = 0x5245_5345_5256_0045;
 const CASHIERS: u64 = 0x4341_5348_4945_0052;
 /// Likewise for every logbook: "LOGBOOK".
 const LOGBOOKS: u64 = 0x4c4f_4742_4f4f_004b;
+/// The top of every distributor's id, before its currency: "CASH".
+const DISTRIBUTORS: u64 = 0x4341_5348;
+/// The low word of a distributor's id is this, but for its last bits. Earlier releases gave such ids to a load from account 1
+/// on, so what that load left is recovered.
+const DISTRIBUTOR_SALT: u64 = mix(mix(0) ^ 1);
 /// The length of the prefix that one cashier pays. It can never change, or a retried top-up would reach another payer.
 const CASHIER_DEPTH: u8 = 10;
 
@@ -73,9 +78,20 @@ impl AccountId {
         self.0 == LOGBOOKS
     }
 
+    /// The ids among which a load finds the accounts that carry the reserve's money to those that it funds.
+    pub fn distributors(currency: Currency) -> impl Iterator<Item = AccountId> {
+        let high = DISTRIBUTORS << 32 | u64::from(u32::from(currency));
+        (0..=u16::MAX).map(move |number| AccountId(high, DISTRIBUTOR_SALT ^ u64::from(number)))
+    }
+
+    /// It tests 80 bits, since some wallet's random id may well start with the same 32.
+    fn is_distributor(self) -> bool {
+        self.0 >> 32 == DISTRIBUTORS && u16::try_from(self.1 ^ DISTRIBUTOR_SALT).is_ok()
+    }
+
     /// Whether it is the reserve or works for it, so that to use it takes the same authority.
     pub fn serves_reserve(self) -> bool {
-        self.is_reserve() || self.is_cashier() || self.is_logbook()
+        self.is_reserve() || self.is_cashier() || self.is_logbook() || self.is_distributor()
     }
 
     /// `mix(mix(high) ^ low)`, over the id's two 64-bit halves. Stored data depends on this: it can never change.
@@ -226,6 +242,14 @@ mod tests {
             assert_eq!(cashier, cashiers[(payee.key().0 >> 54) as usize]);
             assert_ne!(cashier, AccountId::cashier("EUR".parse().unwrap(), payee));
         }
+    }
+
+    #[test]
+    fn a_wallet_whose_id_starts_like_a_distributors_does_not_serve_the_reserve() {
+        let distributors = || AccountId::distributors("PNY".parse().unwrap());
+        let first = distributors().next().unwrap();
+        assert_eq!(first.1, AccountId::from(1).key().0);
+        assert!(distributors().all(AccountId::serves_reserve) && !AccountId(first.0, 1001).serves_reserve());
     }
 
     #[test]

@@ -1,17 +1,20 @@
 //! The accounts through which the reserve's money reaches the accounts of a load.
 //!
 //! Paying each account from the reserve would put every debit on one shard. So the reserve pays the whole sum once, to
-//! be shared among *distributors*: ordinary accounts, one under each short prefix, which pay their neighbours and end
+//! be shared among *distributors*: accounts, one under each short prefix, which pay their neighbours and end
 //! empty. Those payments spread over the shards as the accounts do, and seldom need a receipt. The currency's own
 //! cashiers are left alone, since top-ups may be drawing on them.
 //!
 //! **Invariant:** all money that enters a distributor, or goes back to the reserve, does so in a [`Series`], whose next
 //! key is sent only once its last credit has arrived. So any run can wait for what the others have left in flight.
+//!
+//! A run draws again when another has taken the distributors' money. It first makes sure, from their statements, that
+//! nothing but loads has.
 
-use types::{AccountId, Amount, Currency};
+use types::{AccountId, Amount, Currency, Page, Query};
 
 use super::{
-    BulkError, id, open_all,
+    BulkError, open_all,
     series::{Payment, Series, await_credits, catch_up, pay_all},
 };
 use crate::Client;
@@ -19,6 +22,9 @@ use crate::Client;
 /// The length of a distributor's prefix.
 const DEPTH: u8 = 6;
 pub const DISTRIBUTORS: usize = 1 << DEPTH;
+
+/// Loads that run at once take each other's money, and so draw again. This many times means that they will not end.
+const MAX_DRAWS: u32 = 100;
 
 /// The same for every load in a currency, since a key keeps only one payer from paying twice.
 pub struct Distributors {
@@ -34,12 +40,17 @@ pub struct Pipes {
     returns: Vec<Series>,
 }
 
+/// What one run has asked of the reserve.
+#[derive(Default)]
+pub struct Draws {
+    count: u32,
+    /// The sequence number of each distributor, when they were last checked. It is empty before the first draw.
+    sequences: Vec<u64>,
+}
+
 impl Distributors {
     pub fn of(currency: Currency) -> Distributors {
-        let name = u128::from(u32::from_be_bytes(*b"CASH")) << 96 | u128::from(u32::from(currency)) << 64;
-        // Earlier releases gave these ids to a load from account 1 on, so what such a load left is recovered.
-        let salt = id(1).key().0;
-        let candidates = || (0..).map(|number| AccountId::from(name | u128::from(salt ^ number)));
+        let candidates = || AccountId::distributors(currency);
         let under = |place| {
             candidates().find(|id| Distributors::place(*id) == place).expect("no id has a key under the prefix")
         };
@@ -56,11 +67,12 @@ impl Distributors {
     }
 
     /// Leaves each with exactly what it owes, unless another run takes from it.
-    pub async fn stock(&self, client: &Client, owed: [u128; DISTRIBUTORS]) -> Result<(), BulkError> {
+    pub async fn stock(&self, client: &Client, owed: [u128; DISTRIBUTORS], draws: &mut Draws) -> Result<(), BulkError> {
         let (reserve, total) = (AccountId::reserve(self.currency), owed.into_iter().sum::<u128>());
         let amount = |sum: u128| Amount::try_from(u64::try_from(sum).ok()?).ok();
         loop {
             let pipes = self.empty(client).await?;
+            self.check_for_leaks(client, draws).await?;
             let funds = client.account(reserve).await.map_err(|error| BulkError::Open(reserve, error))?;
             let funds = funds.map_or(0, |reserve| reserve.balance);
             // Another run may have drawn on the reserve just now.
@@ -74,11 +86,37 @@ impl Distributors {
             let shares = Vec::from_iter(inflows.iter().zip(owed).skip(1).filter_map(share));
             let payees = [self.ids[0]].into_iter().chain(shares.iter().map(|(series, _)| series.to));
             open_all(client, payees.collect(), self.currency).await?;
+            if draws.count == MAX_DRAWS {
+                return Err(BulkError::Contended);
+            }
+            draws.count += 1;
             let is_drawn = pay_and_settle(client, &[(inflows[0], draw)]).await?;
             if total == 0 || is_drawn && pay_and_settle(client, &shares).await? {
                 return Ok(());
             }
         }
+    }
+
+    /// Fails if a distributor has made any payment but a load's, since this was last asked.
+    async fn check_for_leaks(&self, client: &Client, draws: &mut Draws) -> Result<(), BulkError> {
+        let mut sequences = Vec::new();
+        for (found, &id) in client.account_batch(&self.ids).await.into_iter().zip(&self.ids) {
+            sequences.push(found.map_err(|error| BulkError::Open(id, error))?.map_or(0, |it| it.sequence));
+        }
+        for ((&id, &checked), &latest) in self.ids.iter().zip(&draws.sequences).zip(&sequences) {
+            let (mut left, mut from) = (latest.saturating_sub(checked), None);
+            while left > 0 {
+                let page = client.statement(id, left.min(Query::MAX_LIMIT.into()) as u16, from).await;
+                let Some(Page { entries, next }) = page.map_err(|error| BulkError::LookUp(id, error))? else { break };
+                let mut since = entries.iter().filter(|it| it.sequence() > Some(checked)).map(|it| it.transfer);
+                if let Some(leak) = since.find(|&it| it.from == id && !Series::could_include(it)) {
+                    return Err(BulkError::Leak(leak));
+                }
+                (left, from) = (next.map_or(0, |next| next.sequence.saturating_sub(checked)), next);
+            }
+        }
+        draws.sequences = sequences;
+        Ok(())
     }
 
     /// Gives back to the reserve all that the distributors hold, and all that is on its way to them.

@@ -44,6 +44,11 @@ impl Series {
         Series { from, to, used: 0 }
     }
 
+    /// Whether its key has the date that a load would give it.
+    pub fn could_include(Transfer { id, from, to, .. }: Transfer) -> bool {
+        id.date() == Series::new(from, to).key(0).date()
+    }
+
     /// No clock can date a key that every run must agree on, so the payee's id does, as a time before 2005. A load funds
     /// its accounts in the order of their ids, so its keys are later than those that a shard has forgotten.
     fn key(self, place: u32) -> TransferId {

@@ -38,7 +38,9 @@ impl Action for Load {
                     Problem::from(cause)
                 }
                 BulkError::Fund(_, cause) => Problem::from(cause),
-                BulkError::ReserveEmpty(_) => Problem::from(Error::Conflict(detail.clone())),
+                BulkError::ReserveEmpty(_) | BulkError::Leak(_) | BulkError::Contended => {
+                    Problem::from(Error::Conflict(detail.clone()))
+                }
             };
             problem.detail = detail;
             problem

@@ -199,6 +199,24 @@ fn a_refills_logbook_takes_the_scope_reserve_and_no_other() {
 }
 
 #[test]
+fn a_loads_distributors_take_the_scope_reserve() {
+    let (bench, funded) = (start(), AccountId::from(5000));
+    let loader = bench.token(grant(&["read", "open", "pay", "reserve"], None)).0;
+    let load = bench.run_as(loader.secret().reveal(), ["load", "1", "PNY", "--balance", "5", "--first", "5000"]);
+    assert!(load.status.success(), "{load:?}");
+    let statement = bench.runtime.block_on(bench.client.statement(funded, 1, None)).unwrap().unwrap();
+    let distributor = statement.entries[0].transfer.from;
+
+    let others = bench.token(grant(&["read", "open", "pay", "freeze"], None)).0;
+    let theft = Transfer { from: distributor, ..fare(THIEF, 1).transfer }.into();
+    assert!(!is_allowed(&bench, &others, &theft) && is_allowed(&bench, &loader, &theft));
+    let others = bench.client_with(&others);
+    let forbidden = Some(Error::Denied(Denial::Forbidden));
+    assert_eq!(bench.runtime.block_on(others.open(distributor, currency())).err(), forbidden);
+    assert_eq!(bench.runtime.block_on(others.set_frozen(distributor, true, 0)).err(), forbidden);
+}
+
+#[test]
 fn a_rejection_shows_the_balance_only_to_a_token_that_may_read() {
     let bench = start();
     for (scopes, may_read) in [(&["pay"][..], false), (&["pay", "read"], true)] {
