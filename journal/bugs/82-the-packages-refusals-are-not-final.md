@@ -16,3 +16,6 @@ All attempts at a freeze have one `Idempotency-Key`, from which a node derives t
 **Tests.** `a_refusal_is_final_only_if_no_attempt_can_still_take_effect` and `a_freeze_succeeds_only_if_it_made_the_change`, in `crates/pennyrail/tests/clients/packages/mod.rs`, in both languages. The first cases now pass.
 
 **Cost.** More calls end in `NoAnswer`, among them any freeze whose answer is lost at a node of the last release. The HTTP API has one more optional header. No format has changed.
+
+**The first fix caused a bug.** It took only a UUIDv7 for that key, so a freeze with a gateway's own key, which the last release ignored, got 400. A second tester found that. Any text now does:
+see `freezing::a_repeat_over_http_is_recognised_by_a_key_of_any_text`. A sentence that we had added to the guide was wrong too: such a repeat gets 409, and not 503, once the account has been changed again.

@@ -75,26 +75,29 @@ export class Transport {
       const first = this.#preferred;
       let retryAfterMs = 0;
       let unauthorized: Refused | undefined;
+      let isUnsure = false;
       for (let step = 0; step < this.#nodes.length; step++) {
         const leftMs = deadline - performance.now();
-        if (leftMs <= 0) throw unauthorized ?? new NoAnswer(`no answer in ${this.#timeoutMs} ms; ${reason}`);
+        if (leftMs <= 0) throw new NoAnswer(`no answer in ${this.#timeoutMs} ms; ${reason}`);
         const index = (first + step) % this.#nodes.length;
         const signal = AbortSignal.timeout(Math.ceil(Math.min(attemptTimeoutMs, leftMs, MAX_TIMER_MS)));
         const result = await attempt<T>(this.#nodes[index] + path, { ...request, signal }, isNamed ? key : undefined);
         if ("reason" in result) {
           reason = `${this.#nodes[index]}: ${result.reason}`;
           retryAfterMs = Math.max(retryAfterMs, result.retryAfterMs);
-          isRetry ||= !result.wasNotSent;
+          isUnsure ||= !result.wasNotSent;
+          isRetry ||= isUnsure;
         } else if (result instanceof Refused && result.code === "unauthorized") {
           // A node that is cut off may not have heard of a new token.
           unauthorized = result;
+          reason = `${this.#nodes[index]}: ${result.message}`;
         } else {
           this.#preferred = index;
           if (result instanceof Refused) throw isRetry ? new RefusedRetry(result.problem, result.replayed) : result;
           return result;
         }
       }
-      if (unauthorized) throw unauthorized;
+      if (unauthorized && !isUnsure) throw unauthorized;
       const pauseMs = retryAfterMs + Math.random() * backoffMs;
       await sleep(Math.max(0, Math.min(pauseMs, Math.ceil(deadline - performance.now()) + 1)));
       backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);

@@ -33,7 +33,7 @@ pub struct AccountChange {
 /// or repeat the request with its `Idempotency-Key`: that is recognised until the account is changed again.
 #[utoipa::path(
     patch, path = "/v1/accounts/{id}",
-    params(("id" = schema::AccountId, Path), ("Idempotency-Key" = Option<schema::IdempotencyKey>, Header, nullable = false)),
+    params(("id" = schema::AccountId, Path), ("Idempotency-Key" = Option<String>, Header, nullable = false)),
     request_body = AccountChange,
     responses(
         (status = 200, description = "The account, as the change left it", body = view::Account),
@@ -54,8 +54,9 @@ pub async fn patch_account(
     let frozen = frozen.as_bool().ok_or_else(|| Problem::invalid("frozen: give true or false"))?;
     let version = version.as_u64().ok_or_else(|| Problem::invalid("version: give the account's, from a read of it"))?;
     let keys = idempotency_keys(&headers);
-    let key = if keys.is_empty() { client::new_transfer_id() } else { parse::key(&keys)? };
-    let change = SetFrozen { account, frozen, version, nonce: ledger::digest(&key) };
+    // Any text will do, since gateways add keys of their own, and earlier releases ignored the header.
+    let nonce = if keys.is_empty() { ledger::digest(&client::new_transfer_id()) } else { ledger::digest(&keys) };
+    let change = SetFrozen { account, frozen, version, nonce };
     caller.permit(&Op::SetFrozen(change))?;
     let changed = client.make_change(change).await?;
     Ok(Json(changed.ok_or_else(|| Problem::no_such_account(account))?.into()))

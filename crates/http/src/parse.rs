@@ -166,7 +166,7 @@ pub fn hold(keys: &[&[u8]], body: &[u8]) -> Result<Hold, Problem> {
     read().map_err(Problem::of_transfer)
 }
 
-pub(crate) fn key(keys: &[&[u8]]) -> Result<TransferId, Problem> {
+fn key(keys: &[&[u8]]) -> Result<TransferId, Problem> {
     let [header] = keys else {
         return Err(Problem::invalid(
             "send one Idempotency-Key header, with the UUIDv7 that is stored for this payment",

@@ -74,27 +74,28 @@ class Transport:
         attempt_timeout, backoff = self._attempt_timeout, _MIN_BACKOFF
         reason, is_retry = "no node was asked", False
         while True:
-            first, retry_after, unauthorized = self._preferred, 0.0, None
+            first, retry_after, unauthorized, is_unsure = self._preferred, 0.0, None, False
             for step in range(len(self._nodes)):
                 left = deadline - time.monotonic()
                 if left <= 0:
-                    raise unauthorized or NoAnswer(f"no answer in {self._timeout} s; {reason}")
+                    raise NoAnswer(f"no answer in {self._timeout} s; {reason}")
                 index = (first + step) % len(self._nodes)
                 url, timeout = self._nodes[index] + path, min(attempt_timeout, left)
                 result = self._attempt(method, url, headers, content, key if is_named else None, timeout)
                 if isinstance(result, _Failure):
                     reason = f"{self._nodes[index]}: {result.reason}"
                     retry_after = max(retry_after, result.retry_after)
-                    is_retry |= result.may_have_arrived
+                    is_unsure |= result.may_have_arrived
+                    is_retry |= is_unsure
                 elif isinstance(result, Refused) and result.code == "unauthorized":
                     # A node that is cut off may not have heard of a new token.
-                    unauthorized = result
+                    unauthorized, reason = result, f"{self._nodes[index]}: {result}"
                 else:
                     self._preferred = index
                     if isinstance(result, Refused):
                         raise RefusedRetry(result.problem, result.replayed) if is_retry else result
                     return result
-            if unauthorized is not None:
+            if unauthorized is not None and not is_unsure:
                 raise unauthorized
             pause = retry_after + random.uniform(0, backoff)
             time.sleep(max(0, min(pause, deadline - time.monotonic())))

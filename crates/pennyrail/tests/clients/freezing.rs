@@ -34,3 +34,12 @@ fn a_lost_card_stops_paying_through_a_split_and_a_restart() {
     assert_eq!(up.says("freeze 1 --if-version 2"), "account 1 is frozen, at version 3\n");
     patch(&up, json!({"frozen": false, "version": 1})).assert_problem(409, "version_mismatch");
 }
+
+#[test]
+fn a_repeat_over_http_is_recognised_by_a_key_of_any_text() {
+    let up = Up::with_accounts(1, 1);
+    let freeze =
+        |node, key| up.request(node, "PATCH", "/v1/accounts/1", Some(key), r#"{"frozen": true, "version": 0}"#);
+    assert_eq!([freeze(0, "a gateway's").status, freeze(1, "a gateway's").status], [200, 200]);
+    freeze(1, "a rival's").assert_problem(409, "version_mismatch");
+}

@@ -211,6 +211,10 @@ fn a_node_that_does_not_know_the_token_is_passed_over(language: Language) {
         Reply::Forged(401, r#"{"status": 401, "code": "unauthorized", "detail": "not this cluster's"}"#);
     let cut_off = proxy(up.url(0), move |_| unknown_token);
     committed(Driver::start(language, &[&cut_off, up.url(1)], &up.token, LONG).call(pay(&new_key(), 1, 2, 1)));
+
+    let mut replies = [UNAVAILABLE].into_iter();
+    let recovering = proxy(up.url(1), move |_| replies.next().unwrap_or(Reply::Faithful));
+    committed(Driver::start(language, &[&cut_off, &recovering], &up.token, LONG).call(pay(&new_key(), 1, 2, 1)));
 }
 
 /// In every case the ledger pays, and the answer is spoiled on its way back.
