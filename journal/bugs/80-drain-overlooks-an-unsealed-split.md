@@ -12,5 +12,8 @@ A leader that has heard of it chooses that node no more, and aborts an unsealed 
 
 **Tests.** `a_silent_node_is_not_called_empty_while_a_split_that_has_chosen_it_goes_on`, in `crates/pennyrail/tests/processes/isolation.rs`, and the script `nodes/drain-aborts-a-split`. Both testers' cases now lose nothing.
 
+**The first fix fell short.** A second tester held up the entry that adds a move's learner, which a leader's status does not show until it is applied. That node was called empty, was then promoted, and the sound copy was deleted.
+A leader now gives up a learner whose node has been drained, as it does a split. The test is the script `nodes/drain-gives-up-a-learner`.
+
 **Cost.** A drain can abort a split. `drain` waits up to 10 s for the leaders' word, where it waited 3. While a drained node holds nothing, listing the nodes asks every leader for its records and its status.
 A leader of the last release aborts no split, so until all nodes have this one, a split that it has begun can still reach a node that answers and is empty.

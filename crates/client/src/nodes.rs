@@ -174,8 +174,8 @@ impl Client {
         Ok(nodes)
     }
 
-    /// A leader that has heard of a drain chooses that node no more, and aborts an unsealed split that has chosen it. So the
-    /// leaders' records are read first, and only then what they and the nodes hold.
+    /// A leader that has heard of a drain chooses that node no more, and gives up a learner or an unsealed split that has chosen it.
+    /// So the leaders' records are read first, and only then what they and the nodes hold.
     async fn confirm_empty(&self, nodes: Vec<&mut Node>, routes: &Routes) {
         if nodes.is_empty() {
             return;

@@ -18,7 +18,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use placement::{Need, targets::new_member};
-use wire::{Addr, Birth, Create, Member, NodeCapacity, PeerMessage, ReplicaId, Roster};
+use wire::{Addr, Birth, Create, Intent, Member, NodeCapacity, PeerMessage, ReplicaId, Roster};
 
 use super::{placement_driver::abdicate, survey::Survey};
 use crate::{context::Context, env::Env, group::Group};
@@ -288,6 +288,11 @@ impl Repair {
             let staying = Vec::from_iter(kept().filter(|voter| Some(voter.replica) != moved));
             if !is_short && moved.is_none() || staying.iter().any(|voter| shares_machine(voter, learner, cx)) {
                 let reason = format!("remove the learner on {}: it is replaced or not needed", learner.name);
+                return Some((without(roster, learner), reason));
+            }
+            // Its operator may have been told that it is empty, while this learner's entry was not applied yet.
+            if cx.hints.intent(&learner.addr) == Intent::Drain {
+                let reason = format!("remove the learner on {}: its node has been drained", learner.name);
                 return Some((without(roster, learner), reason));
             }
             let is_too_slow = !is_short && self.stays_behind(learner);
