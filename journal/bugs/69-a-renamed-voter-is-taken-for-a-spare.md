@@ -12,4 +12,7 @@
 
 **Cost.** None.
 
+**A second fix.** A tester of the recent fixes found that `pennyrail shards` and `/v1/shards` still gave the old name, which by then could be an idle node's. They now go by the nodes' records too, at the cost of one more request.
+A token without the scope `read` may not have those records, so `pennyrail shards` shows it the rosters' names. The test is `the_list_of_shards_has_a_renamed_voters_present_name`, in the same file, which fails without the fix.
+
 **What was tried to break it.** On real processes, a voter and a spare exchanged names, and the voter then died: status and `remove` were right. At `30d53e97`, `pennyrail shards` and `/v1/shards` still gave the old name, and so put the shard on the spare.

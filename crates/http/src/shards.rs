@@ -1,6 +1,8 @@
 //! Listing, splitting and merging shards.
 
 use axum::{Json, http::StatusCode};
+use client::{Client, Error};
+use wire::Denial;
 
 use crate::{Body, Problem, guard::CallersClient, parse, problem::MEDIA_TYPE, view};
 
@@ -14,8 +16,18 @@ use crate::{Body, Problem, guard::CallersClient, parse, problem::MEDIA_TYPE, vie
         (status = "default", description = "An error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub async fn list(CallersClient(client): CallersClient) -> Result<Json<view::Shards>, Problem> {
-    Ok(Json((&client.shards().await?).into()))
+pub(crate) async fn list(CallersClient(client): CallersClient) -> Result<Json<view::Shards>, Problem> {
+    Ok(Json(find(&client).await?))
+}
+
+/// A token that may not read the nodes' records gets the names that the rosters have.
+pub async fn find(client: &Client) -> Result<view::Shards, Error> {
+    let routes = client.shards().await?;
+    let records = match client.node_records().await {
+        Err(Error::Denied(Denial::Forbidden)) => Vec::new(),
+        records => records?,
+    };
+    Ok(view::Shards::new(&routes, &records))
 }
 
 /// Split a shard
@@ -28,7 +40,7 @@ pub async fn list(CallersClient(client): CallersClient) -> Result<Json<view::Sha
         (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub async fn split(
+pub(crate) async fn split(
     CallersClient(client): CallersClient,
     body: Body,
 ) -> Result<(StatusCode, Json<view::Handoff>), Problem> {
@@ -46,7 +58,7 @@ pub async fn split(
         (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub async fn merge(
+pub(crate) async fn merge(
     CallersClient(client): CallersClient,
     body: Body,
 ) -> Result<(StatusCode, Json<view::Handoff>), Problem> {

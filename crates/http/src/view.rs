@@ -1,11 +1,15 @@
 //! The JSON that the API answers with. The command line prints the same.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::{
+    collections::HashMap,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use client::{Commit, Held, Routes, Wait};
 use ledger::{Fact, Instruction, Page, Timestamp};
 use serde::Serialize;
 use utoipa::ToSchema;
+use wire::{Member, NodeRecord};
 
 use crate::{
     code::{Code, RejectionCode},
@@ -196,13 +200,16 @@ pub struct Shard {
     pub replicas: Vec<String>,
 }
 
-impl From<&Routes> for Shards {
-    fn from(routes: &Routes) -> Shards {
+impl Shards {
+    /// A roster keeps the name that a node had when its replica was made, so the node's record is preferred.
+    pub fn new(routes: &Routes, records: &[NodeRecord]) -> Shards {
+        let names = HashMap::<_, _>::from_iter(records.iter().map(|record| (&record.addr, &record.name)));
+        let name = |member: &Member| names.get(&member.addr).copied().unwrap_or(&member.name).to_string();
         let shards = routes.spans().map(|(prefix, route)| Shard {
             prefix: prefix.to_string(),
             epoch: route.marker.epoch.0,
-            leader: route.leader().map(|leader| leader.name.to_string()),
-            replicas: route.roster.voters.iter().map(|voter| voter.name.to_string()).collect(),
+            leader: route.leader().map(name),
+            replicas: route.roster.voters.iter().map(name).collect(),
         });
         Shards { shards: shards.collect() }
     }

@@ -1,8 +1,8 @@
 //! `pennyrail shards`, `split` and `merge`.
 
 use clap::Args;
-use client::{Client, Routes};
-use http::{Problem, view};
+use client::Client;
+use http::{Problem, shards, view};
 use ledger::{Handoff, Invalid, Prefix};
 
 use super::{Action, Report};
@@ -12,27 +12,26 @@ pub struct Tree {}
 
 impl Action for Tree {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
-        let routes = client.shards().await?;
+        let list = shards::find(client).await?;
         let mut rows = Vec::new();
-        draw(&routes, Prefix::ROOT, ["", ""], &mut rows);
+        draw(&list.shards, Prefix::ROOT, ["", ""], &mut rows);
         let width = rows.iter().map(|(branch, _)| branch.chars().count()).max().unwrap_or(0);
         let lines: Vec<_> =
             rows.iter().map(|(branch, about)| format!("{branch:width$}  {about}").trim_end().to_owned()).collect();
-        Ok(Report::new(lines.join("\n"), view::Shards::from(&routes)))
+        Ok(Report::new(lines.join("\n"), list))
     }
 }
 
 /// Adds a row for `prefix`, which `twig` leads to, and rows for all under it, which start with `stem`.
-fn draw(routes: &Routes, prefix: Prefix, [twig, stem]: [&str; 2], rows: &mut Vec<(String, String)>) {
-    let branch = format!("{twig}{prefix}*");
-    if let Some((_, route)) = routes.spans().find(|(span, _)| *span == prefix) {
-        let voters: Vec<&str> = route.roster.voters.iter().map(|voter| &*voter.name).collect();
-        let leader = route.leader().map_or("nobody", |leader| &leader.name);
-        rows.push((branch, format!("epoch {}, led by {leader}, on {}", route.marker.epoch.0, voters.join(" "))));
+fn draw(shards: &[view::Shard], prefix: Prefix, [twig, stem]: [&str; 2], rows: &mut Vec<(String, String)>) {
+    let (branch, name) = (format!("{twig}{prefix}*"), prefix.to_string());
+    if let Some(view::Shard { epoch, leader, replicas, .. }) = shards.iter().find(|shard| shard.prefix == name) {
+        let leader = leader.as_deref().unwrap_or("nobody");
+        rows.push((branch, format!("epoch {epoch}, led by {leader}, on {}", replicas.join(" "))));
     } else if let Some([lower, upper]) = prefix.halves() {
         rows.push((branch, String::new()));
-        draw(routes, lower, [&format!("{stem}├─ "), &format!("{stem}│  ")], rows);
-        draw(routes, upper, [&format!("{stem}└─ "), &format!("{stem}   ")], rows);
+        draw(shards, lower, [&format!("{stem}├─ "), &format!("{stem}│  ")], rows);
+        draw(shards, upper, [&format!("{stem}└─ "), &format!("{stem}   ")], rows);
     }
 }
 

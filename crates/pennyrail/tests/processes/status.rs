@@ -444,6 +444,24 @@ fn a_dead_voter_that_had_been_renamed_is_not_taken_for_a_spare_node() {
     assert_eq!(ill["shards"][0]["missing"], json!(["renamed"]));
 }
 
+#[test]
+fn the_list_of_shards_has_a_renamed_voters_present_name() {
+    let mut bench = Bench::start(1);
+    let node = &mut bench.cluster.nodes[0];
+    node.kill();
+    let at = node.command.iter().position(|word| word == "--name").unwrap();
+    node.command[at + 1] = "renamed".into();
+    node.start().unwrap();
+    let tree = || String::from_utf8(bench.run(["shards"]).stdout).unwrap();
+    eventually(|| tree().contains("led by renamed, on renamed").then_some(()));
+    let shard = &bench.http(0, &bench.cluster.admin, "GET /v1/shards", "").1["shards"][0];
+    assert_eq!((&shard["leader"], &shard["replicas"]), (&json!("renamed"), &json!(["renamed"])));
+
+    // A token that may not read the nodes' records still gets the list.
+    let (payer, _) = bench.token(crate::tokens::grant(&["pay"], None));
+    assert!(bench.run_as(payer.secret().reveal(), ["shards"]).status.success());
+}
+
 /// A machine that is made from another's image has its folder and its name, and another address.
 #[test]
 fn a_clone_that_is_gone_does_not_make_its_original_dead() {
