@@ -17,6 +17,8 @@ const SPLIT_ROUTE_TIMEOUT: Duration = Duration::from_secs(1);
 const ASK_AGAIN: Duration = Duration::from_millis(20);
 /// How often a node is asked how its backup is going.
 const BACKUP_POLL: Duration = Duration::from_millis(100);
+/// A backup is given up once this many questions in a row have had no answer. With the usual timeout that takes a minute.
+const MAX_UNANSWERED: u32 = 12;
 
 impl Client {
     /// The hints of one node, or of any.
@@ -74,17 +76,20 @@ impl Client {
 
     /// Writes a backup to the archive, and returns once it is complete. It holds everything that was confirmed before the
     /// call. `progress` is told how many shards have been copied, and of how many. The timeout is for each question to
-    /// the cluster, and not for the whole.
+    /// the cluster, and not for the whole. It gives up after twelve timeouts in a row.
     pub async fn backup(&self, mut progress: impl FnMut(u32, u32)) -> Result<BackupName, Error> {
         let (mut node, request) = (self.status(None).await?.addr, rand::random());
+        let mut unanswered = 0;
         loop {
-            match ask!(self, Ask::Backup(node.clone(), request), Reply::Backup) {
+            let answer = ask!(self, Ask::Backup(node.clone(), request), Reply::Backup);
+            unanswered = if answer.is_ok() { 0 } else { unanswered + 1 };
+            match answer {
                 Ok(BackupProgress::Done(name)) => return Ok(name),
                 Ok(BackupProgress::Failed(why)) => return Err(Error::Conflict(format!("the backup failed: {why}"))),
                 Ok(BackupProgress::Copying { ready, shards }) => progress(ready, shards),
                 Ok(BackupProgress::Queued) => {}
                 // The node that was taking it has failed, so another starts afresh.
-                Err(Error::Unknown(_)) => node = self.status(None).await?.addr,
+                Err(Error::Unknown(_)) if unanswered < MAX_UNANSWERED => node = self.status(None).await?.addr,
                 Err(error) => return Err(error),
             }
             sleep(BACKUP_POLL).await;

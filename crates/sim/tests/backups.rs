@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use client::{Ask, Reply};
 use ledger::{Key, Prefix};
 use sim::{Fault, Parties, Party, Shape, World};
-use wire::{BackupProgress, Formats};
+use wire::{BackupProgress, Formats, Note, PolicyEdit, ReplicaStatus, Role};
 
 const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
@@ -93,4 +93,57 @@ fn backups_that_begin_in_one_millisecond_are_all_completed_under_names_of_their_
         other => panic!("a backup was not completed: {other:?}"),
     });
     assert_eq!(BTreeSet::from(names).len(), names.len());
+}
+
+fn schedule(world: &mut World, every: Duration) {
+    let edit = PolicyEdit { backup_every: Some(Some(every)), ..PolicyEdit::default() };
+    world.ask(0, Ask::EditPolicy(Box::new(edit))).unwrap();
+}
+
+#[test]
+fn a_shortened_interval_takes_effect_at_once() {
+    let mut world = cluster(Formats::OF_THIS_BUILD, 1, 0, MS / 10, MS);
+    let mut taken_in_ten_seconds = |every| {
+        schedule(&mut world, every);
+        world.run_for(10 * SECOND).unwrap();
+        world.take_notes().iter().filter(|(_, note)| matches!(note, Note::BackedUp { trouble: None, .. })).count()
+    };
+    assert_eq!(taken_in_ten_seconds(24 * 3600 * SECOND), 1);
+    assert!(taken_in_ten_seconds(2 * SECOND) >= 4);
+}
+
+/// The caller asks every 100 ms, as the library does.
+#[test]
+fn a_backup_that_is_asked_for_does_not_wait_behind_one_scheduled_backup_after_another() {
+    let mut world = World::new(Shape::plain(6), 1, 0).unwrap();
+    world.run_for(3 * SECOND).unwrap();
+    world.ask(0, Ask::Split(Prefix::ROOT)).unwrap();
+    world.settle().unwrap();
+    schedule(&mut world, SECOND);
+    world.run_for(4 * SECOND).unwrap();
+    let leader_of = |world: &World, prefix: Prefix| {
+        let leads = |it: &ReplicaStatus| it.role == Role::Leader && it.marker.is_some_and(|it| it.prefix == prefix);
+        world.nodes().find(|&node| world.replicas(node).iter().any(leads)).unwrap()
+    };
+    let keeper = leader_of(&world, Prefix::ROOT.halves().unwrap()[0]);
+    // Each backup now takes longer than the interval, since the other nodes write their shards' parts slowly.
+    for node in world.nodes().filter(|&node| node != keeper).collect::<Vec<_>>() {
+        world.inject(Fault::Archive { nodes: Party::Node(node).into(), delay: 2 * SECOND, failing: 0.0 }).unwrap();
+    }
+    assert_ne!(leader_of(&world, Prefix::ROOT.halves().unwrap()[1]), keeper);
+    world.run_for(3 * SECOND).unwrap();
+
+    for request in 1..=5 {
+        world.take_notes();
+        loop {
+            let call = world.ask(0, Ask::Backup(Party::Node(keeper).addr(), request)).unwrap();
+            world.run_for(100 * MS).unwrap();
+            if matches!(world.calls()[call].reply, Some((_, Reply::Backup(Ok(BackupProgress::Done(_)))))) {
+                break;
+            }
+            assert!(world.now() < 600 * SECOND, "no backup was completed");
+        }
+        let taken = world.take_notes().iter().filter(|(_, note)| matches!(note, Note::BackedUp { .. })).count();
+        assert!(taken <= 2, "it waited for {} scheduled backups", taken - 1);
+    }
 }

@@ -37,6 +37,8 @@ const KEPT_RESULTS: usize = 16;
 const ATTEMPTS_AN_INTERVAL: u32 = 4;
 /// The longest pause before the archive is asked again for its newest backup, when it has not answered.
 const LOOK_INTERVAL: Duration = Duration::from_secs(10);
+/// How long the schedule gives way to a caller that was told to wait. Callers ask ten times a second.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Takes one backup at a time.
 #[derive(Default)]
@@ -45,8 +47,11 @@ pub(crate) struct Backups {
     results: VecDeque<(u64, BackupProgress)>,
     newest: Option<BackupName>,
     trouble: Option<String>,
-    /// The schedule does nothing before this time.
-    next_look: Duration,
+    /// When the schedule last asked the archive for its newest backup, and when it last began one.
+    looked: Option<Duration>,
+    began: Option<Duration>,
+    /// When a caller was last told to wait for the running backup.
+    queued: Option<Duration>,
 }
 
 struct Backup {
@@ -89,7 +94,11 @@ impl Backups {
             return result.clone();
         }
         let backup = self.running.get_or_insert_with(|| Backup::new(Some(request), cx));
-        if backup.request == Some(request) { backup.progress.clone() } else { BackupProgress::Queued }
+        if backup.request == Some(request) {
+            return backup.progress.clone();
+        }
+        self.queued = Some(cx.env.now);
+        BackupProgress::Queued
     }
 
     /// `keeps_schedule`: this node leads the first key's shard. Two that both think so only take a backup too many.
@@ -99,12 +108,14 @@ impl Backups {
                 backup.start_round(cx);
             }
         } else if keeps_schedule
-            && cx.env.now >= self.next_look
             && let Some(every) = self.overdue_interval(cx)
+            && has_passed(every / ATTEMPTS_AN_INTERVAL, self.began, cx)
+            && has_passed(LOOK_INTERVAL.min(every / ATTEMPTS_AN_INTERVAL), self.looked, cx)
+            && has_passed(QUEUE_TIMEOUT, self.queued, cx)
             && is_formed(cx)
         {
             // Another node may have taken one, so the archive is asked first.
-            self.next_look = cx.env.now + LOOK_INTERVAL.min(every / ATTEMPTS_AN_INTERVAL);
+            self.looked = Some(cx.env.now);
             cx.env.use_archive(ArchiveTask::FindBackup(cx.clock.time(cx.env.now)));
         }
     }
@@ -112,8 +123,8 @@ impl Backups {
     /// The archive has said which is its newest complete backup.
     pub fn found(&mut self, newest: Option<BackupName>, cx: &mut Context) {
         self.newest = newest;
-        if let Some(every) = self.overdue_interval(cx).filter(|_| self.running.is_none()) {
-            self.next_look = cx.env.now + every / ATTEMPTS_AN_INTERVAL;
+        if self.overdue_interval(cx).is_some() && self.running.is_none() {
+            self.began = Some(cx.env.now);
             self.running = Some(Backup::new(None, cx));
         }
     }
@@ -274,6 +285,10 @@ impl Backup {
         cx.env.use_archive(ArchiveTask::WriteManifest(Box::new(manifest)));
         self.stage = Stage::WritingManifest;
     }
+}
+
+fn has_passed(pause: Duration, since: Option<Duration>, cx: &Context) -> bool {
+    since.is_none_or(|since| cx.env.now.saturating_sub(since) >= pause)
 }
 
 /// Whether every shard has been given its voters. A restored cluster serves nothing until then, and that can take minutes.
