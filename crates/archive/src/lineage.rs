@@ -11,10 +11,11 @@
 //! fenced the end of that chain. And a file's name means one file: an archive's own files are read first, so none takes
 //! the name of one that it inherited.
 
-use std::sync::Mutex;
+use std::{collections::BTreeSet, sync::Mutex};
 
 use bytes::Bytes;
 use ledger::FileId;
+use wire::Fingerprint;
 
 use crate::{Archive, Error, Location, OWNER, environment, owner_in, path, store::Store};
 
@@ -30,7 +31,7 @@ impl Archive {
         Archive::open_with(location, &environment()).await
     }
 
-    async fn open_with(location: Location, variables: &[(String, String)]) -> Result<Archive, Error> {
+    pub(crate) async fn open_with(location: Location, variables: &[(String, String)]) -> Result<Archive, Error> {
         let unowned = Archive::connect(location.clone(), 0, variables.to_vec())?;
         match unowned.owner().await {
             Err(Error::NotShared(_)) => Err(Error::NoArchive(location)),
@@ -123,27 +124,30 @@ impl Archive {
             return Err(Error::Fenced(self.location.clone()));
         }
         self.disown(successor.cluster).await?;
-        self.bequeath_revocations(successor).await?;
+        let mut revoked = self.own_revocations().await?;
+        for earlier in &self.predecessors {
+            revoked.extend(Archive::open_with(earlier.clone(), &self.variables).await?.own_revocations().await?);
+        }
+        successor.store_revocations(&Vec::from_iter(revoked.clone())).await?;
         // Earlier fences now lead straight to the successor (path compression), so that the archive of a restore that was
         // abandoned can be deleted. One that cannot be changed still leads there, by way of this one.
         for earlier in self.predecessors.iter().chain(&Ancestors::list(&successor.store).await?) {
             if *earlier != self.location
-                && let Ok(store) = self.reader.ancestors.store(earlier)
-                && let Ok(Some(_)) = read_text(&store, FENCE).await
+                && let Ok(earlier) = Archive::open_with(earlier.clone(), &self.variables).await
             {
-                _ = store.replace(&FENCE.into(), fence.clone().into()).await;
+                _ = earlier.redirect(fence.clone(), &revoked).await;
             }
         }
         Ok(())
     }
 
-    /// The fences will lead past this archive and its predecessors, so the successor must have what they revoked.
-    async fn bequeath_revocations(&self, successor: &Archive) -> Result<(), Error> {
-        let mut revoked = self.own_revocations().await?;
-        for earlier in &self.predecessors {
-            revoked.extend(Archive::open_with(earlier.clone(), &self.variables).await?.own_revocations().await?);
+    /// Changes this archive's fence, if it has one. It first stores `revoked`, and whatever else the old fence leads to.
+    async fn redirect(&self, fence: String, revoked: &BTreeSet<Fingerprint>) -> Result<(), Error> {
+        if read_text(&self.store, FENCE).await?.is_some_and(|old| old != fence) {
+            self.store_revocations(&Vec::from_iter(&self.revocations_along_fences().await? | revoked)).await?;
+            self.store.replace(&FENCE.into(), fence.into()).await?;
         }
-        successor.store_revocations(&Vec::from_iter(revoked)).await.map(drop)
+        Ok(())
     }
 
     async fn disown(&self, successor: u64) -> Result<(), Error> {

@@ -145,4 +145,6 @@ pub enum ArchiveResult {
     Read(Query, Option<Vec<Excerpt>>),
     /// The files that the driver now knows to be missing or damaged. This is the result of no task.
     Lost(Vec<FileId>),
+    /// Tokens that have been revoked in any cluster of this ledger, before a restore or after it. This is the result of no task.
+    Revoked(BTreeSet<Fingerprint>),
 }

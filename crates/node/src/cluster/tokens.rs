@@ -64,8 +64,10 @@ pub struct Tokens {
     archived: usize,
     archiving: Option<usize>,
     next_archiving: Duration,
-    /// The revocations that the archive had when it last answered. None until it has, in this run.
-    listed: Option<BTreeSet<Fingerprint>>,
+    /// The revocations that archives have shown in this run.
+    listed: BTreeSet<Fingerprint>,
+    /// Whether the cluster's own archive is among those.
+    has_listed_archive: bool,
 }
 
 impl Tokens {
@@ -155,7 +157,7 @@ impl Tokens {
         let was_revoked = self.with_id(id).next().is_some_and(|known| known.revoked);
         let is_disputed = self.known.get(&token.fingerprint).is_some_and(|known| known.grant != token.grant);
         let revoke = |token: &Arc<Token>| Arc::new(Token { revoked: true, ..Token::clone(token) });
-        let is_listed = self.listed.as_ref().is_some_and(|listed| listed.contains(&token.fingerprint));
+        let is_listed = self.listed.contains(&token.fingerprint);
         if (token.revoked || is_disputed || is_listed) && !was_revoked {
             Vec::from_iter(self.with_id(id).map(revoke)).into_iter().for_each(|other| self.keep(other, env));
         }
@@ -223,13 +225,13 @@ impl Tokens {
 
     /// Whether this node has the revocations that had reached the archive when it started.
     pub(crate) fn has_listed_archive(&self) -> bool {
-        self.listed.is_some()
+        self.has_listed_archive
     }
 
     /// Lists the archive's revocations, and after that writes any new ones there. A restore from an earlier backup finds
     /// them, and so does a node on an old copy of its folder. The first task writes nothing, since the store may be full.
     pub(crate) fn archive(&mut self, may_write: bool, env: &mut Env) {
-        let is_first = self.listed.is_none();
+        let is_first = !self.has_listed_archive;
         let revocations = if may_write && !is_first { self.version.changes as usize - self.known.len() } else { 0 };
         if (is_first || revocations > self.archived) && self.archiving.is_none() && env.now >= self.next_archiving {
             self.archiving = Some(revocations);
@@ -244,9 +246,15 @@ impl Tokens {
             self.next_archiving = env.now + ARCHIVE_RETRY_INTERVAL;
             return;
         };
+        (self.archived, self.has_listed_archive) = (revocations, true);
+        self.revoke_listed(listed, env);
+    }
+
+    /// Revokes the tokens with these fingerprints: at once those that this node knows, and others when it hears of them.
+    pub(crate) fn revoke_listed(&mut self, listed: BTreeSet<Fingerprint>, env: &mut Env) {
         let missed = listed.iter().filter_map(|fingerprint| self.known.get(fingerprint)).filter(|it| !it.revoked);
         let missed = Vec::from_iter(missed.cloned());
-        (self.archived, self.listed) = (revocations, Some(listed));
+        self.listed.extend(listed);
         missed.into_iter().for_each(|token| self.learn(token, env));
     }
 }

@@ -67,6 +67,7 @@ impl Gate {
                     ArchiveResult::ManifestWritten(_) => ArchiveResult::ManifestWritten(cut.map(|()| true)),
                     ArchiveResult::BackupFound(_) => ArchiveResult::BackupFound(cut.map(|()| None)),
                     ArchiveResult::RevocationsWritten(had) => ArchiveResult::RevocationsWritten(cut.and(had)),
+                    ArchiveResult::Revoked(_) => return None,
                     lost @ ArchiveResult::Lost(_) => lost,
                 }))
             }

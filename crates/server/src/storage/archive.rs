@@ -6,7 +6,7 @@
 //! would wait for any that a crowded machine starved.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io,
     path::PathBuf,
     sync::{Arc, Mutex, MutexGuard, Once, OnceLock},
@@ -27,6 +27,8 @@ use crate::inbox::{InboxSender, Message};
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 /// Between checks that nobody asked for. Without them, a node with nothing to write would never notice an outage.
 pub(crate) const WATCH_INTERVAL: Duration = Duration::from_secs(3);
+/// The longest pause before the archives of this ledger's other clusters are asked again. One may be gone for good.
+const MAX_LINEAGE_PAUSE: Duration = Duration::from_secs(60);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// More would not tell an operator more, and each is read again at every check.
@@ -115,6 +117,7 @@ impl Archiver {
         if !matches!(task, ArchiveTask::FindOwner) {
             self.watching.call_once(|| {
                 self.writing.runtime.spawn(self.writing.store.clone().watch(cluster));
+                self.writing.runtime.spawn(self.writing.store.clone().gather_revocations(cluster));
                 self.searching.runtime.spawn(self.searching.store.clone().watch_lost_files(cluster));
             });
         }
@@ -156,6 +159,23 @@ impl Store {
             {
                 self.to_loop.post(Message::Event(Event::Archive(failed)));
             }
+        }
+    }
+
+    /// Tells the node what this ledger's other clusters have revoked, until all their archives have been read. The restore
+    /// may have missed some. An attempt has no time limit, so a folder that hangs holds one thread and no more.
+    async fn gather_revocations(self: Arc<Store>, cluster: ClusterId) {
+        let mut pause = WATCH_INTERVAL;
+        loop {
+            let mut revoked = BTreeSet::new();
+            let result = async { self.archive(cluster)?.gather_revocations(&mut revoked).await }.await;
+            self.to_loop.post(Message::Event(Event::Archive(ArchiveResult::Revoked(revoked))));
+            let Err(reason) = result else { return };
+            if pause == WATCH_INTERVAL {
+                tracing::warn!(event = "revocations_unread", "some revocations cannot be read yet: {reason}");
+            }
+            sleep(pause).await;
+            pause = MAX_LINEAGE_PAUSE.min(2 * pause);
         }
     }
 

@@ -1,0 +1,28 @@
+# 87. A revoked token came back, because nothing led to its revocation
+
+**Found by** a tester of the operator's tools (the first case), and a tester of the recent fixes (the second).
+
+**How it showed.** An admin's token was revoked after a backup, and the revocation reached the archive.
+
+1. The backup was restored with the last release, as the guide's way back says. The token paid from the reserve, and still did after an upgrade, and after another restore by the new program.
+2. The token was revoked in a restored cluster. The same backup was restored again, that restore was abandoned, and its archive and the fence to it were deleted, as the guide says. The token worked after the next restore.
+
+**Cause.** It is that of [bug 60](60-a-second-restore-revives-a-token.md). Revocations were read only along fences, and copied only forwards. So they depended on each restore to copy them, and on the newest archive to last.
+
+**Fix.** One rule, in `crates/archive/src/revocations.rs`: an archive never loses its way to a revocation. Readers follow every link, to ancestors as well as along fences, and a fence is changed only once its own archive holds all
+the revocations that it led to. A restore reads in that way, and so does each node that starts. The node does it apart from the listing of its own archive, so that an ancestor that is away delays neither `trust` nor a new revocation.
+It tries again until it has read them all, and writes what it has revoked to its own archive as usual.
+
+| option | why not |
+| --- | --- |
+| Every cluster writes each revocation to its first ancestor | Nodes would need to write to an old archive for ever, and the last release would not do it |
+| A node takes no token until it has read every archive | An old archive's outage would stop the ledger |
+
+**Tests.** The three tests at the end of `crates/archive/tests/stores/disasters.rs`, and `a_node_applies_the_revocations_in_its_ancestors_archive_once_it_can_read_them` in `crates/pennyrail/tests/processes/backups.rs`. All fail without the fix.
+
+**Cost.** A node that starts makes about five requests of each archive of its ledger, and repeats them every minute for as long as one is missing. A restore needs the right to write under `revoked/` in earlier archives, or leaves their fences as they are.
+A rehearsal's node now applies the live ledger's revocations when it starts. Nothing flows the other way. No format has changed.
+
+**What was tried to break it.** Both first cases were run again. The tests also have an ancestor that is away when the node starts, an earlier archive that cannot be written, and a revocation in a rehearsal.
+
+**What is left.** The last release cannot be changed, so the token works for as long as that runs, and the guide now says to revoke it again. It then works until a node of this release has read the archive that has the revocation.
