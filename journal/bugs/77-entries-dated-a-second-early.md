@@ -29,5 +29,6 @@ of the node's own clock, entries wait for those answers. A challenge is no poll:
 | 1940 | The only answer agreed with the watermark, and was ignored because it disagreed with the kept time. | Such an answer upholds the watermark. |
 | 1651 | The first answer came from a peer with a wrong clock, whom the same old packets had misled. | For half a second, most of the clocks that are heard must answer. |
 | 2115 | A node that had just started went by the time that one wrong peer had kept, though no wall clock agreed with it. | A kept time that the median does not bear out rules out no later clock. A challenge after a step goes to the peers that were heard before it too. |
+| 10328 | A wall clock was set back during a suspension, by a little more than that lasted. A poll from before it then overruled a peer's fresh clock. | No poll counts after a jump of over 50 ms. |
 
 A node cannot notice that both of its clocks have stood still until a fresh packet comes. That is what is left of bug 6.

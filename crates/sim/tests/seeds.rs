@@ -60,8 +60,8 @@ fn nodes_may_stall_and_lose_packets() {
 
 #[test]
 fn a_minority_of_wrong_clocks_and_old_packets_date_nothing_early() {
-    // The last five once failed.
-    (0..40).into_par_iter().chain([140, 279, 1311, 1940, 2588]).for_each(|seed| {
+    // The last six once failed.
+    (0..40).into_par_iter().chain([140, 279, 1311, 1940, 2588, 10328]).for_each(|seed| {
         let hint = "to see why: cargo run --release -p sim -- trace --faults clocks";
         seeded::run(Faults::Clocks, seed, 0).unwrap_or_else(|failure| panic!("seed {seed}: {failure}\n{hint} {seed}"));
     });

@@ -222,7 +222,8 @@ impl ClusterClock {
             has_news |= !self.is_current || before.is_none_or(|before| !agree(before.wall, wall));
             is_overtaken |= before.is_some_and(|before| before.wall <= watermark && watermark < wall);
         }
-        if has_news {
+        // Even a small jump may be what is left of a long suspension, if the wall clock was set back meanwhile.
+        if has_news || has_jumped {
             self.fresh_poll = self.polls.next();
         }
         std::mem::take(&mut self.is_answered) || has_news || has_jumped || is_overtaken
@@ -676,6 +677,21 @@ mod tests {
         rig.peers_trust = Some(-4000);
         rig.play(1, &[-2 * YEAR, -YEAR, 0]);
         assert_eq!(rig.interval()[1], Some(0));
+    }
+
+    #[test]
+    fn a_poll_counts_no_longer_once_the_nodes_own_clocks_have_jumped() {
+        for (jump, counts) in [(0, true), (-500, false)] {
+            let mut rig = Rig::new(0, 3, None);
+            rig.play(5, &[0; 3]);
+            let (polls, nodes, now) = (&mut rig.clock.polls, &rig.nodes, rig.elapsed);
+            let machine_of = &|node: &Addr| Some(node.as_str().into());
+            polls.ask(7, origin(0).plus(now), nodes.iter().skip(1), now);
+            polls.hear(&"n1".into(), 7, origin(0).plus(now));
+            assert!(polls.count(&Census { nodes, machines: 3, own_machine: "n0".into(), machine_of, quorum: 2 }, now));
+            rig.play(1, &[jump, 0, 0]);
+            assert_eq!(rig.clock.polled().is_some(), counts);
+        }
     }
 
     #[test]
