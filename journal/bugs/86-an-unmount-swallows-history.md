@@ -24,6 +24,13 @@ within one request. They exchange two folders, and need no root. The added syncs
 **Cost.** Each request to a folder opens and reads `cluster` once more, and each write syncs one or two more folders. While a restored cluster's parent archive is unmounted, files of older ancestors cannot be read either.
 A backup's parts now need hard links, as history always did. No format has changed.
 
-**What was tried to break it.** The first case was run again with real mounts. No real NFS server was tried.
+**What was tried to break it.** The first case was run again with real mounts. No real NFS server was tried. A tester of this fix then found two faults.
+
+| attack | fix | test, in `crates/archive/tests/stores/disasters.rs` |
+| --- | --- | --- |
+| `--archive` was a symbolic link, which was pointed at the successor's folder for a restore. Old nodes that still ran followed it, missed their fence, and a balance was spent twice. The fix had brought this | Links are resolved once, as they were before | `a_running_node_sees_its_fence_though_*` |
+| A rehearsal took a successor's unmounted archive for a deleted one, and revived a token that was revoked there | A fence that leads to no archive fails a rehearsal, before it writes anything, as it does a replacement | `a_successor_that_is_unmounted_*` |
+
+Both tests fail without their fixes. The second costs this: a rehearsal from a replaced cluster's archive needs the successor's too, or the fence must be edited or deleted.
 
 **What is left.** A copy of the same cluster's archive that lies beneath the mount point, with its `cluster`, cannot be told from the archive. Files that an earlier release hid there must be moved by hand.

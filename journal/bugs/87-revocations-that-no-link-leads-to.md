@@ -18,11 +18,13 @@ It tries again until it has read them all, and writes what it has revoked to its
 | Every cluster writes each revocation to its first ancestor | Nodes would need to write to an old archive for ever, and the last release would not do it |
 | A node takes no token until it has read every archive | An old archive's outage would stop the ledger |
 
-**Tests.** The three tests at the end of `crates/archive/tests/stores/disasters.rs`, and `a_node_applies_the_revocations_in_its_ancestors_archive_once_it_can_read_them` in `crates/pennyrail/tests/processes/backups.rs`. All fail without the fix.
+**Tests.** The three tests from `a_revocation_is_found_after_*` on in `crates/archive/tests/stores/disasters.rs`, and `a_node_applies_the_revocations_in_its_ancestors_archive_once_it_can_read_them` in `crates/pennyrail/tests/processes/backups.rs`. All fail without the fix.
 
 **Cost.** A node that starts makes about five requests of each archive of its ledger, and repeats them every minute for as long as one is missing. A restore needs the right to write under `revoked/` in earlier archives, or leaves their fences as they are.
 A rehearsal's node now applies the live ledger's revocations when it starts. Nothing flows the other way. No format has changed.
 
 **What was tried to break it.** Both first cases were run again. The tests also have an ancestor that is away when the node starts, an earlier archive that cannot be written, and a revocation in a rehearsal.
+Reading it again showed that a live node that was given a rehearsal's `--archive` by mistake would have applied that one's revocations. It now checks the owner first, and the test is `a_node_that_is_given_a_rehearsals_archive_*`.
 
 **What is left.** The last release cannot be changed, so the token works for as long as that runs, and the guide now says to revoke it again. It then works until a node of this release has read the archive that has the revocation.
+A restore mends an ancestor's fence that leads to no archive, since otherwise the next could miss the live cluster ([bug 41](41-broken-chain-of-fences.md)). If that archive was only unmounted, and the last release had replaced its cluster, its revocations are passed over.

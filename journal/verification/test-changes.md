@@ -1387,3 +1387,8 @@ The last line of the script `nodes/no-gathering-in-the-rush` demanded that three
 That line now ignores moves, as other scripts do where they are chance. The counts, and the line that demands that nothing move in the rush, are unchanged. **Not yet checked by a second reader.**
 
 In the script `nodes/drain-aborts-a-split`, the same two answers now come in the other order, since the leader that aborts the split is the one that makes the drain (bug 90). **Not yet checked by a second reader.**
+
+## A fence that leads to no archive
+
+`a_fence_stays_as_it_is_if_its_archive_cannot_take_the_revocations_that_it_leads_to`, in `crates/archive/tests/stores/disasters.rs`, read revocations past a fence whose archive had been deleted. That is now an error, since the archive may only be unmounted (bug 86).
+The test deletes that fence first, as the guide says, and asserts what it did. **Not yet checked by a second reader.**

@@ -135,16 +135,20 @@ impl Archive {
             if *earlier != self.location
                 && let Ok(earlier) = Archive::open_with(earlier.clone(), &self.variables).await
             {
-                _ = earlier.redirect(fence.clone(), &revoked).await;
+                _ = earlier.redirect(fence.clone(), revoked.clone()).await;
             }
         }
         Ok(())
     }
 
     /// Changes this archive's fence, if it has one. It first stores `revoked`, and whatever else the old fence leads to.
-    async fn redirect(&self, fence: String, revoked: &BTreeSet<Fingerprint>) -> Result<(), Error> {
+    async fn redirect(&self, fence: String, mut revoked: BTreeSet<Fingerprint>) -> Result<(), Error> {
         if read_text(&self.store, FENCE).await?.is_some_and(|old| old != fence) {
-            self.store_revocations(&Vec::from_iter(&self.revocations_along_fences().await? | revoked)).await?;
+            match self.gather_along_fences(&mut revoked).await {
+                // A fence that leads nowhere must be mended, or the next restore from here could not find the live cluster.
+                Ok(()) | Err(Error::NoArchive(_)) => self.store_revocations(&Vec::from_iter(revoked)).await?,
+                Err(error) => return Err(error),
+            };
             self.store.replace(&FENCE.into(), fence.into()).await?;
         }
         Ok(())

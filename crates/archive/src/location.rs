@@ -1,6 +1,6 @@
 //! Where an archive is.
 
-use std::{fmt, path::PathBuf, str::FromStr, sync::Arc, time::Duration};
+use std::{fmt, io::ErrorKind, path::PathBuf, str::FromStr, sync::Arc, time::Duration};
 
 use ledger::Invalid;
 use object_store::{RetryConfig, aws::AmazonS3Builder, prefix::PrefixStore};
@@ -32,7 +32,12 @@ impl Location {
         variables: impl IntoIterator<Item = (String, String)>,
     ) -> Result<Store, Error> {
         Ok(match self {
-            Location::Folder(folder) => Store::Folder(Folder::new(folder, cluster)),
+            // Links are resolved once, so that a node still finds its fence when one is pointed at the successor's archive.
+            Location::Folder(folder) => match folder.canonicalize() {
+                Ok(folder) => Store::Folder(Folder::new(&folder, cluster)),
+                Err(error) if error.kind() == ErrorKind::NotFound => return Err(Error::NoArchive(self.clone())),
+                Err(error) => return Err(Error::Unreachable(format!("{self}: {error}"))),
+            },
             Location::Bucket { endpoint, bucket, prefix } => {
                 // Callers try again by themselves, and must soon hear that the store is down.
                 let retry = RetryConfig { max_retries: 2, retry_timeout: Duration::from_secs(2), ..Default::default() };

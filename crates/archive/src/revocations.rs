@@ -10,7 +10,7 @@ use bytes::Bytes;
 use hex::FromHex;
 use wire::Fingerprint;
 
-use crate::{Archive, Error, lineage::Ancestors};
+use crate::{Archive, Error, Location, lineage::Ancestors};
 
 const FOLDER: &str = "revoked";
 
@@ -30,10 +30,11 @@ impl Archive {
         Ok(stored)
     }
 
-    /// What a restore from this archive must revoke. It does without an ancestor that cannot be read, which the new
-    /// cluster's nodes go on asking.
+    /// What a restore from this archive must revoke. It fails if a fence leads to no archive, as that may only be unmounted.
+    /// It does without an ancestor that cannot be read, which the new cluster's nodes go on asking.
     pub async fn revocations(&self) -> Result<BTreeSet<Fingerprint>, Error> {
-        let mut revoked = self.revocations_along_fences().await?;
+        let mut revoked = BTreeSet::new();
+        self.gather_along_fences(&mut revoked).await?;
         _ = self.gather_revocations(&mut revoked).await;
         Ok(revoked)
     }
@@ -41,37 +42,39 @@ impl Archive {
     /// Adds what has been revoked in every archive to which any path of ancestors and fences leads. If one of them cannot be
     /// read, it fails, after it has read the others. It writes nothing.
     pub async fn gather_revocations(&self, revoked: &mut BTreeSet<Fingerprint>) -> Result<(), Error> {
-        let (mut locations, mut read, mut result) = (vec![self.location.clone()], 0, Ok(()));
+        if self.owner().await? != self.cluster {
+            return Err(Error::Foreign(self.location.clone()));
+        }
+        let mut locations = vec![self.location.clone()];
+        let (mut result, mut read) = (self.gather_own(revoked, &mut locations).await, 1);
         while let Some(location) = locations.get(read).cloned() {
-            let mut links = Vec::new();
-            let visit = async {
-                let archive = Archive::open_with(location, &self.variables).await?;
-                links = Ancestors::list(&archive.store).await?;
-                revoked.extend(archive.own_revocations().await?);
-                links.extend(archive.successor().await?.map(|successor| successor.location));
-                Ok(())
+            let gather = async {
+                Archive::open_with(location, &self.variables).await?.gather_own(revoked, &mut locations).await
             };
-            result = result.and(visit.await);
-            links.retain(|link| !locations.contains(link));
-            locations.extend(links);
+            result = result.and(gather.await);
             read += 1;
         }
         result
     }
 
-    /// What this archive's cluster has revoked, and what every cluster that has replaced it has, unless that one's
-    /// archive is gone.
-    pub(crate) async fn revocations_along_fences(&self) -> Result<BTreeSet<Fingerprint>, Error> {
-        let (mut revoked, mut next) = (self.own_revocations().await?, self.successor().await);
-        loop {
-            let archive = match next {
-                Ok(Some(archive)) => archive,
-                Ok(None) | Err(Error::NoArchive(_)) => return Ok(revoked),
-                Err(error) => return Err(error),
-            };
+    /// Adds this archive's revocations, and those of its links that are new.
+    async fn gather_own(&self, revoked: &mut BTreeSet<Fingerprint>, links: &mut Vec<Location>) -> Result<(), Error> {
+        let mut add = |link| links.extend((!links.contains(&link)).then_some(link));
+        Ancestors::list(&self.store).await?.into_iter().for_each(&mut add);
+        revoked.extend(self.own_revocations().await?);
+        self.successor().await?.into_iter().for_each(|successor| add(successor.location));
+        Ok(())
+    }
+
+    /// Adds what this archive's cluster has revoked, and what every cluster that has replaced it has.
+    pub(crate) async fn gather_along_fences(&self, revoked: &mut BTreeSet<Fingerprint>) -> Result<(), Error> {
+        revoked.extend(self.own_revocations().await?);
+        let mut next = self.successor().await?;
+        while let Some(archive) = next {
             revoked.extend(archive.own_revocations().await?);
-            next = archive.successor().await;
+            next = archive.successor().await?;
         }
+        Ok(())
     }
 
     pub(crate) async fn own_revocations(&self) -> Result<BTreeSet<Fingerprint>, Error> {

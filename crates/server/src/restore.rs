@@ -94,6 +94,7 @@ impl Successor<'_> {
             Some(cluster) => Some(replaceable(source, &manifest, cluster).await?),
             None => None,
         };
+        let mut revoked = source.revocations().await?;
 
         let archive = self.archive.connect(self.cluster)?;
         archive.claim().await?;
@@ -102,10 +103,11 @@ impl Successor<'_> {
         if let Some(replaced) = &replaced {
             replaced.fence(&archive).await?;
             origin = Origin::Replacement(manifest.name);
+            // They are read again after the fence, from which on the replaced cluster adds nothing.
+            revoked.extend(source.revocations().await?);
         }
         let fenced = Instant::now();
-        // It is read after the fence, from which on the replaced cluster adds nothing.
-        revoke(&mut manifest.tokens, source.revocations().await?);
+        revoke(&mut manifest.tokens, revoked);
         // A rehearsal has nothing that is worth a schedule of backups.
         manifest.policy.backup_every.take_if(|_| replaced.is_none());
 
