@@ -12,8 +12,13 @@ A leader that has heard of it chooses that node no more, and aborts an unsealed 
 
 **Tests.** `a_silent_node_is_not_called_empty_while_a_split_that_has_chosen_it_goes_on`, in `crates/pennyrail/tests/processes/isolation.rs`, and the script `nodes/drain-aborts-a-split`. Both testers' cases now lose nothing.
 
-**The first fix fell short.** A second tester held up the entry that adds a move's learner, which a leader's status does not show until it is applied. That node was called empty, was then promoted, and the sound copy was deleted.
-A leader now gives up a learner whose node has been drained, as it does a split. The test is the script `nodes/drain-gives-up-a-learner`.
+**The first fix fell short.** A second tester found four more ways, on real processes.
+
+| how | what mends it | the test |
+| --- | --- | --- |
+| The entry that adds a move's learner was held up, so no status showed it. That node was called empty, was then promoted, and the sound copy was deleted. | A leader gives up a learner whose node has been drained, as it does a split. | The script `nodes/drain-gives-up-a-learner` |
+| A leader of the last release went on with its split. | A node that knows of its drain takes no new replica, and is asked whether it knows. | `a_member_that_knows_of_its_drain_takes_no_replica` |
+| The command read the node's record from the very leader that had not heard of the drain, and so asked nobody. The answer to the order itself also said `idle`. | Neither counts as empty. | `a_node_is_not_called_empty_while_a_leader_has_not_heard_of_its_drain` |
+| `remove` forgot silent nodes that a split was copying to, and status said that no shard counted on them. | A removal aborts such a split too. Status does not say so while any shard is splitting. | `a_split_is_not_sealed_on_to_a_node_that_has_been_removed` |
 
 **Cost.** A drain can abort a split. `drain` waits up to 10 s for the leaders' word, where it waited 3. While a drained node holds nothing, listing the nodes asks every leader for its records and its status.
-A leader of the last release aborts no split, so until all nodes have this one, a split that it has begun can still reach a node that answers and is empty.

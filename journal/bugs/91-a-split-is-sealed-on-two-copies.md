@@ -12,4 +12,11 @@ A node that is still down at the seal needs no such rule, since a route names it
 
 **Test.** `a_split_is_not_sealed_once_one_of_its_nodes_has_come_back_without_its_replica`, in `crates/pennyrail/tests/processes/isolation.rs`. The first case now loses nothing, in both of its forms.
 
-**Cost.** Such a split must begin again, where its new shard used to be repaired afterwards. There is no new message. The new group needs about a tenth of a second to notice, so a seal can still come that long after the node's return.
+**Cost.** Such a split must begin again, where its new shard used to be repaired afterwards. There is no new message.
+
+**The first fix fell short.** The new group needs up to 0.2 s to notice. A second tester aimed at the end of the copy, and in 8 runs of 59 the gate passed just before the seal. So status, which asks every node, now looks at the new groups too,
+and warns of a voter that is on another disk or unvouched: `status_warns_of_a_copy_that_a_splits_new_group_has_lost`. The guides' gate then has no such race.
+
+**What stays open.** `/readyz` alone still passes, until the split has been aborted or activated: `known_bug_91_a_node_is_not_ready_while_a_splits_new_group_lacks_its_replica`. A node on a new disk knows nothing of the split, and would have to ask every leader.
+It could then tell only that some split is under way, since a leader's status does not name the nodes that it has chosen. To wait for each would keep every restarted node unready for as long as any one split is stuck, against promise 9.
+That was weighed on paper, and not built.

@@ -148,7 +148,10 @@ impl Client {
         } else {
             ask!(self, Ask::Assign(node.record.addr.clone(), intent), Reply::Done)?;
         }
-        Ok(Node { record: NodeRecord { intent, ..node.record }, ..node })
+        // What was seen before a drain does not show that no leader has chosen the node since.
+        let may_hold_more =
+            node.may_hold_more || intent == Intent::Drain && node.record.intent != intent && node.replicas == 0;
+        Ok(Node { record: NodeRecord { intent, ..node.record }, may_hold_more, ..node })
     }
 
     /// The record may be stale, so the node itself is asked. But it may be off already, and the record is then confirmed
@@ -175,18 +178,19 @@ impl Client {
     }
 
     /// A leader that has heard of a drain chooses that node no more, and gives up a learner or an unsealed split that has chosen it.
-    /// So the leaders' records are read first, and only then what they and the nodes hold.
+    /// A node that has heard of its own takes no replica. So their records are read first, and only then what they hold.
     async fn confirm_empty(&self, nodes: Vec<&mut Node>, routes: &Routes) {
         if nodes.is_empty() {
             return;
         }
         let leaders = BTreeSet::from_iter(routes.spans().filter_map(|(_, route)| Some(route.leader()?.addr.clone())));
+        let answering = nodes.iter().filter(|it| it.status.is_some()).map(|it| it.record.addr.clone());
+        let asked = Vec::from_iter(&leaders | &answering.collect());
         let has_drained = nodes.iter().any(|it| it.record.intent == Intent::Drain);
-        let asks = leaders.iter().filter(|_| has_drained).cloned().map(Ask::NodeRecordsAt);
+        let asks = asked.iter().filter(|_| has_drained).cloned().map(Ask::NodeRecordsAt);
         let hasty = self.with_timeout(STATUS_TIMEOUT);
         let heard = Vec::from_iter(ask_all!(hasty, asks, Reply::NodeRecords));
-        let answering = nodes.iter().filter(|it| it.status.is_some()).map(|it| it.record.addr.clone());
-        let statuses = self.prompt_statuses(Vec::from_iter(&leaders | &answering.collect())).await;
+        let statuses = self.prompt_statuses(asked).await;
         let (is_current, is_any_splitting) = (is_confirmed(routes, &statuses), statuses.values().any(is_splitting));
         for node in nodes {
             let NodeRecord { addr, version, intent, .. } = &node.record;

@@ -5,9 +5,10 @@ use std::{
     collections::{BTreeSet, HashMap, HashSet},
 };
 
+use ledger::{GroupId, Receiver};
 use serde::Serialize;
 use utoipa::ToSchema;
-use wire::{ClusterConfig, Stage};
+use wire::{ClusterConfig, Member, Stage};
 
 use crate::{Node, NodeState, Shard, ShardState, Status, Survey};
 
@@ -63,7 +64,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         left_behind(status),
         dead(status, survey),
         withheld(status, survey),
-        short(status, survey),
+        short(status, survey).or_else(|| short_receivers(survey)),
         shared_machines(status, survey),
         stuck_handoffs(status),
         archive(status),
@@ -397,9 +398,35 @@ fn idle(status: &Status) -> Option<Finding> {
     finding(Severity::Ok, "node_idle", format!("Nothing is kept on {idle}."), advice)
 }
 
+/// The groups that splits are making. No route names them, so they are no [`Shard`]s yet.
+fn receivers(survey: &Survey) -> HashSet<GroupId> {
+    let receivers = survey.replicas().filter_map(|replica| Some(replica.handoff?.0.receiver));
+    receivers.filter_map(|receiver| if let Receiver::New(group) = receiver { Some(group) } else { None }).collect()
+}
+
+/// Such a split is aborted, unless its seal comes first. Either way the next node must not be stopped yet.
+fn short_receivers(survey: &Survey) -> Option<Finding> {
+    let receivers = receivers(survey);
+    let replicas = Vec::from_iter(survey.replicas().filter(|it| it.marker.is_none() && receivers.contains(&it.group)));
+    let is_lost = |voter: &&Member| {
+        survey.has_its_disk(voter) == Some(false)
+            || replicas.iter().any(|it| it.replica == voter.replica && !it.vouched)
+    };
+    let lost = replicas.iter().flat_map(|it| &it.roster.voters).filter(is_lost).map(|voter| voter.name.to_string());
+    let lost = list(BTreeSet::from_iter(lost).into_iter().collect())?;
+    let summary = format!(
+        "Too few copies of a shard that a split is making: {lost} came back from a reboot, or on another disk."
+    );
+    finding(Severity::Warning, "short_of_replicas", summary, "This mends by itself. Stop no other node until it has.")
+}
+
 fn off(status: &Status, survey: &Survey) -> Option<Finding> {
     let off = nodes(status, |node| node.state == NodeState::Off && !is_withheld(node, survey))?;
-    let advice = "No shard counts on such a node. If you did not switch it off, it has failed and been replaced.";
+    let advice = if receivers(survey).is_empty() {
+        "No shard counts on such a node. If you did not switch it off, it has failed and been replaced."
+    } else {
+        "No shard that serves counts on such a node, but a split that is under way may. Drain it before you delete its folder."
+    };
     finding(Severity::Ok, "node_off", format!("Switched off or gone: {off}."), advice)
 }
 

@@ -115,7 +115,7 @@ impl Joining {
 #[cfg(test)]
 mod tests {
     use ledger::{Epoch, GroupId, Key};
-    use wire::{Birth, Create, Format, Formats, Member, Packet, ReplicaId, Roster};
+    use wire::{Birth, Create, Format, Formats, Intent, Member, NodeRecord, Packet, ReplicaId, Roster};
 
     use super::*;
     use crate::{ArchiveResult, Config, Event, Limits, LogWrite, Node, Now, Recovery, env::wal::encode, testing};
@@ -153,6 +153,16 @@ mod tests {
         let (foreign, down) = (|| ArchiveResult::Foreign(String::new()), ArchiveResult::Checked(Err(String::new())));
         assert!(!takes_a_replica([]) && !takes_a_replica([foreign()]) && !takes_a_replica([foreign(), down]));
         assert!(takes_a_replica([ArchiveResult::Checked(Ok(()))]));
+    }
+
+    #[test]
+    fn a_member_that_knows_of_its_drain_takes_no_replica() {
+        for intent in [Intent::Serve, Intent::Drain] {
+            let Config { addr, name, machine, formats, .. } = testing::config("n1");
+            let own = NodeRecord { addr, version: 1, intent, name, machine, formats };
+            let node = member(&[encode(&Record::Node(own))], "archive", [ArchiveResult::Checked(Ok(()))]);
+            assert_eq!(accepts_invitation(node, true), intent == Intent::Serve);
+        }
     }
 
     /// The archive is another cluster's, but has not answered since the start.

@@ -162,7 +162,7 @@ impl Giver {
         let is_waiting = self.handoff.is_split() && matches!(self.receiver, ReceiverState::Unasked);
         let giving = group.shard.giving().filter(|giving| is_waiting && giving.handoff() == self.handoff);
         if giving.is_some_and(|giving| first_roster(giving).member(member).is_some()) {
-            self.withdraw("a node of the new shard has been rebooted, wiped or released; try again");
+            self.withdraw("a node of the new shard has been rebooted, wiped, drained or released; try again");
         }
     }
 
@@ -366,7 +366,7 @@ impl Giver {
 
     /// Why the handoff should be aborted, if it should. A sealed handoff never is, however long it takes.
     fn reason_to_abort(&self, giving: &Giving, cx: &Context) -> Option<String> {
-        let (env, is_drained) = (&cx.env, |node| cx.hints.intent(node) == Intent::Drain);
+        let (env, is_leaving) = (&cx.env, |node| cx.hints.intent(node) != Intent::Serve);
         match &self.receiver {
             _ if giving.is_sealed() => None,
             ReceiverState::Refused(reason) => Some(reason.clone()),
@@ -375,7 +375,9 @@ impl Giver {
                 Some("the copy is too far behind".into())
             }
             // Its operator may have been told that it is empty.
-            _ if self.first_members.iter().any(is_drained) => Some("a node of the new shard has been drained".into()),
+            _ if self.first_members.iter().any(is_leaving) => {
+                Some("a node of the new shard has been drained, released or removed".into())
+            }
             _ => self.withdrawn.map(String::from),
         }
     }

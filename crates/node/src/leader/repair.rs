@@ -291,8 +291,9 @@ impl Repair {
                 return Some((without(roster, learner), reason));
             }
             // Its operator may have been told that it is empty, while this learner's entry was not applied yet.
-            if cx.hints.intent(&learner.addr) == Intent::Drain {
-                let reason = format!("remove the learner on {}: its node has been drained", learner.name);
+            if cx.hints.intent(&learner.addr) != Intent::Serve {
+                let reason =
+                    format!("remove the learner on {}: its node has been drained, released or removed", learner.name);
                 return Some((without(roster, learner), reason));
             }
             let is_too_slow = !is_short && self.stays_behind(learner);

@@ -98,7 +98,9 @@ impl Action for Drain {
         let (mut progress, mut unsure_since) = ((usize::MAX, Instant::now()), None);
         loop {
             let found = nodes::find(client, name).await?;
-            let (may_hold_more, node) = (found.may_hold_more, Node::from(found));
+            // The record may come from a node that has not heard of the drain, and then no leader has been asked.
+            let may_hold_more = found.replicas == 0 && (found.may_hold_more || found.record.intent != Intent::Drain);
+            let node = Node::from(found);
             unsure_since = may_hold_more.then(|| unsure_since.unwrap_or_else(Instant::now));
             let failure = match node.replicas {
                 0 if let Some(since) = unsure_since => (since.elapsed() > UNSURE_AFTER).then_some(

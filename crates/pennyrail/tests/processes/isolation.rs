@@ -11,7 +11,10 @@ use std::{
 
 use client::{Credentials, Wait};
 use ledger::{AccountId, Prefix, Transfer};
-use server::local::Process;
+use server::{
+    drill::{Faults, Nodes},
+    local::Process,
+};
 use wire::{Failpoint, NodeStatus, Role, Route, Stage};
 
 use crate::harness::{Bench, TEST_TIMEOUT, assert_fails, currency, eventually, top_up};
@@ -29,7 +32,11 @@ struct Pair {
 
 impl Pair {
     fn start() -> Pair {
-        let mut bench = Bench::start(6);
+        Pair::among(6)
+    }
+
+    fn among(nodes: usize) -> Pair {
+        let mut bench = Bench::start(nodes);
         let reserve = AccountId::reserve(currency()).key();
         // A node that is slow to answer may be passed over. The shards then share a node, and the split is made again.
         let (prefix, [healthy, doomed]) = eventually(|| {
@@ -39,7 +46,7 @@ impl Pair {
             let [healthy, doomed] = [&shards[0], &shards[1]].map(|shard| {
                 let votes =
                     |node: &usize| shard.roster.voters.iter().any(|it| it.addr == bench.cluster.nodes[*node].addr);
-                Vec::from_iter((0..6).filter(votes))
+                Vec::from_iter((0..nodes).filter(votes))
             });
             if healthy.iter().any(|node| doomed.contains(node)) {
                 _ = bench.runtime.block_on(bench.client.merge(shards[0].marker.prefix));
@@ -309,4 +316,68 @@ fn a_split_is_not_sealed_once_one_of_its_nodes_has_come_back_without_its_replica
         eventually(|| stage_of_the_split(&bench).is_none().then_some(()));
         assert_eq!(bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap().len(), 1);
     }
+}
+
+#[test]
+fn a_split_is_not_sealed_on_to_a_node_that_has_been_removed() {
+    let (mut bench, chosen) = with_a_split_held_at(Stage::Copying);
+    bench.cluster.nodes[chosen].kill();
+    let seed = bench.cluster.nodes[(chosen + 1) % 6].addr.clone();
+    let run = |args: &[&str]| bench.run(args.iter().chain(&["--node", seed.as_str()]));
+    let status = String::from_utf8(run(&["status"]).stdout).unwrap();
+    assert!(!status.contains("No shard counts on such a node"), "{status}");
+    eventually(|| run(&["remove", &bench.cluster.nodes[chosen].name]).status.success().then_some(()));
+    eventually(|| stage_of_the_split(&bench).is_none().then_some(()));
+}
+
+/// Gives a node of a sealed split's new group, which has come back on a new disk.
+fn with_a_receiver_that_has_lost_a_disk() -> (Bench, usize) {
+    let (mut bench, chosen) = with_a_split_held_at(Stage::Sealed);
+    let node = &mut bench.cluster.nodes[chosen];
+    node.wipe().unwrap();
+    node.start().unwrap();
+    let addr = node.addr.clone();
+    eventually(|| bench.runtime.block_on(bench.client.status(Some(addr.clone()))).ok());
+    (bench, chosen)
+}
+
+#[test]
+fn status_warns_of_a_copy_that_a_splits_new_group_has_lost() {
+    let (bench, _) = with_a_receiver_that_has_lost_a_disk();
+    let warns =
+        || String::from_utf8(bench.run(["status"]).stdout).unwrap().contains("Too few copies of a shard that a split");
+    eventually(|| warns().then_some(()));
+}
+
+#[test]
+#[should_panic(expected = "a node that has lost its replica was ready")]
+fn known_bug_91_a_node_is_not_ready_while_a_splits_new_group_lacks_its_replica() {
+    let (bench, chosen) = with_a_receiver_that_has_lost_a_disk();
+    let began = Instant::now();
+    while began.elapsed() < TEST_TIMEOUT {
+        let (status, _) = bench.http(chosen, &Credentials::default(), "GET /readyz", "");
+        assert_ne!(status, 200, "a node that has lost its replica was ready");
+        thread::sleep(Duration::from_millis(100));
+    }
+}
+
+/// That leader may have chosen the node. It is also the last to answer the command, which then asks it for the node's record.
+#[test]
+fn a_node_is_not_called_empty_while_a_leader_has_not_heard_of_its_drain() {
+    let mut pair = Pair::among(7);
+    // An order needs the first key's shard.
+    if pair.stranger.key() < pair.neighbour.key() {
+        std::mem::swap(&mut pair.healthy, &mut pair.doomed);
+    }
+    let nodes = &pair.bench.cluster.nodes;
+    let spare = (0..7).find(|node| !pair.healthy.contains(node) && !pair.doomed.contains(node)).unwrap();
+    let others = Nodes::These(pair.healthy.iter().chain([&spare]).map(|&node| nodes[node].addr.clone()).collect());
+    let cut = Faults { mute_to: others.clone(), deaf_to: others, ..Faults::default() };
+    pair.doomed.iter().for_each(|&node| nodes[node].remote().set_faults(&cut).unwrap());
+
+    let order = format!("POST /v1/nodes/{}/drain", nodes[spare].name);
+    let confirmed =
+        || Some(pair.bench.http(pair.healthy[0], &pair.bench.cluster.admin, &order, "")).filter(|it| it.0 == 202);
+    assert_eq!(eventually(confirmed).1["state"], "draining");
+    assert_fails(&pair.run(&["drain", &nodes[spare].name]), "may hold a shard whose nodes are not known");
 }
