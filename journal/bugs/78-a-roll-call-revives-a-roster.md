@@ -23,3 +23,5 @@ All four come from taking the lack of an objection for proof, which needs a comp
 **Tests.** `clones::a_roster_that_was_left_behind_elects_nobody_though_only_clones_know_of_the_later_one`, on processes, which fails on `30d53e97`. The earlier attacks stay, as the scripts `disks/left-behind-*`.
 
 **Cost.** Bug 58 is open again: after a power cut, a shard one of whose folders is older than its replica waits for `trust`. A node that joins no longer has to write to the archive.
+
+**What was tried to break it.** On real processes, the case with clones and its form with two late mounts now leave the second payment unanswered. The outside check's scenes of power cuts, late mounts, and shards that were moved or merged away all held.

@@ -22,3 +22,5 @@ A leader that has heard of it chooses that node no more, and aborts an unsealed 
 | `remove` forgot silent nodes that a split was copying to, and status said that no shard counted on them. | A removal aborts such a split too. Status does not say so while any shard is splitting. | `a_split_is_not_sealed_on_to_a_node_that_has_been_removed` |
 
 **Cost.** A drain can abort a split. `drain` waits up to 10 s for the leaders' word, where it waited 3. While a drained node holds nothing, listing the nodes asks every leader for its records and its status.
+
+**What was tried to break it.** The four cases above, which all hold now. Before they were mended, 67 drains under load all ended, among 2,857 splits and about as many merges, half of them beside nodes of the last release, and no balance was wrong.

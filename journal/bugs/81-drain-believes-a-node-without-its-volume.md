@@ -12,3 +12,5 @@ The guide's next step deleted the true folders, which had been mounted meanwhile
 **Test.** `a_node_whose_volume_is_not_mounted_is_not_called_empty`, in `crates/pennyrail/tests/processes/isolation.rs`. In the first case both drains now fail, and the shard serves once those nodes are restarted on their volumes.
 
 **Cost.** No drain ends while any shard has no leader.
+
+**What was tried to break it.** Two of a shard's nodes came back on empty folders or on old copies while the third stayed off, with and without a restart of all other nodes. `drain` called neither empty in any of the four cases, and `remove` refused the third.

@@ -20,3 +20,6 @@ and warns of a voter that is on another disk or unvouched: `status_warns_of_a_co
 **What stays open.** `/readyz` alone still passes, until the split has been aborted or activated: `known_bug_91_a_node_is_not_ready_while_a_splits_new_group_lacks_its_replica`. A node on a new disk knows nothing of the split, and would have to ask every leader.
 It could then tell only that some split is under way, since a leader's status does not name the nodes that it has chosen. To wait for each would keep every restarted node unready for as long as any one split is stuck, against promise 9.
 That was weighed on paper, and not built.
+
+**What was tried to break it.** The aimed runs above. With no such fault, 2,857 splits were begun under load and drains, and only one was refused.
+By reading, a refusal that arrived after the seal could have kept a giver from packing a spoiled parcel again. A sealed giver now passes over any refusal. That has no test.

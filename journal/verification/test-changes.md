@@ -1349,7 +1349,8 @@ The node in `roll_call.rs`'s test of unlisted nodes is now set up with `Record::
 
 ## The roll call is taken out
 
-[Bug 78](../bugs/78-a-roll-call-revives-a-roster.md) undoes the fix of bug 58. **Not yet checked.**
+[Bug 78](../bugs/78-a-roll-call-revives-a-roster.md) undoes the fix of bug 58. **A second reader agrees**: both tests are as they were before the roll call, and each one that is gone demanded what is now
+bug 58 again. No test that forbids a shard to serve has changed, but for a name in two comments.
 
 - `power-cut-with-a-copy-older-than-its-replica` is an expected failure again, unchanged, and `status::it_asks_for_trust_when_a_folder_is_older_than_its_replica_which_is_not_made_again` is as it was before the roll call.
 - Five tests demanded in other ways that such a shard serve, and are gone: `status::a_folder_that_is_older_than_its_replica_needs_no_trust_while_every_node_is_up`, the expected failure `roll-call-with-a-node-away`, and the scripts
@@ -1358,7 +1359,8 @@ The node in `roll_call.rs`'s test of unlisted nodes is now set up with `Record::
 
 ## Expected failures of bugs 36 and 70
 
-**Not yet checked by a second reader.**
+**A second reader found them stricter**: 50 to 59 records where up to 99 passed, and 40 to 44 accounts where there was no lower bound. The one case that is gone, a limit that nobody was told of, cannot be met.
+The seeded runs lose no check.
 
 - The expected failures of bugs 36 and 70 in `crates/sim/tests/memory.rs` are ordinary tests now, with more cases and closer bounds. Their small node is restarted by a shared helper, and is up for 2 s before anything else happens,
   as the test of a node that is up always had it. Bug 36's node used to get its limit only on its return, which no leader could have known beforehand.
@@ -1367,28 +1369,38 @@ The node in `roll_call.rs`'s test of unlisted nodes is now set up with `Record::
 ## Idle nodes beside a shard that nobody can find
 
 `a_crowd_of_impatient_viewers_costs_a_hundred_calls_a_second_and_an_empty_room_none` has 200 nodes and no route. It demanded that status say "Nothing is kept on" them, which is [bug 81](../bugs/81-drain-believes-a-node-without-its-volume.md).
-It now demands that status not say so. The shortening of the list, which that line also showed, has a unit test of its own. **Not yet checked.**
+It now demands that status not say so. The shortening of the list, which that line also showed, has a unit test of its own. **A second reader found it as strict**: the findings are still compared whole.
 
 ## A client's own edit and its write of the whole policy
 
 `a_clients_own_edit_does_not_make_its_write_of_the_whole_policy_a_conflict` demanded that a write which was based on an earlier reading undo a confirmed edit of the same client. That is bug 13 when two tasks share the client.
-Its successor, `a_write_of_the_whole_policy_replaces_its_clients_own_edit_only_if_it_has_read_that`, demands that such a write be refused, and that one which is based on the edit succeed, at each of the same nodes. **Not yet checked by a second reader.**
+Its successor, `a_write_of_the_whole_policy_replaces_its_clients_own_edit_only_if_it_has_read_that`, demands that such a write be refused, and that one which is based on the edit succeed, at each of the same nodes. **A second reader agrees**: the old test demanded the bug, and the new one has both halves.
 
-The simulator now lets an opening end as "unknown", but only in a cluster that began in format 2, or if over 32 openings overlapped with it (bug 73). It also judges `created`, which it did not. **Not yet checked by a second reader.**
+The simulator now lets an opening end as "unknown", but only in a cluster that began in format 2, or if over 32 openings overlapped with it (bug 73). It also judges `created`, which it did not. **A second reader found it stricter** for `created`. Only that one kind of "unknown" is let through, and the history still takes it as proof that the account exists.
 
 ## Which two nodes die beside the dead shards
 
 `serve_beside_dead_shards`, in `crates/sim/tests/dead_shards.rs`, stopped nodes 0 and 1, and asserted first that they shared four of the eight shards. That is a matter of chance in its set-up, and once an opening took two round trips (bug 73) they shared three.
-It now stops the first two nodes that share four, which are 0 and 1 whenever those do. Its seed, load and limits are unchanged. **Not yet checked by a second reader.**
+It now stops the first two nodes that share four, which are 0 and 1 whenever those do. Its seed, load and limits are unchanged. **A second reader found it as strict**: it still fails unless exactly four shards die.
 
 ## Whether a replica moves after the rush
 
 The last line of the script `nodes/no-gathering-in-the-rush` demanded that three nodes hold one replica each, and also that some replica had been created on the way. With the timing of bug 73's fix, the two shards merged with none created.
-That line now ignores moves, as other scripts do where they are chance. The counts, and the line that demands that nothing move in the rush, are unchanged. **Not yet checked by a second reader.**
+That line now ignores moves, as other scripts do where they are chance. The counts, and the line that demands that nothing move in the rush, are unchanged.
+**A second reader found it weaker**: a merge alone now passes, so it no longer shows that anything would have gathered. The new script `nodes/gathering-after-the-rush` is the same with merges off, and demands those moves.
 
-In the script `nodes/drain-aborts-a-split`, the same two answers now come in the other order, since the leader that aborts the split is the one that makes the drain (bug 90). **Not yet checked by a second reader.**
+In the script `nodes/drain-aborts-a-split`, the same two answers now come in the other order, since the leader that aborts the split is the one that makes the drain (bug 90). **A second reader found it as strict.**
 
 ## A fence that leads to no archive
 
 `a_fence_stays_as_it_is_if_its_archive_cannot_take_the_revocations_that_it_leads_to`, in `crates/archive/tests/stores/disasters.rs`, read revocations past a fence whose archive had been deleted. That is now an error, since the archive may only be unmounted (bug 86).
-The test deletes that fence first, as the guide says, and asserts what it did. **Not yet checked by a second reader.**
+The test deletes that fence first, as the guide says, and asserts what it did. **A second reader found it as strict**: the deleted fence is the second archive's, so it still fails if the first one's has changed.
+
+## The outside check's judges, in `94bf6df0`
+
+That commit added two judges, and changed what was there to suit them. **A second reader found each change as strict**, and all 235 of the check's own tests pass.
+
+- An account's currency is now that of an opening that succeeded, and not that of the last one asked for. The two differ only if an account is asked for in two currencies, and then the old rule could go by a refused request.
+- The honest ledger's entries and refusals have more fields, and two look-ups have a time. No assertion has changed, and each test of a broken promise still names that promise.
+- The tests of periods declare a fault of the clocks, since their entries are dated out of order. Only the new judge of dates reads that, and the judge of periods does not.
+- A clock's error is passed in nanoseconds. Every scene still gives it in seconds, and gets the same error.

@@ -271,7 +271,10 @@ impl Giver {
                 return;
             }
             &Answer::Spoiled { parcel } => self.receiver = ReceiverState::Spoiled { parcel },
-            Answer::Conflict(reason) => self.receiver = ReceiverState::Refused(reason.clone()),
+            // Nothing undoes a seal, so a refusal that comes after it must not stop the packing.
+            Answer::Conflict(reason) if self.stage < Stage::Sealed => {
+                self.receiver = ReceiverState::Refused(reason.clone())
+            }
             _ => {}
         }
         self.next_call = env.now + IDLE_INTERVAL;
