@@ -7,9 +7,9 @@
 **Cause.** The node that was asked counted the machines once, by its own records. A keeper told only of later records of the same node, so orders about different nodes never met.
 
 **The fix** is in `crates/node/src/node/orders.rs`. A drain takes two rounds at the keepers, who tell of every node's record in each. The machines are counted after the first, before anything is changed, and again after the second.
-Any two majorities meet, so of two drains one at least sees the other. From format 3 a node passes a drain on to the first shard's leader, so the later one is refused at the first count, and has no effect.
+Any two majorities meet, so of two drains one at least sees the other. A drain goes to the first shard's leader ([bug 96](96-an-order-that-timed-out-undoes-a-later-one.md)), so the later one is refused at the first count, and has no effect.
 
-A drain that fails only the second count is refused with the words that it has begun and cannot finish. That takes a change of leader between the two drains, or format 2. To take it back lost on paper: a slow attempt
+A drain that fails only the second count is refused with the words that it has begun and cannot finish. That takes a change of leader between the two drains, or a node or caller of the last release. To take it back lost on paper: a slow attempt
 could then undo the drain that its own retry had had confirmed, which is bug 13.
 
 **The tests** are `of_two_drains_that_together_leave_too_few_machines_one_is_refused` and `before_the_upgrade_two_such_drains_are_not_both_confirmed`, in `crates/sim/tests/upkeep.rs`. Both fail without the fix.

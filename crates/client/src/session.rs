@@ -17,6 +17,9 @@ use wire::{
 
 use crate::{Commit, Error, Reply, Unknown, reply::Kind};
 
+/// No policy reaches this version, so an edit that names it only learns the present one.
+const UNKNOWN_VERSION: u64 = u64::MAX;
+
 /// How far a transfer must get.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wait {
@@ -164,9 +167,11 @@ impl Ask {
             Ask::Routes(node) => (Op::Routes, node),
             Ask::Status(node) => (Op::Status, node),
             Ask::Upgrade(format) => (Op::Upgrade(format), None),
-            Ask::EditPolicy(edit) => (Op::EditPolicy(edit), None),
+            Ask::EditPolicy(edit) => (Op::EditPolicyIf(edit, Vec::new(), Some(UNKNOWN_VERSION)), None),
             Ask::SetPolicy(policy) => (Op::SetPolicy(Box::new(policy)), None),
-            Ask::ReplacePolicy(policy) => (Op::EditPolicyIf(Box::new(policy.into()), policy.may_replace()), None),
+            Ask::ReplacePolicy(policy) => {
+                (Op::EditPolicyIf(Box::new(policy.into()), policy.may_replace(), Some(UNKNOWN_VERSION)), None)
+            }
             Ask::NodeRecords => (Op::NodeRecords, None),
             Ask::NodeRecordsAt(node) => (Op::NodeRecords, Some(node)),
             Ask::Assign(node, Intent::Released) => (Op::Assign(node.clone(), Intent::Released), Some(node)),
@@ -219,6 +224,9 @@ enum FollowUp {
     Open(Work, Duration),
     /// The opening has been sent without an [`Opener`], since the cluster's format has none yet.
     OpeningUnnamed,
+    /// This order is sent again, with this deadline, for whichever version it is told of. Only a call that is still open does
+    /// that, so no late copy of one that has ended can undo a later order.
+    Order(Op, TokenId, Duration),
 }
 
 /// The credits that are awaited after a commit, one after another.
@@ -272,8 +280,14 @@ impl<T: Clone> Session<T> {
         }
         let is_probed = matches!(ask, Ask::Open(..) | Ask::Issue(..));
         let (kind, (op, node)) = (ask.kind(), ask.into_call());
+        let is_assigning = matches!(op, Op::Assign(_, intent) if intent != Intent::Released);
+        if is_assigning || matches!(op, Op::EditPolicyIf(..)) {
+            follow_up = Some(Box::new(FollowUp::Order(op.clone(), token, deadline)));
+        }
         if is_probed {
-            let follow_up = Some(Box::new(FollowUp::Open(Work { op: op.clone(), token }, deadline)));
+            follow_up = Some(Box::new(FollowUp::Open(Work { op: op.clone(), token }, deadline)));
+        }
+        if is_probed || is_assigning {
             let pending = Pending { tag, kind, started: now, node, follow_up };
             return self.calls.start_tagged(now, &self.routes, Work { op, token }, deadline, pending);
         }
@@ -321,6 +335,13 @@ impl<T: Clone> Session<T> {
                 };
                 let pending = Pending { tag, kind, started, node, follow_up };
                 self.calls.start(now, &self.routes, Work { op, token }, Target::Owner, deadline, pending);
+                return;
+            }
+            Some(FollowUp::Order(op, token, deadline)) if let Answer::OtherVersion(version) = answer => {
+                let work = Work { op: op.clone().with_version(version), token };
+                let follow_up = Some(Box::new(FollowUp::Order(op, token, deadline)));
+                let pending = Pending { tag, kind, started, node, follow_up };
+                self.calls.start(now, &self.routes, work, Target::Owner, deadline, pending);
                 return;
             }
             Some(FollowUp::OpeningUnnamed) if answer == (Answer::Opened { created: false }) => {

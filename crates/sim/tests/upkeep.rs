@@ -449,3 +449,118 @@ fn depose_an_editor(trio: fn(u64) -> (World, usize)) {
         assert_both_edits_took_effect(&mut world, seed);
     }
 }
+
+/// The first client gives an order, and so long afterwards these messages begin to be held up. The second client's order is
+/// confirmed three seconds later. The first client is not heard from again, but all that was held up then arrives.
+fn overtake_an_order(world: &mut World, [first, second]: [Ask; 2], after: Duration, held: Parties) {
+    let caller = Parties::from(Party::Client(0));
+    // With no time between them, the stall must come first to catch the request.
+    let mut first = Some(first);
+    if let Some(first) = first.take_if(|_| !after.is_zero()) {
+        world.ask(0, first).and_then(|_| world.run_for(after)).unwrap();
+    }
+    let stall = world.inject(Fault::Stall { from: held, to: Parties::NODES }).unwrap();
+    first.into_iter().for_each(|first| _ = world.ask(0, first).unwrap());
+    world.run_for(5 * MS).unwrap();
+    world.inject(Fault::Cut { from: Parties::NODES, to: caller, both_ways: false }).unwrap();
+    if held != caller {
+        world.inject(Fault::Cut { from: caller, to: Parties::NODES, both_ways: false }).unwrap();
+    }
+    world.run_for(3 * SECOND).unwrap();
+    let call = world.ask(1, second).and_then(|call| world.run_for(2 * SECOND).map(|()| call)).unwrap();
+    assert!(matches!(world.calls()[call].reply, Some((_, Reply::Done(Ok(()))))), "{:?}", world.calls()[call]);
+    world.heal(stall).and_then(|()| world.run_for(3 * SECOND)).unwrap();
+}
+
+/// Gives the one to hold up, which is the first client, the leader or a node that holds nothing, and another such node.
+fn cluster_with_one_to_hold_up(seed: u64) -> (World, Parties, usize) {
+    let mut world = World::new(Shape { clients: 2, ..Shape::plain(5) }, seed, 0).unwrap();
+    world.run_for(3 * SECOND).unwrap();
+    let (_, leader) = world.groups().values().find_map(|group| group.leader).unwrap();
+    let idle = Vec::from_iter(world.nodes().filter(|node| world.replicas(*node).is_empty()));
+    let held = [Party::Client(0), Party::Node(leader), Party::Node(idle[0])][seed as usize % 3];
+    (world, held.into(), idle[1])
+}
+
+fn intent_told_to_the_second_client(world: &mut World, node: usize) -> Intent {
+    let call = world.ask(1, Ask::NodeRecords).and_then(|call| world.run_for(SECOND).map(|()| call)).unwrap();
+    let Some((_, Reply::NodeRecords(Ok(records)))) = &world.calls()[call].reply else { panic!("no records") };
+    records.iter().find(|record| record.addr == Party::Node(node).addr()).unwrap().intent
+}
+
+#[test]
+fn an_order_about_a_node_that_timed_out_does_not_undo_a_later_one() {
+    for seed in 0..96 {
+        let (mut world, held, node) = cluster_with_one_to_hold_up(seed);
+        let [wanted, late] =
+            if seed / 3 % 2 == 0 { [Intent::Drain, Intent::Serve] } else { [Intent::Serve, Intent::Drain] };
+        assign(&mut world, node, wanted);
+        world.run_for(SECOND).unwrap();
+        // A client turns first to the node that it heard last.
+        if let Some(asked) = (0..5).find(|&it| Parties::node(it) == held) {
+            status(&mut world, asked);
+        }
+        let orders = [late, wanted].map(|intent| Ask::Assign(Party::Node(node).addr(), intent));
+        overtake_an_order(&mut world, orders, MS / 2 * (seed as u32 / 6), held);
+        assert_eq!(intent_told_to_the_second_client(&mut world, node), wanted, "seed {seed}");
+    }
+}
+
+#[test]
+fn an_edit_of_the_policy_that_timed_out_does_not_undo_a_later_one() {
+    for seed in 0..48 {
+        let (mut world, held, node) = cluster_with_one_to_hold_up(seed);
+        let edits =
+            [2, 3].map(|it| Ask::EditPolicy(Box::new(PolicyEdit { min_nodes: Some(it), ..PolicyEdit::default() })));
+        assert_eq!(ask(&mut world, edits[1].clone()), Reply::Done(Ok(())));
+        overtake_an_order(&mut world, edits, MS / 2 * (seed as u32 / 3), held);
+        assert_eq!(world.status(node).unwrap().policy.min_nodes, 3, "seed {seed}");
+    }
+}
+
+/// The node agrees to its release while it is cut off, and is drained before the others hear of that.
+#[test]
+fn a_release_that_timed_out_does_not_undo_a_later_drain() {
+    let (mut world, _, node) = cluster_with_one_to_hold_up(0);
+    let orders = [Intent::Released, Intent::Drain].map(|intent| Ask::Assign(Party::Node(node).addr(), intent));
+    overtake_an_order(&mut world, orders, Duration::ZERO, Parties::node(node));
+    let outage = kill(&mut world, node, None);
+    world.heal(outage).and_then(|()| world.run_for(3 * SECOND)).unwrap();
+    assert_eq!(intent_told_to_the_second_client(&mut world, node), Intent::Drain);
+}
+
+/// A node is drained. The undoing is held up on its way from its client until a second drain has been confirmed.
+fn assert_a_late_undoing_is_refused(mut world: World, after: Duration) {
+    let node = world.nodes().find(|node| world.replicas(*node).is_empty()).unwrap();
+    assign(&mut world, node, Intent::Drain);
+    world.run_for(SECOND).unwrap();
+    let orders = [Intent::Serve, Intent::Drain].map(|intent| Ask::Assign(Party::Node(node).addr(), intent));
+    overtake_an_order(&mut world, orders, after, Party::Client(0).into());
+    assert_eq!(intent_told_to_the_second_client(&mut world, node), Intent::Drain, "a confirmed drain was undone");
+}
+
+fn cluster_of_the_last_release() -> World {
+    let old = Formats { newest: Formats::OF_THIS_BUILD.oldest, ..Formats::OF_THIS_BUILD };
+    let mut world = World::of_build(old, Shape { clients: 2, ..Shape::plain(5) }, 0, 0).unwrap();
+    world.run_for(3 * SECOND).unwrap();
+    world
+}
+
+#[test]
+fn a_late_undoing_of_a_drain_is_refused_before_the_upgrade() {
+    for step in 0..8 {
+        let mut world = cluster_of_the_last_release();
+        for node in 0..5 {
+            world.install(node, Formats::OF_THIS_BUILD);
+            let outage = kill(&mut world, node, None);
+            world.heal(outage).and_then(|()| world.run_for(SECOND)).unwrap();
+        }
+        assert_a_late_undoing_is_refused(world, MS / 2 * step);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a confirmed drain was undone")]
+fn known_bug_96_a_late_undoing_of_a_drain_is_refused_among_nodes_of_the_last_release() {
+    (0..8).for_each(|step| assert_a_late_undoing_is_refused(cluster_of_the_last_release(), MS / 2 * step));
+}

@@ -43,6 +43,7 @@ impl Request {
     /// one would close the connection on a new operation, but takes a tagged request for a plain one.
     ///
     /// - An `Open` or an `Issue` becomes a *probe*, which creates nothing, and gets `NotOpen` where it would have.
+    /// - Once every node supports [`Format::REPAIRS`], an `Assign` of anything but a release changes nothing, and gets `OtherVersion`.
     /// - A `Keep` is taken by the rules of [`Format::REPAIRS`], whatever the format. If it is of a node's record, gossip
     ///   of every node's comes before its answer.
     pub fn tag_id(id: u64) -> u64 {
@@ -151,15 +152,17 @@ pub enum Op {
     EditPolicy(Box<PolicyEdit>),
     /// `EditPolicy`, or `Conflict` if the policy is none of these. With none, it may be any. From [`Format::REPAIRS`] on,
     /// a node also makes it of a `SetPolicy`, with the policies that its connection knows.
-    EditPolicyIf(Box<PolicyEdit>, Vec<PolicyDigest>),
+    /// It gets `OtherVersion` if it names a version that the policy does not have.
+    EditPolicyIf(Box<PolicyEdit>, Vec<PolicyDigest>, Option<u64>),
     /// `Open`, which says whether this call created the account, or else `OpenerForgotten`. It is sent only after a probe's
     /// `NotOpen` has given a count.
     OpenAs { account: AccountId, currency: Currency, opener: Opener },
     /// `Issue`, likewise.
     IssueAs { currency: Currency, supply: Amount, opener: Opener },
-    /// `Assign` of a drain, which goes to the leader of the first key. A node makes it of one, from [`Format::REPAIRS`] on.
-    /// It is refused from clients.
-    Drain(Addr),
+    /// `Assign` of anything but a release, which goes to the leader of the first key. It is sent like `EditPolicy`, and gets
+    /// `OtherVersion` if it names a version that the node's record does not have. From [`Format::REPAIRS`] on, a
+    /// node makes a plain `Assign` into one that names none.
+    AssignIf(Addr, Intent, Option<u64>),
 }
 
 // A payment is moved a dozen times, and no rarer operation may make it larger.
@@ -249,6 +252,15 @@ impl Op {
         }
     }
 
+    /// The same order about a node or the policy, for this version of it. Any other operation stays as it is.
+    pub fn with_version(self, version: u64) -> Op {
+        match self {
+            Op::Assign(node, intent) | Op::AssignIf(node, intent, _) => Op::AssignIf(node, intent, Some(version)),
+            Op::EditPolicyIf(edit, known, _) => Op::EditPolicyIf(edit, known, Some(version)),
+            op => op,
+        }
+    }
+
     /// Whether it is part of an ordinary payment. Such requests are small and many, so they are worth gathering.
     pub fn is_routine(&self) -> bool {
         matches!(self, Op::Pay(_) | Op::PayWith(_) | Op::Read(_) | Op::AwaitCredit { .. })
@@ -270,7 +282,7 @@ impl Op {
             Op::Peer(PeerOp::CurrenciesOf(accounts)) => accounts.first().map(|account| account.key()),
             Op::Search(query) => Some(query.account().key()),
             Op::Issue { currency, .. } | Op::IssueAs { currency, .. } => Some(AccountId::reserve(*currency).key()),
-            Op::Upgrade(_) | Op::EditPolicy(_) | Op::EditPolicyIf(..) | Op::Drain(_) => Some(Key(0)),
+            Op::Upgrade(_) | Op::EditPolicy(_) | Op::EditPolicyIf(..) | Op::AssignIf(..) => Some(Key(0)),
             Op::Split(prefix) => Some(prefix.first()),
             // The 1-sibling gives, so it decides.
             Op::Merge(prefix) => Some(prefix.parent().unwrap_or(*prefix).last()),
@@ -382,7 +394,7 @@ pub enum Answer {
         /// By how much it has lately been late with a heartbeat.
         jitter_ms: u16,
     },
-    /// The account has this version, which is not the one that the request named.
+    /// The account, the policy or the node's record has this version, which is not the one that the request named.
     OtherVersion(u64),
     /// The hold is not open now. If it was not open before, it may yet be opened.
     Released {

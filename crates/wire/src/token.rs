@@ -204,8 +204,8 @@ impl Grant {
             | Op::TrustWithoutArchive(_) => self.has(Scope::Admin),
             Op::Assign(..) | Op::Backup(_) | Op::Tokens | Op::PutToken(..) => self.has(Scope::Admin),
             Op::TokensAfter(_) | Op::TokenAt(..) | Op::PutTokenAt(..) => self.has(Scope::Admin),
-            Op::EditPolicy(_) | Op::EditPolicyIf(..) => self.has(Scope::Admin),
-            Op::Peer(_) | Op::Drain(_) | Op::Search(Query::RefundMark { .. }) => false,
+            Op::EditPolicy(_) | Op::EditPolicyIf(..) | Op::AssignIf(..) => self.has(Scope::Admin),
+            Op::Peer(_) | Op::Search(Query::RefundMark { .. }) => false,
         }
     }
 }

@@ -23,6 +23,11 @@ fn next_version(known: &NodeRecord, intent: Intent) -> u64 {
     (known.version | if intent == known.intent { 0 } else { INTENT_STEP - 1 }).saturating_add(1)
 }
 
+/// The version of an operator's order that follows `known`. It leaves out a step, which the node may have taken to be released.
+fn ordered_version(known: &NodeRecord) -> u64 {
+    (known.version | (INTENT_STEP - 1)).saturating_add(1 + INTENT_STEP)
+}
+
 impl Hints {
     pub fn intent(&self, node: &Addr) -> Intent {
         self.node_records().get(node).map_or(Intent::Serve, |node_record| node_record.intent)
@@ -44,8 +49,9 @@ impl Hints {
             addr: config.addr.clone(),
             version: known.map_or(0, |node_record| node_record.version),
             intent: match self.intent(&config.addr) {
-                _ if self.is_released => Intent::Released,
+                // A release that was never confirmed must not undo it.
                 Intent::Drain => Intent::Drain,
+                _ if self.is_released => Intent::Released,
                 Intent::Serve | Intent::Released | Intent::Removed => Intent::Serve,
             },
             name: config.name.clone(),
@@ -63,7 +69,7 @@ impl Hints {
         let (name, own) = (&env.config.name, env.config.addr.clone());
         let Some(node_record) = self.node_records().get(&own) else { return Answer::Retry(Unavailable::NoOwner) };
         let objection = match node_record.intent {
-            _ if self.is_released => None,
+            intent if self.is_released && intent != Intent::Drain => None,
             _ if replicas > 0 || self.is_member(&own) => Some(format!("{name} has replicas, or is being given one")),
             Intent::Drain => Some(format!("{name} is drained, and may be stopped as it is")),
             _ => self.why_still_needed(node_record, env),
@@ -76,14 +82,17 @@ impl Hints {
         Answer::Done
     }
 
-    /// Carries out an operator's order to drain, remove or restore a node. It is idempotent.
-    pub fn assign(&mut self, node: &Addr, intent: Intent, env: &mut Env) -> Answer {
+    /// Carries out an operator's order to drain, remove or restore a node, in a record whose version is at least `least_version`.
+    /// Even an order that changes nothing takes a new version, so that it outbids any earlier one that has yet to be heard of.
+    pub fn assign(&mut self, node: &Addr, intent: Intent, least_version: u64, env: &mut Env) -> Answer {
         // The caller saw the record on some node, so gossip will soon bring it here.
         let Some(node_record) = self.node_records().get(node).cloned() else {
             return Answer::Retry(Unavailable::NoOwner);
         };
         let objection = match intent {
-            _ if node_record.intent == intent => return Answer::Done,
+            // The node itself outbids these when it starts.
+            Intent::Released | Intent::Removed if node_record.intent == intent => return Answer::Done,
+            _ if node_record.intent == intent => None,
             _ if node_record.intent == Intent::Removed => {
                 Some(format!("{} has been removed; start it to bring it back", node_record.name))
             }
@@ -98,7 +107,7 @@ impl Hints {
         objection.map_or_else(
             || {
                 self.adopt_node_record(
-                    NodeRecord { version: next_version(&node_record, intent), intent, ..node_record },
+                    NodeRecord { version: ordered_version(&node_record).max(least_version), intent, ..node_record },
                     env,
                 );
                 Answer::Done

@@ -165,7 +165,7 @@ impl Leader {
             | Op::Upgrade(_)
             | Op::NodeRecords
             | Op::Assign(..)
-            | Op::Drain(_)
+            | Op::AssignIf(..)
             | Op::Trust(_)
             | Op::TrustWithoutArchive(_)
             | Op::Peer(PeerOp::Capacity | PeerOp::Keep(_) | PeerOp::CurrenciesOf(_)) => {

@@ -42,18 +42,31 @@ impl Node {
         }
     }
 
+    /// Whether every node that is meant to be on can read an order that names a version.
+    fn all_take_versions(&self) -> bool {
+        let mut on = self.cx.hints.node_records().values().filter(|record| record.intent.is_on());
+        self.cx.env.format >= Format::REPAIRS || on.all(|record| record.formats.newest >= Format::REPAIRS)
+    }
+
     /// Admits a request about whose token no quorum is left to ask.
     pub(super) fn admit_checked(&mut self, caller: Caller, Request { relay, token, op, .. }: Request) {
         // Its caller may not know that only one node takes it.
         let (op, relay) = match op {
-            Op::SetPolicy(policy) if self.cx.env.format >= Format::REPAIRS => {
-                (Op::EditPolicyIf(Box::new((*policy).into()), self.orders.known_to(&caller, *policy)), Relay::Detour)
+            Op::SetPolicy(policy) if self.cx.env.format >= Format::REPAIRS => (
+                Op::EditPolicyIf(Box::new((*policy).into()), self.orders.known_to(&caller, *policy), None),
+                Relay::Detour,
+            ),
+            Op::Assign(node, intent)
+                if intent != Intent::Released && caller.is_tagged() && self.all_take_versions() =>
+            {
+                let version = self.cx.hints.node_records().get(&node).map_or(0, |record| record.version);
+                return self.cx.env.output.answer(caller, Answer::OtherVersion(version));
             }
-            Op::Assign(node, Intent::Drain) if self.cx.env.format >= Format::REPAIRS => {
-                (Op::Drain(node), Relay::Detour)
+            Op::Assign(node, intent) if intent != Intent::Released && self.cx.env.format >= Format::REPAIRS => {
+                (Op::AssignIf(node, intent, None), Relay::Detour)
             }
             // A node of the last release could not read it.
-            Op::EditPolicy(_) | Op::EditPolicyIf(..) | Op::OpenAs { .. } | Op::IssueAs { .. }
+            Op::EditPolicy(_) | Op::EditPolicyIf(..) | Op::OpenAs { .. } | Op::IssueAs { .. } | Op::AssignIf(..)
                 if self.cx.env.format < Format::REPAIRS =>
             {
                 (op, Relay::No)
@@ -78,8 +91,9 @@ impl Node {
             Op::Open { account, .. } | Op::OpenAs { account, .. } if account.is_reserve() => {
                 Some("that id is kept for a reserve; choose another")
             }
+            Op::AssignIf(_, Intent::Released, _) => Some("only a node itself can agree to be released"),
             Op::SetPolicy(policy) => policy.problem(),
-            Op::EditPolicy(edit) | Op::EditPolicyIf(edit, _) => edit.applied_to(Policy::default()).problem(),
+            Op::EditPolicy(edit) | Op::EditPolicyIf(edit, ..) => edit.applied_to(Policy::default()).problem(),
             Op::Peer(_) if matches!(caller, Caller::Client(..)) => Some("only a node may ask that"),
             _ => None,
         };

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use ledger::{Absence, AccountId, GroupId, Handoff, Key, Query, Shard, Transfer, TransferId};
 use routing::{Target, Work};
-use wire::{Answer, Claim, Intent, Op, PeerOp, Relay, TokenId, Unavailable};
+use wire::{Answer, Claim, Op, PeerOp, Relay, TokenId, Unavailable};
 
 use crate::{
     Node,
@@ -105,13 +105,22 @@ impl Node {
             if let Op::Upgrade(format) = request.op {
                 return self.upgrade(request.caller, format);
             }
-            if let Op::Drain(node) = &request.op {
-                return self.assign(request.caller, node, Intent::Drain);
+            // An order that names a version cannot undo a later one, however late it arrives.
+            let versions = match &request.op {
+                Op::AssignIf(node, _, named) => named.zip(self.cx.hints.node_records().get(node).map(|it| it.version)),
+                Op::EditPolicyIf(.., named) => named.zip(Some(self.cx.hints.policy_version())),
+                _ => None,
+            };
+            if let Some((_, present)) = versions.filter(|(named, present)| named != present) {
+                return self.cx.env.output.answer(request.caller, Answer::OtherVersion(present));
+            }
+            if let Op::AssignIf(node, intent, _) = &request.op {
+                return self.assign(request.caller, node, *intent);
             }
             if let Op::EditPolicy(edit) = request.op {
                 return self.edit_policy(request.caller, *edit, Vec::new());
             }
-            if let Op::EditPolicyIf(edit, known) = request.op {
+            if let Op::EditPolicyIf(edit, known, _) = request.op {
                 return self.edit_policy(request.caller, *edit, known);
             }
             // A retry that the archive answers needs neither its payee nor the log, so a flood of them costs little.

@@ -12,9 +12,11 @@
 //! has the present policy kept, which brings any later one to light, and then the edited one. Keepers take a policy only
 //! from their leader, and its version begins with the leader's term, so a deposed leader's edit can undo nothing.
 //!
-//! A drain must leave enough machines, whatever other nodes are being drained. So it too takes two rounds, in which the keepers
-//! tell of every node's record, and is judged after each. Of two drains, one at least then sees the other. From
-//! [`Format::REPAIRS`] on, only that shard's leader makes one, so the later is refused before it has any effect.
+//! A drain, its undoing and a removal take two rounds too, and from [`Format::REPAIRS`] on are made by that leader in the same
+//! way. So one that was never confirmed is outbid by any that follows it. The keepers tell of every node's record, and the
+//! machines that a drain leaves are counted after each round. Of two drains, one at least then sees the other.
+//!
+//! A request may itself arrive late. So it names the version that its caller last heard of, and is refused for any other.
 //!
 //! A write of the whole policy is an edit that names the policy it was based on, and is refused if that has become anything
 //! else. The last release's `SetPolicy` names none, so for that a node remembers what each connection has read and written.
@@ -35,7 +37,7 @@ use crate::{
     env::output::Caller,
 };
 
-/// A policy's version has its leader's term above this many bits.
+/// The version of a leader's order has its leader's term above this many bits.
 const TERM_SHIFT: u32 = 32;
 
 /// The connections whose view of the policy is remembered. Beyond it the oldest is forgotten.
@@ -77,14 +79,14 @@ impl Orders {
 /// Why the keepers are asked to sync an order.
 #[derive(Clone, Copy)]
 enum Round {
-    /// It is neither an edit nor a drain, and takes one round.
+    /// It is a release, an upgrade or a whole policy of format 2, which any node gives in one round.
     Only,
     /// This edit is made once the present policy is known to be the latest.
     BeforeEdit(PolicyEdit),
     Edited,
-    /// The node of this record is drained once the other nodes' records are known too.
-    BeforeDrain,
-    Drained,
+    /// The node gets this intent once its present record is known to be the latest.
+    BeforeAssigning(Intent),
+    Assigned,
 }
 
 struct Copying {
@@ -116,28 +118,38 @@ impl Node {
         self.ask_keepers(caller, Order::Policy(hints.policy_version(), hints.policy()), Round::BeforeEdit(edit), known);
     }
 
+    /// Where the versions of this leader's term begin. None unless this node leads the first key's shard.
+    fn least_version(&self) -> Option<u64> {
+        let first = self.replicas.values().find(|it| it.leader.is_some() && it.group.shard.serves(Key(0)))?;
+        Some(first.group.consensus.term() << TERM_SHIFT)
+    }
+
     fn make_edit(&mut self, caller: Caller, edit: PolicyEdit, known: Vec<PolicyDigest>) {
-        let (hints, env) = (&mut self.cx.hints, &mut self.cx.env);
-        let first = self.replicas.values().find(|it| it.leader.is_some() && it.group.shard.serves(Key(0)));
-        let Some(first) = first else { return env.output.answer(caller, Answer::Retry(Unavailable::NoOwner)) };
-        let version = (hints.policy_version() + 1).max(first.group.consensus.term() << TERM_SHIFT);
+        let (least, hints, env) = (self.least_version(), &mut self.cx.hints, &mut self.cx.env);
+        let Some(least) = least else { return env.output.answer(caller, Answer::Retry(Unavailable::NoOwner)) };
+        let version = (hints.policy_version() + 1).max(least);
         let policy = edit.applied_to(hints.policy());
         hints.adopt_policy((version, policy), env);
         self.ask_keepers(caller, Order::Policy(version, policy), Round::Edited, known);
     }
 
     pub(crate) fn assign(&mut self, caller: Caller, node: &Addr, intent: Intent) {
-        match self.cx.hints.node_records().get(node).filter(|_| intent == Intent::Drain) {
-            Some(record) => self.ask_keepers(caller, Order::Node(record.clone()), Round::BeforeDrain, Vec::new()),
+        match self.cx.hints.node_records().get(node).filter(|_| intent != Intent::Released) {
+            Some(record) => {
+                self.ask_keepers(caller, Order::Node(record.clone()), Round::BeforeAssigning(intent), Vec::new())
+            }
             None => self.change_intent(caller, node, intent, Round::Only),
         }
     }
 
     fn change_intent(&mut self, caller: Caller, node: &Addr, intent: Intent, round: Round) {
-        let (hints, env) = (&mut self.cx.hints, &mut self.cx.env);
+        let (least, hints, env) = (self.least_version(), &mut self.cx.hints, &mut self.cx.env);
         let answer = match intent {
             Intent::Released if *node == env.config.addr => hints.release(self.replicas.len(), env),
-            _ => hints.assign(node, intent, env),
+            _ if intent != Intent::Released && least.is_none() && env.format >= Format::REPAIRS => {
+                Answer::Retry(Unavailable::NoOwner)
+            }
+            _ => hints.assign(node, intent, least.unwrap_or(0), env),
         };
         if answer != Answer::Done {
             return env.output.answer(caller, answer);
@@ -165,7 +177,7 @@ impl Node {
             match round {
                 Round::Only => _ = cx.calls.start_direct(now, routes, work, target, deadline, tag),
                 // Before the upgrade, only the tag tells a keeper that an edit must come from its leader.
-                Round::BeforeEdit(_) | Round::Edited | Round::BeforeDrain | Round::Drained => {
+                Round::BeforeEdit(_) | Round::Edited | Round::BeforeAssigning(_) | Round::Assigned => {
                     cx.calls.start_direct_tagged(now, routes, work, target, deadline, tag)
                 }
             }
@@ -176,11 +188,16 @@ impl Node {
     /// Logs an order that another node took.
     pub(crate) fn keep_order(&mut self, caller: Caller, order: Order) {
         let is_strict = self.cx.env.format >= Format::REPAIRS || caller.is_tagged();
+        let is_for_leader = match order {
+            Order::Node(_) => self.cx.env.format >= Format::REPAIRS && caller.is_tagged(),
+            Order::Policy(..) => is_strict,
+            Order::Format => false,
+        };
         match order.clone() {
-            Order::Node(node_record) => self.cx.hints.adopt_node_record(node_record, &mut self.cx.env),
-            Order::Policy(..) if is_strict && self.follows_another_than(&caller) => {
+            _ if is_for_leader && self.follows_another_than(&caller) => {
                 return self.cx.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
             }
+            Order::Node(node_record) => self.cx.hints.adopt_node_record(node_record, &mut self.cx.env),
             Order::Policy(version, policy) => self.cx.hints.adopt_policy((version, policy), &mut self.cx.env),
             // It was logged when the packet arrived.
             Order::Format => {}
@@ -233,9 +250,10 @@ impl Node {
             self.cx.env.output.answer(copying.caller, Answer::Retry(Unavailable::NoOwner));
         } else if let Round::BeforeEdit(edit) = copying.round {
             self.make_edit(copying.caller, edit, copying.known);
-        } else if let (Round::BeforeDrain, Order::Node(record)) = (copying.round, &copying.order) {
-            self.change_intent(copying.caller, &record.addr, Intent::Drain, Round::Drained);
-        } else if let (Round::Drained, Order::Node(record)) = (copying.round, &copying.order)
+        } else if let (Round::BeforeAssigning(intent), Order::Node(record)) = (copying.round, &copying.order) {
+            self.change_intent(copying.caller, &record.addr, intent, Round::Assigned);
+        } else if let (Round::Assigned, Order::Node(record)) = (copying.round, &copying.order)
+            && record.intent == Intent::Drain
             && let Some(why) = self.cx.hints.why_still_needed(record, &self.cx.env)
         {
             // To take it back could undo the same drain, which another attempt or caller has had confirmed.

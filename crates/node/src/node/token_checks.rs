@@ -92,7 +92,7 @@ impl Node {
             Op::PutToken(..) | Op::PutTokenAt(..) | Op::Tokens | Op::TokensAfter(_) | Op::TokenAt(..) => {
                 Some(Voters::Vouched)
             }
-            Op::Assign(..) | Op::SetPolicy(_) => Some(Voters::Vouched),
+            Op::Assign(..) | Op::AssignIf(..) | Op::SetPolicy(_) => Some(Voters::Vouched),
             _ => None,
         }
     }

@@ -13,7 +13,7 @@ fn since(message: &PeerMessage) -> Format {
         PeerMessage::Room(_) => Format::REPAIRS,
         PeerMessage::Response(Response { answer: Answer::Backlog { .. }, .. }) => Format::REPAIRS,
         PeerMessage::Request(Request { op: Op::EditPolicy(_) | Op::EditPolicyIf(..), .. }) => Format::REPAIRS,
-        PeerMessage::Request(Request { op: Op::OpenAs { .. } | Op::IssueAs { .. } | Op::Drain(_), .. }) => {
+        PeerMessage::Request(Request { op: Op::OpenAs { .. } | Op::IssueAs { .. } | Op::AssignIf(..), .. }) => {
             Format::REPAIRS
         }
         PeerMessage::Request(Request { op: Op::Peer(PeerOp::CheckedImport { .. }), .. }) => Format::REPAIRS,
