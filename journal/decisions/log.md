@@ -29,7 +29,8 @@ That also makes a trim one rename, and tells a lost segment, even the newest, fr
 
 Each record says which record had been synced when it was written, and starts with its segment's random salt. So
 recovery can search past a bad record, and any later one that says "that was synced" proves damage. Only the very last
-sync has no such record. The witness covers it, and without a witness the disk is not vouched for anyway.
+sync has no such record. The witness covers it, and without a witness the disk is not vouched for anyway. That overlooked `trust`
+([bug 94](../bugs/94-damage-passes-for-a-torn-write.md)), and since then a segment that is reused is filled again too.
 
 The tests flip a bit in every byte of every file. With a witness, each flip is harmless or caught. Without, at most the
 last sync is lost. Another test crashes 24,000 times at random steps of opening, writing and trimming, half of them with

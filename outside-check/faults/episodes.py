@@ -177,9 +177,17 @@ class Episodes:
             await sleep(MEND)
 
     async def trust(self, nodes):
-        command = [nodes[0].command[0], "trust", "--node", ",".join(node.addr for node in nodes)]
-        done = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
-        return done.stdout + done.stderr
+        """The missing disk is gone for good, so the guide allows the stronger word if a kill has torn a write."""
+
+        async def run(*words):
+            command = [nodes[0].command[0], *words, "--node", ",".join(node.addr for node in nodes)]
+            done = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+            return done.stdout + done.stderr
+
+        said = await run("trust")
+        if "--broken-logs" in await run("status"):
+            said += await run("trust", "--broken-logs")
+        return said
 
     async def sabotage(self):
         """Puts every disk back at once. No ledger survives that, so the check must fail."""

@@ -152,6 +152,12 @@ impl Client {
         self.trust_at_every_node(|node| Ask::Trust(node, prefix)).await
     }
 
+    /// Like [`trust`](Client::trust), which passes over the replicas whose log ended in a broken record, but for those too.
+    /// **If that record was damaged, and not torn by a power cut, the transfers in it may be undone.**
+    pub async fn trust_broken_logs(&self, prefix: Prefix) -> Result<Vec<(Addr, Result<u32, Error>)>, Error> {
+        self.trust_at_every_node(|node| Ask::TrustBrokenLogs(node, prefix)).await
+    }
+
     /// Lets the shards under `prefix` that wait for the archive after a reboot serve without it, and says how many each
     /// node led. **If their folders are old copies, they may then spend a balance again.**
     pub async fn trust_without_archive(&self, prefix: Prefix) -> Result<Vec<(Addr, Result<u32, Error>)>, Error> {

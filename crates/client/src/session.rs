@@ -91,6 +91,8 @@ pub enum Ask {
     Trust(Addr, Prefix),
     /// Ends in [`Reply::Trusted`].
     TrustWithoutArchive(Addr, Prefix),
+    /// Ends in [`Reply::Trusted`].
+    TrustBrokenLogs(Addr, Prefix),
     /// Ends in [`Reply::Audited`].
     Audit,
     /// Ends in [`Reply::Backup`]. The first ask with this number starts one at that node, and repeats ask after it.
@@ -141,7 +143,7 @@ impl Ask {
             Ask::SetPolicy(_) | Ask::EditPolicy(_) | Ask::Upgrade(_) | Ask::Assign(..) => Kind::Done,
             Ask::NodeRecords | Ask::NodeRecordsAt(_) => Kind::NodeRecords,
             Ask::ReplacePolicy(_) | Ask::ConfirmRelease(_) => Kind::Done,
-            Ask::Trust(..) | Ask::TrustWithoutArchive(..) => Kind::Trusted,
+            Ask::Trust(..) | Ask::TrustWithoutArchive(..) | Ask::TrustBrokenLogs(..) => Kind::Trusted,
             Ask::Audit => Kind::Audited,
             Ask::Backup(..) => Kind::Backup,
             Ask::Tokens(_) | Ask::TokensAfter(_) | Ask::TokenAt(..) => Kind::Tokens,
@@ -178,6 +180,7 @@ impl Ask {
             Ask::Assign(node, intent) => (Op::Assign(node, intent), None),
             Ask::ConfirmRelease(node) => (Op::Assign(node, Intent::Released), None),
             Ask::Trust(node, prefix) => (Op::Trust(prefix), Some(node)),
+            Ask::TrustBrokenLogs(node, prefix) => (Op::TrustBrokenLogs(prefix), Some(node)),
             Ask::TrustWithoutArchive(node, prefix) => (Op::TrustWithoutArchive(prefix), Some(node)),
             Ask::Audit => (Op::Audit, None),
             Ask::Backup(node, request) => (Op::Backup(request), Some(node)),

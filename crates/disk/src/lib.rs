@@ -3,7 +3,7 @@
 //!
 //! | file | holds |
 //! | --- | --- |
-//! | `head` | the disk's id, which segments make up the log, and its own [`Stamp`] |
+//! | `head` | the disk's id, which segments make up the log, its own [`Stamp`], and whether a broken record was dropped |
 //! | `log-N` | a segment of the log |
 //! | `snapshot-N` | one replica's state, in slices |
 //! | `rejected-N/` | files that could not be trusted. They are never erased |

@@ -8,7 +8,11 @@ use std::{
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-use crate::{File, Folder, Stamp};
+use crate::{
+    File, Folder, Stamp,
+    format::Record,
+    segments::{Head, Segment},
+};
 
 /// A power cut keeps or loses each piece of this size on its own. Real sectors are larger, so tear less.
 const PIECE_BYTES: usize = 64;
@@ -140,6 +144,20 @@ impl Memory {
         let last = contents.synced.iter().rposition(|&byte| byte != 0)?;
         contents.synced[rng.random_range(0..=last)] ^= 1 << rng.random_range(0..8);
         Some(name.clone())
+    }
+
+    /// Lets `harm` change the bytes of the log's last sync that has a whole record, if there is a log.
+    pub fn harm_last_sync(&self, harm: impl FnOnce(&mut [u8])) {
+        let Ok(head) = Head::read(self) else { return };
+        for segment in head.segments().rev().filter_map(|number| Segment::open(self, head.disk, number).ok()) {
+            let mut contents = lock(&segment.file.inode);
+            contents.flatten();
+            let records = Record::scan(segment.salt, &contents.synced);
+            let places = Vec::from_iter(records.map(|(offset, it)| (it.synced, offset, offset + it.size())));
+            if let Some(last) = places.chunk_by(|a, b| a.0 == b.0).next_back() {
+                return harm(&mut contents.synced[last[0].1..last[last.len() - 1].2]);
+            }
+        }
     }
 
     /// Lets this many more writes, syncs and changes of names succeed, and fails the rest: a crash at that very step,

@@ -8,6 +8,10 @@
 //! | whole | saw this boot sync what the files lack, or saw the disk leave their boot | a new disk; the files are set aside |
 //! | damaged | any | a new disk; the files are set aside |
 //!
+//! A log that ends in a broken record counts as whole, since a power cut may do that to every disk at once. But if no witness
+//! vouches for it, that record may have been acknowledged. **The head notes the record before the start drops it**, and every
+//! start tells its reader, until all that was on the disk then has been vouched for or is gone.
+//!
 //! A crash at any step leaves a folder that this table still judges rightly. The head is the last file to be
 //! made and names all that must be there, so a folder that is half made or half set aside counts as damaged.
 
@@ -40,6 +44,9 @@ pub trait Reader {
     type Output;
 
     fn replay(&mut self, write: &[u8]) -> Result<(), Fault>;
+    /// Says that a broken record has been dropped, which may have been acknowledged. That does not concern what was vouched
+    /// for in the boot `since`, which began after that. Returns whether it concerns anything.
+    fn note_broken_log(&mut self, since: Option<Boot>) -> bool;
     fn snapshots(&self) -> Vec<SnapshotId>;
     fn load(&mut self, id: SnapshotId, slice: &[u8]) -> Result<(), Fault>;
     fn finish(self, identity: Identity) -> Result<Self::Output, Fault>;
@@ -62,6 +69,8 @@ pub struct Opened<F: Folder, T> {
     pub node: T,
     pub identity: Identity,
     pub standing: Standing,
+    /// Whether anything on the disk may lack a broken record that this start, or an earlier one, has dropped.
+    pub has_broken_log: bool,
     pub log: Log<F>,
     pub snapshots: Snapshots<F>,
 }
@@ -143,7 +152,8 @@ impl<F: Folder> Disk<F> {
         };
         let snapshots = Snapshots::new(self.folder.clone(), admitted.head.disk);
         let log = self.begin(&admitted, rng, None)?;
-        Ok(Opened { node, identity: admitted.identity(), standing, log, snapshots })
+        let has_broken_log = admitted.head.broken_record.is_some();
+        Ok(Opened { node, identity: admitted.identity(), standing, has_broken_log, log, snapshots })
     }
 
     fn admit<R: Reader>(&self, mut run: Run, mut reader: R) -> Result<(Admitted, R::Output, Standing), Fault> {
@@ -157,11 +167,16 @@ impl<F: Folder> Disk<F> {
             (run.boot, run.after, standing) = (tail.run.boot, witness_state.nonce, Standing::Vouched);
             previous_boot = witness_state.previous_boot;
         }
+        let dropped = (tail.is_broken && standing == Standing::Unvouched).then_some(tail.record + 1);
+        // The next run's mark takes the number of the record that was dropped. No checksum covers the head's note of it.
+        let broken_record = dropped
+            .or(head.broken_record.map(|number| number.min(tail.record + 1)))
+            .filter(|&number| reader.note_broken_log((tail.record >= number).then_some(tail.run.boot)));
         let needed = reader.snapshots();
         for &id in &needed {
             snapshots::read(&self.folder, head.disk, id, |slice| reader.load(id, slice))?;
         }
-        let head = Head { last_segment: tail.segment, ..head };
+        let head = Head { last_segment: tail.segment, broken_record, ..head };
         let admitted = Admitted { head, run, previous_boot, last_record: tail.record, snapshots: needed };
         let node = reader.finish(admitted.identity())?;
         // The segments beyond the tail are about to be deleted, so the head must stop naming them.

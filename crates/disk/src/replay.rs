@@ -2,14 +2,16 @@
 //!
 //! Records are numbered without gaps, and each says which had been synced when it was written. Replay stops at the
 //! first number that is missing, but the scan does not: **if any later record says that the missing one had been
-//! synced, the disk is damaged.** Otherwise the gap is a write that a crash cut short, and what follows it was never
-//! acknowledged. The next run takes up the numbering at the gap in a new segment, so those leftovers never return.
+//! synced, the disk is damaged.** Otherwise the log ends at the gap.
+//! The next run takes up the numbering at the gap in a new segment, so those leftovers never return.
 //!
-//! No later record speaks for the very last sync. The witness does, and without one the disk is not vouched for.
+//! No later record speaks for the very last sync. The witness does, and without one the disk is not vouched for. A write
+//! that a power cut tore then looks just like one that was acknowledged and damaged afterwards, but both differ from a log
+//! that ends cleanly, and [`Tail::is_broken`] says which this is.
 
 use crate::{
     Fault, File, Folder,
-    format::{Kind, Record},
+    format::{Kind, LABEL_BYTES, Record},
     segments::{Head, Segment},
     witness::Run,
 };
@@ -21,6 +23,8 @@ pub struct Tail {
     pub record: u64,
     /// The segment that holds that record.
     pub segment: u64,
+    /// Whether anything follows that record, or a file that could have held more has been cut short.
+    pub is_broken: bool,
 }
 
 /// Passes each write to `each`, oldest first. Also returns the tail's segment as it was read, as far as the tail's block.
@@ -34,7 +38,7 @@ pub fn replay<F: Folder>(
     let mut tail: Option<Tail> = None;
     let mut tail_bytes = Vec::new();
     for number in head.segments() {
-        let segment = Segment::open(folder, head.disk, number)?;
+        let mut segment = Segment::open(folder, head.disk, number)?;
         let mut bytes = segment.file.read_up_to(0, segment.size)?;
         let mut end = None;
         for (offset, record) in
@@ -50,12 +54,19 @@ pub fn replay<F: Folder>(
                 Kind::Mark => Run::decode(record.body),
                 Kind::Contents => each(record.body).map(|()| tail.map(|tail| tail.run))?,
             };
-            tail = Some(Tail { run: run.ok_or_else(|| damaged(next))?, record: next, segment: number });
+            let run = run.ok_or_else(|| damaged(next))?;
+            tail = Some(Tail { run, record: next, segment: number, is_broken: false });
             next += 1;
             end = Some(offset + record.size());
         }
+        if let Some(tail) = &mut tail {
+            tail.is_broken |= segment.may_be_written(&bytes[end.unwrap_or(LABEL_BYTES)..]);
+        }
         if let Some(end) = end {
             bytes.truncate(end.next_multiple_of(F::File::BLOCK_BYTES));
+            // The copy that a start makes of these bytes must not pass for a file that was cut short.
+            segment.zeroed = segment.zeroed.min(bytes.len() as u64);
+            bytes[..LABEL_BYTES].copy_from_slice(&segment.label(head.disk));
             tail_bytes = bytes;
         }
         // Whatever has copied or moved the folder may not have synced it.

@@ -4,7 +4,8 @@
 //! and synced before the head names it, and is reused only after the head has stopped naming it. So a segment that
 //! is missing has been lost, and a file that the head does not name can be deleted.
 //!
-//! A segment is filled before it is used, so that syncing a write changes none of the file system's own records.
+//! A segment is filled before it is used, so that syncing a write changes none of the file system's own records. It is
+//! filled with zeros, even if it has been used before, so that whatever else lies beyond the log's end is a broken record.
 
 use std::io;
 
@@ -47,11 +48,14 @@ pub struct Head {
     /// Whether the files are the very ones that the log's last run wrote, on a volume that has stayed attached since.
     /// The head's file shows that by holding its own [`Stamp`], after the label.
     pub has_stayed: bool,
+    /// The number of the last broken record that a start has dropped with no witness to say that it was never synced, while
+    /// anything on the disk may still lack it. It comes after the stamp, where earlier releases do not look.
+    pub broken_record: Option<u64>,
 }
 
 impl Head {
     pub fn empty(disk: DiskId) -> Head {
-        Head { disk, start: Place { segment: 1, record: 1 }, last_segment: 0, has_stayed: false }
+        Head { disk, start: Place { segment: 1, record: 1 }, last_segment: 0, has_stayed: false, broken_record: None }
     }
 
     pub fn read(folder: &impl Folder) -> Result<Head, Fault> {
@@ -62,7 +66,9 @@ impl Head {
         }
         let written = file.read_up_to(format::LABEL_BYTES as u64, size_of::<Stamp>() as u64)?;
         let has_stayed = format::words(&written) == Some(file.stamp()?);
-        Ok(Head { disk: DiskId(disk), start: Place { segment, record }, last_segment, has_stayed })
+        let rest = file.read_up_to((format::LABEL_BYTES + size_of::<Stamp>()) as u64, size_of::<u64>() as u64)?;
+        let broken_record = format::words(&rest).map(|[number]| number);
+        Ok(Head { disk: DiskId(disk), start: Place { segment, record }, last_segment, has_stayed, broken_record })
     }
 
     pub fn write(&self, folder: &impl Folder) -> io::Result<()> {
@@ -70,6 +76,10 @@ impl Head {
         let mut bytes = format::label([self.disk.0, self.start.segment, self.start.record, self.last_segment]);
         if self.has_stayed {
             bytes.extend(file.stamp()?.map(u64::to_le_bytes).as_flattened());
+        }
+        if let Some(number) = self.broken_record {
+            bytes.resize(format::LABEL_BYTES + size_of::<Stamp>(), 0);
+            bytes.extend(number.to_le_bytes());
         }
         file.write(0, &bytes)?;
         file.sync()?;
@@ -102,20 +112,31 @@ pub struct Segment<F: Folder> {
     pub file: F::File,
     pub salt: u64,
     pub size: u64,
+    /// How many zeros it was filled with before it was labelled. Earlier releases say 0, and used a segment again as it was.
+    pub zeroed: u64,
 }
 
 impl<F: Folder> Segment<F> {
     pub fn label(&self, disk: DiskId) -> Vec<u8> {
-        format::label([disk.0, self.number, self.salt, 0])
+        format::label([disk.0, self.number, self.salt, self.zeroed])
+    }
+
+    /// Whether anything may have been written to `rest`, the end of the segment, since it was labelled.
+    pub fn may_be_written(&self, rest: &[u8]) -> bool {
+        if self.zeroed > 0 {
+            self.size < self.zeroed || rest.iter().any(|&byte| byte != 0)
+        } else {
+            memchr::memmem::find(rest, &self.salt.to_le_bytes()).is_some()
+        }
     }
 
     pub fn open(folder: &F, disk: DiskId, number: u64) -> Result<Segment<F>, Fault> {
         let name = Name::Segment(number);
-        let (file, [owner, labelled, salt, _]) = name.open(folder)?;
+        let (file, [owner, labelled, salt, zeroed]) = name.open(folder)?;
         if (owner, labelled) != (disk.0, number) {
             return Err(Fault::Rejected(format!("`{}` is a copy of another file", name.text())));
         }
-        Ok(Segment { number, size: file.size()?, file, salt })
+        Ok(Segment { number, size: file.size()?, file, salt, zeroed })
     }
 }
 
@@ -146,13 +167,13 @@ impl<F: Folder> Segments<F> {
             }
             None => self.folder.create(&name)?,
         };
-        let filled = file.size()?;
-        let zeros = vec![0; size.saturating_sub(filled).min(BACKGROUND_SYNC_BYTES) as usize];
-        for offset in (filled..size).step_by(BACKGROUND_SYNC_BYTES as usize) {
+        let size = size.max(file.size()?);
+        let zeros = vec![0; size.min(BACKGROUND_SYNC_BYTES) as usize];
+        for offset in (0..size).step_by(BACKGROUND_SYNC_BYTES as usize) {
             file.write(offset, &zeros[..(size - offset).min(BACKGROUND_SYNC_BYTES) as usize])?;
             file.sync()?;
         }
-        let segment = Segment::<F> { number, file, salt: self.rng.random(), size: size.max(filled) };
+        let segment = Segment::<F> { number, file, salt: self.rng.random(), size, zeroed: size };
         segment.file.write(0, &segment.label(self.head.disk))?;
         segment.file.sync()?;
         self.folder.sync()?;

@@ -4,7 +4,7 @@ use std::thread;
 
 use ledger::{Restored, Shard};
 use node::{CaughtUp, Config, Damaged, Identity, Node, Now, Recovery, Replay, SnapshotId, SnapshotWrite};
-use wire::{ClusterConfig, ClusterId, Manifest, Policy};
+use wire::{Boot, ClusterConfig, ClusterId, Manifest, Policy};
 
 use crate::{Disk, Error, Fault, File, Folder, Opened, Reader};
 
@@ -86,6 +86,10 @@ impl Reader for Start<'_> {
             }
             _ => Ok(()),
         }
+    }
+
+    fn note_broken_log(&mut self, since: Option<Boot>) -> bool {
+        self.recovery.note_broken_log(since)
     }
 
     fn snapshots(&self) -> Vec<SnapshotId> {

@@ -165,7 +165,14 @@ fn stranded(status: &Status) -> Option<Finding> {
         cures if cures.is_empty() => "No other disk can vouch for them, so".into(),
         cures => format!("{cures} If that cannot be,"),
     };
-    let advice = format!("{first} stop any node whose folder may be an old copy, and run `pennyrail trust`.");
+    let broken = names(status, is_stranded, |shard| shard.broken_logs.clone()).map_or(String::new(), |broken| {
+        format!(
+            " That passes over {broken}, where the log ended in a broken record: a torn write, or damage to a confirmed \
+             payment that only a missing disk still has. Only if those disks are gone for good, accept that risk with \
+             `pennyrail trust --broken-logs`."
+        )
+    });
+    let advice = format!("{first} stop any node whose folder may be an old copy, and run `pennyrail trust`.{broken}");
     finding(Severity::Critical, "needs_trust", summary, advice)
 }
 

@@ -27,6 +27,9 @@ pub struct Shard {
     pub missing: Vec<String>,
     /// Those of the missing that answer, but from another data folder than the one that held the replica.
     pub wiped: Vec<String>,
+    /// The voters whose log ended in a broken record, and which a plain `trust` therefore passes over.
+    #[serde(skip)]
+    pub broken_logs: Vec<String>,
     pub accounts: u64,
     /// Transfers and reads a second.
     pub ops: u32,
@@ -116,8 +119,7 @@ impl Shard {
         // A known old copy counts only in a unanimous election, since `trust` passes it over.
         let is_up = |voter: &Member| replicas.iter().any(|it| it.replica == voter.replica);
         let is_useless = |voter: &Member| {
-            replicas.iter().any(|it| it.replica == voter.replica && it.role != Role::Leader && !it.missing.is_empty())
-                && !voters.iter().all(is_up)
+            replicas.iter().any(|it| it.replica == voter.replica && it.is_old_copy()) && !voters.iter().all(is_up)
         };
         let is_missing = |voter: &&Member| {
             survey.has_its_disk(voter) != Some(true)
@@ -126,6 +128,8 @@ impl Shard {
         };
         let missing: Vec<_> = voters.iter().filter(is_missing).map(name).collect();
         let wiped = voters.iter().filter(|voter| survey.has_its_disk(voter) == Some(false));
+        let has_broken_log =
+            |voter: &&Member| replicas.iter().any(|it| it.replica == voter.replica && it.has_broken_log());
         let found = voters.len() - missing.len();
         let votes = |replica: &&&ReplicaStatus| voters.iter().any(|voter| voter.replica == replica.replica);
         let useless = voters.iter().filter(|voter| is_useless(voter)).count();
@@ -168,6 +172,7 @@ impl Shard {
             addresses: voters.iter().map(|voter| voter.addr.clone()).collect(),
             missing,
             wiped: wiped.map(name).collect(),
+            broken_logs: voters.iter().filter(has_broken_log).map(name).collect(),
             accounts: latest.map_or(0, |replica| replica.accounts),
             ops: latest.map_or(0, |replica| replica.ops),
             receipts: latest.map_or(0, |replica| replica.receipts),

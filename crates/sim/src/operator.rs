@@ -19,7 +19,10 @@ impl World {
     pub(crate) fn step_in(&mut self) -> Result<Vec<Trust>, Failure> {
         let (places, mut trusts) = (self.replicas_to_trust(), Vec::new());
         for &(node, anchor) in &places {
-            let call = self.ask(0, Ask::Trust(Party::Node(node).addr(), Prefix::of(anchor, 64)))?;
+            // The missing voter is gone for good, which is when status advises the stronger word for a torn log.
+            let is_torn = self.replicas(node).iter().any(|it| it.anchor == anchor && it.has_broken_log());
+            let trust = if is_torn { Ask::TrustBrokenLogs } else { Ask::Trust };
+            let call = self.ask(0, trust(Party::Node(node).addr(), Prefix::of(anchor, 64)))?;
             trusts.push(Trust { call, meant: places.iter().filter(|place| **place == (node, anchor)).count() });
         }
         for node in self.drains_to_undo() {

@@ -51,6 +51,15 @@ fn a_disk_may_return_to_a_witness_that_cannot_see_that_it_was_away() {
 }
 
 #[test]
+fn damage_to_a_last_sync_is_never_trusted_unawares() {
+    (0..40).into_par_iter().for_each(|seed| {
+        let hint = "to see why: cargo run --release -p sim -- trace --faults broken-logs";
+        seeded::run(Faults::BrokenLogs, seed, 0)
+            .unwrap_or_else(|failure| panic!("seed {seed}: {failure}\n{hint} {seed}"));
+    });
+}
+
+#[test]
 fn nodes_may_stall_and_lose_packets() {
     (0..40).into_par_iter().for_each(|seed| {
         let hint = "to see why: cargo run --release -p sim -- trace --faults slow";

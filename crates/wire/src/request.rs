@@ -163,6 +163,8 @@ pub enum Op {
     /// `OtherVersion` if it names a version that the node's record does not have. From [`Format::REPAIRS`] on, a
     /// node makes a plain `Assign` into one that names none.
     AssignIf(Addr, Intent, Option<u64>),
+    /// `Trust`, also for the replicas whose log ended in a broken record, which that passes over.
+    TrustBrokenLogs(Prefix),
 }
 
 // A payment is moved a dozen times, and no rarer operation may make it larger.
@@ -296,7 +298,7 @@ impl Op {
             }
             Op::SetPolicy(_) | Op::Assign(..) | Op::Trust(_) | Op::PutToken(..) | Op::Backup(_) => None,
             Op::TokensAfter(_) | Op::TokenAt(..) | Op::PutTokenAt(..) => None,
-            Op::TrustWithoutArchive(_) => None,
+            Op::TrustWithoutArchive(_) | Op::TrustBrokenLogs(_) => None,
             Op::Peer(PeerOp::Expect(_) | PeerOp::Import { .. } | PeerOp::CheckedImport { .. }) => None,
             Op::Peer(PeerOp::Capacity | PeerOp::Keep(_)) => None,
         }

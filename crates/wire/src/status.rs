@@ -71,7 +71,8 @@ pub struct ReplicaStatus {
     pub roster: Roster,
     pub role: Role,
     /// If it leads: the voters that are far behind, or that for a second have been silent or have synced no waiting entry.
-    /// If not: itself, if it is known to be an old copy, which `trust` passes over.
+    /// If not: itself, if it is known to be an old copy, which `trust` passes over. Or else the other voters, if its log
+    /// ended in a broken record that only they may still have, so that a plain `trust` passes it over.
     pub missing: Vec<ReplicaId>,
     /// A leader says no for as long as it has yet to compare its shard with the archive, after a reboot.
     pub vouched: bool,
@@ -93,6 +94,16 @@ pub struct ReplicaStatus {
     /// By how much those have lately changed in each second, if it has led for long enough to tell.
     pub ops_slope: Option<f32>,
     pub handoff: Option<(Handoff, Stage)>,
+}
+
+impl ReplicaStatus {
+    pub fn is_old_copy(&self) -> bool {
+        self.role != Role::Leader && self.missing.contains(&self.replica)
+    }
+
+    pub fn has_broken_log(&self) -> bool {
+        self.role != Role::Leader && self.missing.iter().any(|voter| *voter != self.replica)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -201,6 +201,7 @@ impl Grant {
             | Op::SetPolicy(_)
             | Op::Upgrade(_)
             | Op::Trust(_)
+            | Op::TrustBrokenLogs(_)
             | Op::TrustWithoutArchive(_) => self.has(Scope::Admin),
             Op::Assign(..) | Op::Backup(_) | Op::Tokens | Op::PutToken(..) => self.has(Scope::Admin),
             Op::TokensAfter(_) | Op::TokenAt(..) | Op::PutTokenAt(..) => self.has(Scope::Admin),
@@ -239,6 +240,7 @@ impl Op {
                 | Op::NodeRecords
                 | Op::Status
                 | Op::Trust(_)
+                | Op::TrustBrokenLogs(_)
                 | Op::TrustWithoutArchive(_)
                 | Op::Assign(_, Intent::Released)
         )

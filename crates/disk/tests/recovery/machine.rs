@@ -4,6 +4,9 @@ use std::{cell::Cell, collections::BTreeMap, io};
 
 use disk::{Disk, Error, Fault, File, Folder, Memory, Opened, Reader, Sizes, Standing};
 use node::{Identity, LogWrite, SnapshotId, SnapshotWrite};
+use wire::Boot;
+
+pub const VOUCHING: u64 = 77;
 
 pub type Run = Opened<Memory, Contents>;
 
@@ -56,6 +59,11 @@ impl Reader for Contents {
     fn replay(&mut self, write: &[u8]) -> Result<(), Fault> {
         self.writes.push(number(write));
         Ok(())
+    }
+
+    /// Once a later boot has begun, the write [`VOUCHING`] stands for the record that vouches.
+    fn note_broken_log(&mut self, since: Option<Boot>) -> bool {
+        since.is_none() || !self.writes.contains(&VOUCHING)
     }
 
     fn snapshots(&self) -> Vec<SnapshotId> {

@@ -29,6 +29,9 @@ pub(crate) struct Boots {
     pub latest: Arc<[LatestBoot]>,
     /// Whether a fellow has shown this replica to be an old copy, and it has not been vouched for since.
     pub is_old_copy: bool,
+    /// Whether a boot has dropped a broken record from the end of the log, and this replica has not been vouched for since.
+    /// The disk remembers that, so it is not logged.
+    pub has_broken_log: bool,
     /// The number of the boot that it named in the unanimous election which vouched for it. This is not logged.
     pub elected: Option<u64>,
 }
@@ -40,6 +43,11 @@ fn has_left(member: &LatestBoot, roster: &Roster) -> bool {
 impl Consensus {
     pub fn is_old_copy(&self) -> bool {
         self.boots.is_old_copy
+    }
+
+    /// Whether it may have lost an acknowledged write with a broken record, which another voter may still have.
+    pub fn has_broken_log(&self) -> bool {
+        self.boots.has_broken_log && self.roster.voters.iter().any(|voter| voter.replica != self.id())
     }
 
     /// Takes in what the sender of a message knows. Call it before the message is received.

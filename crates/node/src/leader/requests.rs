@@ -167,6 +167,7 @@ impl Leader {
             | Op::Assign(..)
             | Op::AssignIf(..)
             | Op::Trust(_)
+            | Op::TrustBrokenLogs(_)
             | Op::TrustWithoutArchive(_)
             | Op::Peer(PeerOp::Capacity | PeerOp::Keep(_) | PeerOp::CurrenciesOf(_)) => {
                 unreachable!("a leader was given a request that the node itself should have answered")

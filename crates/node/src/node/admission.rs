@@ -106,7 +106,7 @@ impl Node {
             (_, Op::Cluster) => Answer::Cluster(self.cluster()),
             (_, Op::NodeRecords) => return self.cx.read_in_turn(token, LongRead::View(caller, View::NodeRecords)),
             // Trust is given when the folders may be old, and then only the archive remembers a revocation.
-            (_, Op::Trust(_) | Op::TrustWithoutArchive(_))
+            (_, Op::Trust(_) | Op::TrustBrokenLogs(_) | Op::TrustWithoutArchive(_))
                 if self.has_credentials() && token != TokenId::NONE && !self.tokens.has_listed_archive() =>
             {
                 match self.cx.archive.trouble() {
@@ -114,7 +114,8 @@ impl Node {
                     Some(_) => Answer::Conflict(TRUST_NEEDS_SECRET.into()),
                 }
             }
-            (_, &Op::Trust(prefix)) => Answer::Trusted(self.trust(prefix)),
+            (_, &Op::Trust(prefix)) => Answer::Trusted(self.trust(prefix, false)),
+            (_, &Op::TrustBrokenLogs(prefix)) => Answer::Trusted(self.trust(prefix, true)),
             (_, &Op::TrustWithoutArchive(prefix)) => Answer::Trusted(self.trust_without_archive(prefix)),
             (_, Op::Peer(PeerOp::Capacity)) => Answer::Capacity(Box::new(self.capacity())),
             _ if self.cx.env.cluster_config.is_none() => Answer::Retry(Unavailable::NoOwner),

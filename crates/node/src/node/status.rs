@@ -66,7 +66,11 @@ impl Replica {
         let Group { id, consensus, shard, applied, commands, .. } = &self.group;
         let giving = shard.giving().map(|giving| (giving.handoff(), leader::stage(giving)));
         let voters = consensus.roster().voters.iter().map(|voter| voter.replica);
-        let is_old_copy = |voter| voter == consensus.id() && consensus.is_old_copy() && !consensus.is_vouched();
+        let bars_trust = |voter| match consensus.is_old_copy() {
+            _ if consensus.is_vouched() || consensus.leads() => false,
+            true => voter == consensus.id(),
+            false => voter != consensus.id() && consensus.has_broken_log(),
+        };
         ReplicaStatus {
             replica: consensus.id(),
             group: *id,
@@ -74,7 +78,7 @@ impl Replica {
             marker: shard.marker(),
             roster: consensus.roster().clone(),
             role: consensus.role(),
-            missing: voters.filter(|&voter| consensus.misses(voter, env) || is_old_copy(voter)).collect(),
+            missing: voters.filter(|&voter| consensus.misses(voter, env) || bars_trust(voter)).collect(),
             vouched: consensus.is_vouched() && !(consensus.leads() && consensus.is_in_doubt()),
             outdated: shard.is_outdated(),
             term: consensus.term(),

@@ -2,7 +2,8 @@
 //!
 //! Little here can check that the operator is right, so as few replicas as possible are trusted. A group that has a
 //! leader replaces its unvouched replicas instead, and none of those is trusted. Nor is one that its fellows have shown to
-//! be an old copy.
+//! be an old copy. One whose log ended in a broken record may have lost a payment that it acknowledged, which the operator
+//! cannot know, so it is trusted only on the further word that such a loss is accepted.
 
 use ledger::Prefix;
 
@@ -10,11 +11,12 @@ use crate::{Node, replica::Replica};
 
 impl Node {
     /// Vouches for the stranded replicas under `prefix`, and says how many there were.
-    pub(crate) fn trust(&mut self, prefix: Prefix) -> u32 {
+    pub(crate) fn trust(&mut self, prefix: Prefix, broken_logs: bool) -> u32 {
         let needs_trust = |it: &Replica| {
             prefix.contains(it.group.shard.anchor().0)
                 && it.group.consensus.is_stranded(&self.cx.env)
                 && !it.group.consensus.is_old_copy()
+                && (broken_logs || !it.group.consensus.has_broken_log())
                 && it.group.consensus.roster().member(it.group.consensus.id()).is_some()
                 && !self.is_demoted(it)
         };
@@ -102,7 +104,7 @@ mod tests {
         wal.synced(wal.latest());
         node.cx.env.now += Duration::from_secs(2);
         node.drop_ended_replicas();
-        node.trust(Prefix::ROOT);
+        node.trust(Prefix::ROOT, true);
         node.replicas.iter().map(|(id, replica)| (id.0, replica.group.consensus.is_vouched())).collect()
     }
 
@@ -116,7 +118,7 @@ mod tests {
             assert_eq!(node.status().replicas, []);
             node.create(&"n2".into(), create);
             node.cx.env.now += Duration::from_secs(2);
-            assert_eq!(node.trust(Prefix::ROOT), 0);
+            assert_eq!(node.trust(Prefix::ROOT, true), 0);
         }
     }
 
@@ -131,7 +133,7 @@ mod tests {
         let mut node =
             start([Record::Created(create), Record::Appended { replica: ReplicaId(1), hard_state, entries }]);
         node.cx.env.now += Duration::from_secs(2);
-        assert_eq!((node.trust(Prefix::ROOT), node.status().replicas.len()), (0, 1));
+        assert_eq!((node.trust(Prefix::ROOT, true), node.status().replicas.len()), (0, 1));
     }
 
     #[test]

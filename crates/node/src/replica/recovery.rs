@@ -159,6 +159,15 @@ impl Recovery {
         }
     }
 
+    /// Says that a broken record has been dropped from the end of the log, which any replica may have acknowledged, unless
+    /// it was made or vouched for in the boot `since`. Call it after the last write. Returns whether there is such a replica.
+    pub fn note_broken_log(&mut self, since: Option<Boot>) -> bool {
+        for replica in self.replicas.values_mut() {
+            replica.boots.has_broken_log = Some(replica.vouched_in) != since;
+        }
+        self.replicas.values().any(|replica| replica.boots.has_broken_log)
+    }
+
     /// The snapshot files that the log refers to. Any other is left over from a crash.
     pub fn snapshots(&self) -> Vec<SnapshotId> {
         self.replicas.values().filter_map(|replica| Some(replica.snapshot.as_ref()?.file)).collect()

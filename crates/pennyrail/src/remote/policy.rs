@@ -84,6 +84,12 @@ pub struct Trust {
     /// balances can then be spent twice
     #[arg(long)]
     without_archive: bool,
+    // It is off because nothing can tell a write that the power cut tore from one that was confirmed and then damaged. Turn
+    // it on only if the missing disks are gone for good. See journal/bugs/94-damage-passes-for-a-torn-write.md.
+    /// Vouch also for the disks whose log ended in a broken record. If that was damage and no torn write, the last payments
+    /// before the power cut may be undone, so give this only if the missing nodes' disks are gone for good
+    #[arg(long, conflicts_with = "without_archive")]
+    broken_logs: bool,
 }
 
 /// The answer of a node that cannot tell whether the token has been revoked.
@@ -95,6 +101,7 @@ impl Action for Trust {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
         let answers = match self.without_archive {
             true => client.trust_without_archive(self.prefix).await?,
+            false if self.broken_logs => client.trust_broken_logs(self.prefix).await?,
             false => client.trust(self.prefix).await?,
         };
         // Some node is dead, or there would be no need of trust. But if none has done as asked, the command has failed.
@@ -121,6 +128,11 @@ impl Action for Trust {
                  shown to be an old copy: such a shard waits for its missing node"
             }
         };
+        if !self.without_archive && !self.broken_logs {
+            lines.push(
+                "This passes over a node whose log ended in a broken record, which `pennyrail status` names.".into(),
+            );
+        }
         lines.push(format!("{whom}. If `pennyrail status` still asks for trust, run this again."));
         Ok(Report::new(lines.join("\n"), json!({ "nodes": nodes })))
     }

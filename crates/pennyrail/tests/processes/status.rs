@@ -149,6 +149,33 @@ fn it_asks_for_trust_after_a_power_cut_and_trust_helps() {
 }
 
 #[test]
+fn it_names_a_log_that_ended_in_a_broken_record_which_only_the_stronger_word_trusts() {
+    let mut bench = Bench::start(3);
+    bench.cluster.nodes.iter_mut().for_each(|node| node.kill());
+    bench.cluster.nodes.iter_mut().for_each(|node| node.lose_power().unwrap());
+    // A stray byte stands for a torn write, so that nothing is really lost.
+    let files = fs::read_dir(&bench.cluster.nodes[1].data).unwrap().map(|file| file.unwrap().path());
+    let segments = files.filter(|path| path.file_name().unwrap().to_string_lossy().starts_with("log-"));
+    for segment in segments {
+        let mut bytes = fs::read(&segment).unwrap();
+        bytes.push(1);
+        fs::write(segment, bytes).unwrap();
+    }
+    bench.cluster.nodes[1..].iter_mut().for_each(|node| node.start().unwrap());
+    let stranded = expect(&bench, &["needs_trust", "node_dead"]);
+    let advice = stranded["findings"][0]["advice"].as_str().unwrap();
+    assert!(advice.contains("passes over n2,") && advice.contains("`pennyrail trust --broken-logs`"), "{advice}");
+
+    let trust = ["trust", "--timeout", "1s", "--node", bench.cluster.nodes[2].addr.as_str()];
+    eventually(|| String::from_utf8(bench.run(trust).stdout).ok().filter(|it| it.contains("1 replica may now vote")));
+    assert!(!bench.is_readable());
+    eventually(|| {
+        bench.run(trust.iter().chain(&["--broken-logs"]));
+        bench.is_readable().then_some(())
+    });
+}
+
+#[test]
 fn it_does_not_ask_for_trust_that_would_pass_over_a_known_old_copy() {
     let mut bench = Bench::start(3);
     let cut_the_power = |bench: &mut Bench| {

@@ -152,7 +152,12 @@ pub enum Command {
         until: Option<StageName>,
     },
     /// It is a failure if a harmed replica is trusted, unless the operator does so `blindly`.
-    Trust(String, #[arg(key = "without_archive", optional)] bool, #[arg(key = "blindly", optional)] bool),
+    Trust(
+        String,
+        #[arg(key = "without_archive", optional)] bool,
+        #[arg(key = "blindly", optional)] bool,
+        #[arg(key = "broken_logs", optional)] bool,
+    ),
     Drain(String, #[arg(key = "undo", optional)] bool),
     Remove(String),
     /// From their next start, these nodes play a build with such formats.
@@ -278,6 +283,9 @@ pub enum Command {
     Wipe(String),
     RollBack(String, #[arg(key = "reboot", optional)] bool),
     Corrupt(String, #[arg(key = "reboot", optional)] bool),
+    /// These two harm the log's last sync, in a power cut.
+    FlipLastSync(String),
+    EraseLastSync(String),
     Destroy(String),
 }
 

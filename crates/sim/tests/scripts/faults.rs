@@ -64,6 +64,8 @@ pub fn of(command: &Command, cast: &Cast) -> Result<(&'static str, Vec<Fault>)> 
         Command::Wipe(name) => ("wipe", crash(name, true, Some(Damage::Wipe))?),
         Command::RollBack(name, reboot) => ("roll_back", crash(name, *reboot, Some(Damage::Rollback))?),
         Command::Corrupt(name, reboot) => ("corrupt", crash(name, *reboot, Some(Damage::FlipBits(16)))?),
+        Command::FlipLastSync(name) => ("flip_last_sync", crash(name, true, Some(Damage::FlipLastSync))?),
+        Command::EraseLastSync(name) => ("erase_last_sync", crash(name, true, Some(Damage::EraseLastSync))?),
         Command::Destroy(name) => ("destroy", crash(name, true, Some(Damage::Destroy))?),
         _ => return Err("a script has only one cluster".into()),
     })

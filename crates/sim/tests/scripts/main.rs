@@ -54,6 +54,12 @@ fn known_bug_17_a_disk_whose_clone_was_trusted_does_not_vote() {
 }
 
 #[test]
+#[should_panic(expected = "command 'pay' failed at line 19")]
+fn known_bug_94_a_log_whose_last_sync_is_erased_is_not_trusted() {
+    play(Path::new("scripts/known-bugs/trust-in-a-log-whose-last-sync-is-erased"));
+}
+
+#[test]
 #[should_panic(expected = "fare: no answer yet")]
 fn known_bug_52_a_shard_serves_after_a_power_cut_though_the_archive_is_away() {
     let script = include_str!("../../scripts/known-bugs/power-cut-without-the-archive");

@@ -99,8 +99,12 @@ impl Theatre {
             }
             Command::Split { prefix, until, wait } => self.hand_off(Ask::Split(prefix.0), *until, patience(wait))?,
             Command::Merge { prefix, until } => self.hand_off(Ask::Merge(prefix.0), *until, SECOND)?,
-            Command::Trust(name, without_archive, blindly) => {
-                let ask = if *without_archive { Ask::TrustWithoutArchive } else { Ask::Trust };
+            Command::Trust(name, without_archive, blindly, broken_logs) => {
+                let ask = match (without_archive, broken_logs) {
+                    (true, _) => Ask::TrustWithoutArchive,
+                    (_, true) => Ask::TrustBrokenLogs,
+                    _ => Ask::Trust,
+                };
                 for node in self.cast.nodes(name)? {
                     if *blindly {
                         self.world.allow_blind_trust(node);

@@ -1,0 +1,53 @@
+# Bug 94: damage to a log's last sync passes for a torn write
+
+**Found by** a tester of the core, on real processes.
+
+**How it showed.** Of three nodes, B loses power first. A payment is confirmed on A and C, and they lose power too. One bit of that record flips on A's disk. A and B start, and neither A's log nor status
+mentions damage. Status advises `trust`, which takes both, and the same balance is spent again. When C returns, its copy of the first payment is overwritten. One damaged disk of three is within the fault model.
+
+**Cause.** Only a later record or the witness can say that a record had been synced. After a reboot the last sync has neither, so a start dropped its broken record as a torn write, and kept no trace of that.
+A unanimous election does not mind, but `trust` took the operator's word for something that no operator could know.
+
+## The fix
+
+A torn write and such damage look alike, but both differ from a log that ends cleanly.
+
+- **A segment is filled with zeros each time it is used**, and its label says with how many. So any other byte after the last whole record, or a file that is too short, shows that something may have been lost.
+  In a segment of the last release, which may hold anything, the sign is the segment's salt.
+- **A start that no witness vouches for notes that in the head**, before it drops anything. The note outlasts checkpoints, restarts and reboots. It concerns each replica until that is vouched for outright, and goes when it concerns none.
+- **A plain `trust` passes those replicas over**, and the node's log and status say so. They still vote in a unanimous election, so an ordinary power cut needs nobody, however many logs it tears.
+  If the missing disk is gone for good, `trust --broken-logs` takes them. Should the record then have been damaged, two disks of three were harmed.
+
+The note is in the head and not in the log, since a start must replace the last segment before it can log anything, and since the last release reads past it. So it needs no new format.
+
+**What lost, on paper.**
+
+| design | why not |
+| --- | --- |
+| Tell a tear by its unwritten sectors, and set any other broken log aside. | A power cut may also leave garbage in the sector that is being written, on every node at once. That would set a majority of sound disks aside. |
+| Let a plain `trust` take a record that has whole sectors of zeros. | Damage can zero a sector too. |
+| Look only for the salt or the expected number, and zero nothing. | Most syncs fit one sector, and garbage over that sector looks like what an earlier use left there. |
+| Sync a second record after each commit's. | It doubles the wait for the disk, and damage to both is as silent as before. |
+
+**Tests.** The scripts `disks/trust-passes-over-a-broken-log` and `disks/broken-logs-are-trusted-on-a-stronger-word`; `crates/disk/tests/recovery/broken_logs.rs`; and on real processes
+`status::it_names_a_log_that_ended_in_a_broken_record_which_only_the_stronger_word_trusts`. The seeds had missed it because their operator knew which disks had flipped bits, and never trusted those.
+In `sim seeds --faults broken-logs` the operator does not know. The planted bug is `trust-in-a-broken-log`.
+
+**What was tried to break it.** The disk's tests flip a bit in each byte of the last sync, fill it with garbage, zero its start, and cut the file short, in new segments and in used ones. They cut the power at every step of the start that drops the record.
+The tester's case now keeps the first payment, and refuses the second. 1,500 seeds of `broken-logs` passed. One had first accused a replica that an election had vouched for in the last millisecond before a power cut:
+the record of that survived, but the simulator hears of it only after the sync. It now allows for that.
+
+**Cost.** After a power cut that really tore a write, and that a node did not survive, the operator needs the stronger word. A busy node writes each segment twice, once as zeros off the commit path, as it already did until
+its first checkpoint. [The log's measurements](../decisions/log.md#a-sync-is-one-write-into-a-file-that-is-already-there) put such filling at 0.1 to 0.25 ms on a sync's p99; it has not been measured again. A start reads no more than before.
+There is one new request. A node that goes back to the last release forgets the note. The tester's case was also run on folders of that release, in format 2, and that release then read the folder with the note.
+
+## What stays open, and why no fix is possible
+
+Damage may turn the whole of the last syncs back into zeros, or the disk may have acknowledged them and never written them. A's disk is then, byte for byte, what it would be had the power gone just before the payment came.
+B's is so already. In that harmless history C may never return, and promise 10 owes service after `trust`. The pair holds the same bytes and hears the same things in both histories, so it does the same in both.
+To ask for the stronger word every time would only rename `trust`. A second write somewhere else would shrink the case and not end it, since the fault model lets all of a disk go back. This is
+[the copy from the last boot](17-old-folders-that-are-vouched-for.md#what-no-rule-can-see), made by the disk and not by a person.
+
+In a segment that the last release filled, damage to the salt of the last sync's only record is unseen too, as is a file that was cut short. The first start of this release ends that, since each run begins a segment of its own.
+
+The expected failure is `known_bug_94_a_log_whose_last_sync_is_erased_is_not_trusted`.
