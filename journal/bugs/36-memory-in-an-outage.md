@@ -81,6 +81,9 @@ On three real nodes, one with room for 10,000 accounts was killed, and a load of
 **What is left.** Format 2 cannot carry the word: `known_bug_36_nor_is_it_before_the_upgrade`. Nobody can know that a node will come back with less memory than it had. A logged word may be off by a 64th. Where a silent node's shards have different fellows, two of those can each spend the part of a shard that both share.
 Accounts spread evenly, so only holds could do that, and such a cluster has nodes to replace the silent one after 10 s.
 
+The first version caused false refusals, which a tester found on real processes: during drains, 3 to 12 openings got 507 in each of four runs, with no node near its limit. A word about some shards was compared with what
+those and one more held. A word now says how many it is about, and the room that was left carries over when a shard comes or goes: see `a_shard_that_comes_or_goes_leaves_a_fellows_room_as_it_was`.
+
 ## What was tried to break it
 
 A second reader looked for snapshots that repeat because a replica's share of the log is small, and found a node behind a link of 500 KB/s that never caught up, where from the log it had.

@@ -92,6 +92,8 @@ pub enum PeerMessage {
 /// The most that the sender's memory allows the shards in which both it and the receiver vote, all together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Room {
+    /// How many such shards the sender counts.
+    pub replicas: u64,
     /// Holds and freezes count as accounts.
     pub accounts: u64,
     pub unarchived: u64,

@@ -5,7 +5,8 @@
 //! restarts. It stays true meanwhile, since it bounds what the shards may hold, and not what may be added to them.
 //!
 //! A node tells each of its *fellows*, the nodes that vote in some shard with it. A fellow has a replica of every shard
-//! that the word is about, so it can add them up for itself.
+//! that the word is about, so it can add them up for itself. While a shard comes or goes the two may count different ones,
+//! so the fellow goes by the room that was left until it hears a word about as many as it counts.
 
 use std::collections::BTreeMap;
 
@@ -36,6 +37,7 @@ impl Held {
         };
         let limits = &env.config.limits;
         Room {
+            replicas: self.replicas,
             accounts: bound(self.accounts, all.accounts, limits.max_accounts),
             unarchived: bound(self.unarchived, all.unarchived, limits.max_unarchived),
             even_part: limits.max_unarchived / replicas,
@@ -84,6 +86,8 @@ pub(crate) struct Rooms {
     /// Each fellow's last word, and the last that is in the log.
     heard: BTreeMap<Addr, Room>,
     logged: BTreeMap<Addr, Room>,
+    /// What this node held with each, when it last weighed that.
+    shared: BTreeMap<Addr, Held>,
     /// What this node last told each.
     told: BTreeMap<Addr, Room>,
     reviews: u64,
@@ -93,7 +97,14 @@ pub(crate) struct Rooms {
 
 impl Rooms {
     pub fn new(logged: BTreeMap<Addr, Room>) -> Rooms {
-        Rooms { heard: logged.clone(), logged, told: BTreeMap::new(), reviews: 0, restraints: BTreeMap::new() }
+        Rooms {
+            heard: logged.clone(),
+            logged,
+            shared: BTreeMap::new(),
+            told: BTreeMap::new(),
+            reviews: 0,
+            restraints: BTreeMap::new(),
+        }
     }
 
     /// What the memory of all its voters asks of a shard.
@@ -103,6 +114,9 @@ impl Rooms {
     }
 
     pub fn hear(&mut self, from: &Addr, room: Room, env: &mut Env) {
+        if self.shared.get(from).is_none_or(|held| held.replicas != room.replicas) {
+            return;
+        }
         let numbers = |room: &Room| [room.accounts, room.unarchived, room.even_part].into_iter();
         let is_near = |old: &Room| numbers(old).zip(numbers(&room)).all(|(a, b)| a.abs_diff(b) <= a / LOGGED_PRECISION);
         if !self.logged.get(from).is_some_and(is_near) {
@@ -114,6 +128,17 @@ impl Rooms {
 
     /// Compares what this node holds, in `all` and with each fellow, with the room that there is for it.
     pub fn weigh(&mut self, all: Held, shared: &BTreeMap<&Addr, Held>, env: &Env) {
+        for (&fellow, &held) in shared {
+            let Some(before) = self.shared.get_mut(fellow) else {
+                self.shared.insert(fellow.clone(), held);
+                continue;
+            };
+            if let Some(room) = self.heard.get_mut(fellow).filter(|_| before.replicas != held.replicas) {
+                room.accounts = room.accounts.saturating_add(held.accounts).saturating_sub(before.accounts);
+                room.unarchived = room.unarchived.saturating_add(held.unarchived).saturating_sub(before.unarchived);
+            }
+            *before = held;
+        }
         let fellows = shared.iter().filter_map(|(&fellow, &held)| Some((fellow, held, *self.heard.get(fellow)?)));
         let nodes = fellows.chain([(&env.config.addr, all, all.room(all, env))]);
         let restraints = nodes.map(|(node, held, room)| (node, Restraint::of(held, room)));
@@ -126,6 +151,7 @@ impl Rooms {
         for rooms in [&mut self.heard, &mut self.logged, &mut self.told] {
             rooms.retain(|node, _| shared.contains_key(node));
         }
+        self.shared.retain(|node, _| shared.contains_key(node));
         if env.config.limits.max_accounts == u64::MAX && env.config.limits.max_unarchived == u64::MAX {
             return;
         }
@@ -141,5 +167,32 @@ impl Rooms {
     /// The records that a checkpoint writes.
     pub fn restate(&self) -> impl Iterator<Item = Record> {
         self.logged.iter().map(|(node, &room)| Record::Room(node.clone(), room))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::{env::wal::Wal, testing};
+
+    #[test]
+    fn a_shard_that_comes_or_goes_leaves_a_fellows_room_as_it_was() {
+        let mut env = Env::new(testing::config("a"), testing::IDENTITY, None, Wal::new(0, 1), Duration::ZERO);
+        let (mut rooms, fellow) = (Rooms::new(BTreeMap::new()), Addr::from("b"));
+        let refuses = |rooms: &mut Rooms, replicas, accounts, env: &Env| {
+            let held = Held { replicas, accounts, unarchived: 0 };
+            rooms.weigh(held, &BTreeMap::from([(&fellow, held)]), env);
+            rooms.restraints.get(&fellow).is_some_and(|it| it.refuses_accounts)
+        };
+        let room = |replicas, accounts| Room { replicas, accounts, unarchived: 1000, even_part: 100 };
+        assert!(!refuses(&mut rooms, 1, 100, &env));
+        rooms.hear(&fellow, room(1, 110), &mut env);
+
+        // This node is the first to count a second shard, and the fellow is the first to stop counting it.
+        assert!(!refuses(&mut rooms, 2, 500, &env));
+        rooms.hear(&fellow, room(1, 110), &mut env);
+        assert!(!refuses(&mut rooms, 2, 509, &env) && refuses(&mut rooms, 2, 510, &env));
     }
 }
