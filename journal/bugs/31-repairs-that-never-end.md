@@ -54,3 +54,5 @@ Each time that a node has been given up, a change to it or from it needs a copy 
 
 **What was tried to break it.** Every spare's writes took 0.6 s. With two and three such spares each was tried once, and the last was kept: those repairs ended in 180 and 312 s. So a copy that makes progress is still thrown away for a spare
 that turns out no faster. Drains towards one and two such spares ended in 39 and 113 s.
+
+**What was tried to break it.** On real processes under load, the only spare was put behind a link of 2 Mbit/s. Its first copy was still given up in all four runs, so the repair took about 100 s, against 50 s with a retry window of ten minutes; the cause is not known. At 900 kbit/s no repair had ended after 110 s, with or without this fix, and no payment was refused.

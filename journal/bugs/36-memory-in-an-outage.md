@@ -82,7 +82,7 @@ On three real nodes, one with room for 10,000 accounts was killed, and a load of
 Accounts spread evenly, so only holds could do that, and such a cluster has nodes to replace the silent one after 10 s.
 
 The first version caused false refusals, which a tester found on real processes: during drains, 3 to 12 openings got 507 in each of four runs, with no node near its limit. A word about some shards was compared with what
-those and one more held. A word now says how many it is about, and the room that was left carries over when a shard comes or goes: see `a_shard_that_comes_or_goes_leaves_a_fellows_room_as_it_was`.
+those and one more held. A word now says how many it is about, and the room that was left carries over when a shard comes or goes: see `a_shard_that_comes_or_goes_leaves_a_fellows_room_as_it_was`. The tester's case then passed twice.
 
 ## What was tried to break it
 
@@ -99,6 +99,9 @@ A link's window was forgotten only when some route changed, so a copy over a lin
 
 No leak of the window was found. In 121 runs, eight copies over a narrow link met four random crashes, pauses, hung disks, cuts or delays, and every node was level within 5 s of the healing.
 On real processes beside `c61c1d0`, a wiped node of either release took four shards with 400,000 accounts from leaders of the other within 3 s. It was not tried on real processes behind a narrow link. A handoff's parcels have no such window.
+
+**What was tried to break it.** On real processes, a dead node with room for 10,922 accounts stopped new ones at about 10,940, also after a fellow's restart, and no longer once it had more memory or was replaced.
+The log's slots were checked only by reading.
 
 ## What it costs
 

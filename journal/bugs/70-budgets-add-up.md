@@ -27,3 +27,5 @@ The tests are `a_small_follower_is_given_no_more_unarchived_records_than_it_can_
 Each fails without the fix. `a_small_followers_limit_delays_no_transfer_while_the_archive_works` guards against the first version's mistake.
 
 **Cost.** In an outage of the archive a shard stops at the limit of its smallest node, even a dead one. Before the upgrade to format 3 a leader still goes by its own node alone.
+
+**What was tried to break it.** The limits for followers and credits were checked only by reading.

@@ -19,3 +19,5 @@ All attempts at a freeze have one `Idempotency-Key`, from which a node derives t
 
 **The first fix caused a bug.** It took only a UUIDv7 for that key, so a freeze with a gateway's own key, which the last release ignored, got 400. A second tester found that. Any text now does:
 see `freezing::a_repeat_over_http_is_recognised_by_a_key_of_any_text`. A sentence that we had added to the guide was wrong too: such a repeat gets 409, and not 503, once the account has been changed again.
+
+**What was tried to break it.** On real processes a freeze was repeated at another node with its key, with a rival's key, after a further change, and with keys that are no UUIDv7, which showed the two faults above. The keys that had been refused are now served. The packages' handling of a late release or thaw was only read.

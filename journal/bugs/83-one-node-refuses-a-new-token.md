@@ -13,3 +13,5 @@
 **Cost.** A wrong or revoked token takes a request to each node, and ends in `NoAnswer` while one of them hangs or says to try again. A revoked token may so reach a node that its revocation's answer named as unconfirmed, as it could when that node came first.
 
 **The first fix fell short.** It reported the 401 after one round, even if the other nodes had only been silent. A second tester paused those for 5 s, and a freeze that was refused took effect. The test has that case too.
+
+**What was tried to break it.** On real processes, in both languages, a new token was used while one node was cut off and the other two were paused for 5 s. That showed the fault above, and the same freeze now succeeds.
