@@ -65,19 +65,6 @@ So after `trust --without-archive` a shard is not repaired until the archive is 
 But a giver that was copying stopped taking payments for as long as the archive was away, once its uncopied changes reached their bound, since it could neither copy nor abort. That bound now holds no overruled group back:
 `disks/overruled-shard-serves-beside-its-copy` committed 256 of 1,500 payments before. A third reader then brought the archive back under load: the split was aborted, and all 4,000 payments committed. The seeds fail on any outdated shard, and [those that were run](58-a-power-cut-with-a-copy-older-than-its-replica.md) had none.
 
-## An idle mark outdated folders that had more payments
-
-**Found by** a second reader of the rounds. Old copies that lacked only a payment of the last moment stored a mark for a round. The latest folders, which had that payment, were then behind the mark and never served again.
-
-An idle mark's name now says how many records its keys had ever been given. That count only grows along a log, so a state that has more is no old copy of the one that stored the mark. If such a state is behind no other mark,
-it commits that mark's number and serves, and its next file outdates the copies. An idle mark no longer takes the place of a file's mark, so a state that lacks a file is outdated however many records it has.
-
-The tests are in `crates/sim/tests/rollback.rs`: `old_copies_that_confirm_nothing_do_not_outdate_the_latest_folders`, which was an expected failure, and `folders_with_more_records_are_outdated_by_a_file_that_they_lack`,
-which fails if an idle mark deletes the file's. To pass over the round that a leader finds after a power cut lost on paper: a sound idle shard would miss its mark, and in a busy cluster the next round would do the same harm.
-
-It costs one more empty object for each idle shard, and a pass over its buckets in each round. The last release passes over these names, so its leaders are outdated only by files, as they always were.
-What the copies confirmed and had not archived is lost when the latest folders return, whether or not they had stored an idle mark.
-
 ## What stays open
 
 A shard that has stored no mark since the copy still serves: it had no majority or no archive all that time, or the copy is younger than the 10 seconds between rounds. The expected failure is
@@ -86,6 +73,10 @@ A shard that has stored no mark since the copy still serves: it had no majority 
 Its nodes and the archive then hold just what they would after a plain power cut with the other shard's nodes away, when promise 10 says that it serves. Only if no shard wrote a file until every other had stored a mark
 would that be closed, and one dead shard would then stop all the others, against promise 9.
 
-The rounds make that case worse in one way. A node that stayed up prompts such old copies to store a mark, and latest folders that have no more records than the copies are then outdated, though the copies have confirmed nothing:
-`known_bug_05_old_copies_that_lack_no_payment_do_not_outdate_the_latest_folders`. The copies then hold every payment. Such folders may be the very bytes that the copies began from, so they are an old copy of an idle shard,
-which is just what the rounds must outdate. The rounds stay, since without them a copy of any age let an idle shard serve.
+The rounds make that case worse in one way. A node that stayed up prompts such old copies to store a mark, so the latest folders are outdated though the copies have confirmed nothing:
+`known_bug_05_old_copies_that_confirm_nothing_do_not_outdate_the_latest_folders`. If a leader passed over the round that it finds after a power cut, a sound idle shard would miss its mark instead, and in a busy cluster
+the next round would do the same harm. That was weighed on paper and not built. The rounds stay, since without them a copy of any age let an idle shard serve.
+
+**An attempt at that failed** (`d7b620de`). An idle mark counted its shard's records, and outdated no state that had more. That test then passed. But a tester of the change showed on real processes that an old copy can have more records too,
+once it has gone its own way: after `trust --without-archive` and one rejected payment, or by committing a payment that the true log had overwritten. It then served for good, a frozen account paid, and the latest folders were outdated.
+That is a wrong answer where the old bug only refuses, so it was undone. `old_copies_that_have_gone_their_own_way_are_outdated_by_an_idle_mark` fails on it.

@@ -26,7 +26,7 @@ pub use cut::{Cut, InFlight};
 pub use handoff::{Giving, Taking};
 pub use history::{
     Absence, ArchiveMark, Collected, Collecting, Contents, Excerpt, Fold, Forgetting, Link, MARKS, Progress, Row, Rows,
-    Search, Span, StoredMark, Wanted,
+    Search, Span, Wanted,
 };
 pub use holds::TimedHold;
 pub use outbox::Outbox;

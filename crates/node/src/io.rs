@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
-use ledger::{ArchiveMark, Contents, Excerpt, FileId, GroupId, Query, StoredMark, Timestamp, Wanted};
+use ledger::{ArchiveMark, Contents, Excerpt, FileId, GroupId, Query, Timestamp, Wanted};
 use placement::HealthSample;
 use serde::{Deserialize, Serialize};
 use wire::{Addr, BackupName, ClusterId, Failpoint, Fingerprint, Manifest, Note, Packet, PartId, Request, Response};
@@ -98,12 +98,12 @@ pub enum ArchiveTask {
         file: FileId,
         contents: Contents,
         mark: ArchiveMark,
-        redundant: Vec<StoredMark>,
+        redundant: Vec<ArchiveMark>,
     },
     /// Stores an idle shard's mark.
     WriteMark {
-        mark: StoredMark,
-        redundant: Vec<StoredMark>,
+        mark: ArchiveMark,
+        redundant: Vec<ArchiveMark>,
     },
     /// Every mark in the archive, for this group's leader.
     ReadMarks(GroupId),
@@ -134,7 +134,7 @@ pub enum ArchiveResult {
     /// `Ok` only once the file is durable. After an error it may or may not exist.
     Written(FileId, Result<(), String>),
     MarkWritten(ArchiveMark, Result<(), String>),
-    Marks(GroupId, Result<Vec<StoredMark>, String>),
+    Marks(GroupId, Result<Vec<ArchiveMark>, String>),
     PartWritten(PartId, Result<(), String>),
     /// False if another backup has the name.
     ManifestWritten(Result<bool, String>),

@@ -190,57 +190,53 @@ fn old_copies_that_are_let_serve_publish_no_route_that_deletes_the_latest_replic
     assert_eq!(balance(&mut world, upper[0]), Some(0));
 }
 
-fn pay_at_once(world: &mut World, [from, to]: [AccountId; 2], amount: u64) {
-    let id = TransferId::new(world.date(), world.calls().len() as u128);
-    let call = world.ask(0, Ask::Pay(Transfer { id, from, to, amount: amount.try_into().unwrap() }, Wait::Committed));
-    world.run_for(SECOND / 10).unwrap();
-    assert!(matches!(world.calls()[call.unwrap()].reply, Some((_, Reply::Paid(Ok(_))))));
-}
-
-/// The lower shard's nodes go back to copies that lack only these payments of the last moment. A node that stayed up still has
-/// the last round, for which their new leader stores a mark. Gives the accounts, and that shard's nodes.
-fn on_copies_that_lack(payments: &[u64]) -> (World, [[AccountId; 2]; 2], Vec<usize>) {
-    let (mut world, [lower, upper]) = two_shards(6, 0);
-    let nodes = nodes_of(&world, lower[0]);
-    // The first goes into a file at once, and the others wait for the next.
-    pay_at_once(&mut world, lower, 50);
+/// The lower shard's nodes go back to copies that lack only a payment of the last moment, and nobody pays there. A node that
+/// stayed up still has the last round, for which their new leader stores a mark.
+#[test]
+#[should_panic(expected = "the latest folders are outdated")]
+fn known_bug_05_old_copies_that_confirm_nothing_do_not_outdate_the_latest_folders() {
+    let (mut world, [[from, to], _]) = two_shards(6, 0);
+    let nodes = nodes_of(&world, from);
+    let pay_at_once = |world: &mut World| {
+        let id = TransferId::new(world.date(), world.calls().len() as u128);
+        let call = world.ask(0, Ask::Pay(Transfer { id, from, to, amount: 50.try_into().unwrap() }, Wait::Committed));
+        world.run_for(SECOND / 10).unwrap();
+        assert!(matches!(world.calls()[call.unwrap()].reply, Some((_, Reply::Paid(Ok(_))))));
+    };
+    // The first goes into a file at once, and the second waits for the next.
+    pay_at_once(&mut world);
     back_up(&mut world);
-    payments.iter().for_each(|&amount| pay_at_once(&mut world, lower, amount));
+    pay_at_once(&mut world);
 
     exchange_folders_of(&mut world, &nodes, true);
-    assert_eq!(balance(&mut world, lower[0]), Some(50));
-    (world, [lower, upper], nodes)
-}
-
-#[test]
-fn old_copies_that_confirm_nothing_do_not_outdate_the_latest_folders() {
-    let (mut world, [[from, _], _], nodes) = on_copies_that_lack(&[50]);
+    assert_eq!(balance(&mut world, from), Some(50));
     exchange_folders_of(&mut world, &nodes, false);
     assert_eq!(balance(&mut world, from), Some(0), "the latest folders are outdated");
-
-    archive(&mut world);
-    exchange_folders_of(&mut world, &nodes, true);
-    assert_eq!(balance(&mut world, from), None, "the old copies serve again");
 }
 
-/// The copies archive one payment, and are then idle through a round. The latest folders have more records, but not those.
+/// The idle shard's latest folders have a new account, which makes no record. Its old copies then make one of their own.
 #[test]
-fn folders_with_more_records_are_outdated_by_a_file_that_they_lack() {
-    let (mut world, [lower, upper], nodes) = on_copies_that_lack(&[25, 25]);
-    pay_at_once(&mut world, lower, 50);
-    archive(&mut world);
+fn old_copies_that_have_gone_their_own_way_are_outdated_by_an_idle_mark() {
+    let (mut world, [lower, upper]) = two_shards(3, 0);
+    back_up(&mut world);
+    let newcomer =
+        (1000..).map(AccountId::from).find(|id| Prefix::of(id.key(), 1) == Prefix::of(lower[0].key(), 1)).unwrap();
+    finish(&mut world, Ask::Open(newcomer, "PNY".parse().unwrap()));
     pay(&mut world, upper);
     archive(&mut world);
 
-    exchange_folders_of(&mut world, &nodes, false);
-    assert_eq!(balance(&mut world, lower[0]), None);
-}
+    let outage = world.inject(Fault::Archive { nodes: Parties::NODES, delay: SECOND, failing: 1.0 }).unwrap();
+    exchange_folders(&mut world, true);
+    world.run_for(3 * SECOND).unwrap();
+    for node in world.nodes().collect::<Vec<_>>() {
+        world.ask(0, Ask::TrustWithoutArchive(Party::Node(node).addr(), Prefix::ROOT)).unwrap();
+    }
+    assert_eq!(balance(&mut world, lower[0]), Some(100));
+    pay(&mut world, lower);
+    world.heal(outage).unwrap();
+    archive(&mut world);
+    assert_eq!(balance(&mut world, lower[0]), None, "the old copies go on serving");
 
-/// The latest folders have no payment that the copies lack, so to the archive they are old copies of those.
-#[test]
-#[should_panic(expected = "the latest folders are outdated")]
-fn known_bug_05_old_copies_that_lack_no_payment_do_not_outdate_the_latest_folders() {
-    let (mut world, [[from, _], _], nodes) = on_copies_that_lack(&[]);
-    exchange_folders_of(&mut world, &nodes, false);
-    assert_eq!(balance(&mut world, from), Some(50), "the latest folders are outdated");
+    exchange_folders(&mut world, false);
+    assert_eq!(balance(&mut world, newcomer), Some(0));
 }

@@ -10,14 +10,14 @@ use std::{
 
 use archive::{Archive, Error};
 use bytes::Bytes;
-use ledger::{ArchiveMark, Prefix, StoredMark, Timestamp};
+use ledger::{ArchiveMark, Prefix, Timestamp};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use tokio::task::spawn_blocking;
 use wire::{BackupName, Fingerprint, PartId};
 
 use crate::{ODD_FORK, file, in_folder, oddities};
 
-const MARK: StoredMark = StoredMark { mark: ArchiveMark { prefix: Prefix::ROOT, number: 1 }, idle_at: None };
+const MARK: ArchiveMark = ArchiveMark { prefix: Prefix::ROOT, number: 1 };
 const REVOKED: Fingerprint = Fingerprint([1; 32]);
 const PART: PartId = PartId { backup: BackupName(Timestamp(5_000)), copy: 9, number: 0 };
 

@@ -29,46 +29,7 @@ pub struct ArchiveMark {
     pub number: u64,
 }
 
-/// A mark as the archive holds it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct StoredMark {
-    pub mark: ArchiveMark,
-    /// If it has no file, because its shard was idle: how many records its keys had ever been given.
-    pub idle_at: Option<u64>,
-}
-
-/// A file's mark.
-impl From<ArchiveMark> for StoredMark {
-    fn from(mark: ArchiveMark) -> StoredMark {
-        StoredMark { mark, idle_at: None }
-    }
-}
-
-impl StoredMark {
-    /// Whether the older one says nothing that this does not. A file's mark outlasts idle ones, which a state may have outrun.
-    pub fn supersedes(self, older: StoredMark) -> bool {
-        self.mark.prefix.covers(older.mark.prefix)
-            && older.mark.number < self.mark.number
-            && (self.idle_at.is_none() || older.idle_at.is_some())
-    }
-}
-
 impl Shard {
-    /// How to store a mark that it has committed, and that has no file.
-    pub fn idle_mark(&self, mark: ArchiveMark) -> StoredMark {
-        StoredMark { mark, idle_at: Some(self.records_ever(mark.prefix)) }
-    }
-
-    /// Whether it serves just the keys of an idle mark, and has more records than the state that stored that. No earlier state
-    /// of that log has. So the mark was stored by an old copy of this state, which had been put back for a while.
-    pub fn has_outrun(&self, StoredMark { mark, idle_at }: StoredMark) -> bool {
-        self.served() == Some(mark.prefix) && idle_at.is_some_and(|records| self.records_ever(mark.prefix) > records)
-    }
-
-    fn records_ever(&self, prefix: Prefix) -> u64 {
-        self.store.buckets(prefix).map(|bucket| bucket.history.positions().end).sum()
-    }
-
     /// The mark that the leader of a Raft term commits before its next file. None unless the shard serves.
     pub fn next_mark(&self, term: u64) -> Option<ArchiveMark> {
         let (prefix, epoch) = (self.served()?, self.marker()?.epoch);

@@ -127,18 +127,12 @@ impl Archiving {
     pub fn write_marked_file(&mut self, rollback: &mut RollbackCheck, shard: &Shard, env: &mut Env) {
         match std::mem::replace(&mut self.state, State::Resting) {
             State::AwaitingMark(mark, file, contents, steps) if shard.has_committed(mark) => {
-                env.use_archive(ArchiveTask::Write {
-                    file,
-                    contents,
-                    mark,
-                    redundant: rollback.supersede(mark.into()),
-                });
+                env.use_archive(ArchiveTask::Write { file, contents, mark, redundant: rollback.supersede(mark) });
                 self.state = State::Writing(file, steps);
                 self.rounds.note_mark(true);
             }
             State::AwaitingBareMark(mark) if shard.has_committed(mark) => {
-                let stored = shard.idle_mark(mark);
-                env.use_archive(ArchiveTask::WriteMark { mark: stored, redundant: rollback.supersede(stored) });
+                env.use_archive(ArchiveTask::WriteMark { mark, redundant: rollback.supersede(mark) });
                 self.state = State::WritingBareMark(mark);
                 self.rounds.note_mark(false);
             }

@@ -1,5 +1,5 @@
 //! Notices that a shard has been rolled back: that all of its replicas have started on old copies of their folders,
-//! which vouch for each other. Only the archive still knows better, by its [marks](ledger::ArchiveMark).
+//! which vouch for each other. Only the archive still knows better, by its [`ArchiveMark`]s.
 //!
 //! **Invariant:** a leader writes no file and no part of a backup until it has compared its shard with the archive's marks, so an outdated
 //! shard never catches up with them. The verdict is given by a log entry, so a deposed leader, which may rightly be
@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use ledger::{Command, Marker, Shard, StoredMark};
+use ledger::{ArchiveMark, Command, Marker, Shard};
 use wire::Unavailable;
 
 use super::proposals::{Proposals, Waiter};
@@ -31,13 +31,13 @@ enum State {
     Due(Duration),
     /// They are being read, for the keys of this marker.
     Reading(Marker),
-    /// The shard is behind one, and a `Compare` is on its way through the log. Or a `Mark` is, if it has outrun that one.
+    /// The shard is behind one, and a `Compare` is on its way through the log.
     Suspect,
     /// It is the sealed giver of a merge, and its keys have moved on. So a sound receiver needs nothing more from it, and an
     /// old copy of the receiver must not get them: it may have passed for its own keys already.
     Overtaken,
     /// The shard was behind none while it had this marker. The archive may still hold these marks of its keys.
-    Passed(Marker, Vec<StoredMark>),
+    Passed(Marker, Vec<ArchiveMark>),
 }
 
 impl Default for State {
@@ -62,28 +62,23 @@ impl RollbackCheck {
     }
 
     /// `marks` is None if they could not be read.
-    pub fn read(&mut self, marks: Option<&[StoredMark]>, proposals: &mut Proposals, shard: &Shard, env: &Env) {
+    pub fn read(&mut self, marks: Option<&[ArchiveMark]>, proposals: &mut Proposals, shard: &Shard, env: &Env) {
         let State::Reading(marker) = self.state else { return };
         self.has_failed = marks.is_none();
         self.state = match marks {
             None => State::Due(env.now + RETRY_INTERVAL),
-            Some(marks)
-                if let Some(&ahead) =
-                    marks.iter().filter(|it| shard.is_behind(it.mark)).min_by_key(|it| shard.has_outrun(**it)) =>
-            {
-                // It takes the number up, so that its next file's mark outdates the copy that stored this one.
-                let command = if shard.has_outrun(ahead) { Command::Mark } else { Command::Compare };
-                proposals.push(command(ahead.mark), Waiter::Compare);
+            Some(marks) if let Some(&ahead) = marks.iter().find(|&&mark| shard.is_behind(mark)) => {
+                proposals.push(Command::Compare(ahead), Waiter::Compare);
                 State::Suspect
             }
-            Some(marks) if marks.iter().any(|it| shard.is_overtaken(it.mark)) => State::Overtaken,
+            Some(marks) if marks.iter().any(|&mark| shard.is_overtaken(mark)) => State::Overtaken,
             Some(marks) => {
-                State::Passed(marker, marks.iter().copied().filter(|it| marker.prefix.covers(it.mark.prefix)).collect())
+                State::Passed(marker, marks.iter().copied().filter(|mark| marker.prefix.covers(mark.prefix)).collect())
             }
         };
     }
 
-    /// The `Compare` or the `Mark` has been applied. Unless the shard is now outdated, it is no longer behind that mark.
+    /// The `Compare` has been applied. Unless the shard is now outdated, the keys in question have left it.
     pub fn compared(&mut self) {
         self.state = State::default();
     }
@@ -108,9 +103,10 @@ impl RollbackCheck {
     }
 
     /// Notes a mark that is about to be stored, and returns the earlier ones that it makes redundant.
-    pub fn supersede(&mut self, mark: StoredMark) -> Vec<StoredMark> {
+    pub fn supersede(&mut self, mark: ArchiveMark) -> Vec<ArchiveMark> {
         let State::Passed(_, stored) = &mut self.state else { return Vec::new() };
-        let redundant = stored.extract_if(.., |old| mark.supersedes(*old)).collect();
+        let redundant =
+            stored.extract_if(.., |old| mark.prefix.covers(old.prefix) && old.number < mark.number).collect();
         stored.push(mark);
         redundant
     }

@@ -231,7 +231,7 @@ impl Store {
                 self.probe_from().get_or_insert(Instant::now() + CHECK_TIMEOUT);
                 let write = async {
                     let archive = self.archive(cluster)?;
-                    archive.put_mark(mark.into(), &redundant).await?;
+                    archive.put_mark(mark, &redundant).await?;
                     archive.write(file, contents).await.map(drop)
                 };
                 ArchiveResult::Written(file, self.note_write(self.within(WRITE_TIMEOUT, write).await))
@@ -239,7 +239,7 @@ impl Store {
             ArchiveTask::WriteMark { mark, redundant } => {
                 self.probe_from().get_or_insert(Instant::now() + CHECK_TIMEOUT);
                 let write = async { self.archive(cluster)?.put_mark(mark, &redundant).await };
-                ArchiveResult::MarkWritten(mark.mark, self.note_write(self.within(WRITE_TIMEOUT, write).await))
+                ArchiveResult::MarkWritten(mark, self.note_write(self.within(WRITE_TIMEOUT, write).await))
             }
             ArchiveTask::ReadMarks(group) => {
                 let marks = async { self.archive(cluster)?.marks().await };

@@ -119,7 +119,7 @@ impl World {
                 }
                 // The mark is stored first, so it may be there without its file.
                 if self.archive.contains_key(&file) || self.rng.random() {
-                    self.marks.insert(mark.into());
+                    self.marks.insert(mark);
                     self.marks.retain(|stored| !redundant.contains(stored));
                 }
                 ArchiveResult::Written(file, result)
@@ -129,7 +129,7 @@ impl World {
                     self.marks.insert(mark);
                     self.marks.retain(|stored| !redundant.contains(stored));
                 }
-                ArchiveResult::MarkWritten(mark.mark, result)
+                ArchiveResult::MarkWritten(mark, result)
             }
             ArchiveTask::ReadMarks(group) => {
                 ArchiveResult::Marks(group, result.map(|()| self.marks.iter().copied().collect()))
@@ -204,7 +204,7 @@ fn refusal(task: &ArchiveTask) -> Option<ArchiveResult> {
     Some(match *task {
         ArchiveTask::Check => ArchiveResult::Fenced,
         ArchiveTask::Write { file, .. } => ArchiveResult::Written(file, Err(fenced())),
-        ArchiveTask::WriteMark { mark, .. } => ArchiveResult::MarkWritten(mark.mark, Err(fenced())),
+        ArchiveTask::WriteMark { mark, .. } => ArchiveResult::MarkWritten(mark, Err(fenced())),
         ArchiveTask::WritePart(part, _) => ArchiveResult::PartWritten(part, Err(fenced())),
         ArchiveTask::WriteManifest(_) => ArchiveResult::ManifestWritten(Err(fenced())),
         ArchiveTask::WriteRevocations(_) => ArchiveResult::RevocationsWritten(Err(fenced())),

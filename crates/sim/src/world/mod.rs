@@ -28,7 +28,7 @@ use std::{
 use check::TimedHandoff;
 use client::Session;
 use disk::{Folder, Sizes};
-use ledger::{GroupId, StoredMark, Timestamp};
+use ledger::{ArchiveMark, GroupId, Timestamp};
 use node::{ClientId, Event, Limits};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHasher;
@@ -116,7 +116,7 @@ pub struct World {
     /// The one that the archive belongs to.
     cluster: ClusterId,
     archive: archive::Files,
-    marks: BTreeSet<StoredMark>,
+    marks: BTreeSet<ArchiveMark>,
     backups: archive::Backups,
     /// None unless it was restored from another world's backup.
     inheritance: Option<restore::Inheritance>,
