@@ -50,3 +50,7 @@ Replacing most voters between two orders was only reasoned about: the newcomers 
 
 `edits_of_the_policy_that_overlap_all_take_effect` failed when edits wrote a stale policy, but still passed without the first round, the term in the version, or the keepers' check of their leader. Those rules are sound, and now have tests
 that fail without each: `a_new_leader_that_missed_an_edit_does_not_undo_it` and `the_late_edit_of_a_deposed_leader_neither_undoes_nor_is_undone`.
+
+On real processes, three tasks counted fields up with `set_policy` through one client while leaders were killed, paused and cut off, before and after the upgrade, and none of about 3,000 confirmed writes was lost; nor was any in 300 rounds of overlapping changes by both releases' commands and HTTP.
+But an attempt that a cut link had held up undid a later confirmed change, in 4 tries of 4 for an edit, and in 3 of 3 for a whole policy that had come back to its basis.
+Neither showed again with [bug 96's fix](96-an-order-that-timed-out-undoes-a-later-one.md).

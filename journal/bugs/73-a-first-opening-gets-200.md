@@ -36,3 +36,7 @@ Before the upgrade, an opening that meets a failover, or loses a race with anoth
 **What is left.** The last release's library, and the HTTP API of its nodes, send no probe, and its nodes take a probe for the opening itself:
 `known_bug_73_the_only_opening_of_the_last_release_is_told_that_it_opened_the_account`. No change of this release reaches what those nodes apply and answer. Nor can a new node put that library right. Its second attempt has
 the bytes of another caller's first, but for the request's id, which the protocol does not make unique, so 201 could go to both. And to answer "unknown" for every account that exists would leave a repeat no way to succeed.
+
+**What was tried to break it.** On real processes, up to three rivals opened each of about 50,000 accounts and 900 currencies, by HTTP and the command line, through kills, pauses, cuts, a power cut, splits, merges and an upgrade, and pairs of library calls opened 4 million more.
+No two were told that they had made one, and the only answers that denied it wrongly, for 3 accounts, came while nodes of the last release served.
+Two overlapping loads of this release funded 400,000 accounts once each under pauses, though one that overlaps a load of the last release's program funds many twice.
