@@ -33,10 +33,6 @@ given the cure with no reboot and no `trust`. All accounts had their latest bala
 
 A folder that has not changed since its copy is still set aside. To its witness that is a copy from before a reboot, which `a_copy_from_the_previous_boot_is_set_aside` requires it to refuse. That cost no shard in the search.
 
-On real processes, a tester broke the rule that a state with more records outruns an idle mark: an old copy that had gained one record, after `trust --without-archive` or from an uncommitted payment at the end of its log,
-served for good, let a frozen account pay and outdated the latest folders, in 5 runs of 5, and in neither of 2 without that rule.
-The rule refused no sound folders in 116 restarts of all nodes, amid power cuts, splits, merges and outages of the archive, half of them with each node's release drawn at random.
-
 ## What it costs
 
 The witness has 64 bytes, and had 56. A copy that holds a write which a power cut then lost is now unvouched, where it was set aside.

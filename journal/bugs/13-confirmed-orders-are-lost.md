@@ -20,7 +20,7 @@ Before the upgrade the library sends edits as soon as every node has this releas
 
 **The policy that was read travels with the write.** A connection is the wrong thing to remember by: tasks share one, and a client reads at one node and writes at another. So a `Policy` that this release's library has read
 carries a digest of itself, its `basis`, which `Policy { min_nodes: 3, ..read }` keeps. `set_policy` sends that to the leader, which refuses the write if the policy is anything but the basis or the write itself. A program gains this by being rebuilt.
-It is a digest and not a version because a status has no room for one, and a policy that has come back to the same values has nothing to undo. The HTTP API and the command line name fields, and `pennyrail up` now does too.
+It is a digest and not a version because a status has no room for one. A late copy of a write can find the same values again, and is kept out by [the order's own version](96-an-order-that-timed-out-undoes-a-later-one.md). The HTTP API and the command line name fields, and `pennyrail up` now does too.
 A node no longer counts a connection's edits among what it knows, and keeps the rest of that memory for the last release alone.
 The tests are `of_two_writes_of_the_whole_policy_through_one_client_one_is_refused`, in `upkeep.rs` through a failover and in `policy.rs` on real processes. Both fail if the basis is left out.
 It costs a status before each write, and a caller must read again before it changes its own change.

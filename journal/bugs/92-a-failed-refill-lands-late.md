@@ -29,3 +29,7 @@ Shutting out before levelling would let the cashiers run dry while the archive i
 **What was tried to break it.** A node was paused for 23 s at seven moments of an HTTP refill, while another node refilled to the same or another balance. The later balance stood each time.
 A request that the paused node had not yet read is [bug 95](95-a-late-request-to-refill.md).
 Three callers each made 15 refills to random balances, up to a second apart, beside top-ups and with a retry window of 0.5 s. Of those 33 succeeded and 12 got 409, no top-up was rejected, and a refill to 0 then left the exact sum in the reserve.
+
+A second tester killed a refill between its note and its freeze. Once that note had been forgotten, every later refill needed the archive to write it again, and funded nobody without it. The fix had brought that. A run now goes on without the note:
+see `a_refill_does_not_need_the_archive_for_a_note_that_has_been_written_before`. Such a run first waits for its timeout.
+While the logbook is frozen and its leader has the last release, a refill with a token of only `reserve` and `read` funds the cashiers, but ends in 403.

@@ -655,6 +655,47 @@ async fn a_refill_that_cannot_shut_out_an_earlier_one_still_funds_the_cashiers()
     assert_eq!(balance_in_the_end(&ledger, Vec::new(), odd), 600);
 }
 
+/// The first run died between its note and its freeze, so the second writes the same note.
+#[tokio::test]
+async fn a_refill_does_not_need_the_archive_for_a_note_that_has_been_written_before() {
+    let (ledger, odd) = cashiers_at_600(100, 500);
+    cut_refill(&ledger, 2).await;
+    let (known, served) = (Vec::from_iter(ledger.lock().unwrap().records.keys().copied()), ledger.clone());
+    let node = node(move |op| match op.payment() {
+        Some((it, _)) if known.contains(&(it.from, it.id)) => Some(Answer::Retry(Unavailable::ArchiveUnreadable)),
+        _ => Some(served.lock().unwrap().answer(op)),
+    });
+    let client = Client::new(vec![node.await], Credentials::default());
+    client.refill_cashiers("PNY".parse().unwrap(), 600).await.unwrap();
+    assert_eq!(balance_in_the_end(&ledger, Vec::new(), odd), 600);
+}
+
+/// The last release pays under random keys, so nothing tells its payment from a customer's.
+#[tokio::test]
+#[should_panic(expected = "an account was funded twice")]
+async fn known_bug_98_a_load_funds_no_account_that_a_load_of_the_last_release_funds_meanwhile() {
+    let (currency, account) = ("PNY".parse().unwrap(), AccountId::from(1));
+    let reserve = Account::new(AccountId::reserve(currency), currency, 100, 1);
+    let ledger = Arc::new(Mutex::new(SlowLedger { accounts: [(reserve.id, reserve)].into(), ..Default::default() }));
+    let (served, amount) = (ledger.clone(), Amount::try_from(7).unwrap());
+    let mut rival = Some(Transfer {
+        id: pennyrail_client::new_transfer_id(),
+        from: AccountId::reserve(currency),
+        to: account,
+        amount,
+    });
+    let node = node(move |op| {
+        let mut ledger = served.lock().unwrap();
+        if let Some(rival) = rival.take_if(|_| matches!(op, Op::Pay(it) if it.to == account)) {
+            ledger.answer(Op::Pay(rival));
+        }
+        Some(ledger.answer(op))
+    });
+    let bulk = Bulk { accounts: 1..2, currency, balance: Some(amount) };
+    Client::new(vec![node.await], Credentials::default()).load(bulk, |_| {}).await.unwrap();
+    assert_eq!(balance_in_the_end(&ledger, Vec::new(), account), 7, "an account was funded twice");
+}
+
 /// Such a node takes the logbook for a wallet.
 #[tokio::test]
 async fn a_refill_needs_no_more_scopes_at_a_node_of_the_last_release() {

@@ -107,7 +107,12 @@ impl<'a> Run<'a> {
             }
         }
         if !self.follows_unfinished {
-            self.write(Note::Over, self.version).await?;
+            match self.write(Note::Over, self.version).await {
+                // A run that died just here has written it, and the shard has forgotten that. Without the note, a later run
+                // would only shut out more runs than it must.
+                Err(Error::Unknown(Unknown::Unavailable(Unavailable::ArchiveUnreadable | Unavailable::Searching))) => {}
+                written => written?,
+            }
         }
         match self.client.set_frozen(logbook, true, self.version).await {
             Err(Error::OtherVersion(_)) => Err(overtaken()),
