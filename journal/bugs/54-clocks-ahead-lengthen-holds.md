@@ -31,3 +31,6 @@ It cost nothing. The tests are `a_leader_whose_monotonic_clock_runs_ten_times_to
 In another the follower is paused for an hour, while the leader is frozen with both of its clocks. Each node sees the same in both, and so does a request whose key is two minutes old by the leader's clock. In each, one clock of three is wrong, and the shard has its majority, so it must answer.
 The leader's date is right in the first run, and an hour before the call in the second. The follower's is right in the second, and an hour late in the first. A hold must not close before the date that it was answered with, so it is long.
 The test is `known_bug_54_...`.
+
+**On real processes.** A minority of clocks was set ahead by up to an hour, in formats 2 and 3, beside nodes of the last release, across the upgrade, and through 114 splits and as many merges.
+At leaders of this release, dates were over a second ahead only while the right clocks that answered were no majority. A monotonic clock that alone runs fast was checked only by reading.

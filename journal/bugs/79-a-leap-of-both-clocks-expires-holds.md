@@ -18,3 +18,6 @@ wall clocks alone count, since a peer that has restarted may have inherited the 
 
 **What is left, and why no fix is possible.** Three nodes of seven hold a shard, and the rest are dead. In one run both clocks of all three leap three hours ahead. In another all three are paused for three hours, and every clock is right.
 Each node reads the same clocks and gets the same packets in both. A hold of two hours must stay open in the first, and expire in the second. The test is `known_bug_79_...`.
+
+**On real processes.** Both clocks of a leader leapt by 0.9 s or an hour while a follower was up, dead, paused or restarted, and no hold closed early.
+One hole was found: when both ran at twice the rate just after a follower had died, its last reading confirmed the leader's time, and a hold of 3 s closed after 1.7 s.

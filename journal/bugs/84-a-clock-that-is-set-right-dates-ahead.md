@@ -13,3 +13,5 @@
 **What it cost.** A round trip before the next entry, after such a step.
 
 **What was tried to break it.** The seeds of `--faults clocks`, which have many small steps and short suspensions.
+
+**On real processes.** Wall clocks of leaders and followers were set back by 0.1 s to an hour and then set right, also with another node down. With most clocks right and up, no entry was dated later than a clock had shown.

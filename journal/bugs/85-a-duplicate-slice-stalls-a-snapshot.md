@@ -14,3 +14,6 @@ The leader took only a count of zero for a lost copy, and any other answer for a
 **What it cost.** Nothing.
 
 **What was tried to break it.** Further seeds of `--faults clocks`, in which packets often come late or twice.
+
+**On real processes.** A wiped follower was paused or cut off, one way or both, for 1 to 11 s after its snapshot had begun, and was ready within a second of its return in all 19 tries.
+The late duplicate itself was not staged, and was checked only by reading.
