@@ -26,5 +26,7 @@ A rehearsal's node now applies the live ledger's revocations when it starts. Not
 **What was tried to break it.** Both first cases were run again. The tests also have an ancestor that is away when the node starts, an earlier archive that cannot be written, and a revocation in a rehearsal.
 Reading it again showed that a live node that was given a rehearsal's `--archive` by mistake would have applied that one's revocations. It now checks the owner first, and the test is `a_node_that_is_given_a_rehearsals_archive_*`.
 
+On real processes, tokens were revoked along a chain of five replacements, with two rehearsals and three archives deleted, and along one of four in which the last release made three and an archive was away at a node's start. Each cluster that was started refused exactly the revoked tokens, once it could read their archives, and a rehearsal's revocation never reached the live ledger.
+
 **What is left.** The last release cannot be changed, so the token works for as long as that runs, and the guide now says to revoke it again. It then works until a node of this release has read the archive that has the revocation.
 A restore mends an ancestor's fence that leads to no archive, since otherwise the next could miss the live cluster ([bug 41](41-broken-chain-of-fences.md)). If that archive was only unmounted, and the last release had replaced its cluster, its revocations are passed over.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **What was tried to break it.** The first case was run again. With an interval that does not change, the attempts come when they did.
+
+On real processes the interval was then changed to 24 h, 2 s, 1 h and 1 s in turn, and the backups followed each within 6 s.

@@ -17,3 +17,5 @@ The same loop had a second wait without a bound, which was found by reading it. 
 
 **What was tried to break it.** The first case was run again, and the other loops of the library and the command line were read. Those over statements, tokens and nodes advance a cursor or use up a set.
 Those that wait for routes, for the archive's backlog and for a drain have time limits. `pennyrail up` waits without one on purpose, and says why it waits. The rounds of `load` are a matter of their own.
+
+On real processes, five backups that were asked for beside a schedule of 1 s took 1.5 s in all. The limit of twelve questions was checked only by reading.

@@ -33,3 +33,5 @@ Three callers each made 15 refills to random balances, up to a second apart, bes
 A second tester killed a refill between its note and its freeze. Once that note had been forgotten, every later refill needed the archive to write it again, and funded nobody without it. The fix had brought that. A run now goes on without the note:
 see `a_refill_does_not_need_the_archive_for_a_note_that_has_been_written_before`. Such a run first waits for its timeout.
 While the logbook is frozen and its leader has the last release, a refill with a token of only `reserve` and `read` funds the cashiers, but ends in 403.
+
+On real processes, 319 refills were killed or paused at random moments, beside killed nodes, splits and merges, some with two nodes of the last release, and 28 more were paused until their keys had been forgotten: none changed a balance after a later refill had overtaken it and succeeded. Refills also ended rightly after 25 failures in a row, with a rate of 300, with every clock a day wrong, and after a restore from a backup that held an unfinished one. The case of the forgotten note failed in 3 runs of 3, and passes in 3 of 3 with its fix.

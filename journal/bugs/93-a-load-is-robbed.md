@@ -20,3 +20,5 @@ The last release's loads from any account but 1 use other distributors, which ca
 
 **What was tried to break it.** Four equal loads of 100,000 ran at once, then eight different ones of 40,000, and 24 of 2,000, with a retry window of 0.5 s. All succeeded, and the reserve paid exactly their sums.
 The last release's loads and refills ran against these nodes, and this release's against its nodes, with tokens that are no admin's.
+
+On real processes, a token without `reserve` tried about 3,600 payments and holds from the distributors during 40 loads, of which ten were killed and ten paused, and got 403 for each. The reserve paid exactly the loads' sums. That token could not refund from, freeze or open a distributor or a logbook either, and could use wallets whose ids are close to theirs.

@@ -1405,11 +1405,12 @@ That commit added two judges, and changed what was there to suit them. **A secon
 - The tests of periods declare a fault of the clocks, since their entries are dated out of order. Only the new judge of dates reads that, and the judge of periods does not.
 - A clock's error is passed in nanoseconds. Every scene still gives it in seconds, and gets the same error.
 
-In the script `nodes/drain-aborts-a-split`, the same two answers now come in the other order, since the leader that aborts the split is the one that makes the drain (bug 90). **Not yet checked by a second reader.**
-
 ## The simulator's operator and torn logs
 
-Since [bug 94](../bugs/94-damage-passes-for-a-torn-write.md) a plain `trust` passes over a log that a power cut has torn. **Not yet checked.**
+Since [bug 94](../bugs/94-damage-passes-for-a-torn-write.md) a plain `trust` passes over a log that a power cut has torn.
 
 The operator who steps in during the calm, only for a voter that is gone for good or a short roster, now gives `--broken-logs` where status shows such a log. The operator of `--faults trust` always gives it.
 That request does just what `trust` did, so both trust the same replicas as before, and it is still a failure if one of those is harmed. The outside check, which wipes a disk before it gives `trust`, adds the option if status advises it.
+
+**A second reader found these as strict**, by reading. The check for a harmed replica watches both requests. It has one new excuse, for a replica that was vouched for at a later crash, but only after `FlipLastSync`, which no older test injects.
+Since these operators follow status, they would not notice a whole log that was called broken. The scripts `disks/broken-logs-are-trusted-on-a-stronger-word` and `disks/trust-passes-over-a-broken-log` would.
