@@ -79,4 +79,4 @@ the next round would do the same harm. That was weighed on paper and not built. 
 
 **An attempt at that failed** (`d7b620de`). An idle mark counted its shard's records, and outdated no state that had more. That test then passed. But a tester of the change showed on real processes that an old copy can have more records too,
 once it has gone its own way: after `trust --without-archive` and one rejected payment, or by committing a payment that the true log had overwritten. It then served for good, a frozen account paid, and the latest folders were outdated.
-That is a wrong answer where the old bug only refuses, so it was undone. `old_copies_that_have_gone_their_own_way_are_outdated_by_an_idle_mark` fails on it.
+That is a wrong answer where the old bug only refuses, so it was undone. It had refused no sound folders in 116 restarts of all nodes. `old_copies_that_have_gone_their_own_way_are_outdated_by_an_idle_mark` fails on it.

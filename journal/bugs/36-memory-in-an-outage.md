@@ -82,7 +82,8 @@ On three real nodes, one with room for 10,000 accounts was killed, and a load of
 Accounts spread evenly, so only holds could do that, and such a cluster has nodes to replace the silent one after 10 s.
 
 The first version caused false refusals, which a tester found on real processes: during drains, 3 to 12 openings got 507 in each of four runs, with no node near its limit. A word about some shards was compared with what
-those and one more held. A word now says how many it is about, and the room that was left carries over when a shard comes or goes: see `a_shard_that_comes_or_goes_leaves_a_fellows_room_as_it_was`. The tester's case then passed twice.
+those and one more held. A word now says how many it is about, and a shard that comes adds its size to the room: see `a_shard_that_comes_or_goes_takes_none_of_a_fellows_room`. The tester's case then passed twice.
+At first a shard that went lowered the room too, and another tester found that each merge beside a dead node then cost it the giver's accounts. It lowers nothing now, so a leader that gives up a replica while a fellow is down allows that fellow as much too much.
 
 ## What was tried to break it
 

@@ -1414,3 +1414,8 @@ That request does just what `trust` did, so both trust the same replicas as befo
 
 **A second reader found these as strict**, by reading. The check for a harmed replica watches both requests. It has one new excuse, for a replica that was vouched for at a later crash, but only after `FlipLastSync`, which no older test injects.
 Since these operators follow status, they would not notice a whole log that was called broken. The scripts `disks/broken-logs-are-trusted-on-a-stronger-word` and `disks/trust-passes-over-a-broken-log` would.
+
+## The attempt on bug 5 is undone
+
+`53e65885` reverts `d7b620de`, whose rule let an old copy serve for good. `known_bug_05_old_copies_that_confirm_nothing_do_not_outdate_the_latest_folders` is as it was before that commit, and the two tests that came with it have gone with it.
+One test is new, and fails on the reverted rule. A second reader saw the removal, and asked for this entry.

@@ -6,7 +6,7 @@
 //!
 //! A node tells each of its *fellows*, the nodes that vote in some shard with it. A fellow has a replica of every shard
 //! that the word is about, so it can add them up for itself. While a shard comes or goes the two may count different ones,
-//! so the fellow goes by the room that was left until it hears a word about as many as it counts.
+//! so the fellow takes only a word about as many as it counts, and adds a newcomer's size to the last one.
 
 use std::collections::BTreeMap;
 
@@ -133,7 +133,8 @@ impl Rooms {
                 self.shared.insert(fellow.clone(), held);
                 continue;
             };
-            if let Some(room) = self.heard.get_mut(fellow).filter(|_| before.replicas != held.replicas) {
+            // A shard that goes takes no room with it, since its accounts may have been merged into one that stays.
+            if let Some(room) = self.heard.get_mut(fellow).filter(|_| before.replicas < held.replicas) {
                 room.accounts = room.accounts.saturating_add(held.accounts).saturating_sub(before.accounts);
                 room.unarchived = room.unarchived.saturating_add(held.unarchived).saturating_sub(before.unarchived);
             }
@@ -178,7 +179,7 @@ mod tests {
     use crate::{env::wal::Wal, testing};
 
     #[test]
-    fn a_shard_that_comes_or_goes_leaves_a_fellows_room_as_it_was() {
+    fn a_shard_that_comes_or_goes_takes_none_of_a_fellows_room() {
         let mut env = Env::new(testing::config("a"), testing::IDENTITY, None, Wal::new(0, 1), Duration::ZERO);
         let (mut rooms, fellow) = (Rooms::new(BTreeMap::new()), Addr::from("b"));
         let refuses = |rooms: &mut Rooms, replicas, accounts, env: &Env| {
@@ -194,5 +195,8 @@ mod tests {
         assert!(!refuses(&mut rooms, 2, 500, &env));
         rooms.hear(&fellow, room(1, 110), &mut env);
         assert!(!refuses(&mut rooms, 2, 509, &env) && refuses(&mut rooms, 2, 510, &env));
+
+        // A merge holds the giver's accounts twice, and then drops the giver.
+        assert!(refuses(&mut rooms, 2, 900, &env) && !refuses(&mut rooms, 1, 500, &env));
     }
 }
