@@ -1,4 +1,4 @@
-//! What viewers cost a large cluster. Its nodes are scripted, on real sockets, and count what they are asked.
+//! What viewers cost a large cluster, whose nodes are scripted, on real sockets, and count what they are asked. And what a survey is taken to show.
 
 use std::{
     collections::HashSet,
@@ -7,14 +7,18 @@ use std::{
 };
 
 use client::{Client, Credentials};
-use monitor::{Monitor, NodeState};
+use ledger::{Epoch, GroupId, Marker, Prefix};
+use monitor::{Monitor, NodeState, Status, Survey};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
     task::JoinSet,
     time::{Instant, sleep, timeout},
 };
-use wire::{Answer, ClusterConfig, ClusterId, Counters, DiskId, Intent, NodeRecord, NodeStatus, Op, Request, Response};
+use wire::{
+    Answer, Boot, ClusterConfig, ClusterId, Counters, DiskId, Intent, Member, NodeRecord, NodeStatus, Op, ReplicaId,
+    Request, Response, Roster, Route,
+};
 
 const NODES: usize = 200;
 
@@ -124,4 +128,40 @@ async fn a_crowd_of_impatient_viewers_costs_a_hundred_calls_a_second_and_an_empt
     assert!(status.nodes.len() == NODES && status.nodes.iter().all(|node| node.state == NodeState::Idle));
     let said: Vec<_> = status.findings.iter().map(|finding| &finding.summary[..]).collect();
     assert_eq!(said, ["No majority, and so no payments, for shard *."]);
+}
+
+/// The first two voters answer from copies of their folders that are older than the shard.
+#[test]
+fn voters_whose_folders_lack_the_shard_are_no_majority() {
+    let record = |name: &str| NodeRecord {
+        formats: wire::Formats::OF_THIS_BUILD,
+        addr: name.into(),
+        version: 1,
+        intent: Intent::Serve,
+        name: name.into(),
+        machine: name.into(),
+    };
+    let node_records = ["n1", "n2", "n3"].map(record);
+    let voters = (1..).zip(node_records.clone()).map(|(id, NodeRecord { name, addr, machine, .. })| Member {
+        replica: ReplicaId(id),
+        name,
+        addr,
+        machine,
+        disk: DiskId(1),
+        boot: Boot(1),
+    });
+    let marker = Marker { prefix: Prefix::ROOT, epoch: Epoch(1), group: GroupId(1) };
+    let route = Arc::new(Route { marker, roster: Roster::of(voters.collect()), term: 1, leader: ReplicaId(3) });
+    for answering in [2, 3] {
+        let survey = Survey {
+            node_records: node_records.to_vec(),
+            statuses: node_records[..answering].iter().map(|it| (it.addr.clone(), status(it))).collect(),
+            other_versions: Default::default(),
+            withheld: Default::default(),
+            routes: vec![route.clone()],
+        };
+        let worst = &Status::of(&survey).findings[0];
+        assert_eq!(worst.code, "no_majority");
+        assert!(worst.advice.starts_with("Bring back n1, n2 and n3, with the same data folder."), "{}", worst.advice);
+    }
 }
