@@ -55,4 +55,28 @@ Each time that a node has been given up, a change to it or from it needs a copy 
 **What was tried to break it.** Every spare's writes took 0.6 s. With two and three such spares each was tried once, and the last was kept: those repairs ended in 180 and 312 s. So a copy that makes progress is still thrown away for a spare
 that turns out no faster. Drains towards one and two such spares ended in 39 and 113 s.
 
-**What was tried to break it.** On real processes under load, the only spare was put behind a link of 2 Mbit/s. Its first copy was still given up in all four runs, so the repair took about 100 s, against 50 s with a retry window of ten minutes; the cause is not known. At 900 kbit/s no repair had ended after 110 s, with or without this fix, and no payment was refused.
+**What was tried to break it.** On real processes under load, the only spare was put behind a link of 2 Mbit/s. Its first copy was still given up in all four runs, so the repair took about 100 s, against 50 s with a retry window of ten minutes; the causes are below. At 900 kbit/s no repair had ended after 110 s, with or without this fix, and no payment was refused.
+
+## The only spare, behind a narrow link
+
+**Found by** a tester of that fix.
+
+**The trace.** Forgetting a transfer raises its payer's floor, so a burst of transfers that leaves the retry window changes as many accounts at once. The link's window limited only the records that a slice walks, and a slice took up to 2 MiB of
+changes beside them. In the simulator one slice of 510 KB held a link of 50 KB/s for 10 s. Nothing behind it could be answered, so after 5 s the copy counted as unanswered.
+
+With that mended, one of 21 runs on real processes still gave its learner up, at about the time when the others ended. That run was not traced, but the simulator showed a second cause that fits it. The last slice is sent again until the
+snapshot is installed, and a member that has installed it answers that it has no such copy. A leader that heard of both within one tick took the copy for lost.
+
+**The fixes.** A slice carries only as many changes as its link has just been seen to carry in 2 s, or a window of them, or 64 KiB. The rest follow in later slices. A copy that has arrived never counts as failed.
+The other 20 runs at 2 Mbit/s ended with one copy, in 71 to 83 s.
+
+**Tests.** `a_burst_of_changes_does_not_end_a_copy_behind_a_narrow_link` and `a_copy_that_has_arrived_is_not_taken_for_lost`, in `crates/sim/tests/catching_up.rs`. Each fails without its fix.
+A first form of the second fix asked for the progress of a member that had been removed, and the seeds caught the panic.
+
+**Cost.** No format changes. A member that takes over 2 s to echo anything gets smaller slices than before, and so keeps up with less load. A backlog that is cut is decoded once more.
+
+## Still open
+
+- **With several spares that are all slow, each is tried once**, and a copy that was getting on is thrown away each time. A leader cannot tell how fast a spare is without sending it a copy, and a group has one learner at a time.
+  No fix was tried. The expected failure is `known_bug_31_a_copy_that_gets_on_is_not_given_up_for_a_spare_that_is_no_faster`, in the same file.
+- At 900 kbit/s, under the same 250 transfers a second, the first copy is now kept, but had not ended after 200 s (one run). The shard's changes probably take most of such a link.

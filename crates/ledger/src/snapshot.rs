@@ -1,7 +1,8 @@
 //! Snapshots, taken in small slices while the shard goes on applying commands.
 //!
 //! **Invariant:** the slices together give the shard exactly as it was when the last was cut. The store is copied
-//! as a handoff copies it, but whole; the rest is small, and goes in the last slice with the shard's digest.
+//! as a handoff copies it, but whole; the rest goes in the last slice with the shard's digest. That is small, but for a
+//! giver's parcels and backlog (bug 97).
 
 use std::collections::BTreeMap;
 
@@ -71,6 +72,13 @@ impl Shard {
         let copy = CopyId(self.copies.started);
         self.copies.running.insert(copy, Copier::new(&self.store, Prefix::ROOT));
         copy
+    }
+
+    /// Holds the changes in this copy's next slice to about `bytes`, which must not be 0. The others follow in later slices.
+    pub fn limit_next_slice(&mut self, copy: CopyId, bytes: usize) {
+        if let Some(copier) = self.copies.running.get_mut(&copy) {
+            copier.cut_backlog(bytes);
+        }
     }
 
     /// What has changed among the records already copied, and up to `records` more. The last slice ends the copy.

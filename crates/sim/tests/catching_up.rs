@@ -1,13 +1,13 @@
 //! A replica that needs a copy of its shard gets one, however narrow its link. A spare that never will gives way (promise 11).
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use client::{Ask, Wait};
-use ledger::{AccountId, Transfer, TransferId};
+use ledger::{AccountId, Fee, Instruction, Prefix, Terms, Transfer, TransferId};
 use node::Limits;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use sim::{Fault, Party, Shape, World};
-use wire::{Note, Role};
+use wire::{Failpoint, Note, Role, Stage};
 
 const MS: Duration = Duration::from_millis(1);
 const RIDERS: u128 = 256;
@@ -181,4 +181,117 @@ fn a_slow_spare_is_given_longer_when_there_is_no_other() {
 fn the_only_spares_copy_is_not_begun_again_though_the_shard_outgrows_it() {
     let repaired = repair_among(4, Limits { slice_records: 16, ..Limits::default() }, 1000 * MS, 160);
     assert!(matches!(repaired, Some((_, true))), "{repaired:?}");
+}
+
+/// Pays until this node has been replaced, for 300 seconds at most. Gives how many learners were seen, at a look each second.
+fn learners_until_replaced(cluster: &mut Cluster, lost: usize, rate: u32) -> Option<usize> {
+    let mut learners = BTreeSet::new();
+    (0..300).find_map(|_| {
+        cluster.pay_for_a_second(rate);
+        let roster = cluster.leaders().pop()?.roster;
+        let is_replaced = roster.voters.iter().all(|voter| Party::node_at(&voter.addr) != lost);
+        learners.extend(roster.learners.iter().filter(|it| Party::node_at(&it.addr) != lost).map(|it| it.replica));
+        is_replaced.then_some(learners.len())
+    })
+}
+
+fn nodes_with(world: &World, role: Option<Role>) -> Vec<usize> {
+    world.nodes().filter(|&node| world.replicas(node).first().map(|replica| replica.role) == role).collect()
+}
+
+/// Forgetting a transfer raises its payer's floor. So when a burst of them leaves the retry window, the copy has more
+/// changes at once than the link carries in `abort_after`.
+#[test]
+fn a_burst_of_changes_does_not_end_a_copy_behind_a_narrow_link() {
+    let limits = Limits { retry_window: Duration::from_secs(30), ..Limits::default() };
+    let mut cluster = Cluster::new(Shape { limits, ..Shape::plain(4) }, &[]);
+    let world = &mut cluster.world;
+    let (currency, amount, payers) = ("PNY".parse().unwrap(), 1.try_into().unwrap(), 1000..41_000);
+    payers.clone().for_each(|payer: u128| _ = world.ask(0, Ask::Open(payer.into(), currency)).unwrap());
+    world.settle().unwrap();
+    for payer in payers {
+        let transfer = Transfer { id: TransferId::new(world.date(), payer), from: payer.into(), to: 1.into(), amount };
+        world.ask(0, Ask::Pay(transfer, Wait::Committed)).unwrap();
+    }
+    world.settle().unwrap();
+    let [spare, lost] = [None, Some(Role::Follower)].map(|role| nodes_with(world, role)[0]);
+    world.inject(Fault::Narrow { node: spare, bandwidth: 50_000 }).unwrap();
+    world.inject(Fault::Crash { node: lost, loses_power: true, damage: None }).unwrap();
+    assert_eq!(learners_until_replaced(&mut cluster, lost, 20), Some(1));
+}
+
+/// The last slice is sent again until the snapshot is installed, and a member that has installed it answers that it has no such
+/// copy. With some of these delays, its leader hears both in one tick.
+#[test]
+fn a_copy_that_has_arrived_is_not_taken_for_lost() {
+    let is_wasted = |&delay: &u32| {
+        let mut cluster = Cluster::new(Shape::plain(4), &[]);
+        let world = &mut cluster.world;
+        let [spare, lost] = [None, Some(Role::Follower)].map(|role| nodes_with(world, role)[0]);
+        world.inject(Fault::SlowDisk { node: spare, delay: delay * MS }).unwrap();
+        world.inject(Fault::Crash { node: lost, loses_power: true, damage: None }).unwrap();
+        learners_until_replaced(&mut cluster, lost, 20).is_none_or(|learners| learners > 1)
+    };
+    assert_eq!(Vec::from_iter((320..360).step_by(2).filter(is_wasted)), [0; 0]);
+}
+
+#[test]
+#[should_panic(expected = "a copy was thrown away")]
+fn known_bug_31_a_copy_that_gets_on_is_not_given_up_for_a_spare_that_is_no_faster() {
+    let limits = Limits { slice_records: 16, ..Limits::default() };
+    let mut cluster = Cluster::new(Shape { limits, ..Shape::plain(5) }, &[]);
+    let world = &mut cluster.world;
+    let lost = nodes_with(world, Some(Role::Follower))[0];
+    for node in nodes_with(world, None) {
+        world.inject(Fault::SlowDisk { node, delay: 600 * MS }).unwrap();
+    }
+    world.inject(Fault::Crash { node: lost, loses_power: true, damage: None }).unwrap();
+    let learners = learners_until_replaced(&mut cluster, lost, 400).expect("the repair never ended");
+    assert_eq!(learners, 1, "a copy was thrown away");
+}
+
+/// A split's receiver stalls while payments with many fees go on. Then the giver loses a follower, and the other needs a snapshot,
+/// whose last slice holds the whole backlog. The simulator's links carry frames of any size, so this measures them.
+#[test]
+#[should_panic(expected = "no node would read")]
+fn known_bug_97_a_givers_snapshot_fits_in_frames() {
+    let limits = Limits { tail_bytes: 512 << 10, ..Limits::default() };
+    let mut world = Cluster::new(Shape { limits, ..Shape::plain(6) }, &[]).world;
+    let (currency, amount, upper) = ("PNY".parse().unwrap(), 1.try_into().unwrap(), "1".parse::<Prefix>().unwrap());
+    // Their ids are as long as UUIDs.
+    let moving = (0..).map(|nth| AccountId::from((1 << 126) + nth)).filter(|account| upper.contains(account.key()));
+    let moving = Vec::from_iter(moving.take(2 + Terms::MAX_FEES));
+    moving.iter().for_each(|&account| _ = world.ask(0, Ask::Open(account, currency)).unwrap());
+    world.settle().unwrap();
+    let (id, from) = (TransferId::new(world.date(), 0), AccountId::reserve(currency));
+    let top_up = Transfer { id, from, to: moving[0], amount: 1_000_000.try_into().unwrap() };
+    world.ask(0, Ask::Pay(top_up, Wait::Settled)).and_then(|_| world.settle()).unwrap();
+
+    let [leaders, followers, spares] =
+        [Some(Role::Leader), Some(Role::Follower), None].map(|it| nodes_with(&world, it));
+    world.inject(Fault::Hold(Failpoint { prefix: Prefix::ROOT, stage: Stage::Copying })).unwrap();
+    world.ask(0, Ask::Split(Prefix::ROOT)).and_then(|_| world.run_for(500 * MS)).unwrap();
+    let away = world.inject(Fault::Stop(followers[0])).unwrap();
+    spares.into_iter().for_each(|node| _ = world.inject(Fault::Pause { node, suspended: false }).unwrap());
+    let fees = moving[2..].iter().map(|&to| Fee { to, amount }).collect();
+    let terms = Terms { fees, reference: Some("x".repeat(64).parse().unwrap()), ..Terms::default() };
+    for _ in 0..4 {
+        for _ in 0..11_000 {
+            let id = TransferId::new(world.date(), world.calls().len() as _);
+            let transfer = Transfer { id, from: moving[0], to: moving[1], amount };
+            world.ask(0, Ask::pay(Instruction { transfer, terms: terms.clone() }, Wait::Committed)).unwrap();
+        }
+        world.run_for(500 * MS).unwrap();
+    }
+    world.heal(away).unwrap();
+    world.inject(Fault::Crash { node: followers[1], loses_power: true, damage: None }).unwrap();
+    world.count_traffic();
+    let (until, mut bytes, mut packets) = (world.now() + 5000 * MS, 0, 0);
+    while world.step(until).unwrap() {
+        let Some(sent) = world.traffic(leaders[0]).unwrap().get("snapshot") else { continue };
+        let frame = (sent.bytes - bytes) / (sent.packets - packets).max(1);
+        assert!(frame <= wire::MAX_FRAME_BYTES as u64, "no node would read a frame of {frame} bytes");
+        (bytes, packets) = (sent.bytes, sent.packets);
+    }
+    assert!(packets > 0, "no snapshot was sent");
 }

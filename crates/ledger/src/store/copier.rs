@@ -71,6 +71,28 @@ impl Copier {
         self.changes + self.overflow.iter().map(|(_, changes)| changes).sum::<usize>()
     }
 
+    /// Ends the next batch at the first change that brings its backlog to `bytes`. The rest waits for later steps.
+    pub fn cut_backlog(&mut self, bytes: usize) {
+        if self.overflow.is_empty() && self.backlog.len() > bytes {
+            self.close_piece();
+        }
+        let Some((piece, changes)) = self.overflow.front_mut().filter(|(piece, _)| piece.len() > bytes) else { return };
+        let (mut rest, mut taken) = (&piece[..], 0);
+        while piece.len() - rest.len() < bytes {
+            rest = postcard::take_from_bytes::<Piece>(rest).expect("a copier's backlog could not be decoded").1;
+            taken += 1;
+        }
+        if !rest.is_empty() {
+            let head = piece.split_to(piece.len() - rest.len());
+            *changes -= taken;
+            self.overflow.push_front((head, taken));
+        }
+    }
+
+    fn close_piece(&mut self) {
+        self.overflow.push_back((std::mem::take(&mut self.backlog).into(), std::mem::take(&mut self.changes)));
+    }
+
     /// The backlog, and then up to `records` more of the walk.
     pub fn step(&mut self, store: &Store, mut records: u32) -> Batch {
         if let Some((changes, _)) = self.overflow.pop_front() {
@@ -153,7 +175,7 @@ impl Copier {
             self.write(&Piece::Change(change.clone()));
             self.changes += 1;
             if self.backlog.len() >= BACKLOG_BYTES {
-                self.overflow.push_back((std::mem::take(&mut self.backlog).into(), std::mem::take(&mut self.changes)));
+                self.close_piece();
             }
         }
     }

@@ -43,6 +43,32 @@ fn a_snapshot_does_not_depend_on_the_hash_secret() {
 }
 
 #[test]
+fn changes_that_are_cut_into_small_slices_all_arrive_once() {
+    let (a, b) = (under("0", 0), under("1", 0));
+    for limit in [1, 100, 1000] {
+        let (mut shard, mut restore) = (funded(&[a, b]), Restore::new(DEPTH, SECRET));
+        let copy = shard.start_copy();
+        for id in 1..100 {
+            shard.pay(transfer(id, a, b, 1)).unwrap();
+            if id == 50 {
+                assert!(restore.absorb(&shard.next_slice(copy, 100).contents).unwrap().is_none());
+            }
+        }
+        let restored = loop {
+            let changes = shard.unsent_changes(copy);
+            shard.limit_next_slice(copy, limit);
+            assert_eq!(shard.unsent_changes(copy), changes);
+            let slice = shard.next_slice(copy, if changes == 0 { u32::MAX } else { 0 });
+            assert!(changes == 0 || slice.contents.len() < limit + 200, "{} bytes", slice.contents.len());
+            if let Some(restored) = restore.absorb(&slice.contents).unwrap() {
+                break restored;
+            }
+        };
+        assert_eq!(restored.digest(), shard.digest());
+    }
+}
+
+#[test]
 fn a_damaged_slice_is_an_error_or_harmless() {
     let (_, mut shard) = merging();
     let slice = whole(&mut shard).contents;

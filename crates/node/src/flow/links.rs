@@ -22,6 +22,9 @@ const FIRST_WINDOW_BYTES: u64 = 64 << 10;
 const QUEUEING: Range<Duration> = Duration::from_millis(150)..Duration::from_millis(400);
 /// A slice has one record for so many bytes of the window, and so fills about a third of it.
 const WINDOW_BYTES_PER_RECORD: u64 = 40;
+/// The changes in a slice may hold up its link for about this long. Nothing is answered meanwhile, so it is well short of the
+/// silence that ends a copy. It is longer than a busy node takes to answer, so that its slices can still grow with the load.
+const MAX_SLICE_TIME: Duration = Duration::from_secs(2);
 /// What is known of a link is dropped once no copy has used it for this long.
 const FORGET_AFTER: Duration = Duration::from_secs(10);
 
@@ -36,6 +39,8 @@ pub(crate) struct Link {
     markers: VecDeque<(u64, Duration)>,
     window: u64,
     shortest_round_trip: Duration,
+    /// The bytes a second that the last echo showed. The link may carry more.
+    rate: u64,
     used: Duration,
 }
 
@@ -47,6 +52,7 @@ impl Links {
             markers: VecDeque::new(),
             window: FIRST_WINDOW_BYTES,
             shortest_round_trip: Duration::MAX,
+            rate: 0,
             used: now,
         });
         link.used = now;
@@ -61,6 +67,7 @@ impl Links {
         link.markers.drain(..=place);
         link.shortest_round_trip = link.shortest_round_trip.min(round_trip);
         let bytes = marker - std::mem::replace(&mut link.carried, marker);
+        link.rate = bytes * 1_000_000 / (round_trip.as_micros() as u64).max(1);
         let window = match round_trip - link.shortest_round_trip {
             queueing if queueing < QUEUEING.start => link.window + bytes,
             queueing if queueing > QUEUEING.end => link.window.saturating_sub(bytes / 2),
@@ -82,6 +89,11 @@ impl Link {
 
     pub fn max_records(&self) -> u32 {
         (self.window / WINDOW_BYTES_PER_RECORD) as u32
+    }
+
+    /// The bytes of changes that one slice may carry. A shard can make megabytes of them at once, as when it forgets a burst of transfers.
+    pub fn max_change_bytes(&self) -> usize {
+        (self.rate * MAX_SLICE_TIME.as_secs()).max(self.window).max(FIRST_WINDOW_BYTES) as usize
     }
 
     /// Counts a slice, which the new [marker](Link::marker) must follow.

@@ -80,15 +80,14 @@ impl Replica {
         let mut lagging: Vec<Member> =
             followers.filter(|member| consensus.progress(member.replica).needs_snapshot).cloned().collect();
         // The log may have moved on again by the time that a snapshot arrives. The member then needs another.
-        let has_arrived = |it: &Sending| it.index.is_some_and(|index| consensus.progress(it.to.replica).next > index);
         let is_over = |it: &mut Sending| {
-            it.term != term || !lagging.contains(&it.to) || it.has_failed(group, env) || has_arrived(it)
+            it.term != term || !lagging.contains(&it.to) || it.has_failed(group, env) || it.has_arrived(group)
         };
         let over: Vec<Sending> = self.sending.extract_if(.., is_over).collect();
         for sending in over {
-            if let Some(leader) =
-                self.leader.as_mut().filter(|_| sending.term == term && sending.has_failed(group, env))
-            {
+            // A member that has installed the snapshot answers a duplicate of its last slice as one would that has lost it.
+            let has_failed = sending.term == term && sending.has_failed(group, env) && !sending.has_arrived(group);
+            if let Some(leader) = self.leader.as_mut().filter(|_| has_failed) {
                 leader.copy_failed(sending.to.replica, group);
             }
             sending.end(group);
@@ -149,13 +148,15 @@ impl Sending {
             self.heard_at = env.now;
         }
         // The window opens once the member has made room for this copy.
-        let (window, max_records) = (if has_begun { WINDOW } else { 1 }, link.max_records());
+        let window = if has_begun { WINDOW } else { 1 };
+        let (max_records, max_change_bytes) = (link.max_records(), link.max_change_bytes());
         if self.index.is_none()
             && (self.unacknowledged.len() as u64) < window
             && let Some(records) = cx.next_step(&mut self.job, priority, group.inflow())
         {
             let added = group.inflow().saturating_sub(std::mem::replace(&mut self.inflow, group.inflow()));
             let needed = if has_begun { added.saturating_mul(MIN_RECORDS_PER_INFLOW) } else { 0 };
+            group.shard.limit_next_slice(self.copy, max_change_bytes);
             let slice = group.shard.next_slice(self.copy, needed.max(max_records.into()).min(records.into()) as u32);
             self.index = slice.last.then_some(group.applied.index);
             let slice = SnapshotSlice {
@@ -217,6 +218,11 @@ impl Sending {
     /// Whether the member has written any slice.
     fn has_begun(&self) -> bool {
         (self.unacknowledged.len() as u64) < self.taken
+    }
+
+    fn has_arrived(&self, group: &Group) -> bool {
+        let is_member = group.consensus.roster().member(self.to.replica).is_some();
+        is_member && self.index.is_some_and(|index| group.consensus.progress(self.to.replica).next > index)
     }
 
     /// Whether to abandon this copy and start another. While a copy gets nowhere, its unsent changes pile up in memory.
