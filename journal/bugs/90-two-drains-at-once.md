@@ -18,3 +18,4 @@ could then undo the drain that its own retry had had confirmed, which is bug 13.
 A drain that cannot reach the keepers no longer begins, and one that would be refused is "unknown" then. The repeat of a drain is refused while too few machines remain.
 
 **What it does not cover.** A node of the last release still counts once. A release is judged only by the node that agrees to it, which must never take that back, so one that crosses a drain can leave the drain waiting until that node is started again.
+That part is open, and no fix for it was built. Its expected failure is `known_bug_90_a_release_that_crosses_a_drain_does_not_stall_it`, in `crates/sim/tests/upkeep.rs`.

@@ -20,5 +20,43 @@ A request that was held up on its way was taken as new when it arrived, and that
 
 **What it cost.** Each such order takes one more round trip, and more if others overtake it. An undoing or a removal takes two rounds of syncs, and needs the first shard's leader. Two operations of format 3 have one more field.
 
-**What is left** needs the last release: `known_bug_96_a_late_undoing_of_a_drain_is_refused_among_nodes_of_the_last_release`. Its requests name no version, so a late one has the very bytes of a new one, and its nodes take no request that does.
+**What is left** has three parts, of which two have sections below. The first needs the last release: `known_bug_96_a_late_undoing_of_a_drain_is_refused_among_nodes_of_the_last_release`. Its requests name no version, so a late one has the very bytes of a new one, and its nodes take no request that does.
 Until the upgrade, keepers cannot tell a deposed leader's record from one that another node made for such a caller, so they turn none away. A later leader's order still has the higher version.
+
+## Over HTTP
+
+**Found by** a tester of this fix, on real processes. **It is narrowed, and still open.**
+
+**How it showed.** Two undoings of drains were sent to a paused node, and their caller timed out and hung up. Both drains were confirmed again at another node. The first node woke and carried out the undoings, 5 times of 5.
+A split then put a shard on those nodes, and deleting their folders destroyed 9 of 20 accounts. A late change of policy switched backups off in the same way.
+
+**Cause.** An HTTP request names no version. The node learns one when it reads the request, so to that node the call is new. [Bug 95](95-a-late-request-to-refill.md) has the same cause.
+
+**What was built.** Before it routes an order about a node or the policy, or a refill, `crates/server/src/clients/http.rs` asks the kernel about the connection. If the caller has closed it, and its last byte arrived 0.1 s ago or more, the answer is 503.
+The tester's case, which has TLS, then showed 0 times of 5, for drains and for the policy. The test is `a_node_that_wakes_refuses_the_orders_of_callers_that_have_hung_up`, in `crates/pennyrail/tests/processes/late_orders.rs`. It fails without the change.
+
+To refuse on every closed connection was weighed, and not built. A caller that half-closes after sending is served today, though no document promised it, and TCP shows it just as it shows one that has hung up. Only the wait tells them apart,
+and `the_order_of_a_caller_that_half_closes_is_carried_out` keeps that so. No safety argument rests on the time: a wrong guess costs a 503, or leaves things as they were.
+
+**What it cost.** One system call for each such request, and a 503 for a caller that half-closes at a node that is 0.1 s behind.
+
+**What stays open.** The order is still carried out:
+
+- if its connection is open, as a proxy may keep it, or the network delivers it late;
+- if the node reads it within 0.1 s of the caller's last byte, which may be the alert that closes TLS;
+- if the node stalls, or is cut off, after it has read the request's head, and the call that it makes to the cluster outlives its caller.
+
+No node can mend the first: a request that was held up is, byte for byte, one that has just been sent, and that one must be carried out. Only the caller can tell them apart, by naming a version that it has read, as it does for a freeze.
+That would be a new field of the API, and would guard only callers that use it. It was weighed, and not built. The expected failure is `known_bug_96_an_order_that_a_proxy_holds_up_does_not_undo_a_later_one`.
+
+## A drain undoes a later release
+
+**Found by** the same tester. **It is open. A fix was weighed, and none was built.**
+
+**How it showed.** The first shard's leader was cut off between a drain's two rounds, and the caller timed out. The same node's release was then confirmed. When the old leader returned the node was drained, 3 times of 3.
+So `/v1/fleet` did not list it as released, and it did not serve when it was started (D21, D22). Nothing is lost, since the node holds nothing and takes nothing either way.
+
+**Cause.** A release is written by the node itself, one step of versions above the record that it knows. The leader's order is two steps above, or begins with its term, so that it outbids a release that was never confirmed. It therefore outbids a later one too.
+
+**Why it was left.** A release would need a first round, and a version from the first shard's leader, while an unconfirmed release must still lose to a later drain. That changes the protocol of releases, and a mistake there
+would let a release undo a drain, which can lose data. The expected failure is `known_bug_96_a_drain_that_timed_out_does_not_undo_a_later_release`, in `crates/sim/tests/upkeep.rs`.

@@ -564,3 +564,40 @@ fn a_late_undoing_of_a_drain_is_refused_before_the_upgrade() {
 fn known_bug_96_a_late_undoing_of_a_drain_is_refused_among_nodes_of_the_last_release() {
     (0..8).for_each(|step| assert_a_late_undoing_is_refused(cluster_of_the_last_release(), MS / 2 * step));
 }
+
+/// The leader is held up at each moment of a drain. Where the others have not heard of that, they confirm a release.
+#[test]
+#[should_panic(expected = "a confirmed release was undone")]
+fn known_bug_96_a_drain_that_timed_out_does_not_undo_a_later_release() {
+    for step in 1..16 {
+        let (mut world, leader, node) = cluster_with_one_to_hold_up(1);
+        let (addr, caller) = (Party::Node(node).addr(), Party::Client(0).into());
+        world.ask(0, Ask::Assign(addr.clone(), Intent::Drain)).and_then(|_| world.run_for(MS / 2 * step)).unwrap();
+        let stall = world.inject(Fault::Stall { from: leader, to: Parties::NODES }).unwrap();
+        world.inject(Fault::Cut { from: caller, to: Parties::NODES, both_ways: true }).unwrap();
+        world.run_for(3 * SECOND).unwrap();
+        let release = world.ask(1, Ask::Assign(addr, Intent::Released)).unwrap();
+        world.run_for(2 * SECOND).unwrap();
+        if matches!(world.calls()[release].reply, Some((_, Reply::Done(Ok(()))))) {
+            world.heal(stall).and_then(|()| world.run_for(3 * SECOND)).unwrap();
+            let intent = intent_told_to_the_second_client(&mut world, node);
+            assert_eq!(intent, Intent::Released, "a confirmed release was undone, at step {step}");
+        }
+    }
+}
+
+/// The only spare is asked to agree to its release before it has heard that a voter is drained.
+#[test]
+#[should_panic(expected = "a confirmed drain cannot finish")]
+fn known_bug_90_a_release_that_crosses_a_drain_does_not_stall_it() {
+    let mut world = World::new(Shape::plain(4), 0, 0).unwrap();
+    world.run_for(3 * SECOND).unwrap();
+    let (voters, idle): (Vec<_>, Vec<_>) = world.nodes().partition(|node| !world.replicas(*node).is_empty());
+    let (from, to) = (Parties::NODES, Parties::node(idle[0]));
+    let stall = world.inject(Fault::Stall { from, to }).unwrap();
+    assign(&mut world, voters[0], Intent::Drain);
+    world.ask(0, Ask::Assign(Party::Node(idle[0]).addr(), Intent::Released)).unwrap();
+    world.run_for(50 * MS).and_then(|()| world.heal(stall)).and_then(|()| world.run_for(30 * SECOND)).unwrap();
+    let last = &world.calls().last().unwrap().reply;
+    assert!(world.replicas(voters[0]).is_empty(), "a confirmed drain cannot finish, after a release got {last:?}");
+}

@@ -22,7 +22,7 @@ use crate::{
     web::Web,
 };
 
-fn connect(bench: &Bench, is_http: bool) -> TcpStream {
+pub fn connect(bench: &Bench, is_http: bool) -> TcpStream {
     let node = &bench.cluster.nodes[0];
     let socket = TcpStream::connect(if is_http { node.http.rsplit('/').next().unwrap() } else { node.addr.as_str() });
     let socket = socket.unwrap();
@@ -44,7 +44,7 @@ fn frame(ops: impl Iterator<Item = Op>) -> Vec<u8> {
     bytes
 }
 
-fn head(request: &str, credentials: &Credentials, body_bytes: usize) -> String {
+pub fn head(request: &str, credentials: &Credentials, body_bytes: usize) -> String {
     let token = credentials.secret().reveal();
     format!("{request} HTTP/1.1\r\nAuthorization: Bearer {token}\r\nContent-Length: {body_bytes}\r\n\r\n")
 }

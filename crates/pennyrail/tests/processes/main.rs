@@ -14,6 +14,7 @@ mod freezes;
 mod harness;
 mod isolation;
 mod keys;
+mod late_orders;
 mod limits;
 mod links;
 mod logs;

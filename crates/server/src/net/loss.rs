@@ -1,24 +1,15 @@
 //! Packet loss on one TCP connection: the kernel's count of it, and a way for a drill to cause it.
 
-#![expect(unsafe_code, reason = "TCP_INFO has no safe binding")]
-
 use std::{io, os::fd::AsRawFd};
 
 use socket2::{SockFilter, SockRef};
 use wire::PacketCounts;
 
+use crate::net::tcp_info;
+
 /// The segments of data sent since the connection opened, and how many of them were lost. Both counts wrap around.
 pub fn counts(socket: &impl AsRawFd) -> io::Result<PacketCounts> {
-    // SAFETY: `tcp_info` holds only integers, so all zeros is a valid one. An older kernel leaves its later fields so.
-    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
-    let mut length = size_of_val(&info) as libc::socklen_t;
-    // SAFETY: the kernel writes at most `length` bytes to `info`, and both outlive the call.
-    let result = unsafe {
-        libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut length)
-    };
-    if result != 0 {
-        return Err(io::Error::last_os_error());
-    }
+    let info = tcp_info::read(socket)?;
     // A segment that the receiver reports as a duplicate was sent again because its acknowledgement was late.
     Ok(PacketCounts { sent: info.tcpi_data_segs_out, lost: info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups) })
 }

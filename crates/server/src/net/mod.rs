@@ -7,3 +7,4 @@ pub mod peer_connection;
 pub mod poller;
 pub mod socket;
 pub mod source;
+pub mod tcp_info;
