@@ -133,7 +133,7 @@ pub(crate) struct ClusterClock {
     /// Whether the watermark's challenge has had an answer since the node last read its clock.
     is_answered: bool,
     pub polls: Polls,
-    /// The first poll that was asked after the last step of any clock, or will be.
+    /// The first poll that was asked after any clock last stepped or left a poll behind, or will be.
     fresh_poll: u64,
     /// Since when entries have waited for a poll.
     waits_since: Option<Duration>,
@@ -143,6 +143,8 @@ pub(crate) struct ClusterClock {
 #[derive(Clone, Copy)]
 struct Reading {
     wall: Timestamp,
+    /// What `wall` was when the last poll began, or when the node was first heard, if that is later.
+    wall_at_poll: Timestamp,
     trusted: Option<Timestamp>,
     heard: Duration,
     /// This node's own origin at that moment.
@@ -218,7 +220,8 @@ impl ClusterClock {
         let (watermark, mut is_overtaken) = (self.watermark.origin(own), false);
         for (node, wall, trusted) in self.arrived.drain(..).filter(|_| heard >= self.ignores_until) {
             let (wall, trusted) = (wall.minus(heard), trusted.map(|time| time.minus(heard)));
-            let before = self.readings.insert(node, Reading { wall, trusted, heard, own });
+            let wall_at_poll = self.readings.get(&node).map_or(wall, |before| before.wall_at_poll);
+            let before = self.readings.insert(node, Reading { wall, wall_at_poll, trusted, heard, own });
             has_news |= !self.is_current || before.is_none_or(|before| !agree(before.wall, wall));
             is_overtaken |= before.is_some_and(|before| before.wall <= watermark && watermark < wall);
         }
@@ -234,7 +237,8 @@ impl ClusterClock {
         let (own, now, nodes) = (self.own, self.read_at, census.nodes);
         let timeout = READING_TIMEOUT + ASKING_INTERVAL * nodes.len() as u32;
         self.readings.retain(|_, reading| now - reading.heard < timeout);
-        let of_own = Reading { wall: own, trusted: None, heard: now, own };
+        self.outdate_poll();
+        let of_own = Reading { wall: own, wall_at_poll: own, trusted: None, heard: now, own };
         let is_recent = |reading: &Reading| now - reading.heard < READING_TIMEOUT;
         let recent = Vec::from_iter(self.readings.values().copied().filter(is_recent).chain([of_own]));
         self.is_current = recent.len() >= census.quorum;
@@ -355,11 +359,26 @@ impl ClusterClock {
         self.gained = (self.gained - given).min(READING_TIMEOUT);
     }
 
-    /// The origin that a recent poll has found, unless a clock has stepped since it was asked.
+    /// The origin that a recent poll has found, unless a clock has stepped or left it behind since it was asked.
     fn polled(&self) -> Option<Timestamp> {
         let verdict =
             self.polls.verdict_since(self.fresh_poll).filter(|it| self.read_at < it.asked + READING_TIMEOUT)?;
         Some(verdict.time.minus(verdict.asked))
+    }
+
+    /// A poll's time runs on by this machine's clocks, which may have stood still since. So it overrules only the clocks
+    /// that were far ahead of it when it began. One that has got there since, by however small steps, calls for a new poll.
+    fn outdate_poll(&mut self) {
+        let Some(limit) = self.polled().map(|polled| polled.plus(TOLERANCE)) else { return };
+        if self.readings.values().any(|reading| reading.wall_at_poll <= limit && limit < reading.wall) {
+            self.fresh_poll = self.polls.next();
+        }
+    }
+
+    /// Notes where the peers' clocks stand as a poll begins.
+    pub fn prepare_to_poll(&mut self) {
+        self.outdate_poll();
+        self.readings.values_mut().for_each(|reading| reading.wall_at_poll = reading.wall);
     }
 
     /// Whether an entry must wait for a poll before it is dated. In one spell of doubt, entries wait for failing polls only once.
@@ -691,6 +710,27 @@ mod tests {
             assert!(polls.count(&Census { nodes, machines: 3, own_machine: "n0".into(), machine_of, quorum: 2 }, now));
             rig.play(1, &[jump, 0, 0]);
             assert_eq!(rig.clock.polled().is_some(), counts);
+        }
+    }
+
+    #[test]
+    fn a_poll_overrules_only_the_clocks_that_were_far_ahead_when_it_began() {
+        for (before, rises, latest) in [(0, 40, 4000), (900, 2, 1100), (5000, 40, 0)] {
+            let mut rig = Rig::new(0, 3, None);
+            rig.play(5, &[0; 3]);
+            let creep = |rig: &mut Rig, skew| {
+                rig.peers_trust = Some(skew);
+                rig.review_after(Duration::ZERO, &[0, skew]);
+            };
+            creep(&mut rig, before);
+            rig.clock.prepare_to_poll();
+            let (polls, nodes, now) = (&mut rig.clock.polls, &rig.nodes, rig.elapsed);
+            let machine_of = &|node: &Addr| Some(node.as_str().into());
+            polls.ask(7, origin(0).plus(now), nodes.iter().skip(1), now);
+            polls.hear(&"n2".into(), 7, origin(0).plus(now));
+            assert!(polls.count(&Census { nodes, machines: 3, own_machine: "n0".into(), machine_of, quorum: 2 }, now));
+            (1..=rises).for_each(|rise| creep(&mut rig, before + 100 * rise));
+            assert_eq!(rig.clock.latest, origin(latest));
         }
     }
 

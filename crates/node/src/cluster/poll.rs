@@ -60,6 +60,10 @@ impl Polls {
         self.is_wanted |= number >= self.begun;
     }
 
+    pub fn is_open(&self) -> bool {
+        self.open.is_some()
+    }
+
     pub fn has_ended(&self, number: u64) -> bool {
         number < self.ended
     }

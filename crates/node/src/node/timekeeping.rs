@@ -55,6 +55,9 @@ impl Node {
             clock.witnesses().iter().for_each(|node| ask_the_time(node, question, env));
         }
         if clock.polls.due().is_some_and(|due| env.is_due(due)) {
+            if !clock.polls.is_open() {
+                clock.prepare_to_poll();
+            }
             let question = ledger::digest(&(env.config.entropy, clock.polls.next()));
             // Each node begins elsewhere, and each of its polls finds the links of its last.
             let (own, vote) = (&env.config.addr, vote(now.wall, clock.trusted_time(now.elapsed)));
