@@ -31,6 +31,14 @@ of the node's own clock, entries wait for those answers. A challenge is no poll:
 | 2115 | A node that had just started went by the time that one wrong peer had kept, though no wall clock agreed with it. | A kept time that the median does not bear out rules out no later clock. A challenge after a step goes to the peers that were heard before it too. |
 | 10328 | A wall clock was set back during a suspension, by a little more than that lasted. A poll from before it then overruled a peer's fresh clock. | No poll counts after a jump of over 50 ms. |
 
+**A poll from before a freeze** was a further hole. **Found by** a tester of this fix, on real processes. With one node of three dead, a poll succeeded, and then the leader's machine was frozen for 4 s with both of its clocks.
+Payments that came through the follower were dated 4 s early for up to 1.5 s, and in format 2 a hold of 14 s was closed after 10. A poll became stale only when a packet differed by over a second from the one before it,
+and the packets that had waited climbed in steps of 0.1 s. So the old poll overruled the follower's right clock.
+
+Now **a poll overrules only the clocks that were far ahead of it when it began.** One that gets there later, in any number of steps, calls for a new poll. That costs entries a round trip, or half a second if the poll fails.
+To measure each peer's rise against a second was considered, but a peer that was 0.9 s ahead is overruled after a rise of 0.2 s. The tests are `a_poll_from_before_a_freeze_dates_nothing_early` and the one after it,
+in both formats, and `a_poll_overrules_only_...` in `crates/node/src/cluster/clock.rs`. The tester's script then showed no early date and no short hold in nine freezes, and 3,000 ordinary seeds and 3,000 of `--faults clocks` passed.
+
 A node cannot notice that both of its clocks have stood still until a fresh packet comes. That is what is left of bug 6.
 
 **On real processes.** Clusters of 3 to 7 nodes took payments and holds while a minority of clocks stepped, leapt or stood still, and nodes were killed, paused or cut off; beside one wrong clock no failover or restart kept a payment waiting for a second.

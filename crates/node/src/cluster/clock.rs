@@ -145,6 +145,8 @@ struct Reading {
     wall: Timestamp,
     /// What `wall` was when the last poll began, or when the node was first heard, if that is later.
     wall_at_poll: Timestamp,
+    /// Since when the node's wall clock has been far behind the median, if it was at the last review.
+    behind_since: Option<Duration>,
     trusted: Option<Timestamp>,
     heard: Duration,
     /// This node's own origin at that moment.
@@ -220,8 +222,9 @@ impl ClusterClock {
         let (watermark, mut is_overtaken) = (self.watermark.origin(own), false);
         for (node, wall, trusted) in self.arrived.drain(..).filter(|_| heard >= self.ignores_until) {
             let (wall, trusted) = (wall.minus(heard), trusted.map(|time| time.minus(heard)));
-            let wall_at_poll = self.readings.get(&node).map_or(wall, |before| before.wall_at_poll);
-            let before = self.readings.insert(node, Reading { wall, wall_at_poll, trusted, heard, own });
+            let (wall_at_poll, behind_since) =
+                self.readings.get(&node).map_or((wall, None), |before| (before.wall_at_poll, before.behind_since));
+            let before = self.readings.insert(node, Reading { wall, wall_at_poll, behind_since, trusted, heard, own });
             has_news |= !self.is_current || before.is_none_or(|before| !agree(before.wall, wall));
             is_overtaken |= before.is_some_and(|before| before.wall <= watermark && watermark < wall);
         }
@@ -238,7 +241,7 @@ impl ClusterClock {
         let timeout = READING_TIMEOUT + ASKING_INTERVAL * nodes.len() as u32;
         self.readings.retain(|_, reading| now - reading.heard < timeout);
         self.outdate_poll();
-        let of_own = Reading { wall: own, wall_at_poll: own, trusted: None, heard: now, own };
+        let of_own = Reading { wall: own, wall_at_poll: own, behind_since: None, trusted: None, heard: now, own };
         let is_recent = |reading: &Reading| now - reading.heard < READING_TIMEOUT;
         let recent = Vec::from_iter(self.readings.values().copied().filter(is_recent).chain([of_own]));
         self.is_current = recent.len() >= census.quorum;
@@ -337,6 +340,7 @@ impl ClusterClock {
                 self.logged.max(lower).map(|passed| earliest.min(passed))
             }
         };
+        self.heed_clocks_that_fell_behind(census);
         (self.earliest_heard, self.own_at_review) = (earliest, own);
         let agreed = trusted.or(is_confirmed.then_some(median)).filter(|_| !self.is_before_the_log(median));
         let mut heard = self.readings.values().map(|reading| reading.wall).chain([own]);
@@ -344,6 +348,24 @@ impl ClusterClock {
         let mut rivals = [median, unpolled].into_iter().chain(inherited);
         self.is_in_doubt = agreed.is_none_or(|time| rivals.any(|rival| !agree(rival, time)));
         self.waits_since = self.waits_since.filter(|_| self.is_in_doubt && self.polled().is_none());
+    }
+
+    /// Readings run on by this machine's clocks, so old ones bear those out even if both are fast. Therefore a peer that
+    /// has fallen behind holds the earliest time back, but for what the log says, or most clocks that have been heard since.
+    fn heed_clocks_that_fell_behind(&mut self, census: &Census) {
+        let (own, now, median) = (self.own, self.read_at, self.median());
+        for reading in self.readings.values_mut() {
+            let is_behind = reading.wall.plus(TOLERANCE) < median;
+            reading.behind_since = is_behind.then(|| reading.behind_since.unwrap_or(reading.heard));
+        }
+        for reading in self.readings.values().filter(|reading| now - reading.heard < READING_TIMEOUT) {
+            let Some(since) = reading.behind_since else { continue };
+            let mut votes = self.votes(census, |it| (it.heard >= since).then_some(it.wall));
+            votes.push((own, Some(census.own_machine.clone())));
+            votes.sort_unstable_by_key(|vote| vote.0);
+            let time = carry(vote(reading.wall, reading.trusted), reading.own, own).0;
+            self.earliest = self.earliest.min(census.deciding(votes.iter().rev()).max(self.logged).max(Some(time)));
+        }
     }
 
     /// The times that the node keeps run on by its monotonic clock. If that has outrun both its wall clock and the time that
