@@ -42,5 +42,4 @@ in both formats, and `a_poll_overrules_only_...` in `crates/node/src/cluster/clo
 A node cannot notice that both of its clocks have stood still until a fresh packet comes. That is what is left of bug 6.
 
 **On real processes.** Clusters of 3 to 7 nodes took payments and holds while a minority of clocks stepped, leapt or stood still, and nodes were killed, paused or cut off; beside one wrong clock no failover or restart kept a payment waiting for a second.
-One hole was found: if a leader is frozen with both of its clocks just after a poll, and its third node is down, that poll overrules the fresh clock of its peer.
-Entries were then dated early by the length of the freeze, for up to 1.5 s, and in format 2 a hold was short by as much.
+The one hole that was found is the poll from before a freeze, which is described above.

@@ -19,10 +19,11 @@ wall clocks alone count, since a peer that has restarted may have inherited the 
 **A follower that had just died** was a further hole. **Found by** a tester of this fix, on real processes. Both of the leader's clocks began to run twice too fast as one follower was killed, and a hold of 3 s was closed after 1.7.
 The dead follower's last reading ran on by the leader's clocks, and made a majority with them against the live one. Now a peer that falls over a second behind the median holds the earliest end back, and only clocks that have been heard
 since can outvote it. The rule can only lower that end. Its cost is that a peer whose two clocks fall behind, or whose packets are late, delays expiry until most nodes have been heard again: at worst 3 s, and 0.2 s for each node of the cluster.
-The test is `a_leader_whose_two_clocks_run_fast_expires_no_hold_by_a_follower_that_has_just_died`, in both formats. Between two reviews, which are a round of gossip apart, the earliest end still runs on by the leader's clocks alone.
+The test is `a_leader_whose_two_clocks_run_fast_expires_no_hold_by_a_follower_that_has_just_died`, in both formats. The tester's script then closed no hold early in ten tries, and 3,000 ordinary seeds and 4,000 of `--faults clocks` passed.
+Between two reviews, which are a round of gossip apart, the earliest end still runs on by the leader's clocks alone.
 
 **What is left, and why no fix is possible.** Three nodes of seven hold a shard, and the rest are dead. In one run both clocks of all three leap three hours ahead. In another all three are paused for three hours, and every clock is right.
 Each node reads the same clocks and gets the same packets in both. A hold of two hours must stay open in the first, and expire in the second. The test is `known_bug_79_...`.
 
 **On real processes.** Both clocks of a leader leapt by 0.9 s or an hour while a follower was up, dead, paused or restarted, and no hold closed early.
-One hole was found: when both ran at twice the rate just after a follower had died, its last reading confirmed the leader's time, and a hold of 3 s closed after 1.7 s.
+The one hole that was found is the follower that had just died, which is described above.
