@@ -13,7 +13,9 @@ A unanimous election does not mind, but `trust` took the operator's word for som
 A torn write and such damage look alike, but both differ from a log that ends cleanly.
 
 - **A segment is filled with zeros each time it is used**, and its label says with how many. So any other byte after the last whole record, or a file that is too short, shows that something may have been lost.
-  In a segment of the last release, which may hold anything, the sign is the segment's salt.
+- **At least a block of zeros follows the log's end.** A write that outgrows its segment brings that block with it, and a start's copy of the last segment has one. So a file without one was cut short.
+- **A segment of the last release may hold anything, but that release wrote whole blocks, and padded the last with zeros.** There the signs are a file that ends within a block, anything but zeros in the padding,
+  the segment's salt, and a next record that is whole but for its salt. A clean end shows none of them.
 - **A start that no witness vouches for notes that in the head**, before it drops anything. The note outlasts checkpoints, restarts and reboots. It concerns each replica until that is vouched for outright, and goes when it concerns none.
 - **A plain `trust` passes those replicas over**, and the node's log and status say so. They still vote in a unanimous election, so an ordinary power cut needs nobody, however many logs it tears.
   If the missing disk is gone for good, `trust --broken-logs` takes them. Should the record then have been damaged, two disks of three were harmed.
@@ -41,6 +43,18 @@ the record of that survived, but the simulator hears of it only after the sync. 
 its first checkpoint. [The log's measurements](../decisions/log.md#a-sync-is-one-write-into-a-file-that-is-already-there) put such filling at 0.1 to 0.25 ms on a sync's p99; it has not been measured again. A start reads no more than before.
 There is one new request. A node that goes back to the last release forgets the note. The tester's case was also run on folders of that release, in format 2, and that release then read the folder with the note.
 
+## Two holes in the first fix
+
+**Found by** a tester of that fix, on real processes. In each, status named no broken log, and a plain `trust` lost a confirmed payment.
+
+- A slow follower's segment grew beyond its zeros while the spare was being filled, and was then cut short between two syncs. Its length was compared only with the label's. The block of zeros mends that.
+- In a segment of the last release only a whole salt counted, so a flipped bit in the salt went unseen, as did a cut before the record. The other three signs mend that, but for the cases [below](#what-stays-open-with-the-last-release).
+
+**Tests**, in `broken_logs.rs`: `a_segment_that_has_outgrown_its_zeros_shows_that_it_was_cut_short`, `a_flipped_bit_in_the_last_salt_of_an_earlier_release_is_noted` and `so_is_garbage_over_its_last_record_or_a_cut_before_it`.
+Two more hold that clean ends of both kinds get no note, even if a start is cut short at any step.
+
+**Cost.** A write that outgrows its segment is one block longer. If the power goes when its data is on the disk and the file's new length is not, it counts as torn, where it used to vanish. No format changes.
+
 ## What stays open, and why no fix is possible
 
 Damage may turn the whole of the last syncs back into zeros, or the disk may have acknowledged them and never written them. A's disk is then, byte for byte, what it would be had the power gone just before the payment came.
@@ -48,6 +62,12 @@ B's is so already. In that harmless history C may never return, and promise 10 o
 To ask for the stronger word every time would only rename `trust`. A second write somewhere else would shrink the case and not end it, since the fault model lets all of a disk go back. This is
 [the copy from the last boot](17-old-folders-that-are-vouched-for.md#what-no-rule-can-see), made by the disk and not by a person.
 
-In a segment that the last release filled, damage to the salt of the last sync's only record is unseen too, as is a file that was cut short. The first start of this release ends that, since each run begins a segment of its own.
-
 The expected failure is `known_bug_94_a_log_whose_last_sync_is_erased_is_not_trusted`.
+
+## What stays open with the last release
+
+- **A last record that the last release wrote at the very start of a block or a segment** has no padding before it to give it away. Garbage over its salt and more looks like what an earlier use left there, and a cut at that block's start
+  like a file that grew. Clean logs of that release end in the same bytes. To count them all as broken would take plain `trust` away after an ordinary power cut. The first start of this release ends the exposure, since each run begins a segment of its own.
+  The expected failure is `known_bug_94_the_loss_of_an_earlier_releases_record_that_starts_a_block_is_noted`.
+- **A start of the last release** drops a broken record without a note, and writes the head anew without one that was there. Back on this release, the log ends cleanly. If this release started first, a note in a file of its own would survive,
+  since the last release leaves other files alone. That has not been built. The expected failure is `known_bug_94_a_broken_record_is_remembered_through_a_start_of_an_earlier_release`.

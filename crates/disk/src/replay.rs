@@ -27,7 +27,8 @@ pub struct Tail {
     pub is_broken: bool,
 }
 
-/// Passes each write to `each`, oldest first. Also returns the tail's segment as it was read, as far as the tail's block.
+/// Passes each write to `each`, oldest first. Also returns the tail's segment as it was read, as far as the tail's block,
+/// and then a block of zeros.
 pub fn replay<F: Folder>(
     folder: &F,
     head: &Head,
@@ -60,11 +61,13 @@ pub fn replay<F: Folder>(
             end = Some(offset + record.size());
         }
         if let Some(tail) = &mut tail {
-            tail.is_broken |= segment.may_be_written(&bytes[end.unwrap_or(LABEL_BYTES)..]);
+            tail.is_broken |= segment.may_be_written(&bytes, end.unwrap_or(LABEL_BYTES));
         }
         if let Some(end) = end {
-            bytes.truncate(end.next_multiple_of(F::File::BLOCK_BYTES));
+            let length = end.next_multiple_of(F::File::BLOCK_BYTES);
+            bytes.truncate(length);
             // The copy that a start makes of these bytes must not pass for a file that was cut short.
+            bytes.resize(length + F::File::BLOCK_BYTES, 0);
             segment.zeroed = segment.zeroed.min(bytes.len() as u64);
             bytes[..LABEL_BYTES].copy_from_slice(&segment.label(head.disk));
             tail_bytes = bytes;

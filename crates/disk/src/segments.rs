@@ -6,6 +6,7 @@
 //!
 //! A segment is filled before it is used, so that syncing a write changes none of the file system's own records. It is
 //! filled with zeros, even if it has been used before, so that whatever else lies beyond the log's end is a broken record.
+//! At least a block of zeros follows the log's end, even in a file that has had to grow, so a file without one was cut short.
 
 use std::io;
 
@@ -14,7 +15,7 @@ use wire::DiskId;
 
 use crate::{
     Fault, File, Folder, Stamp,
-    format::{self, Name},
+    format::{self, Name, Record},
 };
 
 /// The most that is written between two syncs off the log's path. The log's own sync may have to wait behind it.
@@ -121,13 +122,20 @@ impl<F: Folder> Segment<F> {
         format::label([disk.0, self.number, self.salt, self.zeroed])
     }
 
-    /// Whether anything may have been written to `rest`, the end of the segment, since it was labelled.
-    pub fn may_be_written(&self, rest: &[u8]) -> bool {
+    /// Whether anything may have been written after `end`, which is where the last whole record ends, or else the label.
+    pub fn may_be_written(&self, bytes: &[u8], end: usize) -> bool {
+        let (rest, block, salt) = (&bytes[end..], F::File::BLOCK_BYTES, self.salt.to_le_bytes());
+        let is_written = |bytes: &[u8]| bytes.iter().any(|&byte| byte != 0);
         if self.zeroed > 0 {
-            self.size < self.zeroed || rest.iter().any(|&byte| byte != 0)
-        } else {
-            memchr::memmem::find(rest, &self.salt.to_le_bytes()).is_some()
+            return self.size < self.zeroed || rest.len() < block || is_written(rest);
         }
+        // Earlier releases wrote whole blocks, put each record straight after the one before, and padded the last with
+        // zeros. Beyond that, and after a label alone, may lie anything but a record under this salt.
+        let has_lost_its_salt = |record: &[u8]| Record::decode(self.salt, &[&salt, record].concat()).is_some();
+        !bytes.len().is_multiple_of(block)
+            || (end > format::LABEL_BYTES && is_written(&bytes[end..end.next_multiple_of(block)]))
+            || memchr::memmem::find(rest, &salt).is_some()
+            || rest.get(salt.len()..).is_some_and(has_lost_its_salt)
     }
 
     pub fn open(folder: &F, disk: DiskId, number: u64) -> Result<Segment<F>, Fault> {

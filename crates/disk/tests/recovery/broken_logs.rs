@@ -1,9 +1,12 @@
 //! A start that drops what may have been acknowledged says so, and so does every start until that no longer matters.
 
-use disk::{File, Folder, Standing};
+use disk::{File, Folder, MemoryFile, Standing};
 use node::{SnapshotId, SnapshotWrite};
 
 use crate::machine::{Machine, Run, VOUCHING, commit, write};
+
+const BLOCK: usize = MemoryFile::BLOCK_BYTES;
+const FIRST: &str = "log-00000001";
 
 /// Commits with checkpoints, so that segments come to be used again.
 fn commit_and_trim(run: &mut Run, numbers: impl IntoIterator<Item = u64>) {
@@ -142,4 +145,134 @@ fn what_an_earlier_release_left_in_a_segment_that_it_used_again_is_no_broken_rec
         }
         assert_eq!(machine.start().has_broken_log, is_damaged);
     }
+}
+
+/// Replaces the first segment, on a copy of the disk that has no witness.
+fn with_first_segment(machine: &Machine, bytes: &[u8]) -> Machine {
+    let folder = machine.folder.copy();
+    folder.create(FIRST).unwrap().write(0, bytes).unwrap();
+    Machine { folder: folder.copy(), starts: machine.starts.clone(), ..Machine::default() }
+}
+
+/// Where each record of a segment starts and ends.
+fn records(segment: &[u8]) -> Vec<std::ops::Range<usize>> {
+    let starts = (48..segment.len()).filter(|&at| segment[at..].starts_with(&segment[32..40]));
+    let body = |at: usize| u64::from_le_bytes(*segment[at + 24..].first_chunk().unwrap()) as usize / 2;
+    starts.map(|at| at..at + 36 + body(at)).collect()
+}
+
+/// A machine that has lost power after `last`, and has never had a spare. Also gives each length that its segment had.
+fn without_a_spare(last: u64) -> (Machine, Vec<usize>) {
+    let (mut machine, mut lengths) = (Machine::default(), Vec::new());
+    let mut run = machine.start();
+    for number in 1..=last {
+        lengths.push(machine.read(FIRST).len());
+        write(&mut run, number).unwrap();
+        run.log.sync().unwrap();
+    }
+    machine.lose_power(0);
+    (machine, lengths)
+}
+
+#[test]
+fn a_segment_that_has_outgrown_its_zeros_shows_that_it_was_cut_short() {
+    let (machine, lengths) = without_a_spare(29);
+    let bytes = machine.read(FIRST);
+    for length in records(&bytes)[1..].iter().map(|record| record.start).chain(lengths) {
+        assert!(with_first_segment(&machine, &bytes[..length]).start().has_broken_log, "cut to {length} bytes");
+    }
+}
+
+/// Nor does a start that is cut short leave it looking otherwise.
+#[track_caller]
+fn assert_ends_cleanly(original: &Machine, last: u64) {
+    for steps in 0..40 {
+        let mut machine = with_first_segment(original, &original.read(FIRST));
+        machine.folder.fail_after(Some(steps));
+        drop(machine.try_start());
+        machine.lose_power(steps.into());
+        let run = machine.start();
+        assert_eq!((run.node.writes.last(), run.has_broken_log), (Some(&last), false), "after {steps} steps");
+    }
+}
+
+#[test]
+fn a_segment_that_has_outgrown_its_zeros_can_end_cleanly() {
+    (1..30).for_each(|last| assert_ends_cleanly(&without_a_spare(last).0, last));
+}
+
+/// The log up to `last` as an earlier release wrote it: each record straight after the one before, zeros to the end of
+/// the last block, and then `stale` bytes from an earlier use. Also gives where the last record starts.
+fn of_an_earlier_release(last: u64, stale: usize) -> (Machine, usize) {
+    let (machine, _) = without_a_spare(last);
+    let written = machine.read(FIRST);
+    let (mut bytes, mut start) = (written[..48].to_vec(), 0);
+    bytes[40..].fill(0);
+    let checksum = crc32fast::hash(&bytes[4..]);
+    bytes[..4].copy_from_slice(&checksum.to_le_bytes());
+    for record in records(&written) {
+        start = bytes.len();
+        bytes.extend(&written[record]);
+    }
+    bytes.resize(bytes.len().next_multiple_of(BLOCK), 0);
+    bytes.extend(vec![0xab; stale]);
+    (with_first_segment(&machine, &bytes), start)
+}
+
+/// The logs of an earlier release whose last record starts a block, or else those where it does not.
+fn earlier_logs(starts_a_block: bool) -> Vec<(Machine, usize)> {
+    let logs = (1..60).map(|last| of_an_earlier_release(last, 2 * BLOCK));
+    let logs = Vec::from_iter(logs.filter(|(_, start)| start.is_multiple_of(BLOCK) == starts_a_block));
+    assert!(!logs.is_empty());
+    logs
+}
+
+#[test]
+fn a_log_of_an_earlier_release_can_end_cleanly_even_at_the_end_of_its_file() {
+    for (last, stale) in (1..60).flat_map(|last| [(last, 0), (last, 2 * BLOCK)]) {
+        assert_ends_cleanly(&of_an_earlier_release(last, stale).0, last);
+    }
+}
+
+#[test]
+fn a_flipped_bit_in_the_last_salt_of_an_earlier_release_is_noted() {
+    for (machine, start) in [false, true].into_iter().flat_map(earlier_logs) {
+        for bit in 0..64 {
+            let mut bytes = machine.read(FIRST);
+            bytes[start + bit / 8] ^= 1 << (bit % 8);
+            assert!(with_first_segment(&machine, &bytes).start().has_broken_log, "{start}, {bit}");
+        }
+    }
+}
+
+fn assert_garbage_and_cuts_are_noted(logs: Vec<(Machine, usize)>) {
+    for (machine, start) in logs {
+        let mut bytes = machine.read(FIRST);
+        bytes[start..].fill(0xcd);
+        let is_noted = [&bytes[..], &bytes[..start]].map(|it| with_first_segment(&machine, it).start().has_broken_log);
+        assert_eq!(is_noted, [true, true], "the loss of the record at {start} is not noted");
+    }
+}
+
+#[test]
+fn so_is_garbage_over_its_last_record_or_a_cut_before_it() {
+    assert_garbage_and_cuts_are_noted(earlier_logs(false));
+}
+
+#[test]
+#[should_panic(expected = "is not noted")]
+fn known_bug_94_the_loss_of_an_earlier_releases_record_that_starts_a_block_is_noted() {
+    assert_garbage_and_cuts_are_noted(earlier_logs(true));
+}
+
+#[test]
+#[should_panic(expected = "the broken record is forgotten")]
+fn known_bug_94_a_broken_record_is_remembered_through_a_start_of_an_earlier_release() {
+    let machine = after(5);
+    machine.folder.harm_last_sync(|bytes| bytes[40] ^= 1);
+    assert!(machine.start().has_broken_log);
+    // That release writes the head anew, with only its label and its stamp.
+    let head = machine.read("head");
+    machine.folder.create("head").unwrap().write(0, &head[..80]).unwrap();
+    assert!(machine.start().has_broken_log, "the broken record is forgotten");
 }
