@@ -41,19 +41,22 @@ the record of that survived, but the simulator hears of it only after the sync. 
 
 **Cost.** After a power cut that really tore a write, and that a node did not survive, the operator needs the stronger word. A busy node writes each segment twice, once as zeros off the commit path, as it already did until
 its first checkpoint. [The log's measurements](../decisions/log.md#a-sync-is-one-write-into-a-file-that-is-already-there) put such filling at 0.1 to 0.25 ms on a sync's p99; it has not been measured again. A start reads no more than before.
-There is one new request. A node that goes back to the last release forgets the note. The tester's case was also run on folders of that release, in format 2, and that release then read the folder with the note.
+There is one new request. A node that goes back to the last release does not heed the note. The tester's case was also run on folders of that release, in format 2, and that release then read the folder with the note.
 
-## Two holes in the first fix
+## Three holes in the first fix
 
 **Found by** a tester of that fix, on real processes. In each, status named no broken log, and a plain `trust` lost a confirmed payment.
 
 - A slow follower's segment grew beyond its zeros while the spare was being filled, and was then cut short between two syncs. Its length was compared only with the label's. The block of zeros mends that.
 - In a segment of the last release only a whole salt counted, so a flipped bit in the salt went unseen, as did a cut before the record. The other three signs mend that, but for the cases [below](#what-stays-open-with-the-last-release).
+- A start of the last release wrote the head anew without the note, so the note was gone when this release came back. An empty file, `broken-DISK-N`, now repeats it, and counts when the head has none.
 
-**Tests**, in `broken_logs.rs`: `a_segment_that_has_outgrown_its_zeros_shows_that_it_was_cut_short`, `a_flipped_bit_in_the_last_salt_of_an_earlier_release_is_noted` and `so_is_garbage_over_its_last_record_or_a_cut_before_it`.
+**Tests**, in `broken_logs.rs`: `a_broken_record_is_remembered_through_a_start_of_an_earlier_release_until_the_disk_is_vouched_for`,
+`a_segment_that_has_outgrown_its_zeros_shows_that_it_was_cut_short`, `a_flipped_bit_in_the_last_salt_of_an_earlier_release_is_noted` and `so_is_garbage_over_its_last_record_or_a_cut_before_it`.
 Two more hold that clean ends of both kinds get no note, even if a start is cut short at any step.
+The tester's cases now keep the payment. Without their damage, status names no log and a plain `trust` serves, on a grown segment and on the last release's folders.
 
-**Cost.** A write that outgrows its segment is one block longer. If the power goes when its data is on the disk and the file's new length is not, it counts as torn, where it used to vanish. No format changes.
+**Cost.** A write that outgrows its segment is one block longer. If the power goes when its data is on the disk and the file's new length is not, it counts as torn, where it used to vanish. The last release reads all of this as before.
 
 ## What stays open, and why no fix is possible
 
@@ -69,5 +72,5 @@ The expected failure is `known_bug_94_a_log_whose_last_sync_is_erased_is_not_tru
 - **A last record that the last release wrote at the very start of a block or a segment** has no padding before it to give it away. Garbage over its salt and more looks like what an earlier use left there, and a cut at that block's start
   like a file that grew. Clean logs of that release end in the same bytes. To count them all as broken would take plain `trust` away after an ordinary power cut. The first start of this release ends the exposure, since each run begins a segment of its own.
   The expected failure is `known_bug_94_the_loss_of_an_earlier_releases_record_that_starts_a_block_is_noted`.
-- **A start of the last release** drops a broken record without a note, and writes the head anew without one that was there. Back on this release, the log ends cleanly. If this release started first, a note in a file of its own would survive,
-  since the last release leaves other files alone. That has not been built. The expected failure is `known_bug_94_a_broken_record_is_remembered_through_a_start_of_an_earlier_release`.
+- **If the last release is the first to start after the damage**, it drops the broken record without a note, and begins a run after it. Back on this release, the log ends cleanly. The broken bytes stay in the earlier segment until a checkpoint,
+  and no rule that reads them has been built. The expected failure is `known_bug_94_a_broken_record_that_an_earlier_release_has_dropped_is_noted`. A node that runs the last release also takes a plain `trust`, whatever its folder notes.

@@ -265,14 +265,45 @@ fn known_bug_94_the_loss_of_an_earlier_releases_record_that_starts_a_block_is_no
     assert_garbage_and_cuts_are_noted(earlier_logs(true));
 }
 
-#[test]
-#[should_panic(expected = "the broken record is forgotten")]
-fn known_bug_94_a_broken_record_is_remembered_through_a_start_of_an_earlier_release() {
-    let machine = after(5);
-    machine.folder.harm_last_sync(|bytes| bytes[40] ^= 1);
-    assert!(machine.start().has_broken_log);
-    // That release writes the head anew, with only its label and its stamp.
+/// Writes the head anew as an earlier release does, with only its label and its stamp.
+fn erase_the_heads_note(machine: &Machine) {
     let head = machine.read("head");
     machine.folder.create("head").unwrap().write(0, &head[..80]).unwrap();
+}
+
+#[test]
+fn a_broken_record_is_remembered_through_a_start_of_an_earlier_release_until_the_disk_is_vouched_for() {
+    let mut machine = after(5);
+    machine.folder.harm_last_sync(|bytes| bytes[40] ^= 1);
+    assert!(machine.start().has_broken_log);
+    erase_the_heads_note(&machine);
+    let mut run = machine.start();
+    assert!(run.has_broken_log);
+    commit_and_trim(&mut run, 5..=VOUCHING);
+    machine.lose_power(0);
+    assert!(!machine.start().has_broken_log);
+    assert!(!machine.folder.list().unwrap().iter().any(|name| name.starts_with("broken-")));
+}
+
+#[test]
+fn the_note_of_a_disk_that_an_earlier_release_has_set_aside_is_ignored() {
+    let machine = after(5);
+    machine.folder.create("broken-0000000000000001-3").unwrap();
+    assert!(!machine.start().has_broken_log);
+}
+
+#[test]
+#[should_panic(expected = "the broken record is forgotten")]
+fn known_bug_94_a_broken_record_that_an_earlier_release_has_dropped_is_noted() {
+    let machine = after(1);
+    machine.folder.harm_last_sync(|bytes| bytes[40] ^= 1);
+    // That release leaves the segment as it is, notes nothing, and begins its run in the next.
+    let damaged = machine.read(FIRST);
+    assert_eq!(machine.start().node.writes, []);
+    erase_the_heads_note(&machine);
+    for name in machine.folder.list().unwrap().iter().filter(|name| name.starts_with("broken-")) {
+        machine.folder.remove(name).unwrap();
+    }
+    let machine = with_first_segment(&machine, &damaged);
     assert!(machine.start().has_broken_log, "the broken record is forgotten");
 }
