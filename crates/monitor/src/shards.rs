@@ -121,15 +121,9 @@ impl Shard {
         let is_useless = |voter: &Member| {
             replicas.iter().any(|it| it.replica == voter.replica && it.is_old_copy()) && !voters.iter().all(is_up)
         };
-        // Only a leader makes a replica again. The hints were read before the nodes were asked, so the shard is not just being made.
-        // Beside an unvouched replica it is `trust` that is awaited, and not these voters.
-        let awaits_absent = leader.is_none()
-            && replicas.iter().all(|replica| replica.vouched)
-            && survey.routes.iter().any(|hint| hint.marker == route.marker);
         let is_missing = |voter: &&Member| {
             survey.has_its_disk(voter) != Some(true)
                 || is_useless(voter)
-                || awaits_absent && !is_up(voter)
                 || leader.is_some_and(|leader| leader.missing.contains(&voter.replica) || is_unvouched(voter))
         };
         let missing: Vec<_> = voters.iter().filter(is_missing).map(name).collect();

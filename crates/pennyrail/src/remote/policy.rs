@@ -84,8 +84,10 @@ pub struct Trust {
     /// balances can then be spent twice
     #[arg(long)]
     without_archive: bool,
-    // It is off because nothing can tell a write that the power cut tore from one that was confirmed and then damaged. Turn
-    // it on only if the missing disks are gone for good. See journal/bugs/94-damage-passes-for-a-torn-write.md.
+    // This lets a shard serve again whose logs were torn, and whose other disk is gone. It is off because nothing can
+    // tell a write that the power cut tore from one that was confirmed and then damaged. Turn it on only if the missing
+    // disks are gone for good. How often it is needed has not been measured. See
+    // journal/bugs/94-damage-passes-for-a-torn-write.md.
     /// Vouch also for the disks whose log ended in a broken record. If that was damage and no torn write, the last payments
     /// before the power cut may be undone, so give this only if the missing nodes' disks are gone for good
     #[arg(long, conflicts_with = "without_archive")]
