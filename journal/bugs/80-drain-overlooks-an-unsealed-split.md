@@ -24,3 +24,5 @@ A leader that has heard of it chooses that node no more, and aborts an unsealed 
 **Cost.** A drain can abort a split. `drain` waits up to 10 s for the leaders' word, where it waited 3. While a drained node holds nothing, listing the nodes asks every leader for its records and its status.
 
 **What was tried to break it.** The four cases above, which all hold now. Before they were mended, 67 drains under load all ended, among 2,857 splits and about as many merges, half of them beside nodes of the last release, and no balance was wrong.
+
+On real processes, a later build still held in all four cases, each run once, and no balance was wrong after 88 drains among splits, merges and releases.

@@ -19,3 +19,6 @@ A drain that cannot reach the keepers no longer begins, and one that would be re
 
 **What it does not cover.** A node of the last release still counts once. A release is judged only by the node that agrees to it, which must never take that back, so one that crosses a drain can leave the drain waiting until that node is started again.
 That part is open, and no fix for it was built. Its expected failure is `known_bug_90_a_release_that_crosses_a_drain_does_not_stall_it`, in `crates/sim/tests/upkeep.rs`.
+
+**What was tried to break it.** On real processes with no fault, drains, undoings, releases and removals by the commands of both releases succeeded in a mixed cluster, in format 2, after going back and in format 3, as did 30 drains of one node at once.
+Beside `examples/scheduler.py`, 141 attempts to drain crossed 36 releases under splits, merges and payments: no member was stopped, every node came back, and no balance was wrong. Of two drains that together left too few machines, exactly one was refused in each of 25 tries.

@@ -23,3 +23,5 @@ That was weighed on paper, and not built.
 
 **What was tried to break it.** The aimed runs above. With no such fault, 2,857 splits were begun under load and drains, and only one was refused.
 By reading, a refusal that arrived after the seal could have kept a giver from packing a spoiled parcel again. A sealed giver now passes over any refusal. That has no test.
+
+On real processes, the aimed runs were repeated against the second fix, with 24 wipes and 25 reboots, and the gate never passed before a seal on two copies. The refusal that follows a seal was checked only by reading.

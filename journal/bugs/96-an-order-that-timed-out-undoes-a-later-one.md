@@ -23,6 +23,9 @@ A request that was held up on its way was taken as new when it arrived, and that
 **What is left** has three parts, of which two have sections below. The first needs the last release: `known_bug_96_a_late_undoing_of_a_drain_is_refused_among_nodes_of_the_last_release`. Its requests name no version, so a late one has the very bytes of a new one, and its nodes take no request that does.
 Until the upgrade, keepers cannot tell a deposed leader's record from one that another node made for such a caller, so they turn none away. A later leader's order still has the higher version.
 
+**What was tried to break it.** On real processes, about 3,700 orders met cuts, pauses, kills and hung disks in formats 2 and 3 and across the upgrade, and nine undoings were held at a deposed leader, and none undid a later order.
+Two cases did: an HTTP request that a paused node first read after its caller had given up undid a confirmed drain or change of policy in 10 runs of 10, which can lose a shard as above, and a drain that only a deposed leader had undid a later release in 3 of 3.
+
 ## Over HTTP
 
 **Found by** a tester of this fix, on real processes. **It is narrowed, and still open.**
