@@ -74,3 +74,8 @@ The expected failure is `known_bug_94_a_log_whose_last_sync_is_erased_is_not_tru
   The expected failure is `known_bug_94_the_loss_of_an_earlier_releases_record_that_starts_a_block_is_noted`.
 - **If the last release is the first to start after the damage**, it drops the broken record without a note, and begins a run after it. Back on this release, the log ends cleanly. The broken bytes stay in the earlier segment until a checkpoint,
   and no rule that reads them has been built. The expected failure is `known_bug_94_a_broken_record_that_an_earlier_release_has_dropped_is_noted`. A node that runs the last release also takes a plain `trust`, whatever its folder notes.
+
+## A second attempt to break it
+
+On real processes with ext4 volumes, 87 power cuts under load lost no payment that was checked: a plain `trust` revived all 58 that left the logs unharmed, and passed over all 29 whose last sync was then damaged, also after starts that were killed or met a full disk (only three cuts followed the reuse of a segment).
+A plain `trust` did still lose a confirmed payment, on real processes, where the last release had written the damaged segment or had been started on the noted folder, and where a segment that had grown beyond its zeros was cut short between two syncs.

@@ -1419,3 +1419,11 @@ Since these operators follow status, they would not notice a whole log that was 
 
 `53e65885` reverts `d7b620de`, whose rule let an old copy serve for good. `known_bug_05_old_copies_that_confirm_nothing_do_not_outdate_the_latest_folders` is as it was before that commit, and the two tests that came with it have gone with it.
 One test is new, and fails on the reverted rule. A second reader saw the removal, and asked for this entry.
+
+**A second reader found these as strict as before, by reading.** The two requests differ in one condition, the simulator judges both alike, and its operator picks the same replicas and counts them as before.
+The calm's operator and the outside check's episodes take the system's word that a log is broken, so they alone would not notice a start that called every log so. The scripts that give a plain `trust` would,
+as would `a_log_that_ends_cleanly_is_not_broken` and `status::it_asks_for_trust_after_a_power_cut_and_trust_helps`.
+
+**The excuse in the simulator's check of trust loosens no earlier test.** It applies only after `FlipLastSync`, which only the new seeds and scripts inject, and any later harm ends or resets it. It is wider than the case that led to it:
+it covers every replica that was vouched for at a later crash, even provisionally, when no record of that was written. Such a replica got there by a unanimous election, or by a `trust` that was judged when it was given.
+The first `trust` after the damage is never excused without such an election, and the checks of payments know no excuse.
