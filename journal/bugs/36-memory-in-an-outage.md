@@ -85,8 +85,7 @@ The first version caused false refusals, which a tester found on real processes:
 those and one more held. A word now says how many it is about, and a shard that comes adds its size to the room: see `a_shard_that_comes_or_goes_takes_none_of_a_fellows_room`. The tester's case then passed twice.
 At first a shard that went lowered the room too, and another tester found that each merge beside a dead node then cost it the giver's accounts. It lowers nothing now, so a leader that gives up a replica while a fellow is down allows that fellow as much too much.
 
-On real processes, those drains caused no refusal in three more runs. But a merge while a node was down took the giver's accounts off that node's room:
-of 10,922, openings were refused from 7,626 and from 8,263, and after three merges at 6,565, where before the carry-over they went on to the limit.
+On real processes, those drains caused no refusal in three more runs.
 
 ## What was tried to break it
 
