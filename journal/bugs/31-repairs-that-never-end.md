@@ -75,6 +75,9 @@ A first form of the second fix asked for the progress of a member that had been 
 
 **Cost.** No format changes. A member that takes over 2 s to echo anything gets smaller slices than before, and so keeps up with less load. A backlog that is cut is decoded once more.
 
+**What was tried to break it.** On real processes the only spare was paused for 1 to 3 s at a time, with 0.15 s to run in between, or put behind 5 or 20 Mbit/s, under 1,500 to 10,000 transfers a second, with and without these fixes.
+Eight such repairs ended with them, in 12 to 36 s, and the same eight without, in 12 to 47 s. Ten more had not ended after 70 to 130 s either way, and gave up their learner 18 times with the fixes and 15 without; no payment was refused.
+
 ## Still open
 
 - **With several spares that are all slow, each is tried once**, and a copy that was getting on is thrown away each time. A leader cannot tell how fast a spare is without sending it a copy, and a group has one learner at a time.

@@ -84,6 +84,7 @@ Accounts spread evenly, so only holds could do that, and such a cluster has node
 The first version caused false refusals, which a tester found on real processes: during drains, 3 to 12 openings got 507 in each of four runs, with no node near its limit. A word about some shards was compared with what
 those and one more held. A word now says how many it is about, and a shard that comes adds its size to the room: see `a_shard_that_comes_or_goes_takes_none_of_a_fellows_room`. The tester's case then passed twice.
 At first a shard that went lowered the room too, and another tester found that each merge beside a dead node then cost it the giver's accounts. It lowers nothing now, so a leader that gives up a replica while a fellow is down allows that fellow as much too much.
+On real processes, after one merge or three beside a dead node with room for 10,922 accounts, the ledger took 10,922 to 10,933. The excess after a leader gives up a replica was not measured.
 
 On real processes, those drains caused no refusal in three more runs.
 

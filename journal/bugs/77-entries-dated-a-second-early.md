@@ -43,3 +43,5 @@ A node cannot notice that both of its clocks have stood still until a fresh pack
 
 **On real processes.** Clusters of 3 to 7 nodes took payments and holds while a minority of clocks stepped, leapt or stood still, and nodes were killed, paused or cut off; beside one wrong clock no failover or restart kept a payment waiting for a second.
 The one hole that was found is the poll from before a freeze, which is described above.
+That mend was attacked on real processes, with 3 and 7 nodes: a peer's clock hovered around a second ahead, crept or ran fast, and no hold was short, nor did a payment wait for more than half a second or so.
+Beside a dead follower, freezes of the leader and both its clocks for 2 and 4 s dated nothing early, where before the mend they did by their whole length. Six of eight freezes of 0.2 to 1.1 s still dated payments up to 0.4 s early, but only those sent before the leader woke or within 0.02 s after.

@@ -27,3 +27,5 @@ Each node reads the same clocks and gets the same packets in both. A hold of two
 
 **On real processes.** Both clocks of a leader leapt by 0.9 s or an hour while a follower was up, dead, paused or restarted, and no hold closed early.
 The one hole that was found is the follower that had just died, which is described above.
+That mend was attacked on real processes, with 3 and 7 nodes: a peer's clock hovered around a second behind or was an hour behind, with another node up or dead. No hold was short, and none was late by more than 0.2 s beyond what it had been before the mend.
+The case that had shown the hole closed no hold early in five tries.

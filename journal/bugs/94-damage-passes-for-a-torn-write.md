@@ -79,3 +79,5 @@ The expected failure is `known_bug_94_a_log_whose_last_sync_is_erased_is_not_tru
 
 On real processes with ext4 volumes, 87 power cuts under load lost no payment that was checked: a plain `trust` revived all 58 that left the logs unharmed, and passed over all 29 whose last sync was then damaged, also after starts that were killed or met a full disk (only three cuts followed the reuse of a segment).
 A plain `trust` did still lose a confirmed payment, on real processes, where the last release had written the damaged segment or had been started on the noted folder, and where a segment that had grown beyond its zeros was cut short between two syncs. Those cases have been mended since, as far as is told above.
+Those mends met 17 power cuts under load on real processes, each followed by starts that were killed, and no confirmed payment was missing. The 13 that left the logs unharmed, on grown segments or the last release's too, named no broken log, and a plain `trust` served.
+The 4 with a flipped bit in the last record were named and passed over, even after a start of the last release; segments that the last release had used twice were checked only by reading.

@@ -11,3 +11,5 @@ But a tester of that change found that a survey which straddles the end of a mer
 That is worse than the bug, so it was undone. Reading the routes again after the nodes have answered might tell the two apart, and has not been tried.
 
 **Test.** `known_bug_99_voters_whose_folders_lack_the_shard_are_no_majority`, in `crates/monitor/tests/surveys.rs`.
+
+After the undoing, none of 1,801 calls of status was critical, on real processes across 396 merges.

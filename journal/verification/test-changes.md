@@ -1415,11 +1415,6 @@ That request does just what `trust` did, so both trust the same replicas as befo
 **A second reader found these as strict**, by reading. The check for a harmed replica watches both requests. It has one new excuse, for a replica that was vouched for at a later crash, but only after `FlipLastSync`, which no older test injects.
 Since these operators follow status, they would not notice a whole log that was called broken. The scripts `disks/broken-logs-are-trusted-on-a-stronger-word` and `disks/trust-passes-over-a-broken-log` would.
 
-## The attempt on bug 5 is undone
-
-`53e65885` reverts `d7b620de`, whose rule let an old copy serve for good. `known_bug_05_old_copies_that_confirm_nothing_do_not_outdate_the_latest_folders` is as it was before that commit, and the two tests that came with it have gone with it.
-One test is new, and fails on the reverted rule. A second reader saw the removal, and asked for this entry.
-
 **A second reader found these as strict as before, by reading.** The two requests differ in one condition, the simulator judges both alike, and its operator picks the same replicas and counts them as before.
 The calm's operator and the outside check's episodes take the system's word that a log is broken, so they alone would not notice a start that called every log so. The scripts that give a plain `trust` would,
 as would `a_log_that_ends_cleanly_is_not_broken` and `status::it_asks_for_trust_after_a_power_cut_and_trust_helps`.
@@ -1427,3 +1422,15 @@ as would `a_log_that_ends_cleanly_is_not_broken` and `status::it_asks_for_trust_
 **The excuse in the simulator's check of trust loosens no earlier test.** It applies only after `FlipLastSync`, which only the new seeds and scripts inject, and any later harm ends or resets it. It is wider than the case that led to it:
 it covers every replica that was vouched for at a later crash, even provisionally, when no record of that was written. Such a replica got there by a unanimous election, or by a `trust` that was judged when it was given.
 The first `trust` after the damage is never excused without such an election, and the checks of payments know no excuse.
+
+## The attempt on bug 5 is undone
+
+`53e65885` reverts `d7b620de`, whose rule let an old copy serve for good. `known_bug_05_old_copies_that_confirm_nothing_do_not_outdate_the_latest_folders` is as it was before that commit, and the two tests that came with it have gone with it.
+One test is new, and fails on the reverted rule. A second reader saw the removal, and asked for this entry.
+
+**A third reader found the tests as strict as before `d7b620de`, by reading.** Outside `rollback.rs` the revert undoes that commit's code and tests line for line, and that file differs from its earlier state only by the new test.
+The two tests that went were about the reverted rule: one was its narrower expected failure, and the other held that a file's mark still outdates folders with more records. The new test was not run on the reverted rule again.
+
+## The attempt on bug 99 is undone
+
+`dc043672` reverts the rule of `dc255d6e`, and makes that commit's test an expected failure. **A second reader found it as strict**, by reading: its survey and its assertions are the same, and only the assertion on the finding's code gives the expected panic.
