@@ -195,3 +195,23 @@ A draft of `rival_openings` named currencies with seven characters, and rightly 
 | G5 | held, 64,341 | D4 | held, 1 | D30 | held, 386 |
 | G6 | held, 2,643,758 | D5 | held, 3 | D31 | held, 992 |
 | G7 | held, 863,627 | D6 | held, 23,673 | D32 | held, 2 |
+
+## After the fixes of bugs 77 to 96
+
+The whole check was run on `cae54829`: 4,776,614 requests through 533 faults, at a load average of up to 108. Of its 84 runs and scenes 73 held. All the scenes, `round` and `upgrade` were run again on `1aff158b`,
+whose code the later commits leave as it is but for one test: 1,408,638 requests through 416 faults, and 68 of 77 held. **No money was lost or spent twice inside the fault model.** Nothing that failed was repeated to make it pass.
+
+On both, the eight scenes that stage bugs 5, 17, 33, 52, 54, 55, 58 and 71 broke the same promises as above. That of bug 58 now breaks G11 too, since the shard waits for `trust` with every node up.
+`rival_openings` and `clock_that_slips_back` now hold. Four runs broke a promise, each in one or two calls:
+
+| where | promises | what happened |
+| --- | --- | --- |
+| `backups`, on `cae54829` | G25, D9, D11, D12, D13 | Two holds that were opened while every clock was a day behind were still open about 3 s after their time. A power cut of 2.6 s lay between, which fits [bug 55](../bugs/55-holds-wait-for-most-nodes.md): a hold's timer does not count an outage. |
+| `round`, on `cae54829` | G19, D28 | A new token's answer named two healthy nodes as unconfirmed. The only shard had lost its majority for all but the last 0.1 s of that call, and [a node then takes no token](../bugs/18-revoked-token-works.md). No token was wrongly accepted. |
+| `hostility`, on `cae54829` | G7, G8, G12, D29 | One payment took 2.19 s. The second check had just been started on the same cores. It was not traced. |
+| `round`, on `1aff158b` | G7, G8 | One read took 2.07 s, just after a cut had healed, amid splits and merges. Nodes logged waits for a core of up to 0.14 s. It was not traced further. |
+
+On `cae54829` that makes 58 promises held, 17 broken, and B12, B13 and B19 not exercised.
+
+On `1aff158b`, the 100,000 ordinary seeds from 9,000,000 all passed. Of 20,000 seeds of `--faults sleepers` one failed, which is [bug 100](../bugs/100-trust-passes-over-a-mended-copy.md).
+None of the 56 scripts that first showed bugs 1 to 35 shows its bug, and one of bug 18 gives no verdict, as that bug's file explains. The planted bugs and the full-size scenarios were not run on this code.
