@@ -29,3 +29,5 @@ Each fails without the fix. `a_small_followers_limit_delays_no_transfer_while_th
 **Cost.** In an outage of the archive a shard stops at the limit of its smallest node, even a dead one. Before the upgrade to format 3 a leader still goes by its own node alone.
 
 **What was tried to break it.** The limits for followers and credits were checked only by reading.
+
+**What stays open.** A shard on small nodes still stops before the budget that promise 16 names, since it could not hold that many records. The expected failure is `known_bug_70_without_the_archive_a_shard_serves_to_its_own_budget`.

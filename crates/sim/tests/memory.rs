@@ -323,3 +323,20 @@ fn credits_wait_at_their_senders_once_a_node_holds_twice_its_limit() {
     assert!((200..220).contains(&held), "the node holds {held} unarchived records, and its limit is 100");
     world.finish(Vec::new()).unwrap();
 }
+
+/// Promise 16 names a budget for each shard, whatever the memory of its nodes.
+#[test]
+#[should_panic(expected = "refused before its budget")]
+fn known_bug_70_without_the_archive_a_shard_serves_to_its_own_budget() {
+    let limits = Limits { max_unarchived: 1000, unarchived_records: 1000, ..Limits::default() };
+    let (mut world, payers) = eight_shards(1 << 30, limits);
+    world.inject(Fault::Archive { nodes: Parties::NODES, delay: MS, failing: 1.0 }).unwrap();
+    let first = world.calls().len();
+    for _ in 0..120 {
+        (0..8).for_each(|shard| _ = transfer(&mut world, payers[shard], payers[(shard + 1) % 8], 1));
+        world.run_for(20 * MS).unwrap();
+    }
+    world.run_for(1000 * MS).unwrap();
+    assert!(world.replicas(0).iter().all(|replica| replica.unarchived < 500));
+    assert!(world.calls()[first..].iter().all(|call| call.paid().is_some()), "a shard refused before its budget");
+}
