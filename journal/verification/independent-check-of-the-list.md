@@ -199,7 +199,7 @@ A draft of `rival_openings` named currencies with seven characters, and rightly 
 ## After the fixes of bugs 77 to 96
 
 The whole check was run on `cae54829`: 4,776,614 requests through 533 faults, at a load average of up to 108. Of its 84 runs and scenes 73 held. All the scenes, `round` and `upgrade` were run again on `1aff158b`,
-whose code the later commits leave as it is but for one test: 1,408,638 requests through 416 faults, and 68 of 77 held. **No money was lost or spent twice inside the fault model.** Nothing that failed was repeated to make it pass.
+whose code the later commits leave as it is but for two new tests: 1,408,638 requests through 416 faults, and 68 of 77 held. **No money was lost or spent twice inside the fault model.** Nothing that failed was repeated to make it pass.
 
 On both, the eight scenes that stage bugs 5, 17, 33, 52, 54, 55, 58 and 71 broke the same promises as above. That of bug 58 now breaks G11 too, since the shard waits for `trust` with every node up.
 `rival_openings` and `clock_that_slips_back` now hold. Four runs broke a promise, each in one or two calls:
