@@ -42,7 +42,10 @@ Speaking up only under congestion was worse, since the nodes then stayed congest
 **A caller's own backlog slowed its other calls: fixed.** With `--scale 6` (15,600 calls a second, and twelve nodes with their callers on four crowded cores) the scenario broke the new rule: 29,161 healthy calls waited over
 a second. A drill's callers never give up, so over a million calls were waiting, and `Calls::unreachable` looked through them all whenever a dial failed. In a second run, on six crowded cores, that was 48% of a caller's
 profile, and the healthy p99 reached 4.2 s. It now looks only at the calls whose timers are near, as those of all attempts are. The same drill on those cores then passed, in one run, with a healthy p99 of 0.49 s at worst.
-The test is `a_failed_dial_does_not_look_through_the_calls_that_are_held`, in `crates/routing/tests/refusals.rs`, which fails without the fix. The scenario has still not been run at the rush's rate.
+The test is `a_failed_dial_does_not_look_through_the_calls_that_are_held`, in `crates/routing/tests/refusals.rs`, which fails without the fix.
+
+**At the rush's rate.** `scenarios/dead-shard-rush.toml` offers 150,000 transfers and 50,000 reads a second from 10,000 clients, to 4 million accounts, while one shard of four has no node for two minutes. It was run once, on `4f088ba7` and 32 cores,
+and kept every promise over 28.3 million operations. No call that needed only the healthy shards took a second. They answered about 100,000 transfers a second, and the backlog was gone about 30 s after the nodes had returned.
 
 **What was tried to break it.** A crowd found one hole. When all of a shard's nodes were up but cut from each other, each said that it was lost, and each was then left alone for 3 s. So callers
 waited 2.9 s after the cut had healed. A caller now never spares a majority of the voters, and so the shard's other nodes are asked more often in such an outage.
