@@ -6,6 +6,9 @@ import type * as models from "./models.js";
 import type { Outcome } from "./outcomes.js";
 import { type Options, RefusedRetry, Transport } from "./transport.js";
 
+/** A node that changes a token waits up to 2 s for a shard that is down, and as long again for a node that is. */
+const TOKEN_WAIT_MS = 4_000;
+
 export interface EntriesOptions {
   /** The earliest time, inclusive. */
   since?: Date;
@@ -61,7 +64,7 @@ export class Client {
   async setFrozen(id: string, frozen: boolean, version: number): Promise<models.Account> {
     try {
       const change = { frozen, version };
-      return (await this.#transport.send<models.Account>("PATCH", path("accounts", id), change, newKey(), false)).body;
+      return (await this.#transport.send<models.Account>("PATCH", path("accounts", id), change, newKey(), { isNamed: false })).body;
     } catch (error) {
       if (!(error instanceof RefusedRetry && [404, 409].includes(error.problem.status))) throw error;
       // Only the opposite change, from that very version, shows that no attempt has taken effect or ever will.
@@ -90,12 +93,16 @@ export class Client {
 
   /** Makes a token. If an answer is lost, the retry makes a second, and nobody has the secret of the first. */
   createToken(token: models.NewToken): Promise<models.TokenChange> {
-    return this.#call("POST", "/v1/tokens", token);
+    return this.#changeToken("POST", "/v1/tokens", token);
   }
 
   /** Revokes the token with this id, for good. */
   revokeToken(id: string): Promise<models.TokenChange> {
-    return this.#call("DELETE", path("tokens", id));
+    return this.#changeToken("DELETE", path("tokens", id));
+  }
+
+  async #changeToken(method: string, path: string, body?: object): Promise<models.TokenChange> {
+    return (await this.#transport.send<models.TokenChange>(method, path, body, undefined, { nodeWaitMs: TOKEN_WAIT_MS })).body;
   }
 
   async #call<T>(method: string, path: string, body?: object): Promise<T> {

@@ -37,17 +37,25 @@ interface Failure {
   reason: string;
   retryAfterMs: number;
   wasNotSent?: boolean;
+  isFromNode?: boolean;
+}
+
+interface Expectations {
+  /** Whether a success must have the key as its id. */
+  isNamed?: boolean;
+  /** How long a sound node may itself wait. */
+  nodeWaitMs?: number;
 }
 
 /** A refusal that came after an attempt which may have taken effect, or may yet. */
 export class RefusedRetry extends Refused {}
 
 export class Transport {
-  readonly #nodes: string[];
+  /** In the order in which they are asked. Calls share it, so it is replaced, and never changed in place. */
+  #nodes: readonly string[];
   readonly #token: string;
   readonly #timeoutMs: number;
   readonly #attemptTimeoutMs: number;
-  #preferred = 0;
 
   constructor(nodes: readonly string[], token: string, { timeoutMs = 10_000, attemptTimeoutMs = 2_000 }: Options) {
     if (nodes.length === 0 || !nodes.every((node) => /^https?:\/\//.test(node))) {
@@ -59,40 +67,40 @@ export class Transport {
     this.#attemptTimeoutMs = attemptTimeoutMs;
   }
 
-  /** Returns a success, or throws `Refused` or `NoAnswer`. With `isNamed`, a success must have the key as its id. */
-  async send<T>(method: string, path: string, body?: object, key?: string, isNamed = true): Promise<Answer<T>> {
+  /** Returns a success, or throws `Refused` or `NoAnswer`. */
+  async send<T>(method: string, path: string, body?: object, key?: string, expected: Expectations = {}): Promise<Answer<T>> {
+    const { isNamed = true, nodeWaitMs = 0 } = expected;
     const headers = new Headers({ Authorization: `Bearer ${this.#token}`, "Content-Type": "application/json" });
     if (key !== undefined) headers.set("Idempotency-Key", key);
     // With `redirect: "error"`, Node.js 20 may collect what joins the signal to the answer's body, which then has no timeout.
     const request: RequestInit = { method, headers, body: JSON.stringify(body), redirect: "manual" };
 
     const deadline = performance.now() + this.#timeoutMs;
-    let attemptTimeoutMs = this.#attemptTimeoutMs;
+    let attemptTimeoutMs = this.#attemptTimeoutMs + nodeWaitMs;
     let backoffMs = MIN_BACKOFF_MS;
     let reason = "no node was asked";
     let isRetry = false;
     for (;;) {
-      const first = this.#preferred;
       let retryAfterMs = 0;
       let unauthorized: Refused | undefined;
       let isUnsure = false;
-      for (let step = 0; step < this.#nodes.length; step++) {
+      for (const node of this.#nodes) {
         const leftMs = deadline - performance.now();
         if (leftMs <= 0) throw new NoAnswer(`no answer in ${this.#timeoutMs} ms; ${reason}`);
-        const index = (first + step) % this.#nodes.length;
         const signal = AbortSignal.timeout(Math.ceil(Math.min(attemptTimeoutMs, leftMs, MAX_TIMER_MS)));
-        const result = await attempt<T>(this.#nodes[index] + path, { ...request, signal }, isNamed ? key : undefined);
+        const result = await attempt<T>(node + path, { ...request, signal }, isNamed ? key : undefined);
         if ("reason" in result) {
-          reason = `${this.#nodes[index]}: ${result.reason}`;
+          if (!result.isFromNode) this.#nodes = [...this.#others(node), node];
+          reason = `${node}: ${result.reason}`;
           retryAfterMs = Math.max(retryAfterMs, result.retryAfterMs);
           isUnsure ||= !result.wasNotSent;
           isRetry ||= isUnsure;
         } else if (result instanceof Refused && result.code === "unauthorized") {
           // A node that is cut off may not have heard of a new token.
           unauthorized = result;
-          reason = `${this.#nodes[index]}: ${result.message}`;
+          reason = `${node}: ${result.message}`;
         } else {
-          this.#preferred = index;
+          this.#nodes = [node, ...this.#others(node)];
           if (result instanceof Refused) throw isRetry ? new RefusedRetry(result.problem, result.replayed) : result;
           return result;
         }
@@ -104,6 +112,10 @@ export class Transport {
       // If every node was too slow, the request itself may need longer.
       attemptTimeoutMs *= 2;
     }
+  }
+
+  #others(node: string): string[] {
+    return this.#nodes.filter((other) => other !== node);
   }
 }
 
@@ -129,7 +141,7 @@ async function attempt<T>(url: string, request: RequestInit, key?: string): Prom
     return { reason: `a ${response.status} that is not the ledger's`, retryAfterMs: 0 };
   }
   if (TRANSIENT.includes(response.status)) {
-    return { reason: body.detail, retryAfterMs: 1_000 * (Number(response.headers.get("Retry-After")) || 0) };
+    return { reason: body.detail, retryAfterMs: 1_000 * (Number(response.headers.get("Retry-After")) || 0), isFromNode: true };
   }
   return new Refused(body, replayed);
 }

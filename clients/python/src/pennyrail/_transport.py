@@ -36,6 +36,7 @@ class _Failure:
     reason: str
     retry_after: float = 0
     may_have_arrived: bool = True
+    is_from_node: bool = False
 
 
 class RefusedRetry(Refused):
@@ -48,10 +49,10 @@ class Transport:
     ) -> None:
         if not nodes or not all(node.startswith(("http://", "https://")) for node in nodes):
             raise ValueError("give a list of one or more nodes, each like http://127.0.0.1:7101")
+        # In the order in which they are asked. Threads share it, so it is replaced, and never changed in place.
         self._nodes = [node.rstrip("/") for node in nodes]
         self._timeout = timeout
         self._attempt_timeout = attempt_timeout
-        self._preferred = 0
         self._headers = {"Authorization": f"Bearer {token.strip()}", "Content-Type": "application/json"}
         self._connections = Connections(ca)
 
@@ -66,32 +67,37 @@ class Transport:
         key: str | None = None,
         *,
         is_named: bool = True,
+        node_wait: float = 0,
     ) -> Answer:
-        """Returns a success, or raises `Refused` or `NoAnswer`. With `is_named`, a success must have the key as its id."""
+        """Returns a success, or raises `Refused` or `NoAnswer`.
+
+        With `is_named`, a success must have the key as its id. `node_wait` is how long a sound node may itself wait.
+        """
         headers = self._headers if key is None else self._headers | {"Idempotency-Key": key}
         content = None if body is None else json.dumps(body).encode()
         deadline = time.monotonic() + self._timeout
-        attempt_timeout, backoff = self._attempt_timeout, _MIN_BACKOFF
+        attempt_timeout, backoff = self._attempt_timeout + node_wait, _MIN_BACKOFF
         reason, is_retry = "no node was asked", False
         while True:
-            first, retry_after, unauthorized, is_unsure = self._preferred, 0.0, None, False
-            for step in range(len(self._nodes)):
+            retry_after, unauthorized, is_unsure = 0.0, None, False
+            for node in self._nodes:
                 left = deadline - time.monotonic()
                 if left <= 0:
                     raise NoAnswer(f"no answer in {self._timeout} s; {reason}")
-                index = (first + step) % len(self._nodes)
-                url, timeout = self._nodes[index] + path, min(attempt_timeout, left)
+                url, timeout = node + path, min(attempt_timeout, left)
                 result = self._attempt(method, url, headers, content, key if is_named else None, timeout)
                 if isinstance(result, _Failure):
-                    reason = f"{self._nodes[index]}: {result.reason}"
+                    if not result.is_from_node:
+                        self._nodes = [*self._others(node), node]
+                    reason = f"{node}: {result.reason}"
                     retry_after = max(retry_after, result.retry_after)
                     is_unsure |= result.may_have_arrived
                     is_retry |= is_unsure
                 elif isinstance(result, Refused) and result.code == "unauthorized":
                     # A node that is cut off may not have heard of a new token.
-                    unauthorized, reason = result, f"{self._nodes[index]}: {result}"
+                    unauthorized, reason = result, f"{node}: {result}"
                 else:
-                    self._preferred = index
+                    self._nodes = [node, *self._others(node)]
                     if isinstance(result, Refused):
                         raise RefusedRetry(result.problem, result.replayed) if is_retry else result
                     return result
@@ -102,6 +108,9 @@ class Transport:
             backoff = min(2 * backoff, _MAX_BACKOFF)
             # If every node was too slow, the request itself may need longer.
             attempt_timeout = min(2 * attempt_timeout, self._timeout)
+
+    def _others(self, node: str) -> list[str]:
+        return [other for other in self._nodes if other != node]
 
     def _attempt(
         self, method: str, url: str, headers: Mapping[str, str], content: bytes | None, key: str | None, timeout: float
@@ -122,7 +131,7 @@ class Transport:
             return _Failure(f"a {status} that is not the ledger's")
         if status in _TRANSIENT:
             retry_after = fields.get("retry-after", "")
-            return _Failure(body["detail"], int(retry_after) if retry_after.isdecimal() else 0)
+            return _Failure(body["detail"], int(retry_after) if retry_after.isdecimal() else 0, is_from_node=True)
         return Refused(body, replayed)
 
 

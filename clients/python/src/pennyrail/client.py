@@ -12,6 +12,9 @@ from .errors import NoAnswer, Refused
 from .keys import new_key
 from .outcomes import Committed, Conflict, Outcome, Rejected, Unknown
 
+# A node that changes a token waits up to 2 s for a shard that is down, and as long again for a node that is.
+_TOKEN_WAIT = 4.0
+
 
 class Client:
     """A handle to a cluster. Threads may share one.
@@ -105,11 +108,11 @@ class Client:
 
     def create_token(self, token: models.NewToken) -> models.TokenChange:
         """Makes a token. If an answer is lost, the retry makes a second, and nobody has the secret of the first."""
-        return cast(models.TokenChange, self._call("POST", "/v1/tokens", token))
+        return cast(models.TokenChange, self._transport.send("POST", "/v1/tokens", token, node_wait=_TOKEN_WAIT).body)
 
     def revoke_token(self, id: str) -> models.TokenChange:
         """Revokes the token with this id, for good."""
-        return cast(models.TokenChange, self._call("DELETE", _path("tokens", id)))
+        return cast(models.TokenChange, self._transport.send("DELETE", _path("tokens", id), node_wait=_TOKEN_WAIT).body)
 
     def _call(self, method: str, path: str, body: Mapping[str, object] | None = None) -> Any:
         return self._transport.send(method, path, body).body

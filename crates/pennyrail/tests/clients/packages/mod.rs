@@ -3,6 +3,7 @@
 pub mod driver;
 
 use std::{
+    net::TcpListener,
     process::Command,
     time::{Duration, Instant},
 };
@@ -48,6 +49,8 @@ in_each_language![
     a_node_that_does_not_know_the_token_is_passed_over,
     spoiled_answers_are_never_taken_for_rejections,
     an_answer_that_stalls_or_trickles_is_given_up,
+    a_silent_node_does_not_use_up_the_time_of_every_call,
+    a_token_is_made_once_while_a_node_is_down,
     a_key_has_its_outcome_however_it_is_written,
     the_books_balance_when_the_node_in_use_dies,
 ];
@@ -266,6 +269,29 @@ fn an_answer_that_stalls_or_trickles_is_given_up(language: Language) {
         assert_eq!((&outcome["kind"], &outcome["replayed"]), (&json!("committed"), &json!(true)));
         assert!(began.elapsed() < LONG);
     }
+}
+
+/// No call has time for a second node after the silent one, and the first node refuses at once.
+fn a_silent_node_does_not_use_up_the_time_of_every_call(language: Language) {
+    let up = Up::with_accounts(1, 2);
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let nodes = [&proxy(up.url(0), |_| UNAVAILABLE), &format!("http://{}", silent.local_addr().unwrap()), up.url(1)];
+    let (mut package, payment) = (Driver::start(language, &nodes, &up.token, SHORT), pay(&new_key(), 1, 2, 1));
+    assert_eq!(package.call(payment.clone()), unknown("no_answer"));
+    eventually("the third node is asked", || (package.call(payment.clone())["kind"] == "committed").then_some(()));
+}
+
+/// The node that is asked waits for the dead one for as long as a package waits for other answers.
+fn a_token_is_made_once_while_a_node_is_down(language: Language) {
+    let up = Up::with_accounts(1, 2);
+    let mut package = Driver::start(language, &[up.url(0), up.url(1)], &up.token, LONG);
+    up.signal(2, Signal::KILL);
+    committed(package.call(pay(&new_key(), 1, 2, 1)));
+
+    let token = package.call(json!(["create_token", { "name": "till", "scopes": ["pay"] }]));
+    let listed = up.request(0, "GET", "/v1/tokens", None, "").body["tokens"].clone();
+    assert_eq!(listed.as_array().unwrap().iter().filter(|token| token["name"] == "till").count(), 1);
+    assert_eq!(package.call(json!(["revoke_token", token["id"]]))["revoked"], true);
 }
 
 fn a_key_has_its_outcome_however_it_is_written(language: Language) {

@@ -1,0 +1,15 @@
+# 103. The packages began every call at the same silent nodes, and never reached one that served
+
+**Found by** a tester of the clients and connectors, on real processes.
+
+**How it showed.** A client listed three machines of five nodes each, and the first machine hung. The cluster failed over, but every call of either package ended as "unknown" after 10 s, for as long as that machine was away (B8, G8, D31).
+With a timeout of 2 s or less, one silent node was enough.
+
+**Cause.** A call began at the node that had last answered. One that ran out of time left that as it was, so the next tried the same nodes.
+
+**Fix.** A client keeps its nodes in an order. One that answers goes to the front, and one that gives no answer of its own goes to the end. So every call that runs out of time leaves the next a different list.
+A 503 or a 429 moves no node, or the callers of a dead shard would bring a silent node to the front for all the others.
+
+**Test.** `a_silent_node_does_not_use_up_the_time_of_every_call`, in `crates/pennyrail/tests/clients/packages`, fails without the fix in both languages.
+
+**Cost.** None. A first call still ends as "unknown" if the silent nodes at the front use up its time.
