@@ -1434,3 +1434,7 @@ The two tests that went were about the reverted rule: one was its narrower expec
 ## The attempt on bug 99 is undone
 
 `dc043672` reverts the rule of `dc255d6e`, and makes that commit's test an expected failure. **A second reader found it as strict**, by reading: its survey and its assertions are the same, and only the assertion on the finding's code gives the expected panic.
+
+## The scripted node of the last release says which it is
+
+For bug 108 a refill asks whether any node has the last release. So the script of `a_refill_needs_no_more_scopes_at_a_node_of_the_last_release` now answers that too. Its refusal and its assertions are the same. Not yet checked by a second reader.

@@ -122,10 +122,14 @@ impl Client {
         Ok(policy)
     }
 
-    /// Whether no node that is meant to be on has the last release.
     async fn takes_edits(&self, status: &NodeStatus) -> Result<bool, Error> {
-        let takes_edits = |node: &NodeRecord| !node.intent.is_on() || node.formats.newest >= Format::REPAIRS;
-        Ok(status.format >= Format::REPAIRS || self.node_records().await?.iter().all(takes_edits))
+        Ok(status.format >= Format::REPAIRS || !self.has_last_release().await?)
+    }
+
+    /// Whether a node that is meant to be on has the last release.
+    pub(crate) async fn has_last_release(&self) -> Result<bool, Error> {
+        let has_it = |node: &NodeRecord| node.intent.is_on() && node.formats.newest < Format::REPAIRS;
+        Ok(self.node_records().await?.iter().any(has_it))
     }
 
     /// Makes the cluster write the newest format that any node supports, and returns it. **No node can then go back to

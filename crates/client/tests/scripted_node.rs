@@ -700,8 +700,18 @@ async fn known_bug_98_a_load_funds_no_account_that_a_load_of_the_last_release_fu
 #[tokio::test]
 async fn a_refill_needs_no_more_scopes_at_a_node_of_the_last_release() {
     let (ledger, odd) = cashiers_at_600(100, 500);
-    let last_release =
-        |op: &Op, _: &mut SlowLedger| matches!(op, Op::SetFrozen(_)).then_some(Answer::Denied(wire::Denial::Forbidden));
+    let last_release = |op: &Op, _: &mut SlowLedger| match op {
+        Op::SetFrozen(_) => Some(Answer::Denied(wire::Denial::Forbidden)),
+        Op::NodeRecords => Some(Answer::NodeRecords(vec![wire::NodeRecord {
+            addr: "n1".into(),
+            version: 1,
+            intent: wire::Intent::Serve,
+            name: "n1".into(),
+            machine: "m1".into(),
+            formats: wire::Formats { oldest: wire::Format::FIRST, newest: wire::Format::ACKNOWLEDGED_GAPS },
+        }])),
+        _ => None,
+    };
     refill_through(&ledger, last_release).await.unwrap();
     assert_eq!(balance_in_the_end(&ledger, Vec::new(), odd), 600);
 }

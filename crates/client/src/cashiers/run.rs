@@ -36,7 +36,7 @@ pub struct Run<'a> {
     version: u64,
     follows_unfinished: bool,
     has_begun: bool,
-    /// None once it has begun only if the node has the last release, and the token may not write in the logbook there.
+    /// None once it has begun only if the token may not write in the logbook, and a node has the last release, which asks for more scopes.
     keys: Option<Keys>,
     /// How many keys of each series have an outcome.
     used: HashMap<Pair, u32>,
@@ -86,7 +86,7 @@ impl<'a> Run<'a> {
     /// Fails if another run has begun or ended since this one was prepared.
     pub async fn begin(&mut self) -> Result<(), Error> {
         self.keys = match self.take_number().await {
-            Err(Error::Denied(Denial::Forbidden)) => None,
+            Err(Error::Denied(Denial::Forbidden)) if self.client.has_last_release().await? => None,
             keys => Some(keys?),
         };
         self.has_begun = true;

@@ -198,6 +198,19 @@ fn a_refills_logbook_takes_the_scope_reserve_and_no_other() {
     assert_eq!(frozen, Err(Error::Denied(Denial::Forbidden)));
 }
 
+/// Nothing could shut out the payments of such a refill.
+#[test]
+fn a_refill_that_may_not_use_the_logbook_pays_nobody() {
+    let (bench, reserve) = (start(), AccountId::reserve(currency()));
+    bench.runtime.block_on(bench.client.refill_cashiers(currency(), 6)).unwrap();
+    let in_reserve = || bench.runtime.block_on(bench.client.account(reserve)).unwrap().unwrap().balance;
+    let before = in_reserve();
+
+    let narrow = bench.client_with(&bench.token(grant(&["read", "reserve"], Some(reserve))).0);
+    assert_eq!(bench.runtime.block_on(narrow.refill_cashiers(currency(), 7)), Err(Error::Denied(Denial::Forbidden)));
+    assert_eq!(in_reserve(), before);
+}
+
 #[test]
 fn a_loads_distributors_take_the_scope_reserve() {
     let (bench, funded) = (start(), AccountId::from(5000));
