@@ -152,7 +152,7 @@ function isAbout(key: string | undefined, named: unknown): boolean {
 
 /** A node takes a key in any of the ways to write a UUID, and names it in one. */
 function digits(key: string): string {
-  return key.toLowerCase().replace(/urn:uuid:|[-{}\s]/g, "");
+  return key.toLowerCase().replace(/urn:uuid:|[-{}"\s]/g, "");
 }
 
 function isObject(body: unknown): body is Record<string, unknown> {

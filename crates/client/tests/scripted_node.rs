@@ -488,6 +488,38 @@ async fn a_load_whose_money_is_always_taken_by_others_ends() {
     assert!(matches!(loaded, Err(BulkError::Contended)), "{loaded:?}");
 }
 
+/// A customer pays 1 to each distributor that exists, whenever that is read.
+#[tokio::test]
+async fn a_load_ends_though_a_customer_keeps_paying_its_distributors() {
+    let currency = "PNY".parse().unwrap();
+    let (reserve, customer) = (AccountId::reserve(currency), AccountId::from(1000));
+    let accounts =
+        [(reserve, 4 * 7), (customer, 1 << 40)].map(|(id, funds)| (id, Account::new(id, currency, funds, 1)));
+    let ledger = Arc::new(Mutex::new(SlowLedger { accounts: accounts.into(), ..Default::default() }));
+    let shared = ledger.clone();
+    let node = node(move |op| {
+        let mut ledger = shared.lock().unwrap();
+        if let Op::Read(to) = op
+            && to.serves_reserve()
+            && !to.is_reserve()
+            && ledger.accounts.contains_key(&to)
+        {
+            ledger.pay(Transfer { from: customer, to, ..transfer(1) });
+            let last = ledger.credits.len() - 1;
+            ledger.credit(last);
+        }
+        Some(ledger.answer(op))
+    });
+    let client = Client::new(vec![node.await], Credentials::default());
+    let load = async |accounts, balance| {
+        let bulk = Bulk { accounts, currency, balance: Amount::try_from(balance).ok() };
+        tokio::time::timeout(Duration::from_secs(60), client.load(bulk, |_| {})).await.expect("the load did not end")
+    };
+    load(1..5, 7).await.unwrap();
+    assert!((1..5).all(|number| balance_in_the_end(&ledger, Vec::new(), number.into()) == 7));
+    assert!(matches!(load(5..6, 1 << 41).await, Err(BulkError::ReserveEmpty(_))));
+}
+
 /// The credits to one cashier are held up. They arrive in order, as a stream's do.
 #[tokio::test]
 async fn a_refill_that_is_repeated_while_credits_are_held_up_draws_their_money_once() {

@@ -147,3 +147,18 @@ fn a_backup_that_is_asked_for_does_not_wait_behind_one_scheduled_backup_after_an
         assert!(taken <= 2, "it waited for {} scheduled backups", taken - 1);
     }
 }
+
+/// As when the archive hangs, each write takes long to fail.
+#[test]
+fn a_backup_is_given_up_within_two_minutes_if_its_writes_time_out() {
+    let mut world = World::new(Shape::plain(3), 1, 0).unwrap();
+    world.run_for(3 * SECOND).unwrap();
+    world.inject(Fault::Archive { nodes: Parties::NODES, delay: 30 * SECOND, failing: 1.0 }).unwrap();
+    let ask = Ask::Backup(Party::Node(0).addr(), 1);
+    world.ask(0, ask.clone()).unwrap();
+    world.run_for(120 * SECOND).unwrap();
+    let call = world.ask(0, ask).unwrap();
+    world.run_for(SECOND).unwrap();
+    let reply = &world.calls()[call].reply;
+    assert!(matches!(reply, Some((_, Reply::Backup(Ok(BackupProgress::Failed(_)))))), "{reply:?}");
+}

@@ -24,6 +24,9 @@ _TRANSIENT = {408, 429, 503}
 _MIN_BACKOFF = 0.05
 _MAX_BACKOFF = 2.0
 
+# The most seconds that one attempt is given. A socket refuses a timeout that is too large.
+_MAX_ATTEMPT = 86_400.0
+
 
 @dataclass(frozen=True)
 class Answer:
@@ -84,7 +87,7 @@ class Transport:
                 left = deadline - time.monotonic()
                 if left <= 0:
                     raise NoAnswer(f"no answer in {self._timeout} s; {reason}")
-                url, timeout = node + path, min(attempt_timeout, left)
+                url, timeout = node + path, min(attempt_timeout, left, _MAX_ATTEMPT)
                 result = self._attempt(method, url, headers, content, key if is_named else None, timeout)
                 if isinstance(result, _Failure):
                     if not result.is_from_node:
@@ -141,7 +144,7 @@ def _is_about(key: str | None, named: object) -> bool:
 
 def _digits(key: str) -> str:
     """A node takes a key in any of the ways to write a UUID, and names it in one."""
-    return re.sub(r"urn:uuid:|[-{}\s]", "", key.lower())
+    return re.sub(r'urn:uuid:|[-{}"\s]', "", key.lower())
 
 
 def _is_problem(body: Any, status: int) -> TypeGuard[Problem]:

@@ -5,8 +5,9 @@
 //! empty. Those payments spread over the shards as the accounts do, and seldom need a receipt. The currency's own
 //! cashiers are left alone, since top-ups may be drawing on them.
 //!
-//! **Invariant:** all money that enters a distributor, or goes back to the reserve, does so in a [`Series`], whose next
+//! **Invariant:** all of the reserve's money that enters a distributor, or goes back, does so in a [`Series`], whose next
 //! key is sent only once its last credit has arrived. So any run can wait for what the others have left in flight.
+//! Anybody else may pay a distributor too, and no run waits for that to stop.
 //!
 //! A run draws again when another has taken the distributors' money. It first makes sure, from their statements, that
 //! nothing but loads has.
@@ -30,14 +31,6 @@ const MAX_DRAWS: u32 = 100;
 pub struct Distributors {
     currency: Currency,
     ids: [AccountId; DISTRIBUTORS],
-}
-
-/// For each distributor, the series that fills it and the one that empties it. The reserve fills the first, and that
-/// one fills the others.
-#[derive(Clone, PartialEq, Eq)]
-pub struct Pipes {
-    inflows: Vec<Series>,
-    returns: Vec<Series>,
 }
 
 /// What one run has asked of the reserve.
@@ -66,20 +59,19 @@ impl Distributors {
         Series::new(self.ids[Distributors::place(account)], account)
     }
 
-    /// Leaves each with exactly what it owes, unless another run takes from it.
+    /// Gives each exactly what it owes, unless another run takes from it.
     pub async fn stock(&self, client: &Client, owed: [u128; DISTRIBUTORS], draws: &mut Draws) -> Result<(), BulkError> {
         let (reserve, total) = (AccountId::reserve(self.currency), owed.into_iter().sum::<u128>());
         let amount = |sum: u128| Amount::try_from(u64::try_from(sum).ok()?).ok();
         loop {
-            let pipes = self.empty(client).await?;
+            let inflows = self.empty(client).await?;
             self.check_for_leaks(client, draws).await?;
             let funds = client.account(reserve).await.map_err(|error| BulkError::Open(reserve, error))?;
             let funds = funds.map_or(0, |reserve| reserve.balance);
             // Another run may have drawn on the reserve just now.
-            if total > funds.into() && self.empty(client).await? != pipes {
+            if total > funds.into() && self.empty(client).await? != inflows {
                 continue;
             }
-            let inflows = pipes.inflows;
             // Even with nothing owed the key is used up, in case an earlier run's draw is still on its way.
             let draw = amount(total.max(1)).filter(|_| total <= funds.into()).ok_or(BulkError::ReserveEmpty(funds))?;
             let share = |(&series, sum)| Some((series, amount(sum)?));
@@ -119,28 +111,40 @@ impl Distributors {
         Ok(())
     }
 
-    /// Gives back to the reserve all that the distributors hold, and all that is on its way to them.
-    pub async fn empty(&self, client: &Client) -> Result<Pipes, BulkError> {
+    /// Gives back all of the reserve's money that the distributors hold, and all that is on its way to them. It returns the
+    /// series that fill them. The reserve fills the first, and that one fills the others.
+    pub async fn empty(&self, client: &Client) -> Result<Vec<Series>, BulkError> {
         let reserve = AccountId::reserve(self.currency);
         let inflow = |&to| Series::new(if to == self.ids[0] { reserve } else { self.ids[0] }, to);
-        let returns = self.ids.iter().map(|&from| Series::new(from, reserve)).collect();
-        let (mut pipes, mut when_empty) = (Pipes { inflows: self.ids.iter().map(inflow).collect(), returns }, None);
+        let mut inflows = Vec::from_iter(self.ids.iter().map(inflow));
+        let mut returns = Vec::from_iter(self.ids.iter().map(|&from| Series::new(from, reserve)));
+        let mut when_emptied = None;
         loop {
-            let mut last = catch_up(client, &mut pipes.inflows).await?;
-            last.extend(catch_up(client, &mut pipes.returns).await?);
+            let mut last = catch_up(client, &mut inflows).await?;
+            last.extend(catch_up(client, &mut returns).await?);
             await_credits(client, last.into_iter().filter_map(Payment::credit).collect()).await?;
-            // The balances are not read at one moment, so they count only if no money was moved meanwhile.
-            if when_empty.as_ref() == Some(&pipes) {
-                return Ok(pipes);
+            // The distributors are not emptied at one moment, so that counts only if none was filled meanwhile.
+            if when_emptied.as_ref() == Some(&inflows) {
+                return Ok(inflows);
             }
-            let mut leftovers = Vec::new();
-            for (found, &series) in client.account_batch(&self.ids).await.into_iter().zip(&pipes.returns) {
-                let found = found.map_err(|error| BulkError::Open(series.from, error))?;
-                leftovers.extend(found.and_then(|distributor| Some((series, distributor.balance.try_into().ok()?))));
-            }
-            when_empty = leftovers.is_empty().then(|| pipes.clone());
-            pay_all(client, &leftovers).await?;
+            when_emptied = self.return_balances(client, &returns).await?.then(|| inflows.clone());
         }
+    }
+
+    /// Says whether each distributor has paid back all that it held when it was read.
+    async fn return_balances(&self, client: &Client, returns: &[Series]) -> Result<bool, BulkError> {
+        let mut leftovers = Vec::new();
+        for (found, &series) in client.account_batch(&self.ids).await.into_iter().zip(returns) {
+            let found = found.map_err(|error| BulkError::Open(series.from, error))?;
+            leftovers.extend(found.and_then(|distributor| Some((series, distributor.balance.try_into().ok()?))));
+        }
+        // A key that another run used before the reading could be replayed, and would pass for a payment of what was left.
+        let mut series = Vec::from_iter(leftovers.iter().map(|&(series, _)| series));
+        catch_up(client, &mut series).await?;
+        if !series.iter().eq(leftovers.iter().map(|(series, _)| series)) {
+            return Ok(false);
+        }
+        pay_and_settle(client, &leftovers).await
     }
 }
 

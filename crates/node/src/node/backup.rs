@@ -31,6 +31,8 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(40);
 /// A backup gives up once this many rounds have met a failed copy or a silent shard, or have lost their cut. With a
 /// shard that is down, that takes about a minute.
 const MAX_SETBACKS: u32 = 64;
+/// It also gives up once copies have kept failing for this long. Each fails only when its write times out, if the archive hangs.
+const FAILING_TIMEOUT: Duration = Duration::from_secs(60);
 /// How many requests' results are kept for their callers to fetch.
 const KEPT_RESULTS: usize = 16;
 /// A scheduled backup that has failed is tried again this many times in each of the policy's intervals.
@@ -66,6 +68,8 @@ struct Backup {
     /// The shards whose copies have been ready in any round.
     ever_ready: BTreeSet<Prefix>,
     setbacks: u32,
+    /// When the first and the last of the latest failed copies were reported. None was [`FAILING_TIMEOUT`] after the one before.
+    failing: Option<(Duration, Duration)>,
     progress: BackupProgress,
     stage: Stage,
 }
@@ -201,6 +205,7 @@ impl Backup {
             copying: Vec::new(),
             ever_ready: BTreeSet::new(),
             setbacks: 0,
+            failing: None,
             progress: BackupProgress::Copying { ready: 0, shards: cx.hints.routes().spans().count() as u32 },
             stage: Stage::Resting(cx.env.now),
         }
@@ -222,7 +227,11 @@ impl Backup {
                 CopyProgress::Ready => _ = self.ever_ready.insert(serves),
                 CopyProgress::Storing(marker) => round.storing.push(marker.prefix),
                 CopyProgress::Stored(copy) => _ = self.stored.insert(copy.marker.group, copy),
-                CopyProgress::Failed(reason) => round.trouble = Some(reason),
+                CopyProgress::Failed(reason) => {
+                    let recent = self.failing.filter(|&(_, last)| cx.env.now.saturating_sub(last) < FAILING_TIMEOUT);
+                    self.failing = Some((recent.map_or(cx.env.now, |(first, _)| first), cx.env.now));
+                    round.trouble = Some(reason);
+                }
             }
         } else {
             round.trouble.get_or_insert_with(|| "a shard does not serve; see `pennyrail status`".into());
@@ -267,8 +276,9 @@ impl Backup {
             }
         }
         self.setbacks += u32::from(trouble.is_some());
+        let keeps_failing = self.failing.is_some_and(|(first, last)| last.saturating_sub(first) >= FAILING_TIMEOUT);
         // A round that has just been started has calls open, and must end first.
-        let gives_up = self.setbacks >= MAX_SETBACKS && matches!(self.stage, Stage::Resting(_));
+        let gives_up = (self.setbacks >= MAX_SETBACKS || keeps_failing) && matches!(self.stage, Stage::Resting(_));
         trouble.filter(|_| gives_up).map_or(Ok(()), Err)
     }
 

@@ -64,6 +64,14 @@ fn forks_of_one_python_client_each_get_their_own_answers() {
 }
 
 #[test]
+#[ignore = "needs Python and Node.js"]
+fn a_python_client_may_wait_for_ever() {
+    let up = Up::with_accounts(1, 1);
+    let mut patient = driver::python("clients/python/tests/patient.py");
+    assert!(patient.args([up.url(0), &up.token]).status().unwrap().success());
+}
+
+#[test]
 #[ignore = "needs Python, Node.js and jq"]
 fn the_generated_models_are_current() {
     // It shares its tools with the build, so it must not run at the same time.
@@ -299,7 +307,7 @@ fn a_key_has_its_outcome_however_it_is_written(language: Language) {
     let mut package = Driver::start(language, &all_nodes(&up), &up.token, LONG);
     for amount in [1, 1000] {
         let key = new_key();
-        for written in [key.replace('-', ""), format!("{{{key}}}"), format!("urn:uuid:{key}")] {
+        for written in [key.replace('-', ""), format!("{{{key}}}"), format!("urn:uuid:{key}"), format!("\"{key}\"")] {
             let outcome = package.call(pay(&written, 1, 2, amount));
             assert_eq!(outcome["kind"], if amount == 1 { "committed" } else { "rejected" });
         }
