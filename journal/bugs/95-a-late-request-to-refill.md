@@ -1,15 +1,20 @@
 # 95. An HTTP request to refill that arrives late is carried out, and undoes a later refill to another balance
 
-**Found by** the developer of the fix for [bug 92](92-a-failed-refill-lands-late.md). **It is narrowed, and still open.**
+**Found by** the developer of the fix for [bug 92](92-a-failed-refill-lands-late.md). **It is fixed for a request that names a version, and open for one that names none.**
 
 **How it showed.** A request to refill to 1,000 was sent to a paused node, and its caller gave up. A refill to 0 then succeeded at another node. When the first node woke, it read the request, and every cashier got 1,000.
 A repeat with the same balance is safe: the late request brings the cashiers to that balance again, and they are never left with another.
 
-**Cause.** The request holds only the balance, and the node that reads it begins a new run.
+**Cause.** The request held only the balance, and the node that read it began a new run.
 
-**What was built.** A node refuses a request that has waited to be read, if its caller has hung up. [Bug 96](96-an-order-that-timed-out-undoes-a-later-one.md#over-http) has the change, its test, its cost and its limits.
+**What was built first.** A node refuses a request that has waited to be read, if its caller has hung up. [Bug 96](96-an-order-that-timed-out-undoes-a-later-one.md#over-http) has the change, its test, its cost and its limits.
 
-**Why no node can mend the rest.** A request that a proxy has held back is, byte for byte, one that its caller has just sent, and that one must be carried out. Only the caller can tell them apart, by naming
-something that it has read, such as the logbook's version. That would be a new field of the API, and would guard only callers that use it. The library and the command line read that version first, and do not have this bug.
+**The fix.** A request can name the logbook's version, which its caller reads from a path of its own. A run begins by a compare-and-set from the version that it found, and it is now refused if that is not the one named.
+Every refill that succeeds has raised it. So the late request pays nothing, wherever it was held up, and no clock takes part.
 
-**Test.** `known_bug_95_a_request_to_refill_that_arrives_late_does_not_undo_a_later_refill` in `crates/pennyrail/tests/processes/fairness.rs`.
+**Test.** `a_request_that_names_its_version_does_not_undo_a_later_one`, in `crates/pennyrail/tests/processes/late_orders.rs`. It fails if the version is ignored.
+
+**What it cost.** The API has one more path and a query, and a refill takes one more request. A repeat after an interrupted refill gets 409, and must read the version again.
+
+**What stays open.** A request that names no version is served as before, since callers of the last release must go on working, and a node of that release ignores the version. No node can mend that: a request that a proxy has held back is,
+byte for byte, one that its caller has just sent, and that one must be carried out. The expected failure is `known_bug_95_a_request_to_refill_that_arrives_late_does_not_undo_a_later_refill`, in `crates/pennyrail/tests/processes/fairness.rs`.

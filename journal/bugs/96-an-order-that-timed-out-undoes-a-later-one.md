@@ -28,14 +28,14 @@ Two cases did: an HTTP request that a paused node first read after its caller ha
 
 ## Over HTTP
 
-**Found by** a tester of this fix, on real processes. **It is narrowed, and still open.**
+**Found by** a tester of this fix, on real processes. **It is fixed for a request that names a version, and open for one that names none.**
 
 **How it showed.** Two undoings of drains were sent to a paused node, and their caller timed out and hung up. Both drains were confirmed again at another node. The first node woke and carried out the undoings, 5 times of 5.
 A split then put a shard on those nodes, and deleting their folders destroyed 9 of 20 accounts. A late change of policy switched backups off in the same way.
 
-**Cause.** An HTTP request names no version. The node learns one when it reads the request, so to that node the call is new. [Bug 95](95-a-late-request-to-refill.md) has the same cause.
+**Cause.** An HTTP request named no version. The node learned one when it read the request, so to that node the call was new. [Bug 95](95-a-late-request-to-refill.md) has the same cause.
 
-**What was built.** Before it routes an order about a node or the policy, or a refill, `crates/server/src/clients/http.rs` asks the kernel about the connection. If the caller has closed it, and its last byte arrived 0.1 s ago or more, the answer is 503.
+**What was built first.** Before it routes an order about a node or the policy, or a refill, `crates/server/src/clients/http.rs` asks the kernel about the connection. If the caller has closed it, and its last byte arrived 0.1 s ago or more, the answer is 503.
 The tester's case, which has TLS, then showed 0 times of 5, for drains and for the policy. The test is `a_node_that_wakes_refuses_the_orders_of_callers_that_have_hung_up`, in `crates/pennyrail/tests/processes/late_orders.rs`. It fails without the change.
 
 To refuse on every closed connection was weighed, and not built. A caller that half-closes after sending is served today, though no document promised it, and TCP shows it just as it shows one that has hung up. Only the wait tells them apart,
@@ -45,14 +45,24 @@ and `the_order_of_a_caller_that_half_closes_is_carried_out` keeps that so. No sa
 
 **What was tried to break it.** On real processes, 40 drains and undoings on open connections were carried out, half of them at a node that was paused for 0.3 s. Callers that half-closed were served 20 times of 20 by a running node, and got the 503 from the paused one 20 times of 20.
 
-**What stays open.** The order is still carried out:
+**What that left.** The order was still carried out if a proxy kept its connection open, if the network delivered it late, if the node read it within 0.1 s of the caller's last byte, or if the node stalled after it had read the request's head.
 
-- if its connection is open, as a proxy may keep it, or the network delivers it late;
-- if the node reads it within 0.1 s of the caller's last byte, which may be the alert that closes TLS;
-- if the node stalls, or is cut off, after it has read the request's head, and the call that it makes to the cluster outlives its caller.
+**The fix** changes the API, in `crates/http/src/versions.rs` and `crates/client/src/versions.rs`. A caller reads a version, and names it in the order's query. The node passes it on to the first shard's leader, which already
+refused any other, and no longer tries again with the present one. So the order is made from that version or not at all, wherever it is held up, and no clock takes part. The dashboard and `examples/scheduler.py` name one.
+The Python and TypeScript packages send no such requests.
 
-No node can mend the first: a request that was held up is, byte for byte, one that has just been sent, and that one must be carried out. Only the caller can tell them apart, by naming a version that it has read, as it does for a freeze.
-That would be a new field of the API, and would guard only callers that use it. It was weighed, and not built. The expected failure is `known_bug_96_an_order_that_a_proxy_holds_up_does_not_undo_a_later_one`.
+- The node compares the version before it sends anything, so a 409 is final for that request. If the version changes after that, the node's own first attempt may have changed it, and the answer is 503.
+- Versions have paths of their own. The policy's is not in a node's status, so `GET /v1/policy` would have come to need a leader. And a caller that sends back the policy that it has read would have named one unawares.
+- A node's version is masked with its address. The first orders of a term give every node the same one, and a name can pass to another node.
+- A dated key was weighed. It would have ordered requests by their callers' clocks.
+
+**The tests** are `a_request_that_names_its_version_does_not_undo_a_later_one`, the same `_before_the_upgrade`, and `an_order_that_names_a_wrong_version_is_refused`, in the same file. They fail if the version is ignored.
+
+**What it cost.** The API has three more paths and a query. An order takes one more request, and one more round trip inside the cluster. It gets 409 if another order, or a start of its node, has come between, and 503 if the node's own retry finds it made.
+A release that names a version needs the first shard's leader. No format has changed.
+
+**What stays open.** A request that names no version is served as before, since callers of the last release must go on working. No node can mend that: one that was held up is, byte for byte, one that has just been sent, and that one must be
+carried out. The expected failure is `known_bug_96_an_order_that_a_proxy_holds_up_does_not_undo_a_later_one`.
 
 ## A drain undoes a later release
 

@@ -57,7 +57,7 @@ export interface components {
          *     | `body_incomplete` | 408 | The body did not arrive whole. |
          *     | `conflict` | 409 | The request does not fit the ledger's state. |
          *     | `id_in_future` | 409 | The key is dated ahead of the cluster's clocks. |
-         *     | `version_mismatch` | 409 | The account has been frozen or thawed since that version. |
+         *     | `version_mismatch` | 409 | There has been a change since that version was read, which an earlier attempt may have made. |
          *     | `body_too_large` | 413 | The body is over the limit. |
          *     | `insufficient_funds` | 422 | The payer has too little money that is not held. |
          *     | `unknown_account` | 422 | The payer or a payee does not exist. |

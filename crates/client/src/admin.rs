@@ -10,6 +10,7 @@ use wire::{Addr, BackupName, BackupProgress, Format, NodeRecord, NodeStatus, Pol
 use crate::{
     Ask, Client, Error, Reply, Unknown,
     client::{ask, ask_all},
+    versions,
 };
 
 /// Between a split's seal and its activation only one half has a new route. This is how long to wait for the other.
@@ -112,17 +113,26 @@ impl Client {
 
     /// Changes some of the policy's fields, and returns the policy. Its other fields may trail another change by a moment.
     pub async fn edit_policy(&self, edit: PolicyEdit) -> Result<Policy, Error> {
+        self.edit_policy_if(edit, None).await
+    }
+
+    /// Like [`edit_policy`](Client::edit_policy). If it names a [version](Client::policy_version) that the policy no longer has,
+    /// it changes nothing.
+    pub async fn edit_policy_if(&self, edit: PolicyEdit, version: Option<u64>) -> Result<Policy, Error> {
         let status = self.status(None).await?;
         let policy = edit.applied_to(status.policy).as_read();
         // It is sent even if that node has it already, since it may be on that disk alone.
-        if edit != PolicyEdit::default() {
+        if let Some(version) = version {
+            versions::check(version, self.policy_version().await?)?;
+            self.send_checked(Ask::EditPolicyIf(Box::new(edit), version)).await?;
+        } else if edit != PolicyEdit::default() {
             let has_edits = self.takes_edits(&status).await?;
             ask!(self, if has_edits { Ask::EditPolicy(Box::new(edit)) } else { Ask::SetPolicy(policy) }, Reply::Done)?;
         }
         Ok(policy)
     }
 
-    async fn takes_edits(&self, status: &NodeStatus) -> Result<bool, Error> {
+    pub(crate) async fn takes_edits(&self, status: &NodeStatus) -> Result<bool, Error> {
         Ok(status.format >= Format::REPAIRS || !self.has_last_release().await?)
     }
 

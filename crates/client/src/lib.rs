@@ -39,6 +39,7 @@ mod nodes;
 mod reply;
 mod session;
 mod tokens;
+mod versions;
 
 pub use access::Credentials;
 pub use bulk::{Bulk, BulkError};

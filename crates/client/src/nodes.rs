@@ -14,6 +14,7 @@ use wire::{Addr, Intent, NodeRecord, NodeStatus, Role};
 use crate::{
     Ask, Client, Error, Reply,
     client::{ask, ask_all},
+    versions,
 };
 
 /// A node that takes longer than this to give its status is taken for dead.
@@ -134,6 +135,15 @@ impl Client {
 
     /// Drains a node, lets it serve again, releases it or forgets it. A drain has only begun when this returns.
     pub async fn assign(&self, node: Node, intent: Intent) -> Result<Node, Error> {
+        self.assign_if(node, intent, None).await
+    }
+
+    /// Like [`assign`](Client::assign). If it names a [version](Client::node_version) that the node's record no longer has, it
+    /// changes nothing.
+    pub async fn assign_if(&self, node: Node, intent: Intent, version: Option<u64>) -> Result<Node, Error> {
+        if let Some(version) = version {
+            versions::check(version, self.node_version(&node.record.addr).await?)?;
+        }
         if intent == Intent::Removed && node.status.is_some() {
             return Err(Error::Conflict(format!("{} is running; drain it and stop it first", node.record.name)));
         }
@@ -145,6 +155,8 @@ impl Client {
         }
         if (node.record.intent, intent) == (Intent::Released, Intent::Released) {
             self.release_again(&node.record.addr).await?;
+        } else if let Some(version) = version.filter(|_| intent != Intent::Released) {
+            self.send_checked(Ask::AssignIf(node.record.addr.clone(), intent, version)).await?;
         } else {
             ask!(self, Ask::Assign(node.record.addr.clone(), intent), Reply::Done)?;
         }

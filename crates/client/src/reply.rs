@@ -154,8 +154,8 @@ pub enum Error {
     /// The request does not fit the ledger's state.
     #[error("{0}")]
     Conflict(String),
-    /// The account is not at the version that was named, but at this one. Another change has been made since.
-    #[error("the account is at version {0}; read it again, and decide whether the change is still wanted")]
+    /// The account, node, policy or logbook is not at the version that was named, but at this one. Another change has been made since.
+    #[error("the version is now {0}; read it again, and decide whether the change is still wanted")]
     OtherVersion(u64),
     /// The token is not valid, or does not allow the request.
     #[error("{0}")]
@@ -196,8 +196,8 @@ pub enum Unknown {
     /// A node sent an answer of the wrong kind for the request.
     #[error("a node's answer did not fit the question")]
     Misunderstood,
-    /// A freeze or a thaw may have been made, but the account has been changed again since.
-    #[error("the account has been changed again, and no longer shows whether this change was made")]
+    /// A change that names a version may have been made, but the present version does not show whose change it was.
+    #[error("the version has changed meanwhile, and does not show whether this change was made")]
     Overtaken,
     /// The account or currency now exists as requested, but its shard cannot tell whether this call created it.
     #[error("it exists now, but the ledger cannot tell whether this request created it or another")]
@@ -248,7 +248,7 @@ impl Kind {
             (Kind::Released, Answer::Released { was_open }) => Reply::Released(Ok(was_open)),
             (Kind::Settled, Answer::Done) => Reply::Settled(Ok(())),
             (Kind::Read, Answer::Account(account)) => Reply::Read(Ok(account)),
-            (Kind::Read, Answer::OtherVersion(version)) => self.failed(Error::OtherVersion(version)),
+            (Kind::Read | Kind::Done, Answer::OtherVersion(version)) => self.failed(Error::OtherVersion(version)),
             (Kind::Statement, Answer::Found(QueryResult::Statement(page))) => Reply::Statement(Ok(page)),
             (Kind::LookedUp, Answer::Found(QueryResult::Outcome(record))) => Reply::LookedUp(Ok(record)),
             (Kind::Opened, Answer::Opened { created }) => Reply::Opened(Ok(Opened { created })),

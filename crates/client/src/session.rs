@@ -17,8 +17,8 @@ use wire::{
 
 use crate::{Commit, Error, Reply, Unknown, reply::Kind};
 
-/// No policy reaches this version, so an edit that names it only learns the present one.
-const UNKNOWN_VERSION: u64 = u64::MAX;
+/// No policy or node record reaches this version, so an order that names it only learns the present one.
+pub(crate) const UNKNOWN_VERSION: u64 = u64::MAX;
 
 /// How far a transfer must get.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,6 +75,8 @@ pub enum Ask {
     SetPolicy(Policy),
     /// Ends in [`Reply::Done`]. Every node must support [`Format::REPAIRS`].
     EditPolicy(Box<PolicyEdit>),
+    /// `EditPolicy` of this version alone. [`Error::OtherVersion`] may follow an attempt of this very call that was carried out.
+    EditPolicyIf(Box<PolicyEdit>, u64),
     /// `EditPolicy` of every field, which is refused if the cluster's policy is no longer this one's basis.
     ReplacePolicy(Policy),
     /// Ends in [`Reply::Done`].
@@ -85,6 +87,8 @@ pub enum Ask {
     NodeRecordsAt(Addr),
     /// Ends in [`Reply::Done`].
     Assign(Addr, Intent),
+    /// `Assign` of anything but a release, for this version of the node's record alone. It is like `EditPolicyIf`.
+    AssignIf(Addr, Intent, u64),
     /// Ends in [`Reply::Done`], from any node, if the latest record of that one says that it is released.
     ConfirmRelease(Addr),
     /// Ends in [`Reply::Trusted`].
@@ -142,7 +146,7 @@ impl Ask {
             Ask::Status(_) => Kind::Status,
             Ask::SetPolicy(_) | Ask::EditPolicy(_) | Ask::Upgrade(_) | Ask::Assign(..) => Kind::Done,
             Ask::NodeRecords | Ask::NodeRecordsAt(_) => Kind::NodeRecords,
-            Ask::ReplacePolicy(_) | Ask::ConfirmRelease(_) => Kind::Done,
+            Ask::ReplacePolicy(_) | Ask::ConfirmRelease(_) | Ask::EditPolicyIf(..) | Ask::AssignIf(..) => Kind::Done,
             Ask::Trust(..) | Ask::TrustWithoutArchive(..) | Ask::TrustBrokenLogs(..) => Kind::Trusted,
             Ask::Audit => Kind::Audited,
             Ask::Backup(..) => Kind::Backup,
@@ -170,6 +174,7 @@ impl Ask {
             Ask::Status(node) => (Op::Status, node),
             Ask::Upgrade(format) => (Op::Upgrade(format), None),
             Ask::EditPolicy(edit) => (Op::EditPolicyIf(edit, Vec::new(), Some(UNKNOWN_VERSION)), None),
+            Ask::EditPolicyIf(edit, version) => (Op::EditPolicyIf(edit, Vec::new(), Some(version)), None),
             Ask::SetPolicy(policy) => (Op::SetPolicy(Box::new(policy)), None),
             Ask::ReplacePolicy(policy) => {
                 (Op::EditPolicyIf(Box::new(policy.into()), policy.may_replace(), Some(UNKNOWN_VERSION)), None)
@@ -178,6 +183,7 @@ impl Ask {
             Ask::NodeRecordsAt(node) => (Op::NodeRecords, Some(node)),
             Ask::Assign(node, Intent::Released) => (Op::Assign(node.clone(), Intent::Released), Some(node)),
             Ask::Assign(node, intent) => (Op::Assign(node, intent), None),
+            Ask::AssignIf(node, intent, version) => (Op::AssignIf(node, intent, Some(version)), None),
             Ask::ConfirmRelease(node) => (Op::Assign(node, Intent::Released), None),
             Ask::Trust(node, prefix) => (Op::Trust(prefix), Some(node)),
             Ask::TrustBrokenLogs(node, prefix) => (Op::TrustBrokenLogs(prefix), Some(node)),
@@ -282,9 +288,10 @@ impl<T: Clone> Session<T> {
             follow_up = Some(Box::new(FollowUp::Change(change, token, deadline)));
         }
         let is_probed = matches!(ask, Ask::Open(..) | Ask::Issue(..));
+        let is_editing = matches!(ask, Ask::EditPolicy(_) | Ask::ReplacePolicy(_));
         let (kind, (op, node)) = (ask.kind(), ask.into_call());
         let is_assigning = matches!(op, Op::Assign(_, intent) if intent != Intent::Released);
-        if is_assigning || matches!(op, Op::EditPolicyIf(..)) {
+        if is_assigning || is_editing {
             follow_up = Some(Box::new(FollowUp::Order(op.clone(), token, deadline)));
         }
         if is_probed {

@@ -49,7 +49,7 @@ async function call(method, path, { body, reviver } = {}) {
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   });
   const answer = JSON.parse(await response.text(), reviver);
-  if (!response.ok) throw Object.assign(new Error(answer.detail), { status: response.status });
+  if (!response.ok) throw Object.assign(new Error(answer.detail), { status: response.status, code: answer.code });
   return answer;
 }
 
@@ -103,8 +103,17 @@ async function lookUp({ account, key = "", cursor = "" }) {
   if (state.found === pending) update({ found: { ...found, at: new Date() } });
 }
 
-async function act(success, ...request) {
-  const notice = await call(...request).then(
+/** It names the node's version, so that it cannot undo a later order if it is held up. The last release has no versions. */
+async function setDrain(method, name) {
+  const node = `v1/nodes/${encodeURIComponent(name)}`;
+  const { version } = await call("GET", `${node}/version`).catch((error) =>
+    error.code === "not_found" ? {} : Promise.reject(error),
+  );
+  return call(method, `${node}/drain${version ? `?version=${version}` : ""}`);
+}
+
+async function act(success, answer) {
+  const notice = await answer.then(
     () => success,
     (error) => `Not done: ${error.message}`,
   );
@@ -126,17 +135,16 @@ function takeTokenFromLink() {
   if (token) useToken(token);
 }
 
-const drainPath = (name) => `v1/nodes/${encodeURIComponent(name)}/drain`;
 const actions = {
   zoom: (zoom) => update({ zoom }),
   choose: (prefix) => update({ chosen: prefix === state.chosen ? null : prefix }),
   pin: (pinned) => update({ pinned }),
   lookUp: (wanted) => lookUp(JSON.parse(wanted)),
   forget: () => useToken(null),
-  split: (prefix) => act(`The split of ${star(prefix)} has begun`, "POST", "v1/shards/split", { body: { prefix } }),
-  merge: (prefix) => act(`The merge of ${star(prefix)} has begun`, "POST", "v1/shards/merge", { body: { prefix } }),
-  drain: (name) => confirm(`Move every replica off ${name}?`) && act(`${name} is draining`, "POST", drainPath(name)),
-  undrain: (name) => act(`${name} may take replicas again`, "DELETE", drainPath(name)),
+  split: (prefix) => act(`The split of ${star(prefix)} has begun`, call("POST", "v1/shards/split", { body: { prefix } })),
+  merge: (prefix) => act(`The merge of ${star(prefix)} has begun`, call("POST", "v1/shards/merge", { body: { prefix } })),
+  drain: (name) => confirm(`Move every replica off ${name}?`) && act(`${name} is draining`, setDrain("POST", name)),
+  undrain: (name) => act(`${name} may take replicas again`, setDrain("DELETE", name)),
 };
 
 addEventListener("click", (event) => {

@@ -13,6 +13,7 @@ use crate::{
     parse,
     problem::MEDIA_TYPE,
     schema,
+    versions::{Named, Version},
 };
 
 #[derive(Deserialize, ToSchema)]
@@ -44,11 +45,11 @@ impl From<client::Refill> for Refill {
 /// Brings each of the currency's cashiers to this balance, from the reserve. It is safe to repeat, and needs `read` too.
 #[utoipa::path(
     put, path = "/v1/currencies/{code}/cashiers",
-    params(("code" = schema::CurrencyCode, Path)),
+    params(("code" = schema::CurrencyCode, Path), Named),
     request_body = CashierBalance,
     responses(
         (status = 200, description = "Refilled", body = Refill),
-        (status = 409, description = "The reserve ran out", body = Problem, content_type = MEDIA_TYPE),
+        (status = 409, description = "The reserve ran out, or there has been another refill", body = Problem, content_type = MEDIA_TYPE),
         (status = 422, description = "There is no such currency", body = Problem, content_type = MEDIA_TYPE),
         (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
     )
@@ -57,6 +58,7 @@ pub(crate) async fn put_cashiers(
     CallersClient(client): CallersClient,
     caller: Caller,
     code: Segment,
+    Named { version }: Named,
     body: Body,
 ) -> Result<Json<Refill>, Problem> {
     // Three reads and two transfers for each. It is charged only now, since many callers could hold their bodies back.
@@ -72,5 +74,21 @@ pub(crate) async fn put_cashiers(
             caller.permit(&Op::Pay(Transfer { id: 0.into(), from, to, amount: Amount::MAX }))?;
         }
     }
-    Ok(Json(client.refill_cashiers(currency, balance).await?.into()))
+    Ok(Json(client.refill_cashiers_if(currency, balance, version).await.map_err(Problem::of_order)?.into()))
+}
+
+/// Read the version that a refill names
+#[utoipa::path(
+    get, path = "/v1/currencies/{code}/cashiers/version",
+    params(("code" = schema::CurrencyCode, Path)),
+    responses(
+        (status = 200, description = "The version", body = Version),
+        (status = "default", description = "An error", body = Problem, content_type = MEDIA_TYPE),
+    )
+)]
+pub(crate) async fn refill_version(
+    CallersClient(client): CallersClient,
+    code: Segment,
+) -> Result<Json<Version>, Problem> {
+    Ok(Json(Some(client.refill_version(parse::text("code", &code?)?).await?).into()))
 }

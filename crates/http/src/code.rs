@@ -40,7 +40,7 @@ pub enum Code {
     Conflict,
     /// The key is dated ahead of the cluster's clocks.
     IdInFuture,
-    /// The account has been frozen or thawed since that version.
+    /// There has been a change since that version was read, which an earlier attempt may have made.
     VersionMismatch,
     /// The body is over the limit.
     BodyTooLarge,

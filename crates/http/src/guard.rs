@@ -68,6 +68,7 @@ fn need(method: &Method, path: &str) -> Need {
         ("GET", "/v1/accounts/{id}/transfers/{key}") | ("PUT" | "PATCH", "/v1/accounts/{id}") => Need::Token,
         ("POST", "/v1/transfers" | "/v1/transfers/batch") => Need::Token,
         ("POST", "/v1/holds") | ("DELETE", "/v1/accounts/{id}/holds/{key}") => Need::Token,
+        ("GET", "/v1/currencies/{code}/cashiers/version") => Need::Scope(Scope::Read),
         ("PUT", "/v1/currencies/{code}/cashiers") => Need::Scope(Scope::Reserve),
         _ => Need::Scope(Scope::Admin),
     }

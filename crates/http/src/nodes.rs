@@ -6,7 +6,12 @@ use serde::Serialize;
 use utoipa::ToSchema;
 use wire::{Intent, Role};
 
-use crate::{Problem, Segment, guard::CallersClient, problem::MEDIA_TYPE};
+use crate::{
+    Problem, Segment,
+    guard::CallersClient,
+    problem::MEDIA_TYPE,
+    versions::{Named, Version},
+};
 
 #[derive(Debug, Serialize, ToSchema)]
 pub struct Nodes {
@@ -59,7 +64,18 @@ pub async fn find(client: &Client, name: &str) -> Result<client::Node, Problem> 
 }
 
 pub async fn assign(client: &Client, name: &str, intent: Intent) -> Result<Node, Problem> {
-    Ok(client.assign(find(client, name).await?, intent).await?.into())
+    assign_if(client, name, intent, Named { version: None }).await
+}
+
+async fn assign_if(client: &Client, name: &str, intent: Intent, named: Named) -> Result<Node, Problem> {
+    let node = find(client, name).await?;
+    let version = named.version.map(|version| version ^ mask(&node));
+    Ok(client.assign_if(node, intent, version).await.map_err(Problem::of_order)?.into())
+}
+
+/// Callers see a node's version under this mask. Two nodes may have the same version, and a name may pass from one to the other.
+fn mask(node: &client::Node) -> u64 {
+    ledger::digest(&node.record.addr)
 }
 
 /// List the nodes
@@ -76,38 +92,62 @@ pub(crate) async fn list(CallersClient(client): CallersClient) -> Result<Json<No
     Ok(Json(Nodes { nodes: client.nodes().await?.into_iter().map(Node::from).collect() }))
 }
 
+/// Read the version that an order about a node names
+#[utoipa::path(
+    get, path = "/v1/nodes/{name}/version",
+    params(("name" = String, Path, description = "The node's name or address", example = "n3")),
+    responses(
+        (status = 200, description = "The version", body = Version),
+        (status = 404, description = "No such node", body = Problem, content_type = MEDIA_TYPE),
+        (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
+    )
+)]
+pub(crate) async fn node_version(
+    CallersClient(client): CallersClient,
+    name: Segment,
+) -> Result<Json<Version>, Problem> {
+    let node = find(&client, &name?).await?;
+    Ok(Json(client.node_version(&node.record.addr).await?.map(|version| version ^ mask(&node)).into()))
+}
+
 /// Drain a node
 ///
 /// Its replicas move to other nodes, and it is given no more, even after a restart. It is empty once it is `idle`.
 #[utoipa::path(
     post, path = "/v1/nodes/{name}/drain",
-    params(("name" = String, Path, description = "The node's name or address", example = "n3")),
+    params(("name" = String, Path, description = "The node's name or address", example = "n3"), Named),
     responses(
         (status = 202, description = "Begun", body = Node),
         (status = 404, description = "No such node", body = Problem, content_type = MEDIA_TYPE),
-        (status = 409, description = "Too few machines would be left", body = Problem, content_type = MEDIA_TYPE),
+        (status = 409, description = "Too few machines would be left, or that is not its version", body = Problem, content_type = MEDIA_TYPE),
         (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
 pub(crate) async fn drain(
     CallersClient(client): CallersClient,
     name: Segment,
+    named: Named,
 ) -> Result<(StatusCode, Json<Node>), Problem> {
-    Ok((StatusCode::ACCEPTED, Json(assign(&client, &name?, Intent::Drain).await?)))
+    Ok((StatusCode::ACCEPTED, Json(assign_if(&client, &name?, Intent::Drain, named).await?)))
 }
 
 /// Let a drained node serve again
 #[utoipa::path(
     delete, path = "/v1/nodes/{name}/drain",
-    params(("name" = String, Path, description = "The node's name or address", example = "n3")),
+    params(("name" = String, Path, description = "The node's name or address", example = "n3"), Named),
     responses(
         (status = 200, description = "It may be given replicas", body = Node),
         (status = 404, description = "No such node", body = Problem, content_type = MEDIA_TYPE),
+        (status = 409, description = "It has been released, or that is not its version", body = Problem, content_type = MEDIA_TYPE),
         (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub(crate) async fn undrain(CallersClient(client): CallersClient, name: Segment) -> Result<Json<Node>, Problem> {
-    Ok(Json(assign(&client, &name?, Intent::Serve).await?))
+pub(crate) async fn undrain(
+    CallersClient(client): CallersClient,
+    name: Segment,
+    named: Named,
+) -> Result<Json<Node>, Problem> {
+    Ok(Json(assign_if(&client, &name?, Intent::Serve, named).await?))
 }
 
 /// Release an idle node
@@ -115,29 +155,37 @@ pub(crate) async fn undrain(CallersClient(client): CallersClient, name: Segment)
 /// Once this has succeeded the node takes no replica, and may be switched off. It serves again when it is next started.
 #[utoipa::path(
     post, path = "/v1/nodes/{name}/release",
-    params(("name" = String, Path, description = "The node's name or address", example = "n3")),
+    params(("name" = String, Path, description = "The node's name or address", example = "n3"), Named),
     responses(
         (status = 200, description = "It may be switched off", body = Node),
         (status = 404, description = "No such node", body = Problem, content_type = MEDIA_TYPE),
-        (status = 409, description = "It has replicas, or is needed. Leave it on", body = Problem, content_type = MEDIA_TYPE),
+        (status = 409, description = "It has replicas, is needed, or has another version. Leave it on", body = Problem, content_type = MEDIA_TYPE),
         (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub(crate) async fn release(CallersClient(client): CallersClient, name: Segment) -> Result<Json<Node>, Problem> {
-    Ok(Json(assign(&client, &name?, Intent::Released).await?))
+pub(crate) async fn release(
+    CallersClient(client): CallersClient,
+    name: Segment,
+    named: Named,
+) -> Result<Json<Node>, Problem> {
+    Ok(Json(assign_if(&client, &name?, Intent::Released, named).await?))
 }
 
 /// Forget a node that is gone for good
 #[utoipa::path(
     delete, path = "/v1/nodes/{name}",
-    params(("name" = String, Path, description = "The node's name or address", example = "n3")),
+    params(("name" = String, Path, description = "The node's name or address", example = "n3"), Named),
     responses(
         (status = 204, description = "Forgotten"),
         (status = 404, description = "No such node", body = Problem, content_type = MEDIA_TYPE),
-        (status = 409, description = "It runs, or still has replicas", body = Problem, content_type = MEDIA_TYPE),
+        (status = 409, description = "It runs, still has replicas, or has another version", body = Problem, content_type = MEDIA_TYPE),
         (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub(crate) async fn remove(CallersClient(client): CallersClient, name: Segment) -> Result<StatusCode, Problem> {
-    assign(&client, &name?, Intent::Removed).await.map(|_| StatusCode::NO_CONTENT)
+pub(crate) async fn remove(
+    CallersClient(client): CallersClient,
+    name: Segment,
+    named: Named,
+) -> Result<StatusCode, Problem> {
+    assign_if(&client, &name?, Intent::Removed, named).await.map(|_| StatusCode::NO_CONTENT)
 }

@@ -7,7 +7,13 @@ use client::Client;
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Body, Problem, guard::CallersClient, parse, problem::MEDIA_TYPE};
+use crate::{
+    Body, Problem,
+    guard::CallersClient,
+    parse,
+    problem::MEDIA_TYPE,
+    versions::{Named, Version},
+};
 
 #[derive(Debug, Serialize, ToSchema)]
 pub struct Policy {
@@ -73,6 +79,10 @@ fn given<'de, T: Deserialize<'de>, D: Deserializer<'de>>(field: D) -> Result<Opt
 impl PolicyChange {
     /// Returns the policy as it then is.
     pub async fn apply(self, client: &Client) -> Result<Policy, Problem> {
+        self.apply_if(client, None).await
+    }
+
+    async fn apply_if(self, client: &Client, version: Option<u64>) -> Result<Policy, Problem> {
         let allowed = 0.0..=wire::Policy::LONGEST_MERGE_AFTER.as_secs_f64();
         if self.merge_after_s.is_some_and(|seconds| !allowed.contains(&seconds)) {
             return Err(Problem::invalid("merge_after_s: give seconds, from 0 to 3600"));
@@ -90,7 +100,7 @@ impl PolicyChange {
             min_nodes: self.min_nodes,
             backup_every: self.backup_every_s.map(|every| every.map(Duration::from_secs_f64)),
         };
-        Ok(client.edit_policy(edit).await?.into())
+        Ok(client.edit_policy_if(edit, version).await.map_err(Problem::of_order)?.into())
     }
 }
 
@@ -106,18 +116,36 @@ pub(crate) async fn get_policy(CallersClient(client): CallersClient) -> Result<J
     Ok(Json(client.status(None).await?.policy.into()))
 }
 
+/// Read the version that a change of policy names
+#[utoipa::path(
+    get, path = "/v1/policy/version",
+    responses(
+        (status = 200, description = "The version", body = Version),
+        (status = "default", description = "An error", body = Problem, content_type = MEDIA_TYPE),
+    )
+)]
+pub(crate) async fn policy_version(CallersClient(client): CallersClient) -> Result<Json<Version>, Problem> {
+    Ok(Json(client.policy_version().await?.into()))
+}
+
 /// Change the scaling policy
 ///
 /// The change is on two disks when this answers, reaches every node within moments, and outlasts restarts.
 #[utoipa::path(
     patch, path = "/v1/policy",
+    params(Named),
     request_body = PolicyChange,
     responses(
         (status = 200, description = "The policy as it now is", body = Policy),
-        (status = "default", description = "An error", body = Problem, content_type = MEDIA_TYPE),
+        (status = 409, description = "That is not its version", body = Problem, content_type = MEDIA_TYPE),
+        (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub(crate) async fn patch_policy(CallersClient(client): CallersClient, body: Body) -> Result<Json<Policy>, Problem> {
+pub(crate) async fn patch_policy(
+    CallersClient(client): CallersClient,
+    Named { version }: Named,
+    body: Body,
+) -> Result<Json<Policy>, Problem> {
     let change: PolicyChange = parse::object(&body?, r#"{"split_above": 20000, "merge_below": null}"#)?;
-    change.apply(&client).await.map(Json)
+    change.apply_if(&client, version).await.map(Json)
 }

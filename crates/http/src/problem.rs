@@ -94,6 +94,13 @@ impl Problem {
         Problem::new(Code::NodeNotFound, detail)
     }
 
+    /// The problem of an order or a refill. The present version is left out: the caller must first look at what has changed.
+    pub(crate) fn of_order(error: Error) -> Problem {
+        let detail = "this request changed nothing: there has been a change since its version was read, which an earlier \
+                      attempt may have made. If it is still wanted, read the version again";
+        if let Error::OtherVersion(_) = error { Problem::new(Code::VersionMismatch, detail) } else { error.into() }
+    }
+
     pub fn unavailable(detail: impl ToString) -> Problem {
         Problem::new(Code::Unavailable, detail)
     }

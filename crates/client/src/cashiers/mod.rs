@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep};
 use types::{Account, AccountId, Amount, Currency, Page};
 
 use self::run::{Pair, Run};
-use crate::{Ask, Client, Error, Reply, client::ask_all};
+use crate::{Ask, Client, Error, Reply, client::ask_all, versions};
 
 /// A refill that is alone pays in two rounds, and finds nothing left to do in the next.
 const USUAL_ROUNDS: u32 = 2;
@@ -55,10 +55,22 @@ impl Client {
     ///
     /// After a success, no payment of an earlier refill can still arrive. One that a later refill overtakes gets a conflict.
     pub async fn refill_cashiers(&self, currency: Currency, balance: u64) -> Result<Refill, Error> {
+        self.refill_cashiers_if(currency, balance, None).await
+    }
+
+    /// Like [`refill_cashiers`](Client::refill_cashiers). If it names a [version](Client::refill_version), and another refill has
+    /// begun or ended since that was read, it pays nothing.
+    pub async fn refill_cashiers_if(
+        &self,
+        currency: Currency,
+        balance: u64,
+        version: Option<u64>,
+    ) -> Result<Refill, Error> {
         if balance > Amount::MAX.get() {
             return Err(Error::Invalid("a balance is at most 2^53 - 1".into()));
         }
         let mut run = Run::prepare(self, currency).await?;
+        version.map_or(Ok(()), |named| versions::check(named, Some(run.version())))?;
         let mut refill = Refill { lowest: 0, drawn: 0, returned: 0 };
         // The cashiers get their money first. They must not run dry because the archive is away, or because each refill is
         // shut out by the next.
@@ -71,6 +83,11 @@ impl Client {
         run.check_can_go_on(&levelled)?;
         run.end().await?;
         levelled.map(|()| refill)
+    }
+
+    /// The version of the currency's logbook, which each refill raises as it begins and as it ends.
+    pub async fn refill_version(&self, currency: Currency) -> Result<u64, Error> {
+        Ok(Run::prepare(self, currency).await?.version())
     }
 
     /// Pays each cashier until it is seen at the balance, or a credit to it is not seen to arrive.

@@ -93,6 +93,11 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
+    /// The only version of the logbook from which it can begin.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
     pub fn has_begun(&self) -> bool {
         self.has_begun
     }

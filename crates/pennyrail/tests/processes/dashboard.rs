@@ -94,11 +94,14 @@ fn an_admin_splits_merges_and_drains_under_load_and_sees_a_node_die() {
     hold(&[]);
     browser.wait_for(".handoffs tr", &["split 100*", "done"]);
 
+    browser.each("body", "performance.clearResourceTimings()");
     browser.click("[data-do=drain][data-on=n5]");
     browser.confirm();
     browser.wait_for(".nodes tr", &["n5", "idle, drained"]);
     browser.click("[data-do=undrain][data-on=n5]");
     browser.wait_for("[data-do=drain][data-on=n5]", &["Drain"]);
+    let orders = "performance.getEntriesByType('resource').filter(it => it.name.includes('/drain?version=')).length";
+    eventually(|| (browser.each("body", orders) == [2]).then_some(()));
 
     bench.cluster.nodes[1].kill();
     browser.wait_for(".nodes tr", &["n2", "dead"]);

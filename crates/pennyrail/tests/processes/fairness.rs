@@ -213,7 +213,7 @@ fn refills_whose_bodies_are_held_back_keep_to_the_rate() {
     assert!(refills <= 3, "{refills} refills were let in");
 }
 
-/// The request is held up as a proxy or a paused node would hold it.
+/// The request is held up as a proxy or a paused node would hold it. It names no version, like any written for the last release.
 #[test]
 #[should_panic(expected = "a late request has undone a refill")]
 fn known_bug_95_a_request_to_refill_that_arrives_late_does_not_undo_a_later_refill() {

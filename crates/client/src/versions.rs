@@ -1,0 +1,57 @@
+//! Orders that name a version, for a server that acts for callers of its own.
+//!
+//! **Invariant:** such an order is made only from the version that it names, and each order that is confirmed leaves a version
+//! that nobody had read before. So a request that was held up on its way to that server cannot undo a later one.
+//!
+//! The other calls learn the version themselves, which is enough where the call ends when its caller gives up.
+
+use wire::{Addr, Intent, PolicyEdit};
+
+use crate::{
+    Ask, Client, Error, Reply, Unknown,
+    client::{ask, ask_all},
+    session::UNKNOWN_VERSION,
+};
+
+impl Client {
+    /// The version of a node's record, for [`assign_if`](Client::assign_if). There is none while a node has the last release.
+    pub async fn node_version(&self, node: &Addr) -> Result<Option<u64>, Error> {
+        self.probe(Ask::AssignIf(node.clone(), Intent::Drain, UNKNOWN_VERSION)).await
+    }
+
+    /// The version of the policy, for [`edit_policy_if`](Client::edit_policy_if). There is none while a node has the last release.
+    pub async fn policy_version(&self) -> Result<Option<u64>, Error> {
+        self.probe(Ask::EditPolicyIf(Box::<PolicyEdit>::default(), UNKNOWN_VERSION)).await
+    }
+
+    async fn probe(&self, order: Ask) -> Result<Option<u64>, Error> {
+        if !self.takes_edits(&self.status(None).await?).await? {
+            return Ok(None);
+        }
+        match ask!(self, order, Reply::Done) {
+            Err(Error::OtherVersion(version)) => Ok(Some(version)),
+            Err(error) => Err(error),
+            Ok(()) => Err(Unknown::Misunderstood.into()),
+        }
+    }
+
+    /// Sends an order whose version has passed [`check`]. A copy that is sent again finds the version that the first has left,
+    /// so a refusal no longer shows that the order was not made.
+    pub(crate) async fn send_checked(&self, order: Ask) -> Result<(), Error> {
+        match ask!(self, order, Reply::Done) {
+            Err(Error::OtherVersion(_)) => Err(Unknown::Overtaken.into()),
+            answer => answer,
+        }
+    }
+}
+
+/// Refuses an order before any copy of it has been sent, which makes the refusal final.
+pub(crate) fn check(named: u64, present: Option<u64>) -> Result<(), Error> {
+    match present {
+        Some(present) if present == named => Ok(()),
+        Some(present) => Err(Error::OtherVersion(present)),
+        None => {
+            Err(Error::Conflict("a node has the last release, and cannot check a version; upgrade it first".into()))
+        }
+    }
+}
