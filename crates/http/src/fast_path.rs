@@ -13,7 +13,7 @@ use axum::{
 use client::Client;
 use ledger::AccountId;
 
-use crate::{ConnectionAuth, MAX_BODY_BYTES, Problem, guard, money};
+use crate::{ConnectionAuth, MAX_BODY_BYTES, Problem, guard, money, timeouts};
 
 pub(crate) const TRANSFERS: &str = "/v1/transfers";
 pub(crate) const ACCOUNT: &str = "/v1/accounts/{id}";
@@ -48,7 +48,7 @@ impl FastPath {
             let client = client.on_behalf_of(&caller);
             match self {
                 FastPath::Pay => {
-                    let body = guard::in_time(to_bytes(Body::new(body), MAX_BODY_BYTES)).await?;
+                    let body = timeouts::arrive_in_time(to_bytes(Body::new(body), MAX_BODY_BYTES)).await?;
                     money::pay(&client, &caller, &head.headers, &body.map_err(|_| Problem::incomplete())?).await
                 }
                 FastPath::Read(account) => Ok(money::read(&client, account).await?.into_response()),

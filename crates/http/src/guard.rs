@@ -24,10 +24,7 @@ use utoipa::openapi::{
 };
 use wire::{Denial, Fingerprint, Op, Scope, Secret};
 
-use crate::{Problem, problem::MEDIA_TYPE};
-
-/// For a body to arrive and be answered. Each call that a handler makes to the cluster gives up after 5 s.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+use crate::{Problem, problem::MEDIA_TYPE, timeouts::answer_in_time};
 
 /// A node that has just started hears of the cluster's tokens within moments, so a request waits that long for them.
 const TOKENS_TIMEOUT: Duration = Duration::from_millis(500);
@@ -131,7 +128,8 @@ async fn guard(mut request: Request, next: Next) -> Response {
     let Some(connection) = request.extensions().get::<Arc<ConnectionAuth>>().cloned() else {
         return Problem::from(Denial::NoToken).into_response();
     };
-    let route = request.extensions().get().map(MatchedPath::as_str);
+    let path = request.extensions().get::<MatchedPath>().cloned();
+    let route = path.as_ref().map(MatchedPath::as_str);
     let response = match authorize(&connection, request.method(), route, request.headers()).await {
         Err(problem) => problem.into_response(),
         Ok(caller) => {
@@ -139,7 +137,7 @@ async fn guard(mut request: Request, next: Next) -> Response {
                 request.extensions_mut().insert(caller);
             }
             let is_read = matches!(*request.method(), Method::GET | Method::HEAD);
-            let response = in_time(next.run(request)).await.into_response();
+            let response = answer_in_time(route, next.run(request)).await.into_response();
             if let Some(token) = connection.token().filter(|_| is_read) {
                 let requests = response.body().size_hint().lower() / ANSWER_BYTES_PER_REQUEST;
                 token.spend_more((requests as u32).saturating_sub(Op::HEAVY));
@@ -148,10 +146,6 @@ async fn guard(mut request: Request, next: Next) -> Response {
         }
     };
     charge_refusal(&connection, response).await
-}
-
-pub(crate) async fn in_time<T>(work: impl Future<Output = T>) -> Result<T, Problem> {
-    tokio::time::timeout(REQUEST_TIMEOUT, work).await.map_err(|_| Problem::incomplete())
 }
 
 /// Every response must pass through this.

@@ -1,8 +1,8 @@
 //! Callers that are slow, silent or greedy are put out or held back, and the others are served meanwhile.
 
 use std::{
-    io::{ErrorKind, Read, Write},
-    net::TcpStream,
+    io::{self, ErrorKind, Read, Write},
+    net::{Shutdown, TcpStream},
     thread,
     time::{Duration, Instant},
 };
@@ -14,6 +14,7 @@ use server::local::ask;
 use wire::{Answer, Denial, Grant, Hello, Op, Unavailable};
 
 use crate::{
+    fairness::{connect, head},
     harness::{Bench, TEST_TIMEOUT, eventually, top_up},
     tokens::grant,
     web::Web,
@@ -60,6 +61,26 @@ fn whoever_dawdles_over_a_handshake_a_frame_a_head_or_a_body_is_put_out() {
         [&plain, &secured].iter().for_each(|bench| bench.pay(10));
         assert_eq!(dawdlers.map(|dawdler| dawdler.join().unwrap()), [true; 6]);
     });
+}
+
+/// The node tries the transfer for 5 s, which goes past the time that a body has to arrive.
+#[test]
+fn only_a_request_whose_body_is_missing_gets_a_408() {
+    let bench = Bench::start_with_a_full_backlog();
+    let Transfer { id, from, to, .. } = top_up();
+    let transfer = json!({ "id": id.to_string(), "from": from.to_string(), "to": to.to_string(), "amount": 1 });
+    let body = json!({ "transfers": [transfer] }).to_string();
+    let [mut late, never] = [(); 2].map(|()| {
+        let mut socket = connect(&bench, true);
+        socket.write_all(head("POST /v1/transfers/batch", &bench.cluster.admin, body.len()).as_bytes()).unwrap();
+        socket
+    });
+    thread::sleep(Duration::from_secs(16));
+    late.write_all(body.as_bytes()).unwrap();
+    late.shutdown(Shutdown::Write).unwrap();
+    let [late, never] = [late, never].map(|socket| io::read_to_string(socket).unwrap());
+    assert!(late.contains("outcome_unknown"), "{late}");
+    assert!(never.starts_with("HTTP/1.1 408"), "{never}");
 }
 
 #[test]
