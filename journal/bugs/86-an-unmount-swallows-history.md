@@ -34,7 +34,7 @@ A backup's parts now need hard links, as history always did. No format has chang
 Both tests fail without their fixes. The second costs this: a rehearsal from a replaced cluster's archive needs the successor's too, or the fence must be edited or deleted.
 
 **What was tried to break it.** On real processes, 78,000 payments and 580 backups met 65 power cuts of an ext4 or XFS archive, 215 lazy unmounts, a full or read-only share, nodes of different users and a node of the last release, and nothing was lost or written beneath the mount point.
-Rival restores during unmounts left one cluster unfenced, and the two faults above no longer show. With a limit of 256 open files a flood of connections stopped no node, but with 128 it did, as it did before this fix.
+Rival restores during unmounts left one cluster unfenced, and the two faults above no longer show. With a limit of 256 open files a flood of connections stopped no node, but with 128 it did, as it did before this fix: that is [bug 106](106-connections-stop-a-node.md).
 
 On real processes, two rehearsals were refused while their successor's folder was away, and a node that started without its archive's folder took a backup once that was back. The link that is pointed elsewhere was checked only by reading.
 

@@ -8,7 +8,8 @@ use std::{
     io::{self, ErrorKind},
     os::unix::fs::{FileExt, MetadataExt},
     sync::Arc,
-    time::UNIX_EPOCH,
+    thread,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use rustix::{
@@ -17,6 +18,9 @@ use rustix::{
 };
 
 use crate::{File, Folder, Stamp, shredder::shred};
+
+/// How often a file is tried again while no descriptor is free. A caller's connection may take the next that is, so it is short.
+const OPEN_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 
 /// A folder of the operating system. It is held open and never looked up by its path, because a volume may be mounted
 /// on that path while the node runs, and the node would then write over another disk's files.
@@ -31,7 +35,20 @@ impl From<fs::File> for Directory {
 
 impl Directory {
     fn open_with(&self, name: &str, flags: OFlags) -> io::Result<fs::File> {
-        Ok(openat(&self.0, name, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o666))?.into())
+        once_free(|| Ok(openat(&self.0, name, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o666))?.into()))
+    }
+}
+
+/// Waits while the process or the system has no descriptor to spare. That is no failure of the disk, and connections can
+/// bring it about, so it must not stop the node. The node sees a slow disk.
+fn once_free<T>(open: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    loop {
+        match open() {
+            Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) => {
+                thread::sleep(OPEN_RETRY_INTERVAL)
+            }
+            opened => return opened,
+        }
     }
 }
 
@@ -39,7 +56,8 @@ impl Folder for Directory {
     type File = LocalFile;
 
     fn list(&self) -> io::Result<Vec<String>> {
-        let names = Dir::read_from(&self.0)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
+        let names = once_free(|| Ok(Dir::read_from(&self.0)?))?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
         let mut names = names.collect::<io::Result<Vec<_>>>()?;
         names.retain(|name| name != "." && name != "..");
         names.sort();
@@ -135,5 +153,5 @@ fn attachment(device: u64) -> Option<u64> {
     let device = format!("/sys/dev/block/{}:{}", major(device), minor(device));
     ["diskseq", "../diskseq"]
         .iter()
-        .find_map(|name| fs::read_to_string(format!("{device}/{name}")).ok()?.trim().parse().ok())
+        .find_map(|name| once_free(|| fs::read_to_string(format!("{device}/{name}"))).ok()?.trim().parse().ok())
 }

@@ -2,6 +2,7 @@
 
 use std::{fs, io, time::Duration};
 
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use server::local::Process;
 use wire::{DiskId, Role};
 
@@ -110,6 +111,22 @@ fn a_failed_write_stops_the_node_and_loses_nothing_acknowledged() {
     assert!(io::read_to_string(limited.0.stderr.take().unwrap()).unwrap().contains("free some space"));
     bench.cluster.nodes[0].start().unwrap();
     assert!(acknowledged > 0 && (acknowledged..=sent).contains(&bench.balance()));
+}
+
+#[test]
+fn a_node_that_can_open_no_file_waits_until_it_can() {
+    let mut bench = Bench::start(1);
+    let mut limited = bench.limit("-n 256");
+    bench.pay(1);
+    let node = Some(Pid::from_child(&limited.0));
+    let allow = |files| prlimit(node, Resource::Nofile, Rlimit { current: Some(files), maximum: Some(256) });
+    // Those below it are all in use. With none at all, the kernel would refuse to poll.
+    allow(4).unwrap();
+    // Enough to need new segments. Payments may wait for them.
+    _ = (0..50).all(|_| bench.pay_within(1000, Duration::from_secs(5)).iter().all(Result::is_ok));
+    assert!(limited.0.try_wait().unwrap().is_none(), "the node has stopped");
+    allow(256).unwrap();
+    bench.pay(1000);
 }
 
 #[test]

@@ -9,7 +9,10 @@ use std::{
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 use wire::{Answer, Hello, MAX_FRAME_BYTES, Op, Request, Response};
 
-use crate::harness::{Bench, TEST_TIMEOUT};
+use crate::{
+    harness::{Bench, TEST_TIMEOUT},
+    tokens::grant,
+};
 
 fn connect(bench: &Bench) -> TcpStream {
     let socket = TcpStream::connect(bench.cluster.nodes[0].addr.as_str()).unwrap();
@@ -101,6 +104,24 @@ fn no_crowd_of_connections_takes_the_files_that_the_log_needs() {
     let crowd = |addr| (0..150).map(move |_| TcpStream::connect(addr).unwrap());
     let _crowds: Vec<_> = crowd(node.http.trim_start_matches("http://")).chain(crowd(node.addr.as_str())).collect();
     // Enough to need new segments.
+    for _ in 0..30 {
+        let outcomes = bench.pay_within(1000, TEST_TIMEOUT / 6);
+        assert!(outcomes.iter().all(Result::is_ok) && limited.0.try_wait().unwrap().is_none());
+    }
+}
+
+/// Strangers' connections are soon closed, but these stay.
+#[test]
+fn callers_with_tokens_leave_the_files_that_the_log_needs() {
+    let mut bench = Bench::start(1);
+    let mut limited = bench.limit("-n 128");
+    bench.pay(1);
+    let crowd = |_| {
+        let mut web = bench.web(0, &bench.token(grant(&["read"], None)).0);
+        matches!(web.send("GET /v1/accounts/1001", ""), Some((200, _))).then_some(web)
+    };
+    let _held = Vec::from_iter((0..128).map_while(crowd));
+    let _strangers = Vec::from_iter((0..150).map(|_| connect(&bench)));
     for _ in 0..30 {
         let outcomes = bench.pay_within(1000, TEST_TIMEOUT / 6);
         assert!(outcomes.iter().all(Result::is_ok) && limited.0.try_wait().unwrap().is_none());

@@ -21,6 +21,9 @@ pub const MAX_FDS: usize = 1 << 22;
 /// Links get descriptors just below this. The kernel's table costs 8 bytes for each number up to the highest in use.
 const MAX_LINK_FD: usize = 1 << 16;
 
+/// However low the limit is, so many are kept from incoming connections, or half if that is less. A node that has none holds about 35.
+const MIN_KEPT: usize = 64;
+
 /// The most unauthenticated connections at each port.
 const MAX_UNAUTHENTICATED: usize = 8192;
 
@@ -37,7 +40,7 @@ pub struct FdBudget {
 impl FdBudget {
     pub fn new() -> FdBudget {
         // As many again as the links take are left for the node's files.
-        let count = open_files() - 2 * max_links();
+        let count = open_files() - (2 * max_links()).max(MIN_KEPT).min(open_files() / 2);
         FdBudget { free: Arc::new(Semaphore::new(count)), count, kept_for_nodes: max_links() }
     }
 
