@@ -166,10 +166,10 @@ pub enum Error {
     /// The audit could not count these shards.
     #[error("the shards {0:?} could not be reached in time; audit again once they serve")]
     Unaudited(Vec<Prefix>),
-    /// A revocation is in force on every node that answered, but these did not, and some shard has no majority without them.
+    /// A revocation is in force on every node that answered, but these did not, and some shard may have no majority without them.
     #[error(
-        "the token is revoked on every node that answered, but some shard has no majority without {}. Those nodes, and \
-         any that start among them, may still take it; revoke it again when they are back",
+        "the token is revoked on every node that answered, but some shard may have no majority without {}. Those nodes, \
+         and any that start among them, may still take it; revoke it again, with a valid token, when they are back",
         .0.iter().map(Addr::as_str).collect::<Vec<_>>().join(", ")
     )]
     Unconfirmed(Vec<Addr>),

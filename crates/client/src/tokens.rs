@@ -43,6 +43,13 @@ impl Audience {
     fn some_shard_agrees(&self, silent: &[Addr]) -> bool {
         self.routes.spans().any(|(_, route)| has_quorum(&route.roster, |node| !silent.contains(node)))
     }
+
+    /// Whether so many nodes are a minority of every shard's voters, whoever those are now. Stale routes can show that, since
+    /// no shard ever has fewer voters than it had, or than the shard that was split to make it.
+    fn every_roster_can_spare(&self, nodes: usize) -> bool {
+        let voters = |roster: &Roster| roster.voters.len() - usize::from(roster.leaving.is_some());
+        self.routes.is_complete() && self.routes.spans().all(|(_, route)| 2 * nodes < voters(&route.roster))
+    }
 }
 
 fn has_quorum(roster: &Roster, agrees: impl Fn(&Addr) -> bool) -> bool {
@@ -77,7 +84,9 @@ impl Client {
         let audience = self.audience().await?;
         let Some(token) = self.find(id, &audience).await? else { return Ok(None) };
         let spread = self.spread(Token { revoked: true, ..Token::clone(&token) }, &audience).await?;
-        if !spread.unconfirmed.is_empty() && !self.every_shard_agrees(&audience, &spread.unconfirmed).await {
+        // A token that has revoked itself can no longer ask for the rosters.
+        let is_sure = spread.unconfirmed.is_empty() || audience.every_roster_can_spare(spread.unconfirmed.len());
+        if !is_sure && !self.every_shard_agrees(&audience, &spread.unconfirmed).await {
             return Err(Error::Unconfirmed(spread.unconfirmed));
         }
         Ok(Some(spread))

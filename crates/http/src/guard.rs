@@ -4,7 +4,10 @@
 //! once a connection has shown a token, each of its requests costs that token something, whatever its path or answer.
 
 use std::{
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     time::{Duration, Instant},
 };
 
@@ -138,6 +141,7 @@ async fn guard(mut request: Request, next: Next) -> Response {
             }
             let is_read = matches!(*request.method(), Method::GET | Method::HEAD);
             let response = answer_in_time(route, next.run(request)).await.into_response();
+            connection.is_revoking_itself.store(false, SeqCst);
             if let Some(token) = connection.token().filter(|_| is_read) {
                 let requests = response.body().size_hint().lower() / ANSWER_BYTES_PER_REQUEST;
                 token.spend_more((requests as u32).saturating_sub(Op::HEAVY));
@@ -197,19 +201,32 @@ pub struct ConnectionAuth {
     /// How many more connections the node had room for when it accepted this one.
     free_connections: usize,
     permit: Mutex<Option<(Fingerprint, ConnectionPermit)>>,
+    /// Whether the request that is being served revokes the very token that it came with.
+    is_revoking_itself: AtomicBool,
 }
 
 impl ConnectionAuth {
     pub fn new(keyring: Arc<Keyring>, free_connections: usize) -> ConnectionAuth {
-        ConnectionAuth { keyring, free_connections, permit: Mutex::default() }
+        ConnectionAuth {
+            keyring,
+            free_connections,
+            permit: Mutex::default(),
+            is_revoking_itself: AtomicBool::new(false),
+        }
     }
 
     pub fn is_known(&self) -> bool {
         self.permit().is_some()
     }
 
-    pub fn is_revoked(&self) -> bool {
-        self.permit().as_ref().is_some_and(|(_, permit)| permit.token().is_revoked())
+    /// Whether its token has been revoked, unless that is by its own request, which has yet to be answered.
+    pub fn must_close(&self) -> bool {
+        self.token().is_some_and(|token| token.is_revoked()) && !self.is_revoking_itself.load(SeqCst)
+    }
+
+    /// It lasts until the request is answered.
+    pub(crate) fn begin_to_revoke_itself(&self) {
+        self.is_revoking_itself.store(true, SeqCst);
     }
 
     /// Whether the node knows which tokens are valid.

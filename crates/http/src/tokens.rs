@@ -15,7 +15,7 @@ use wire::{Grant, Op, Scope, TokenId};
 
 use crate::{
     Body, Problem, Segment,
-    guard::{Caller, CallersClient},
+    guard::{Caller, CallersClient, ConnectionAuth},
     parse,
     problem::MEDIA_TYPE,
     schema,
@@ -205,10 +205,14 @@ pub(crate) async fn get_tokens(
 pub(crate) async fn delete_token(
     State(client): State<Client>,
     caller: Caller,
+    connection: Extension<Arc<ConnectionAuth>>,
     id: Segment,
 ) -> Result<Json<TokenChange>, Problem> {
     let id = id?;
     // A token that revokes itself would be refused by each node that had already heard.
     let is_own = u64::from_str_radix(&id, 16).is_ok_and(|id| TokenId::of(id) == caller.id);
+    if is_own {
+        connection.begin_to_revoke_itself();
+    }
     Ok(Json(revoke(&if is_own { client } else { client.on_behalf_of(&caller) }, &id).await?))
 }

@@ -544,3 +544,42 @@ fn a_thief_cannot_make_the_list_of_tokens_too_long_for_its_own_revocation() {
     assert_eq!(bench.http(0, &stolen, "GET /v1/tokens", "").0, 401);
     assert_eq!(bench.runtime.block_on(bench.client.tokens()).unwrap().len(), 10_000);
 }
+
+/// Each attempt has a token of its own, since a busy machine can make any other node late.
+#[test]
+fn a_token_that_revokes_itself_while_a_node_is_down_is_told_of_its_success() {
+    let mut bench = Bench::start(4);
+    let (busy, _) = busy_and_idle(&mut bench);
+    let (dead, alive) = (bench.cluster.nodes[busy[2]].addr.clone(), busy[0]);
+    bench.cluster.nodes[busy[2]].kill();
+    bench.pay(1);
+    let by_library = || {
+        let (own, id) = bench.token(grant(&["admin"], None));
+        let spread = bench.runtime.block_on(bench.client_with(&own).revoke_token(id)).ok()??;
+        (spread.unconfirmed == [dead.clone()]).then_some(())
+    };
+    let over_http = || {
+        let (own, id) = bench.token(grant(&["admin"], None));
+        let mut web = bench.web(alive, &own);
+        let (_, answer) = web.send(&format!("DELETE /v1/tokens/{id:016x}"), "").expect("the revocation got no answer");
+        (answer["unconfirmed"] == json!([dead])).then_some(web)
+    };
+    thread::scope(|scope| {
+        scope.spawn(|| eventually(by_library));
+        let mut web = eventually(over_http);
+        // Its connection is then closed like any other.
+        eventually(|| {
+            web.send("GET /v1/tokens", "").inspect(|(status, _)| assert_eq!(*status, 401)).is_none().then_some(())
+        });
+    });
+}
+
+#[test]
+#[should_panic(expected = "every voter has the revocation, and it is not confirmed")]
+fn known_bug_112_a_token_that_revokes_itself_while_two_idle_nodes_are_down_is_told_of_its_success() {
+    let mut bench = Bench::start(5);
+    let ((own, id), (_, idle)) = (stolen_token(&bench), busy_and_idle(&mut bench));
+    idle.iter().for_each(|&node| bench.cluster.nodes[node].kill());
+    let revoked = bench.runtime.block_on(bench.client_with(&own).revoke_token(id));
+    assert!(revoked.is_ok(), "every voter has the revocation, and it is not confirmed: {revoked:?}");
+}
