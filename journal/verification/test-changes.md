@@ -1438,3 +1438,8 @@ The two tests that went were about the reverted rule: one was its narrower expec
 ## The scripted node of the last release says which it is
 
 For bug 108 a refill asks whether any node has the last release. So the script of `a_refill_needs_no_more_scopes_at_a_node_of_the_last_release` now answers that too. Its refusal and its assertions are the same. Not yet checked by a second reader.
+
+## Bug 97's expected failure is an ordinary test
+
+**Not yet checked by a second reader.** `known_bug_97_a_givers_snapshot_fits_in_frames` is now `a_givers_snapshot_fits_in_frames`, with the same workload, time and measure of frames. It also asserts that the follower catches up.
+The same case in format 2 stays an expected failure. The simulator's links now drop a message of over 64 MiB.

@@ -2,7 +2,7 @@
 //!
 //! **Invariant:** the slices together give the shard exactly as it was when the last was cut. The store is copied
 //! as a handoff copies it, but whole; the rest goes in the last slice with the shard's digest. That is small, but for a
-//! giver's parcels and backlog (bug 97).
+//! giver's parcels and backlog. So a slice has no bound in bytes, and whoever sends one must be able to cut it up.
 
 use std::collections::BTreeMap;
 

@@ -108,7 +108,7 @@ impl Links {
         let link = self.link(now, to);
         let State::Through(slot) = link.state else {
             if link.waiting.len() < MAX_UNSENT_BYTES {
-                wire::encode(&packet, &mut link.waiting);
+                wire::encode_packet(&packet, &mut link.waiting);
             }
             return self.reach(now, to);
         };
@@ -402,6 +402,34 @@ mod tests {
             tokens,
             messages,
         }
+    }
+
+    /// Each of a turn's messages for one node may be a large parcel or a long list, and that node would close the connection.
+    #[test]
+    fn no_frame_is_sent_that_is_too_long_to_be_read() {
+        let message = |(number, bytes): (u64, u64)| {
+            let (to, contents) = (ReplicaId(1), vec![0; bytes as usize].into());
+            PeerMessage::Snapshot(SnapshotSlice { from: to, to, term: 1, copy: 1, number, contents, end: None }.into())
+        };
+        let messages = Vec::from_iter((0..).zip([0, 33 * MB, 33 * MB, 64 * MB, 0]).map(message));
+        let mut pair = Pair::new();
+        pair.links.send(Instant::now(), &pair.peer, Packet { messages: messages.clone(), ..repeat(0) });
+        let (mut socket, began) = (pair.beat_until_dialled(), Instant::now());
+        let reader = thread::spawn(move || {
+            let mut bytes = Vec::new();
+            socket.read_to_end(&mut bytes).map(|_| bytes).unwrap()
+        });
+        while pair.links.connections.iter().any(|(_, connection)| connection.frames.len() > 0) {
+            assert!(began.elapsed() < Duration::from_secs(60), "the packet was not sent");
+            pair.beat(Instant::now());
+        }
+        drop(pair);
+
+        let heard = reader.join().unwrap();
+        let mut heard = &heard[..];
+        wire::decode::<Hello>(&mut heard, MAX_FRAME_BYTES).unwrap();
+        let packets = std::iter::from_fn(|| wire::decode::<Packet>(&mut heard, MAX_FRAME_BYTES).unwrap());
+        assert!(packets.flat_map(|packet| packet.messages).eq([0, 1, 2, 4].map(|nth| messages[nth].clone())));
     }
 
     /// A node's links, and a listener that stands for another node, whose address is the higher.

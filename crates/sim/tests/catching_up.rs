@@ -6,8 +6,8 @@ use client::{Ask, Wait};
 use ledger::{AccountId, Fee, Instruction, Prefix, Terms, Transfer, TransferId};
 use node::Limits;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use sim::{Fault, Party, Shape, World};
-use wire::{Failpoint, Note, Role, Stage};
+use sim::{Fault, Party, Shape, Weather, World};
+use wire::{Failpoint, Formats, Note, Role, Stage};
 
 const MS: Duration = Duration::from_millis(1);
 const RIDERS: u128 = 256;
@@ -19,7 +19,11 @@ struct Cluster {
 
 impl Cluster {
     fn new(shape: Shape, splits: &[&str]) -> Cluster {
-        let (mut world, currency) = (World::new(shape, 0, 0).unwrap(), "PNY".parse().unwrap());
+        Cluster::of_build(Formats::OF_THIS_BUILD, shape, splits)
+    }
+
+    fn of_build(formats: Formats, shape: Shape, splits: &[&str]) -> Cluster {
+        let (mut world, currency) = (World::of_build(formats, shape, 0, 0).unwrap(), "PNY".parse().unwrap());
         let mut ask_all = |asks: Vec<Ask>| {
             asks.into_iter().for_each(|ask| _ = world.ask(0, ask).unwrap());
             world.settle().unwrap();
@@ -251,12 +255,10 @@ fn known_bug_31_a_copy_that_gets_on_is_not_given_up_for_a_spare_that_is_no_faste
 }
 
 /// A split's receiver stalls while payments with many fees go on. Then the giver loses a follower, and the other needs a snapshot,
-/// whose last slice holds the whole backlog. The simulator's links carry frames of any size, so this measures them.
-#[test]
-#[should_panic(expected = "no node would read")]
-fn known_bug_97_a_givers_snapshot_fits_in_frames() {
+/// whose last slice holds the whole backlog. It must catch up within so many seconds, despite the fault on its `link`.
+fn lose_a_givers_follower(formats: Formats, link: Option<fn(usize) -> Fault>, seconds: u32) {
     let limits = Limits { tail_bytes: 512 << 10, ..Limits::default() };
-    let mut world = Cluster::new(Shape { limits, ..Shape::plain(6) }, &[]).world;
+    let mut world = Cluster::of_build(formats, Shape { limits, ..Shape::plain(6) }, &[]).world;
     let (currency, amount, upper) = ("PNY".parse().unwrap(), 1.try_into().unwrap(), "1".parse::<Prefix>().unwrap());
     // Their ids are as long as UUIDs.
     let moving = (0..).map(|nth| AccountId::from((1 << 126) + nth)).filter(|account| upper.contains(account.key()));
@@ -283,10 +285,13 @@ fn known_bug_97_a_givers_snapshot_fits_in_frames() {
         }
         world.run_for(500 * MS).unwrap();
     }
+    if let Some(fault) = link {
+        world.inject(fault(followers[0])).unwrap();
+    }
     world.heal(away).unwrap();
     world.inject(Fault::Crash { node: followers[1], loses_power: true, damage: None }).unwrap();
     world.count_traffic();
-    let (until, mut bytes, mut packets) = (world.now() + 5000 * MS, 0, 0);
+    let (until, mut bytes, mut packets) = (world.now() + seconds * 1000 * MS, 0, 0);
     while world.step(until).unwrap() {
         let Some(sent) = world.traffic(leaders[0]).unwrap().get("snapshot") else { continue };
         let frame = (sent.bytes - bytes) / (sent.packets - packets).max(1);
@@ -294,4 +299,31 @@ fn known_bug_97_a_givers_snapshot_fits_in_frames() {
         (bytes, packets) = (sent.bytes, sent.packets);
     }
     assert!(packets > 0, "no snapshot was sent");
+    let is_level = |it: &wire::ReplicaStatus| {
+        world.replicas(followers[0]).iter().any(|own| own.group == it.group && own.applied + 20 >= it.applied)
+    };
+    assert!(world.replicas(leaders[0]).iter().all(is_level), "the follower has not caught up");
+}
+
+#[test]
+fn a_givers_snapshot_fits_in_frames() {
+    lose_a_givers_follower(Formats::OF_THIS_BUILD, None, 5);
+}
+
+/// The backlog takes 6 s on this link, and a leader steps down if its only follower is silent for a tenth of that.
+#[test]
+fn a_givers_backlog_does_not_hold_up_the_heartbeats_of_the_follower_that_it_needs() {
+    lose_a_givers_follower(Formats::OF_THIS_BUILD, Some(|node| Fault::Narrow { node, bandwidth: 12_500_000 }), 15);
+}
+
+#[test]
+fn fragments_are_joined_in_order_though_some_are_lost_repeated_or_overtaken() {
+    const WEATHER: Weather = Weather { loss: 0.02, duplication: 0.2, lateness: 0.02, delay: Duration::from_millis(20) };
+    lose_a_givers_follower(Formats::OF_THIS_BUILD, Some(|_| Fault::Weather(WEATHER)), 20);
+}
+
+#[test]
+#[should_panic(expected = "no node would read")]
+fn known_bug_97_a_givers_snapshot_fits_in_frames_before_the_upgrade() {
+    lose_a_givers_follower(Formats { newest: Formats::OF_THIS_BUILD.oldest, ..Formats::OF_THIS_BUILD }, None, 5);
 }

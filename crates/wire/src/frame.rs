@@ -1,11 +1,11 @@
 //! Frames: a length (4 bytes, little-endian), a version (1 byte), and a postcard body.
 //!
 //! A connection opens with a [`Hello`]. A client then sends `Vec<Request>` and gets `Vec<Response>`, in any order
-//! and grouping. A node is answered with the other's [`Addr`], and then both send [`Packet`](crate::Packet)s.
+//! and grouping. A node is answered with the other's [`Addr`], and then both send [`Packet`]s.
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Addr, ClusterId, Relay, Request, Secret, TokenId};
+use crate::{Addr, ClusterId, Packet, Relay, Request, Secret, TokenId};
 
 /// The version of the clients' protocol, which is also that of the frames themselves. A new operation leaves it alone,
 /// and so does any change between nodes: their packets name a [`Format`](crate::Format) of their own.
@@ -61,6 +61,22 @@ pub fn encode<T: Serialize + ?Sized>(message: &T, out: &mut Vec<u8>) {
     *out = postcard::to_extend(message, std::mem::take(out)).expect("a message could not be encoded");
     let length = u32::try_from(out.len() - start - 4).expect("a message is over 4 GiB");
     out[start..start + 4].copy_from_slice(&length.to_le_bytes());
+}
+
+/// Appends a packet, in several frames if its messages are too long for one. A message that is too long by itself is left out,
+/// like one that is lost, since the other node would close the connection that all shards share.
+pub fn encode_packet(packet: &Packet, out: &mut Vec<u8>) {
+    let start = out.len();
+    encode(packet, out);
+    if body(&out[start..], MAX_FRAME_BYTES).is_ok() {
+        return;
+    }
+    out.truncate(start);
+    if packet.messages.len() > 1 {
+        for half in packet.messages.chunks(packet.messages.len().div_ceil(2)) {
+            encode_packet(&Packet { messages: half.to_vec(), ..*packet }, out);
+        }
+    }
 }
 
 /// Takes one frame off the front of `input`, if all of it has arrived.

@@ -21,7 +21,9 @@ mod token;
 pub use backup::{BackupName, BackupProgress, BackupStatus, CopyProgress, Manifest, PartId, ShardCopy};
 pub use counters::{Counters, HandoffReport, Histogram};
 pub use format::{Format, Formats, Unsupported};
-pub use frame::{FrameError, Hello, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, RequestDecoder, VERSION, decode, encode};
+pub use frame::{
+    FrameError, Hello, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, RequestDecoder, VERSION, decode, encode, encode_packet,
+};
 pub use health::{Health, PacketCounts};
 pub use member::{Addr, Boot, ClusterId, DiskId, Member, ReplicaId, Roster, Route, RouteVersion};
 pub use node_record::{Condition, Intent, NodeRecord};

@@ -48,7 +48,7 @@ pub enum PeerMessage {
     },
     Create(Box<Create>),
     Snapshot(Box<SnapshotSlice>),
-    /// The slices before `next` are written. It falls back to 0 if they have been lost.
+    /// The copy's messages before `next` are taken, and the slices that they complete are written. It falls back to 0 if they have been lost.
     SnapshotAck {
         to: ReplicaId,
         copy: u64,
@@ -87,6 +87,10 @@ pub enum PeerMessage {
     ThisTime(u64),
     /// To each node that votes in some shard with the sender. Since [`Format::REPAIRS`].
     Room(Room),
+    /// A part of a long slice, which goes on in the copy's next message. Its last part is a plain `Snapshot`.
+    /// Since [`Format::REPAIRS`].
+    #[strum(serialize = "snapshot")]
+    SnapshotFragment(Box<SnapshotSlice>),
 }
 
 /// The most that the sender's memory allows the shards in which both it and the receiver vote, all together.
@@ -130,7 +134,7 @@ pub enum Payload {
 impl PeerMessage {
     /// Whether it keeps a replica's log or state up to date.
     pub fn is_replication(&self) -> bool {
-        matches!(self, PeerMessage::Snapshot(_)) || self.raft().is_some_and(|raft| !raft.entries.is_empty())
+        self.is_snapshot() || self.raft().is_some_and(|raft| !raft.entries.is_empty())
     }
 
     pub fn raft(&self) -> Option<&RaftMessage> {
@@ -146,11 +150,15 @@ impl PeerMessage {
     /// Whether a link that is full of such copies may drop it: a slice, or a parcel before the seal. Its sender repeats
     /// it until it arrives. No payment waits for that, unless a shard needs the snapshot to regain its majority.
     pub fn can_wait(&self) -> bool {
-        matches!(self, PeerMessage::Snapshot(_))
+        self.is_snapshot()
             || matches!(
                 self.peer_op(),
                 Some(PeerOp::Import { is_sealed: false, .. } | PeerOp::CheckedImport { is_sealed: false, .. })
             )
+    }
+
+    fn is_snapshot(&self) -> bool {
+        matches!(self, PeerMessage::Snapshot(_) | PeerMessage::SnapshotFragment(_))
     }
 
     fn peer_op(&self) -> Option<&PeerOp> {
@@ -232,6 +240,7 @@ pub struct SnapshotSlice {
     /// The sender's term, and a random name for this attempt.
     pub term: u64,
     pub copy: u64,
+    /// Its place among the copy's messages, in which each fragment counts.
     pub number: u64,
     pub contents: Bytes,
     pub end: Option<SnapshotEnd>,

@@ -18,7 +18,7 @@ use crate::{
     env::Env,
     flow::{
         batching::BatchTimer,
-        budget::{Budget, CopyJob, Priority},
+        budget::{Budget, CopyJob, Job, Priority},
         delay::QueueingDelay,
         intake::Intake,
         links::Links,
@@ -107,10 +107,16 @@ impl Context {
 
     /// The number of records in a copy's next step, if its turn has come. `inflow` is its group's.
     pub fn next_step(&mut self, copy: &mut CopyJob, priority: Priority, inflow: u64) -> Option<u32> {
-        copy.job.is_due(&mut self.env).then(|| {
-            self.budget.spend(&mut copy.job, priority, &self.delay, &mut self.env);
-            copy.step_size(priority, inflow, &self.env.config.limits)
-        })
+        self.take_slot(&mut copy.job, priority).then(|| copy.step_size(priority, inflow, &self.env.config.limits))
+    }
+
+    /// Whether a job's next step is due. If so, the budget counts it as taken.
+    pub fn take_slot(&mut self, job: &mut Job, priority: Priority) -> bool {
+        let is_due = job.is_due(&mut self.env);
+        if is_due {
+            self.budget.spend(job, priority, &self.delay, &mut self.env);
+        }
+        is_due
     }
 
     /// Logs a leader's decision and the reason for it, for operators.

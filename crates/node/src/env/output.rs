@@ -30,8 +30,8 @@ pub(crate) struct ClientResponse {
     pub response: Response,
 }
 
-/// The most bulky messages in one packet. Entries, slices and parcels may be megabytes each, and this many stay well
-/// within a frame.
+/// The most bulky messages in one packet. Entries, slices and parcels may be megabytes each, and this many seldom need
+/// more than one frame.
 const PACKET_BULKY_MESSAGES: usize = 8;
 /// The most messages of any kind. An envelope may be tens of kilobytes.
 const PACKET_MESSAGES: usize = 1024;

@@ -25,6 +25,10 @@ const WINDOW_BYTES_PER_RECORD: u64 = 40;
 /// The changes in a slice may hold up its link for about this long. Nothing is answered meanwhile, so it is well short of the
 /// silence that ends a copy. It is longer than a busy node takes to answer, so that its slices can still grow with the load.
 const MAX_SLICE_TIME: Duration = Duration::from_secs(2);
+/// No message of a copy is longer than this, in bytes. A slice with a whole piece of backlog and a large step still fits.
+const MAX_MESSAGE_BYTES: usize = 4 << 20;
+/// The same while the shard applies nothing. It is about twice an ordinary slice.
+const MAX_IDLE_MESSAGE_BYTES: u64 = 256 << 10;
 /// What is known of a link is dropped once no copy has used it for this long.
 const FORGET_AFTER: Duration = Duration::from_secs(10);
 
@@ -94,6 +98,16 @@ impl Link {
     /// The bytes of changes that one slice may carry. A shard can make megabytes of them at once, as when it forgets a burst of transfers.
     pub fn max_change_bytes(&self) -> usize {
         (self.rate * MAX_SLICE_TIME.as_secs()).max(self.window).max(FIRST_WINDOW_BYTES) as usize
+    }
+
+    /// The bytes of a slice that one message may carry. A shard that `is_idle` may be waiting for this member to make its
+    /// majority, and then its leader steps down if a message holds up the heartbeats. Any other copy must keep up with the changes.
+    pub fn max_message_bytes(&self, is_idle: bool) -> usize {
+        if is_idle {
+            self.window.min(MAX_IDLE_MESSAGE_BYTES) as usize
+        } else {
+            (self.max_change_bytes() * 3 / 2).min(MAX_MESSAGE_BYTES)
+        }
     }
 
     /// Counts a slice, which the new [marker](Link::marker) must follow.

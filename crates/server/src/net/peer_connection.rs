@@ -213,7 +213,7 @@ impl PeerConnection {
             packet.messages.retain(|message| !message.can_wait());
         }
         let start = self.frames.place().end;
-        wire::encode(&packet, &mut self.frames.bytes);
+        wire::encode_packet(&packet, &mut self.frames.bytes);
         if packet.messages.iter().any(PeerMessage::can_wait) {
             self.bulk.add(start..self.frames.place().end, pass);
         }

@@ -30,14 +30,13 @@ const WINDOW: u64 = 8;
 /// A snapshot file that is being written.
 struct File {
     id: SnapshotId,
-    /// Slices handed to the driver, and those of them that it has taken.
+    /// Slices handed to the driver.
     appended: u64,
-    written: u64,
 }
 
 impl File {
     fn new(env: &mut Env) -> File {
-        File { id: SnapshotId(env.rng.random()), appended: 0, written: 0 }
+        File { id: SnapshotId(env.rng.random()), appended: 0 }
     }
 
     fn append(&mut self, slice: Bytes, last: bool, env: &mut Env) {

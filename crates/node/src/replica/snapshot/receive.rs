@@ -1,6 +1,6 @@
 //! Receives a snapshot from the leader, into memory and onto the disk at once, and then restarts the replica from it.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use ledger::{Restore, Shard};
 use wire::{Addr, Note, PeerMessage, ReplicaId, SnapshotEnd, SnapshotSlice};
@@ -26,6 +26,11 @@ pub(crate) struct Receiving {
     /// The random id that the sender gave this copy.
     nonce: u64,
     heard_at: Duration,
+    /// How many of the copy's messages have been taken, and the numbers of those whose slices are not written yet.
+    taken: u64,
+    unwritten: VecDeque<u64>,
+    /// The start of a slice that comes in several messages.
+    fragments: Vec<u8>,
     file: File,
     state: State,
 }
@@ -38,7 +43,7 @@ enum State {
 impl Receiving {
     pub(super) fn appended(&mut self, file: SnapshotId, env: &mut Env) {
         if self.file.id == file {
-            self.file.written += 1;
+            self.unwritten.pop_front();
             self.acknowledge(env);
         }
     }
@@ -47,7 +52,7 @@ impl Receiving {
     /// finds out if the copy is lost before it is installed.
     fn acknowledge(&self, env: &mut Env) {
         let ((to, addr), is_whole) = (&self.sender, matches!(self.state, State::Syncing(..)));
-        let next = self.file.written.min(self.file.appended - u64::from(is_whole));
+        let next = self.unwritten.front().copied().unwrap_or(self.taken - u64::from(is_whole));
         env.output.send(addr, PeerMessage::SnapshotAck { to: *to, copy: self.nonce, next });
     }
 
@@ -62,12 +67,20 @@ impl Receiving {
 
 impl Replica {
     pub(crate) fn awaits_snapshot_write(&self) -> bool {
-        let awaits = |it: &Receiving| it.file.written < it.file.appended || matches!(it.state, State::Syncing(..));
+        let awaits = |it: &Receiving| !it.unwritten.is_empty() || matches!(it.state, State::Syncing(..));
         self.receiving.as_ref().is_some_and(awaits)
     }
 
     /// The node is receiving so many copies already. One that must wait is told that no slice is written yet.
-    pub(crate) fn receive_slice(&mut self, from: &Addr, slice: SnapshotSlice, under_way: usize, env: &mut Env) {
+    /// A slice that `goes_on` is only a fragment.
+    pub(crate) fn receive_slice(
+        &mut self,
+        from: &Addr,
+        mut slice: SnapshotSlice,
+        goes_on: bool,
+        under_way: usize,
+        env: &mut Env,
+    ) {
         let consensus = &self.group.consensus;
         // On a narrow link a slice is itself the silence after which a follower forgets who leads.
         if !consensus.has_followed(slice.from, slice.term) {
@@ -81,6 +94,9 @@ impl Replica {
                 term: slice.term,
                 nonce: slice.copy,
                 heard_at: env.now,
+                taken: 0,
+                unwritten: VecDeque::new(),
+                fragments: Vec::new(),
                 file: File::new(env),
                 state,
             };
@@ -93,9 +109,18 @@ impl Replica {
         };
         receiving.heard_at = env.now;
         let restore = match &mut receiving.state {
-            State::Copying(restore) if slice.number == receiving.file.appended => restore,
+            State::Copying(restore) if slice.number == receiving.taken => restore,
             _ => return receiving.acknowledge(env),
         };
+        receiving.taken += 1;
+        if goes_on || !receiving.fragments.is_empty() {
+            receiving.fragments.extend_from_slice(&slice.contents);
+            if goes_on {
+                return receiving.acknowledge(env);
+            }
+            slice.contents = std::mem::take(&mut receiving.fragments).into();
+        }
+        receiving.unwritten.push_back(slice.number);
         match (restore.absorb(&slice.contents), slice.end) {
             (Ok(None), None) => receiving.file.append(slice.contents, false, env),
             (Ok(Some(shard)), Some(end)) => {

@@ -14,6 +14,8 @@ use crate::{
 
 pub(crate) struct Saving {
     file: File,
+    /// The slices that the driver has taken.
+    written: u64,
     state: State,
 }
 
@@ -24,7 +26,7 @@ enum State {
 
 impl Saving {
     pub(super) fn appended(&mut self, file: SnapshotId) {
-        self.file.written += u64::from(self.file.id == file);
+        self.written += u64::from(self.file.id == file);
     }
 
     pub(super) fn abandon(self, shard: &mut Shard, env: &mut Env) {
@@ -39,12 +41,13 @@ impl Replica {
     /// Starts a snapshot, or takes its next slice if that is due.
     pub(crate) fn save(&mut self, cx: &mut Context) {
         let group = &mut self.group;
-        let Saving { file, state } = self.saving.get_or_insert_with(|| Saving {
+        let Saving { file, written, state } = self.saving.get_or_insert_with(|| Saving {
             file: File::new(&mut cx.env),
+            written: 0,
             state: State::Copying { copy: group.shard.start_copy(), job: CopyJob::new(group.inflow()) },
         });
         let State::Copying { copy, job } = state else { return };
-        if file.appended < file.written + WINDOW
+        if file.appended < *written + WINDOW
             && let Some(records) = cx.next_step(job, Priority::Low, group.inflow())
         {
             let slice = group.shard.next_slice(*copy, records);
@@ -56,7 +59,8 @@ impl Replica {
     }
 
     pub(super) fn finish_saving(&mut self, file: SnapshotId, env: &mut Env) {
-        if let Some(Saving { file, state: State::Syncing(end) }) = self.saving.take_if(|saving| saving.file.id == file)
+        if let Some(Saving { file, state: State::Syncing(end), .. }) =
+            self.saving.take_if(|saving| saving.file.id == file)
         {
             self.adopt_snapshot(Saved { file: file.id, end }, false, env);
         }

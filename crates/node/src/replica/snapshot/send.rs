@@ -2,14 +2,14 @@
 //!
 //! A copy goes on for as long as the member answers, however slow its disk or its link. Starting again would only find a
 //! larger shard, and add to the queue. Whether another node would do better is for `leader::repair` to find out.
-//! `flow::links` keeps slices from filling the link.
+//! `flow::links` keeps slices from filling the link, and a slice that is long for its link goes in fragments.
 
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
-use ledger::CopyId;
+use ledger::{CopyId, Slice};
 use rand::Rng;
-use wire::{Member, PeerMessage, ReplicaId, SnapshotSlice};
+use wire::{Format, Member, PeerMessage, ReplicaId, SnapshotSlice};
 
 use super::WINDOW;
 use crate::{
@@ -43,6 +43,14 @@ fn max_inflow(group: &Group, env: &Env) -> u64 {
     shard.size() + shard.receipts() + 3 * shard.records() + Bounds::uncopied(&env.config.limits).soft()
 }
 
+/// One of a copy's messages: a slice, or a part of one.
+#[derive(Clone)]
+struct Fragment {
+    slice: SnapshotSlice,
+    /// Whether the next message has more of the same slice.
+    goes_on: bool,
+}
+
 pub(crate) struct Sending {
     to: Member,
     term: u64,
@@ -51,8 +59,11 @@ pub(crate) struct Sending {
     index: Option<u64>,
     /// A random id, by which the member tells this copy's slices from an earlier copy's.
     nonce: u64,
-    taken: u64,
-    unacknowledged: VecDeque<SnapshotSlice>,
+    /// How many messages have been sent, not counting repeats.
+    sent: u64,
+    unacknowledged: VecDeque<Fragment>,
+    /// What is left of the slice that was last taken.
+    unsent: VecDeque<Fragment>,
     job: CopyJob,
     resend_at: Duration,
     /// When it may next ask for a sign of life, while it waits for the link.
@@ -111,8 +122,9 @@ impl Sending {
             copy: group.shard.start_copy(),
             index: None,
             nonce: env.rng.random(),
-            taken: 0,
+            sent: 0,
             unacknowledged: VecDeque::new(),
+            unsent: VecDeque::new(),
             job: CopyJob::new(group.inflow()),
             resend_at: resend_time(env),
             ask_at: env.now,
@@ -134,7 +146,7 @@ impl Sending {
         if env.now >= self.resend_at {
             if link.has_room(has_begun) && link.has_carried(self.marker) {
                 self.resend_at = resend_time(env);
-                self.unacknowledged.clone().into_iter().for_each(|slice| self.send(slice, link, env));
+                self.unacknowledged.clone().into_iter().for_each(|fragment| self.send(fragment, link, env));
             } else {
                 self.wait_for_link(link, group.consensus.id(), env);
             }
@@ -142,42 +154,60 @@ impl Sending {
         if !link.has_room(has_begun) {
             return;
         }
-        // During a move the group still has all its voters.
-        let priority = if is_move { Priority::Low } else { Priority::High };
         if self.unacknowledged.is_empty() {
             self.heard_at = env.now;
         }
         // The window opens once the member has made room for this copy.
-        let window = if has_begun { WINDOW } else { 1 };
-        let (max_records, max_change_bytes) = (link.max_records(), link.max_change_bytes());
-        if self.index.is_none()
-            && (self.unacknowledged.len() as u64) < window
-            && let Some(records) = cx.next_step(&mut self.job, priority, group.inflow())
-        {
-            let added = group.inflow().saturating_sub(std::mem::replace(&mut self.inflow, group.inflow()));
-            let needed = if has_begun { added.saturating_mul(MIN_RECORDS_PER_INFLOW) } else { 0 };
-            group.shard.limit_next_slice(self.copy, max_change_bytes);
-            let slice = group.shard.next_slice(self.copy, needed.max(max_records.into()).min(records.into()) as u32);
-            self.index = slice.last.then_some(group.applied.index);
+        if self.unacknowledged.len() as u64 >= if has_begun { WINDOW } else { 1 } {
+            return;
+        }
+        // During a move the group still has all its voters.
+        let priority = if is_move { Priority::Low } else { Priority::High };
+        if self.unsent.is_empty() {
+            self.take_slice(priority, group, cx);
+        } else if !cx.take_slot(&mut self.job.job, priority) {
+            return;
+        }
+        let Some(fragment) = self.unsent.pop_front() else { return };
+        self.sent += 1;
+        self.send(fragment.clone(), cx.links.to(&self.to.addr, cx.env.now), &mut cx.env);
+        self.unacknowledged.push_back(fragment);
+    }
+
+    /// Takes the next slice if that is due, and cuts it into equal fragments. Nothing else bounds its bytes: records differ
+    /// in size, and a giver's last slice holds its parcels and its backlog.
+    fn take_slice(&mut self, priority: Priority, group: &mut Group, cx: &mut Context) {
+        if self.index.is_some() {
+            return;
+        }
+        let Some(records) = cx.next_step(&mut self.job, priority, group.inflow()) else { return };
+        let link = cx.links.to(&self.to.addr, cx.env.now);
+        let added = group.inflow().saturating_sub(std::mem::replace(&mut self.inflow, group.inflow()));
+        let needed = if self.has_begun() { added.saturating_mul(MIN_RECORDS_PER_INFLOW) } else { 0 };
+        let records = needed.max(link.max_records().into()).min(records.into()) as u32;
+        group.shard.limit_next_slice(self.copy, link.max_change_bytes());
+        let Slice { mut contents, last } = group.shard.next_slice(self.copy, records);
+        self.index = last.then_some(group.applied.index);
+
+        let max_bytes = if cx.env.format >= Format::REPAIRS { link.max_message_bytes(added == 0) } else { usize::MAX };
+        for (left, number) in (1..=contents.len().div_ceil(max_bytes)).rev().zip(self.sent..) {
             let slice = SnapshotSlice {
                 from: group.consensus.id(),
                 to: self.to.replica,
                 term: self.term,
                 copy: self.nonce,
-                number: self.taken,
-                contents: slice.contents,
-                end: slice.last.then(|| group.snapshot_end()),
+                number,
+                contents: contents.split_to(contents.len() / left),
+                end: (last && left == 1).then(|| group.snapshot_end()),
             };
-            self.taken += 1;
-            self.send(slice.clone(), cx.links.to(&self.to.addr, cx.env.now), &mut cx.env);
-            self.unacknowledged.push_back(slice);
+            self.unsent.push_back(Fragment { slice, goes_on: left > 1 });
         }
     }
 
-    fn send(&mut self, slice: SnapshotSlice, link: &mut Link, env: &mut Env) {
+    fn send(&mut self, Fragment { slice, goes_on }: Fragment, link: &mut Link, env: &mut Env) {
         link.count(slice.contents.len(), env.now);
-        let from = slice.from;
-        env.output.send(&self.to.addr, PeerMessage::Snapshot(Box::new(slice)));
+        let (from, kind) = (slice.from, if goes_on { PeerMessage::SnapshotFragment } else { PeerMessage::Snapshot });
+        env.output.send(&self.to.addr, kind(Box::new(slice)));
         (self.marker, self.resend_at) = (link.marker(), resend_time(env));
         self.ask(self.marker, from, env);
     }
@@ -206,18 +236,18 @@ impl Sending {
         }
         // A lower count is an old answer, or that of a member that has dropped the copy and begun it again with a duplicate of
         // the first slice. That one waits for a slice that is no longer kept, so its answers must not keep the copy alive.
-        if next >= self.taken - self.unacknowledged.len() as u64 {
+        if next >= self.sent - self.unacknowledged.len() as u64 {
             self.heard_at = env.now;
         }
         self.is_lost |= next == 0 && self.has_begun();
-        while self.unacknowledged.pop_front_if(|slice| slice.number < next).is_some() {
+        while self.unacknowledged.pop_front_if(|fragment| fragment.slice.number < next).is_some() {
             self.resend_at = resend_time(env);
         }
     }
 
-    /// Whether the member has written any slice.
+    /// Whether the member has acknowledged anything.
     fn has_begun(&self) -> bool {
-        (self.unacknowledged.len() as u64) < self.taken
+        (self.unacknowledged.len() as u64) < self.sent
     }
 
     fn has_arrived(&self, group: &Group) -> bool {
@@ -262,14 +292,16 @@ mod tests {
     fn under_way() -> Sending {
         let (replica, name, addr, machine) = (ReplicaId(2), "n2".into(), "n2".into(), "n2".into());
         let (from, to, contents) = (ReplicaId(1), replica, Bytes::new());
+        let slice = SnapshotSlice { from, to, term: 1, copy: NONCE, number: 2, contents, end: None };
         Sending {
             to: Member { replica, name, addr, machine, disk: DiskId(0), boot: Boot(0) },
             term: 1,
             copy: Shard::root(GroupId(1), 8, HashSecret::new(0)).start_copy(),
             index: None,
             nonce: NONCE,
-            taken: 3,
-            unacknowledged: [SnapshotSlice { from, to, term: 1, copy: NONCE, number: 2, contents, end: None }].into(),
+            sent: 3,
+            unacknowledged: [Fragment { slice, goes_on: false }].into(),
+            unsent: VecDeque::new(),
             job: CopyJob::new(0),
             resend_at: Duration::ZERO,
             ask_at: Duration::ZERO,
