@@ -1443,3 +1443,8 @@ For bug 108 a refill asks whether any node has the last release. So the script o
 
 **Not yet checked by a second reader.** `known_bug_97_a_givers_snapshot_fits_in_frames` is now `a_givers_snapshot_fits_in_frames`, with the same workload, time and measure of frames. It also asserts that the follower catches up.
 The same case in format 2 stays an expected failure. The simulator's links now drop a message of over 64 MiB.
+
+## A test of `prune` expected bug 101
+
+**Not yet checked by a second reader.** `a_damaged_or_incomplete_backup_is_refused_by_name_and_pruning_spares_history` had two sound backups and a later one with a flipped bit, and expected `--keep 2` to delete the older sound one.
+It now has three sound ones. Its assertions are the same, and it also checks that two sound ones are left.

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use futures_util::{TryStreamExt, stream};
 use ledger::Timestamp;
 use object_store::path::Path;
 use serde::{Serialize, de::DeserializeOwned};
@@ -14,6 +15,8 @@ use wire::{BackupName, Format, Formats, Manifest, PartId};
 use crate::{Archive, Error, compute, folder::Pace, store::Object};
 
 const FOLDER: &str = "backups";
+/// The parts that are read at once to check a backup, at about 4 MB each.
+const MAX_CHECKS: usize = 8;
 
 impl Archive {
     /// It is safe to repeat with the same slices.
@@ -81,6 +84,13 @@ impl Archive {
     pub async fn read_part(&self, part: PartId) -> Result<(Vec<Bytes>, u64), Error> {
         let contents = self.store.get(&part_path(part)).await?.ok_or_else(|| missing(part))?;
         Ok((unseal(part.backup, &part_path(part), &contents)?, contents.len() as u64))
+    }
+
+    /// Reads each of a backup's parts, and keeps none. It fails if any is missing or damaged.
+    pub async fn check_parts(&self, name: BackupName) -> Result<(), Error> {
+        let manifest = self.manifest(name).await?;
+        let parts = manifest.shards.iter().flat_map(|shard| manifest.parts(shard)).map(Ok);
+        stream::iter(parts).try_for_each_concurrent(MAX_CHECKS, async |part| self.read_part(part).await.map(drop)).await
     }
 
     /// Deletes nothing outside the backup's own folder.

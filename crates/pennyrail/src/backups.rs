@@ -38,7 +38,7 @@ enum Command {
     Check { name: BackupName },
     /// Delete all but the newest backups. It never deletes history
     Prune {
-        /// How many complete backups to keep
+        /// How many complete backups to keep. Each is read, and one that is damaged does not count
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
         keep: u32,
     },
@@ -66,7 +66,7 @@ impl Args {
     }
 }
 
-/// What a complete backup holds. Only `check` reads its parts.
+/// What a complete backup holds. Its parts are all there, but have not been read.
 struct Complete {
     bytes: u64,
     shards: usize,
@@ -118,7 +118,7 @@ async fn list(archive: &Archive) -> Result<()> {
     Ok(())
 }
 
-/// A backup is deleted only if `keep` complete ones have later cuts, and were not written before it. Its name may come from a
+/// A backup is deleted only if `keep` intact ones have later cuts, and were not written before it. Its name may come from a
 /// wrong clock, and is no reason to delete it. Cuts alone would do, but for a cluster that has gone on from old folders.
 async fn prune(archive: &Archive, keep: u32) -> Result<()> {
     let now = Timestamp(SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64);
@@ -132,13 +132,26 @@ async fn prune(archive: &Archive, keep: u32) -> Result<()> {
         };
         // Only what is older than the backups that are kept is ever deleted: a bad one may be all that there is.
         if kept.iter().filter(|later| **later >= written).count() < keep as usize {
-            kept.extend(state.is_ok().then_some(written));
+            if state.is_ok() && is_intact(archive, name).await? {
+                kept.push(written);
+            }
         } else if state.is_ok() || name.0.max(written) < now.minus(ABANDONED_AFTER) {
             archive.delete_backup(name).await?;
             writeln!(stdout(), "deleted {name}")?;
         }
     }
     Ok(writeln!(stdout(), "Complete backups kept: {}.", kept.len())?)
+}
+
+/// Whether every part of a backup passes its checksum. If not, it says what is wrong.
+async fn is_intact(archive: &Archive, name: BackupName) -> Result<bool> {
+    match archive.check_parts(name).await {
+        Ok(()) => Ok(true),
+        Err(Error::BadBackup(_, problem)) => Ok(writeln!(stdout(), "not counted: {name} {problem}").map(|()| false)?),
+        // Another `prune` has deleted it.
+        Err(Error::NoBackup(..)) => Ok(false),
+        Err(error) => Err(error.into()),
+    }
 }
 
 /// A payment is lost if its debit's sequence number is beyond its payer's in the backup. No clock decides that.
