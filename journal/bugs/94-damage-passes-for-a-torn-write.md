@@ -72,8 +72,21 @@ The expected failure is `known_bug_94_a_log_whose_last_sync_is_erased_is_not_tru
 - **A last record that the last release wrote at the very start of a block or a segment** has no padding before it to give it away. Garbage over its salt and more looks like what an earlier use left there, and a cut at that block's start
   like a file that grew. Clean logs of that release end in the same bytes. To count them all as broken would take plain `trust` away after an ordinary power cut. The first start of this release ends the exposure, since each run begins a segment of its own.
   The expected failure is `known_bug_94_the_loss_of_an_earlier_releases_record_that_starts_a_block_is_noted`.
-- **If the last release is the first to start after the damage**, it drops the broken record without a note, and begins a run after it. Back on this release, the log ends cleanly. The broken bytes stay in the earlier segment until a checkpoint,
-  and no rule that reads them has been built. The expected failure is `known_bug_94_a_broken_record_that_an_earlier_release_has_dropped_is_noted`. A node that runs the last release also takes a plain `trust`, whatever its folder notes.
+- **If the last release is the first to start after the damage, and leaves no trace of it.** It deletes the segments beyond the last whole record, so a broken record that began a segment goes with that. Any other goes at that release's next checkpoint.
+  The folder then holds just what a clean end would have left, so no rule can tell them apart. The expected failure is `known_bug_94_a_broken_record_whose_segment_an_earlier_release_has_deleted_is_noted`.
+- A node that runs the last release takes a plain `trust`, whatever its folder notes.
+
+## A broken record that the last release has dropped
+
+**How it showed.** The last release was the first to start after the damage. It dropped the broken record without a note, and began a run after it. Back on this release the log ended cleanly, and on real processes a plain `trust` lost the payment.
+
+**The fix.** That release leaves the broken bytes where they lie. So replay now notes a broken end that is followed by a new boot in a segment of the last release. A start with a witness keeps its boot, and is not noted.
+Nor is anything that a run of this release has followed, since that run's start has noted it, and the note may have rightly gone since.
+
+**Tests**, in `broken_logs.rs`: `a_broken_record_that_an_earlier_release_has_dropped_is_noted`, and `a_start_of_an_earlier_release_breaks_no_log_that_ended_cleanly_or_had_a_witness`.
+The first fails without the fix. On real processes a plain `trust` now passes that node over, whichever release wrote the record, and still takes it if the record is unharmed.
+
+**Cost.** A write that was really torn under the last release can now ask for the stronger word too, until a checkpoint, for replicas that were not vouched for in the last boot. No format changes.
 
 ## A second attempt to break it
 

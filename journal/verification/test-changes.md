@@ -1448,3 +1448,8 @@ The same case in format 2 stays an expected failure. The simulator's links now d
 
 **Not yet checked by a second reader.** `a_damaged_or_incomplete_backup_is_refused_by_name_and_pruning_spares_history` had two sound backups and a later one with a flipped bit, and expected `--keep 2` to delete the older sound one.
 It now has three sound ones. Its assertions are the same, and it also checks that two sound ones are left.
+
+## The last release's start, in bug 94's test
+
+**Not yet checked by a second reader.** `known_bug_94_a_broken_record_that_an_earlier_release_has_dropped_is_noted` is now an ordinary test. It stood in for the last release with a start of this one, whose new segment kept this release's label.
+That label now names no zeros, as the last release's do. The damage and the assertion are the same, and it also asserts that the note outlasts a checkpoint. It still fails without the fix.

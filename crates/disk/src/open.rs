@@ -174,7 +174,7 @@ impl<F: Folder> Disk<F> {
         });
         // The next run's mark takes the number of the record that was dropped. No checksum covers the notes of it.
         let broken_record = dropped
-            .or(head.broken_record.or(repeated.max()).map(|number| number.min(tail.record + 1)))
+            .or(head.broken_record.or(repeated.max()).max(tail.unnoted).map(|number| number.min(tail.record + 1)))
             .filter(|&number| reader.note_broken_log((tail.record >= number).then_some(tail.run.boot)));
         let needed = reader.snapshots();
         for &id in &needed {

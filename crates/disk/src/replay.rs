@@ -25,6 +25,9 @@ pub struct Tail {
     pub segment: u64,
     /// Whether anything follows that record, or a file that could have held more has been cut short.
     pub is_broken: bool,
+    /// The last broken record that an earlier release has dropped with no witness, if this release has not run since. That
+    /// one notes nothing, but leaves the record where it lies.
+    pub unnoted: Option<u64>,
 }
 
 /// Passes each write to `each`, oldest first. Also returns the tail's segment as it was read, as far as the tail's block,
@@ -56,7 +59,10 @@ pub fn replay<F: Folder>(
                 Kind::Contents => each(record.body).map(|()| tail.map(|tail| tail.run))?,
             };
             let run = run.ok_or_else(|| damaged(next))?;
-            tail = Some(Tail { run, record: next, segment: number, is_broken: false });
+            let unnoted = tail
+                .filter(|_| segment.is_of_an_earlier_release())
+                .and_then(|last| (last.is_broken && last.run.boot != run.boot).then_some(next).or(last.unnoted));
+            tail = Some(Tail { run, record: next, segment: number, is_broken: false, unnoted });
             next += 1;
             end = Some(offset + record.size());
         }

@@ -122,11 +122,15 @@ impl<F: Folder> Segment<F> {
         format::label([disk.0, self.number, self.salt, self.zeroed])
     }
 
+    pub fn is_of_an_earlier_release(&self) -> bool {
+        self.zeroed == 0
+    }
+
     /// Whether anything may have been written after `end`, which is where the last whole record ends, or else the label.
     pub fn may_be_written(&self, bytes: &[u8], end: usize) -> bool {
         let (rest, block, salt) = (&bytes[end..], F::File::BLOCK_BYTES, self.salt.to_le_bytes());
         let is_written = |bytes: &[u8]| bytes.iter().any(|&byte| byte != 0);
-        if self.zeroed > 0 {
+        if !self.is_of_an_earlier_release() {
             return self.size < self.zeroed || rest.len() < block || is_written(rest);
         }
         // Earlier releases wrote whole blocks, put each record straight after the one before, and padded the last with

@@ -292,18 +292,55 @@ fn the_note_of_a_disk_that_an_earlier_release_has_set_aside_is_ignored() {
     assert!(!machine.start().has_broken_log);
 }
 
-#[test]
-#[should_panic(expected = "the broken record is forgotten")]
-fn known_bug_94_a_broken_record_that_an_earlier_release_has_dropped_is_noted() {
-    let machine = after(1);
-    machine.folder.harm_last_sync(|bytes| bytes[40] ^= 1);
-    // That release leaves the segment as it is, notes nothing, and begins its run in the next.
-    let damaged = machine.read(FIRST);
-    assert_eq!(machine.start().node.writes, []);
-    erase_the_heads_note(&machine);
+/// Leaves what a start of an earlier release would, if the log ends in its first segment. That release leaves the segment as it
+/// is, notes nothing, and begins its run in one whose label names no zeros.
+fn start_an_earlier_release(machine: &Machine) -> Machine {
+    let first = machine.read(FIRST);
+    machine.start();
+    erase_the_heads_note(machine);
     for name in machine.folder.list().unwrap().iter().filter(|name| name.starts_with("broken-")) {
         machine.folder.remove(name).unwrap();
     }
-    let machine = with_first_segment(&machine, &damaged);
-    assert!(machine.start().has_broken_log, "the broken record is forgotten");
+    let name = machine.folder.list().unwrap().into_iter().filter(|name| name.starts_with("log-")).max().unwrap();
+    let mut label = machine.read(&name);
+    label[40..48].fill(0);
+    let checksum = crc32fast::hash(&label[4..48]);
+    label[..4].copy_from_slice(&checksum.to_le_bytes());
+    machine.folder.open(&name).unwrap().write(0, &label).unwrap();
+    with_first_segment(machine, &first)
+}
+
+#[test]
+fn a_broken_record_that_an_earlier_release_has_dropped_is_noted() {
+    let machine = after(1);
+    machine.folder.harm_last_sync(|bytes| bytes[40] ^= 1);
+    let mut machine = start_an_earlier_release(&machine);
+    let mut run = machine.start();
+    assert_eq!(run.node.writes, []);
+    assert!(run.has_broken_log, "the broken record is forgotten");
+    commit_and_trim(&mut run, 1..=45);
+    machine.lose_power(0);
+    assert!(machine.start().has_broken_log, "the note has gone with the segment");
+}
+
+#[test]
+fn a_start_of_an_earlier_release_breaks_no_log_that_ended_cleanly_or_had_a_witness() {
+    assert!(!start_an_earlier_release(&after(1)).start().has_broken_log);
+
+    let machine = Machine::default();
+    let mut run = machine.start();
+    commit(&mut run, [1]);
+    write(&mut run, 2).unwrap();
+    machine.folder.harm_last_sync(|bytes| bytes[40] ^= 1);
+    assert!(!start_an_earlier_release(&machine).start().has_broken_log);
+}
+
+/// That release deletes the segments beyond the last whole record, and leaves just what it would have left of a clean end.
+#[test]
+#[should_panic(expected = "the broken record is forgotten")]
+fn known_bug_94_a_broken_record_whose_segment_an_earlier_release_has_deleted_is_noted() {
+    let begins_a_segment = |machine: &Machine| records(&machine.read("log-00000002")).len() == 1;
+    let machine = (1..10).map(after).find(begins_a_segment).unwrap();
+    machine.folder.harm_last_sync(|bytes| bytes[40] ^= 1);
+    assert!(start_an_earlier_release(&machine).start().has_broken_log, "the broken record is forgotten");
 }
