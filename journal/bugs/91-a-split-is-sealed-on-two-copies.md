@@ -17,11 +17,31 @@ A node that is still down at the seal needs no such rule, since a route names it
 **The first fix fell short.** The new group needs up to 0.2 s to notice. A second tester aimed at the end of the copy, and in 8 runs of 59 the gate passed just before the seal. So status, which asks every node, now looks at the new groups too,
 and warns of a voter that is on another disk or unvouched: `status_warns_of_a_copy_that_a_splits_new_group_has_lost`. The guides' gate then has no such race.
 
-**What stays open.** `/readyz` alone still passes, until the split has been aborted or activated: `known_bug_91_a_node_is_not_ready_while_a_splits_new_group_lacks_its_replica`. A node on a new disk knows nothing of the split, and would have to ask every leader.
-It could then tell only that some split is under way, since a leader's status does not name the nodes that it has chosen. To wait for each would keep every restarted node unready for as long as any one split is stuck, against promise 9.
-That was weighed on paper, and not built.
-
 **What was tried to break it.** The aimed runs above. With no such fault, 2,857 splits were begun under load and drains, and only one was refused.
-By reading, a refusal that arrived after the seal could have kept a giver from packing a spoiled parcel again. A sealed giver now passes over any refusal. That has no test.
+By reading, a refusal that arrived after the seal could have kept a giver from packing a spoiled parcel again. A sealed giver now passes over any refusal.
+Its test is `a_sealed_giver_packs_a_spoiled_copy_again_after_a_late_refusal`, in `crates/node/src/leader/giver.rs`, which fails without that guard.
 
-On real processes, the aimed runs were repeated against the second fix, with 24 wipes and 25 reboots, and the gate never passed before a seal on two copies. The refusal that follows a seal was checked only by reading.
+On real processes, the aimed runs were repeated against the second fix, with 24 wipes and 25 reboots, and the gate never passed before a seal on two copies.
+
+## `/readyz` alone
+
+**How it showed.** `/readyz` still passed until the split had been aborted or activated. An operator who did not wait for status too could lose the new shard.
+
+**Cause.** A node on a new disk knows nothing of the split. No rule at the giver can mend that: however fresh its news of the voters is, a node can lose its disk and come back before the seal commits, or after it and before the activation.
+So the node must hear of the split before it is ready.
+
+**The fix** is in `crates/monitor/src/readiness.rs`. Before its first 200, a node asks every other for its status, and notes each voter that any replica's roster has at its address. It is not ready while one of those is missing or unvouched,
+until its routes have reached the epoch that ends that split. From there the routes take over, so a node whose routes trail an activation is covered too.
+
+Once is enough. A replica is lost only while its process is down, and a new group agrees to its split only when all of its members exist. So the other members were there before the node came back, and a later split names its present disk and boot.
+If none of them answers, the giver's replicas are asked whom the split has chosen. A stuck split therefore holds back only its own nodes, and silent nodes hold back none (promise 9). The handoff is as it was.
+
+**The tests** are in `crates/pennyrail/tests/processes/isolation.rs`: `a_node_is_not_ready_while_a_splits_new_group_lacks_its_replica`, which was the expected failure, `a_rebooted_node_of_a_sealed_splits_new_group_is_ready_once_that_group_is_whole`
+and `a_sealed_split_whose_new_group_is_silent_keeps_only_its_own_nodes_from_being_ready`. Each fails without the fix.
+
+**What it cost.** Each start of a node whose `/readyz` is asked costs one survey, as `pennyrail status` does, on connections that are then closed. After a restart of all n nodes that is n² connections, which was not measured in a large cluster.
+The first 200 takes a second longer while any node is down. There is one new request, `FirstRoster`, which is sent only to nodes that support format 3.
+
+**What stays open.** The node passes if the new group's other nodes are all silent, and the giver's are silent too or have the last release, which has no request that names a split's nodes:
+`known_bug_91_a_node_is_not_ready_while_every_other_node_of_its_split_is_silent`. No node that it reaches can then tell it of its part, and it sees just what a node sees beside a dead shard that never chose it.
+That node must be ready, by promise 9, so no rule at this node can tell the two apart. To gossip each split's nodes would only move the limit, since a seal cannot wait for every node to have heard.

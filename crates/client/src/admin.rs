@@ -5,7 +5,9 @@ use std::{sync::Arc, time::Duration};
 use routing::Routes;
 use tokio::time::{Instant, sleep};
 use types::{Handoff, Prefix, Total};
-use wire::{Addr, BackupName, BackupProgress, Format, NodeRecord, NodeStatus, Policy, PolicyEdit, Route, Unavailable};
+use wire::{
+    Addr, BackupName, BackupProgress, Format, NodeRecord, NodeStatus, Policy, PolicyEdit, Roster, Route, Unavailable,
+};
 
 use crate::{
     Ask, Client, Error, Reply, Unknown,
@@ -63,6 +65,12 @@ impl Client {
     /// Returns once the split of the shard with exactly this prefix has begun.
     pub async fn split(&self, prefix: Prefix) -> Result<Handoff, Error> {
         ask!(self, Ask::Split(prefix), Reply::Begun)
+    }
+
+    /// The members that a split has chosen for its new group, or `None` if this node is not giving in it. The node must
+    /// support [`Format::REPAIRS`].
+    pub async fn first_roster(&self, node: Addr, split: Handoff) -> Result<Option<Roster>, Error> {
+        Ok(ask!(self, Ask::FirstRoster(node, Box::new(split)), Reply::FirstRoster)?.map(|roster| *roster))
     }
 
     /// Returns once the merge of the shard with exactly this prefix and its sibling has begun.

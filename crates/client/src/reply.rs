@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use types::{Account, Handoff, Outcome, Page, Prefix, QueryResult, ReceiptId, Record, Rejection, Timestamp, Total};
-use wire::{Addr, Answer, BackupProgress, Denial, NodeRecord, NodeStatus, Route, Token, Unavailable};
+use wire::{Addr, Answer, BackupProgress, Denial, NodeRecord, NodeStatus, Roster, Route, Token, Unavailable};
 
 /// How a [`Session`](crate::Session)'s call ended. Each [`Ask`](crate::Ask) names the variant that answers it.
 #[derive(Clone, Debug, PartialEq)]
@@ -32,6 +32,8 @@ pub enum Reply {
     Status(Result<Box<NodeStatus>, Error>),
     /// The nodes that one node knows.
     NodeRecords(Result<Vec<NodeRecord>, Error>),
+    /// The members that a split has chosen, or `None` if that node is not giving in it.
+    FirstRoster(Result<Option<Box<Roster>>, Error>),
     /// A change with no result has been made.
     Done(Result<(), Error>),
     /// How many replicas may now vote.
@@ -222,6 +224,7 @@ pub(crate) enum Kind {
     Routes,
     Status,
     NodeRecords,
+    FirstRoster,
     Done,
     Trusted,
     Audited,
@@ -261,6 +264,7 @@ impl Kind {
                 Reply::Status(Ok(status))
             }
             (Kind::NodeRecords, Answer::NodeRecords(node_records)) => Reply::NodeRecords(Ok(node_records)),
+            (Kind::FirstRoster, Answer::FirstRoster(roster)) => Reply::FirstRoster(Ok(roster)),
             (Kind::Done, Answer::Done) => Reply::Done(Ok(())),
             (Kind::Trusted, Answer::Trusted(replicas)) => Reply::Trusted(Ok(replicas)),
             (Kind::Audited, Answer::Audited(totals)) => Reply::Audited(Ok(totals)),
@@ -289,6 +293,7 @@ impl Kind {
             Kind::Routes => Reply::Routes(Err(error)),
             Kind::Status => Reply::Status(Err(error)),
             Kind::NodeRecords => Reply::NodeRecords(Err(error)),
+            Kind::FirstRoster => Reply::FirstRoster(Err(error)),
             Kind::Done => Reply::Done(Err(error)),
             Kind::Trusted => Reply::Trusted(Err(error)),
             Kind::Audited => Reply::Audited(Err(error)),

@@ -7,8 +7,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use routing::{Calls, Routes, Target, Work};
 use types::{
-    AccountId, Amount, Currency, Hold, Instruction, Opener, Prefix, Query, ReceiptId, SetFrozen, Terms, Transfer,
-    TransferId,
+    AccountId, Amount, Currency, Handoff, Hold, Instruction, Opener, Prefix, Query, ReceiptId, SetFrozen, Terms,
+    Transfer, TransferId,
 };
 use wire::{
     Addr, Answer, Denial, Fingerprint, Format, Intent, NodesDigest, Op, Policy, PolicyEdit, Request, Response, Token,
@@ -97,6 +97,8 @@ pub enum Ask {
     TrustWithoutArchive(Addr, Prefix),
     /// Ends in [`Reply::Trusted`].
     TrustBrokenLogs(Addr, Prefix),
+    /// Ends in [`Reply::FirstRoster`]. That node must support [`Format::REPAIRS`].
+    FirstRoster(Addr, Box<Handoff>),
     /// Ends in [`Reply::Audited`].
     Audit,
     /// Ends in [`Reply::Backup`]. The first ask with this number starts one at that node, and repeats ask after it.
@@ -148,6 +150,7 @@ impl Ask {
             Ask::NodeRecords | Ask::NodeRecordsAt(_) => Kind::NodeRecords,
             Ask::ReplacePolicy(_) | Ask::ConfirmRelease(_) | Ask::EditPolicyIf(..) | Ask::AssignIf(..) => Kind::Done,
             Ask::Trust(..) | Ask::TrustWithoutArchive(..) | Ask::TrustBrokenLogs(..) => Kind::Trusted,
+            Ask::FirstRoster(..) => Kind::FirstRoster,
             Ask::Audit => Kind::Audited,
             Ask::Backup(..) => Kind::Backup,
             Ask::Tokens(_) | Ask::TokensAfter(_) | Ask::TokenAt(..) => Kind::Tokens,
@@ -188,6 +191,7 @@ impl Ask {
             Ask::Trust(node, prefix) => (Op::Trust(prefix), Some(node)),
             Ask::TrustBrokenLogs(node, prefix) => (Op::TrustBrokenLogs(prefix), Some(node)),
             Ask::TrustWithoutArchive(node, prefix) => (Op::TrustWithoutArchive(prefix), Some(node)),
+            Ask::FirstRoster(node, split) => (Op::FirstRoster(split), Some(node)),
             Ask::Audit => (Op::Audit, None),
             Ask::Backup(node, request) => (Op::Backup(request), Some(node)),
             Ask::Tokens(node) => (Op::Tokens, node),

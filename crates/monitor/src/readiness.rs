@@ -4,6 +4,9 @@
 //! its shards' leaders as well as by its own status. Learners are left out: no quorum counts on one, and a node
 //! should not leave a load balancer whenever a shard is copied to it.
 //!
+//! No route names the group that a split is making, and a node that has lost its replica of one knows nothing of it. So
+//! before it is first ready, it asks every other node. Once is enough: a replica is lost only while its process is down.
+//!
 //! **Invariant:** anybody may ask, so however many do, there is one check at a time, and [`MIN_INTERVAL`] between them.
 
 use std::{
@@ -13,8 +16,11 @@ use std::{
 };
 
 use client::{Client, Routes};
+use ledger::{Epoch, Handoff, Key};
 use tokio::{sync::Mutex, task::JoinSet, time::Instant};
-use wire::{Addr, Condition, NodeStatus, ReplicaStatus, Role, Route};
+use wire::{Addr, Condition, Format, NodeStatus, ReplicaId, ReplicaStatus, Role, Roster, Route};
+
+use crate::Survey;
 
 const MIN_INTERVAL: Duration = Duration::from_millis(250);
 /// A probe is commonly given a second, and a dead leader takes all of this.
@@ -39,30 +45,108 @@ pub enum NotReady {
 
 /// Of the client's first seed. Clones share their checks.
 #[derive(Clone, Default)]
-pub struct Readiness(Arc<Mutex<Option<Latest>>>);
+pub struct Readiness(Arc<Mutex<Checks>>);
+
+#[derive(Default)]
+struct Checks {
+    latest: Option<Latest>,
+    /// None until the other nodes have been asked.
+    seats: Option<Vec<Seat>>,
+}
 
 struct Latest {
     verdict: Result<(), NotReady>,
     stale_at: Instant,
 }
 
+/// A voter that some group has on this node. From this epoch of that key on, the routes show whether it is still counted on.
+struct Seat {
+    replica: ReplicaId,
+    key: Key,
+    epoch: Epoch,
+}
+
+impl Seat {
+    fn all_in(roster: &Roster, node: &Addr, (key, epoch): (Key, Epoch)) -> impl Iterator<Item = Seat> {
+        let voters = roster.voters.iter().filter(move |voter| voter.addr == *node);
+        voters.map(move |voter| Seat { replica: voter.replica, key, epoch })
+    }
+
+    /// Whether its replica is lost or unvouched, and no route would show that.
+    fn is_empty_unseen(&self, own: &NodeStatus, routes: &Routes) -> bool {
+        routes.get(self.key).is_none_or(|route| route.marker.epoch < self.epoch)
+            && !own.replicas.iter().any(|here| here.replica == self.replica && here.vouched)
+    }
+}
+
 impl Readiness {
     pub async fn get(&self, client: &Client) -> Result<(), NotReady> {
-        let (mut latest, client) = (self.0.clone().lock_owned().await, client.with_timeout(ANSWER_TIMEOUT));
-        if let Some(latest) = latest.as_ref().filter(|latest| Instant::now() < latest.stale_at) {
+        let (mut checks, client) = (self.0.clone().lock_owned().await, client.with_timeout(ANSWER_TIMEOUT));
+        if let Some(latest) = checks.latest.as_ref().filter(|latest| Instant::now() < latest.stale_at) {
             return latest.verdict;
         }
         // A task of its own, so that a caller who hangs up cannot make the next one start another check.
         let check = tokio::spawn(async move {
-            let verdict = check(&client).await;
-            *latest = Some(Latest { verdict, stale_at: Instant::now() + MIN_INTERVAL });
+            let verdict = checks.run(&client).await;
+            checks.latest = Some(Latest { verdict, stale_at: Instant::now() + MIN_INTERVAL });
             verdict
         });
         check.await.expect("a check neither panics nor is cancelled")
     }
 }
 
-async fn check(client: &Client) -> Result<(), NotReady> {
+impl Checks {
+    async fn run(&mut self, client: &Client) -> Result<(), NotReady> {
+        if self.seats.is_none() {
+            check(client, &[]).await?;
+            // A twin's connections end with it.
+            self.seats = Some(find_seats(&client.twin()).await?);
+        }
+        check(client, self.seats.as_deref().unwrap_or_default()).await
+    }
+}
+
+/// Silent nodes are passed over, since they may be those of a dead shard that has nothing to do with this node.
+async fn find_seats(client: &Client) -> Result<Vec<Seat>, NotReady> {
+    let own = client.status(client.seeds().first().cloned()).await.map_err(|_| NotReady::Silent)?.addr;
+    let survey = Survey::take(client).await.map_err(|_| NotReady::Silent)?;
+    // A newcomer may hear of every shard before it has heard of every node.
+    let leads = |node: &&NodeStatus| node.replicas.iter().any(|replica| replica.role == Role::Leader);
+    if !survey.up().filter(leads).any(|node| node.known_nodes as usize <= survey.node_records.len()) {
+        return Err(NotReady::NotJoined);
+    }
+
+    let ending = |split: Handoff| (split.moving().first(), split.giver.epoch.next());
+    let mut seats = Vec::new();
+    for replica in survey.replicas() {
+        let activated = replica.marker.map(|marker| (replica.anchor, marker.epoch));
+        if let Some(routed) = activated.or(replica.handoff.map(|(split, _)| ending(split))) {
+            seats.extend(Seat::all_in(&replica.roster, &own, routed));
+        }
+    }
+
+    // If no member of a new group has answered, only its giver can name them.
+    let heard = BTreeSet::from_iter(survey.replicas().map(|replica| replica.group));
+    let mut asking = JoinSet::new();
+    for node in survey.up().filter(|node| node.formats.newest >= Format::REPAIRS) {
+        let handoffs = node.replicas.iter().filter_map(|replica| Some(replica.handoff?.0));
+        for split in handoffs.filter(|it| it.is_split() && !heard.contains(&it.receiving_group())) {
+            let (client, node) = (client.clone(), node.addr.clone());
+            asking.spawn(async move { (split, client.first_roster(node, split).await) });
+        }
+    }
+    for (split, answer) in asking.join_all().await {
+        match answer {
+            Ok(Some(roster)) => seats.extend(Seat::all_in(&roster, &own, ending(split))),
+            // The split has just ended, so the next survey will show how.
+            Ok(None) => return Err(NotReady::NotJoined),
+            Err(_silent) => {}
+        }
+    }
+    Ok(seats)
+}
+
+async fn check(client: &Client, seats: &[Seat]) -> Result<(), NotReady> {
     let node = client.seeds().first().cloned();
     let (own, hints) =
         tokio::try_join!(client.status(node.clone()), client.routes(node)).map_err(|_| NotReady::Silent)?;
@@ -76,6 +160,9 @@ async fn check(client: &Client) -> Result<(), NotReady> {
     }
     if own.condition == Condition::Leaving {
         return Err(NotReady::Leaving);
+    }
+    if seats.iter().any(|seat| seat.is_empty_unseen(&own, &routes)) {
+        return Err(NotReady::NotVoting);
     }
 
     let (voted_in, others): (Vec<&Route>, Vec<&Route>) = routes

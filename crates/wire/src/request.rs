@@ -10,7 +10,8 @@ use types::{
 
 use crate::{
     Addr, BackupName, BackupProgress, Boot, ClusterId, Condition, CopyProgress, Denial, DiskId, Fingerprint, Format,
-    Intent, NodeRecord, NodeStatus, NodesDigest, Policy, PolicyDigest, PolicyEdit, Route, RouteVersion, Token, TokenId,
+    Intent, NodeRecord, NodeStatus, NodesDigest, Policy, PolicyDigest, PolicyEdit, Roster, Route, RouteVersion, Token,
+    TokenId,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -165,6 +166,8 @@ pub enum Op {
     AssignIf(Addr, Intent, Option<u64>),
     /// `Trust`, also for the replicas whose log ended in a broken record, which that passes over.
     TrustBrokenLogs(Prefix),
+    /// `FirstRoster` of the group that this split makes. It is sent only to a node that supports [`Format::REPAIRS`].
+    FirstRoster(Box<Handoff>),
 }
 
 // A payment is moved a dozen times, and no rarer operation may make it larger.
@@ -298,7 +301,7 @@ impl Op {
             }
             Op::SetPolicy(_) | Op::Assign(..) | Op::Trust(_) | Op::PutToken(..) | Op::Backup(_) => None,
             Op::TokensAfter(_) | Op::TokenAt(..) | Op::PutTokenAt(..) => None,
-            Op::TrustWithoutArchive(_) | Op::TrustBrokenLogs(_) => None,
+            Op::TrustWithoutArchive(_) | Op::TrustBrokenLogs(_) | Op::FirstRoster(_) => None,
             Op::Peer(PeerOp::Expect(_) | PeerOp::Import { .. } | PeerOp::CheckedImport { .. }) => None,
             Op::Peer(PeerOp::Capacity | PeerOp::Keep(_)) => None,
         }
@@ -417,6 +420,8 @@ pub enum Answer {
     },
     /// The account exists, and an earlier attempt of this call may have opened it.
     OpenerForgotten,
+    /// None unless a replica on this node is giving in that split.
+    FirstRoster(Option<Box<Roster>>),
 }
 
 // Likewise, no rarer answer may make a payment's larger.

@@ -392,7 +392,7 @@ fn import(giving: &Giving, parcel: Parcel, env: &Env) -> PeerOp {
 }
 
 /// The first members of the group that a split makes. `Begin` keeps them, so that every leader uses the same.
-fn first_roster(giving: &Giving) -> Roster {
+pub(crate) fn first_roster(giving: &Giving) -> Roster {
     postcard::from_bytes(giving.address()).expect("a split's Begin does not hold a readable roster")
 }
 
@@ -415,5 +415,40 @@ fn receiver_members(giving: &Giving, routes: &Routes) -> Arc<[Addr]> {
             let followers = route.roster.voters.iter().filter(|member| member.replica != route.leader);
             route.leader().into_iter().chain(followers).map(|member| member.addr.clone()).collect()
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::{GroupId, Timestamp};
+    use wire::Policy;
+
+    use super::*;
+    use crate::{Recovery, env::wal::encode, found, testing};
+
+    /// The answers to two calls cross. The refusal is of a parcel from before the seal, and is the last that the giver hears.
+    #[test]
+    fn a_sealed_giver_packs_a_spoiled_copy_again_after_a_late_refusal() {
+        let (config, mut recovery) = (testing::config("n"), Recovery::default());
+        recovery.replay(&found(&config, testing::IDENTITY, testing::CLUSTER, Policy::default())).unwrap();
+        let mut node = testing::start(config, recovery).unwrap();
+        let (group, cx) = (&mut node.replicas.values_mut().next().unwrap().group, &mut node.cx);
+        let apply = |group: &mut Group, step: Step| _ = group.shard.apply(Timestamp(0), step.into()).unwrap();
+        let handoff = Handoff { giver: group.shard.marker().unwrap(), receiver: Receiver::New(GroupId(2)) };
+        apply(group, Step::Begin { handoff, address: encode(group.consensus.roster()).into() });
+        while !group.shard.giving().unwrap().is_packed() {
+            apply(group, Step::Pack { handoff, imported: 0, records: 1000 });
+        }
+        apply(group, Step::Seal(handoff));
+        let (mut giver, proposals) = (Giver::new(group.shard.giving().unwrap(), group, cx), Proposals::default());
+        giver.send(group, cx);
+
+        giver.answered(&Answer::Spoiled { parcel: 0 }, group, &cx.env);
+        let repack = giver.next_step(&proposals, group, cx).unwrap();
+        apply(group, repack);
+        assert!(group.shard.giving().unwrap().parcels().is_empty());
+        giver.answered(&Answer::Conflict("a node of the new shard has been wiped".into()), group, &cx.env);
+        let step = giver.next_step(&proposals, group, cx);
+        assert!(matches!(step, Some(Step::Pack { .. })), "the sealed range waits for ever, after {step:?}");
     }
 }

@@ -164,6 +164,7 @@ impl Leader {
             | Op::Peer(PeerOp::CheckedImport { .. })
             | Op::Upgrade(_)
             | Op::NodeRecords
+            | Op::FirstRoster(_)
             | Op::Assign(..)
             | Op::AssignIf(..)
             | Op::Trust(_)

@@ -1,7 +1,7 @@
 //! Read-only views of a node, for operators and for the simulator.
 
-use ledger::{GroupId, Shard};
-use wire::{ClusterId, NodeStatus, ReplicaId, ReplicaStatus, Stage};
+use ledger::{GroupId, Handoff, Shard};
+use wire::{ClusterId, NodeStatus, ReplicaId, ReplicaStatus, Roster, Stage};
 
 use crate::{
     Node,
@@ -36,6 +36,12 @@ impl Node {
             replicas: self.replicas.values().map(|replica| replica.status(&cx.env)).collect(),
             counters: cx.env.metrics.counters(cx.env.now),
         }
+    }
+
+    /// The members that a split has chosen for its new group, if a replica here is giving in it.
+    pub(crate) fn first_roster(&self, split: Handoff) -> Option<Roster> {
+        let mut givings = self.replicas.all_of(split.giver.group).filter_map(|replica| replica.group.shard.giving());
+        givings.find(|giving| giving.handoff() == split && split.is_split()).map(leader::first_roster)
     }
 
     /// None until it has joined.

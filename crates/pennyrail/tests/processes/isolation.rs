@@ -15,7 +15,7 @@ use server::{
     drill::{Faults, Nodes},
     local::Process,
 };
-use wire::{Failpoint, NodeStatus, Role, Route, Stage};
+use wire::{Failpoint, NodeStatus, ReplicaStatus, Role, Route, Stage};
 
 use crate::harness::{Bench, TEST_TIMEOUT, assert_fails, currency, eventually, top_up};
 
@@ -349,9 +349,36 @@ fn status_warns_of_a_copy_that_a_splits_new_group_has_lost() {
     eventually(|| warns().then_some(()));
 }
 
+fn is_ready(bench: &Bench, node: usize) -> bool {
+    bench.http(node, &Credentials::default(), "GET /readyz", "").0 == 200
+}
+
+/// Starts a node that has been stopped.
+fn bring_back(bench: &mut Bench, node: usize) {
+    bench.cluster.nodes[node].start().unwrap();
+    eventually(|| bench.cluster.nodes[node].remote().status().ok());
+}
+
+/// Asks until the node has three times given the reason that a shard counts on it.
+fn assert_is_counted_on(bench: &Bench, node: usize) {
+    for _ in 0..3 {
+        eventually(|| {
+            thread::sleep(Duration::from_millis(100));
+            let (status, problem) = bench.http(node, &Credentials::default(), "GET /readyz", "");
+            assert_ne!(status, 200, "a node that has lost its replica was ready");
+            problem.to_string().contains("does not vote yet").then_some(())
+        });
+    }
+}
+
+/// The nodes that hold a replica of a split's new group.
+fn nodes_of_the_new_group(bench: &Bench) -> Vec<usize> {
+    let takes = |node: &Process| node.remote().status().unwrap().replicas.iter().any(|it| it.marker.is_none());
+    Vec::from_iter((0..bench.cluster.nodes.len()).filter(|&node| takes(&bench.cluster.nodes[node])))
+}
+
 #[test]
-#[should_panic(expected = "a node that has lost its replica was ready")]
-fn known_bug_91_a_node_is_not_ready_while_a_splits_new_group_lacks_its_replica() {
+fn a_node_is_not_ready_while_a_splits_new_group_lacks_its_replica() {
     let (bench, chosen) = with_a_receiver_that_has_lost_a_disk();
     let began = Instant::now();
     while began.elapsed() < TEST_TIMEOUT {
@@ -359,6 +386,70 @@ fn known_bug_91_a_node_is_not_ready_while_a_splits_new_group_lacks_its_replica()
         assert_ne!(status, 200, "a node that has lost its replica was ready");
         thread::sleep(Duration::from_millis(100));
     }
+}
+
+#[test]
+fn a_rebooted_node_of_a_sealed_splits_new_group_is_ready_once_that_group_is_whole() {
+    let (mut bench, chosen) = with_a_split_held_at(Stage::Sealed);
+    bench.cluster.nodes[chosen].stop().unwrap();
+    bring_back(&mut bench, chosen);
+    eventually(|| is_ready(&bench, chosen).then_some(()));
+    bench.cluster.nodes[chosen].lose_power().unwrap();
+    bring_back(&mut bench, chosen);
+    assert_is_counted_on(&bench, chosen);
+
+    bench.cluster.nodes.iter().for_each(|node| node.remote().set_holds(&[]).unwrap());
+    eventually(|| is_ready(&bench, chosen).then_some(()));
+    let is_new = |it: &ReplicaStatus| it.role == Role::Leader && it.anchor.0 > 0;
+    let leader = eventually(|| bench.cluster.statuses().into_iter().flat_map(|node| node.replicas).find(is_new));
+    let votes = |it: &ReplicaStatus| it.vouched && leader.roster.voters.iter().any(|voter| voter.replica == it.replica);
+    assert!(bench.cluster.statuses().iter().flat_map(|node| &node.replicas).filter(|it| votes(it)).count() >= 3);
+}
+
+/// The giver names the group's members. So a node that is none of them does not wait for that split (promise 9).
+#[test]
+fn a_sealed_split_whose_new_group_is_silent_keeps_only_its_own_nodes_from_being_ready() {
+    // A node that is slow to answer may be passed over for one of the giver's.
+    let (mut bench, chosen, members) = loop {
+        let (bench, chosen) = with_a_split_held_at(Stage::Sealed);
+        if bench.cluster.statuses().iter().all(|node| node.replicas.len() == 1) {
+            let members = nodes_of_the_new_group(&bench);
+            break (bench, chosen, members);
+        }
+    };
+    members.iter().for_each(|&node| bench.cluster.nodes[node].kill());
+    let outsider = (0..6).find(|node| !members.contains(node)).unwrap();
+    eventually(|| is_ready(&bench, outsider).then_some(()));
+    bench.cluster.nodes[chosen].wipe().unwrap();
+    bring_back(&mut bench, chosen);
+    assert_is_counted_on(&bench, chosen);
+}
+
+/// To that node it is only a dead shard, which must not keep it from being ready (promise 9).
+#[test]
+#[should_panic(expected = "a node that has lost its replica was ready")]
+fn known_bug_91_a_node_is_not_ready_while_every_other_node_of_its_split_is_silent() {
+    let (mut pair, members) = loop {
+        let pair = Pair::among(9);
+        let Bench { cluster, runtime, client, .. } = &pair.bench;
+        let prefix = Prefix::ROOT.halves().unwrap().into_iter().find(|it| it.contains(pair.stranger.key())).unwrap();
+        let holds = [Failpoint { prefix, stage: Stage::Sealed }];
+        cluster.nodes.iter().for_each(|node| node.remote().set_holds(&holds).unwrap());
+        eventually(|| runtime.block_on(client.split(prefix)).ok());
+        eventually(|| (stage_of_the_split(&pair.bench) == Some(Stage::Sealed)).then_some(()));
+        let members = nodes_of_the_new_group(&pair.bench);
+        // A node that is slow to answer may be passed over.
+        if members.iter().all(|node| !pair.healthy.contains(node)) {
+            break (pair, members);
+        }
+    };
+    pair.kill([&pair.doomed[..], &members].concat());
+    let seed = pair.bench.cluster.nodes[pair.healthy[0]].addr.to_string();
+    let chosen = *members.iter().find(|node| !pair.doomed.contains(node)).unwrap();
+    pair.bench.cluster.nodes[chosen].wipe().unwrap();
+    pair.bench.cluster.nodes[chosen].command.extend(["--join".into(), seed]);
+    pair.start_again([chosen]);
+    assert_is_counted_on(&pair.bench, chosen);
 }
 
 /// That leader may have chosen the node. It is also the last to answer the command, which then asks it for the node's record.
