@@ -17,8 +17,12 @@ could then undo the drain that its own retry had had confirmed, which is bug 13.
 **What it cost.** A drain takes two rounds of syncs, in each of which every keeper sends all the nodes' records. Format 3 has one more operation, and a drain then needs the first shard's leader.
 A drain that cannot reach the keepers no longer begins, and one that would be refused is "unknown" then. The repeat of a drain is refused while too few machines remain.
 
-**What it does not cover.** A node of the last release still counts once. A release is judged only by the node that agrees to it, which must never take that back, so one that crosses a drain can leave the drain waiting until that node is started again.
-That part is open, and no fix for it was built. Its expected failure is `known_bug_90_a_release_that_crosses_a_drain_does_not_stall_it`, in `crates/sim/tests/upkeep.rs`.
+**What it does not cover.** A node of the last release still counts once.
+
+**A release that crossed a drain** was judged only by the node that agreed to it, so both were confirmed, and the drain waited until that node was started again. From format 3 on the first shard's leader counts for releases too:
+[bug 96](96-an-order-that-timed-out-undoes-a-later-one.md#a-drain-undoes-a-later-release) has the fix and its cost. The tests are `a_release_that_crosses_a_drain_does_not_stall_it` and
+`a_release_that_is_held_up_stalls_no_drain_that_is_confirmed_meanwhile`, in `crates/sim/tests/upkeep.rs`. It stays open before the upgrade, since a leader of the last release cannot read an offer:
+`known_bug_90_a_release_that_crosses_a_drain_does_not_stall_it_before_the_upgrade`.
 
 **What was tried to break it.** On real processes with no fault, drains, undoings, releases and removals by the commands of both releases succeeded in a mixed cluster, in format 2, after going back and in format 3, as did 30 drains of one node at once.
 Beside `examples/scheduler.py`, 141 attempts to drain crossed 36 releases under splits, merges and payments: no member was stopped, every node came back, and no balance was wrong. Of two drains that together left too few machines, exactly one was refused in each of 25 tries.

@@ -66,12 +66,33 @@ carried out. The expected failure is `known_bug_96_an_order_that_a_proxy_holds_u
 
 ## A drain undoes a later release
 
-**Found by** the same tester. **It is open. A fix was weighed, and none was built.**
+**Found by** the same tester. **It is fixed from format 3 on.**
 
 **How it showed.** The first shard's leader was cut off between a drain's two rounds, and the caller timed out. The same node's release was then confirmed. When the old leader returned the node was drained, 3 times of 3.
 So `/v1/fleet` did not list it as released, and it did not serve when it was started (D21, D22). Nothing is lost, since the node holds nothing and takes nothing either way.
 
 **Cause.** A release is written by the node itself, one step of versions above the record that it knows. The leader's order is two steps above, or begins with its term, so that it outbids a release that was never confirmed. It therefore outbids a later one too.
 
-**Why it was left.** A release would need a first round, and a version from the first shard's leader, while an unconfirmed release must still lose to a later drain. That changes the protocol of releases, and a mistake there
-would let a release undo a drain, which can lose data. The expected failure is `known_bug_96_a_drain_that_timed_out_does_not_undo_a_later_release`, in `crates/sim/tests/upkeep.rs`.
+It shares that cause with [the release that crosses a drain](90-two-drains-at-once.md): a release was the only order about a node that the first shard's leader did not make.
+
+**The fix** is in `crates/node/src/node/release.rs`, `crates/node/src/node/orders.rs` and `crates/node/src/cluster/nodes.rs`.
+
+- The node first stops taking replicas, and then offers its release to that leader, naming its own record. It writes nothing itself.
+- The leader has the present record kept, which brings any confirmed drain to light, counts the machines, and writes the release with a version of its term. It accepts only the very record that was named, so a release never replaces a drain.
+- A refusal raises the version too, so no copy of the offer can be accepted later, and nothing that a deposed leader accepted can win. Only on that confirmed record does the node take replicas again.
+  With no answer it withdraws the offer every 0.2 s, until it hears which way it went.
+- A caller that cannot reach the node has its release confirmed by that leader too, who marks the version. An unmarked release is taken back when its node asks, if too few machines remain: a deposed leader may have accepted it, unseen by a later drain.
+
+Two simpler rules were weighed, and not built. If the node only fetched a version and then wrote its own record, a drain could still come between the two. If it took replicas again after a timeout, it could hold one when its late offer was accepted.
+
+**The tests** are in `crates/sim/tests/upkeep.rs`. `a_drain_that_timed_out_does_not_undo_a_later_release` was the expected failure. Three more hold up or cut off the node or the leader at each moment of a release:
+`a_release_that_is_held_up_undoes_no_drain_of_the_same_node`, `a_release_that_is_held_up_stalls_no_drain_that_is_confirmed_meanwhile` and `a_node_whose_release_timed_out_takes_replicas_again_unless_it_is_released`.
+
+**What it cost.** Format 3 has one more message. A release and its repeat need the first shard's leader, and two rounds of syncs in which every keeper sends all the nodes' records. While its offer is unanswered, a node takes no replica and is not ready.
+The repeat of a release is refused while too few machines remain.
+
+**What stays open.** Before the upgrade a node still agrees by itself, and the bug remains: `known_bug_96_a_drain_that_timed_out_does_not_undo_a_later_release_before_the_upgrade`. A leader of the last release cannot read an offer.
+And until then keepers do not turn a deposed leader away, so its drain could be confirmed between a release's two rounds, and the release would undo it. That would be worse than this bug, so it was not built.
+
+**What was tried to break it.** In 6,000 simulated runs of random releases, their confirmations and drains, among cuts, stalls and repeated packets, 40,000 releases and 14,000 drains were confirmed. None was undone, no released node held a replica,
+the confirmed orders never left too few machines, and no node went on refusing replicas unless it was released or drained.

@@ -1453,3 +1453,9 @@ It now has three sound ones. Its assertions are the same, and it also checks tha
 
 **Not yet checked by a second reader.** `known_bug_94_a_broken_record_that_an_earlier_release_has_dropped_is_noted` is now an ordinary test. It stood in for the last release with a start of this one, whose new segment kept this release's label.
 That label now names no zeros, as the last release's do. The damage and the assertion are the same, and it also asserts that the note outlasts a checkpoint. It still fails without the fix.
+
+## Three expected failures pass (bugs 90, 91 and 96)
+
+Not yet checked by a second reader. `known_bug_91_a_node_is_not_ready_while_a_splits_new_group_lacks_its_replica` is now an ordinary test, with the same body. The bodies of `known_bug_90_a_release_that_crosses_a_drain_does_not_stall_it` and
+`known_bug_96_a_drain_that_timed_out_does_not_undo_a_later_release` have moved into functions, so that each also runs before the upgrade, as an expected failure. Their seeds and timing are as they were. The first runs two longer stalls as well,
+and the second now demands that some release is confirmed. The simulator takes a refusal of `ConfirmRelease` for a sensible answer, as it does one of `Assign`. No test had asked that before.

@@ -546,16 +546,20 @@ fn cluster_of_the_last_release() -> World {
     world
 }
 
+fn cluster_before_the_upgrade() -> World {
+    let mut world = cluster_of_the_last_release();
+    for node in 0..5 {
+        world.install(node, Formats::OF_THIS_BUILD);
+        let outage = kill(&mut world, node, None);
+        world.heal(outage).and_then(|()| world.run_for(SECOND)).unwrap();
+    }
+    world
+}
+
 #[test]
 fn a_late_undoing_of_a_drain_is_refused_before_the_upgrade() {
     for step in 0..8 {
-        let mut world = cluster_of_the_last_release();
-        for node in 0..5 {
-            world.install(node, Formats::OF_THIS_BUILD);
-            let outage = kill(&mut world, node, None);
-            world.heal(outage).and_then(|()| world.run_for(SECOND)).unwrap();
-        }
-        assert_a_late_undoing_is_refused(world, MS / 2 * step);
+        assert_a_late_undoing_is_refused(cluster_before_the_upgrade(), MS / 2 * step);
     }
 }
 
@@ -566,38 +570,148 @@ fn known_bug_96_a_late_undoing_of_a_drain_is_refused_among_nodes_of_the_last_rel
 }
 
 /// The leader is held up at each moment of a drain. Where the others have not heard of that, they confirm a release.
-#[test]
-#[should_panic(expected = "a confirmed release was undone")]
-fn known_bug_96_a_drain_that_timed_out_does_not_undo_a_later_release() {
+fn assert_a_late_drain_undoes_no_release(cluster: fn() -> World) {
+    let mut confirmed = 0;
     for step in 1..16 {
-        let (mut world, leader, node) = cluster_with_one_to_hold_up(1);
+        let mut world = cluster();
+        let (_, leader) = world.groups().values().find_map(|group| group.leader).unwrap();
+        let node = world.nodes().filter(|node| world.replicas(*node).is_empty()).nth(1).unwrap();
         let (addr, caller) = (Party::Node(node).addr(), Party::Client(0).into());
         world.ask(0, Ask::Assign(addr.clone(), Intent::Drain)).and_then(|_| world.run_for(MS / 2 * step)).unwrap();
-        let stall = world.inject(Fault::Stall { from: leader, to: Parties::NODES }).unwrap();
+        let stall = world.inject(Fault::Stall { from: Parties::node(leader), to: Parties::NODES }).unwrap();
         world.inject(Fault::Cut { from: caller, to: Parties::NODES, both_ways: true }).unwrap();
         world.run_for(3 * SECOND).unwrap();
         let release = world.ask(1, Ask::Assign(addr, Intent::Released)).unwrap();
         world.run_for(2 * SECOND).unwrap();
-        if matches!(world.calls()[release].reply, Some((_, Reply::Done(Ok(()))))) {
+        if is_confirmed(&world, release) {
             world.heal(stall).and_then(|()| world.run_for(3 * SECOND)).unwrap();
             let intent = intent_told_to_the_second_client(&mut world, node);
             assert_eq!(intent, Intent::Released, "a confirmed release was undone, at step {step}");
+            confirmed += 1;
         }
     }
+    assert!(confirmed > 0, "no release was confirmed");
+}
+
+fn is_confirmed(world: &World, call: usize) -> bool {
+    matches!(world.calls()[call].reply, Some((_, Reply::Done(Ok(())))))
+}
+
+#[test]
+fn a_drain_that_timed_out_does_not_undo_a_later_release() {
+    assert_a_late_drain_undoes_no_release(|| cluster_with_one_to_hold_up(1).0);
+}
+
+#[test]
+#[should_panic(expected = "a confirmed release was undone")]
+fn known_bug_96_a_drain_that_timed_out_does_not_undo_a_later_release_before_the_upgrade() {
+    assert_a_late_drain_undoes_no_release(cluster_before_the_upgrade);
 }
 
 /// The only spare is asked to agree to its release before it has heard that a voter is drained.
-#[test]
-#[should_panic(expected = "a confirmed drain cannot finish")]
-fn known_bug_90_a_release_that_crosses_a_drain_does_not_stall_it() {
-    let mut world = World::new(Shape::plain(4), 0, 0).unwrap();
+fn assert_a_release_stalls_no_drain(formats: Formats, deaf_for: Duration) {
+    let mut world = World::of_build(formats, Shape::plain(4), 0, 0).unwrap();
     world.run_for(3 * SECOND).unwrap();
     let (voters, idle): (Vec<_>, Vec<_>) = world.nodes().partition(|node| !world.replicas(*node).is_empty());
     let (from, to) = (Parties::NODES, Parties::node(idle[0]));
     let stall = world.inject(Fault::Stall { from, to }).unwrap();
     assign(&mut world, voters[0], Intent::Drain);
     world.ask(0, Ask::Assign(Party::Node(idle[0]).addr(), Intent::Released)).unwrap();
-    world.run_for(50 * MS).and_then(|()| world.heal(stall)).and_then(|()| world.run_for(30 * SECOND)).unwrap();
+    world.run_for(deaf_for).and_then(|()| world.heal(stall)).and_then(|()| world.run_for(30 * SECOND)).unwrap();
     let last = &world.calls().last().unwrap().reply;
     assert!(world.replicas(voters[0]).is_empty(), "a confirmed drain cannot finish, after a release got {last:?}");
+}
+
+#[test]
+fn a_release_that_crosses_a_drain_does_not_stall_it() {
+    for deaf_for in [50 * MS, 1500 * MS, 20 * SECOND] {
+        assert_a_release_stalls_no_drain(Formats::OF_THIS_BUILD, deaf_for);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a confirmed drain cannot finish")]
+fn known_bug_90_a_release_that_crosses_a_drain_does_not_stall_it_before_the_upgrade() {
+    let old = Formats { newest: Formats::OF_THIS_BUILD.oldest, ..Formats::OF_THIS_BUILD };
+    assert_a_release_stalls_no_drain(old, 50 * MS);
+}
+
+/// Gives four nodes with three clients, their leader, and the spare.
+fn cluster_with_one_spare(seed: u64) -> (World, usize, usize) {
+    let mut world = World::new(Shape { clients: 3, ..Shape::plain(4) }, seed, 0).unwrap();
+    world.run_for(3 * SECOND).unwrap();
+    let (_, leader) = world.groups().values().find_map(|group| group.leader).unwrap();
+    let spare = world.nodes().find(|node| world.replicas(*node).is_empty()).unwrap();
+    (world, leader, spare)
+}
+
+/// At each moment of a release, its caller goes for good, and what the spare or the leader sends or is sent is held up or lost.
+/// Meanwhile a second caller gives an order, and a third asks other nodes whether the spare is released. Gives their calls.
+fn cross_a_release(world: &mut World, [leader, spare]: [usize; 2], seed: u64, order: Ask) -> [usize; 2] {
+    let addr = Party::Node(spare).addr();
+    let held = Parties::node(if seed.is_multiple_of(2) { spare } else { leader });
+    world.ask(0, Ask::Assign(addr.clone(), Intent::Released)).unwrap();
+    world.run_for(MS / 2 * (seed as u32 / 8)).unwrap();
+    world.inject(Fault::Cut { from: Party::Client(0).into(), to: Parties::NODES, both_ways: true }).unwrap();
+    world.inject(Fault::Cut { from: Party::Client(2).into(), to: Parties::node(spare), both_ways: true }).unwrap();
+    let [from, to] = if seed % 4 < 2 { [held, Parties::NODES] } else { [Parties::NODES, held] };
+    let fault = if seed % 8 < 4 { Fault::Stall { from, to } } else { Fault::Cut { from, to, both_ways: false } };
+    let fault = world.inject(fault).unwrap();
+    world.run_for(2 * SECOND).unwrap();
+    let calls = [world.ask(1, order).unwrap(), world.ask(2, Ask::ConfirmRelease(addr)).unwrap()];
+    world.run_for(2 * SECOND).and_then(|()| world.heal(fault)).and_then(|()| world.run_for(10 * SECOND)).unwrap();
+    calls
+}
+
+#[test]
+fn a_release_that_is_held_up_undoes_no_drain_of_the_same_node() {
+    let mut drains = 0;
+    for seed in 0..96 {
+        let (mut world, leader, spare) = cluster_with_one_spare(seed);
+        let drain = Ask::Assign(Party::Node(spare).addr(), Intent::Drain);
+        let [drain, release] = cross_a_release(&mut world, [leader, spare], seed, drain);
+        if is_confirmed(&world, drain) {
+            assert!(!is_confirmed(&world, release), "seed {seed}: both were confirmed");
+            let outage = kill(&mut world, spare, None);
+            world.heal(outage).and_then(|()| world.run_for(2 * SECOND)).unwrap();
+            assert_eq!(intent_told_to_the_second_client(&mut world, spare), Intent::Drain, "seed {seed}");
+            drains += 1;
+        }
+    }
+    assert!(drains > 0);
+}
+
+/// A voter then loses its disk, so the spare is given a replica if it will take one.
+#[test]
+fn a_node_whose_release_timed_out_takes_replicas_again_unless_it_is_released() {
+    let mut ends = Vec::new();
+    for seed in 0..96 {
+        let (mut world, leader, spare) = cluster_with_one_spare(seed);
+        let [_, release] = cross_a_release(&mut world, [leader, spare], seed, Ask::NodeRecords);
+        let voter = world.nodes().find(|node| !world.replicas(*node).is_empty()).unwrap();
+        kill(&mut world, voter, Some(Damage::Wipe));
+        world.run_for(15 * SECOND).unwrap();
+        let intent = intent_told_to_the_second_client(&mut world, spare);
+        assert!(intent == Intent::Released || !is_confirmed(&world, release), "seed {seed}: a release was undone");
+        assert_eq!(world.replicas(spare).is_empty(), intent == Intent::Released, "seed {seed}: {intent:?}");
+        ends.push(intent);
+    }
+    assert!(ends.contains(&Intent::Released) && ends.contains(&Intent::Serve), "{ends:?}");
+}
+
+#[test]
+fn a_release_that_is_held_up_stalls_no_drain_that_is_confirmed_meanwhile() {
+    let mut drains = 0;
+    for seed in 0..96 {
+        let (mut world, leader, spare) = cluster_with_one_spare(seed);
+        let voter = world.nodes().find(|node| ![leader, spare].contains(node)).unwrap();
+        let drain = Ask::Assign(Party::Node(voter).addr(), Intent::Drain);
+        let [drain, release] = cross_a_release(&mut world, [leader, spare], seed, drain);
+        if is_confirmed(&world, drain) {
+            assert!(!is_confirmed(&world, release), "seed {seed}: both were confirmed");
+            assert!(world.replicas(voter).is_empty(), "seed {seed}: a confirmed drain cannot finish");
+            drains += 1;
+        }
+    }
+    assert!(drains > 0);
 }

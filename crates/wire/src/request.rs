@@ -160,9 +160,9 @@ pub enum Op {
     OpenAs { account: AccountId, currency: Currency, opener: Opener },
     /// `Issue`, likewise.
     IssueAs { currency: Currency, supply: Amount, opener: Opener },
-    /// `Assign` of anything but a release, which goes to the leader of the first key. It is sent like `EditPolicy`, and gets
-    /// `OtherVersion` if it names a version that the node's record does not have. From [`Format::REPAIRS`] on, a
-    /// node makes a plain `Assign` into one that names none.
+    /// `Assign`, which goes to the leader of the first key, unless it releases the node that is asked. It is sent like
+    /// `EditPolicy`, and gets `OtherVersion` if it names a version that the node's record does not have. From
+    /// [`Format::REPAIRS`] on, a node makes a plain `Assign` into one that names none.
     AssignIf(Addr, Intent, Option<u64>),
     /// `Trust`, also for the replicas whose log ended in a broken record, which that passes over.
     TrustBrokenLogs(Prefix),
@@ -208,6 +208,10 @@ pub enum PeerOp {
     InFlight { key: Key, number: u64, cursors: Cursors },
     /// `Import` from [`Format::REPAIRS`] on, with the parcel's `digest`. One that does not match is answered with `Retry`.
     CheckedImport { handoff: Box<Handoff>, parcel: Box<Parcel>, is_sealed: bool, checksum: u64 },
+    /// The node that has this record takes no replica until it is answered, and offers to be released, or withdraws that offer.
+    /// It goes to the leader of the first key, from [`Format::REPAIRS`] on. `NodeRecords` has a confirmed record of that node,
+    /// which says whether it is released. If it is not, no offer that it has made so far can release it.
+    Release { record: Box<NodeRecord>, is_withdrawn: bool },
 }
 
 impl PeerOp {
@@ -288,6 +292,7 @@ impl Op {
             Op::Search(query) => Some(query.account().key()),
             Op::Issue { currency, .. } | Op::IssueAs { currency, .. } => Some(AccountId::reserve(*currency).key()),
             Op::Upgrade(_) | Op::EditPolicy(_) | Op::EditPolicyIf(..) | Op::AssignIf(..) => Some(Key(0)),
+            Op::Peer(PeerOp::Release { .. }) => Some(Key(0)),
             Op::Split(prefix) => Some(prefix.first()),
             // The 1-sibling gives, so it decides.
             Op::Merge(prefix) => Some(prefix.parent().unwrap_or(*prefix).last()),

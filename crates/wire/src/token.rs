@@ -243,6 +243,7 @@ impl Op {
                 | Op::TrustBrokenLogs(_)
                 | Op::TrustWithoutArchive(_)
                 | Op::Assign(_, Intent::Released)
+                | Op::AssignIf(_, Intent::Released, _)
         )
     }
 

@@ -5,11 +5,12 @@
 //! its disk.
 //!
 //! Only a node itself agrees to its **release**, and only while it holds nothing. From then until its process ends it
-//! creates no replica, whatever any record says. So stopping a released node never takes a vote from any group.
+//! creates no replica, whatever any record says. Nor does it while an offer to be released may still be accepted. So stopping
+//! a released node never takes a vote from any group.
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use wire::{Addr, Answer, Intent, Member, NodeRecord, Unavailable};
+use wire::{Addr, Answer, Format, Intent, Member, NodeRecord, Unavailable};
 
 use super::gossip::Hints;
 use crate::env::Env;
@@ -17,6 +18,10 @@ use crate::env::Env;
 /// A change of intent raises a record's version to the next multiple of this, and any other change adds one. So a node that
 /// has missed an order cannot outbid it by publishing a new label or release.
 const INTENT_STEP: u64 = 1 << 16;
+
+/// This bit is set in the version of a released node's record before that release is confirmed to a caller who cannot reach the
+/// node. The node may still be waiting to hear how its offer ended, and must not then return to service.
+const CONFIRMED_IN_ABSENCE: u64 = 1;
 
 /// The version of the record that follows `known` with this intent.
 fn next_version(known: &NodeRecord, intent: Intent) -> u64 {
@@ -52,6 +57,7 @@ impl Hints {
                 // A release that was never confirmed must not undo it.
                 Intent::Drain => Intent::Drain,
                 _ if self.is_released => Intent::Released,
+                Intent::Released | Intent::Removed if self.is_offered => Intent::Released,
                 Intent::Serve | Intent::Released | Intent::Removed => Intent::Serve,
             },
             name: config.name.clone(),
@@ -64,22 +70,38 @@ impl Hints {
         }
     }
 
-    /// Releases this node, which holds so many `replicas`. It is idempotent.
-    pub fn release(&mut self, replicas: usize, env: &mut Env) -> Answer {
-        let (name, own) = (&env.config.name, env.config.addr.clone());
-        let Some(node_record) = self.node_records().get(&own) else { return Answer::Retry(Unavailable::NoOwner) };
-        let objection = match node_record.intent {
-            intent if self.is_released && intent != Intent::Drain => None,
-            _ if replicas > 0 || self.is_member(&own) => Some(format!("{name} has replicas, or is being given one")),
+    /// Whether this node has been released, or may have been.
+    pub fn refuses_replicas(&self) -> bool {
+        self.is_released || self.is_offered
+    }
+
+    /// Why the node with this record, which is known to hold so many `replicas`, cannot be released, if so.
+    pub fn why_not_release(&self, node_record: &NodeRecord, replicas: usize, env: &Env) -> Option<String> {
+        let name = &node_record.name;
+        match node_record.intent {
+            _ if replicas > 0 || self.is_member(&node_record.addr) => {
+                Some(format!("{name} has replicas, or is being given one"))
+            }
             Intent::Drain => Some(format!("{name} is drained, and may be stopped as it is")),
             _ => self.why_still_needed(node_record, env),
-        };
-        if let Some(objection) = objection {
-            return Answer::Conflict(objection);
         }
-        self.is_released = true;
-        self.introduce(env);
-        Answer::Done
+    }
+
+    /// Accepts or refuses a node's offer to be released. If that offer still stands, this intent is `wanted`, and the version
+    /// rises either way, which voids it. The version also outbids every order of an earlier leader.
+    pub fn settle(&mut self, node: &Addr, wanted: Option<Intent>, least_version: u64, env: &mut Env) {
+        let known = self.node_records()[node].clone();
+        // A deposed leader may have accepted it, unseen by a drain that has been confirmed since.
+        let is_taken_back = known.intent == Intent::Released
+            && known.version & CONFIRMED_IN_ABSENCE == 0
+            && self.why_still_needed(&known, env).is_some();
+        let (intent, version) = match wanted {
+            Some(wanted) if self.why_not_release(&known, 0, env).is_none() => (wanted, ordered_version(&known)),
+            None if !is_taken_back => (known.intent, known.version),
+            Some(_) | None => (Intent::Serve, ordered_version(&known)),
+        };
+        let version = version.max(least_version | (version & CONFIRMED_IN_ABSENCE));
+        self.adopt_node_record(NodeRecord { version, intent, ..known }, env);
     }
 
     /// Carries out an operator's order to drain, remove or restore a node, in a record whose version is at least `least_version`.
@@ -90,6 +112,14 @@ impl Hints {
             return Answer::Retry(Unavailable::NoOwner);
         };
         let objection = match intent {
+            Intent::Released if node_record.intent == intent && env.format >= Format::REPAIRS => {
+                if let Some(why) = self.why_unconfirmed(&node_record, env) {
+                    return Answer::Conflict(why);
+                }
+                let version = node_record.version.max(least_version) | CONFIRMED_IN_ABSENCE;
+                self.adopt_node_record(NodeRecord { version, ..node_record }, env);
+                return Answer::Done;
+            }
             // The node itself outbids these when it starts.
             Intent::Released | Intent::Removed if node_record.intent == intent => return Answer::Done,
             _ if node_record.intent == intent => None,
@@ -114,6 +144,17 @@ impl Hints {
             },
             Answer::Conflict,
         )
+    }
+
+    /// Why a drain or a release that has been made must not be confirmed, if so. To take it back could undo the same order, which
+    /// another attempt or caller has had confirmed.
+    pub fn why_unconfirmed(&self, node_record: &NodeRecord, env: &Env) -> Option<String> {
+        let (name, why) = (&node_record.name, self.why_still_needed(node_record, env)?);
+        match node_record.intent {
+            Intent::Drain => Some(format!("{name} is draining, but cannot finish: {why}, or undo a drain")),
+            Intent::Released => Some(format!("{name} takes no replica, but is needed: {why}, or start {name} again")),
+            Intent::Serve | Intent::Removed => None,
+        }
     }
 
     /// Why too few machines would serve without this node, if so.

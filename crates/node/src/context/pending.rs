@@ -101,6 +101,8 @@ pub(crate) enum RpcTag {
     Nobody,
     /// A copy of the operator's order with this id.
     Order(u64),
+    /// This node's offer to be released, for this caller. With none, the offer's withdrawal.
+    Release(Option<Caller>),
     /// A question to the voter at this address, with which the node is enrolling.
     Enrolment(Addr),
     /// A question to the voter at this address, whose answer shows which tokens it knows.

@@ -10,7 +10,7 @@ use crate::{Config, env::Env};
 impl Context {
     /// What this node tells others of itself.
     pub fn condition(&self) -> Condition {
-        if self.archive.is_foreign() {
+        if self.archive.is_foreign() || self.hints.is_offered {
             return Condition::Leaving;
         }
         let config = &self.env.config;

@@ -170,7 +170,7 @@ impl Leader {
             | Op::Trust(_)
             | Op::TrustBrokenLogs(_)
             | Op::TrustWithoutArchive(_)
-            | Op::Peer(PeerOp::Capacity | PeerOp::Keep(_) | PeerOp::CurrenciesOf(_)) => {
+            | Op::Peer(PeerOp::Capacity | PeerOp::Keep(_) | PeerOp::Release { .. } | PeerOp::CurrenciesOf(_)) => {
                 unreachable!("a leader was given a request that the node itself should have answered")
             }
         };

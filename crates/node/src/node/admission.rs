@@ -62,7 +62,10 @@ impl Node {
                 let version = self.cx.hints.node_records().get(&node).map_or(0, |record| record.version);
                 return self.cx.env.output.answer(caller, Answer::OtherVersion(version));
             }
-            Op::Assign(node, intent) if intent != Intent::Released && self.cx.env.format >= Format::REPAIRS => {
+            Op::Assign(node, Intent::Released) if node == self.cx.env.config.addr => {
+                (Op::AssignIf(node, Intent::Released, None), relay)
+            }
+            Op::Assign(node, intent) if self.cx.env.format >= Format::REPAIRS => {
                 (Op::AssignIf(node, intent, None), Relay::Detour)
             }
             // A node of the last release could not read it.
@@ -91,7 +94,6 @@ impl Node {
             Op::Open { account, .. } | Op::OpenAs { account, .. } if account.is_reserve() => {
                 Some("that id is kept for a reserve; choose another")
             }
-            Op::AssignIf(_, Intent::Released, _) => Some("only a node itself can agree to be released"),
             Op::SetPolicy(policy) => policy.problem(),
             Op::EditPolicy(edit) | Op::EditPolicyIf(edit, ..) => edit.applied_to(Policy::default()).problem(),
             Op::Peer(_) if matches!(caller, Caller::Client(..)) => Some("only a node may ask that"),
@@ -123,8 +125,13 @@ impl Node {
             (_, &Op::WhoLeads { key, known }) => return self.take_inquiry(caller, key, known),
             (_, Op::SetPolicy(policy)) => return self.set_policy(caller, **policy),
             // A node that is not enrolled lets a release in only so that a retry can learn of its success.
-            (_, Op::Assign(_, Intent::Released)) if !self.is_enrolled() && !self.cx.hints.is_released => {
+            (_, Op::Assign(_, Intent::Released) | Op::AssignIf(_, Intent::Released, _))
+                if !self.is_enrolled() && !self.cx.hints.is_released =>
+            {
                 Answer::Retry(Unavailable::NoOwner)
+            }
+            (_, Op::AssignIf(node, Intent::Released, named)) if *node == self.cx.env.config.addr => {
+                return self.release(caller, *named);
             }
             (_, Op::Assign(node, intent)) => return self.assign(caller, node, *intent),
             (_, Op::Peer(PeerOp::Keep(order))) => return self.keep_order(caller, (**order).clone()),

@@ -117,6 +117,9 @@ impl Node {
             if let Op::AssignIf(node, intent, _) = &request.op {
                 return self.assign(request.caller, node, *intent);
             }
+            if let Op::Peer(PeerOp::Release { record, is_withdrawn }) = request.op {
+                return self.judge_offer(request.caller, *record, is_withdrawn);
+            }
             if let Op::EditPolicy(edit) = request.op {
                 return self.edit_policy(request.caller, *edit, Vec::new());
             }

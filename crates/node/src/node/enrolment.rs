@@ -81,7 +81,7 @@ impl Node {
 
     pub(super) fn enrol(&mut self) {
         let (Enrolment::Asking(asking), cx) = (&mut self.enrolment, &mut self.cx) else { return };
-        if cx.hints.is_released || cx.env.cluster_config.is_none() {
+        if cx.hints.refuses_replicas() || cx.env.cluster_config.is_none() {
             return;
         }
         let shown = asking.voters.values().filter_map(|voter| voter.shown.as_ref());

@@ -15,6 +15,7 @@
 //! A drain, its undoing and a removal take two rounds too, and from [`Format::REPAIRS`] on are made by that leader in the same
 //! way. So one that was never confirmed is outbid by any that follows it. The keepers tell of every node's record, and the
 //! machines that a drain leaves are counted after each round. Of two drains, one at least then sees the other.
+//! From that format on the same leader also makes a [release](super::release), once the node has offered it.
 //!
 //! A request may itself arrive late. So it names the version that its caller last heard of, and is refused for any other.
 //!
@@ -26,8 +27,8 @@ use std::collections::BTreeMap;
 use ledger::Key;
 use routing::{Target, Work};
 use wire::{
-    Addr, Answer, Format, Gossip, Intent, Op, Order, PeerMessage, PeerOp, Policy, PolicyDigest, PolicyEdit, TokenId,
-    Unavailable,
+    Addr, Answer, Format, Gossip, Intent, NodeRecord, Op, Order, PeerMessage, PeerOp, Policy, PolicyDigest, PolicyEdit,
+    TokenId, Unavailable,
 };
 
 use crate::{
@@ -79,7 +80,7 @@ impl Orders {
 /// Why the keepers are asked to sync an order.
 #[derive(Clone, Copy)]
 enum Round {
-    /// It is a release, an upgrade or a whole policy of format 2, which any node gives in one round.
+    /// It is an upgrade, or in format 2 a release or a whole policy, which any node gives in one round.
     Only,
     /// This edit is made once the present policy is known to be the latest.
     BeforeEdit(PolicyEdit),
@@ -87,6 +88,10 @@ enum Round {
     /// The node gets this intent once its present record is known to be the latest.
     BeforeAssigning(Intent),
     Assigned,
+    /// A node's offer to be released is settled once its present record is known to be the latest. This intent is wanted
+    /// for it, unless the offer is void already.
+    BeforeSettling(Option<Intent>),
+    Settled,
 }
 
 struct Copying {
@@ -134,7 +139,8 @@ impl Node {
     }
 
     pub(crate) fn assign(&mut self, caller: Caller, node: &Addr, intent: Intent) {
-        match self.cx.hints.node_records().get(node).filter(|_| intent != Intent::Released) {
+        let has_two_rounds = intent != Intent::Released || self.cx.env.format >= Format::REPAIRS;
+        match self.cx.hints.node_records().get(node).filter(|_| has_two_rounds) {
             Some(record) => {
                 self.ask_keepers(caller, Order::Node(record.clone()), Round::BeforeAssigning(intent), Vec::new())
             }
@@ -142,13 +148,27 @@ impl Node {
         }
     }
 
+    /// Takes a node's offer to be released, or its withdrawal. An offer stands only while the record that it names is the latest.
+    pub(crate) fn judge_offer(&mut self, caller: Caller, named: NodeRecord, is_withdrawn: bool) {
+        self.cx.hints.adopt_node_record(named.clone(), &mut self.cx.env);
+        let present = self.cx.hints.node_records()[&named.addr].clone();
+        let wanted = if is_withdrawn { Intent::Serve } else { Intent::Released };
+        let wanted = (present == named && named.intent == Intent::Serve).then_some(wanted);
+        self.ask_keepers(caller, Order::Node(present), Round::BeforeSettling(wanted), Vec::new());
+    }
+
+    fn settle_offer(&mut self, caller: Caller, node: &Addr, wanted: Option<Intent>) {
+        let (least, hints, env) = (self.least_version(), &mut self.cx.hints, &mut self.cx.env);
+        let Some(least) = least else { return env.output.answer(caller, Answer::Retry(Unavailable::NoOwner)) };
+        hints.settle(node, wanted, least, env);
+        let node_record = hints.node_records()[node].clone();
+        self.ask_keepers(caller, Order::Node(node_record), Round::Settled, Vec::new());
+    }
+
     fn change_intent(&mut self, caller: Caller, node: &Addr, intent: Intent, round: Round) {
         let (least, hints, env) = (self.least_version(), &mut self.cx.hints, &mut self.cx.env);
-        let answer = match intent {
-            Intent::Released if *node == env.config.addr => hints.release(self.replicas.len(), env),
-            _ if intent != Intent::Released && least.is_none() && env.format >= Format::REPAIRS => {
-                Answer::Retry(Unavailable::NoOwner)
-            }
+        let answer = match least {
+            None if env.format >= Format::REPAIRS => Answer::Retry(Unavailable::NoOwner),
             _ => hints.assign(node, intent, least.unwrap_or(0), env),
         };
         if answer != Answer::Done {
@@ -177,9 +197,12 @@ impl Node {
             match round {
                 Round::Only => _ = cx.calls.start_direct(now, routes, work, target, deadline, tag),
                 // Before the upgrade, only the tag tells a keeper that an edit must come from its leader.
-                Round::BeforeEdit(_) | Round::Edited | Round::BeforeAssigning(_) | Round::Assigned => {
-                    cx.calls.start_direct_tagged(now, routes, work, target, deadline, tag)
-                }
+                Round::BeforeEdit(_)
+                | Round::Edited
+                | Round::BeforeAssigning(_)
+                | Round::Assigned
+                | Round::BeforeSettling(_)
+                | Round::Settled => cx.calls.start_direct_tagged(now, routes, work, target, deadline, tag),
             }
         }
         self.advance_order(id, Copying { caller, order, round, known, needed, unanswered });
@@ -252,12 +275,14 @@ impl Node {
             self.make_edit(copying.caller, edit, copying.known);
         } else if let (Round::BeforeAssigning(intent), Order::Node(record)) = (copying.round, &copying.order) {
             self.change_intent(copying.caller, &record.addr, intent, Round::Assigned);
+        } else if let (Round::BeforeSettling(wanted), Order::Node(record)) = (copying.round, &copying.order) {
+            self.settle_offer(copying.caller, &record.addr, wanted);
+        } else if let Round::Settled = copying.round {
+            let answer = Answer::NodeRecords(self.cx.hints.node_records().values().cloned().collect());
+            self.orders.syncing.push((self.cx.env.wal.latest(), copying.caller, copying.order, answer));
         } else if let (Round::Assigned, Order::Node(record)) = (copying.round, &copying.order)
-            && record.intent == Intent::Drain
-            && let Some(why) = self.cx.hints.why_still_needed(record, &self.cx.env)
+            && let Some(why) = self.cx.hints.why_unconfirmed(record, &self.cx.env)
         {
-            // To take it back could undo the same drain, which another attempt or caller has had confirmed.
-            let why = format!("{} is draining, but cannot finish: {why}, or undo a drain", record.name);
             self.cx.env.output.answer(copying.caller, Answer::Conflict(why));
         } else {
             self.orders.syncing.push((self.cx.env.wal.latest(), copying.caller, copying.order, Answer::Done));

@@ -27,6 +27,7 @@ impl Node {
         match tag {
             RpcTag::Relay { caller, is_gathered, .. } => self.end_relay(caller, is_gathered, answer),
             RpcTag::Order(id) => self.heard_from_keeper(id, answer),
+            RpcTag::Release(caller) => self.heard_of_offer(caller, answer),
             RpcTag::Enrolment(voter) => self.heard_from_voter(voter, answer),
             RpcTag::TokenCheck(voter) => self.heard_for_token_check(voter, answer),
             RpcTag::Audit => self.auditor.answered(answer, &mut self.cx),

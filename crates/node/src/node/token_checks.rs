@@ -90,7 +90,7 @@ impl Node {
             {
                 None
             }
-            Op::Assign(_, Intent::Released) if self.cx.hints.is_released => None,
+            Op::Assign(_, Intent::Released) | Op::AssignIf(_, Intent::Released, _) if self.cx.hints.is_released => None,
             Op::PutToken(..) | Op::PutTokenAt(..) | Op::Tokens | Op::TokensAfter(_) | Op::TokenAt(..) => {
                 Some(Voters::Vouched)
             }

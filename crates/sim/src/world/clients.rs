@@ -212,7 +212,7 @@ impl World {
             }
             Reply::Begun(Ok(_) | Err(Error::Unknown(_))) | Reply::Done(Ok(())) => return Ok(()),
             Reply::Done(Err(Error::Conflict(_) | Error::Unknown(_)))
-                if matches!(self.calls[call].ask, Ask::Assign(..) | Ask::Upgrade(_)) =>
+                if matches!(self.calls[call].ask, Ask::Assign(..) | Ask::ConfirmRelease(_) | Ask::Upgrade(_)) =>
             {
                 return Ok(());
             }

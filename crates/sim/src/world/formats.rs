@@ -17,6 +17,7 @@ fn since(message: &PeerMessage) -> Format {
             Format::REPAIRS
         }
         PeerMessage::Request(Request { op: Op::Peer(PeerOp::CheckedImport { .. }), .. }) => Format::REPAIRS,
+        PeerMessage::Request(Request { op: Op::Peer(PeerOp::Release { .. }), .. }) => Format::REPAIRS,
         _ => Format::FIRST,
     };
     let entries = message.raft().into_iter().flat_map(|message| &message.entries);

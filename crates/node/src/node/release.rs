@@ -1,0 +1,83 @@
+//! A node's own side of its release.
+//!
+//! **Invariant:** from before a node offers to be released, it creates no replica. That ends only with its process, or once a
+//! confirmed record shows that none of its offers has been accepted, or ever can be.
+//!
+//! From [`Format::REPAIRS`] on, the leader of the first key's shard accepts or refuses an offer, as it makes any other
+//! [order](super::orders). So a release and a drain are counted against each other, and the later of two orders wins. An offer
+//! names the node's record, and a refusal raises that record's version, so a late copy of the offer is void. A node that gets
+//! no answer withdraws its offer, until it hears which way it went.
+//!
+//! In earlier formats a node agrees by itself, and writes its own record.
+
+use routing::Target;
+use wire::{Answer, Format, Intent, NodeRecord, Order, PeerOp, Unavailable};
+
+use crate::{Node, context::RpcTag, env::output::Caller};
+
+impl Node {
+    /// Carries out an operator's order to release this node, which may name a version of its record. It is idempotent.
+    pub(super) fn release(&mut self, caller: Caller, named: Option<u64>) {
+        let (hints, env) = (&mut self.cx.hints, &mut self.cx.env);
+        let is_ahead = |record: &&NodeRecord| named.is_some_and(|named| named > record.version);
+        let record = hints.node_records().get(&env.config.addr).filter(|it| !is_ahead(it) && !self.awaits_release);
+        let Some(record) = record else { return env.output.answer(caller, Answer::Retry(Unavailable::NoOwner)) };
+        let is_repeat = hints.is_released && record.intent != Intent::Drain
+            || hints.is_offered && record.intent == Intent::Released;
+        if !is_repeat && named.is_some_and(|named| named != record.version) {
+            return env.output.answer(caller, Answer::OtherVersion(record.version));
+        }
+        if !is_repeat && let Some(objection) = hints.why_not_release(record, self.replicas.len(), env) {
+            return env.output.answer(caller, Answer::Conflict(objection));
+        }
+        if env.format >= Format::REPAIRS {
+            // The record may still be that of its last run's release.
+            hints.introduce(env);
+            hints.is_offered = true;
+            return self.send_offer(Some(caller));
+        }
+        hints.is_released = true;
+        hints.introduce(env);
+        let record = hints.node_records()[&env.config.addr].clone();
+        self.copy_order(caller, Order::Node(record));
+    }
+
+    /// Withdraws an offer that got no answer.
+    pub(super) fn withdraw_offer(&mut self) {
+        if self.cx.hints.is_offered && !self.cx.hints.is_released && !self.awaits_release {
+            self.send_offer(None);
+        }
+    }
+
+    /// One call is open at a time, so that its answer settles every offer that has been made.
+    fn send_offer(&mut self, caller: Option<Caller>) {
+        let record = Box::new(self.cx.hints.node_records()[&self.cx.env.config.addr].clone());
+        self.awaits_release = true;
+        self.cx.call(
+            PeerOp::Release { record, is_withdrawn: caller.is_none() },
+            Target::Owner,
+            RpcTag::Release(caller),
+        );
+    }
+
+    pub(super) fn heard_of_offer(&mut self, caller: Option<Caller>, answer: Answer) {
+        self.awaits_release = false;
+        let verdict = if let Answer::NodeRecords(records) = answer { self.end_offer(records) } else { None };
+        if let Some(caller) = caller {
+            self.cx.env.output.answer(caller, verdict.unwrap_or(Answer::Retry(Unavailable::NoOwner)));
+        }
+    }
+
+    /// Gives the operator's answer, or none if the offer was refused for a reason that this node does not see.
+    fn end_offer(&mut self, records: Vec<NodeRecord>) -> Option<Answer> {
+        let (hints, env) = (&mut self.cx.hints, &mut self.cx.env);
+        let confirmed = records.iter().find(|record| record.addr == env.config.addr)?.clone();
+        records.into_iter().for_each(|record| hints.adopt_node_record(record, env));
+        hints.is_offered = false;
+        if confirmed.intent != Intent::Released {
+            return hints.why_not_release(&confirmed, self.replicas.len(), env).map(Answer::Conflict);
+        }
+        hints.is_released = true;
+        Some(hints.why_unconfirmed(&confirmed, env).map_or(Answer::Done, Answer::Conflict))
+    }
+}
