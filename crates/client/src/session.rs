@@ -294,18 +294,18 @@ impl<T: Clone> Session<T> {
         let is_probed = matches!(ask, Ask::Open(..) | Ask::Issue(..));
         let is_editing = matches!(ask, Ask::EditPolicy(_) | Ask::ReplacePolicy(_));
         let (kind, (op, node)) = (ask.kind(), ask.into_call());
-        let is_assigning = matches!(op, Op::Assign(_, intent) if intent != Intent::Released);
+        let is_assigning = matches!(op, Op::Assign(..));
         if is_assigning || is_editing {
             follow_up = Some(Box::new(FollowUp::Order(op.clone(), token, deadline)));
         }
         if is_probed {
             follow_up = Some(Box::new(FollowUp::Open(Work { op: op.clone(), token }, deadline)));
         }
+        let target = node.clone().map_or(Target::Owner, Target::Node);
         if is_probed || is_assigning {
             let pending = Pending { tag, kind, started: now, node, follow_up };
-            return self.calls.start_tagged(now, &self.routes, Work { op, token }, deadline, pending);
+            return self.calls.start_tagged(now, &self.routes, Work { op, token }, target, deadline, pending);
         }
-        let target = node.clone().map_or(Target::Owner, Target::Node);
         self.calls.start(
             now,
             &self.routes,
@@ -354,8 +354,9 @@ impl<T: Clone> Session<T> {
             Some(FollowUp::Order(op, token, deadline)) if let Answer::OtherVersion(version) = answer => {
                 let work = Work { op: op.clone().with_version(version), token };
                 let follow_up = Some(Box::new(FollowUp::Order(op, token, deadline)));
+                let target = node.clone().map_or(Target::Owner, Target::Node);
                 let pending = Pending { tag, kind, started, node, follow_up };
-                self.calls.start(now, &self.routes, work, Target::Owner, deadline, pending);
+                self.calls.start(now, &self.routes, work, target, deadline, pending);
                 return;
             }
             Some(FollowUp::OpeningUnnamed) if answer == (Answer::Opened { created: false }) => {

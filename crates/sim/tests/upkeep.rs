@@ -529,6 +529,17 @@ fn a_release_that_timed_out_does_not_undo_a_later_drain() {
     assert_eq!(intent_told_to_the_second_client(&mut world, node), Intent::Drain);
 }
 
+/// The request is held up on its way from its client, until the node has been told to serve.
+#[test]
+fn a_late_request_to_release_a_node_does_not_undo_a_later_order() {
+    for after in [Duration::ZERO, MS / 4] {
+        let (mut world, _, node) = cluster_with_one_to_hold_up(0);
+        let orders = [Intent::Released, Intent::Serve].map(|intent| Ask::Assign(Party::Node(node).addr(), intent));
+        overtake_an_order(&mut world, orders, after, Party::Client(0).into());
+        assert_eq!(intent_told_to_the_second_client(&mut world, node), Intent::Serve, "after {after:?}");
+    }
+}
+
 /// A node is drained. The undoing is held up on its way from its client until a second drain has been confirmed.
 fn assert_a_late_undoing_is_refused(mut world: World, after: Duration) {
     let node = world.nodes().find(|node| world.replicas(*node).is_empty()).unwrap();

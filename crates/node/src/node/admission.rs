@@ -56,9 +56,7 @@ impl Node {
                 Op::EditPolicyIf(Box::new((*policy).into()), self.orders.known_to(&caller, *policy), None),
                 Relay::Detour,
             ),
-            Op::Assign(node, intent)
-                if intent != Intent::Released && caller.is_tagged() && self.all_take_versions() =>
-            {
+            Op::Assign(node, _) if caller.is_tagged() && self.all_take_versions() => {
                 let version = self.cx.hints.node_records().get(&node).map_or(0, |record| record.version);
                 return self.cx.env.output.answer(caller, Answer::OtherVersion(version));
             }

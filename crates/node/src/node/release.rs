@@ -19,8 +19,7 @@ impl Node {
     /// Carries out an operator's order to release this node, which may name a version of its record. It is idempotent.
     pub(super) fn release(&mut self, caller: Caller, named: Option<u64>) {
         let (hints, env) = (&mut self.cx.hints, &mut self.cx.env);
-        let is_ahead = |record: &&NodeRecord| named.is_some_and(|named| named > record.version);
-        let record = hints.node_records().get(&env.config.addr).filter(|it| !is_ahead(it) && !self.awaits_release);
+        let record = hints.node_records().get(&env.config.addr).filter(|_| !self.awaits_release);
         let Some(record) = record else { return env.output.answer(caller, Answer::Retry(Unavailable::NoOwner)) };
         let is_repeat = hints.is_released && record.intent != Intent::Drain
             || hints.is_offered && record.intent == Intent::Released;

@@ -154,9 +154,17 @@ impl<T> Calls<T> {
         id
     }
 
-    /// Like `start` for the key's owner, with a [tagged](Request::tag_id) id.
-    pub fn start_tagged(&mut self, now: Duration, routes: &Routes, work: Work, deadline: Duration, tag: T) {
-        let mut call = self.new_call(work, Target::Owner, deadline, tag);
+    /// Like `start`, with a [tagged](Request::tag_id) id.
+    pub fn start_tagged(
+        &mut self,
+        now: Duration,
+        routes: &Routes,
+        work: Work,
+        target: Target,
+        deadline: Duration,
+        tag: T,
+    ) {
+        let mut call = self.new_call(work, target, deadline, tag);
         call.id = Request::tag_id(call.id);
         self.begin(now, routes, call);
     }
