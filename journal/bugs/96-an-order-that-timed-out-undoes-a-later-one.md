@@ -88,6 +88,9 @@ Two simpler rules were weighed, and not built. If the node only fetched a versio
 **The tests** are in `crates/sim/tests/upkeep.rs`. `a_drain_that_timed_out_does_not_undo_a_later_release` was the expected failure. Three more hold up or cut off the node or the leader at each moment of a release:
 `a_release_that_is_held_up_undoes_no_drain_of_the_same_node`, `a_release_that_is_held_up_stalls_no_drain_that_is_confirmed_meanwhile` and `a_node_whose_release_timed_out_takes_replicas_again_unless_it_is_released`.
 
+A second reader found that the request itself still named no version, so one that was held up released a node after a later order to serve had been confirmed. It now learns and names a version as other orders do, at the price of one round trip:
+`a_late_request_to_release_a_node_does_not_undo_a_later_order`.
+
 **What it cost.** Format 3 has one more message. A release and its repeat need the first shard's leader, and two rounds of syncs in which every keeper sends all the nodes' records. While its offer is unanswered, a node takes no replica and is not ready.
 The repeat of a release is refused while too few machines remain.
 

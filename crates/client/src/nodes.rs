@@ -144,6 +144,12 @@ impl Client {
         if let Some(version) = version {
             versions::check(version, self.node_version(&node.record.addr).await?)?;
         }
+        if intent == Intent::Removed && node.record.intent == Intent::Released {
+            // It was not asked for its status when it was found.
+            if !self.prompt_statuses(vec![node.record.addr.clone()]).await.is_empty() {
+                return Err(Error::Conflict(format!("{} is running; stop it first", node.record.name)));
+            }
+        }
         if intent == Intent::Removed && node.status.is_some() {
             return Err(Error::Conflict(format!("{} is running; drain it and stop it first", node.record.name)));
         }

@@ -146,3 +146,27 @@ fn a_node_with_a_replica_refuses_and_no_order_undoes_a_release() {
         assert_eq!(is_done(&world, call), expected, "n{node}: {intent:?}");
     }
 }
+
+fn is_listed(world: &mut World, node: usize) -> bool {
+    let call = world.ask(0, Ask::NodeRecordsAt(Party::Node(0).addr())).unwrap();
+    world.run_for(SECOND).unwrap();
+    let Some((_, Reply::NodeRecords(Ok(records)))) = &world.calls()[call].reply else { panic!("no records") };
+    records.iter().any(|record| record.addr == Party::Node(node).addr())
+}
+
+/// Its caller could not reach it, and took it for stopped.
+#[test]
+fn a_released_node_that_is_removed_while_it_runs_stays_removed_until_it_is_started_again() {
+    let mut world = cluster(4, 1);
+    let spare = idle(&world)[0];
+    for intent in [Intent::Released, Intent::Removed] {
+        let call = assign(&mut world, spare, intent);
+        world.run_for(5 * SECOND).unwrap();
+        assert!(is_done(&world, call), "{intent:?}");
+    }
+    assert!(!is_listed(&mut world, spare), "a removal was undone");
+
+    let outage = power_off(&mut world, spare);
+    world.heal(outage).and_then(|()| world.run_for(3 * SECOND)).unwrap();
+    assert!(is_listed(&mut world, spare));
+}

@@ -47,7 +47,7 @@ impl Hints {
     }
 
     /// Publishes this node's own record if it is missing or out of date. A node that was released or removed, and runs
-    /// again, returns to service.
+    /// again, returns to service. One that is removed after its release stays removed until it is next started.
     pub fn introduce(&mut self, env: &mut Env) {
         let (config, known) = (&env.config, self.node_records().get(&env.config.addr));
         let node_record = NodeRecord {
@@ -56,8 +56,9 @@ impl Hints {
             intent: match self.intent(&config.addr) {
                 // A release that was never confirmed must not undo it.
                 Intent::Drain => Intent::Drain,
+                Intent::Removed if self.refuses_replicas() => Intent::Removed,
                 _ if self.is_released => Intent::Released,
-                Intent::Released | Intent::Removed if self.is_offered => Intent::Released,
+                Intent::Released if self.is_offered => Intent::Released,
                 Intent::Serve | Intent::Released | Intent::Removed => Intent::Serve,
             },
             name: config.name.clone(),

@@ -21,8 +21,8 @@ impl Node {
         let (hints, env) = (&mut self.cx.hints, &mut self.cx.env);
         let record = hints.node_records().get(&env.config.addr).filter(|_| !self.awaits_release);
         let Some(record) = record else { return env.output.answer(caller, Answer::Retry(Unavailable::NoOwner)) };
-        let is_repeat = hints.is_released && record.intent != Intent::Drain
-            || hints.is_offered && record.intent == Intent::Released;
+        let is_repeat =
+            hints.is_released && record.intent != Intent::Drain || hints.is_offered && !record.intent.is_on();
         if !is_repeat && named.is_some_and(|named| named != record.version) {
             return env.output.answer(caller, Answer::OtherVersion(record.version));
         }
@@ -73,7 +73,7 @@ impl Node {
         let confirmed = records.iter().find(|record| record.addr == env.config.addr)?.clone();
         records.into_iter().for_each(|record| hints.adopt_node_record(record, env));
         hints.is_offered = false;
-        if confirmed.intent != Intent::Released {
+        if confirmed.intent.is_on() {
             return hints.why_not_release(&confirmed, self.replicas.len(), env).map(Answer::Conflict);
         }
         hints.is_released = true;

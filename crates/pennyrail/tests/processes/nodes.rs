@@ -123,6 +123,21 @@ fn a_released_node_is_stopped_unmissed_and_serves_again_when_it_returns() {
 }
 
 #[test]
+fn a_released_node_is_removed_only_once_it_has_stopped() {
+    let mut bench = Bench::start(4);
+    let holds_none = |node: &usize| bench.cluster.nodes[*node].remote().status().is_ok_and(|it| it.replicas.is_empty());
+    let idle = eventually(|| (0..4).find(holds_none));
+    let (name, seed) = (bench.cluster.nodes[idle].name.clone(), bench.cluster.nodes[(idle + 1) % 4].addr.clone());
+    let run = |bench: &Bench, args: &[&str]| bench.run([args, &["--node", seed.as_str()]].concat());
+    eventually(|| run(&bench, &["release", &name]).status.success().then_some(()));
+    assert_fails(&run(&bench, &["remove", &name]), "stop it first");
+
+    bench.cluster.nodes[idle].kill();
+    assert!(run(&bench, &["remove", &name]).status.success());
+    eventually(|| bench.cluster.statuses().iter().all(|status| status.known_nodes == 3).then_some(()));
+}
+
+#[test]
 fn a_release_is_not_confirmed_again_by_a_node_that_missed_the_released_ones_return() {
     let mut bench = Bench::start(5);
     let holds_one = |bench: &Bench, node: usize| {
