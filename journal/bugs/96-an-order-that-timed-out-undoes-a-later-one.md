@@ -77,7 +77,7 @@ It shares that cause with [the release that crosses a drain](90-two-drains-at-on
 
 **The fix** is in `crates/node/src/node/release.rs`, `crates/node/src/node/orders.rs` and `crates/node/src/cluster/nodes.rs`.
 
-- The node first stops taking replicas, and then offers its release to that leader, naming its own record. It writes nothing itself.
+- The node first stops taking replicas, and then offers its release to that leader, naming its own record. It does not write its release itself.
 - The leader has the present record kept, which brings any confirmed drain to light, counts the machines, and writes the release with a version of its term. It accepts only the very record that was named, so a release never replaces a drain.
 - A refusal raises the version too, so no copy of the offer can be accepted later, and nothing that a deposed leader accepted can win. Only on that confirmed record does the node take replicas again.
   With no answer it withdraws the offer every 0.2 s, until it hears which way it went.
@@ -87,11 +87,16 @@ Two simpler rules were weighed, and not built. If the node only fetched a versio
 
 **The tests** are in `crates/sim/tests/upkeep.rs`. `a_drain_that_timed_out_does_not_undo_a_later_release` was the expected failure. Three more hold up or cut off the node or the leader at each moment of a release:
 `a_release_that_is_held_up_undoes_no_drain_of_the_same_node`, `a_release_that_is_held_up_stalls_no_drain_that_is_confirmed_meanwhile` and `a_node_whose_release_timed_out_takes_replicas_again_unless_it_is_released`.
+`a_release_that_only_a_deposed_leader_accepted_stalls_no_later_drain` is for the release that is taken back.
+
+**The first attempt had a bug.** A node searches for the cluster only if its own record has ever changed. One that lost power before it had synced its release did not, and never served again if the nodes that it knew were off by then.
+`a_node_comes_back_although_every_node_that_it_knew_to_be_on_is_off`, in `crates/sim/tests/release.rs`, showed that. The node now syncs a changed record before it makes its offer:
+`a_node_that_lost_power_during_its_release_comes_back_although_the_nodes_that_it_knew_are_off`. The random runs below were made before that change and the next.
 
 A second reader found that the request itself still named no version, so one that was held up released a node after a later order to serve had been confirmed. It now learns and names a version as other orders do, at the price of one round trip:
 `a_late_request_to_release_a_node_does_not_undo_a_later_order`.
 
-**What it cost.** Format 3 has one more message. A release and its repeat need the first shard's leader, and two rounds of syncs in which every keeper sends all the nodes' records. While its offer is unanswered, a node takes no replica and is not ready.
+**What it cost.** Format 3 has one more message. A release and its repeat need the first shard's leader, a sync at the node, and two rounds of syncs in which every keeper sends all the nodes' records. All of the two rounds must fit in a second. While its offer is unanswered, a node takes no replica and is not ready.
 The repeat of a release is refused while too few machines remain.
 
 **What stays open.** Before the upgrade a node still agrees by itself, and the bug remains: `known_bug_96_a_drain_that_timed_out_does_not_undo_a_later_release_before_the_upgrade`. A leader of the last release cannot read an offer.
@@ -99,3 +104,5 @@ And until then keepers do not turn a deposed leader away, so its drain could be 
 
 **What was tried to break it.** In 6,000 simulated runs of random releases, their confirmations and drains, among cuts, stalls and repeated packets, 40,000 releases and 14,000 drains were confirmed. None was undone, no released node held a replica,
 the confirmed orders never left too few machines, and no node went on refusing replicas unless it was released or drained.
+On real processes, nodes of both releases were released, released again, removed and restarted, under voters and by commands of both releases, before the upgrade and after it.
+With the first shard dead, and with it absent after a restart of all, a release ended as unknown and the other shard's nodes were ready. The asked node was ready again two seconds after that shard's return.

@@ -35,7 +35,7 @@ pub enum NotReady {
     Silent,
     #[error("this node has not joined a cluster, or has not heard of all its shards yet")]
     NotJoined,
-    #[error("this node is drained, or is stopping, or has the archive of another cluster")]
+    #[error("this node is drained, or was asked to be released, or is stopping, or has the archive of another cluster")]
     Leaving,
     #[error("this node reaches no leader with a majority for a shard that it needs; see `pennyrail status`")]
     NoMajority,

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use client::{Ask, Reply};
 use ledger::Prefix;
-use sim::{Fault, FaultId, Party, Shape, World};
+use sim::{Fault, FaultId, Parties, Party, Shape, World};
 use wire::Intent;
 
 const MS: Duration = Duration::from_millis(1);
@@ -114,6 +114,40 @@ fn a_node_comes_back_although_every_node_that_it_knew_to_be_on_is_off() {
     let heirs_off = Vec::from_iter(heirs.iter().map(|node| release(&mut world, *node)));
     world.run_for(3 * SECOND).unwrap();
     let sleeper_off = release(&mut world, sleeper);
+
+    heirs_off.into_iter().for_each(|fault| world.heal(fault).unwrap());
+    world.run_for(5 * SECOND).unwrap();
+    for &node in &first {
+        hear_from(&mut world, heirs[0]);
+        assign(&mut world, node, Intent::Drain);
+        world.run_for(3 * SECOND).unwrap();
+        assert_eq!(world.replicas(node), []);
+        power_off(&mut world, node);
+    }
+
+    world.set_seeds(&first);
+    world.heal(sleeper_off).unwrap();
+    world.run_for(5 * SECOND).unwrap();
+    hear_from(&mut world, heirs[0]);
+    world.ask(0, Ask::Split(Prefix::ROOT)).unwrap();
+    world.run_for(3 * SECOND).unwrap();
+    assert_eq!(world.replicas(sleeper).len(), 1);
+}
+
+/// It never hears that it is released, so only what it synced before its offer can make it search.
+#[test]
+fn a_node_that_lost_power_during_its_release_comes_back_although_the_nodes_that_it_knew_are_off() {
+    let mut world = cluster(7, 1);
+    let (mut heirs, first) = (idle(&world), Vec::from_iter(world.nodes().filter(|n| !world.replicas(*n).is_empty())));
+    let sleeper = heirs.pop().unwrap();
+    let heirs_off = Vec::from_iter(heirs.iter().map(|node| release(&mut world, *node)));
+    world.run_for(3 * SECOND).unwrap();
+    let deaf = Fault::Cut { from: Parties::NODES, to: Parties::node(sleeper), both_ways: false };
+    let deaf = world.inject(deaf).unwrap();
+    assign(&mut world, sleeper, Intent::Released);
+    world.run_for(100 * MS).unwrap();
+    let sleeper_off = power_off(&mut world, sleeper);
+    world.heal(deaf).unwrap();
 
     heirs_off.into_iter().for_each(|fault| world.heal(fault).unwrap());
     world.run_for(5 * SECOND).unwrap();

@@ -726,3 +726,29 @@ fn a_release_that_is_held_up_stalls_no_drain_that_is_confirmed_meanwhile() {
     }
     assert!(drains > 0);
 }
+
+/// The others hear of the deposed leader's release before the spare can withdraw its offer.
+#[test]
+fn a_release_that_only_a_deposed_leader_accepted_stalls_no_later_drain() {
+    let mut crossings = 0;
+    for step in 0..32 {
+        let (mut world, leader, spare) = cluster_with_one_spare(0);
+        let voter = world.nodes().find(|node| ![leader, spare].contains(node)).unwrap();
+        world.ask(0, Ask::Assign(Party::Node(spare).addr(), Intent::Released)).unwrap();
+        world.run_for(MS / 4 * step).unwrap();
+        world.inject(Fault::Cut { from: Party::Client(0).into(), to: Parties::NODES, both_ways: true }).unwrap();
+        let cuts = [leader, spare].map(|node| {
+            world.inject(Fault::Cut { from: Parties::node(node), to: Parties::NODES, both_ways: true }).unwrap()
+        });
+        world.run_for(2 * SECOND).unwrap();
+        let drain = world.ask(1, Ask::Assign(Party::Node(voter).addr(), Intent::Drain)).unwrap();
+        let [leaders, spares] = cuts;
+        world.run_for(2 * SECOND).and_then(|()| world.heal(leaders)).and_then(|()| world.run_for(2 * SECOND)).unwrap();
+        if is_confirmed(&world, drain) {
+            crossings += usize::from(intent_told_to_the_second_client(&mut world, spare) == Intent::Released);
+            world.heal(spares).and_then(|()| world.run_for(10 * SECOND)).unwrap();
+            assert!(world.replicas(voter).is_empty(), "step {step}: a confirmed drain cannot finish");
+        }
+    }
+    assert!(crossings > 0, "the race was not met");
+}

@@ -15,11 +15,19 @@ use wire::{Answer, Format, Intent, NodeRecord, Order, PeerOp, Unavailable};
 
 use crate::{Node, context::RpcTag, env::output::Caller};
 
+/// One call is open at a time, so that its answer settles every offer that has been made.
+pub(super) enum Offer {
+    Idle,
+    /// It is sent for this caller once the log write with that number is synced.
+    Syncing(u64, Caller),
+    Sent,
+}
+
 impl Node {
     /// Carries out an operator's order to release this node, which may name a version of its record. It is idempotent.
     pub(super) fn release(&mut self, caller: Caller, named: Option<u64>) {
         let (hints, env) = (&mut self.cx.hints, &mut self.cx.env);
-        let record = hints.node_records().get(&env.config.addr).filter(|_| !self.awaits_release);
+        let record = hints.node_records().get(&env.config.addr).filter(|_| matches!(self.offer, Offer::Idle));
         let Some(record) = record else { return env.output.answer(caller, Answer::Retry(Unavailable::NoOwner)) };
         let is_repeat =
             hints.is_released && record.intent != Intent::Drain || hints.is_offered && !record.intent.is_on();
@@ -32,8 +40,10 @@ impl Node {
         if env.format >= Format::REPAIRS {
             // The record may still be that of its last run's release.
             hints.introduce(env);
+            hints.prepare_to_be_forgotten(env);
             hints.is_offered = true;
-            return self.send_offer(Some(caller));
+            self.offer = Offer::Syncing(env.wal.latest(), caller);
+            return self.send_synced_offer();
         }
         hints.is_released = true;
         hints.introduce(env);
@@ -41,17 +51,25 @@ impl Node {
         self.copy_order(caller, Order::Node(record));
     }
 
+    /// The node may lose power before it hears that it is released, and its next run must still search for the cluster.
+    pub(super) fn send_synced_offer(&mut self) {
+        if let Offer::Syncing(write, caller) = &self.offer
+            && self.cx.env.wal.is_synced(*write)
+        {
+            self.send_offer(Some(caller.clone()));
+        }
+    }
+
     /// Withdraws an offer that got no answer.
     pub(super) fn withdraw_offer(&mut self) {
-        if self.cx.hints.is_offered && !self.cx.hints.is_released && !self.awaits_release {
+        if self.cx.hints.is_offered && !self.cx.hints.is_released && matches!(self.offer, Offer::Idle) {
             self.send_offer(None);
         }
     }
 
-    /// One call is open at a time, so that its answer settles every offer that has been made.
     fn send_offer(&mut self, caller: Option<Caller>) {
         let record = Box::new(self.cx.hints.node_records()[&self.cx.env.config.addr].clone());
-        self.awaits_release = true;
+        self.offer = Offer::Sent;
         self.cx.call(
             PeerOp::Release { record, is_withdrawn: caller.is_none() },
             Target::Owner,
@@ -60,7 +78,7 @@ impl Node {
     }
 
     pub(super) fn heard_of_offer(&mut self, caller: Option<Caller>, answer: Answer) {
-        self.awaits_release = false;
+        self.offer = Offer::Idle;
         let verdict = if let Answer::NodeRecords(records) = answer { self.end_offer(records) } else { None };
         if let Some(caller) = caller {
             self.cx.env.output.answer(caller, verdict.unwrap_or(Answer::Retry(Unavailable::NoOwner)));
