@@ -20,11 +20,8 @@ fn nor_does_it_when_the_disks_around_it_are_trusted() {
     });
 }
 
-/// A change that shifts the simulator's draws may hide the bug from this seed, so the test may also pass.
+/// A change that shifts the simulator's draws gives this seed another course, so `disks/sleeper-accuses-no-mended-copy` stages it.
 #[test]
-fn known_bug_100_a_shard_serves_after_trust_though_one_replica_was_once_an_old_copy() {
-    if let Err(failure) = seeded::run(Faults::Sleepers, 9_009_150, 0) {
-        assert!(failure.to_string().contains("has no leader"), "{failure}");
-        println!("the expected failure: {failure}");
-    }
+fn a_shard_serves_after_trust_though_one_replica_was_once_an_old_copy() {
+    seeded::run(Faults::Sleepers, 9_009_150, 0).unwrap_or_else(|failure| panic!("{failure}"));
 }

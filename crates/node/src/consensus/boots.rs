@@ -9,11 +9,14 @@
 //! tells those who join later. Whoever the old folder then asks for a vote, or is asked by, tells it of a boot that it does
 //! not know, before anything is counted. That proves that it has forgotten something. It is unvouched from then on, and no
 //! operator can trust it.
+//!
+//! All of that needs the boots to be numbered among the voters. A replica that the group has removed takes no part in its
+//! elections, so what it knows and what they know can drift apart. Its messages therefore neither tell of a boot nor number one.
 
 use std::sync::Arc;
 
-use raft::eraftpb::MessageType;
-use wire::{Boot, Format, LatestBoot, PeerMessage, RaftMessage, Roster};
+use raft::eraftpb::{Message, MessageType};
+use wire::{Boot, Format, LatestBoot, PeerMessage, RaftMessage, ReplicaId, Roster};
 
 use super::Consensus;
 use crate::env::{Env, wal::Record};
@@ -50,8 +53,17 @@ impl Consensus {
         self.boots.has_broken_log && self.roster.voters.iter().any(|voter| voter.replica != self.id())
     }
 
-    /// Takes in what the sender of a message knows. Call it before the message is received.
-    pub fn hear_boots(&mut self, heard: &[LatestBoot], env: &mut Env) {
+    /// Whether the sender is outside the roster and behind this replica, as one is that has slept through its own removal. A new
+    /// member may look the same. But Raft refuses such a message, so nothing is counted without the boots that came with it.
+    pub(super) fn is_from_leaver(&self, message: &Message) -> bool {
+        let raft = &self.raw.raft;
+        let is_request = matches!(message.msg_type, MessageType::MsgRequestPreVote | MessageType::MsgRequestVote);
+        (message.term < raft.term || is_request && !raft.raft_log.is_up_to_date(message.index, message.log_term))
+            && self.roster.member(ReplicaId(message.from)).is_none()
+    }
+
+    /// Takes in what the sender of a message knows. Call it before Raft sees the message.
+    pub(super) fn hear_boots(&mut self, heard: &[LatestBoot], env: &mut Env) {
         for &theirs in heard {
             let known = self.boots.latest.iter().find(|it| it.replica == theirs.replica);
             let is_later = known.is_none_or(|known| theirs.number > known.number);

@@ -251,8 +251,7 @@ impl Group {
     fn deliver(&mut self, Sent(message, boots): Sent) -> usize {
         let (from, to) = (member(place(message.from)).addr, place(message.to));
         let Voter { consensus, env, .. } = &mut self.voters[to];
-        consensus.hear_boots(&boots, env);
-        consensus.receive(&from, message, env);
+        consensus.receive(&from, message, &boots, env);
         to
     }
 
