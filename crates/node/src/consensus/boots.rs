@@ -10,8 +10,11 @@
 //! not know, before anything is counted. That proves that it has forgotten something. It is unvouched from then on, and no
 //! operator can trust it.
 //!
-//! All of that needs the boots to be numbered among the voters. A replica that the group has removed takes no part in its
-//! elections, so what it knows and what they know can drift apart. Its messages therefore neither tell of a boot nor number one.
+//! An old folder may have booted more often than the latest one. So a replica names every boot since its last election, and
+//! whoever remembers another boot under one of those numbers has the same proof.
+//!
+//! A replica that the group has removed takes no part in its elections, so it may know of a boot that one of them has made
+//! harmless. Its messages therefore neither tell of a boot nor number one.
 
 use std::sync::Arc;
 
@@ -28,7 +31,8 @@ const CONTESTED: Boot = Boot(u64::MAX);
 /// What a replica knows of its own boots and its fellows'.
 #[derive(Clone, Default)]
 pub(crate) struct Boots {
-    /// One for each member that has ever started unvouched.
+    /// One for each fellow that has ever started unvouched. Of its own it keeps, in order, the one in which an election last
+    /// vouched for it or it was last found to be old, and all since.
     pub latest: Arc<[LatestBoot]>,
     /// Whether a fellow has shown this replica to be an old copy, and it has not been vouched for since.
     pub is_old_copy: bool,
@@ -37,6 +41,10 @@ pub(crate) struct Boots {
     pub has_broken_log: bool,
     /// The number of the boot that it named in the unanimous election which vouched for it. This is not logged.
     pub elected: Option<u64>,
+}
+
+fn latest_of(boots: &[LatestBoot], replica: ReplicaId) -> Option<LatestBoot> {
+    boots.iter().copied().rfind(|it| it.replica == replica)
 }
 
 fn has_left(member: &LatestBoot, roster: &Roster) -> bool {
@@ -64,34 +72,42 @@ impl Consensus {
 
     /// Takes in what the sender of a message knows. Call it before Raft sees the message.
     pub(super) fn hear_boots(&mut self, heard: &[LatestBoot], env: &mut Env) {
-        for &theirs in heard {
-            let known = self.boots.latest.iter().find(|it| it.replica == theirs.replica);
+        for &theirs in heard.iter().filter(|&it| latest_of(heard, it.replica) == Some(*it)) {
+            let known = latest_of(&self.boots.latest, theirs.replica);
             let is_later = known.is_none_or(|known| theirs.number > known.number);
             // Two copies of one folder give their next boots the same number.
-            let is_rival = known.is_some_and(|known| theirs.number == known.number && theirs.boot != known.boot);
+            let rivals =
+                |a: &LatestBoot, b: &LatestBoot| (a.replica, a.number) == (b.replica, b.number) && a.boot != b.boot;
+            let mut named = heard.iter().filter(|it| it.replica == theirs.replica);
+            let is_rival = named.any(|named| self.boots.latest.iter().any(|known| rivals(named, known)));
+            let next_number = theirs.number.max(known.map_or(0, |known| known.number)).saturating_add(1);
             if theirs.replica == self.id() && is_rival && self.boots.elected == Some(theirs.number) {
                 // Every voter knew of this boot, and would have made a rival that came to an election take a later number.
                 // So the rival is the old copy. A new number keeps fellows that have heard of it from accusing this one again.
-                self.note_own_boot(theirs.number.saturating_add(1), env);
+                self.note_boot(self.own_boot(next_number, env), env);
             } else if theirs.replica == self.id() && (is_later || is_rival) {
-                self.admit_to_being_old(theirs.number, env);
+                self.admit_to_being_old(next_number, env);
+            } else if is_rival && (is_later || known.is_some_and(|known| known.boot != CONTESTED)) {
+                self.note_boot(LatestBoot { boot: CONTESTED, ..theirs }, env);
             } else if is_later && !has_left(&theirs, &self.roster) {
                 self.note_boot(theirs, env);
-            } else if is_rival && known.is_some_and(|known| known.boot != CONTESTED) {
-                self.note_boot(LatestBoot { boot: CONTESTED, ..theirs }, env);
             }
         }
     }
 
-    /// Vouches provisionally for a replica that [is due](Consensus::is_due_vouching) it.
-    pub fn vouch_by_election(&mut self) {
+    /// Vouches provisionally for a replica that [is due](Consensus::is_due_vouching) it. Every voter now knows of its present
+    /// boot, so it has no more use for its earlier ones.
+    pub fn vouch_by_election(&mut self, env: &mut Env) {
         self.vouch();
+        let own = latest_of(&self.boots.latest, self.id());
         // A known old copy may have taken another number since it voted.
-        let own = self.boots.latest.iter().find(|it| it.replica == self.id()).filter(|_| !self.boots.is_old_copy);
-        self.boots.elected = own.map(|own| own.number);
+        self.boots.elected = own.filter(|_| !self.boots.is_old_copy).map(|own| own.number);
+        if let Some(own) = own.filter(|own| self.boots.latest.iter().any(|it| it.replica == own.replica && it != own)) {
+            self.note_boot(own, env);
+        }
     }
 
-    fn admit_to_being_old(&mut self, rivals_number: u64, env: &mut Env) {
+    fn admit_to_being_old(&mut self, next_number: u64, env: &mut Env) {
         self.boots.is_old_copy = true;
         env.wal.append(&Record::OldCopy(self.id()));
         if self.vouching.is_vouched() {
@@ -99,30 +115,35 @@ impl Consensus {
             let term = self.term();
             self.raw.raft.become_follower(term, raft::INVALID_ID);
         }
-        self.note_own_boot(rivals_number.saturating_add(1), env);
+        self.note_boot(self.own_boot(next_number, env), env);
     }
 
-    /// Makes sure that whatever a replica that started unvouched says from now on names its present boot. It is called only
-    /// once a fellow has been heard, or an old copy could count past its later boots by rebooting alone.
+    /// Makes sure that whatever a replica that started unvouched says from now on names its present boot. It goes on naming
+    /// its earlier ones, or an old copy could count past the boot that its fellows remember, and pass for its successor.
     pub(super) fn announce_boot(&mut self, env: &mut Env) {
         if !self.is_vouched_outright() && env.format >= Format::REPAIRS {
-            let own = self.boots.latest.iter().find(|it| it.replica == self.id());
+            let own = latest_of(&self.boots.latest, self.id());
             if own.is_none_or(|own| own.boot != env.identity.boot) {
-                self.note_own_boot(own.map_or(0, |own| own.number).saturating_add(1), env);
+                let present = self.own_boot(own.map_or(0, |own| own.number).saturating_add(1), env);
+                self.log_boots(self.boots.latest.iter().copied().chain([present]).collect(), env);
             }
         }
     }
 
-    fn note_own_boot(&mut self, number: u64, env: &mut Env) {
-        let (replica, boot, roster) = (self.id(), env.identity.boot, self.roster.version);
-        self.note_boot(LatestBoot { replica, boot, number, roster }, env);
+    fn own_boot(&self, number: u64, env: &Env) -> LatestBoot {
+        LatestBoot { replica: self.id(), boot: env.identity.boot, number, roster: self.roster.version }
+    }
+
+    /// Puts this in the place of every boot that is known of its replica.
+    fn note_boot(&mut self, latest: LatestBoot, env: &mut Env) {
+        let others = self.boots.latest.iter().filter(|it| it.replica != latest.replica);
+        self.log_boots(others.copied().chain([latest]).collect(), env);
     }
 
     /// No vote or acknowledgement leaves before this is synced.
-    fn note_boot(&mut self, latest: LatestBoot, env: &mut Env) {
-        let others = self.boots.latest.iter().filter(|it| it.replica != latest.replica);
-        self.boots.latest = others.copied().chain([latest]).collect();
-        self.last_write = env.wal.append(&Record::Boots { replica: self.id(), latest: self.boots.latest.clone() });
+    fn log_boots(&mut self, latest: Arc<[LatestBoot]>, env: &mut Env) {
+        self.boots.latest = latest.clone();
+        self.last_write = env.wal.append(&Record::Boots { replica: self.id(), latest });
     }
 
     pub(super) fn forget_boots_of_leavers(&mut self) {

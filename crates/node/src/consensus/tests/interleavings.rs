@@ -269,7 +269,7 @@ impl Group {
             }
         }
         if consensus.is_due_vouching() {
-            consensus.vouch_by_election();
+            consensus.vouch_by_election(env);
         }
         // The archive has nothing against any leader here.
         if consensus.leads() {
