@@ -1459,3 +1459,8 @@ That label now names no zeros, as the last release's do. The damage and the asse
 Not yet checked by a second reader. `known_bug_91_a_node_is_not_ready_while_a_splits_new_group_lacks_its_replica` is now an ordinary test, with the same body. The bodies of `known_bug_90_a_release_that_crosses_a_drain_does_not_stall_it` and
 `known_bug_96_a_drain_that_timed_out_does_not_undo_a_later_release` have moved into functions, so that each also runs before the upgrade, as an expected failure. Their seeds and timing are as they were. The first runs two longer stalls as well,
 and the second now demands that some release is confirmed. The simulator takes a refusal of `ConfirmRelease` for a sensible answer, as it does one of `Assign`. No test had asked that before.
+
+## The expected failures of bugs 99 and 100 become ordinary tests
+
+The test of bug 99 built a `Survey` by hand, and the fix lies in how one is taken. So it now takes one from scripted nodes. It has the same two assertions, for two and for three voters that answer, and tries three sets of routes where it had one.
+The test of bug 100 replays the same seed, which must now pass. Not yet checked by a second reader.

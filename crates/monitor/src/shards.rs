@@ -121,9 +121,13 @@ impl Shard {
         let is_useless = |voter: &Member| {
             replicas.iter().any(|it| it.replica == voter.replica && it.is_old_copy()) && !voters.iter().all(is_up)
         };
+        let is_away = |voter: &Member| survey.has_its_disk(voter) != Some(true) || is_useless(voter);
+        // While the others are a majority, the shard awaits an election or `trust`, and not a forgotten voter.
+        let is_forgotten = |voter: &Member| survey.forgotten.contains(&voter.replica);
+        let needs_forgotten = 2 * voters.iter().filter(|it| !is_away(it) && !is_forgotten(it)).count() <= voters.len();
         let is_missing = |voter: &&Member| {
-            survey.has_its_disk(voter) != Some(true)
-                || is_useless(voter)
+            is_away(voter)
+                || needs_forgotten && is_forgotten(voter)
                 || leader.is_some_and(|leader| leader.missing.contains(&voter.replica) || is_unvouched(voter))
         };
         let missing: Vec<_> = voters.iter().filter(is_missing).map(name).collect();

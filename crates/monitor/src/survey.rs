@@ -6,9 +6,11 @@ use std::{
     time::Duration,
 };
 
-use client::{Client, Error, Unknown};
+use client::{Client, Error, Routes, Unknown};
 use tokio::task::JoinSet;
-use wire::{Addr, BackupName, ClusterConfig, Member, NodeRecord, NodeStatus, ReplicaStatus, Route, Unavailable};
+use wire::{
+    Addr, BackupName, ClusterConfig, Member, NodeRecord, NodeStatus, ReplicaId, ReplicaStatus, Role, Route, Unavailable,
+};
 
 /// A node that takes longer than this to speak of itself is taken to be dead.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -25,32 +27,58 @@ pub struct Survey {
     pub withheld: BTreeSet<Addr>,
     /// One node's hints. They place the shards of which no replica answered.
     pub routes: Vec<Arc<Route>>,
+    /// The voters of leaderless shards whose nodes have the disk and lack the replica, as an old copy of a folder does.
+    pub forgotten: BTreeSet<ReplicaId>,
 }
 
 impl Survey {
     /// Fails only if no node at all answers.
     pub async fn take(client: &Client) -> Result<Survey, Error> {
         let (node_records, routes) = tokio::try_join!(client.node_records(), client.routes(None))?;
-        let mut unasked = node_records.iter().filter(|node_record| node_record.intent.is_on());
-        let (mut asking, mut statuses) = (JoinSet::new(), BTreeMap::new());
-        let (mut other_versions, mut withheld) = (BTreeMap::new(), BTreeSet::new());
-        loop {
-            for node_record in unasked.by_ref().take(AT_ONCE - asking.len()) {
-                let (client, addr) = (client.with_timeout(STATUS_TIMEOUT), node_record.addr.clone());
-                asking.spawn(async move { (client.status(Some(addr.clone())).await, addr) });
-            }
-            match asking.join_next().await {
-                Some(Ok((Ok(status), _))) => _ = statuses.insert(status.addr.clone(), status),
-                Some(Ok((Err(Error::Unknown(Unknown::Version(version))), addr))) => {
-                    other_versions.insert(addr, version);
-                }
-                Some(Ok((Err(Error::Unknown(Unknown::Unavailable(Unavailable::NoOwner))), addr))) => {
-                    withheld.insert(addr);
-                }
-                Some(_dead) => {}
-                None => return Ok(Survey { node_records, statuses, other_versions, withheld, routes }),
+        let on = node_records.iter().filter(|node_record| node_record.intent.is_on()).map(|it| it.addr.clone());
+        let (mut statuses, mut other_versions, mut withheld) = (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
+        let ask = |client: Client, addr| async move { client.status(Some(addr)).await };
+        for (addr, answer) in ask_each(client, on.collect(), ask).await {
+            match answer {
+                Ok(status) => _ = statuses.insert(status.addr.clone(), status),
+                Err(Error::Unknown(Unknown::Version(version))) => _ = other_versions.insert(addr, version),
+                Err(Error::Unknown(Unknown::Unavailable(Unavailable::NoOwner))) => _ = withheld.insert(addr),
+                Err(_dead) => {}
             }
         }
+        let survey = Survey { node_records, statuses, other_versions, withheld, routes, forgotten: BTreeSet::new() };
+        Ok(Survey { forgotten: survey.find_forgotten(client).await, ..survey })
+    }
+
+    /// The routes were read before the statuses, so a voter that they name had been made by then. If its node lacks it, it was
+    /// either forgotten or rightly deleted, as a merge's giver is. A node deletes one on hearing of a later route, so that node
+    /// is asked for its routes. Any other might not have heard yet.
+    async fn find_forgotten(&self, client: &Client) -> BTreeSet<ReplicaId> {
+        let led = BTreeSet::from_iter(self.replicas().filter(|it| it.role == Role::Leader).map(|it| it.group));
+        let held = BTreeSet::from_iter(self.replicas().map(|it| it.replica));
+        let mut absent = BTreeMap::<&Addr, Vec<_>>::new();
+        for route in self.routes.iter().filter(|route| !led.contains(&route.marker.group)) {
+            for voter in &route.roster.voters {
+                if self.has_its_disk(voter) == Some(true) && !held.contains(&voter.replica) {
+                    absent.entry(&voter.addr).or_default().push((route, voter.replica));
+                }
+            }
+        }
+
+        let ask = |client: Client, addr| async move { client.routes(Some(addr)).await };
+        let mut forgotten = BTreeSet::new();
+        for (addr, answer) in ask_each(client, absent.keys().copied().cloned().collect(), ask).await {
+            let Ok(hints) = answer else { continue };
+            let mut own = Routes::default();
+            hints.into_iter().for_each(|hint| _ = own.learn(hint));
+            for &(route, replica) in &absent[&addr] {
+                let later = own.get(route.marker.prefix.first()).filter(|own| own.is_later_than(route));
+                if later.is_none_or(|later| later.roster.member(replica).is_some()) {
+                    forgotten.insert(replica);
+                }
+            }
+        }
+        forgotten
     }
 
     pub(crate) fn asked(&self) -> usize {
@@ -77,5 +105,23 @@ impl Survey {
     /// Whether the member's node still has the disk that the replica was put on. None if it did not answer.
     pub(crate) fn has_its_disk(&self, member: &Member) -> Option<bool> {
         self.statuses.get(&member.addr).map(|node| node.disk == member.disk)
+    }
+}
+
+async fn ask_each<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+    client: &Client,
+    nodes: Vec<Addr>,
+    ask: impl Fn(Client, Addr) -> F,
+) -> Vec<(Addr, T)> {
+    let (mut unasked, mut asking, mut answers) = (nodes.into_iter(), JoinSet::new(), Vec::new());
+    loop {
+        for addr in unasked.by_ref().take(AT_ONCE - asking.len()) {
+            let answer = ask(client.with_timeout(STATUS_TIMEOUT), addr.clone());
+            asking.spawn(async move { (addr, answer.await) });
+        }
+        match asking.join_next().await {
+            Some(answer) => answers.extend(answer),
+            None => return answers,
+        }
     }
 }

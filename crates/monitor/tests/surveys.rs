@@ -8,7 +8,7 @@ use std::{
 
 use client::{Client, Credentials};
 use ledger::{Epoch, GroupId, Marker, Prefix};
-use monitor::{Monitor, NodeState, Status, Survey};
+use monitor::{Finding, Monitor, NodeState, Status, Survey};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -25,9 +25,13 @@ const NODES: usize = 200;
 /// The ids of the requests for a status. A call that is sent again keeps its id.
 type Asked = Arc<Mutex<HashSet<u64>>>;
 
-async fn cluster() -> (Client, Asked) {
+/// The routes that a node gives, by its number, by whether it has given its status yet, and by the records of all nodes.
+type Hints = fn(usize, bool, &[NodeRecord]) -> Vec<Arc<Route>>;
+
+/// The client's seed is the first node. The last `off` nodes do not answer.
+async fn cluster(nodes: usize, off: usize, hints: Hints) -> (Client, Asked) {
     let (mut listeners, mut node_records, asked) = (Vec::new(), Vec::new(), Asked::default());
-    for node in 0..NODES {
+    for node in 0..nodes {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (addr, name) = (listener.local_addr().unwrap().to_string(), Arc::<str>::from(format!("n{node}")));
         node_records.push(NodeRecord {
@@ -45,22 +49,32 @@ async fn cluster() -> (Client, Asked) {
         let (node_records, asked) = (node_records.clone(), asked.clone());
         tokio::spawn(async move {
             while let Ok((stream, _)) = listener.accept().await {
-                tokio::spawn(serve(stream, node, node_records.clone(), asked.clone()));
+                if node < nodes - off {
+                    tokio::spawn(serve(stream, node, node_records.clone(), hints, asked.clone()));
+                }
             }
         });
     }
     (Client::new(vec![node_records[0].addr.clone()], Credentials::default()), asked)
 }
 
-async fn serve(mut stream: TcpStream, node: usize, node_records: Arc<Vec<NodeRecord>>, asked: Asked) -> Option<()> {
+async fn serve(
+    mut stream: TcpStream,
+    node: usize,
+    node_records: Arc<Vec<NodeRecord>>,
+    hints: Hints,
+    asked: Asked,
+) -> Option<()> {
     let _hello = frame(&mut stream).await?;
+    let mut has_given_status = false;
     loop {
         let requests: Vec<Request> = wire::decode(&mut &frame(&mut stream).await?[..], 1 << 20).unwrap().unwrap();
         let respond = |Request { id, op, .. }| {
             let answer = match op {
                 Op::NodeRecords => Answer::NodeRecords(node_records.to_vec()),
-                Op::Routes => Answer::Routes(Vec::new()),
+                Op::Routes => Answer::Routes(hints(node, has_given_status, &node_records)),
                 _ => {
+                    has_given_status = true;
                     asked.lock().unwrap().insert(id);
                     Answer::Status(Box::new(status(&node_records[node])))
                 }
@@ -107,7 +121,8 @@ fn status(node_record: &NodeRecord) -> NodeStatus {
 
 #[tokio::test]
 async fn a_crowd_of_impatient_viewers_costs_a_hundred_calls_a_second_and_an_empty_room_none() {
-    let ((client, asked), monitor, began) = (cluster().await, Monitor::default(), Instant::now());
+    let ((client, asked), monitor, began) =
+        (cluster(NODES, 0, |_, _, _| Vec::new()).await, Monitor::default(), Instant::now());
     let mut viewers = JoinSet::new();
     for _ in 0..50 {
         let (client, monitor) = (client.clone(), monitor.clone());
@@ -130,39 +145,60 @@ async fn a_crowd_of_impatient_viewers_costs_a_hundred_calls_a_second_and_an_empt
     assert_eq!(said, ["No majority, and so no payments, for shard *."]);
 }
 
-/// The first two voters answer from copies of their folders that are older than the shard.
-#[test]
-#[should_panic(expected = "status does not name the lost majority")]
-fn known_bug_99_voters_whose_folders_lack_the_shard_are_no_majority() {
-    let record = |name: &str| NodeRecord {
-        formats: wire::Formats::OF_THIS_BUILD,
-        addr: name.into(),
-        version: 1,
-        intent: Intent::Serve,
-        name: name.into(),
-        machine: name.into(),
-    };
-    let node_records = ["n1", "n2", "n3"].map(record);
-    let voters = (1..).zip(node_records.clone()).map(|(id, NodeRecord { name, addr, machine, .. })| Member {
+/// To all keys, on the nodes after the first. Their replicas are numbered from `first_replica`.
+fn route(group: u64, epoch: u64, version: u64, first_replica: u64, node_records: &[NodeRecord]) -> Vec<Arc<Route>> {
+    let member = |(id, NodeRecord { name, addr, machine, .. })| Member {
         replica: ReplicaId(id),
         name,
         addr,
         machine,
         disk: DiskId(1),
         boot: Boot(1),
-    });
-    let marker = Marker { prefix: Prefix::ROOT, epoch: Epoch(1), group: GroupId(1) };
-    let route = Arc::new(Route { marker, roster: Roster::of(voters.collect()), term: 1, leader: ReplicaId(3) });
-    for answering in [2, 3] {
-        let survey = Survey {
-            node_records: node_records.to_vec(),
-            statuses: node_records[..answering].iter().map(|it| (it.addr.clone(), status(it))).collect(),
-            other_versions: Default::default(),
-            withheld: Default::default(),
-            routes: vec![route.clone()],
-        };
-        let worst = &Status::of(&survey).findings[0];
-        assert_eq!(worst.code, "no_majority", "status does not name the lost majority");
-        assert!(worst.advice.starts_with("Bring back n1, n2 and n3, with the same data folder."), "{}", worst.advice);
+    };
+    let voters = (first_replica..).zip(node_records[1..].to_vec()).map(member).collect();
+    let marker = Marker { prefix: Prefix::ROOT, epoch: Epoch(epoch), group: GroupId(group) };
+    let roster = Roster { version, ..Roster::of(voters) };
+    vec![Arc::new(Route { marker, roster, term: 1, leader: ReplicaId(first_replica + 2) })]
+}
+
+async fn worst_finding(off: usize, hints: Hints) -> Finding {
+    let (client, _) = cluster(4, off, hints).await;
+    Status::of(&Survey::take(&client).await.unwrap()).findings.remove(0)
+}
+
+/// The voters answer from copies of their folders that are older than the shard. They know of no route, of the same one as the
+/// seed, or of a later one that still names them.
+#[tokio::test]
+async fn voters_whose_folders_lack_the_shard_are_no_majority() {
+    let cases: [Hints; 3] = [
+        |node, _, records| if node == 0 { route(1, 1, 1, 1, records) } else { Vec::new() },
+        |_, _, records| route(1, 1, 1, 1, records),
+        |node, _, records| route(1, if node == 0 { 1 } else { 2 }, 1, 1, records),
+    ];
+    for hints in cases {
+        for off in [1, 0] {
+            let worst = worst_finding(off, hints).await;
+            assert_eq!(worst.code, "no_majority", "status does not name the lost majority");
+            let advice = worst.advice;
+            assert!(advice.starts_with("Bring back n1, n2 and n3, with the same data folder."), "{advice}");
+        }
+    }
+}
+
+/// The seed never hears of it, and the voters' nodes only just before they give their status.
+#[tokio::test]
+async fn a_shard_that_is_merged_away_or_moved_during_a_survey_has_not_lost_its_majority() {
+    let cases: [Hints; 2] = [
+        |node, is_late, records| match node > 0 && is_late {
+            true => route(2, 2, 1, 4, records),
+            false => route(1, 1, 1, 1, records),
+        },
+        |node, is_late, records| match node > 0 && is_late {
+            true => route(1, 1, 10, 4, records),
+            false => route(1, 1, 1, 1, records),
+        },
+    ];
+    for hints in cases {
+        assert_eq!(worst_finding(0, hints).await.code, "no_leader");
     }
 }
