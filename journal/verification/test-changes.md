@@ -1464,3 +1464,8 @@ and the second now demands that some release is confirmed. The simulator takes a
 
 The test of bug 99 built a `Survey` by hand, and the fix lies in how one is taken. So it now takes one from scripted nodes. It has the same two assertions, for two and for three voters that answer, and tries three sets of routes where it had one.
 The test of bug 100 replays the same seed, which must now pass. Not yet checked by a second reader.
+
+## The setup of bug 91's expected failure
+
+`known_bug_91_a_node_is_not_ready_while_every_other_node_of_its_split_is_silent` needs a node of the new group that is not one of the giver's. On a busy machine the split chose none in 2 runs of 19, and the test then failed in its setup.
+It now begins again in that case, as it did for an overlap with the other shard. Its faults and its assertion are the same. Not yet checked by a second reader.

@@ -165,10 +165,8 @@ async fn check(client: &Client, seats: &[Seat]) -> Result<(), NotReady> {
         return Err(NotReady::NotVoting);
     }
 
-    let (voted_in, others): (Vec<&Route>, Vec<&Route>) = routes
-        .spans()
-        .map(|(_, route)| &**route)
-        .partition(|route| route.roster.voters.iter().any(|voter| voter.addr == own.addr));
+    let (voted_in, others): (Vec<&Route>, Vec<&Route>) =
+        latest_of_each_group(&routes).partition(|route| route.roster.voters.iter().any(|voter| voter.addr == own.addr));
     if voted_in.is_empty() {
         let sample = Vec::from_iter(others.iter().copied().step_by(others.len().div_ceil(SHARDS_SAMPLED)));
         let leaders = ask_leaders(client, &sample).await;
@@ -179,6 +177,17 @@ async fn check(client: &Client, seats: &[Seat]) -> Result<(), NotReady> {
         let leader = working_leader(route, &leaders).ok_or(NotReady::NoMajority)?;
         votes_under(leader, &own).then_some(()).ok_or(NotReady::NotVoting)
     })
+}
+
+/// Until a sealed split is activated, its moving half keeps the giver's earlier route, which no later leader brings up to date.
+fn latest_of_each_group(routes: &Routes) -> impl Iterator<Item = &Route> {
+    let all = || routes.spans().map(|(_, route)| &**route);
+    let mut epochs = BTreeMap::new();
+    for marker in all().map(|route| route.marker) {
+        let latest = epochs.entry(marker.group).or_insert(marker.epoch);
+        *latest = marker.epoch.max(*latest);
+    }
+    all().filter(move |route| route.marker.epoch == epochs[&route.marker.group])
 }
 
 /// Keys with no route may be those of a shard that counts on this node, unless the other nodes have no route either, as when

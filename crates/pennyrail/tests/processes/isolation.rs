@@ -425,6 +425,21 @@ fn a_sealed_split_whose_new_group_is_silent_keeps_only_its_own_nodes_from_being_
     assert_is_counted_on(&bench, chosen);
 }
 
+/// The half that it has given keeps the route from before the split, which names the old leader.
+#[test]
+fn a_givers_nodes_are_ready_after_its_leader_has_changed_during_a_sealed_split() {
+    let (mut bench, _) = with_a_split_held_at(Stage::Sealed);
+    let leads = |it: &ReplicaStatus| it.role == Role::Leader && it.marker.is_some();
+    let leader = |bench: &Bench| {
+        let has_it = |node: &Process| node.remote().status().is_ok_and(|it| it.replicas.iter().any(leads));
+        eventually(|| bench.cluster.nodes.iter().position(has_it))
+    };
+    let old = leader(&bench);
+    bench.cluster.nodes[old].stop().unwrap();
+    let new = leader(&bench);
+    eventually(|| is_ready(&bench, new).then_some(()));
+}
+
 /// To that node it is only a dead shard, which must not keep it from being ready (promise 9).
 #[test]
 #[should_panic(expected = "a node that has lost its replica was ready")]
@@ -439,7 +454,8 @@ fn known_bug_91_a_node_is_not_ready_while_every_other_node_of_its_split_is_silen
         eventually(|| (stage_of_the_split(&pair.bench) == Some(Stage::Sealed)).then_some(()));
         let members = nodes_of_the_new_group(&pair.bench);
         // A node that is slow to answer may be passed over.
-        if members.iter().all(|node| !pair.healthy.contains(node)) {
+        let is_apart = members.iter().all(|node| !pair.healthy.contains(node));
+        if is_apart && members.iter().any(|node| !pair.doomed.contains(node)) {
             break (pair, members);
         }
     };
