@@ -82,4 +82,4 @@ Eight such repairs ended with them, in 12 to 36 s, and the same eight without, i
 
 - **With several spares that are all slow, each is tried once**, and a copy that was getting on is thrown away each time. A leader cannot tell how fast a spare is without sending it a copy, and a group has one learner at a time.
   No fix was tried. The expected failure is `known_bug_31_a_copy_that_gets_on_is_not_given_up_for_a_spare_that_is_no_faster`, in the same file.
-- At 900 kbit/s, under the same 250 transfers a second, the first copy is now kept, but had not ended after 200 s (one run). The shard's changes probably take most of such a link.
+- At 900 kbit/s, under the same 250 transfers a second, the first copy is now kept, but had not ended after 200 s (one run). That is probably [bug 118](118-a-link-too-narrow-for-the-changes.md).

@@ -11,7 +11,7 @@ Such a payment makes about 27 changes, of 1.6 KB in all. A packet took any eight
 
 ## The fix
 
-- **A long slice goes in fragments**, which the member joins before it reads or writes the slice. So the sender need not know what a slice holds, and snapshots on disk are as before. A fragment is 4 MiB at most, and about 3 s of its link.
+- **A long slice goes in fragments**, which the member joins before it reads or writes the slice. So the sender need not know what a slice holds, and snapshots on disk are as before. A fragment is 4 MiB at most, and about 3 s of its link, or a window and a half, or 96 KiB.
   While the shard applies nothing it is a window of the link at most, or 256 KiB. Such a shard may be waiting for this member, and its leader steps down if one message holds up the heartbeats.
 - **A packet that is too long for a frame goes in several.** One message that is too long by itself is dropped. It used to close the connection, which all shards share.
 - **The simulator's links drop such a message too.**

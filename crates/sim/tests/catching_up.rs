@@ -224,6 +224,31 @@ fn a_burst_of_changes_does_not_end_a_copy_behind_a_narrow_link() {
     assert_eq!(learners_until_replaced(&mut cluster, lost, 20), Some(1));
 }
 
+/// After ten seconds of `first_rate` payments, a follower dies, and the only spare is behind a narrow link.
+fn learners_behind_a_link(bandwidth: u64, first_rate: u32, rate: u32) -> Option<usize> {
+    let mut cluster = Cluster::new(Shape::plain(4), &[]);
+    (0..10).for_each(|_| cluster.pay_for_a_second(first_rate));
+    let world = &mut cluster.world;
+    let [spare, lost] = [None, Some(Role::Follower)].map(|role| nodes_with(world, role)[0]);
+    world.inject(Fault::Narrow { node: spare, bandwidth }).unwrap();
+    world.inject(Fault::Crash { node: lost, loses_power: true, damage: None }).unwrap();
+    learners_until_replaced(&mut cluster, lost, rate)
+}
+
+/// The link could carry the shard's log twice over.
+#[test]
+#[should_panic(expected = "the repair never ended")]
+fn known_bug_118_a_repair_ends_behind_a_link_that_is_too_narrow_for_the_shards_changes() {
+    learners_behind_a_link(40_000, 260, 260).expect("the repair never ended");
+}
+
+#[test]
+#[should_panic(expected = "a copy was thrown away")]
+fn known_bug_118_a_copy_that_gets_on_is_kept_though_its_first_window_takes_seconds() {
+    let learners = learners_behind_a_link(10_000, 1_000, 0).expect("the repair never ended");
+    assert_eq!(learners, 1, "a copy was thrown away");
+}
+
 /// The last slice is sent again until the snapshot is installed, and a member that has installed it answers that it has no such
 /// copy. With some of these delays, its leader hears both in one tick.
 #[test]
