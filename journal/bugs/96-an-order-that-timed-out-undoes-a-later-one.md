@@ -58,6 +58,9 @@ The Python and TypeScript packages send no such requests.
 
 **The tests** are `a_request_that_names_its_version_does_not_undo_a_later_one`, the same `_before_the_upgrade`, and `an_order_that_names_a_wrong_version_is_refused`, in the same file. They fail if the version is ignored.
 
+**A second reader** found that a release's version was only compared, and not passed on. A release that then waited at a paused node undid an order to serve that had been confirmed meanwhile.
+It now goes to that node with its version. `a_release_that_names_its_version_does_not_undo_an_order_that_is_confirmed_while_it_waits` fails without that.
+
 **What it cost.** The API has three more paths and a query. An order takes one more request, and one more round trip inside the cluster. It gets 409 if another order, or a start of its node, has come between, and 503 if the node's own retry finds it made.
 A release that names a version needs the first shard's leader. No format has changed.
 

@@ -12,7 +12,7 @@ use routing::Routes;
 use wire::{Addr, Intent, NodeRecord, NodeStatus, Role};
 
 use crate::{
-    Ask, Client, Error, Reply,
+    Ask, Client, Error, Reply, Unknown,
     client::{ask, ask_all},
     versions,
 };
@@ -160,11 +160,9 @@ impl Client {
             )));
         }
         if (node.record.intent, intent) == (Intent::Released, Intent::Released) {
-            self.release_again(&node.record.addr).await?;
-        } else if let Some(version) = version.filter(|_| intent != Intent::Released) {
-            self.send_checked(Ask::AssignIf(node.record.addr.clone(), intent, version)).await?;
+            self.release_again(&node.record.addr, version).await?;
         } else {
-            ask!(self, Ask::Assign(node.record.addr.clone(), intent), Reply::Done)?;
+            self.send_assignment(&node.record.addr, intent, version).await?;
         }
         // What was seen before a drain does not show that no leader has chosen the node since.
         let may_hold_more =
@@ -172,12 +170,22 @@ impl Client {
         Ok(Node { record: NodeRecord { intent, ..node.record }, may_hold_more, ..node })
     }
 
+    async fn send_assignment(&self, node: &Addr, intent: Intent, version: Option<u64>) -> Result<(), Error> {
+        match version {
+            Some(version) => self.send_checked(Ask::AssignIf(node.clone(), intent, version)).await,
+            None => ask!(self, Ask::Assign(node.clone(), intent), Reply::Done),
+        }
+    }
+
     /// The record may be stale, so the node itself is asked. But it may be off already, and the record is then confirmed
     /// as any order is, by nodes that would have heard of its return.
-    async fn release_again(&self, node: &Addr) -> Result<(), Error> {
+    async fn release_again(&self, node: &Addr, version: Option<u64>) -> Result<(), Error> {
         let hasty = self.with_timeout(STATUS_TIMEOUT.min(self.timeout));
-        match ask!(hasty, Ask::Assign(node.clone(), Intent::Released), Reply::Done) {
-            Err(Error::Unknown(_)) => ask!(self, Ask::ConfirmRelease(node.clone()), Reply::Done),
+        match hasty.send_assignment(node, Intent::Released, version).await {
+            // A node that tells of another version is not silent: it has been started again.
+            Err(Error::Unknown(why)) if why != Unknown::Overtaken => {
+                ask!(self, Ask::ConfirmRelease(node.clone()), Reply::Done)
+            }
             answer => answer,
         }
     }

@@ -87,7 +87,7 @@ pub enum Ask {
     NodeRecordsAt(Addr),
     /// Ends in [`Reply::Done`].
     Assign(Addr, Intent),
-    /// `Assign` of anything but a release, for this version of the node's record alone. It is like `EditPolicyIf`.
+    /// `Assign` for this version of the node's record alone. It is like `EditPolicyIf`.
     AssignIf(Addr, Intent, u64),
     /// Ends in [`Reply::Done`], from any node, if the latest record of that one says that it is released.
     ConfirmRelease(Addr),
@@ -186,7 +186,9 @@ impl Ask {
             Ask::NodeRecordsAt(node) => (Op::NodeRecords, Some(node)),
             Ask::Assign(node, Intent::Released) => (Op::Assign(node.clone(), Intent::Released), Some(node)),
             Ask::Assign(node, intent) => (Op::Assign(node, intent), None),
-            Ask::AssignIf(node, intent, version) => (Op::AssignIf(node, intent, Some(version)), None),
+            Ask::AssignIf(node, intent, version) => {
+                (Op::AssignIf(node.clone(), intent, Some(version)), (intent == Intent::Released).then_some(node))
+            }
             Ask::ConfirmRelease(node) => (Op::Assign(node, Intent::Released), None),
             Ask::Trust(node, prefix) => (Op::Trust(prefix), Some(node)),
             Ask::TrustBrokenLogs(node, prefix) => (Op::TrustBrokenLogs(prefix), Some(node)),

@@ -147,6 +147,25 @@ fn a_request_that_names_its_version_does_not_undo_a_later_one_before_the_upgrade
     late_requests_that_name_versions_undo_nothing(&Bench::start_before_the_upgrade(4));
 }
 
+/// Its version is still right when the first node compares it. The request is held up after that, on its way to the idle node.
+#[test]
+fn a_release_that_names_its_version_does_not_undo_an_order_that_is_confirmed_while_it_waits() {
+    let bench = Bench::start(4);
+    let idle = idle_node(&bench);
+    let (node, other) = (format!("/v1/nodes/n{}", idle + 1), (idle + 1) % 4);
+    let release = with_version(&bench, &format!("POST {node}/release"), &node);
+    bench.cluster.nodes[idle].pause().unwrap();
+    thread::scope(|scope| {
+        let released = scope.spawn(|| ask(&bench, other, &release, ""));
+        // To find a silent node takes a second, for each of the two requests.
+        thread::sleep(Duration::from_millis(500));
+        eventually(|| (ask(&bench, other, &format!("DELETE {node}/drain"), "").0 == 200).then_some(()));
+        bench.cluster.nodes[idle].resume().unwrap();
+        let (status, answer) = released.join().unwrap();
+        assert!(matches!(status, 409 | 503), "a late release has undone an order: {answer}");
+    });
+}
+
 /// A script whose read has failed must not go on unguarded, nor may one node's version pass for another's.
 #[test]
 fn an_order_that_names_a_wrong_version_is_refused() {
