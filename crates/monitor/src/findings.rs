@@ -8,7 +8,7 @@ use std::{
 use ledger::{GroupId, Receiver};
 use serde::Serialize;
 use utoipa::ToSchema;
-use wire::{ClusterConfig, Member, Stage};
+use wire::{ClusterConfig, Intent, Member, Stage};
 
 use crate::{Node, NodeState, Shard, ShardState, Status, Survey};
 
@@ -249,9 +249,17 @@ fn withheld(status: &Status, survey: &Survey) -> Option<Finding> {
 fn short(status: &Status, survey: &Survey) -> Option<Finding> {
     let is_short = |shard: &Shard| shard.state == ShardState::Short;
     let (short, missing) = (shards(status, is_short)?, names(status, is_short, |shard| shard.missing.clone())?);
-    let machines: HashSet<_> = survey.up().map(|node| &node.machine).collect();
+    let running = survey.node_records.iter().filter(|record| survey.statuses.contains_key(&record.addr));
+    let (drained, serving): (Vec<_>, Vec<_>) = running.partition(|record| record.intent == Intent::Drain);
+    let machines: HashSet<_> = serving.iter().map(|record| &record.machine).collect();
     let advice = if machines.len() < survey.cluster_config()?.replicas.into() {
-        format!("No machine is left to take a new copy. Bring back {missing}, or add a machine.")
+        let usable = drained.iter().filter(|record| !machines.contains(&record.machine));
+        match list(usable.map(|record| record.name.to_string()).collect()) {
+            Some(drained) => {
+                format!("No machine is left to take a new copy. Undo the drain of {drained}, or add a machine.")
+            }
+            None => format!("No machine is left to take a new copy. Bring back {missing}, or add a machine."),
+        }
     } else {
         format!("New copies are made by themselves. If this lasts, check the network to {missing}, or add a machine.")
     };

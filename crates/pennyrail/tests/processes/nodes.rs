@@ -122,6 +122,36 @@ fn a_released_node_is_stopped_unmissed_and_serves_again_when_it_returns() {
     });
 }
 
+/// Gives four nodes, one that holds nothing and two that vote.
+fn with_one_spare() -> (Bench, usize, [usize; 2]) {
+    let bench = Bench::start(4);
+    let holds_none = |node: &usize| bench.cluster.nodes[*node].remote().status().is_ok_and(|it| it.replicas.is_empty());
+    let spare = eventually(|| (0..4).find(holds_none));
+    (bench, spare, [(spare + 1) % 4, (spare + 2) % 4])
+}
+
+#[test]
+fn a_drain_that_would_rely_on_a_machine_that_is_gone_is_refused() {
+    let (mut bench, spare, [voter, asked]) = with_one_spare();
+    let (name, seed) = (bench.cluster.nodes[voter].name.clone(), bench.cluster.nodes[asked].addr.clone());
+    let drain = |bench: &Bench| bench.run(["drain", &name, "--no-wait", "--node", seed.as_str()]);
+    bench.cluster.nodes[spare].kill();
+    assert_fails(&drain(&bench), "does not answer; start it, or add one first");
+
+    bench.cluster.nodes[spare].start().unwrap();
+    eventually(|| drain(&bench).status.success().then_some(()));
+}
+
+#[test]
+fn status_names_the_drain_that_keeps_a_shard_short() {
+    let (mut bench, spare, [voter, asked]) = with_one_spare();
+    let (name, seed) = (bench.cluster.nodes[spare].name.clone(), bench.cluster.nodes[asked].addr.clone());
+    eventually(|| bench.run(["drain", &name, "--node", seed.as_str()]).status.success().then_some(()));
+    bench.cluster.nodes[voter].kill();
+    let status = || String::from_utf8(bench.run(["status", "--node", seed.as_str()]).stdout).unwrap();
+    eventually(|| status().contains(&format!("Undo the drain of {name}, or add a machine")).then_some(()));
+}
+
 #[test]
 fn a_released_node_is_removed_only_once_it_has_stopped() {
     let mut bench = Bench::start(4);
