@@ -7,9 +7,14 @@ With a timeout of 2 s or less, one silent node was enough.
 
 **Cause.** A call began at the node that had last answered. One that ran out of time left that as it was, so the next tried the same nodes.
 
-**Fix.** A client keeps its nodes in an order. One that answers goes to the front, and one that gives no answer of its own goes to the end. So every call that runs out of time leaves the next a different list.
+**Fix.** A client keeps its nodes in an order. One that answers goes to the front, and stays there until another does. Any other that gives no answer of its own goes to the end. So every call that runs out of time leaves the next a different list.
+If a call has no time for two nodes, every second one that follows a failure asks the first node last.
 A 503 or a 429 moves no node, or the callers of a dead shard would bring a silent node to the front for all the others.
 
-**Test.** `a_silent_node_does_not_use_up_the_time_of_every_call`, in `crates/pennyrail/tests/clients/packages`, fails without the fix in both languages.
+**Test.** `a_silent_node_does_not_use_up_the_time_of_every_call`, in `crates/pennyrail/tests/clients/packages`, fails without the fix in both languages. `a_silent_node_that_is_first_is_passed_over` has the call with time for one node.
 
 **Cost.** None. A first call still ends as "unknown" if the silent nodes at the front use up its time.
+
+**What was tried to break it.** Another tester reran the first case, in which only the first call was then unknown, cut off and restarted five nodes, and ran callers of a lost shard beside others. Those held.
+But the first version of the fix moved the node that had last answered to the end too, and a caller cannot tell a silent node from a slow request. With the archive away and one machine hung, a client's statements so brought the silent nodes to the front,
+and 4 of its 10 payments ended as "unknown", which was worse than before. `a_call_that_is_slow_everywhere_moves_no_other_to_another_node` fails on that version in both languages.

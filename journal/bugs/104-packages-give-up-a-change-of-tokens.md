@@ -11,3 +11,5 @@
 **Test.** `a_token_is_made_once_while_a_node_is_down`, in `crates/pennyrail/tests/clients/packages`, fails without the fix in both languages.
 
 **Cost.** Such a call takes 6 s to pass a silent node, and took 2. An answer that is really lost still leaves a token that nobody can use, as the packages' documents say.
+
+**What was tried to break it.** Another tester reran the first case, and made ten calls with hung nodes, a lost shard or an unknown shard. Each made one token.

@@ -11,3 +11,5 @@
 **Test.** `a_refill_that_may_not_use_the_logbook_pays_nobody`, in `crates/pennyrail/tests/processes/narrow_tokens.rs`, fails without the fix.
 
 **Cost.** A timer with such a token stops working once every node has this release. The guide has always asked for a token without `--payers`. While a node has the last release, such a refill still runs as that release's would.
+
+**What was tried to break it.** Another tester tried four tokens in eight states, with nodes of `c61c1d0`, a rollback and the upgrade. A token with `--payers` was refused, with nothing moved, exactly when no node had the last release. The first case can no longer be staged, since its refill is refused.

@@ -8,3 +8,5 @@
 | With `timeout=math.inf`, Python raised `OverflowError` about 30 s into an outage. | An attempt's time doubles in each round, until the socket refused it. | An attempt has a day at most. | `a_python_client_may_wait_for_ever` |
 
 Both tests fail without their fixes, which cost nothing.
+
+**What was tried to break it.** Another tester reran the first case. Both packages committed after an outage of 75 s, and seven forms of a key got their right outcomes.

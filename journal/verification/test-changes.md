@@ -1469,3 +1469,5 @@ The test of bug 100 replays the same seed, which must now pass. Not yet checked 
 
 `known_bug_91_a_node_is_not_ready_while_every_other_node_of_its_split_is_silent` needs a node of the new group that is not one of the giver's. On a busy machine the split chose none in 2 runs of 19, and the test then failed in its setup.
 It now begins again in that case, as it did for an overlap with the other shard. Its faults and its assertion are the same. Not yet checked by a second reader.
+
+For bug 113 the scripted server of `unconditional.rs` puts `NoSuchKey` in its 404, as S3 does. Its tests and their assertions are the same. Not yet checked by a second reader.

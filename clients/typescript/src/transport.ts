@@ -51,8 +51,13 @@ interface Expectations {
 export class RefusedRetry extends Refused {}
 
 export class Transport {
-  /** In the order in which they are asked. Calls share it, so it is replaced, and never changed in place. */
+  /**
+   * The node that last answered, and then the others in the order in which they are asked. It keeps its place when it is
+   * silent, since the request may be what is slow. Calls share the list, so it is replaced, and never changed in place.
+   */
   #nodes: readonly string[];
+  /** If a call has no time for two nodes, every second one that follows a failure asks the first node last. */
+  #passesFirst = false;
   readonly #token: string;
   readonly #timeoutMs: number;
   readonly #attemptTimeoutMs: number;
@@ -80,17 +85,21 @@ export class Transport {
     let backoffMs = MIN_BACKOFF_MS;
     let reason = "no node was asked";
     let isRetry = false;
+    const skipped = this.#passesFirst ? 1 : 0;
     for (;;) {
       let retryAfterMs = 0;
       let unauthorized: Refused | undefined;
       let isUnsure = false;
-      for (const node of this.#nodes) {
+      for (const node of [...this.#nodes.slice(skipped), ...this.#nodes.slice(0, skipped)]) {
         const leftMs = deadline - performance.now();
-        if (leftMs <= 0) throw new NoAnswer(`no answer in ${this.#timeoutMs} ms; ${reason}`);
+        if (leftMs <= 0) {
+          this.#passesFirst = this.#timeoutMs < 2 * this.#attemptTimeoutMs && skipped === 0;
+          throw new NoAnswer(`no answer in ${this.#timeoutMs} ms; ${reason}`);
+        }
         const signal = AbortSignal.timeout(Math.ceil(Math.min(attemptTimeoutMs, leftMs, MAX_TIMER_MS)));
         const result = await attempt<T>(node + path, { ...request, signal }, isNamed ? key : undefined);
         if ("reason" in result) {
-          if (!result.isFromNode) this.#nodes = [...this.#others(node), node];
+          if (!result.isFromNode && node !== this.#nodes[0]) this.#nodes = [...this.#others(node), node];
           reason = `${node}: ${result.reason}`;
           retryAfterMs = Math.max(retryAfterMs, result.retryAfterMs);
           isUnsure ||= !result.wasNotSent;
@@ -101,6 +110,7 @@ export class Transport {
           reason = `${node}: ${result.message}`;
         } else {
           this.#nodes = [node, ...this.#others(node)];
+          this.#passesFirst = false;
           if (result instanceof Refused) throw isRetry ? new RefusedRetry(result.problem, result.replayed) : result;
           return result;
         }

@@ -1,7 +1,7 @@
 //! The requests that an archive makes of its folder or bucket.
 //!
 //! **Invariant:** every answer is the archive's own. "No such object" and an empty list never come from what lies beneath a
-//! mount point, and nothing is written there: see [`Folder`].
+//! mount point, and nothing is written there: see [`Folder`]. Nor do they come from a gateway in front of a bucket.
 
 use std::{ops::Range, sync::Arc};
 
@@ -63,7 +63,11 @@ impl Store {
     pub async fn size(&self, path: &Path) -> Result<Option<u64>, Error> {
         match self {
             Store::Folder(folder) => folder.with(path, |root, path| root.size(path)).await,
-            Store::Bucket(bucket) => found(bucket.head(path).await.map(|object| object.size)),
+            Store::Bucket(bucket) => match bucket.head(path).await {
+                // The answer to a HEAD has no body to show whose it is.
+                Err(object_store::Error::NotFound { .. }) => found(bucket.get(path).await.map(|it| it.meta.size)),
+                result => Ok(Some(result?.size)),
+            },
         }
     }
 
@@ -126,9 +130,10 @@ impl Store {
     }
 }
 
+/// The store's own 404 has the code `NoSuchKey` or `NoSuchBucket` in its body.
 fn found<T>(result: object_store::Result<T>) -> Result<Option<T>, Error> {
     match result {
-        Err(object_store::Error::NotFound { .. }) => Ok(None),
+        Err(object_store::Error::NotFound { source, .. }) if source.to_string().contains("NoSuch") => Ok(None),
         result => Ok(Some(result?)),
     }
 }

@@ -628,6 +628,28 @@ async fn a_refill_that_is_run_again_leaves_the_balance_however_late_its_first_pa
     }
 }
 
+/// A top-up takes from one cashier just before its return, which is rejected. The refill goes on, since it follows one that was cut.
+#[tokio::test]
+async fn a_refill_counts_the_payments_of_a_round_in_which_one_was_rejected() {
+    let (ledger, odd) = cashiers_at_600(600, 10_000);
+    cut_refill(&ledger, 4).await;
+    let is_cashier = |id: &AccountId| AccountId::cashiers("PNY".parse().unwrap()).take(10).any(|it| it == *id);
+    for (_, account) in ledger.lock().unwrap().accounts.iter_mut().filter(|(id, _)| is_cashier(id) || **id == odd) {
+        account.balance = 1_000;
+    }
+    let mut has_topped_up = false;
+    let intercept = move |op: &Op, ledger: &mut SlowLedger| {
+        if matches!(op, Op::Pay(transfer) if transfer.from == odd) && !std::mem::replace(&mut has_topped_up, true) {
+            ledger.accounts.get_mut(&odd).unwrap().balance = 100;
+        }
+        None
+    };
+    let Refill { drawn, returned, .. } = refill_through(&ledger, intercept).await.unwrap();
+    let reserve = balance_in_the_end(&ledger, Vec::new(), AccountId::reserve("PNY".parse().unwrap()));
+    assert!(drawn == 500 && returned > 0, "drawn {drawn}, returned {returned}");
+    assert_eq!(10_000 + returned - drawn, reserve);
+}
+
 /// The second run is cut as it pays, or as it shuts out the first.
 #[tokio::test]
 async fn a_refill_shuts_out_every_run_that_has_failed_before_it() {

@@ -63,7 +63,7 @@ impl Metrics {
     fn node(&self, page: &mut Page) -> fmt::Result {
         let node = &self.0;
         let count = |is_such: fn(&&ReplicaStatus) -> bool| node.replicas.iter().filter(is_such).count() as f64;
-        let served = self.led().filter(|leader| !is_sealed_whole(leader)).filter_map(|leader| leader.marker);
+        let served = self.led().filter(|leader| self.serves(leader)).filter_map(|leader| leader.marker);
         let served = served.fold(0.0, |share, marker| share + 0.5f64.powi(marker.prefix.depth().into()));
         [
             ("busy_ratio", "The share of its time that its busiest thread works.", node.busy.into()),
@@ -120,6 +120,11 @@ impl Metrics {
 
     fn led(&self) -> impl Iterator<Item = &ReplicaStatus> {
         self.0.replicas.iter().filter(|replica| replica.role == Role::Leader)
+    }
+
+    fn serves(&self, leader: &ReplicaStatus) -> bool {
+        let is_formed = self.0.cluster_config.is_some_and(|it| leader.roster.voters.len() >= it.replicas.into());
+        is_formed && leader.vouched && !leader.outdated && !is_sealed_whole(leader)
     }
 }
 

@@ -32,7 +32,9 @@ fn answer(mut stream: TcpStream, objects: &mut Objects) -> io::Result<()> {
             objects.insert(path.into(), body);
             (200, &[][..])
         }
-        ["GET", path, _] => objects.get(path).map_or((404, &[][..]), |object| (200, object)),
+        ["GET", path, _] => {
+            objects.get(path).map_or((404, &b"<Error><Code>NoSuchKey</Code></Error>"[..]), |object| (200, object))
+        }
         _ => (501, &[][..]),
     };
     write!(stream, "HTTP/1.1 {status} \r\nETag: \"1\"\r\nContent-Length: {}\r\nConnection: close\r\n\r\n", body.len())?;

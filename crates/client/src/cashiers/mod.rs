@@ -20,7 +20,7 @@ use std::cmp::Ordering;
 use tokio::time::{Instant, sleep};
 use types::{Account, AccountId, Amount, Currency, Page};
 
-use self::run::{Pair, Run};
+use self::run::Run;
 use crate::{Ask, Client, Error, Reply, client::ask_all, versions};
 
 /// A refill that is alone pays in two rounds, and finds nothing left to do in the next.
@@ -71,18 +71,18 @@ impl Client {
         }
         let mut run = Run::prepare(self, currency).await?;
         version.map_or(Ok(()), |named| versions::check(named, Some(run.version())))?;
-        let mut refill = Refill { lowest: 0, drawn: 0, returned: 0 };
+        let mut lowest = 0;
         // The cashiers get their money first. They must not run dry because the archive is away, or because each refill is
         // shut out by the next.
-        let mut levelled = self.level(&mut run, currency, balance, &mut refill).await;
+        let mut levelled = self.level(&mut run, currency, balance, &mut lowest).await;
         if run.follows_unfinished() {
             run.check_can_go_on(&levelled)?;
             run.shut_out_earlier().await?;
-            levelled = self.level(&mut run, currency, balance, &mut refill).await;
+            levelled = self.level(&mut run, currency, balance, &mut lowest).await;
         }
         run.check_can_go_on(&levelled)?;
         run.end().await?;
-        levelled.map(|()| refill)
+        levelled.map(|()| Refill { lowest, drawn: run.drawn, returned: run.returned })
     }
 
     /// The version of the currency's logbook, which each refill raises as it begins and as it ends.
@@ -91,13 +91,7 @@ impl Client {
     }
 
     /// Pays each cashier until it is seen at the balance, or a credit to it is not seen to arrive.
-    async fn level(
-        &self,
-        run: &mut Run<'_>,
-        currency: Currency,
-        balance: u64,
-        refill: &mut Refill,
-    ) -> Result<(), Error> {
+    async fn level(&self, run: &mut Run<'_>, currency: Currency, balance: u64, lowest: &mut u64) -> Result<(), Error> {
         let mut cashiers =
             Vec::from_iter(AccountId::cashiers(currency).map(|id| Cashier { id, levelled: None, sequence: 0 }));
         for round in 0..MAX_ROUNDS {
@@ -109,7 +103,7 @@ impl Client {
                 .try_for_each(|it| it.map(drop))?;
             let held = |account: &Option<Account>| account.map_or(0, |account| account.balance);
             if !run.has_begun() {
-                refill.lowest = found.iter().map(held).min().unwrap_or(0);
+                *lowest = found.iter().map(held).min().unwrap_or(0);
                 run.begin().await?;
             }
 
@@ -135,9 +129,6 @@ impl Client {
             let unsettled = run.pay(&draws).await?;
             unfinished.retain(|cashier| !unsettled.contains(&cashier.id));
             cashiers = unfinished;
-            let sum = |payments: &[(Pair, Amount)]| payments.iter().map(|(_, amount)| amount.get()).sum::<u64>();
-            refill.drawn = refill.drawn.saturating_add(sum(&draws));
-            refill.returned = refill.returned.saturating_add(sum(&returns));
             // Refills that undo each other's work in step would go on doing so, without a random backoff.
             if round >= USUAL_ROUNDS {
                 sleep(started.elapsed().mul_f64(rand::random_range(0.0..4.0))).await;

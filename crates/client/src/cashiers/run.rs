@@ -27,7 +27,7 @@ use crate::{Ask, Client, Error, PayError, Reply, Unknown, Wait, client::ask_all,
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A payer and a payee.
-pub type Pair = (AccountId, AccountId);
+type Pair = (AccountId, AccountId);
 
 pub struct Run<'a> {
     client: &'a Client,
@@ -42,6 +42,9 @@ pub struct Run<'a> {
     used: HashMap<Pair, u32>,
     /// Whether it has committed a payment whose credit was not seen to arrive.
     has_unsettled: bool,
+    /// The sums that it has paid from the reserve, and to it.
+    pub drawn: u64,
+    pub returned: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -80,6 +83,8 @@ impl<'a> Run<'a> {
             keys: None,
             used,
             has_unsettled: false,
+            drawn: 0,
+            returned: 0,
         })
     }
 
@@ -136,11 +141,15 @@ impl<'a> Run<'a> {
         let transfers = Vec::from_iter(payments.iter().map(transfer));
         let client = self.client.with_settle_timeout(self.client.timeout);
         let (mut unsettled, mut conflict) = (Vec::new(), None);
-        for (outcome, &((from, to), _)) in
+        for (outcome, &((from, to), amount)) in
             client.transfer_batch(&transfers, Wait::Settled).await.into_iter().zip(payments)
         {
             match outcome {
-                Ok(commit) => unsettled.extend((!commit.settled).then_some(to)),
+                Ok(commit) => {
+                    let sum = if from.is_reserve() { &mut self.drawn } else { &mut self.returned };
+                    *sum = sum.saturating_add(amount.get());
+                    unsettled.extend((!commit.settled).then_some(to));
+                }
                 Err(PayError::Unknown(reason)) => return Err(reason.into()),
                 Err(PayError::Invalid(why)) => return Err(Error::Invalid(why)),
                 Err(PayError::Conflict) => {

@@ -149,6 +149,21 @@ fn it_asks_for_trust_after_a_power_cut_and_trust_helps() {
 }
 
 #[test]
+fn no_keys_count_as_served_while_their_leader_waits_for_the_archive() {
+    let mut bench = Bench::start(3);
+    bench.cluster.nodes.iter_mut().for_each(|node| node.kill());
+    bench.cluster.nodes.iter_mut().for_each(|node| node.lose_power().unwrap());
+    let (archive, away) = (bench.dir.path().join("archive"), bench.dir.path().join("away"));
+    std::fs::rename(&archive, &away).unwrap();
+    bench.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    let leads = |status: &wire::NodeStatus| status.replicas.iter().any(|replica| replica.role == wire::Role::Leader);
+    eventually(|| bench.cluster.statuses().iter().any(leads).then_some(()));
+    assert_eq!(total(&bench, "served_keys_ratio"), 0.0);
+    std::fs::rename(&away, &archive).unwrap();
+    eventually(|| (total(&bench, "served_keys_ratio") == 1.0).then_some(()));
+}
+
+#[test]
 fn it_names_a_log_that_ended_in_a_broken_record_which_only_the_stronger_word_trusts() {
     let mut bench = Bench::start(3);
     bench.cluster.nodes.iter_mut().for_each(|node| node.kill());

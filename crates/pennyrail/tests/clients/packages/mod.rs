@@ -50,6 +50,8 @@ in_each_language![
     spoiled_answers_are_never_taken_for_rejections,
     an_answer_that_stalls_or_trickles_is_given_up,
     a_silent_node_does_not_use_up_the_time_of_every_call,
+    a_silent_node_that_is_first_is_passed_over,
+    a_call_that_is_slow_everywhere_moves_no_other_to_another_node,
     a_token_is_made_once_while_a_node_is_down,
     a_key_has_its_outcome_however_it_is_written,
     the_books_balance_when_the_node_in_use_dies,
@@ -287,6 +289,26 @@ fn a_silent_node_does_not_use_up_the_time_of_every_call(language: Language) {
     let (mut package, payment) = (Driver::start(language, &nodes, &up.token, SHORT), pay(&new_key(), 1, 2, 1));
     assert_eq!(package.call(payment.clone()), unknown("no_answer"));
     eventually("the third node is asked", || (package.call(payment.clone())["kind"] == "committed").then_some(()));
+}
+
+fn a_silent_node_that_is_first_is_passed_over(language: Language) {
+    let up = Up::with_accounts(1, 2);
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let nodes = [&format!("http://{}", silent.local_addr().unwrap()), up.url(1)];
+    let (mut package, payment) = (Driver::start(language, &nodes, &up.token, SHORT), pay(&new_key(), 1, 2, 1));
+    eventually("the second node is asked", || (package.call(payment.clone())["kind"] == "committed").then_some(()));
+}
+
+/// A read has time for three nodes, and none answers it. The fourth would refuse a payment.
+fn a_call_that_is_slow_everywhere_moves_no_other_to_another_node(language: Language) {
+    let up = Up::with_accounts(1, 2);
+    let slow = proxy(up.url(0), |key| if key.is_some() { Reply::Faithful } else { Reply::Withheld });
+    let [second, third] = [1, 2].map(|node| proxy(up.url(node), |_| Reply::Withheld));
+    let fourth = proxy(up.url(0), |_| MALFORMED);
+    let nodes = [&slow, &second, &third, &fourth].map(String::as_str);
+    let mut package = Driver::start(language, &nodes, &up.token, Duration::from_secs(5));
+    assert_eq!(package.call(json!(["account", "1"])), json!({ "error": "no_answer" }));
+    committed(package.call(pay(&new_key(), 1, 2, 1)));
 }
 
 /// The node that is asked waits for the dead one for as long as a package waits for other answers.

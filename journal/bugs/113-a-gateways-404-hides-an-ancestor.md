@@ -1,0 +1,14 @@
+# 113. A gateway's 404 was taken for the bucket's "no such object"
+
+**Found by** a tester of the clients and connectors, on real processes.
+
+**How it showed.** A gateway in front of the S3 server answered one request in ten with its own 404, during the restore of a ledger that had been restored before. The restore succeeded with only its parent in `ancestors`,
+so the oldest archive's statements and keys got 503 until somebody edited that list (G22). Nothing was erased or paid twice.
+
+**Cause.** Any 404 counted as absence. [Bug 86](86-an-unmount-swallows-history.md) had closed the same hole for folders only.
+
+**Fix.** A 404 counts only if its body has S3's code for a missing key or bucket. Any other is a failure, which is tried again or reported. A `HEAD` has no body, so its 404 is confirmed with a `GET`.
+
+**Test.** `only_the_stores_own_404_means_that_an_archive_has_no_ancestors`, in `crates/archive/tests/stores`, fails without the fix.
+
+**Cost.** One more request for the size of a file that is not there. A server that leaves those codes out of its 404 can no longer hold an archive.
