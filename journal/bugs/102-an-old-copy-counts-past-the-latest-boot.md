@@ -11,4 +11,9 @@ The fellow remembered a boot that the copy lacked, so `trust` should have passed
 
 **Tests.** `disks/trust-refuses-a-copy-that-has-rebooted-in-its-old-roster`, in which the fellow speaks first, and `disks/trust-refuses-a-copy-that-names-its-latest-boot-first`, in which the copy does. Both fail without the fix.
 
-**Cost.** No layout changes. A replica's messages and its record of boots carry about 25 bytes more for each boot that it has named since its last unanimous election, which logs one more small record.
+**What was tried to break it.** A second reader saw both scripts fail without the fix, and then found a way round it. Fellows still kept and passed on only the latest boot. A laggard that had missed the sleeper's removal
+believed the sleeper, heard of the copy's boot 2 from it alone, and forgot its own boot 1 for that. The copy was trusted, and the simulator reported `replicas differ`.
+Fellows now keep and pass on all the boots that were named with the latest. The script is `disks/trust-refuses-a-copy-whose-boots-a-sleeper-passes-on`, which fails without that. No third reader has tried to break it.
+
+**Cost.** No layout changes. Messages and the record of boots carry about 25 bytes more for each boot that a replica has named since its last unanimous election, which logs one more small record.
+Its fellows keep those until it names another, so after two power cuts a leader's messages carry two boots for each of its followers, and not one.

@@ -10,8 +10,8 @@
 //! not know, before anything is counted. That proves that it has forgotten something. It is unvouched from then on, and no
 //! operator can trust it.
 //!
-//! An old folder may have booted more often than the latest one. So a replica names every boot since its last election, and
-//! whoever remembers another boot under one of those numbers has the same proof.
+//! An old folder may have booted more often than the latest one. So a replica names every boot since its last election, its
+//! fellows pass on all of them, and whoever remembers another boot under one of those numbers has the same proof.
 //!
 //! A replica that the group has removed takes no part in its elections, so it may know of a boot that one of them has made
 //! harmless. Its messages therefore neither tell of a boot nor number one.
@@ -31,8 +31,8 @@ const CONTESTED: Boot = Boot(u64::MAX);
 /// What a replica knows of its own boots and its fellows'.
 #[derive(Clone, Default)]
 pub(crate) struct Boots {
-    /// One for each fellow that has ever started unvouched. Of its own it keeps, in order, the one in which an election last
-    /// vouched for it or it was last found to be old, and all since.
+    /// Of its own it keeps, in order, the one in which an election last vouched for it or it was last found to be old, and all
+    /// since. Of each fellow that has ever started unvouched, it keeps those that were named with the latest.
     pub latest: Arc<[LatestBoot]>,
     /// Whether a fellow has shown this replica to be an old copy, and it has not been vouched for since.
     pub is_old_copy: bool,
@@ -78,8 +78,9 @@ impl Consensus {
             // Two copies of one folder give their next boots the same number.
             let rivals =
                 |a: &LatestBoot, b: &LatestBoot| (a.replica, a.number) == (b.replica, b.number) && a.boot != b.boot;
-            let mut named = heard.iter().filter(|it| it.replica == theirs.replica);
-            let is_rival = named.any(|named| self.boots.latest.iter().any(|known| rivals(named, known)));
+            let named = heard.iter().copied().filter(|it| it.replica == theirs.replica);
+            let is_rival = named.clone().any(|named| self.boots.latest.iter().any(|known| rivals(&named, known)));
+            let is_uncontested = |known: LatestBoot| known.number == theirs.number && known.boot != CONTESTED;
             let next_number = theirs.number.max(known.map_or(0, |known| known.number)).saturating_add(1);
             if theirs.replica == self.id() && is_rival && self.boots.elected == Some(theirs.number) {
                 // Every voter knew of this boot, and would have made a rival that came to an election take a later number.
@@ -87,10 +88,11 @@ impl Consensus {
                 self.note_boot(self.own_boot(next_number, env), env);
             } else if theirs.replica == self.id() && (is_later || is_rival) {
                 self.admit_to_being_old(next_number, env);
-            } else if is_rival && (is_later || known.is_some_and(|known| known.boot != CONTESTED)) {
+            } else if is_rival && (is_later || known.is_some_and(is_uncontested)) {
                 self.note_boot(LatestBoot { boot: CONTESTED, ..theirs }, env);
             } else if is_later && !has_left(&theirs, &self.roster) {
-                self.note_boot(theirs, env);
+                let others = self.boots.latest.iter().copied().filter(|it| it.replica != theirs.replica);
+                self.log_boots(others.chain(named).collect(), env);
             }
         }
     }
