@@ -99,8 +99,10 @@ Two simpler rules were weighed, and not built. If the node only fetched a versio
 A second reader found that the request itself still named no version, so one that was held up released a node after a later order to serve had been confirmed. It now learns and names a version as other orders do, at the price of one round trip:
 `a_late_request_to_release_a_node_does_not_undo_a_later_order`.
 
-**What it cost.** Format 3 has one more message. A release and its repeat need the first shard's leader, a sync at the node, and two rounds of syncs in which every keeper sends all the nodes' records. All of the two rounds must fit in a second. While its offer is unanswered, a node takes no replica and is not ready.
-The repeat of a release is refused while too few machines remain.
+**What it cost.** Format 3 has one more message. A release needs the first shard's leader, a sync at the node, and two rounds of syncs in which every keeper sends all the nodes' records. All of the two rounds must fit in a second. While its offer is unanswered, a node takes no replica and is not ready.
+
+**That fix caused a bug**, which a tester of it found on real processes. It refused the repeat of a release while too few machines remained. A scheduler that has restarted repeats a release before it starts that node, so it never started the
+very machine that the ledger lacked. A repeat is now confirmed, as in the last release: `a_release_may_be_repeated_though_the_node_is_needed_again` fails without that. It leaves [a corner of bug 90](90-two-drains-at-once.md) open.
 
 **What stays open.** Before the upgrade a node still agrees by itself, and the bug remains: `known_bug_96_a_drain_that_timed_out_does_not_undo_a_later_release_before_the_upgrade`. A leader of the last release cannot read an offer.
 And until then keepers do not turn a deposed leader away, so its drain could be confirmed between a release's two rounds, and the release would undo it. That would be worse than this bug, so it was not built.

@@ -1471,3 +1471,5 @@ The test of bug 100 replays the same seed, which must now pass. Not yet checked 
 It now begins again in that case, as it did for an overlap with the other shard. Its faults and its assertion are the same. Not yet checked by a second reader.
 
 For bug 113 the scripted server of `unconditional.rs` puts `NoSuchKey` in its 404, as S3 does. Its tests and their assertions are the same. Not yet checked by a second reader.
+
+`a_release_that_only_a_deposed_leader_accepted_stalls_no_later_drain` now shares its body with an expected failure of bug 90. Its own steps and assertions are the same. Not yet checked by a second reader.

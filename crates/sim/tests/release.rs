@@ -204,3 +204,30 @@ fn a_released_node_that_is_removed_while_it_runs_stays_removed_until_it_is_start
     world.heal(outage).and_then(|()| world.run_for(3 * SECOND)).unwrap();
     assert!(is_listed(&mut world, spare));
 }
+
+/// A scheduler that has restarted repeats a release before it stops the node, or starts it.
+#[test]
+fn a_release_may_be_repeated_though_the_node_is_needed_again() {
+    for is_off in [false, true] {
+        let mut world = cluster(5, 1);
+        let [released, spare] = idle(&world)[..] else { panic!("the shard is not on three nodes") };
+        let voter = world.nodes().find(|node| ![released, spare].contains(node)).unwrap();
+        for (node, intent) in [(released, Intent::Released), (voter, Intent::Drain), (spare, Intent::Removed)] {
+            if intent == Intent::Drain {
+                power_off(&mut world, spare);
+            }
+            let call = assign(&mut world, node, intent);
+            world.run_for(10 * SECOND).unwrap();
+            assert!(is_done(&world, call), "{intent:?}");
+        }
+        let call = match is_off {
+            false => assign(&mut world, released, Intent::Released),
+            true => {
+                power_off(&mut world, released);
+                world.ask(0, Ask::ConfirmRelease(Party::Node(released).addr())).unwrap()
+            }
+        };
+        world.run_for(10 * SECOND).unwrap();
+        assert!(is_done(&world, call), "off: {is_off}: {:?}", world.calls()[call].reply);
+    }
+}

@@ -730,6 +730,16 @@ fn a_release_that_is_held_up_stalls_no_drain_that_is_confirmed_meanwhile() {
 /// The others hear of the deposed leader's release before the spare can withdraw its offer.
 #[test]
 fn a_release_that_only_a_deposed_leader_accepted_stalls_no_later_drain() {
+    assert_a_deposed_leaders_release_stalls_no_drain(false);
+}
+
+#[test]
+#[should_panic(expected = "a confirmed drain cannot finish")]
+fn known_bug_90_nor_does_it_if_it_is_repeated_while_its_node_is_cut_off() {
+    assert_a_deposed_leaders_release_stalls_no_drain(true);
+}
+
+fn assert_a_deposed_leaders_release_stalls_no_drain(is_repeated: bool) {
     let mut crossings = 0;
     for step in 0..32 {
         let (mut world, leader, spare) = cluster_with_one_spare(0);
@@ -746,6 +756,10 @@ fn a_release_that_only_a_deposed_leader_accepted_stalls_no_later_drain() {
         world.run_for(2 * SECOND).and_then(|()| world.heal(leaders)).and_then(|()| world.run_for(2 * SECOND)).unwrap();
         if is_confirmed(&world, drain) {
             crossings += usize::from(intent_told_to_the_second_client(&mut world, spare) == Intent::Released);
+            if is_repeated {
+                world.ask(1, Ask::ConfirmRelease(Party::Node(spare).addr())).unwrap();
+                world.run_for(2 * SECOND).unwrap();
+            }
             world.heal(spares).and_then(|()| world.run_for(10 * SECOND)).unwrap();
             assert!(world.replicas(voter).is_empty(), "step {step}: a confirmed drain cannot finish");
         }

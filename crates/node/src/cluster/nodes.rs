@@ -114,9 +114,6 @@ impl Hints {
         };
         let objection = match intent {
             Intent::Released if node_record.intent == intent && env.format >= Format::REPAIRS => {
-                if let Some(why) = self.why_unconfirmed(&node_record, env) {
-                    return Answer::Conflict(why);
-                }
                 let version = node_record.version.max(least_version) | CONFIRMED_IN_ABSENCE;
                 self.adopt_node_record(NodeRecord { version, ..node_record }, env);
                 return Answer::Done;
@@ -147,15 +144,12 @@ impl Hints {
         )
     }
 
-    /// Why a drain or a release that has been made must not be confirmed, if so. To take it back could undo the same order, which
+    /// Why a drain that has been made must not be confirmed, if so. To take it back could undo the same order, which
     /// another attempt or caller has had confirmed.
     pub fn why_unconfirmed(&self, node_record: &NodeRecord, env: &Env) -> Option<String> {
         let (name, why) = (&node_record.name, self.why_still_needed(node_record, env)?);
-        match node_record.intent {
-            Intent::Drain => Some(format!("{name} is draining, but cannot finish: {why}, or undo a drain")),
-            Intent::Released => Some(format!("{name} takes no replica, but is needed: {why}, or start {name} again")),
-            Intent::Serve | Intent::Removed => None,
-        }
+        (node_record.intent == Intent::Drain)
+            .then(|| format!("{name} is draining, but cannot finish: {why}, or undo a drain"))
     }
 
     /// Why too few machines would serve without this node, if so.

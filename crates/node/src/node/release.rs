@@ -38,6 +38,9 @@ impl Node {
             return env.output.answer(caller, Answer::Conflict(objection));
         }
         if env.format >= Format::REPAIRS {
+            if is_repeat && hints.is_released {
+                return env.output.answer(caller, Answer::Done);
+            }
             // The record may still be that of its last run's release.
             hints.introduce(env);
             hints.prepare_to_be_forgotten(env);
@@ -95,6 +98,6 @@ impl Node {
             return hints.why_not_release(&confirmed, self.replicas.len(), env).map(Answer::Conflict);
         }
         hints.is_released = true;
-        Some(hints.why_unconfirmed(&confirmed, env).map_or(Answer::Done, Answer::Conflict))
+        Some(Answer::Done)
     }
 }
