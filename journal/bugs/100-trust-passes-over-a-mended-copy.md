@@ -23,3 +23,6 @@ Its mirror image, `disks/trust-refuses-a-copy-that-has-rebooted-beside-a-sleeper
 
 **Cost.** None in speed or format. A removed replica no longer gives away an old copy of which, by chance, it alone has heard. That adds nothing to [what no rule can see](17-old-folders-that-are-vouched-for.md#what-no-rule-can-see), since every voter knows of an elected boot.
 A packet of a lost boot that arrives only after the election can still cost a replica its vote until it is replaced, as bug 17 says.
+
+**On real processes** another tester made 209 power cuts, 269 reboots or crashes and 51 uses of `trust`, with 3 and 5 replicas and both releases. No sound folder was refused, and none of 29,528 payments was lost.
+All 43 cases of an old copy among three replicas were judged rightly. With five it found [a hole in bug 102's fix](102-an-old-copy-counts-past-the-latest-boot.md).

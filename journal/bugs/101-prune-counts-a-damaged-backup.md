@@ -15,3 +15,5 @@ It does not rebuild the ledger as `check` does, which takes the memory of a whol
 **Tests.** `a_backup_with_a_damaged_part_displaces_none_that_can_be_restored`, in `crates/pennyrail/tests/processes/backups.rs`. An older test there [expected the bug](../verification/test-changes.md#a-test-of-prune-expected-bug-101).
 
 **Cost.** Each `prune` reads all the backups that it keeps, eight parts at a time. No format changes.
+
+**What was tried to break it.** Another tester pruned 150 times among both releases' backups, with nine kinds of damage, in a folder. No backup that should be kept was lost.

@@ -13,3 +13,5 @@ A caller who believes that answer may pay again under another key. A refill or a
 In the first case the batch now gets its outcome.
 
 **What it cost.** A request can hold its connection for 5 s longer.
+
+**What was tried to break it.** Another tester sent 11 kinds of request with a missing body, a late one, and a late one while the node's peers were paused. Only missing bodies got 408.

@@ -15,3 +15,5 @@ So that it seldom must, `crates/server/src/net/fd_budget.rs` keeps at least 64, 
 Each fails without the fix. In the first case no node stops now, and none has more than 102 files open. The strangers left 4 free.
 
 **What it cost.** Under a limit below 256 a node takes fewer connections: at 128, 48 clients where it took 80. One whose files stay used up stalls as on a hung disk, where it used to exit.
+
+**What was tried to break it.** Another tester starved nodes of file descriptors 24 times under splits, backups and 6,835 payments, and flooded them at limits of 96 and 128. No node exited, and SIGTERM still worked.

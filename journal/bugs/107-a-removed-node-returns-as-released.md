@@ -15,3 +15,5 @@ in `crates/node/src/cluster/nodes.rs`. That is safe, since it holds nothing and 
 **Cost.** To remove a released node that is off takes a second longer.
 
 **What it does not cover.** A running node of the last release still comes back if its caller cannot reach it, or has that release too. So does any running node that is removed without a release, as before.
+
+**What was tried to break it.** Another tester had 61 of 62 removals of a running released node refused. The other was in a run that pauses nodes. Nine nodes that were removed while paused stayed removed, and served after a restart.

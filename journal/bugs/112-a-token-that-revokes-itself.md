@@ -20,3 +20,6 @@ To read the rosters before the revocation was weighed, and not built: one could 
 **What stays open.** With more silent nodes, such a caller of the library cannot tell whether every shard has a majority. Its error now says that one may have none, and to revoke again with a valid token.
 A node that hears of the revocation from another before it reads the request refuses that, and counts as silent. On a machine that was starved of CPU, the command line still got that error 2 times of 12, where it had got it every time.
 Over HTTP the node asks with its own rights, and 12 of 12 succeeded. The expected failure is `known_bug_112_a_token_that_revokes_itself_while_two_idle_nodes_are_down_is_told_of_its_success`.
+
+**What was tried to break it.** Another tester revoked a token with itself 160 times over HTTP, half of them in a mixed cluster, and each succeeded. On the command line the open part is common: with one node of five down, 9 of 24 failed on idle cores,
+two of them saying only that the token had been revoked. With another token none of 84 failed. No node served a token after a revocation that succeeded.

@@ -12,3 +12,6 @@ so the oldest archive's statements and keys got 503 until somebody edited that l
 **Test.** `only_the_stores_own_404_means_that_an_archive_has_no_ancestors`, in `crates/archive/tests/stores`, fails without the fix.
 
 **Cost.** One more request for the size of a file that is not there. A server that leaves those codes out of its 404 can no longer hold an archive.
+
+**What was tried to break it.** Another tester reran the first case, in which 49 restores all kept both ancestors. Founding, two replacements, old keys and statements worked on three S3 servers: moto, s3s-fs and ministack.
+With 15% of a gateway's answers 404 under load, and 4% during three replacements, balances and ancestors stayed right, though old keys were then very slow.

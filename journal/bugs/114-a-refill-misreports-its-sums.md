@@ -11,3 +11,5 @@
 **Test.** `a_refill_counts_the_payments_of_a_round_in_which_one_was_rejected`, in `crates/client/tests/scripted_node.rs`, fails without the fix.
 
 **Cost.** None.
+
+**What was tried to break it.** Another tester reran the first case, in which none of 35 sums was wrong, and compared both sums with the reserve's statement on three shards, through 36 kills of nodes. None of 78 refills was wrong.

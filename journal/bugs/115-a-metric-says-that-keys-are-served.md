@@ -11,3 +11,5 @@
 **Test.** `no_keys_count_as_served_while_their_leader_waits_for_the_archive`, in `crates/pennyrail/tests/processes/status.rs`, fails without the fix.
 
 **Cost.** None.
+
+**What was tried to break it.** Another tester reran the first case in all five modes, and compared the metric with real payments 45 times, with 1, 3 and 5 replicas, through an upgrade, `trust` and wipes. One sample read 0.75 while all paid, perhaps in a change of leader.

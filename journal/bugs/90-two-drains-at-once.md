@@ -28,3 +28,5 @@ To refuse every repeat while too few machines remain was tried, and was worse: a
 
 **What was tried to break it.** On real processes with no fault, drains, undoings, releases and removals by the commands of both releases succeeded in a mixed cluster, in format 2, after going back and in format 3, as did 30 drains of one node at once.
 Beside `examples/scheduler.py`, 141 attempts to drain crossed 36 releases under splits, merges and payments: no member was stopped, every node came back, and no balance was wrong. Of two drains that together left too few machines, exactly one was refused in each of 25 tries.
+
+**On real processes** another tester released, removed and restarted nodes with 1, 2, 3 and 5 replicas, and ran the example scheduler through a rolling upgrade, in which it made 45 stops and stopped no member. No release was aimed at a drain.

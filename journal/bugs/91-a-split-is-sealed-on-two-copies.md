@@ -45,3 +45,5 @@ The first 200 takes a second longer while any node is down. There is one new req
 **What stays open.** The node passes if the new group's other nodes are all silent, and the giver's are silent too or have the last release, which has no request that names a split's nodes:
 `known_bug_91_a_node_is_not_ready_while_every_other_node_of_its_split_is_silent`. No node that it reaches can then tell it of its part, and it sees just what a node sees beside a dead shard that never chose it.
 That node must be ready, by promise 9, so no rule at this node can tell the two apart. To gossip each split's nodes would only move the limit, since a seal cannot wait for every node to have heard.
+
+**On real processes** another tester made about 300 restarts, reboots and wipes that waited only for `/readyz`, beside about 790 splits, some in a mixed cluster. Nodes were ready within 1.6 s, and the audits balanced.

@@ -94,3 +94,5 @@ On real processes with ext4 volumes, 87 power cuts under load lost no payment th
 A plain `trust` did still lose a confirmed payment, on real processes, where the last release had written the damaged segment or had been started on the noted folder, and where a segment that had grown beyond its zeros was cut short between two syncs. Those cases have been mended since, as far as is told above.
 Those mends met 17 power cuts under load on real processes, each followed by starts that were killed, and no confirmed payment was missing. The 13 that left the logs unharmed, on grown segments or the last release's too, named no broken log, and a plain `trust` served.
 The 4 with a flipped bit in the last record were named and passed over, even after a start of the last release; segments that the last release had used twice were checked only by reading.
+
+**On real processes** another tester tried 16 cases with either release as the writer, in which the last release then started first, starts were killed, or the releases took turns. All 12 damaged logs were named and passed over, and all 4 unharmed ones were trusted.

@@ -18,3 +18,5 @@ Every refill that succeeds has raised it. So the late request pays nothing, wher
 
 **What stays open.** A request that names no version is served as before, since callers of the last release must go on working, and a node of that release ignores the version. No node can mend that: a request that a proxy has held back is,
 byte for byte, one that its caller has just sent, and that one must be carried out. The expected failure is `known_bug_95_a_request_to_refill_that_arrives_late_does_not_undo_a_later_refill`, in `crates/pennyrail/tests/processes/fairness.rs`.
+
+**On real processes** another tester ran 40 races of three refills that named one version. Exactly one won each, and every replay got 409.

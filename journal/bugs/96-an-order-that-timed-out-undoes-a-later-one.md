@@ -111,3 +111,5 @@ And until then keepers do not turn a deposed leader away, so its drain could be 
 the confirmed orders never left too few machines, and no node went on refusing replicas unless it was released or drained.
 On real processes, nodes of both releases were released, released again, removed and restarted, under voters and by commands of both releases, before the upgrade and after it.
 With the first shard dead, and with it absent after a restart of all, a release ended as unknown and the other shard's nodes were ready. The asked node was ready again two seconds after that shard's return.
+
+**On real processes** another tester met 343 confirmed orders about nodes and 661 edits of the policy with 69 pauses or kills, in format 3, in format 2 and in a mixed cluster. None was undone, and all 653 replays of old versions were refused.

@@ -19,3 +19,5 @@ The voter counts as lost unless they show a later route without it. The first no
 On six real processes, the first case gave `no_majority` at each of the five nodes that were up. With no fault, none of 3,443 calls of status was critical, across 226 merges and as many splits.
 
 **Cost.** One more request to each node that lacks its replica of a shard with no leader. If that node does not answer it, the survey takes up to a second longer, and the voter is not named.
+
+**On real processes** another tester asked for status 59,275 times through about 1,850 splits, 1,820 merges and 296 drains, on 4 to 12 nodes, with pauses, restarts and both releases. No answer was critical.

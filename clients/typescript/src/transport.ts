@@ -56,8 +56,11 @@ export class Transport {
    * silent, since the request may be what is slow. Calls share the list, so it is replaced, and never changed in place.
    */
   #nodes: readonly string[];
-  /** If a call has no time for two nodes, every second one that follows a failure asks the first node last. */
-  #passesFirst = false;
+  /**
+   * Whether a call with no time for two nodes has run out of it since the last answer. Half of the calls then ask the
+   * first node last. They are chosen by chance, so that no pattern of calls keeps in step with the choice.
+   */
+  #doubtsFirst = false;
   readonly #token: string;
   readonly #timeoutMs: number;
   readonly #attemptTimeoutMs: number;
@@ -85,7 +88,8 @@ export class Transport {
     let backoffMs = MIN_BACKOFF_MS;
     let reason = "no node was asked";
     let isRetry = false;
-    const skipped = this.#passesFirst ? 1 : 0;
+    const isBrief = this.#timeoutMs < 2 * attemptTimeoutMs;
+    const skipped = this.#doubtsFirst && Math.random() < 0.5 ? 1 : 0;
     for (;;) {
       let retryAfterMs = 0;
       let unauthorized: Refused | undefined;
@@ -93,7 +97,7 @@ export class Transport {
       for (const node of [...this.#nodes.slice(skipped), ...this.#nodes.slice(0, skipped)]) {
         const leftMs = deadline - performance.now();
         if (leftMs <= 0) {
-          this.#passesFirst = this.#timeoutMs < 2 * this.#attemptTimeoutMs && skipped === 0;
+          this.#doubtsFirst ||= isBrief;
           throw new NoAnswer(`no answer in ${this.#timeoutMs} ms; ${reason}`);
         }
         const signal = AbortSignal.timeout(Math.ceil(Math.min(attemptTimeoutMs, leftMs, MAX_TIMER_MS)));
@@ -110,7 +114,7 @@ export class Transport {
           reason = `${node}: ${result.message}`;
         } else {
           this.#nodes = [node, ...this.#others(node)];
-          this.#passesFirst = false;
+          this.#doubtsFirst = false;
           if (result instanceof Refused) throw isRetry ? new RefusedRetry(result.problem, result.replayed) : result;
           return result;
         }

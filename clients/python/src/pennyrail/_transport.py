@@ -55,8 +55,9 @@ class Transport:
         # The node that last answered, and then the others in the order in which they are asked. It keeps its place when it is
         # silent, since the request may be what is slow. Threads share the list, so it is replaced, and never changed in place.
         self._nodes = [node.rstrip("/") for node in nodes]
-        # If a call has no time for two nodes, every second one that follows a failure asks the first node last.
-        self._is_brief, self._passes_first = timeout < 2 * attempt_timeout, False
+        # Whether a call with no time for two nodes has run out of it since the last answer. Half of the calls then ask the
+        # first node last. They are chosen by chance, so that no pattern of calls keeps in step with the choice.
+        self._doubts_first = False
         self._timeout = timeout
         self._attempt_timeout = attempt_timeout
         self._headers = {"Authorization": f"Bearer {token.strip()}", "Content-Type": "application/json"}
@@ -83,14 +84,15 @@ class Transport:
         content = None if body is None else json.dumps(body).encode()
         deadline = time.monotonic() + self._timeout
         attempt_timeout, backoff = self._attempt_timeout + node_wait, _MIN_BACKOFF
-        reason, is_retry, passes_first = "no node was asked", False, self._passes_first
+        is_brief, passes_first = self._timeout < 2 * attempt_timeout, self._doubts_first and random.random() < 0.5
+        reason, is_retry = "no node was asked", False
         while True:
             retry_after, unauthorized, is_unsure = 0.0, None, False
             first, *others = self._nodes
             for node in [*others, first] if passes_first else [first, *others]:
                 left = deadline - time.monotonic()
                 if left <= 0:
-                    self._passes_first = self._is_brief and not passes_first
+                    self._doubts_first |= is_brief
                     raise NoAnswer(f"no answer in {self._timeout} s; {reason}")
                 url, timeout = node + path, min(attempt_timeout, left, _MAX_ATTEMPT)
                 result = self._attempt(method, url, headers, content, key if is_named else None, timeout)
@@ -105,7 +107,7 @@ class Transport:
                     # A node that is cut off may not have heard of a new token.
                     unauthorized, reason = result, f"{node}: {result}"
                 else:
-                    self._nodes, self._passes_first = [node, *self._others(node)], False
+                    self._nodes, self._doubts_first = [node, *self._others(node)], False
                     if isinstance(result, Refused):
                         raise RefusedRetry(result.problem, result.replayed) if is_retry else result
                     return result

@@ -51,6 +51,7 @@ in_each_language![
     an_answer_that_stalls_or_trickles_is_given_up,
     a_silent_node_does_not_use_up_the_time_of_every_call,
     a_silent_node_that_is_first_is_passed_over,
+    a_change_of_tokens_passes_over_it_too,
     a_call_that_is_slow_everywhere_moves_no_other_to_another_node,
     a_token_is_made_once_while_a_node_is_down,
     a_key_has_its_outcome_however_it_is_written,
@@ -291,12 +292,27 @@ fn a_silent_node_does_not_use_up_the_time_of_every_call(language: Language) {
     eventually("the third node is asked", || (package.call(payment.clone())["kind"] == "committed").then_some(()));
 }
 
+/// Every second call is a read, which no node answers.
 fn a_silent_node_that_is_first_is_passed_over(language: Language) {
     let up = Up::with_accounts(1, 2);
     let silent = TcpListener::bind("127.0.0.1:0").unwrap();
-    let nodes = [&format!("http://{}", silent.local_addr().unwrap()), up.url(1)];
+    let second = proxy(up.url(1), |key| if key.is_some() { Reply::Faithful } else { Reply::Withheld });
+    let nodes = [&format!("http://{}", silent.local_addr().unwrap()), second.as_str()];
     let (mut package, payment) = (Driver::start(language, &nodes, &up.token, SHORT), pay(&new_key(), 1, 2, 1));
-    eventually("the second node is asked", || (package.call(payment.clone())["kind"] == "committed").then_some(()));
+    let mut pay_and_read = || [payment.clone(), json!(["account", "1"])].map(|call| package.call(call));
+    assert!((0..40).any(|_| pay_and_read()[0]["kind"] == "committed"), "no payment reached the second node");
+}
+
+/// Such a call gives a node more time, so here it has time for only one.
+fn a_change_of_tokens_passes_over_it_too(language: Language) {
+    let up = Up::with_accounts(1, 2);
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let nodes = [&format!("http://{}", silent.local_addr().unwrap()), up.url(1)];
+    let mut package = Driver::start(language, &nodes, &up.token, Duration::from_secs(5));
+    let (invalid, no_answer) = (json!(["revoke_token", "x"]), json!({ "error": "no_answer" }));
+    assert_eq!(package.call(invalid.clone()), no_answer);
+    package.begin(&vec![invalid; 32]);
+    assert!(package.finish().iter().any(|result| *result != no_answer), "no call reached the second node");
 }
 
 /// A read has time for three nodes, and none answers it. The fourth would refuse a payment.
