@@ -139,3 +139,15 @@ scripts passed with the very bug that they describe, and were sharpened until th
 ## Half a million seeds, again
 
 On `57b3a07`, 502,400 fresh seeds passed and none failed: 1,570 for each core from 40,000,000 on, in blocks 20,000 apart. Later changes to callers under overload gave every seed another course.
+
+## Sleepers, after the fixes of bugs 100 and 102
+
+The aim was 100,000 fresh seeds of `--faults sleepers` with none stuck. **It was not met:** 19,500 were run, on six crowded cores, and one was stuck. None gave a wrong answer.
+
+| commit | faults | seeds | what failed |
+| --- | --- | --- | --- |
+| `77d12cef` | `sleepers` | 12,000,000..12,007,500 | none |
+| `403984f8` | `sleepers` | 12,100,000..12,112,000 | **12111917**: [bug 125](../bugs/125-an-old-copy-beside-its-replacement.md) |
+| `403984f8` | `trust` and `clones` | 12,000,000..12,001,000 of each | none |
+
+The seeds on `77d12cef` did not find the [gap in the fix of bug 102](../bugs/102-an-old-copy-counts-past-the-latest-boot.md) that a script then showed.

@@ -73,6 +73,12 @@ fn known_bug_58_a_shard_serves_after_a_power_cut_though_one_folder_is_older_than
     assert_eq!(goldenscript::generate(&mut Runner::new(0), script).unwrap(), script);
 }
 
+#[test]
+#[should_panic(expected = "has no leader")]
+fn known_bug_125_a_replacement_can_be_trusted_without_the_old_copy_beside_it() {
+    play(Path::new("scripts/known-bugs/old-copy-beside-its-replacement"));
+}
+
 fn play(script: &Path) {
     goldenscript::run(&mut Runner::new(0), script).unwrap();
 }
