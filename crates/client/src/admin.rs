@@ -22,6 +22,8 @@ const ASK_AGAIN: Duration = Duration::from_millis(20);
 const BACKUP_POLL: Duration = Duration::from_millis(100);
 /// A backup is given up once this many questions in a row have had no answer. With the usual timeout that takes a minute.
 const MAX_UNANSWERED: u32 = 12;
+/// For each step of the search for another node to audit. The caller has waited for one audit already.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Client {
     /// The hints of one node, or of any.
@@ -80,14 +82,22 @@ impl Client {
 
     /// Each currency's totals, in a consistent cut across all shards that is taken during the call.
     pub async fn audit(&self) -> Result<Vec<Total>, Error> {
-        ask!(self, Ask::Audit, Reply::Audited)
+        let audited = ask!(self, Ask::Audit, Reply::Audited);
+        // A node that reaches no shard at all may be the one that is cut off.
+        if let Err(Error::Unaudited(shards)) = &audited
+            && shards.iter().map(|shard| 1u128 << (64 - shard.depth())).sum::<u128>() == 1 << 64
+            && let Some(node) = self.with_timeout(self.timeout.min(SEARCH_TIMEOUT)).connected_node(None).await
+        {
+            return ask!(self, Ask::AuditAt(node), Reply::Audited);
+        }
+        audited
     }
 
     /// Writes a backup to the archive, and returns once it is complete. It holds everything that was confirmed before the
     /// call. `progress` is told how many shards have been copied, and of how many. The timeout is for each question to
     /// the cluster, and not for the whole. It gives up after twelve timeouts in a row.
     pub async fn backup(&self, mut progress: impl FnMut(u32, u32)) -> Result<BackupName, Error> {
-        let (mut node, request) = (self.status(None).await?.addr, rand::random());
+        let (mut node, request) = (self.node_for_backup().await?, rand::random());
         let mut unanswered = 0;
         loop {
             let answer = ask!(self, Ask::Backup(node.clone(), request), Reply::Backup);
@@ -98,11 +108,17 @@ impl Client {
                 Ok(BackupProgress::Copying { ready, shards }) => progress(ready, shards),
                 Ok(BackupProgress::Queued) => {}
                 // The node that was taking it has failed, so another starts afresh.
-                Err(Error::Unknown(_)) if unanswered < MAX_UNANSWERED => node = self.status(None).await?.addr,
+                Err(Error::Unknown(_)) if unanswered < MAX_UNANSWERED => node = self.node_for_backup().await?,
                 Err(error) => return Err(error),
             }
             sleep(BACKUP_POLL).await;
         }
+    }
+
+    /// Any node, unless that one may be cut off from the shards, and would take a minute to say so.
+    async fn node_for_backup(&self) -> Result<Addr, Error> {
+        let any = self.status(None).await?;
+        Ok(self.connected_node(Some(&any)).await.unwrap_or(any.addr))
     }
 
     /// Replaces the cluster's scaling policy. If `policy` was made of one that was read, as by `Policy { min_nodes: 3, ..status.policy }`,

@@ -9,7 +9,7 @@ use std::{
 };
 
 use routing::Routes;
-use wire::{Addr, Intent, NodeRecord, NodeStatus, Role};
+use wire::{Addr, Intent, NodeRecord, NodeStatus, ReplicaStatus, Role};
 
 use crate::{
     Ask, Client, Error, Reply, Unknown,
@@ -256,6 +256,22 @@ impl Client {
             let holds_nothing = statuses.get(addr).map_or(!is_any_splitting, |it| it.replicas.is_empty());
             node.may_hold_more = !(is_current && is_heard && holds_nothing);
         }
+    }
+
+    /// A node that reaches others: the preferred one if it leads a shard or some leader hears it, or else any leader.
+    pub(crate) async fn connected_node(&self, preferred: Option<&NodeStatus>) -> Option<Addr> {
+        let leads = |replica: &&ReplicaStatus| replica.role == Role::Leader;
+        if let Some(node) = preferred.filter(|node| node.replicas.iter().any(|replica| leads(&replica))) {
+            return Some(node.addr.clone());
+        }
+        let statuses = self.prompt_statuses(self.addresses().await.ok()?).await;
+        let mut led = statuses.values().flat_map(|node| node.replicas.iter().filter(leads).map(move |it| (node, it)));
+        let is_heard = |node: &&NodeStatus| {
+            led.clone().any(|(_, it)| {
+                it.roster.voters.iter().any(|voter| voter.addr == node.addr && !it.missing.contains(&voter.replica))
+            })
+        };
+        preferred.filter(is_heard).or_else(|| Some(led.next()?.0)).map(|node| node.addr.clone())
     }
 
     /// Those of the nodes that answer in time.

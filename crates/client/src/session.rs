@@ -101,6 +101,8 @@ pub enum Ask {
     FirstRoster(Addr, Box<Handoff>),
     /// Ends in [`Reply::Audited`].
     Audit,
+    /// `Audit` by this node.
+    AuditAt(Addr),
     /// Ends in [`Reply::Backup`]. The first ask with this number starts one at that node, and repeats ask after it.
     Backup(Addr, u64),
     /// Ends in [`Reply::Tokens`]: all of them at once, from that node or from any.
@@ -151,7 +153,7 @@ impl Ask {
             Ask::ReplacePolicy(_) | Ask::ConfirmRelease(_) | Ask::EditPolicyIf(..) | Ask::AssignIf(..) => Kind::Done,
             Ask::Trust(..) | Ask::TrustWithoutArchive(..) | Ask::TrustBrokenLogs(..) => Kind::Trusted,
             Ask::FirstRoster(..) => Kind::FirstRoster,
-            Ask::Audit => Kind::Audited,
+            Ask::Audit | Ask::AuditAt(_) => Kind::Audited,
             Ask::Backup(..) => Kind::Backup,
             Ask::Tokens(_) | Ask::TokensAfter(_) | Ask::TokenAt(..) => Kind::Tokens,
             Ask::PutToken(..) | Ask::PutTokenAt(..) => Kind::TokenPut,
@@ -195,6 +197,7 @@ impl Ask {
             Ask::TrustWithoutArchive(node, prefix) => (Op::TrustWithoutArchive(prefix), Some(node)),
             Ask::FirstRoster(node, split) => (Op::FirstRoster(split), Some(node)),
             Ask::Audit => (Op::Audit, None),
+            Ask::AuditAt(node) => (Op::Audit, Some(node)),
             Ask::Backup(node, request) => (Op::Backup(request), Some(node)),
             Ask::Tokens(node) => (Op::Tokens, node),
             Ask::TokensAfter(after) => (Op::TokensAfter(after), None),

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use client::{Credentials, Wait};
+use client::{Client, Credentials, Wait};
 use ledger::{AccountId, Prefix, Transfer};
 use server::{
     drill::{Faults, Nodes},
@@ -487,4 +487,50 @@ fn a_node_is_not_called_empty_while_a_leader_has_not_heard_of_its_drain() {
         || Some(pair.bench.http(pair.healthy[0], &pair.bench.cluster.admin, &order, "")).filter(|it| it.0 == 202);
     assert_eq!(eventually(confirmed).1["state"], "draining");
     assert_fails(&pair.run(&["drain", &nodes[spare].name]), "may hold a shard whose nodes are not known");
+}
+
+/// Four nodes, of which the one that holds nothing is cut off from the others, but not from callers.
+fn cut_off_the_idle_node() -> (Bench, usize) {
+    let mut bench = Bench::start(4);
+    let roster = bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap().remove(0).roster;
+    let nodes = &bench.cluster.nodes;
+    let idle = nodes.iter().position(|node| roster.members().all(|member| member.addr != node.addr)).unwrap();
+    eventually(|| (bench.http(idle, &bench.cluster.admin, "GET /readyz", "").0 == 200).then_some(()));
+    let others = Nodes::These(roster.members().map(|member| member.addr.clone()).collect());
+    nodes[idle].remote().set_faults(&Faults { mute_to: others.clone(), deaf_to: others, ..Faults::default() }).unwrap();
+    (bench, idle)
+}
+
+/// A client that has yet to hear of any other node.
+fn client_of(bench: &Bench, node: usize) -> Client {
+    let _inside = bench.runtime.enter();
+    Client::new(vec![bench.cluster.nodes[node].addr.clone()], bench.cluster.admin.clone()).with_timeout(TEST_TIMEOUT)
+}
+
+#[test]
+fn an_audit_passes_over_a_node_that_is_cut_off() {
+    let (bench, idle) = cut_off_the_idle_node();
+    bench.runtime.block_on(client_of(&bench, idle).audit()).unwrap();
+}
+
+#[test]
+fn a_backup_passes_over_a_node_that_is_cut_off() {
+    let (bench, idle) = cut_off_the_idle_node();
+    bench.runtime.block_on(client_of(&bench, idle).backup(|_, _| {})).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "status does not warn of a node that is cut off")]
+fn known_bug_121_status_names_a_node_that_no_other_hears() {
+    let (bench, idle) = cut_off_the_idle_node();
+    thread::sleep(Duration::from_secs(5));
+    let (_, status) = bench.http((idle + 1) % 4, &bench.cluster.admin, "GET /v1/status", "");
+    // A busy machine can bring these about, whatever is cut.
+    let is_chance = |code: &str| ["node_slow", "node_dead", "http_saturated", "clock_wrong"].contains(&code);
+    let warns = |finding: &serde_json::Value| {
+        finding["severity"] != "ok"
+            && !is_chance(finding["code"].as_str().unwrap())
+            && finding["summary"].as_str().unwrap().contains(&format!("n{}", idle + 1))
+    };
+    assert!(status["findings"].as_array().unwrap().iter().any(warns), "status does not warn of a node that is cut off");
 }
