@@ -115,7 +115,7 @@ impl Client {
         }
     }
 
-    /// Any node, unless that one may be cut off from the shards, and would take a minute to say so.
+    /// Any node, unless that one may be cut off from the shards or the archive, and would take a minute to say so.
     async fn node_for_backup(&self) -> Result<Addr, Error> {
         let any = self.status(None).await?;
         Ok(self.connected_node(Some(&any)).await.unwrap_or(any.addr))

@@ -259,19 +259,22 @@ impl Client {
     }
 
     /// A node that reaches others: the preferred one if it leads a shard or some leader hears it, or else any leader.
+    /// One that also reaches the archive comes before all that do not, since a backup's node writes its manifest.
     pub(crate) async fn connected_node(&self, preferred: Option<&NodeStatus>) -> Option<Addr> {
         let leads = |replica: &&ReplicaStatus| replica.role == Role::Leader;
-        if let Some(node) = preferred.filter(|node| node.replicas.iter().any(|replica| leads(&replica))) {
+        let lacks_archive = |node: &&NodeStatus| node.archive_trouble.is_some();
+        if let Some(node) = preferred.filter(|node| !lacks_archive(node) && node.replicas.iter().any(|it| leads(&it))) {
             return Some(node.addr.clone());
         }
         let statuses = self.prompt_statuses(self.addresses().await.ok()?).await;
-        let mut led = statuses.values().flat_map(|node| node.replicas.iter().filter(leads).map(move |it| (node, it)));
+        let led = statuses.values().flat_map(|node| node.replicas.iter().filter(leads).map(move |it| (node, it)));
         let is_heard = |node: &&NodeStatus| {
             led.clone().any(|(_, it)| {
                 it.roster.voters.iter().any(|voter| voter.addr == node.addr && !it.missing.contains(&voter.replica))
             })
         };
-        preferred.filter(is_heard).or_else(|| Some(led.next()?.0)).map(|node| node.addr.clone())
+        let others = led.clone().map(|(node, _)| node).chain(statuses.values().filter(is_heard));
+        preferred.filter(is_heard).into_iter().chain(others).min_by_key(lacks_archive).map(|node| node.addr.clone())
     }
 
     /// Those of the nodes that answer in time.

@@ -39,6 +39,8 @@ pub struct ArchiveView {
     pub is_reached: bool,
     /// Whether a caller has lately needed the archive, and gone without, or the shard cannot serve until it has asked it.
     pub is_missed: bool,
+    /// Whether the node has long gone without the archive while others had it.
+    pub is_cut_off: bool,
     /// The shard's records that have yet to be archived.
     pub unarchived: u64,
 }
@@ -78,9 +80,10 @@ impl Unfitness {
 }
 
 impl ArchiveView {
-    /// A leader can do without the archive until a search fails, or until well before the shard refuses transfers.
+    /// A leader sits out an outage until a search fails, or until well before the shard refuses transfers. One that is cut
+    /// off alone does not wait for that, since meanwhile no backup can be taken and none of its history is archived.
     fn is_needed(self, view: &View) -> bool {
-        self.is_missed || self.unarchived >= view.limits.unarchived_records / 4
+        self.is_missed || self.is_cut_off || self.unarchived >= view.limits.unarchived_records / 4
     }
 }
 
@@ -170,7 +173,7 @@ mod tests {
     use super::*;
     use crate::testing::{Fixture, rng};
 
-    const ARCHIVE: ArchiveView = ArchiveView { is_reached: true, is_missed: false, unarchived: 0 };
+    const ARCHIVE: ArchiveView = ArchiveView { is_reached: true, is_missed: false, is_cut_off: false, unarchived: 0 };
 
     /// Who is handed a shard of load 2,000 for balance, however the coin falls.
     fn balanced_to(other_load: u32, group: &GroupView, it: &Fixture) -> Option<String> {

@@ -2,6 +2,7 @@
 
 use std::{fs, path::Path, thread, time::Duration};
 
+use client::Client;
 use ledger::Prefix;
 use server::local::Process;
 use wire::{NodeStatus, Role};
@@ -125,4 +126,30 @@ fn nodes_that_do_not_share_the_archive_say_so_and_nothing_is_forgotten() {
     bench.cluster.nodes[0].kill();
     let page = bench.runtime.block_on(bench.client.statement(wallet(), 100, None)).unwrap().unwrap();
     assert!(page.entries.iter().map(|record| record.entry().unwrap().balance).eq((1..=20).rev()));
+}
+
+#[test]
+fn a_backup_is_taken_by_another_node_if_the_one_that_is_asked_cannot_reach_the_archive() {
+    let mut bench = Bench::start(3);
+    bench.pay(1);
+    let (statuses, unmounted) = (bench.cluster.statuses(), bench.dir.path().join("unmounted"));
+    let follows = |status: &NodeStatus| status.replicas.iter().all(|replica| replica.role != Role::Leader);
+    let follower = statuses.into_iter().find(follows).unwrap().addr;
+    let node = bench.cluster.nodes.iter_mut().find(|node| node.addr == follower).unwrap();
+    node.kill();
+    set_folder(node, "--archive", &unmounted);
+    node.start().unwrap();
+    eventually(|| node.remote().status().ok()?.archive_trouble);
+    // A node that its leader does not hear would be passed over anyway.
+    let is_heard =
+        |status: &NodeStatus| status.replicas.iter().any(|it| it.role == Role::Leader && it.missing.is_empty());
+    eventually(|| bench.cluster.statuses().iter().any(is_heard).then_some(()));
+    // Each client is new, so that it knows only this node at first.
+    for _ in 0..3 {
+        let backup = async {
+            let client = Client::new(vec![follower.clone()], bench.cluster.admin.clone()).with_timeout(TEST_TIMEOUT);
+            client.backup(|_, _| {}).await
+        };
+        bench.runtime.block_on(backup).unwrap();
+    }
 }

@@ -243,15 +243,11 @@ impl Store {
             }
             ArchiveTask::ReadMarks(group) => {
                 let marks = async { self.archive(cluster)?.marks().await };
-                let marks = self.within(CHECK_TIMEOUT, marks).await;
-                if marks.is_err() {
-                    *self.probe_from() = Some(Instant::now());
-                }
-                ArchiveResult::Marks(group, marks)
+                ArchiveResult::Marks(group, self.probe_if_failed(self.within(CHECK_TIMEOUT, marks).await))
             }
             ArchiveTask::WritePart(part, slices) => {
                 let write = async { self.archive(cluster)?.write_part(part, slices).await };
-                ArchiveResult::PartWritten(part, self.within(WRITE_TIMEOUT, write).await)
+                ArchiveResult::PartWritten(part, self.probe_if_failed(self.within(WRITE_TIMEOUT, write).await))
             }
             ArchiveTask::WriteManifest(manifest) => {
                 let write = async {
@@ -260,7 +256,7 @@ impl Store {
                         written => written.map(|()| true),
                     }
                 };
-                ArchiveResult::ManifestWritten(self.within(WRITE_TIMEOUT, write).await)
+                ArchiveResult::ManifestWritten(self.probe_if_failed(self.within(WRITE_TIMEOUT, write).await))
             }
             ArchiveTask::WriteRevocations(revoked) => {
                 let write = async { self.archive(cluster)?.write_revocations(&revoked).await };
@@ -333,6 +329,11 @@ impl Store {
             tracing::info!(event = "archive_works", "the archive takes files again");
         }
         result
+    }
+
+    /// After a failure the next check must write, so that a node that may only read finds out even if its shards are idle.
+    fn probe_if_failed<T>(&self, result: Result<T, String>) -> Result<T, String> {
+        result.inspect_err(|_| *self.probe_from() = Some(Instant::now()))
     }
 
     fn probe_from(&self) -> MutexGuard<'_, Option<Instant>> {

@@ -51,7 +51,7 @@ impl World {
 
     /// Does what the server and its supervisor do on a timer: checks the archive if the node runs, and starts it if it
     /// has stopped by itself.
-    pub(crate) fn supervise(&mut self, node: usize) -> Result<(), Failure> {
+    pub fn supervise(&mut self, node: usize) -> Result<(), Failure> {
         if self.is_in_cluster(node) {
             self.start_archive_task(node, ArchiveTask::Check);
         }

@@ -1,0 +1,82 @@
+//! Nodes that cannot reach the archive, or only through a narrow link.
+
+use std::time::Duration;
+
+use client::{Ask, Wait};
+use ledger::{AccountId, Transfer, TransferId};
+use sim::{Fault, Parties, Party, Shape, World};
+use wire::{Note, PolicyEdit, Role};
+
+const MS: Duration = Duration::from_millis(1);
+const SECOND: Duration = Duration::from_secs(1);
+
+/// One shard, with a reserve and one account.
+fn cluster(shape: Shape) -> World {
+    let (mut world, currency) = (World::new(shape, 1, 0).unwrap(), "PNY".parse().unwrap());
+    for ask in [Ask::Issue(currency, 1_000_000.try_into().unwrap()), Ask::Open(1.into(), currency)] {
+        world.ask(0, ask).and_then(|_| world.settle()).unwrap();
+    }
+    world.run_for(3 * SECOND).unwrap();
+    world
+}
+
+fn pay(world: &mut World) {
+    let (id, from) = (TransferId::new(world.date(), world.calls().len() as _), "PNY".parse().unwrap());
+    let transfer = Transfer { id, from: AccountId::reserve(from), to: 1.into(), amount: 1.try_into().unwrap() };
+    world.ask(0, Ask::Pay(transfer, Wait::Committed)).unwrap();
+}
+
+fn leader(world: &World) -> usize {
+    world.nodes().find(|&node| world.replicas(node).iter().any(|replica| replica.role == Role::Leader)).unwrap()
+}
+
+fn cut(nodes: Parties) -> Fault {
+    Fault::Archive { nodes, delay: MS, failing: 1.0 }
+}
+
+/// Pays once a second for so many seconds, and counts the handovers meanwhile.
+fn handovers_in(seconds: u32, world: &mut World) -> usize {
+    world.take_notes();
+    for _ in 0..seconds {
+        pay(world);
+        world.run_for(SECOND).unwrap();
+    }
+    let is_handover = |note: &Note| matches!(note, Note::Decided { reason, .. } if reason.starts_with("hand the lead"));
+    world.take_notes().iter().filter(|(_, note)| is_handover(note)).count()
+}
+
+#[test]
+fn history_is_archived_and_backups_are_taken_though_the_leaders_node_is_cut_off_from_the_archive() {
+    let mut world = cluster(Shape::plain(3));
+    let edit = PolicyEdit { backup_every: Some(Some(10 * SECOND)), ..PolicyEdit::default() };
+    world.ask(0, Ask::EditPolicy(Box::new(edit))).unwrap();
+    world.inject(cut(Party::Node(leader(&world)).into())).unwrap();
+    assert_eq!(handovers_in(45, &mut world), 1);
+    world.run_for(15 * SECOND).unwrap();
+    assert_eq!(world.replicas(leader(&world))[0].unarchived, 0);
+    assert!(world.take_notes().iter().any(|(_, note)| matches!(note, Note::BackedUp { trouble: None, .. })));
+}
+
+#[test]
+fn an_outage_of_the_archive_moves_no_lead_though_the_leader_is_the_first_to_lose_it_and_the_last_to_find_it() {
+    let mut world = cluster(Shape::plain(3));
+    let leader = leader(&world);
+    let first = world.inject(cut(Party::Node(leader).into())).unwrap();
+    world.supervise(leader).unwrap();
+    let mut handovers = handovers_in(8, &mut world);
+    let all = world.inject(cut(Parties::NODES)).unwrap();
+    (0..3).for_each(|node| world.supervise(node).unwrap());
+    handovers += handovers_in(90, &mut world);
+    world.heal(all).unwrap();
+    handovers += handovers_in(8, &mut world);
+    world.heal(first).unwrap();
+    assert_eq!(handovers + handovers_in(40, &mut world), 0);
+}
+
+/// As with a store that is full or read-only, a node finds out only when it has something to write.
+#[test]
+fn each_voter_is_tried_once_in_an_outage_that_only_leaders_notice() {
+    let mut world = cluster(Shape::plain(3));
+    world.inject(cut(Parties::NODES)).unwrap();
+    assert!(handovers_in(240, &mut world) <= 2);
+}
