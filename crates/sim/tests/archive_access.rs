@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use client::{Ask, Wait};
+use client::{Ask, Reply, Wait};
 use ledger::{AccountId, Transfer, TransferId};
-use sim::{Fault, Parties, Party, Shape, World};
-use wire::{Note, PolicyEdit, Role};
+use node::Limits;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use sim::{Capacity, Fault, Parties, Party, Shape, World};
+use wire::{BackupProgress, Note, PolicyEdit, Role};
 
 const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
@@ -79,4 +81,49 @@ fn each_voter_is_tried_once_in_an_outage_that_only_leaders_notice() {
     let mut world = cluster(Shape::plain(3));
     world.inject(cut(Parties::NODES)).unwrap();
     assert!(handovers_in(240, &mut world) <= 2);
+}
+
+/// The link carries 300 KB in the time that an upload is given.
+fn behind_a_narrow_link() -> World {
+    let capacity = Capacity { archive_bandwidth: Some(10_000), ..Capacity::default() };
+    cluster(Shape { capacity, limits: Limits::default(), ..Shape::plain(3) })
+}
+
+#[test]
+fn an_archive_behind_a_narrow_link_catches_up_after_an_outage() {
+    let mut world = behind_a_narrow_link();
+    let outage = world.inject(cut(Parties::NODES)).unwrap();
+    (0..3).for_each(|node| world.supervise(node).unwrap());
+    for _ in 0..60 {
+        (0..100).for_each(|_| pay(&mut world));
+        world.settle().unwrap();
+    }
+    assert!(world.replicas(0)[0].unarchived >= 12_000, "the link needs 48 s for these");
+    world.heal(outage).and_then(|()| world.run_for(100 * SECOND)).unwrap();
+    assert_eq!(world.replicas(0)[0].unarchived, 0);
+}
+
+#[test]
+fn a_backup_is_completed_through_a_narrow_link() {
+    let mut world = behind_a_narrow_link();
+    // Random ids cannot be compressed.
+    let mut rng = SmallRng::seed_from_u64(1);
+    for _ in 0..300 {
+        for _ in 0..100 {
+            let account = rng.random::<u128>() >> 8;
+            world.ask(0, Ask::Open(account.into(), "PNY".parse().unwrap())).unwrap();
+        }
+        world.settle().unwrap();
+    }
+    let began = world.now();
+    loop {
+        let call = world.ask(0, Ask::Backup(Party::Node(0).addr(), 1)).unwrap();
+        world.run_for(SECOND).unwrap();
+        match &world.calls()[call].reply {
+            Some((_, Reply::Backup(Ok(BackupProgress::Done(_))))) => break,
+            Some((_, Reply::Backup(Ok(BackupProgress::Copying { .. })))) if world.now() < began + 200 * SECOND => {}
+            other => panic!("no backup was completed: {other:?}"),
+        }
+    }
+    assert!(world.now() > began + 30 * SECOND, "the shard would have fitted in one upload");
 }

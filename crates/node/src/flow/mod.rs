@@ -17,6 +17,7 @@
 //! | [`shares`] | how much of a bounded queue one token may hold |
 //! | [`waits`] | how many of the open requests may wait for any one shard |
 //! | [`batching`] | how often to propose an entry |
+//! | [`upload_size`] | how much to send to the archive at once |
 
 pub(crate) mod backpressure;
 pub(crate) mod batching;
@@ -27,4 +28,5 @@ pub(crate) mod links;
 pub(crate) mod pacing;
 pub(crate) mod readers;
 pub(crate) mod shares;
+pub(crate) mod upload_size;
 pub(crate) mod waits;

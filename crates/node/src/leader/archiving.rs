@@ -40,6 +40,8 @@ pub(super) struct Archiving {
     state: State,
     /// The file whose records are being collected, or the next one if none is.
     collecting: Collecting,
+    /// The size of the last file that was closed.
+    closed_rows: u64,
     forgetting: Option<Forgetting>,
     /// `Archived` and `Forget` commands not yet applied.
     archived_in_flight: usize,
@@ -61,7 +63,8 @@ enum State {
     Collecting,
     /// The file is ready, and waits for its [`ArchiveMark`] to be committed.
     AwaitingMark(ArchiveMark, FileId, Contents, Vec<Collected>),
-    Writing(FileId, Vec<Collected>),
+    /// The file has been with the driver since this time.
+    Writing(FileId, Vec<Collected>, Duration),
     /// The file is durable, and the `Archived` commands that name it are going through the log.
     Committing(FileId, VecDeque<Collected>),
     /// The shard is idle, and this mark has no file. It waits to be committed, and then to be stored.
@@ -81,6 +84,7 @@ impl Archiving {
         Archiving {
             state: State::Resting,
             collecting: Collecting::default(),
+            closed_rows: 0,
             forgetting: None,
             archived_in_flight: 0,
             forgets_in_flight: 0,
@@ -128,7 +132,7 @@ impl Archiving {
         match std::mem::replace(&mut self.state, State::Resting) {
             State::AwaitingMark(mark, file, contents, steps) if shard.has_committed(mark) => {
                 env.use_archive(ArchiveTask::Write { file, contents, mark, redundant: rollback.supersede(mark) });
-                self.state = State::Writing(file, steps);
+                self.state = State::Writing(file, steps, env.now);
                 self.rounds.note_mark(true);
             }
             State::AwaitingBareMark(mark) if shard.has_committed(mark) => {
@@ -149,10 +153,11 @@ impl Archiving {
         }
     }
 
-    pub fn written(&mut self, written: FileId, is_durable: bool) {
-        if let State::Writing(file, steps) = &mut self.state
+    pub fn written(&mut self, written: FileId, is_durable: bool, cx: &mut Context) {
+        if let State::Writing(file, steps, since) = &mut self.state
             && *file == written
         {
+            cx.archive.file_limit.note(self.closed_rows, cx.env.now.saturating_sub(*since), is_durable);
             self.state =
                 if is_durable { State::Committing(written, std::mem::take(steps).into()) } else { State::Resting };
         }
@@ -172,6 +177,7 @@ impl Archiving {
     ) -> bool {
         let (shard, limits) = (&group.shard, &cx.env.config.limits);
         let file_rows = cx.rooms.restraint(group.consensus.roster()).file_at.clamp(1, limits.file_rows);
+        let link_rows = cx.archive.file_limit.rows();
         match &mut self.state {
             State::Resting | State::Collecting if !rollback.has_passed(shard) => return false,
             State::Resting if shard.unarchived() == 0 => {
@@ -183,8 +189,8 @@ impl Archiving {
                 self.state = State::AwaitingBareMark(mark);
             }
             State::Resting => {
-                let is_due =
-                    cx.env.now >= self.next_file || shard.unarchived() >= file_rows.min(limits.unarchived_records / 4);
+                let is_due = cx.env.now >= self.next_file
+                    || shard.unarchived() >= file_rows.min(link_rows).min(limits.unarchived_records / 4);
                 if !is_due || self.archived_in_flight > 0 || !is_archive_shared(group, cx) {
                     return false;
                 }
@@ -192,9 +198,10 @@ impl Archiving {
                 self.next_file = next_slot(cx.env.now, limits.retry_window / FILES_PER_RETRY_WINDOW, group.id);
             }
             State::Collecting => {
-                let has_more =
-                    self.collecting.step(shard, step_size(shard.unarchived() / file_rows, self.inflow, &cx.env));
-                if !has_more || self.collecting.rows >= limits.file_rows {
+                let records = step_size(shard.unarchived() / file_rows, self.inflow, &cx.env);
+                let room = link_rows.saturating_sub(self.collecting.rows).min(records.into());
+                let has_more = self.collecting.step(shard, room as u32);
+                if !has_more || self.collecting.rows >= limits.file_rows.min(link_rows) {
                     self.close_file(proposals, group, &mut cx.env);
                 }
             }
@@ -218,7 +225,8 @@ impl Archiving {
         if self.collecting.has_met_another_day() {
             self.next_file = env.now;
         }
-        let Collecting { contents, steps, day, .. } = std::mem::replace(&mut self.collecting, next);
+        let Collecting { contents, steps, day, rows, .. } = std::mem::replace(&mut self.collecting, next);
+        self.closed_rows = rows;
         self.state = State::Resting;
         if let Some((day, mark)) = day.zip(group.shard.next_mark(group.consensus.term())) {
             let file = FileId::new(day, env.rng.random());

@@ -19,13 +19,16 @@ use crate::{
     ArchiveTask,
     context::Context,
     env::Env,
-    flow::budget::{CopyJob, Priority},
+    flow::{
+        budget::{CopyJob, Priority},
+        upload_size::{MIN_PART_BYTES, next_part_bytes},
+    },
     group::Group,
 };
 
 /// A copy that nobody has asked after for this long is dropped. Its backup asks at least once a second.
 const ABANDONED_TIMEOUT: Duration = Duration::from_secs(5);
-/// A part is closed at this many bytes for each record that a slice may hold, which makes it 4 MB.
+/// A part is closed at this many bytes for each record that a slice may hold, which makes it 4 MB, if not sooner.
 const PART_BYTES_PER_RECORD: usize = 1600;
 /// The walk waits while this many parts are not durable yet. Changes cannot wait, and go on filling parts.
 const WINDOW: usize = 2;
@@ -49,6 +52,9 @@ struct Upload {
     waiting: VecDeque<Vec<Bytes>>,
     open: Vec<Bytes>,
     open_bytes: usize,
+    /// When the first of the waiting parts went to the driver, and the size that the link is thought to carry in good time.
+    sent: Duration,
+    part_bytes: usize,
     /// Each with the number of the part that holds its ending. None is ever dropped, since the backup may be about to ask
     /// for it. A run of cuts that end in one part is kept as one.
     cuts: Vec<(BackupCut, u32)>,
@@ -100,7 +106,8 @@ impl Uploads {
         if let Err(reason) = result {
             upload.failure = Some(reason.clone());
         } else {
-            upload.waiting.pop_front();
+            let bytes = upload.waiting.pop_front().iter().flatten().map(Bytes::len).sum();
+            upload.part_bytes = next_part_bytes(bytes, env.now.saturating_sub(upload.sent));
             upload.next.number += 1;
             upload.write_next(env);
         }
@@ -118,6 +125,8 @@ impl Upload {
             waiting: VecDeque::new(),
             open: Vec::new(),
             open_bytes: 0,
+            sent: env.now,
+            part_bytes: MIN_PART_BYTES,
             cuts: Vec::new(),
             asked: env.now,
             wanted: 0,
@@ -143,7 +152,9 @@ impl Upload {
             }
             self.open_bytes += contents.len();
             self.open.push(contents);
-            if self.open_bytes >= env.config.limits.slice_records as usize * PART_BYTES_PER_RECORD {
+            // While the walk waits only changes come, and a busy shard's would soon fill too many small parts.
+            let fills_link = self.open_bytes >= self.part_bytes && self.waiting.len() < WINDOW;
+            if fills_link || self.open_bytes >= env.config.limits.slice_records as usize * PART_BYTES_PER_RECORD {
                 self.close_part(env);
             }
         }
@@ -189,7 +200,8 @@ impl Upload {
         }
     }
 
-    fn write_next(&self, env: &mut Env) {
+    fn write_next(&mut self, env: &mut Env) {
+        self.sent = env.now;
         if let Some(slices) = self.waiting.front() {
             env.use_archive(ArchiveTask::WritePart(self.next, slices.clone()));
         }

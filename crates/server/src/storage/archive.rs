@@ -29,6 +29,7 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) const WATCH_INTERVAL: Duration = Duration::from_secs(3);
 /// The longest pause before the archives of this ledger's other clusters are asked again. One may be gone for good.
 const MAX_LINEAGE_PAUSE: Duration = Duration::from_secs(60);
+/// However well a write progresses. The node sizes its files and parts to take half of this at most.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// More would not tell an operator more, and each is read again at every check.

@@ -22,6 +22,9 @@ const ROW_BYTES: u64 = 40;
 /// or cache helps.
 const GROUP_ROWS: usize = 4096;
 
+/// The server gives an upload up after this long.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
+
 pub type Files = BTreeMap<FileId, Contents>;
 
 #[derive(Clone, Default)]
@@ -43,6 +46,8 @@ impl Backups {
 pub struct ArchiveRequest {
     task: ArchiveTask,
     part: usize,
+    /// It is an upload that the link is too narrow to carry in time.
+    times_out: bool,
 }
 
 /// The queries that files were read for, and which of them a first attempt has been committed after.
@@ -83,25 +88,30 @@ impl World {
     }
 
     pub(super) fn start_archive_task(&mut self, node: usize, task: ArchiveTask) {
-        self.start_archive_request(node, ArchiveRequest { task, part: 0 });
+        self.start_archive_request(node, ArchiveRequest { task, part: 0, times_out: false });
     }
 
-    fn start_archive_request(&mut self, node: usize, request: ArchiveRequest) {
+    fn start_archive_request(&mut self, node: usize, mut request: ArchiveRequest) {
         let slowest = self.archive_trouble(node).map_or(self.shape.disk_latency, |(delay, _)| delay);
-        let carried = self.shape.capacity.archive_bandwidth.map_or(self.now, |bandwidth| {
+        let (queued, deadline) = (self.archive_pipe, self.now + UPLOAD_TIMEOUT);
+        let mut carried = self.shape.capacity.archive_bandwidth.map_or(self.now, |bandwidth| {
             self.archive_pipe.carry(self.now, self.rows_moved(&request) as u64 * ROW_BYTES, bandwidth)
         });
+        if carried > deadline && matches!(request.task, ArchiveTask::Write { .. } | ArchiveTask::WritePart(..)) {
+            (self.archive_pipe, carried, request.times_out) = (queued.busy_until(deadline), deadline, true);
+        }
         let due = carried + self.shape.network_latency + up_to(&mut self.rng, slowest);
         self.hosts[node].process.as_mut().expect("it has just had its turn").start_archive_task(due, request);
     }
 
     pub(super) fn finish_archive_task(&mut self, node: usize) {
-        let ArchiveRequest { task, part } =
+        let ArchiveRequest { task, part, times_out } =
             self.hosts[node].process.as_mut().expect("it was due").finish_archive_task();
         let failing = self.archive_trouble(node).map_or(0.0, |(_, failing)| failing);
-        let result = if self.rng.random_bool(failing) { Err("the store is down".to_string()) } else { Ok(()) };
+        let result =
+            if self.rng.random_bool(failing) || times_out { Err("the store is down".to_string()) } else { Ok(()) };
         if result.is_ok() && matches!(&task, ArchiveTask::Read { parts, .. } if part + 1 < parts.len()) {
-            return self.start_archive_request(node, ArchiveRequest { task, part: part + 1 });
+            return self.start_archive_request(node, ArchiveRequest { task, part: part + 1, times_out });
         }
         if let Some(refusal) = refusal(&task).filter(|_| result.is_ok() && self.fence.is_some()) {
             return self.hosts[node].tell(self.now, Event::Archive(refusal));
@@ -173,7 +183,7 @@ impl World {
         self.hosts[node].tell(self.now, Event::Archive(result));
     }
 
-    fn rows_moved(&self, ArchiveRequest { task, part }: &ArchiveRequest) -> usize {
+    fn rows_moved(&self, ArchiveRequest { task, part, .. }: &ArchiveRequest) -> usize {
         match task {
             ArchiveTask::Check
             | ArchiveTask::FindOwner

@@ -30,6 +30,10 @@ impl Pipe {
         self.free_at = self.free_at.max(now) + Duration::from_nanos(bytes * 1_000_000_000 / bandwidth);
         self.free_at
     }
+
+    pub fn busy_until(self, time: Duration) -> Pipe {
+        Pipe { free_at: self.free_at.max(time) }
+    }
 }
 
 /// A process that is stopped for the first part of every period.

@@ -1,0 +1,74 @@
+//! Sizes what is sent to the archive by how long the last upload took. The driver gives each upload 30 s however well it
+//! progresses, which is how a hung archive is noticed, and all of a cluster's uploads may share one narrow link.
+//!
+//! **Invariant:** an upload that has run out of time is followed by a smaller one, down to a floor.
+
+use std::time::Duration;
+
+/// What a file should take at most: half of the driver's timeout.
+const FILE_TIME: Duration = Duration::from_secs(15);
+/// In smaller files the index and the marks would outweigh the rows.
+const MIN_FILE_ROWS: u64 = 512;
+/// What a part of a backup should take. It has more margin than a file, since a timeout loses the whole copy.
+const PART_TIME: Duration = Duration::from_secs(10);
+/// A copy's first parts are this small too (slow start), since nothing is known of the link yet.
+pub(crate) const MIN_PART_BYTES: usize = 64 << 10;
+
+/// The rows that this node's next files may hold. It outlasts a leader, since the link is the node's.
+pub(crate) struct FileLimit(u64);
+
+impl Default for FileLimit {
+    fn default() -> FileLimit {
+        FileLimit(u64::MAX)
+    }
+}
+
+impl FileLimit {
+    pub fn rows(&self) -> u64 {
+        self.0
+    }
+
+    /// Only a slow failure lowers the limit, and any full file raises it. A store may be slow whatever a file's size, and
+    /// smaller files would then only put it further behind.
+    pub fn note(&mut self, rows: u64, took: Duration, is_durable: bool) {
+        if is_durable {
+            self.0 = self.0.max((rows as f64 * headroom(FILE_TIME, took).clamp(1.125, 2.0)) as u64);
+        } else if took >= FILE_TIME {
+            self.0 = self.0.min(MIN_FILE_ROWS.max(rows / 4));
+        }
+    }
+}
+
+/// The size for a copy's next part, after one of `bytes` has been stored.
+pub(crate) fn next_part_bytes(bytes: usize, took: Duration) -> usize {
+    MIN_PART_BYTES.max((bytes as f64 * headroom(PART_TIME, took).min(4.0)) as usize)
+}
+
+fn headroom(allowed: Duration, took: Duration) -> f64 {
+    allowed.div_duration_f64(took)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn a_refusal_leaves_files_as_large_as_they_were() {
+        let mut limit = FileLimit::default();
+        limit.note(10_000, SECOND, false);
+        assert_eq!(limit.rows(), u64::MAX);
+    }
+
+    #[test]
+    fn files_grow_back_after_a_hang_even_if_the_store_is_slow_at_any_size() {
+        for (took, files) in [(Duration::ZERO, 9), (25 * SECOND, 54)] {
+            let mut limit = FileLimit::default();
+            limit.note(1, 30 * SECOND, false);
+            assert_eq!(limit.rows(), MIN_FILE_ROWS);
+            (0..files).for_each(|_| limit.note(limit.rows(), took, true));
+            assert!(limit.rows() >= 262_144);
+        }
+    }
+}
