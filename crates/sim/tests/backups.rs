@@ -162,3 +162,46 @@ fn a_backup_is_given_up_within_two_minutes_if_its_writes_time_out() {
     let reply = &world.calls()[call].reply;
     assert!(matches!(reply, Some((_, Reply::Backup(Ok(BackupProgress::Failed(_)))))), "{reply:?}");
 }
+
+/// Each of these requests is asked after once a second, until all have ended. `disturb` is told how many seconds have passed.
+fn failures(world: &mut World, node: usize, requests: u64, mut disturb: impl FnMut(&mut World, u32)) -> Vec<String> {
+    for second in 0..120 {
+        disturb(world, second);
+        let ask = |request| world.ask(0, Ask::Backup(Party::Node(node).addr(), request)).unwrap();
+        let calls = Vec::from_iter((0..requests).map(ask));
+        world.run_for(SECOND).unwrap();
+        let reason = |&call: &usize| match &world.calls()[call].reply {
+            Some((_, Reply::Backup(Ok(BackupProgress::Failed(reason))))) => Some(reason.clone()),
+            _ => None,
+        };
+        if let Some(reasons) = calls.iter().map(reason).collect() {
+            return reasons;
+        }
+    }
+    panic!("a request has outlasted two minutes");
+}
+
+#[test]
+fn backups_that_wait_their_turn_are_given_up_within_two_minutes_too() {
+    let mut world = World::new(Shape::plain(3), 1, 0).unwrap();
+    world.run_for(3 * SECOND).unwrap();
+    world.inject(Fault::Archive { nodes: Parties::NODES, delay: 30 * SECOND, failing: 1.0 }).unwrap();
+    assert_eq!(failures(&mut world, 0, 4, |_, _| {}).len(), 4);
+}
+
+#[test]
+fn a_backup_blames_the_archive_and_not_the_shard_if_a_new_leader_cannot_read_it() {
+    let mut world = World::new(Shape::plain(3), 1, 0).unwrap();
+    world.run_for(3 * SECOND).unwrap();
+    let leads = |&node: &usize| world.replicas(node).iter().any(|replica| replica.role == Role::Leader);
+    let leader = world.nodes().find(leads).unwrap();
+    world.inject(Fault::Archive { nodes: Parties::NODES, delay: 5 * SECOND, failing: 1.0 }).unwrap();
+    let began = world.now();
+    let reasons = failures(&mut world, (leader + 1) % 3, 1, |world, second| {
+        if second == 50 {
+            world.inject(Fault::Stop(leader)).unwrap();
+        }
+    });
+    assert!(reasons[0].contains("cannot read the archive"), "{reasons:?}");
+    assert!(world.now() < began + 75 * SECOND, "the minute began again with the new leader");
+}

@@ -18,7 +18,9 @@ use std::{
 
 use ledger::{BACKUP_CUT_STRIDE, GroupId, Prefix};
 use routing::Target;
-use wire::{Answer, BackupName, BackupProgress, BackupStatus, CopyProgress, Manifest, Note, PeerOp, ShardCopy};
+use wire::{
+    Answer, BackupName, BackupProgress, BackupStatus, CopyProgress, Manifest, Note, PeerOp, ShardCopy, Unavailable,
+};
 
 use super::audit::{gaps, shards_in};
 use crate::{
@@ -33,6 +35,8 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(40);
 const MAX_SETBACKS: u32 = 64;
 /// It also gives up once copies have kept failing for this long. Each fails only when its write times out, if the archive hangs.
 const FAILING_TIMEOUT: Duration = Duration::from_secs(60);
+/// A request that waits its turn is forgotten once its caller has not asked for this long.
+const WAITER_TIMEOUT: Duration = Duration::from_secs(60);
 /// How many requests' results are kept for their callers to fetch.
 const KEPT_RESULTS: usize = 16;
 /// A scheduled backup that has failed is tried again this many times in each of the policy's intervals.
@@ -54,6 +58,31 @@ pub(crate) struct Backups {
     began: Option<Duration>,
     /// When a caller was last told to wait for the running backup.
     queued: Option<Duration>,
+    waiters: BTreeMap<u64, Waiter>,
+}
+
+/// A request that waits for the running backup. What holds that up would hold up its own, so it counts against both.
+#[derive(Default)]
+struct Waiter {
+    asked: Duration,
+    patience: Patience,
+    /// Why it has been given up.
+    failure: Option<String>,
+}
+
+/// The troubles that a request has met.
+#[derive(Clone, Copy, Default)]
+struct Patience {
+    setbacks: u32,
+    /// When the first and the last of the archive's latest failures were reported. None was [`FAILING_TIMEOUT`] after the one before.
+    failing: Option<(Duration, Duration)>,
+}
+
+/// What went wrong in a round, or with a manifest.
+struct Setback {
+    reason: String,
+    /// Whether a copy or the manifest failed, or a leader could not read the archive.
+    is_failure: bool,
 }
 
 struct Backup {
@@ -67,9 +96,7 @@ struct Backup {
     copying: Vec<Prefix>,
     /// The shards whose copies have been ready in any round.
     ever_ready: BTreeSet<Prefix>,
-    setbacks: u32,
-    /// When the first and the last of the latest failed copies were reported. None was [`FAILING_TIMEOUT`] after the one before.
-    failing: Option<(Duration, Duration)>,
+    patience: Patience,
     progress: BackupProgress,
     stage: Stage,
 }
@@ -84,7 +111,7 @@ enum Stage {
 #[derive(Default)]
 struct Round {
     open_calls: usize,
-    trouble: Option<String>,
+    trouble: Option<Setback>,
     /// The prefixes that the shards that answered are serving now.
     heard: Vec<Prefix>,
     copying: Vec<Prefix>,
@@ -97,11 +124,19 @@ impl Backups {
         if let Some((_, result)) = self.results.iter().find(|(number, _)| *number == request) {
             return result.clone();
         }
-        let backup = self.running.get_or_insert_with(|| Backup::new(Some(request), cx));
+        self.waiters.retain(|_, waiter| cx.env.now.saturating_sub(waiter.asked) < WAITER_TIMEOUT);
+        if let Some(reason) = self.waiters.get(&request).and_then(|waiter| waiter.failure.clone()) {
+            return BackupProgress::Failed(reason);
+        }
+        let backup = self.running.get_or_insert_with(|| {
+            let patience = self.waiters.remove(&request).unwrap_or_default().patience;
+            Backup { patience, ..Backup::new(Some(request), cx) }
+        });
         if backup.request == Some(request) {
             return backup.progress.clone();
         }
         self.queued = Some(cx.env.now);
+        self.waiters.entry(request).or_default().asked = cx.env.now;
         BackupProgress::Queued
     }
 
@@ -143,13 +178,30 @@ impl Backups {
 
     pub fn answered(&mut self, answer: Answer, tokens: &Tokens, cx: &mut Context) {
         let backup = self.running.as_mut().expect("a backup's call was answered while no backup was running");
-        if let Err(reason) = backup.answered(answer, tokens, cx) {
-            self.conclude(Err(reason), cx);
+        let Some(setback) = backup.answered(answer, tokens, cx) else { return };
+        // A round that has just been started has calls open, and must end first.
+        let gives_up = backup.patience.runs_out(&setback, cx.env.now) && matches!(backup.stage, Stage::Resting(_));
+        self.tell_waiters(&setback, cx.env.now);
+        if gives_up {
+            self.conclude(Err(setback.reason), cx);
+        }
+    }
+
+    fn tell_waiters(&mut self, setback: &Setback, now: Duration) {
+        for waiter in self.waiters.values_mut() {
+            if waiter.patience.runs_out(setback, now) {
+                waiter.failure = Some(setback.reason.clone());
+            }
         }
     }
 
     /// A backup that another node began in the same millisecond has the same name. The later to end begins again.
     pub fn manifest_written(&mut self, result: Result<bool, String>, cx: &mut Context) {
+        match result.clone() {
+            // The troubles that they have seen are over.
+            Ok(_) => self.waiters.values_mut().for_each(|waiter| waiter.patience = Patience::default()),
+            Err(reason) => self.tell_waiters(&Setback { reason, is_failure: true }, cx.env.now),
+        }
         if result == Ok(false) {
             let request = self.stop(cx).request;
             self.running = Some(Backup::new(request, cx));
@@ -195,6 +247,25 @@ impl Backups {
     }
 }
 
+impl Patience {
+    /// Counts a setback, and says whether the request is to be given up.
+    fn runs_out(&mut self, setback: &Setback, now: Duration) -> bool {
+        self.setbacks += 1;
+        if setback.is_failure {
+            let recent = self.failing.filter(|&(_, last)| now.saturating_sub(last) < FAILING_TIMEOUT);
+            self.failing = Some((recent.map_or(now, |(first, _)| first), now));
+        }
+        self.setbacks >= MAX_SETBACKS
+            || self.failing.is_some_and(|(first, last)| last.saturating_sub(first) >= FAILING_TIMEOUT)
+    }
+}
+
+impl Setback {
+    fn other(reason: &str) -> Setback {
+        Setback { reason: reason.into(), is_failure: false }
+    }
+}
+
 impl Backup {
     fn new(request: Option<u64>, cx: &Context) -> Backup {
         Backup {
@@ -204,8 +275,7 @@ impl Backup {
             stored: BTreeMap::new(),
             copying: Vec::new(),
             ever_ready: BTreeSet::new(),
-            setbacks: 0,
-            failing: None,
+            patience: Patience::default(),
             progress: BackupProgress::Copying { ready: 0, shards: cx.hints.routes().spans().count() as u32 },
             stage: Stage::Resting(cx.env.now),
         }
@@ -216,8 +286,8 @@ impl Backup {
             Stage::Asking(Round { open_calls: ask(Prefix::ROOT, self.name, self.cut, cx), ..Round::default() });
     }
 
-    /// An error is the reason for which the backup is given up.
-    fn answered(&mut self, answer: Answer, tokens: &Tokens, cx: &mut Context) -> Result<(), String> {
+    /// Returns the round's setback, if this answer ends a round that had one.
+    fn answered(&mut self, answer: Answer, tokens: &Tokens, cx: &mut Context) -> Option<Setback> {
         let Stage::Asking(round) = &mut self.stage else { unreachable!("a backup's call was answered between rounds") };
         round.open_calls -= 1;
         if let Answer::Copy { serves, progress } = answer {
@@ -227,14 +297,14 @@ impl Backup {
                 CopyProgress::Ready => _ = self.ever_ready.insert(serves),
                 CopyProgress::Storing(marker) => round.storing.push(marker.prefix),
                 CopyProgress::Stored(copy) => _ = self.stored.insert(copy.marker.group, copy),
-                CopyProgress::Failed(reason) => {
-                    let recent = self.failing.filter(|&(_, last)| cx.env.now.saturating_sub(last) < FAILING_TIMEOUT);
-                    self.failing = Some((recent.map_or(cx.env.now, |(first, _)| first), cx.env.now));
-                    round.trouble = Some(reason);
-                }
+                CopyProgress::Failed(reason) => round.trouble = Some(Setback { reason, is_failure: true }),
             }
+        } else if answer == Answer::Retry(Unavailable::ArchiveUnreadable) {
+            // A new leader copies nothing until it has read the marks.
+            let reason = "a shard's leader cannot read the archive; see `pennyrail status`".into();
+            round.trouble = Some(Setback { reason, is_failure: true });
         } else {
-            round.trouble.get_or_insert_with(|| "a shard does not serve; see `pennyrail status`".into());
+            round.trouble.get_or_insert_with(|| Setback::other("a shard does not serve; see `pennyrail status`"));
         }
         // The routes were stale if some keys have had no answer, though no call has failed.
         if round.open_calls == 0 && round.trouble.is_none() {
@@ -242,13 +312,13 @@ impl Backup {
             round.open_calls = unheard.into_iter().map(|gap| ask(gap, self.name, self.cut, cx)).sum();
         }
         if round.open_calls > 0 {
-            return Ok(());
+            return None;
         }
         let round = std::mem::take(round);
         self.end_round(round, tokens, cx)
     }
 
-    fn end_round(&mut self, round: Round, tokens: &Tokens, cx: &mut Context) -> Result<(), String> {
+    fn end_round(&mut self, round: Round, tokens: &Tokens, cx: &mut Context) -> Option<Setback> {
         let Round { mut trouble, heard, copying, storing, .. } = round;
         self.progress =
             BackupProgress::Copying { ready: (heard.len() - copying.len()) as u32, shards: heard.len() as u32 };
@@ -257,7 +327,7 @@ impl Backup {
         let stored = Vec::from_iter(self.stored.values().map(|copy| copy.marker.prefix));
         if gaps(Prefix::ROOT, &stored).is_empty() {
             self.write_manifest(tokens, cx);
-            return Ok(());
+            return None;
         }
         if !gaps(Prefix::ROOT, &[stored, storing].concat()).is_empty() {
             let has_lost_cut = std::mem::take(&mut self.cut) > 0 && were_copying.is_empty();
@@ -271,15 +341,12 @@ impl Backup {
                 self.start_round(cx);
             }
             if has_lost_cut {
-                trouble
-                    .get_or_insert_with(|| "shards split or changed their leaders faster than they were copied".into());
+                trouble.get_or_insert_with(|| {
+                    Setback::other("shards split or changed their leaders faster than they were copied")
+                });
             }
         }
-        self.setbacks += u32::from(trouble.is_some());
-        let keeps_failing = self.failing.is_some_and(|(first, last)| last.saturating_sub(first) >= FAILING_TIMEOUT);
-        // A round that has just been started has calls open, and must end first.
-        let gives_up = (self.setbacks >= MAX_SETBACKS || keeps_failing) && matches!(self.stage, Stage::Resting(_));
-        trouble.filter(|_| gives_up).map_or(Ok(()), Err)
+        trouble
     }
 
     fn write_manifest(&mut self, tokens: &Tokens, cx: &mut Context) {
