@@ -1473,3 +1473,8 @@ It now begins again in that case, as it did for an overlap with the other shard.
 For bug 113 the scripted server of `unconditional.rs` puts `NoSuchKey` in its 404, as S3 does. Its tests and their assertions are the same. Not yet checked by a second reader.
 
 `a_release_that_only_a_deposed_leader_accepted_stalls_no_later_drain` now shares its body with an expected failure of bug 90. Its own steps and assertions are the same. Not yet checked by a second reader.
+
+## A test of bug 97 raced the connection's timeout
+
+`no_frame_is_sent_that_is_too_long_to_be_read` failed once on a busy machine. Its peer never speaks, so the links closed the connection if 66 MB had not been sent in 0.9 s, as they should. A sleep of a second made it fail in the same way.
+It now gives the links a clock that stands still, and passes with that sleep. Its messages and its assertions are the same. Not yet checked by a second reader.

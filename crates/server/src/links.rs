@@ -412,16 +412,18 @@ mod tests {
             PeerMessage::Snapshot(SnapshotSlice { from: to, to, term: 1, copy: 1, number, contents, end: None }.into())
         };
         let messages = Vec::from_iter((0..).zip([0, 33 * MB, 33 * MB, 64 * MB, 0]).map(message));
-        let mut pair = Pair::new();
-        pair.links.send(Instant::now(), &pair.peer, Packet { messages: messages.clone(), ..repeat(0) });
-        let (mut socket, began) = (pair.beat_until_dialled(), Instant::now());
+        // The links' clock stands still, or a busy machine would time out the connection, whose other end never speaks.
+        let (mut pair, began) = (Pair::new(), Instant::now());
+        pair.links.send(began, &pair.peer, Packet { messages: messages.clone(), ..repeat(0) });
+        pair.listener.set_nonblocking(false).unwrap();
+        let (mut socket, _) = pair.listener.accept().unwrap();
         let reader = thread::spawn(move || {
             let mut bytes = Vec::new();
             socket.read_to_end(&mut bytes).map(|_| bytes).unwrap()
         });
         while pair.links.connections.iter().any(|(_, connection)| connection.frames.len() > 0) {
             assert!(began.elapsed() < Duration::from_secs(60), "the packet was not sent");
-            pair.beat(Instant::now());
+            pair.beat(began);
         }
         drop(pair);
 
