@@ -1476,5 +1476,5 @@ For bug 113 the scripted server of `unconditional.rs` puts `NoSuchKey` in its 40
 
 ## A test of bug 97 raced the connection's timeout
 
-`no_frame_is_sent_that_is_too_long_to_be_read` failed once on a busy machine. Its peer never speaks, so the links closed the connection if 66 MB had not been sent in 0.9 s, as they should. A sleep of a second made it fail in the same way.
+`no_frame_is_sent_that_is_too_long_to_be_read` failed once on a busy machine. It encodes 130 MB between the dial and the first flush, and the links rightly close a connection that is not open after 0.9 s. A sleep of a second there made it fail at the same assertion.
 It now gives the links a clock that stands still, and passes with that sleep. Its messages and its assertions are the same. Not yet checked by a second reader.

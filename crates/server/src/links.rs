@@ -412,7 +412,7 @@ mod tests {
             PeerMessage::Snapshot(SnapshotSlice { from: to, to, term: 1, copy: 1, number, contents, end: None }.into())
         };
         let messages = Vec::from_iter((0..).zip([0, 33 * MB, 33 * MB, 64 * MB, 0]).map(message));
-        // The links' clock stands still, or a busy machine would time out the connection, whose other end never speaks.
+        // The links' clock stands still, or a busy machine would time out the dial while the packet is encoded.
         let (mut pair, began) = (Pair::new(), Instant::now());
         pair.links.send(began, &pair.peer, Packet { messages: messages.clone(), ..repeat(0) });
         pair.listener.set_nonblocking(false).unwrap();
