@@ -160,9 +160,9 @@ impl OpenFolder {
         folder.0.sync_all()
     }
 
-    /// As in a bucket, a folder goes with its last object.
+    /// As in a bucket, a folder goes with its last object, and it is no error if the object has gone already.
     pub fn delete(&self, mut path: &str) -> io::Result<()> {
-        unlinkat(&self.0, path, AtFlags::empty())?;
+        found(unlinkat(&self.0, path, AtFlags::empty()))?;
         while let Some((parent, _)) = path.rsplit_once('/')
             && unlinkat(&self.0, parent, AtFlags::REMOVEDIR).is_ok()
         {
@@ -252,6 +252,18 @@ mod tests {
         assert_eq!(attempts.map(|it| root.create("backups/part", it, Pace::InPieces).unwrap()), [true, false, true]);
         assert_eq!(fs::read(dir.path().join("backups/part")).unwrap(), contents);
         assert_eq!(fs::read_dir(dir.path().join("backups")).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn a_file_that_another_has_deleted_is_deleted_without_an_error() {
+        let dir = tempfile::tempdir().unwrap();
+        let root = OpenFolder(File::open(dir.path()).unwrap());
+        let [manifest, part] = ["backups/one/manifest", "backups/one/part"];
+        assert!([manifest, part].iter().all(|path| root.create(path, &[], Pace::AtOnce).unwrap()));
+        assert!(root.delete("backups/one").is_err(), "any other failure is still reported");
+        // The part's folder goes with it.
+        [manifest, manifest, part, part].into_iter().for_each(|path| root.delete(path).unwrap());
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
     }
 
     #[tokio::test]
