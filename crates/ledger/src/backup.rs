@@ -157,6 +157,7 @@ impl Shard {
         while self.store.sweep() {}
         self.cursors = self.cursors.clipped(marker.prefix);
         self.state = ShardState::Serving(marker, HandoffRole::Free);
+        self.recount_unserved();
     }
 }
 

@@ -148,18 +148,20 @@ impl Restore {
         let Some(Ending { state, cursors, cut, is_outdated, digest }) = ending else { return Ok(None) };
         let empty = Store::new(0, self.store.secret());
         let store = std::mem::replace(&mut self.store, empty);
-        let shard = Shard {
+        let mut shard = Shard {
             state,
             cursors,
             store,
             cuts: Cuts::after(cut),
             copies: Copies::default(),
+            unserved_unarchived: 0,
             is_broken: false,
             is_outdated,
         };
         if shard.digest() != digest {
             return Err(Invalid("snapshot digest mismatch"));
         }
+        shard.recount_unserved();
         Ok(Some(shard))
     }
 }

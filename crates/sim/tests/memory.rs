@@ -2,19 +2,25 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
+use check::{Outage, Time};
 use client::{Ask, Wait};
 use ledger::{AccountId, Fee, Hold, Instruction, Lifetime, Outcome, Prefix, Terms, Transfer, TransferId};
 use node::Limits;
 use sim::{Capacity, Fault, Parties, Party, Shape, World};
-use wire::{Condition, Format, Formats, Intent, ReplicaStatus};
+use wire::{Condition, Failpoint, Format, Formats, Intent, ReplicaStatus, Stage};
 
 const MS: Duration = Duration::from_millis(1);
 const RIDERS: u128 = 10;
 
 /// One shard, whose riders have money.
 fn cluster(limits: Limits, capacity: Capacity) -> World {
+    cluster_with_clients(1, limits, capacity)
+}
+
+fn cluster_with_clients(clients: usize, limits: Limits, capacity: Capacity) -> World {
     let shape = Shape {
         max_depth: 1,
+        clients,
         limits,
         network_latency: MS / 10,
         disk_latency: MS / 10,
@@ -182,6 +188,85 @@ fn without_the_archive_credits_wait_at_their_senders_once_a_shard_holds_twice_it
     assert!((2 * BUDGET..2 * BUDGET + 8).contains(&most), "a shard holds {most} unarchived records");
     // Every credit arrives once the archive is back.
     world.finish(Vec::new()).unwrap();
+}
+
+#[derive(Clone, Copy)]
+enum Half {
+    Lower,
+    Upper,
+}
+
+/// Whether this client's payment between two riders of that half of the keys is answered within 250 ms.
+fn pays_in(world: &mut World, half: Half, client: usize) -> bool {
+    let is_in_half = |id: &AccountId| Prefix::of(id.key(), 1).is_upper() == matches!(half, Half::Upper);
+    let riders = Vec::from_iter((0..RIDERS).map(AccountId::from).filter(is_in_half));
+    let (id, amount) = (TransferId::new(world.date(), world.calls().len() as _), 1.try_into().unwrap());
+    let call =
+        world.ask(client, Ask::Pay(Transfer { id, from: riders[0], to: riders[1], amount }, Wait::Committed)).unwrap();
+    world.run_for(250 * MS).unwrap();
+    world.calls()[call].paid().is_some()
+}
+
+/// Without the archive the upper half takes payments until it refuses. It is then given away, and the handoff stops after its seal.
+/// `expected` is how many payments the upper half takes, and then the lower half before and after the archive's return, of 100 each.
+fn pay_beside_a_stuck_handoff(limits: Limits, is_merge: bool, expected: [usize; 3]) {
+    let mut world = cluster_with_clients(2, limits, Capacity::default());
+    // Each half has its own client, because of bug 126.
+    let taken = |world: &mut World, half: Half| (0..100).take_while(|_| pays_in(world, half, half as usize)).count();
+    if is_merge {
+        world.ask(0, Ask::Split(Prefix::ROOT)).and_then(|_| world.settle()).unwrap();
+    }
+    world.run_for(15_000 * MS).unwrap();
+    let outage = world.inject(Fault::Archive { nodes: Parties::NODES, delay: MS, failing: 1.0 }).unwrap();
+    let moving = taken(&mut world, Half::Upper);
+
+    let hold = world.inject(Fault::Hold(Failpoint { prefix: Prefix::ROOT, stage: Stage::Sealed })).unwrap();
+    world.ask(0, if is_merge { Ask::Merge("1".parse().unwrap()) } else { Ask::Split(Prefix::ROOT) }).unwrap();
+    world.run_for(2000 * MS).unwrap();
+    assert!(world.groups().values().any(|group| group.is_sealed));
+    let in_outage = taken(&mut world, Half::Lower);
+
+    world.heal(outage).and_then(|()| world.run_for(5000 * MS)).unwrap();
+    let shown = held(&world, 0, |replica| replica.unarchived);
+    assert_eq!([moving, in_outage, taken(&mut world, Half::Lower)], expected);
+    assert!(shown < 10, "status blames the archive for the handoff's wait");
+    world.heal(hold).unwrap();
+    world.finish(vec![Outage { prefix: Prefix::ROOT, from: Time(0), until: world.now().into(), total: true }]).unwrap();
+}
+
+#[test]
+fn the_frozen_records_of_a_split_take_nothing_from_the_budget_of_the_half_that_stays() {
+    let limits = Limits { unarchived_records: 80, ..Limits::default() };
+    pay_beside_a_stuck_handoff(limits, false, [40, 40, 100]);
+}
+
+#[test]
+fn the_staged_records_of_a_merge_take_nothing_from_the_budget_of_its_receiver() {
+    let limits = Limits { unarchived_records: 80, ..Limits::default() };
+    pay_beside_a_stuck_handoff(limits, true, [40, 40, 100]);
+}
+
+/// The node has the receiver's replica too, so an even part is 40 records.
+#[test]
+fn frozen_records_that_fill_a_node_leave_the_half_that_stays_an_even_part_and_no_more() {
+    let limits = Limits { max_unarchived: 80, ..Limits::default() };
+    pay_beside_a_stuck_handoff(limits, false, [40, 20, 100]);
+}
+
+/// The client's route is from before the seal, so it takes both halves for one shard that is down.
+#[test]
+#[should_panic(expected = "waits behind one for the frozen half")]
+fn known_bug_126_a_client_that_waits_for_a_frozen_half_still_pays_in_the_half_that_stays() {
+    let mut world = cluster_with_clients(2, Limits::default(), Capacity::default());
+    world.inject(Fault::Hold(Failpoint { prefix: Prefix::ROOT, stage: Stage::Sealed })).unwrap();
+    world.ask(1, Ask::Split(Prefix::ROOT)).and_then(|_| world.run_for(1000 * MS)).unwrap();
+    assert!(!pays_in(&mut world, Half::Upper, 0));
+    world.run_for(5000 * MS).unwrap();
+    assert!(pays_in(&mut world, Half::Lower, 1));
+    let call = world.calls().len();
+    pays_in(&mut world, Half::Lower, 0);
+    world.run_for(10_000 * MS).unwrap();
+    assert!(world.calls()[call].paid().is_some(), "a payment waits behind one for the frozen half");
 }
 
 /// Node 2 starts again with these limits, and the others keep theirs.

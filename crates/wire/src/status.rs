@@ -86,8 +86,9 @@ pub struct ReplicaStatus {
     pub accounts: u64,
     /// Receipts not yet acknowledged.
     pub receipts: u64,
-    /// Records of history in memory, and those of them that are not archived yet. One with terms counts as several.
+    /// Records of history in memory. One with terms counts as several.
     pub records: u64,
+    /// Those that it serves and has not archived yet. A handoff's frozen and staged ones are left to their next owner.
     pub unarchived: u64,
     /// Transfers and reads a second, if it leads.
     pub ops: u32,

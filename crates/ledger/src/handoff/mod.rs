@@ -38,6 +38,31 @@ pub(crate) enum HandoffRole {
 
 impl Shard {
     pub(crate) fn step(&mut self, step: Step) -> Result<Applied, Refusal> {
+        let (served, unarchived) = (self.served(), self.unarchived());
+        let result = self.take_step(step);
+        if self.served() != served {
+            self.recount_unserved();
+        } else if served.is_some() {
+            // No step changes a served record, and no other command changes a frozen or staged one.
+            self.unserved_unarchived = self.unserved_unarchived + self.unarchived() - unarchived;
+        }
+        result
+    }
+
+    /// It visits each frozen or staged bucket, so it is only for when the served keys have changed.
+    pub(crate) fn recount_unserved(&mut self) {
+        self.unserved_unarchived = match &self.state {
+            ShardState::Serving(_, HandoffRole::Giving(giving)) if giving.is_sealed() => {
+                self.store.unarchived_under(giving.handoff().moving())
+            }
+            ShardState::Serving(_, HandoffRole::Taking(taking)) => {
+                self.store.unarchived_under(taking.handoff().moving())
+            }
+            _ => 0,
+        };
+    }
+
+    fn take_step(&mut self, step: Step) -> Result<Applied, Refusal> {
         match step {
             Step::Begin { handoff, address } => self.begin(handoff, address)?,
             Step::Expect(handoff) => return self.expect(handoff),

@@ -125,6 +125,10 @@ impl Store {
         self.counts
     }
 
+    pub fn unarchived_under(&self, prefix: Prefix) -> u64 {
+        self.buckets(prefix).map(Bucket::unarchived).sum()
+    }
+
     pub fn digest(&self) -> u64 {
         combine(&self.digests)
     }

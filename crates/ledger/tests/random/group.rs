@@ -29,6 +29,7 @@ impl Group {
             let counts =
                 |shard: &Shard| [shard.accounts(), shard.size(), shard.receipts(), shard.records(), shard.unarchived()];
             assert_eq!(counts(second), counts(&self.shard));
+            assert_eq!(second.served_unarchived(), self.shard.served_unarchived());
             second.sweep();
         }
         result

@@ -45,7 +45,7 @@ impl Held {
     }
 }
 
-/// What a shard must do for want of memory. Each number is of the shard's own unarchived records.
+/// What a shard must do for want of memory. Each number is of the unarchived records that the shard serves.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Restraint {
     pub refuses_accounts: bool,

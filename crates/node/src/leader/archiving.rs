@@ -99,7 +99,7 @@ impl Archiving {
     }
 
     pub fn advance(&mut self, proposals: &mut Proposals, rollback: &RollbackCheck, group: &Group, cx: &mut Context) {
-        self.backpressure.observe(group.shard.unarchived(), cx.env.now);
+        self.backpressure.observe(group.shard.served_unarchived(), cx.env.now);
         if group.shard.served().is_none() || !self.job.is_due(&mut cx.env) {
             return;
         }
@@ -118,10 +118,10 @@ impl Archiving {
     /// Whether a new transfer may add its records, the payer's and the payees'. If so, they are counted.
     pub fn admits_transfer(&mut self, terms: &Terms, group: &Group, cx: &Context) -> bool {
         let (shard, env) = (&group.shard, &cx.env);
-        shard.unarchived() < cx.rooms.restraint(group.consensus.roster()).transfers_until
+        shard.served_unarchived() < cx.rooms.restraint(group.consensus.roster()).transfers_until
             && self.backpressure.admits(
                 max_records_of(terms),
-                shard.unarchived(),
+                shard.served_unarchived(),
                 Bounds::unarchived(&env.config.limits),
                 env.now,
             )
@@ -180,7 +180,7 @@ impl Archiving {
         let link_rows = cx.archive.file_limit.rows();
         match &mut self.state {
             State::Resting | State::Collecting if !rollback.has_passed(shard) => return false,
-            State::Resting if shard.unarchived() == 0 => {
+            State::Resting if shard.served_unarchived() == 0 => {
                 let is_due = self.rounds.is_mark_due(&cx.env) && is_archive_shared(group, cx);
                 let Some(mark) = is_due.then(|| shard.next_mark(group.consensus.term())).flatten() else {
                     return false;
@@ -190,7 +190,7 @@ impl Archiving {
             }
             State::Resting => {
                 let is_due = cx.env.now >= self.next_file
-                    || shard.unarchived() >= file_rows.min(link_rows).min(limits.unarchived_records / 4);
+                    || shard.served_unarchived() >= file_rows.min(link_rows).min(limits.unarchived_records / 4);
                 if !is_due || self.archived_in_flight > 0 || !is_archive_shared(group, cx) {
                     return false;
                 }
@@ -198,7 +198,7 @@ impl Archiving {
                 self.next_file = next_slot(cx.env.now, limits.retry_window / FILES_PER_RETRY_WINDOW, group.id);
             }
             State::Collecting => {
-                let records = step_size(shard.unarchived() / file_rows, self.inflow, &cx.env);
+                let records = step_size(shard.served_unarchived() / file_rows, self.inflow, &cx.env);
                 let room = link_rows.saturating_sub(self.collecting.rows).min(records.into());
                 let has_more = self.collecting.step(shard, room as u32);
                 if !has_more || self.collecting.rows >= limits.file_rows.min(link_rows) {

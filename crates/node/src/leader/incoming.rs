@@ -49,7 +49,7 @@ impl IncomingDeliveries {
         // A shard that takes many payments is owed as many credits, which must keep up with them.
         let limit = MAX_ENTRIES * env.config.limits.batch_commands + proposals.len();
         let budget = MAX_ARCHIVE_BUDGETS.saturating_mul(env.config.limits.unarchived_records);
-        let room = budget.min(restraint.credits_until).saturating_sub(group.shard.unarchived());
+        let room = budget.min(restraint.credits_until).saturating_sub(group.shard.served_unarchived());
         let limit = limit.min(room as usize);
         while let Some(request) = self.waiting.pop_front_if(|_| self.unapplied < limit) {
             let Op::Peer(PeerOp::Deliver(delivery)) = &request.op else { unreachable!("it is not a delivery") };

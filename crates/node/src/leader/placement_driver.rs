@@ -211,6 +211,6 @@ fn archive_view(group: &Group, cx: &Context) -> ArchiveView {
         is_reached: cx.archive.is_reached(),
         is_missed: cx.archive.is_missed(cx.env.now) || group.consensus.is_in_doubt(),
         is_cut_off: cx.archive.is_cut_off(cx.env.now),
-        unarchived: group.shard.unarchived(),
+        unarchived: group.shard.served_unarchived(),
     }
 }

@@ -93,7 +93,7 @@ impl Replica {
             accounts: if shard.taking().is_some() { self.own_accounts } else { shard.accounts() },
             receipts: shard.receipts(),
             records: shard.records(),
-            unarchived: shard.unarchived(),
+            unarchived: shard.served_unarchived(),
             ops: self.leader.as_ref().map_or(0, Leader::ops),
             ops_slope: self.leader.as_ref().and_then(Leader::ops_slope),
             handoff: giving.or(shard.taking().map(|taking| (taking.handoff(), Stage::Copying))),
