@@ -1437,44 +1437,55 @@ The two tests that went were about the reverted rule: one was its narrower expec
 
 ## The scripted node of the last release says which it is
 
-For bug 108 a refill asks whether any node has the last release. So the script of `a_refill_needs_no_more_scopes_at_a_node_of_the_last_release` now answers that too. Its refusal and its assertions are the same. Not yet checked by a second reader.
+For bug 108 a refill asks whether any node has the last release. So the script of `a_refill_needs_no_more_scopes_at_a_node_of_the_last_release` now answers that too. Its refusal and its assertions are the same. **Two readers found it as strict.**
 
 ## Bug 97's expected failure is an ordinary test
 
-**Not yet checked by a second reader.** `known_bug_97_a_givers_snapshot_fits_in_frames` is now `a_givers_snapshot_fits_in_frames`, with the same workload, time and measure of frames. It also asserts that the follower catches up.
+`known_bug_97_a_givers_snapshot_fits_in_frames` is now `a_givers_snapshot_fits_in_frames`, with the same workload, time and measure of frames. It also asserts that the follower catches up.
 The same case in format 2 stays an expected failure. The simulator's links now drop a message of over 64 MiB.
+**A second reader found it stricter**, by reading. Messages are measured before a link drops them, and fragments count as `snapshot`, so neither escapes the measure.
 
 ## A test of `prune` expected bug 101
 
-**Not yet checked by a second reader.** `a_damaged_or_incomplete_backup_is_refused_by_name_and_pruning_spares_history` had two sound backups and a later one with a flipped bit, and expected `--keep 2` to delete the older sound one.
+`a_damaged_or_incomplete_backup_is_refused_by_name_and_pruning_spares_history` had two sound backups and a later one with a flipped bit, and expected `--keep 2` to delete the older sound one.
 It now has three sound ones. Its assertions are the same, and it also checks that two sound ones are left.
+**A second reader agrees**: the old test demanded that `--keep 2` leave one sound backup. The oldest must still go, and the history must still stay.
 
 ## The last release's start, in bug 94's test
 
-**Not yet checked by a second reader.** `known_bug_94_a_broken_record_that_an_earlier_release_has_dropped_is_noted` is now an ordinary test. It stood in for the last release with a start of this one, whose new segment kept this release's label.
+`known_bug_94_a_broken_record_that_an_earlier_release_has_dropped_is_noted` is now an ordinary test. It stood in for the last release with a start of this one, whose new segment kept this release's label.
 That label now names no zeros, as the last release's do. The damage and the assertion are the same, and it also asserts that the note outlasts a checkpoint. It still fails without the fix.
+**A second reader found it as strict**, by reading. `c61c1d0` writes a zero in that word of every label, so the old stand-in left a folder that no release would.
 
 ## Three expected failures pass (bugs 90, 91 and 96)
 
-Not yet checked by a second reader. `known_bug_91_a_node_is_not_ready_while_a_splits_new_group_lacks_its_replica` is now an ordinary test, with the same body. The bodies of `known_bug_90_a_release_that_crosses_a_drain_does_not_stall_it` and
+`known_bug_91_a_node_is_not_ready_while_a_splits_new_group_lacks_its_replica` is now an ordinary test, with the same body. The bodies of `known_bug_90_a_release_that_crosses_a_drain_does_not_stall_it` and
 `known_bug_96_a_drain_that_timed_out_does_not_undo_a_later_release` have moved into functions, so that each also runs before the upgrade, as an expected failure. Their seeds and timing are as they were. The first runs two longer stalls as well,
 and the second now demands that some release is confirmed. The simulator takes a refusal of `ConfirmRelease` for a sensible answer, as it does one of `Assign`. No test had asked that before.
+**A second reader found all three as strict or stricter**, by reading. The test of bug 96 picks the same leader and node as before. No seed or script asks `ConfirmRelease`, so that excuse loosens none.
 
 ## The expected failures of bugs 99 and 100 become ordinary tests
 
 The test of bug 99 built a `Survey` by hand, and the fix lies in how one is taken. So it now takes one from scripted nodes. It has the same two assertions, for two and for three voters that answer, and tries three sets of routes where it had one.
-The test of bug 100 replays the same seed, which must now pass. Not yet checked by a second reader.
+The test of bug 100 replays the same seed, which must now pass.
+**A second reader found both stricter**, by reading. The first set of routes is the old case, in which the leader's node is the one that is off. The old test of bug 100 passed either way.
 
 ## The setup of bug 91's expected failure
 
 `known_bug_91_a_node_is_not_ready_while_every_other_node_of_its_split_is_silent` needs a node of the new group that is not one of the giver's. On a busy machine the split chose none in 2 runs of 19, and the test then failed in its setup.
-It now begins again in that case, as it did for an overlap with the other shard. Its faults and its assertion are the same. Not yet checked by a second reader.
+It now begins again in that case, as it did for an overlap with the other shard. Its faults and its assertion are the same. **A second reader agrees**: only the staging is repeated, before any fault or claim.
 
-For bug 113 the scripted server of `unconditional.rs` puts `NoSuchKey` in its 404, as S3 does. Its tests and their assertions are the same. Not yet checked by a second reader.
+For bug 113 the scripted server of `unconditional.rs` puts `NoSuchKey` in its 404, as S3 does. Its tests and their assertions are the same. **A second reader found them as strict**: both are about a server that ignores `If-None-Match`, which it still does.
 
-`a_release_that_only_a_deposed_leader_accepted_stalls_no_later_drain` now shares its body with an expected failure of bug 90. Its own steps and assertions are the same. Not yet checked by a second reader.
+`a_release_that_only_a_deposed_leader_accepted_stalls_no_later_drain` now shares its body with an expected failure of bug 90. Its own steps and assertions are the same. **A second reader agrees**: the one new step is the expected failure's alone.
 
 ## A test of bug 97 raced the connection's timeout
 
 `no_frame_is_sent_that_is_too_long_to_be_read` failed once on a busy machine. It encodes 130 MB between the dial and the first flush, and the links rightly close a connection that is not open after 0.9 s. A sleep of a second there made it fail at the same assertion.
-It now gives the links a clock that stands still, and passes with that sleep. Its messages and its assertions are the same. Not yet checked by a second reader.
+It now gives the links a clock that stands still, and passes with that sleep. Its messages and its assertions are the same. **A second reader found it as strict**, by reading: it never claimed anything of time, and its 60 s are still real ones.
+
+## Every line that a test lost after `4f088ba7`
+
+A second reader went through them up to `f79676c0`, and **found no test looser**. Seven expected failures went, of bugs 90, 91, 94, 96, 97, 99 and 100, and each runs as an ordinary test. Those of 90, 96 and 97 still fail before the upgrade.
+Besides the entries above, four changes follow the code. `interleavings.rs` passes boots to `receive`, as a node does. The fixture of `snapshot/send.rs` has new fields.
+The planted bug `released-node-takes-a-replica` removes the same condition under its new name, which now covers an offer too, and `archived-before-durable` follows a new argument. Neither was run.
