@@ -215,3 +215,48 @@ On `cae54829` that makes 58 promises held, 17 broken, and B12, B13 and B19 not e
 
 On `1aff158b`, the 100,000 ordinary seeds from 9,000,000 all passed. Of 20,000 seeds of `--faults sleepers` one failed, which is [bug 100](../bugs/100-trust-passes-over-a-mended-copy.md).
 None of the 56 scripts that first showed bugs 1 to 35 shows its bug, and one of bug 18 gives no verdict, as that bug's file explains. The planted bugs and the full-size scenarios were not run on this code.
+
+## On `77d12cef`, after the fixes of bugs 97 to 112
+
+The whole check made 5,120,104 requests through 535 faults in 53 minutes, at a load average of up to 125. Of its 84 runs and scenes 72 held. **No money was lost or spent twice inside the fault model, and no new bug was found.**
+Nothing was repeated. The commits after this one were not checked.
+
+The eight scenes that stage bugs 5, 17, 33, 52, 54, 55, 58 and 71 broke the same promises as before. Four runs broke some too:
+
+| where | promises | what happened |
+| --- | --- | --- |
+| `round` | B5, B11, G5, G7 to G11, G15 | [Bug 58](../bugs/58-a-power-cut-with-a-copy-older-than-its-replica.md), met by chance. A split gave a node a replica 3 s after its folder was copied, and the power was cut with that copy put back. The shard refused for 15.85 s, until it was given `trust`. |
+| `tides` | G12 | [Bug 43](../bugs/43-a-flood-outlasts-a-seal.md). Of 5,730 batches of its floods, 874 waited 10 to 15 s, and 704 of those got no answer. Nodes logged waits for a core of up to 0.63 s. |
+| `floods` | G12 | Of 64,829 batches, 14 were answered after 10 to 10.8 s. That fits bug 43, and is not proved to be it. |
+| `wide` | G19, D28 | Two of 157 connections of revoked tokens were seen to close after 2.3 and 2.6 s. The process that records them was itself behind: its calls took a median of 2.4 s, at all 18 nodes, while those two nodes answered other clients within 0.1 s. So the record cannot say when they closed. No token was wrongly accepted. |
+
+That makes 56 promises held, 19 broken, and 3 not exercised.
+
+| promise | verdict | promise | verdict | promise | verdict |
+| --- | --- | --- | --- | --- | --- |
+| B1 | held, 4,962,079 | G8 | **broken**, 1,786 of 1,209,135 | D7 | held, 6,380,946 |
+| B2 | held, 5,693,808 | G9 | **broken**, 107 of 28,025 | D8 | held, 51,908 |
+| B3 | held, 5,724,106 | G10 | **broken**, 43 of 15,755 | D9 | held, 7,069,519 |
+| B4 | held, 10,218,667 | G11 | **broken**, 2 of 2,447,074 | D10 | held, 129,864 |
+| B5 | **broken**, 17 of 60,871 | G12 | **broken**, 1,592 of 302,983 | D11 | held, 5,937,360 |
+| B6 | held, 55,201 | G13 | held, 34,620 | D12 | **broken**, 1 of 272,631 |
+| B7 | held, 696 | G14 | held, 15,196,629 | D13 | **broken**, 1 of 272,631 |
+| B8 | held, 2,859 | G15 | **broken**, 409 of 716,528 | D14 | held, 105,751 |
+| B9 | held, 2,584,878 | G16 | held, 1,768 | D15 | held, 15,182,593 |
+| B10 | held, 26 | G17 | held, 16,348 | D16 | **broken**, 334 of 3,926,401 |
+| B11 | **broken**, 107 of 4,986,513 | G18 | held, 91,959 | D17 | **broken**, 3 of 2,771 |
+| B12 | not exercised | G19 | **broken**, 2 of 93,444 | D18 | held, 670 |
+| B13 | not exercised | G20 | held, 129,870 | D19 | held, 23,160 |
+| B14 | held, 90 | G21 | held, 30,181 | D20 | held, 121 |
+| B15 | held, 11 | G22 | held, 336,743 | D21 | held, 66 |
+| B16 | held, 15,179,297 | G23 | held, 5 | D22 | held, 4 |
+| B17 | **broken**, 2 of 1,537 | G24 | held, 576 | D23 | held, 14 |
+| B18 | **broken**, 2 of 4,961,656 | G25 | **broken**, 2 of 272,638 | D24 | held, 7 |
+| B19 | not exercised | G26 | held, 105,751 | D25 | held, 40 |
+| G1 | held, 11,520,731 | G27 | held, 13 | D26 | held, 337,374 |
+| G2 | held, 5,693,808 | D1 | held, 2,584,158 | D27 | held, 72,552 |
+| G3 | held, 5,120,619 | D2 | held, 102 | D28 | **broken**, 2 of 113,252 |
+| G4 | held, 10,218,667 | D3 | held, 16 | D29 | held, 13,796 |
+| G5 | **broken**, 17 of 60,871 | D4 | held, 1 | D30 | held, 387 |
+| G6 | held, 2,584,878 | D5 | held, 3 | D31 | held, 992 |
+| G7 | **broken**, 1,786 of 857,965 | D6 | held, 23,618 | D32 | held, 2 |
