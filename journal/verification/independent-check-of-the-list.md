@@ -225,7 +225,7 @@ The eight scenes that stage bugs 5, 17, 33, 52, 54, 55, 58 and 71 broke the same
 
 | where | promises | what happened |
 | --- | --- | --- |
-| `round` | B5, B11, G5, G7 to G11, G15 | [Bug 58](../bugs/58-a-power-cut-with-a-copy-older-than-its-replica.md), met by chance. A split gave a node a replica 3 s after its folder was copied, and the power was cut with that copy put back. The shard refused for 15.85 s, until it was given `trust`. |
+| `round` | B5, B11, G5, G7 to G11, G15 | [Bug 58](../bugs/58-a-power-cut-with-a-copy-older-than-its-replica.md), met by chance. A split gave a node a replica 3 s after its folder was copied, and the power was cut with that copy put back. The shard refused for 15.85 s, until it was given `trust`. Every breach of that run lies in that wait. |
 | `tides` | G12 | [Bug 43](../bugs/43-a-flood-outlasts-a-seal.md). Of 5,730 batches of its floods, 874 waited 10 to 15 s, and 704 of those got no answer. Nodes logged waits for a core of up to 0.63 s. |
 | `floods` | G12 | Of 64,829 batches, 14 were answered after 10 to 10.8 s. That fits bug 43, and is not proved to be it. |
 | `wide` | G19, D28 | Two of 157 connections of revoked tokens were seen to close after 2.3 and 2.6 s. The process that records them was itself behind: its calls took a median of 2.4 s, at all 18 nodes, while those two nodes answered other clients within 0.1 s. So the record cannot say when they closed. No token was wrongly accepted. |

@@ -1486,6 +1486,6 @@ It now gives the links a clock that stands still, and passes with that sleep. It
 
 ## Every line that a test lost after `4f088ba7`
 
-A second reader went through them up to `f79676c0`, and **found no test looser**. Seven expected failures went, of bugs 90, 91, 94, 96, 97, 99 and 100, and each runs as an ordinary test. Those of 90, 96 and 97 still fail before the upgrade.
+A second reader went through them up to `1df82cb7`, and **found no test looser**. Seven expected failures went, of bugs 90, 91, 94, 96, 97, 99 and 100, and each runs as an ordinary test. Those of 90, 96 and 97 still fail before the upgrade.
 Besides the entries above, four changes follow the code. `interleavings.rs` passes boots to `receive`, as a node does. The fixture of `snapshot/send.rs` has new fields.
 The planted bug `released-node-takes-a-replica` removes the same condition under its new name, which now covers an offer too, and `archived-before-durable` follows a new argument. Neither was run.
