@@ -56,7 +56,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         forming(status, cluster_config),
         outdated(status),
         disks_lost(status),
-        no_majority(status),
+        no_majority(status, survey),
         stranded(status),
         awaits_archive(status),
         leaderless(status),
@@ -139,15 +139,17 @@ fn put_folders_back(shards: &[Shard], is_such: fn(&Shard) -> bool) -> Option<Str
     Some(advice + &care)
 }
 
-fn no_majority(status: &Status) -> Option<Finding> {
+fn no_majority(status: &Status, survey: &Survey) -> Option<Finding> {
     let is_lost = |shard: &Shard| {
         matches!(shard.state, ShardState::NoMajority | ShardState::Unknown) && !has_lost_its_disks(shard)
     };
     let lost = shards(status, is_lost)?;
     let needed = awaited(status, is_lost).unwrap_or("the nodes that do not answer".into());
     let folders = put_folders_back(&status.shards, is_lost).map_or(String::new(), |advice| advice + " ");
+    let receivers = awaited_by_receivers(survey)
+        .map_or(String::new(), |awaited| format!("The shard that a split is making needs {awaited} in the same way. "));
     let advice = format!(
-        "Bring back {needed}, with the same data folder. {folders}Nothing is lost while those disks exist; never \
+        "Bring back {needed}, with the same data folder. {receivers}{folders}Nothing is lost while those disks exist; never \
          put back an old copy of one. If they are destroyed, restore the ledger as docs/guides/backup.md says."
     );
     finding(Severity::Critical, "no_majority", format!("No majority, and so no payments, for {lost}."), advice)
@@ -417,6 +419,15 @@ fn idle(status: &Status) -> Option<Finding> {
 fn receivers(survey: &Survey) -> HashSet<GroupId> {
     let receivers = survey.replicas().filter_map(|replica| Some(replica.handoff?.0.receiver));
     receivers.filter_map(|receiver| if let Receiver::New(group) = receiver { Some(group) } else { None }).collect()
+}
+
+/// The silent voters of those that have no majority.
+fn awaited_by_receivers(survey: &Survey) -> Option<String> {
+    let latest = |group| survey.replicas().filter(|it| it.group == group).max_by_key(|it| it.roster.version);
+    let rosters = receivers(survey).into_iter().filter_map(latest).map(|it| &it.roster);
+    let short = rosters.filter(|roster| !roster.is_quorum(|voter| survey.replicas().any(|it| it.replica == voter)));
+    let silent = short.flat_map(|roster| &roster.voters).filter(|voter| survey.has_its_disk(voter).is_none());
+    list(BTreeSet::from_iter(silent.map(|voter| voter.name.to_string())).into_iter().collect())
 }
 
 /// Such a split is aborted, unless its seal comes first. Either way the next node must not be stopped yet.

@@ -349,6 +349,18 @@ fn status_warns_of_a_copy_that_a_splits_new_group_has_lost() {
     eventually(|| warns().then_some(()));
 }
 
+/// The routes name only the giver's nodes, whose disks are not enough for the half that it has sealed.
+#[test]
+fn status_asks_for_the_nodes_of_a_sealed_splits_new_group_beside_those_of_its_giver() {
+    let (mut bench, chosen) = with_a_split_held_at(Stage::Sealed);
+    let others = Vec::from_iter(nodes_of_the_new_group(&bench).into_iter().filter(|&node| node != chosen));
+    (0..6).filter(|&node| node != chosen).for_each(|node| bench.cluster.nodes[node].kill());
+    let [one, other] = [others[0], others[1]].map(|node| &bench.cluster.nodes[node].name);
+    let advice = format!("The shard that a split is making needs {one} and {other}");
+    let status = || bench.run(["status", "--node", bench.cluster.nodes[chosen].addr.as_str()]).stdout;
+    eventually(|| String::from_utf8(status()).unwrap().contains(&advice).then_some(()));
+}
+
 fn is_ready(bench: &Bench, node: usize) -> bool {
     bench.http(node, &Credentials::default(), "GET /readyz", "").0 == 200
 }

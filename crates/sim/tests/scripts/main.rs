@@ -79,6 +79,12 @@ fn known_bug_125_a_replacement_can_be_trusted_without_the_old_copy_beside_it() {
     play(Path::new("scripts/known-bugs/old-copy-beside-its-replacement"));
 }
 
+#[test]
+#[should_panic(expected = "stuck")]
+fn known_bug_122_a_sealed_splits_new_group_is_repaired_while_its_giver_is_away() {
+    play(Path::new("scripts/known-bugs/receiver-outlasts-its-first-members"));
+}
+
 fn play(script: &Path) {
     goldenscript::run(&mut Runner::new(0), script).unwrap();
 }
