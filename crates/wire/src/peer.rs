@@ -193,7 +193,7 @@ pub struct RaftMessage {
     pub unapplied: u64,
 }
 
-/// The latest boot in which a replica is known to have started unvouched.
+/// One of the latest boots in which a replica is known to have started unvouched.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LatestBoot {
     pub replica: ReplicaId,
@@ -202,6 +202,8 @@ pub struct LatestBoot {
     pub number: u64,
     /// The version of a roster that holds the replica. A later one without it shows that this may be forgotten.
     pub roster: u64,
+    /// Whether a unanimous election is known to have vouched for the replica under this number.
+    pub is_elected: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -10,8 +10,9 @@
 //! not know, before anything is counted. That proves that it has forgotten something. It is unvouched from then on, and no
 //! operator can trust it.
 //!
-//! An old folder may have booted more often than the latest one. So a replica names every boot since its last election, its
-//! fellows pass on all of them, and whoever remembers another boot under one of those numbers has the same proof.
+//! Whoever speaks may be an old copy, and may have booted more often than the latest folder. So **what a replica hears only adds
+//! to what it knows**: it keeps and passes on every boot, in whatever order and from whomever it learns of them. A boot gives way
+//! only to one that [exposes every folder that it would](supersedes), which takes an election or the same boot's word.
 //!
 //! A replica that the group has removed takes no part in its elections, so it may know of a boot that one of them has made
 //! harmless. Its messages therefore neither tell of a boot nor number one.
@@ -19,32 +20,38 @@
 use std::sync::Arc;
 
 use raft::eraftpb::{Message, MessageType};
-use wire::{Boot, Format, LatestBoot, PeerMessage, RaftMessage, ReplicaId, Roster};
+use wire::{Format, LatestBoot, PeerMessage, RaftMessage, ReplicaId, Roster};
 
 use super::Consensus;
 use crate::env::{Env, wal::Record};
 
-/// Stands for two boots with one number. It is a rival to both, so whichever copy runs hears of that before an election
-/// vouches for it, and not afterwards.
-const CONTESTED: Boot = Boot(u64::MAX);
-
 /// What a replica knows of its own boots and its fellows'.
 #[derive(Clone, Default)]
 pub(crate) struct Boots {
-    /// Of its own it keeps, in order, the one in which an election last vouched for it or it was last found to be old, and all
-    /// since. Of each fellow that has ever started unvouched, it keeps those that were named with the latest.
+    /// Every boot that it has named or heard of, unless another of them [supersedes] that one.
     pub latest: Arc<[LatestBoot]>,
     /// Whether a fellow has shown this replica to be an old copy, and it has not been vouched for since.
     pub is_old_copy: bool,
     /// Whether a boot has dropped a broken record from the end of the log, and this replica has not been vouched for since.
     /// The disk remembers that, so it is not logged.
     pub has_broken_log: bool,
-    /// The number of the boot that it named in the unanimous election which vouched for it. This is not logged.
-    pub elected: Option<u64>,
 }
 
-fn latest_of(boots: &[LatestBoot], replica: ReplicaId) -> Option<LatestBoot> {
-    boots.iter().copied().rfind(|it| it.replica == replica)
+/// Whether `earlier` can be forgotten by whoever knows of `later`.
+///
+/// A replica numbers a boot above all of its own that it knows of, and again whenever it hears of another. By the time it is
+/// elected it has heard all that its voters know. So a folder that knows of an elected boot has made up for every boot up to
+/// that number, and any other folder is exposed by the elected one.
+fn supersedes(later: &LatestBoot, earlier: &LatestBoot) -> bool {
+    later.replica == earlier.replica
+        && (later.number, later.is_elected) > (earlier.number, earlier.is_elected)
+        && (later.is_elected || later.boot == earlier.boot && !earlier.is_elected)
+}
+
+/// Whether a folder that knows these boots of its own has no news in `heard`. It may have lost only the note of its election.
+fn accounts_for(known: &[LatestBoot], heard: &LatestBoot) -> bool {
+    let is_same = |it: &LatestBoot| (it.replica, it.boot) == (heard.replica, heard.boot) && it.number >= heard.number;
+    known.iter().any(|it| is_same(it) || supersedes(it, heard))
 }
 
 fn has_left(member: &LatestBoot, roster: &Roster) -> bool {
@@ -72,80 +79,67 @@ impl Consensus {
 
     /// Takes in what the sender of a message knows. Call it before Raft sees the message.
     pub(super) fn hear_boots(&mut self, heard: &[LatestBoot], env: &mut Env) {
-        for &theirs in heard.iter().filter(|&it| latest_of(heard, it.replica) == Some(*it)) {
-            let known = latest_of(&self.boots.latest, theirs.replica);
-            let is_later = known.is_none_or(|known| theirs.number > known.number);
-            // Two copies of one folder give their next boots the same number.
-            let rivals =
-                |a: &LatestBoot, b: &LatestBoot| (a.replica, a.number) == (b.replica, b.number) && a.boot != b.boot;
-            let named = heard.iter().copied().filter(|it| it.replica == theirs.replica);
-            let is_rival = named.clone().any(|named| self.boots.latest.iter().any(|known| rivals(&named, known)));
-            let is_uncontested = |known: LatestBoot| known.number == theirs.number && known.boot != CONTESTED;
-            let next_number = theirs.number.max(known.map_or(0, |known| known.number)).saturating_add(1);
-            if theirs.replica == self.id() && is_rival && self.boots.elected == Some(theirs.number) {
-                // Every voter knew of this boot, and would have made a rival that came to an election take a later number.
-                // So the rival is the old copy. A new number keeps fellows that have heard of it from accusing this one again.
-                self.note_boot(self.own_boot(next_number, env), env);
-            } else if theirs.replica == self.id() && (is_later || is_rival) {
-                self.admit_to_being_old(next_number, env);
-            } else if is_rival && (is_later || known.is_some_and(is_uncontested)) {
-                self.note_boot(LatestBoot { boot: CONTESTED, ..theirs }, env);
-            } else if is_later && !has_left(&theirs, &self.roster) {
-                let others = self.boots.latest.iter().copied().filter(|it| it.replica != theirs.replica);
-                self.log_boots(others.chain(named).collect(), env);
+        let is_old = heard.iter().any(|it| it.replica == self.id() && !accounts_for(&self.boots.latest, it));
+        if is_old {
+            // This is logged first, so that no copy of the folder knows of the boot without knowing that it lacked it.
+            self.admit_to_being_old(env);
+        }
+        for &boot in heard {
+            if boot.replica == self.id() || !has_left(&boot, &self.roster) {
+                self.note_boot(boot, env);
             }
+        }
+        if is_old {
+            self.number_present_boot(env);
         }
     }
 
     /// Vouches provisionally for a replica that [is due](Consensus::is_due_vouching) it. Every voter now knows of its present
-    /// boot, so it has no more use for its earlier ones.
+    /// boot, so nobody has any more use for its earlier ones.
     pub fn vouch_by_election(&mut self, env: &mut Env) {
         self.vouch();
-        let own = latest_of(&self.boots.latest, self.id());
-        // A known old copy may have taken another number since it voted.
-        self.boots.elected = own.filter(|_| !self.boots.is_old_copy).map(|own| own.number);
-        if let Some(own) = own.filter(|own| self.boots.latest.iter().any(|it| it.replica == own.replica && it != own)) {
-            self.note_boot(own, env);
+        if let Some(own) = self.own_latest_boot() {
+            self.note_boot(LatestBoot { is_elected: true, ..own }, env);
         }
     }
 
-    fn admit_to_being_old(&mut self, next_number: u64, env: &mut Env) {
+    /// It starts another run even if it was unvouched, so that no election in which it has voted under its last number can
+    /// vouch for it under the next.
+    fn admit_to_being_old(&mut self, env: &mut Env) {
         self.boots.is_old_copy = true;
         env.wal.append(&Record::OldCopy(self.id()));
-        if self.vouching.is_vouched() {
-            self.vouching.revoke(env);
-            let term = self.term();
-            self.raw.raft.become_follower(term, raft::INVALID_ID);
-        }
-        self.note_boot(self.own_boot(next_number, env), env);
+        self.vouching.revoke(env);
+        self.step_down_to(self.term());
     }
 
-    /// Makes sure that whatever a replica that started unvouched says from now on names its present boot. It goes on naming
-    /// its earlier ones, or an old copy could count past the boot that its fellows remember, and pass for its successor.
+    /// Makes sure that whatever a replica that started unvouched says from now on names its present boot.
     pub(super) fn announce_boot(&mut self, env: &mut Env) {
         if !self.is_vouched_outright() && env.format >= Format::REPAIRS {
-            let own = latest_of(&self.boots.latest, self.id());
-            if own.is_none_or(|own| own.boot != env.identity.boot) {
-                let present = self.own_boot(own.map_or(0, |own| own.number).saturating_add(1), env);
-                self.log_boots(self.boots.latest.iter().copied().chain([present]).collect(), env);
+            let is_named = self.own_latest_boot().is_some_and(|own| own.boot == env.identity.boot);
+            if !is_named {
+                self.number_present_boot(env);
             }
         }
     }
 
-    fn own_boot(&self, number: u64, env: &Env) -> LatestBoot {
-        LatestBoot { replica: self.id(), boot: env.identity.boot, number, roster: self.roster.version }
+    fn own_latest_boot(&self) -> Option<LatestBoot> {
+        self.boots.latest.iter().copied().filter(|it| it.replica == self.id()).max_by_key(|it| it.number)
     }
 
-    /// Puts this in the place of every boot that is known of its replica.
-    fn note_boot(&mut self, latest: LatestBoot, env: &mut Env) {
-        let others = self.boots.latest.iter().filter(|it| it.replica != latest.replica);
-        self.log_boots(others.copied().chain([latest]).collect(), env);
+    fn number_present_boot(&mut self, env: &mut Env) {
+        let number = self.own_latest_boot().map_or(0, |own| own.number).saturating_add(1);
+        let (replica, boot, roster) = (self.id(), env.identity.boot, self.roster.version);
+        self.note_boot(LatestBoot { replica, boot, number, roster, is_elected: false }, env);
     }
 
-    /// No vote or acknowledgement leaves before this is synced.
-    fn log_boots(&mut self, latest: Arc<[LatestBoot]>, env: &mut Env) {
-        self.boots.latest = latest.clone();
-        self.last_write = env.wal.append(&Record::Boots { replica: self.id(), latest });
+    /// Adds a boot to those that are known, if it is news. No vote or acknowledgement leaves before this is synced.
+    fn note_boot(&mut self, boot: LatestBoot, env: &mut Env) {
+        let known = &self.boots.latest;
+        if !known.iter().any(|it| *it == boot || supersedes(it, &boot)) {
+            let latest: Arc<[_]> = known.iter().copied().filter(|it| !supersedes(&boot, it)).chain([boot]).collect();
+            self.boots.latest = latest.clone();
+            self.last_write = env.wal.append(&Record::Boots { replica: self.id(), latest });
+        }
     }
 
     pub(super) fn forget_boots_of_leavers(&mut self) {

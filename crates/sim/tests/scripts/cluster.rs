@@ -12,6 +12,7 @@ use crate::{Result, command::Command};
 pub fn shape(command: &Command) -> Result<Shape> {
     let &Command::Cluster {
         nodes,
+        replicas,
         tail_bytes,
         open_requests,
         slice_records,
@@ -37,7 +38,7 @@ pub fn shape(command: &Command) -> Result<Shape> {
         nodes,
         machines: nodes,
         clients: 2,
-        replicas: nodes.min(3) as u8,
+        replicas: replicas.unwrap_or(nodes.min(3) as u8),
         max_depth: 4,
         policy: Policy {
             autoscale,

@@ -8,10 +8,13 @@ use wire::{Formats, Stage};
 
 #[derive(goldenscript::Command)]
 pub enum Command {
-    /// Starts every script. Each group has three replicas, and the first node is called `founder`.
+    /// Starts every script. The first node is called `founder`.
     Cluster {
         #[arg(key)]
         nodes: usize,
+        /// Of each group. The default is three.
+        #[arg(key)]
+        replicas: Option<u8>,
         #[arg(key)]
         tail_bytes: Option<usize>,
         #[arg(key)]

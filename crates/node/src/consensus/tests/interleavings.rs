@@ -83,7 +83,7 @@ struct Group {
     recoveries: u64,
 }
 
-fn member(voter: usize) -> Member {
+pub(super) fn member(voter: usize) -> Member {
     let name = voter.to_string();
     let (replica, addr) = (ReplicaId(voter as u64 + 1), name.as_str().into());
     Member { replica, addr, name: name.as_str().into(), machine: name.into(), disk: DiskId(0), boot: Boot(0) }
@@ -303,7 +303,7 @@ impl Group {
                 entries: consensus.entries_after(GENESIS.index),
                 vouched,
                 boot: env.identity.boot,
-                boots: Boots { elected: None, ..consensus.boots.clone() },
+                boots: consensus.boots.clone(),
             });
             *is_deceived &= vouched;
             *is_harmed &= !vouched || *is_deceived;
@@ -404,6 +404,34 @@ fn a_late_packet_of_a_dead_rival_costs_no_replica_its_vote() {
     let Voter { consensus, env, .. } = &mut group.voters[0];
     consensus.hear_boots(&late, env);
     run(&mut group);
+}
+
+/// An election shows a boot to be the latest only under the number that every voter knew.
+#[test]
+fn a_voter_that_is_found_to_be_old_after_its_vote_is_not_vouched_for_by_that_election() {
+    let mut group = Group::new(0, VOTERS);
+    let reboot = |group: &mut Group, voter: usize, boot| {
+        group.restart(voter, Disk { vouched: false, boot: Boot(boot), ..group.voters[voter].disks[0].clone() });
+    };
+    reboot(&mut group, 1, 1);
+    let Voter { consensus, env, .. } = &mut group.voters[1];
+    consensus.announce_boot(env);
+    let late = consensus.boots.latest.clone();
+    (0..VOTERS).for_each(|voter| reboot(&mut group, voter, 2));
+    group.voters[0].consensus.campaign();
+    for _ in 0..4 * timing::HEARTBEAT_TICKS {
+        for voter in 0..VOTERS {
+            group.advance(voter).unwrap();
+            group.sync(voter);
+            group.advance(voter).unwrap();
+        }
+        if group.voters[0].consensus.leads() {
+            let Voter { consensus, env, .. } = &mut group.voters[1];
+            consensus.hear_boots(&late, env);
+        }
+        std::mem::take(&mut group.pending).into_iter().for_each(|message| _ = group.deliver(message));
+    }
+    assert_eq!(Vec::from_iter(group.voters.iter().map(|it| it.consensus.is_vouched())), [true, false, true]);
 }
 
 /// The searches need some 50,000 runs to make two leaders of this.

@@ -1,4 +1,5 @@
 //! Tests of the rules for vouching, which need to reach inside a replica.
 
+mod boots;
 mod elections;
 mod interleavings;
