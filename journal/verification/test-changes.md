@@ -1489,3 +1489,8 @@ It now gives the links a clock that stands still, and passes with that sleep. It
 A second reader went through them up to `1df82cb7`, and **found no test looser**. Seven expected failures went, of bugs 90, 91, 94, 96, 97, 99 and 100, and each runs as an ordinary test. Those of 90, 96 and 97 still fail before the upgrade.
 Besides the entries above, four changes follow the code. `interleavings.rs` passes boots to `receive`, as a node does. The fixture of `snapshot/send.rs` has new fields.
 The planted bug `released-node-takes-a-replica` removes the same condition under its new name, which now covers an offer too, and `archived-before-durable` follows a new argument. Neither was run.
+
+## The dashboard's thousand shards were asked for one at a time
+
+`each_of_a_thousand_shards_is_large_enough_to_click` failed in its set-up on a slower machine, in every run, and so did the program of `4f088ba7`. `Cluster::split_to` asked for the last round's 488 splits one after another, and each waited for a turn of a
+busy debug build. The round's minute ran out during that, so it said that no shard split, though the last answer was that one had begun. It now asks for 16 at once. The minute, the load and the assertions are the same, and the test takes 28 s. Not yet checked by a second reader.

@@ -34,6 +34,8 @@ const ANNOUNCEMENT: &str = "cluster.json";
 const ARCHIVE: &str = "archive";
 
 const POLL: Duration = Duration::from_millis(50);
+/// How many splits are asked for at once. Each waits for a turn of its node, and a node with hundreds of shards takes long ones.
+const MAX_SPLITS_ASKED: usize = 16;
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -178,9 +180,13 @@ impl Cluster {
                 }
                 let depth = shards.iter().map(|shard| shard.marker.prefix.depth()).min();
                 let widest = shards.iter().filter(|shard| Some(shard.marker.prefix.depth()) == depth);
-                let mut answer = None;
-                for shard in widest.take(count - have) {
-                    answer = ask(&shard.leader, &cluster.own, Op::Split(shard.marker.prefix)).ok();
+                let (own, mut answer) = (&cluster.own, None);
+                for some in Vec::from_iter(widest.take(count - have)).chunks(MAX_SPLITS_ASKED) {
+                    thread::scope(|scope| {
+                        let split = |shard: &Shard| ask(&shard.leader, own, Op::Split(shard.marker.prefix)).ok();
+                        let asking = Vec::from_iter(some.iter().map(|shard| scope.spawn(move || split(shard))));
+                        asking.into_iter().for_each(|it| answer = it.join().expect("a request to split has panicked"));
+                    });
                 }
                 Err(NotReady(format!("no shard splits; the last answer was {answer:?}")))
             })?;
