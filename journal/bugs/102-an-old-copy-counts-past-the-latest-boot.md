@@ -35,3 +35,6 @@ That script, the model of five and `a_voter_that_is_found_to_be_old_after_its_vo
 
 **Cost.** In format 3 each boot has one more byte. An old copy that is found out in the middle of an election sits that one out, so the group may need another, or replaces it. Messages and the record of boots carry about 25 bytes more for each boot that a replica has named since its last unanimous election, which logs one more small record.
 Its fellows keep those until it names another, so after two power cuts a leader's messages carry two boots for each of its followers, and not one.
+
+**On real processes** a further tester reran the case of five replicas, and played 77 random rounds on three and five, 53 of them with old copies, among laggards, reboots and kills. `trust` took no old copy and refused no sound folder.
+Those rounds did not aim at changes of roster, or at the last release.

@@ -21,3 +21,4 @@ and 4 of its 10 payments ended as "unknown", which was worse than before. `a_cal
 
 A third tester broke the second version, which passed the first node at every second call, and did not count the longer wait of a change of tokens. A caller whose every second call was slow anywhere never paid, and one that only revoked,
 with a timeout of 5 s, never got past one hung node. `a_silent_node_that_is_first_is_passed_over` and `a_change_of_tokens_passes_over_it_too` fail on that version.
+A fourth tester reran both of those cases on the present version. Of 8 revocations 7 succeeded in each language, and of 8 payments between slow calls 5 and 2. The payments beside statements all committed at once.

@@ -26,3 +26,5 @@ Now that refusal counts, and a request that waits counts the setbacks of the bac
 So a request that has waited through most of an outage has little patience left for its own backup.
 
 `backups_that_wait_their_turn_are_given_up_within_two_minutes_too` and `a_backup_blames_the_archive_and_not_the_shard_if_a_new_leader_cannot_read_it`, in the same file, fail without this.
+
+A third tester had eight callers meet two kinds of hang. All failed within 76 to 109 s and named the archive, and the next backup passed.

@@ -21,4 +21,8 @@ in `crates/sim/tests/archive_access.rs`, fail without the fix.
 A link must still carry, in 30 s, one smallest upload for each shard that shares it: 512 rows, or 64 KiB and one slice of a copy. Reads are as they were: each has 5 s.
 
 **What was tried to break it.** The first case was run again. The link carried nothing that counted for the first minute, while two rounds of uploads timed out. The backlogs then fell, and were gone 160 s after the archive's return, half of that time under load.
-A backup through a narrow link was run only in the simulator.
+Another tester took a backup of 3 MB through a real link of 60 KB/s, in 66 s. In nine runs with 428,000 transfers the store hung, wrote late, lost answers, refused, or was read-only or throttled, beside splits, merges and kills.
+All 827,000 entries were read back once each, over 5,000 old keys got their first outcome, and 12 restores were exact.
+
+**The fix caused a bug**, which that tester found. If the store took 10 s for a write of any size, parts never grew, and a backup of 25 s had not ended after 200. Parts now go on growing while they take hardly longer than the fastest did, but never
+so fast that a slow link would need over 24 s. `parts_grow_though_the_store_is_slow_at_any_size` fails without that. What is left is a cost: with such a store each copy spends about six writes on reaching its size.

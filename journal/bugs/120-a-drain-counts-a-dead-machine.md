@@ -15,3 +15,5 @@ The leader is not the place, since a node hears only from a few others. Status n
 
 **What it does not cover.** A silent node that a shard still counts on is counted, since it may only be restarting, and a machine can as well fail just after the drain. The drain then waits, and status names it once a shard is short.
 A caller of the last release counts as before.
+
+**What was tried to break it.** Another tester saw a drain refused while the spare was dead or paused, and finish once it answered.

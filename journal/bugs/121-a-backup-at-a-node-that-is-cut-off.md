@@ -17,3 +17,5 @@ In the first case, none of 12 backups and none of 24 audits now failed.
 
 **What stays open.** Status has no finding for such a node: `known_bug_121_status_names_a_node_that_no_other_hears`. A node's status does not say whom it hears, and no fix was tried. Its `/readyz` fails.
 Its HTTP API is cut off with it, and a backup that is under way when the cut comes stays there until it fails.
+
+**What was tried to break it.** Another tester reran the first case, and made 196 audits and backups under cuts of one or two nodes, in one direction or both. None failed.

@@ -18,3 +18,5 @@ The ledger's random tests compare the count with that of a replica that was rest
 **Cost.** While a handoff waits, a replica may hold as much as its two halves would apart. A node with one replica can so reach the bounds that one with many always had: twice its limit by transfers, and three times with credits.
 A merge that waits after its seal in an outage may end with two budgets in one shard, which refuses new transfers until it has archived one.
 A split's seal visits each moving bucket once more, which was not timed. A leader of the last release counts as before.
+
+**What was tried to break it.** Another tester made six runs with a budget of 10,000 records and a faulty store, in which handoffs were stalled for 3 to 5 s. Every entry was archived once, and every backlog drained. No longer stall was tried.

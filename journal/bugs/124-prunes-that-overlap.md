@@ -11,3 +11,5 @@
 **Test.** `a_file_that_another_has_deleted_is_deleted_without_an_error`, in the same file, fails without the fix. The tester's case now passes 30 rounds of 30.
 
 **Cost.** None. Both prunes may print that they deleted the same backup.
+
+**What was tried to break it.** Another tester ran 585 overlapping prunes beside 226 backups. None failed, and every backup that was kept was sound.

@@ -39,6 +39,8 @@ pub use index::VERSION;
 
 /// Holds the id of the cluster that the archive belongs to.
 const OWNER: &str = "cluster";
+/// More than a packet holds, so that a path which drops full packets (an MTU black hole) fails a probe as it does a file.
+const PROBE_BYTES: usize = 4 << 10;
 
 /// One cluster's archive.
 pub struct Archive {
@@ -130,7 +132,7 @@ impl Archive {
     /// [`Archive::verify`]. It leaves one small object, under `history/probes/`, which nothing reads.
     pub async fn probe(&self, name: u64) -> Result<(), Error> {
         self.marks().await?;
-        self.store.create(&probe_path(name), self.owner.clone()).await?;
+        self.store.create(&probe_path(name), vec![0; PROBE_BYTES].into()).await?;
         Ok(())
     }
 

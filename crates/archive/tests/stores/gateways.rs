@@ -1,7 +1,7 @@
-//! A gateway in front of an S3 server may answer 404 by itself while that server is away.
+//! A gateway in front of an S3 server may answer 404 by itself while that server is away, or pass only small requests.
 
 use std::{
-    io::{self, BufRead, BufReader, Write},
+    io::{self, BufRead, BufReader, Read, Write},
     net::{TcpListener, TcpStream},
     thread,
 };
@@ -10,17 +10,41 @@ use archive::Archive;
 
 use crate::{CLUSTER, in_folder, s3::CREDENTIALS};
 
-/// An archive for which every request gets a 404 with this body.
-fn answered_with(body: &'static str) -> Archive {
+/// An archive whose every request gets the status and the body that `choose` gives for its first line and the length of its own body.
+fn behind(choose: impl Fn(&str, u64) -> (u16, String) + Send + 'static) -> Archive {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}/ledger", listener.local_addr().unwrap());
     let answer = move |mut stream: TcpStream| -> io::Result<()> {
-        BufReader::new(&stream).lines().map_while(Result::ok).take_while(|line| !line.is_empty()).for_each(drop);
-        write!(stream, "HTTP/1.1 404 \r\nContent-Length: {}\r\nConnection: close\r\n\r\n{body}", body.len())
+        let mut reader = BufReader::new(&stream);
+        let head = Vec::from_iter(reader.by_ref().lines().map_while(Result::ok).take_while(|line| !line.is_empty()));
+        let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+        let (status, body) = choose(&head[0], io::copy(&mut reader.take(length.unwrap_or(0)), &mut io::sink())?);
+        let length = body.len();
+        write!(
+            stream,
+            "HTTP/1.1 {status} \r\nETag: \"1\"\r\nContent-Length: {length}\r\nConnection: close\r\n\r\n{body}"
+        )
     };
-    thread::spawn(move || listener.incoming().for_each(|stream| _ = stream.and_then(answer)));
+    thread::spawn(move || listener.incoming().for_each(|stream| _ = stream.and_then(&answer)));
     let credentials = CREDENTIALS.map(|(name, value)| (name.into(), value.into()));
     Archive::with_variables(url.parse().unwrap(), CLUSTER, credentials).unwrap()
+}
+
+fn answered_with(body: &'static str) -> Archive {
+    behind(|_, _| (404, body.into()))
+}
+
+#[tokio::test]
+async fn a_probe_fails_where_only_requests_of_one_packet_pass() {
+    let passing = |most| {
+        behind(move |line, length| match length <= most {
+            true if line.contains("list-type") => (200, "<ListBucketResult></ListBucketResult>".into()),
+            true => (200, format!("{CLUSTER:016x}\n")),
+            false => (400, String::new()),
+        })
+    };
+    passing(u64::MAX).probe(1).await.unwrap();
+    assert!(passing(1_500).probe(1).await.is_err());
 }
 
 #[tokio::test]

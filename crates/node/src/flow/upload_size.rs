@@ -11,8 +11,10 @@ const FILE_TIME: Duration = Duration::from_secs(15);
 const MIN_FILE_ROWS: u64 = 512;
 /// What a part of a backup should take. It has more margin than a file, since a timeout loses the whole copy.
 const PART_TIME: Duration = Duration::from_secs(10);
+/// What a part may take if a slow link has been mistaken for a slow store.
+const MAX_PART_TIME: Duration = Duration::from_secs(24);
 /// A copy's first parts are this small too (slow start), since nothing is known of the link yet.
-pub(crate) const MIN_PART_BYTES: usize = 64 << 10;
+const MIN_PART_BYTES: usize = 64 << 10;
 
 /// The rows that this node's next files may hold. It outlasts a leader, since the link is the node's.
 pub(crate) struct FileLimit(u64);
@@ -39,9 +41,32 @@ impl FileLimit {
     }
 }
 
-/// The size for a copy's next part, after one of `bytes` has been stored.
-pub(crate) fn next_part_bytes(bytes: usize, took: Duration) -> usize {
-    MIN_PART_BYTES.max((bytes as f64 * headroom(PART_TIME, took).min(4.0)) as usize)
+/// The bytes that a copy's next part may hold.
+pub(crate) struct PartLimit {
+    bytes: usize,
+    /// The least time that any of its parts has taken.
+    fastest: Duration,
+}
+
+impl Default for PartLimit {
+    fn default() -> PartLimit {
+        PartLimit { bytes: MIN_PART_BYTES, fastest: Duration::MAX }
+    }
+}
+
+impl PartLimit {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Takes note of a part that has been stored. While larger parts take hardly longer than the smallest, it is the store
+    /// that is slow and not the link, so they go on growing.
+    pub fn note(&mut self, bytes: usize, took: Duration) {
+        self.fastest = self.fastest.min(took);
+        let is_latency = took <= self.fastest.mul_f64(1.25);
+        let least = if is_latency { headroom(MAX_PART_TIME, took).min(2.0) } else { 0.0 };
+        self.bytes = MIN_PART_BYTES.max((bytes as f64 * headroom(PART_TIME, took).min(4.0).max(least)) as usize);
+    }
 }
 
 fn headroom(allowed: Duration, took: Duration) -> f64 {
@@ -59,6 +84,27 @@ mod tests {
         let mut limit = FileLimit::default();
         limit.note(10_000, SECOND, false);
         assert_eq!(limit.rows(), u64::MAX);
+    }
+
+    #[test]
+    fn parts_grow_though_the_store_is_slow_at_any_size() {
+        for (took, parts) in [(6 * SECOND, 6), (11 * SECOND, 6), (20 * SECOND, 23)] {
+            let mut limit = PartLimit::default();
+            (0..parts).for_each(|_| limit.note(limit.bytes(), took));
+            assert!(limit.bytes() >= 4_000_000, "{} bytes at {took:?}", limit.bytes());
+        }
+    }
+
+    #[test]
+    fn no_part_outgrows_a_link_that_carries_the_smallest_in_time() {
+        for smallest in 1..30 {
+            let mut limit = PartLimit::default();
+            for _ in 0..20 {
+                let took = (smallest * SECOND).mul_f64(limit.bytes() as f64 / MIN_PART_BYTES as f64);
+                assert!(took < 30 * SECOND, "{took:?} where the smallest takes {smallest} s");
+                limit.note(limit.bytes(), took);
+            }
+        }
     }
 
     #[test]

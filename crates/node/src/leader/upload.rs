@@ -21,7 +21,7 @@ use crate::{
     env::Env,
     flow::{
         budget::{CopyJob, Priority},
-        upload_size::{MIN_PART_BYTES, next_part_bytes},
+        upload_size::PartLimit,
     },
     group::Group,
 };
@@ -54,7 +54,7 @@ struct Upload {
     open_bytes: usize,
     /// When the first of the waiting parts went to the driver, and the size that the link is thought to carry in good time.
     sent: Duration,
-    part_bytes: usize,
+    part_limit: PartLimit,
     /// Each with the number of the part that holds its ending. None is ever dropped, since the backup may be about to ask
     /// for it. A run of cuts that end in one part is kept as one.
     cuts: Vec<(BackupCut, u32)>,
@@ -107,7 +107,7 @@ impl Uploads {
             upload.failure = Some(reason.clone());
         } else {
             let bytes = upload.waiting.pop_front().iter().flatten().map(Bytes::len).sum();
-            upload.part_bytes = next_part_bytes(bytes, env.now.saturating_sub(upload.sent));
+            upload.part_limit.note(bytes, env.now.saturating_sub(upload.sent));
             upload.next.number += 1;
             upload.write_next(env);
         }
@@ -126,7 +126,7 @@ impl Upload {
             open: Vec::new(),
             open_bytes: 0,
             sent: env.now,
-            part_bytes: MIN_PART_BYTES,
+            part_limit: PartLimit::default(),
             cuts: Vec::new(),
             asked: env.now,
             wanted: 0,
@@ -153,7 +153,7 @@ impl Upload {
             self.open_bytes += contents.len();
             self.open.push(contents);
             // While the walk waits only changes come, and a busy shard's would soon fill too many small parts.
-            let fills_link = self.open_bytes >= self.part_bytes && self.waiting.len() < WINDOW;
+            let fills_link = self.open_bytes >= self.part_limit.bytes() && self.waiting.len() < WINDOW;
             if fills_link || self.open_bytes >= env.config.limits.slice_records as usize * PART_BYTES_PER_RECORD {
                 self.close_part(env);
             }
