@@ -1,34 +1,52 @@
-# 122. A sealed split's new group is not repaired while it waits for its giver
+# 122. A sealed split's new group was not repaired while it waited for its giver
 
-**Found by** a tester, on real processes, from a lead of a tester of the core. **It is open.**
+**Found by** a tester, on real processes, from a lead of a tester of the core. **Part of it is open.**
 
 **How it showed.** The giver lost its majority between its seal and the closing parcel, and stayed away for a minute. The new group lost two machines, 30 s apart, while three spares were idle.
 The giver came back with three whole copies of the frozen half, and could never hand them to anybody (G11, and so B18). An ordinary shard survives the same faults.
+Status asked only for the giver's nodes, and said that nothing was lost while their disks existed.
 
-**Cause.** A group with no marker changes no member, because the giver knows it only by the first members, which `Begin` holds.
+**Cause.** A group with no marker changed no member, because the giver knew it only by the first members, which `Begin` holds.
 
-**Test.** `known_bug_122_a_sealed_splits_new_group_is_repaired_while_its_giver_is_away`, in the simulator.
+**Fix.** From format 3, and from its first parcel on, a new group replaces a voter that has been absent for 10 s. Once its roster has changed, each of its replicas keeps sending that to the giver's voters, in `ReceiverMoved`.
+They pass it on to their leader, who sends its parcels to the voters of the highest version. That is a hint. Nothing in the ledger has changed, and nothing undoes a seal.
 
-**What is fixed.** Status asked only for the giver's nodes, and said that nothing was lost while their disks existed. It now also names the silent nodes of a new group that has no majority,
-if one of that group's nodes answers: `status_asks_for_the_nodes_of_a_sealed_splits_new_group_beside_those_of_its_giver`.
+- Until the first parcel, the split cannot be sealed and the giver may still be making the first members. So they stay, as [bug 1](01-retired-shard-comes-back.md) needs.
+- A voter that refuses to follow is not replaced at once, as it is in other groups. Before the seal the giver still aborts, as in [bug 91](91-a-split-is-sealed-on-two-copies.md).
+- A replacement is born with the group's anchor and the giver's epoch. So the marker of an abort deletes it, like any first member.
+- Status names the silent nodes of a new group that has no majority, beside those of the shards.
 
-## The attempt
-
-From format 3, and from its first parcel on, the new group replaced a voter that had been absent for 10 s. Once its roster had changed, its leader kept telling the giver's voters where it was, by one new message.
-A replacement was born with the group's anchor and the giver's epoch, so the marker of an abort deleted it like any first member. The ledger was not changed.
-
-That passed the script, the first case on real processes, and 2,500 fresh seeds. A tester then found three faults in it.
-
-| fault | what a fix needs |
-| --- | --- |
-| A leader in doubt told the giver nothing. So a group that had left all of its first members, and then lost power, was never found, though every machine was up. The attempt caused this. | Every leader must tell the giver. That was tried, and passed in the simulator. |
-| Such a group was not found while its leader alone was cut from the giver's nodes. The attempt caused this too. | Every voter must tell the giver, and the latest roster must win. That was not tried. |
-| After a power cut the group was still not repaired. It is in doubt until it has a marker to compare with the archive, and a repair would end that doubt. | The group must compare itself without a marker, or a replacement must inherit the doubt. Neither was tried. |
-
-So it was left out. These lost on paper:
+**What lost.**
 
 | option | why |
 | --- | --- |
-| Repair, and let the giver find the group through a first member that is left. | Three restarts in turn leave none. A split that now ends would then wait for ever. |
+| Repair, and let the giver find the group through a first member that is left. | Three restarts in turn leave none. A split that used to end would then wait for ever. |
 | Never replace the last first member. | That one may be the next to be lost, and the giver then cannot find a group that has a majority. |
 | Let the giver make another group from its frozen records. | The first may already have the closing parcel, and serve. |
+
+**Tests.** In `crates/sim/scripts/hard-cases`: `receiver-outlasts-its-first-members`, which ended stuck without the fix, `receiver-is-wiped-node-by-node` and `repaired-receiver-of-an-aborted-split`.
+On real processes, `status_asks_for_the_nodes_of_a_sealed_splits_new_group_beside_those_of_its_giver`.
+
+**Cost.** One new message, in format 3, which only a repaired new group sends. A new group cannot know whether its split is sealed, so one that is later aborted may have made a copy for nothing.
+A replica that it has replaced stays on its node until the split has ended, since no route says that it may go.
+
+## The attack on the fix
+
+A tester attacked the first form on real processes, before it landed. In that form only the new group's leader told, and only the giver's leader listened.
+The first three faults need a group that has left all of its first members, and the fix had caused them.
+
+| fault | outcome |
+| --- | --- |
+| A leader in doubt told the giver nothing. So after a power cut the group was never found, though every machine was up. | Mended: `repaired-receiver-is-found-after-a-power-cut`. |
+| The group was not found while its leader alone was cut from the giver's nodes. | Mended, since every replica tells: `repaired-receiver-is-found-without-its-leader`. |
+| Nor while the giver's leader alone was cut from it. The review of that mend found this. | Mended, since followers pass the word on: `repaired-receiver-is-found-by-the-givers-followers`. |
+| After a power cut the group is still not repaired. | Open, as below. |
+
+The second and third scripts fail without their mends. The tester's own scripts for the first two faults, and the case that first showed the bug, pass on the final form. No tester has attacked that form.
+
+## What stays open
+
+- Before the upgrade to format 3 the group is not repaired, since a giver of the last release would not find it: `known_bug_122_a_sealed_splits_new_group_is_repaired_before_the_upgrade`.
+- After a power cut of its own, the group is in doubt until it has compared itself with the archive, which it can do only once it has a marker. A repair would end that doubt, and so let an old copy of the group serve.
+  A fix needs a replacement that inherits the doubt: `known_bug_122_a_sealed_splits_new_group_is_repaired_after_a_power_cut`. That was not tried.
+- The word of where the group is takes no detour through other nodes. So a group that has left all of its first members is not found while none of its nodes can send to any of the giver's. The range waits until one can. This is from reading the code, and has no test.

@@ -101,9 +101,11 @@ pub struct Roster {
 }
 
 impl Roster {
+    pub const FIRST_VERSION: u64 = 1;
+
     /// A group's first.
     pub fn of(voters: Vec<Member>) -> Roster {
-        Roster { version: 1, voters, learners: Vec::new(), leaving: None }
+        Roster { version: Roster::FIRST_VERSION, voters, learners: Vec::new(), leaving: None }
     }
 
     pub fn members(&self) -> impl Iterator<Item = &Member> {

@@ -91,6 +91,9 @@ pub enum PeerMessage {
     /// Since [`Format::REPAIRS`].
     #[strum(serialize = "snapshot")]
     SnapshotFragment(Box<SnapshotSlice>),
+    /// "The group that your split has made now has this roster." From its replicas to the giver's voters, while it has been
+    /// repaired and is not activated. Since [`Format::REPAIRS`].
+    ReceiverMoved(Box<Handoff>, Box<Roster>),
 }
 
 /// The most that the sender's memory allows the shards in which both it and the receiver vote, all together.

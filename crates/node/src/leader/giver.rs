@@ -60,6 +60,8 @@ pub(super) struct Giver {
     receiver: ReceiverState,
     /// The nodes that a split has chosen. A merge has none.
     first_members: Vec<Addr>,
+    /// The latest roster that a split's new group has told of. It tells only once it has been repaired.
+    present_roster: Option<Roster>,
     /// Why this leader no longer wants the handoff.
     withdrawn: Option<&'static str>,
     /// The receiver has every parcel before `imported`. Those before `sent` are on their way.
@@ -124,6 +126,7 @@ impl Giver {
             stage,
             receiver,
             first_members: voters.into_iter().map(|member| member.addr).collect(),
+            present_roster: None,
             withdrawn: None,
             imported: 0,
             sent: 0,
@@ -163,6 +166,13 @@ impl Giver {
         let giving = group.shard.giving().filter(|giving| is_waiting && giving.handoff() == self.handoff);
         if giving.is_some_and(|giving| first_roster(giving).member(member).is_some()) {
             self.withdraw("a node of the new shard has been rebooted, wiped, drained or released; try again");
+        }
+    }
+
+    /// A replica that lags, or has been replaced, tells of an older roster.
+    pub fn receiver_moved(&mut self, handoff: Handoff, roster: &Roster) {
+        if handoff == self.handoff && self.present_roster.as_ref().is_none_or(|known| known.version < roster.version) {
+            self.present_roster = Some(roster.clone());
         }
     }
 
@@ -234,7 +244,7 @@ impl Giver {
     }
 
     fn plan_detour(&mut self, giving: &Giving, group: &Group, cx: &mut Context) {
-        let (members, voters) = (receiver_members(giving, cx.hints.routes()), &group.consensus.roster().voters);
+        let (members, voters) = (self.receiver_members(giving, cx.hints.routes()), &group.consensus.roster().voters);
         let is_outsider = |node: &&Addr| !members.contains(node) && voters.iter().all(|voter| voter.addr != **node);
         let outsider = cx.hints.nodes().iter().filter(is_outsider).choose(&mut cx.env.rng);
         let followers = voters.iter().map(|voter| &voter.addr).filter(|node| **node != cx.env.config.addr);
@@ -247,8 +257,23 @@ impl Giver {
         }
     }
 
+    /// The addresses of the receiver's voters, with the likeliest leader first.
+    fn receiver_members(&self, giving: &Giving, routes: &Routes) -> Arc<[Addr]> {
+        match giving.handoff().receiver {
+            Receiver::New(_) => match &self.present_roster {
+                Some(roster) => roster.voters.iter().map(|voter| voter.addr.clone()).collect(),
+                None => self.first_members.as_slice().into(),
+            },
+            Receiver::Sibling(marker) => {
+                let Some(route) = routes.get(marker.prefix.first()) else { return Arc::default() };
+                let followers = route.roster.voters.iter().filter(|member| member.replica != route.leader);
+                route.leader().into_iter().chain(followers).map(|member| member.addr.clone()).collect()
+            }
+        }
+    }
+
     fn call(&mut self, op: PeerOp, giving: &Giving, group: &Group, cx: &mut Context) {
-        let members = receiver_members(giving, cx.hints.routes());
+        let members = self.receiver_members(giving, cx.hints.routes());
         if !members.is_empty() {
             self.calls += 1;
             group.call(op, Target::Group(members), LeaderRpc::Give(self.handoff), cx);
@@ -403,18 +428,6 @@ fn create_receiver(giving: &Giving, env: &mut Env) {
     for member in &roster.voters {
         let create = Create { member: member.clone(), group, roster: roster.clone(), birth: Birth::Split(handoff) };
         env.output.send(&member.addr, PeerMessage::Create(Box::new(create)));
-    }
-}
-
-/// The addresses of the receiver's voters, with the likeliest leader first.
-fn receiver_members(giving: &Giving, routes: &Routes) -> Arc<[Addr]> {
-    match giving.handoff().receiver {
-        Receiver::New(_) => first_roster(giving).voters.into_iter().map(|member| member.addr).collect(),
-        Receiver::Sibling(marker) => {
-            let Some(route) = routes.get(marker.prefix.first()) else { return Arc::default() };
-            let followers = route.roster.voters.iter().filter(|member| member.replica != route.leader);
-            route.leader().into_iter().chain(followers).map(|member| member.addr.clone()).collect()
-        }
     }
 }
 

@@ -8,6 +8,8 @@
 //! A move takes the same steps, but only while every voter answers. It gives way to a repair, and a new leader, who
 //! knows nothing of it, removes its learner.
 //!
+//! A split's new group is repaired too, since its giver may be away for any time after the seal. It is never moved.
+//!
 //! A learner whose copy has failed, or keeps coming too late for the log, would start from nothing again. So it is given up,
 //! and another node is tried first.
 //! So is one that stays behind, unless the group is short of a voter and has no other node left to try.
@@ -18,7 +20,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use placement::{Need, targets::new_member};
-use wire::{Addr, Birth, Create, Intent, Member, NodeCapacity, PeerMessage, ReplicaId, Roster};
+use wire::{Addr, Birth, Create, Format, Intent, Member, NodeCapacity, PeerMessage, ReplicaId, Roster};
 
 use super::{placement_driver::abdicate, survey::Survey};
 use crate::{context::Context, env::Env, group::Group};
@@ -160,8 +162,7 @@ impl Repair {
             self.next_attempt = cx.env.now + RETRY_INTERVAL;
             invite(group, &mut cx.env);
         }
-        // The giver knows a new group only by its first members, so they stay until it is activated.
-        if !group.consensus.can_change_roster() || group.shard.marker().is_none() {
+        if !group.consensus.can_change_roster() || must_keep_first_members(group, &cx.env) {
             return;
         }
         let has_ended = |it: &mut Move| !group.consensus.roster().learners.contains(&it.to);
@@ -181,7 +182,9 @@ impl Repair {
 
     fn is_lost(&self, member: &Member, group: &Group, env: &Env) -> bool {
         let is_absent = group.consensus.absence(member.replica, env) > env.config.limits.replace_after;
-        is_absent && !group.is_responsive(member, env) || self.has_refused(member, group, env)
+        // A new group's voter that refuses makes the giver abort, if it still can. It is replaced only once it is absent too.
+        let may_abort = group.shard.marker().is_none() && group.consensus.roster().voters.contains(member);
+        is_absent && !group.is_responsive(member, env) || !may_abort && self.has_refused(member, group, env)
     }
 
     /// Whether its node has said that it will not follow, and it has not answered since.
@@ -361,6 +364,13 @@ impl Repair {
             _ => format!("{} has lost its replica, or nothing vouches for its disk", lost.name),
         }
     }
+}
+
+/// Until a split's new group has imported a parcel, the split cannot be sealed, and is aborted if it lacks a member. And a giver
+/// of the last release looks for the group only at its first members.
+fn must_keep_first_members(group: &Group, env: &Env) -> bool {
+    let has_imported = group.shard.taking().is_some_and(|taking| taking.next() > 0);
+    group.shard.marker().is_none() && !(has_imported && env.format >= Format::REPAIRS)
 }
 
 fn survey_spares(staying: &[&Member], group: &Group, cx: &mut Context) -> (Survey, Need) {

@@ -10,7 +10,7 @@ fn since(message: &PeerMessage) -> Format {
     let own = match message {
         PeerMessage::Absent { .. } | PeerMessage::Fenced | PeerMessage::RaftWithBoots(..) => Format::REPAIRS,
         PeerMessage::WhatTime(_) | PeerMessage::ThisTime(_) => Format::REPAIRS,
-        PeerMessage::Room(_) | PeerMessage::SnapshotFragment(_) => Format::REPAIRS,
+        PeerMessage::Room(_) | PeerMessage::SnapshotFragment(_) | PeerMessage::ReceiverMoved(..) => Format::REPAIRS,
         PeerMessage::Response(Response { answer: Answer::Backlog { .. }, .. }) => Format::REPAIRS,
         PeerMessage::Request(Request { op: Op::EditPolicy(_) | Op::EditPolicyIf(..), .. }) => Format::REPAIRS,
         PeerMessage::Request(Request { op: Op::OpenAs { .. } | Op::IssueAs { .. } | Op::AssignIf(..), .. }) => {

@@ -81,8 +81,19 @@ fn known_bug_125_a_replacement_can_be_trusted_without_the_old_copy_beside_it() {
 
 #[test]
 #[should_panic(expected = "stuck")]
-fn known_bug_122_a_sealed_splits_new_group_is_repaired_while_its_giver_is_away() {
-    play(Path::new("scripts/known-bugs/receiver-outlasts-its-first-members"));
+fn known_bug_122_a_sealed_splits_new_group_is_repaired_before_the_upgrade() {
+    let script = include_str!("../../scripts/hard-cases/receiver-outlasts-its-first-members");
+    goldenscript::generate(&mut Runner::new(0), &script.replace("cluster nodes=9", "cluster nodes=9 formats=\"2\""))
+        .unwrap();
+}
+
+#[test]
+#[should_panic(expected = "stuck")]
+fn known_bug_122_a_sealed_splits_new_group_is_repaired_after_a_power_cut() {
+    let script = include_str!("../../scripts/hard-cases/receiver-outlasts-its-first-members");
+    let script =
+        script.replace("heal hold\n", "heal hold\nunplug first\nunplug second\nunplug third\nheal unplug\nrun 15s\n");
+    goldenscript::generate(&mut Runner::new(0), &script).unwrap();
 }
 
 fn play(script: &Path) {
