@@ -25,4 +25,4 @@ Another tester took a backup of 3 MB through a real link of 60 KB/s, in 66 s. In
 All 827,000 entries were read back once each, over 5,000 old keys got their first outcome, and 12 restores were exact.
 
 **The fix caused a bug**, which that tester found. If the store took 10 s for a write of any size, parts never grew, and a backup of 25 s had not ended after 200. Parts now go on growing while they take hardly longer than the fastest did, but never
-so fast that a slow link would need over 24 s. `parts_grow_though_the_store_is_slow_at_any_size` fails without that. What is left is a cost: with such a store each copy spends about six writes on reaching its size.
+so fast that a slow link would need over 24 s. `parts_grow_though_the_store_is_slow_at_any_size` fails without that. What is left is a cost: with such a store each copy spends about twelve writes on reaching its size, and that backup takes 110 s.
