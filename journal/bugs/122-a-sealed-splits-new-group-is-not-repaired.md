@@ -49,4 +49,4 @@ The second and third scripts fail without their mends. The tester's own scripts 
 - Before the upgrade to format 3 the group is not repaired, since a giver of the last release would not find it: `known_bug_122_a_sealed_splits_new_group_is_repaired_before_the_upgrade`.
 - After a power cut of its own, the group is in doubt until it has compared itself with the archive, which it can do only once it has a marker. A repair would end that doubt, and so let an old copy of the group serve.
   A fix needs a replacement that inherits the doubt: `known_bug_122_a_sealed_splits_new_group_is_repaired_after_a_power_cut`. That was not tried.
-- The word of where the group is takes no detour through other nodes. So a group that has left all of its first members is not found while none of its nodes can send to any of the giver's. The range waits until one can. This is from reading the code, and has no test.
+- The word of where the group is takes no detour through other nodes. So a group that has left all of its first members is not found while none of its nodes can send to any of the giver's. The range waits until one can. The test is `known_bug_122_a_repaired_new_group_is_found_though_it_can_send_to_none_of_the_givers`.
