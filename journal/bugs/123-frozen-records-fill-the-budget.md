@@ -12,7 +12,7 @@ Transfers, credits, the timing of files, the choice of a leader and status go by
 On a node that is full, the served keys get their even part and no more.
 
 **Tests.** `the_frozen_records_of_a_split_take_nothing_from_the_budget_of_the_half_that_stays`, `the_staged_records_of_a_merge_take_nothing_from_the_budget_of_its_receiver` and
-`frozen_records_that_fill_a_node_leave_the_half_that_stays_an_even_part_and_no_more`, in `crates/sim/tests/memory.rs`. Each checks where the served keys stop, too. A first form of each was seen to fail without the fix, on the count that status shows.
+`frozen_records_that_fill_a_node_leave_the_half_that_stays_an_even_part_and_no_more`, in `crates/sim/tests/memory.rs`. Each checks where the served keys stop, too. Each fails without the fix.
 The ledger's random tests compare the count with that of a replica that was restored from a snapshot. In the tester's case the half that stays now made 337 payments in 10 s, and status named only the split and the nodes.
 
 **Cost.** While a handoff waits, a replica may hold as much as its two halves would apart. A node with one replica can so reach the bounds that one with many always had: twice its limit by transfers, and three times with credits.
