@@ -25,3 +25,4 @@ So a lead may go to each of its shard's voters once, 30 s apart, before it rests
 No lead was handed over for the archive's sake, during any of these or after it.
 Another tester saw the lead move when one node's writes hung, when all its packets were dropped, and when it could only read. But a node whose large packets were dropped (an MTU black hole) kept its lead, since its probe of a few bytes passed.
 A probe now has 4 KiB: `a_probe_fails_where_only_requests_of_one_packet_pass` fails without that, and in the tester's case backups are completed again. One node's link that carries a probe, but no file, was not tried.
+A further tester reran that case. The lead moved within 48 s, 16 backups were completed in 180 s, and status named the node.

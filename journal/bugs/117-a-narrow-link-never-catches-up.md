@@ -26,3 +26,4 @@ All 827,000 entries were read back once each, over 5,000 old keys got their firs
 
 **The fix caused a bug**, which that tester found. If the store took 10 s for a write of any size, parts never grew, and a backup of 25 s had not ended after 200. Parts now go on growing while they take hardly longer than the fastest did, but never
 so fast that a slow link would need over 24 s. `parts_grow_though_the_store_is_slow_at_any_size` fails without that. What is left is a cost: with such a store each copy spends about twelve writes on reaching its size, and that backup takes 110 s.
+A further tester reran that case, with the same result. By reading, parts still do not grow if every write takes over 24 of its 30 s.

@@ -42,7 +42,12 @@ The first three faults need a group that has left all of its first members, and 
 | Nor while the giver's leader alone was cut from it. The review of that mend found this. | Mended, since followers pass the word on: `repaired-receiver-is-found-by-the-givers-followers`. |
 | After a power cut the group is still not repaired. | Open, as below. |
 
-The second and third scripts fail without their mends. The tester's own scripts for the first two faults, and the case that first showed the bug, pass on the final form. No tester has attacked that form.
+The second and third scripts fail without their mends. The tester's own scripts for the first two faults, and the case that first showed the bug, pass on the final form.
+
+Another tester attacked that form. It held six splits under load on 4 to 7 nodes, while members of the new group were killed, rebooted or wiped 18 times, and all 5,232 payments added up. It also aborted a split whose members had all been replaced and
+began another, cut the power of a group that had moved, and finished a split that the last release had sealed. No range had two owners, no handoff stuck, and no orphan stayed.
+Outside the fault model, old copies of two first members were activated in place of the group that had moved, in 9 runs of 12. The real group then stayed as an orphan, and nothing was spent twice.
+Once, with a group that had moved wholly down, status spoke of its former members. That was not followed up.
 
 ## What stays open
 
