@@ -1493,4 +1493,16 @@ The planted bug `released-node-takes-a-replica` removes the same condition under
 ## The dashboard's thousand shards were asked for one at a time
 
 `each_of_a_thousand_shards_is_large_enough_to_click` failed in its set-up on a slower machine, in every run, and so did the program of `4f088ba7`. `Cluster::split_to` asked for the last round's 488 splits one after another, and each waited for a turn of a
-busy debug build. The round's minute ran out during that, so it said that no shard split, though the last answer was that one had begun. It now asks for 16 at once. The minute, the load and the assertions are the same, and the test takes 28 s. Not yet checked by a second reader.
+busy debug build. The round's minute ran out during that, so it said that no shard split, though the last answer was that one had begun. It now asks for 16 at once. The minute, the load and the assertions are the same, and the test takes 28 s.
+**A second reader found it as strict**, by reading. The same shards are asked for, each round has the same deadline, and it still ends only when every shard is at rest. The other tests that call it ask for at most four splits in a round,
+which now begin closer together. None of their faults, limits or assertions has changed. `pennyrail up --shards` calls it too.
+
+## Every line that a test lost after `1df82cb7`
+
+A second reader went through them up to `040ca94b`, and **found no test looser**, by reading. No test, assertion, seed, script or expected failure went. Besides `split_to`, these changed:
+
+- `interleavings.rs` no longer clears the elected boot on a disk. That field is gone, and its successor is logged with the boots, so the model still keeps what a real disk does.
+- The scripted gateway of `gateways.rs` now reads a request's body and sends an `ETag`. The older test gets the same 404s, and asserts the same.
+- A script may name its number of replicas. The default is as it was.
+- The simulator counts `ReceiverMoved` among the messages of format 3, so it must not be sent before the upgrade.
+- The schema of format 3 has that message, and `is_elected` in `LatestBoot`. Those of the earlier formats are untouched.
