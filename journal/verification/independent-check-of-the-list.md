@@ -219,7 +219,7 @@ None of the 56 scripts that first showed bugs 1 to 35 shows its bug, and one of 
 ## On `77d12cef`, after the fixes of bugs 97 to 112
 
 The whole check made 5,120,104 requests through 535 faults in 53 minutes, at a load average of up to 125. Of its 84 runs and scenes 72 held. **No money was lost or spent twice inside the fault model, and no new bug was found.**
-Nothing was repeated. The commits after this one were not checked.
+Nothing was repeated.
 
 The eight scenes that stage bugs 5, 17, 33, 52, 54, 55, 58 and 71 broke the same promises as before. Four runs broke some too:
 
@@ -260,3 +260,19 @@ That makes 56 promises held, 19 broken, and 3 not exercised.
 | G5 | **broken**, 17 of 60,871 | D4 | held, 1 | D30 | held, 387 |
 | G6 | held, 2,584,878 | D5 | held, 3 | D31 | held, 992 |
 | G7 | **broken**, 1,786 of 857,965 | D6 | held, 23,618 | D32 | held, 2 |
+
+## On `040ca94b`, after the last fixes
+
+All 75 scenes, `round` and `upgrade` made 1,422,503 requests through 415 faults in 11 minutes, on 12 cores at a load average of up to 75. Of those 77, 68 held. **No money was lost or spent twice inside the fault model, and no new bug was found.**
+Nothing was repeated. The other seven runs were not played on this code, and no scene aims at bug 122.
+
+The eight scenes that stage bugs 5, 17, 33, 52, 54, 55, 58 and 71 broke the same promises as before. `round` broke four, each time while the client that measured it was slow at several nodes at once:
+
+| promises | what happened |
+| --- | --- |
+| G7, G8 | Four of 125,107 calls took 2.2 to 2.5 s, and were answered. All were reads by the holders of narrow tokens, whose refused requests then took as long at the other nodes too. Meanwhile the same nodes answered each of 372 to 677 calls of other clients within 0.8 s. |
+| G19, D28 | Four of 388 connections of revoked tokens were seen to close after 2.1 to 2.3 s. They were seen in two pairs, each within 0.1 ms, though one pair was at two nodes. That client's other calls then took over 2 s at every node. No token was wrongly accepted. |
+
+Both fit a recorder that was behind, as in `wide` above. That is not proved, since the record cannot say when those answers left or those connections closed. So they count as broken.
+
+That makes 60 promises held and 13 broken. B12, B13, B19, D3 and D30 were not exercised.
