@@ -276,3 +276,5 @@ The eight scenes that stage bugs 5, 17, 33, 52, 54, 55, 58 and 71 broke the same
 Both fit a recorder that was behind, as in `wide` above. That is not proved, since the record cannot say when those answers left or those connections closed. So they count as broken.
 
 That makes 60 promises held and 13 broken. B12, B13, B19, D3 and D30 were not exercised.
+
+On the same code, the 20,000 ordinary seeds from 14,000,000 and the 10,000 of `--faults sleepers` from 13,000,000 all passed. The planted bugs and the full-size scenarios were not run on it. On `4f088ba7`, `sleeping-leader` and `lagging-merge` passed at full size.
