@@ -48,7 +48,7 @@ impl Store {
     pub async fn get(&self, path: &Path) -> Result<Option<Bytes>, Error> {
         match self {
             Store::Folder(folder) => folder.with(path, |root, path| root.read(path)).await,
-            Store::Bucket(bucket) => found(async { bucket.get(path).await?.bytes().await }.await),
+            Store::Bucket(bucket) => self.found(path, async { bucket.get(path).await?.bytes().await }.await).await,
         }
     }
 
@@ -56,7 +56,7 @@ impl Store {
     pub async fn get_range(&self, path: &Path, range: Range<u64>) -> Result<Option<Bytes>, Error> {
         match self {
             Store::Folder(folder) => folder.with(path, |root, path| root.read_range(path, range)).await,
-            Store::Bucket(bucket) => found(bucket.get_range(path, range).await),
+            Store::Bucket(bucket) => self.found(path, bucket.get_range(path, range).await).await,
         }
     }
 
@@ -65,7 +65,9 @@ impl Store {
             Store::Folder(folder) => folder.with(path, |root, path| root.size(path)).await,
             Store::Bucket(bucket) => match bucket.head(path).await {
                 // The answer to a HEAD has no body to show whose it is.
-                Err(object_store::Error::NotFound { .. }) => found(bucket.get(path).await.map(|it| it.meta.size)),
+                Err(object_store::Error::NotFound { .. }) => {
+                    self.found(path, bucket.get(path).await.map(|it| it.meta.size)).await
+                }
                 result => Ok(Some(result?.size)),
             },
         }
@@ -128,12 +130,16 @@ impl Store {
             }
         }
     }
-}
 
-/// The store's own 404 has the code `NoSuchKey` or `NoSuchBucket` in its body.
-fn found<T>(result: object_store::Result<T>) -> Result<Option<T>, Error> {
-    match result {
-        Err(object_store::Error::NotFound { source, .. }) if source.to_string().contains("NoSuch") => Ok(None),
-        result => Ok(Some(result?)),
+    /// S3's own 404 has the code `NoSuchKey` or `NoSuchBucket` in its body. Any other may be a gateway's, so it counts only
+    /// if a listing agrees, which a gateway cannot give by itself.
+    async fn found<T>(&self, path: &Path, result: object_store::Result<T>) -> Result<Option<T>, Error> {
+        let Err(object_store::Error::NotFound { source, .. }) = &result else { return Ok(Some(result?)) };
+        if source.to_string().contains("NoSuch") {
+            return Ok(None);
+        }
+        let neighbours = self.names(&path.parent().unwrap_or_default()).await?;
+        let is_listed = neighbours.iter().any(|name| path.filename() == Some(name));
+        if is_listed { Ok(Some(result?)) } else { Ok(None) }
     }
 }

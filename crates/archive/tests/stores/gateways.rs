@@ -57,3 +57,17 @@ async fn only_the_stores_own_404_means_that_an_archive_has_no_ancestors() {
     }
     restored.descend_from(&answered_with("<Error><Code>NoSuchKey</Code></Error>")).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_bare_404_counts_only_if_a_listing_agrees() {
+    let listing = |key: &'static str| {
+        let dated = "<Size>1</Size><LastModified>2027-01-01T00:00:00Z</LastModified>";
+        let listed = format!("<ListBucketResult><Contents><Key>{key}</Key>{dated}</Contents></ListBucketResult>");
+        behind(move |line, _| if line.contains("list-type") { (200, listed.clone()) } else { (404, String::new()) })
+    };
+    let folder = tempfile::tempdir().unwrap();
+    let restored = in_folder(folder.path(), CLUSTER + 1);
+    restored.claim().await.unwrap();
+    assert!(restored.descend_from(&listing("ancestors")).await.is_err(), "a listed object was taken for absent");
+    restored.descend_from(&listing("cluster")).await.unwrap();
+}
