@@ -1157,7 +1157,7 @@ refused because the archive is behind, which are retried for as long. Their size
 
 `one_tokens_unanswered_batches_leave_room_for_anothers` then failed on a busy machine, with no batch refused. A trace showed why: the node had been held up, so its HTTP port took the shard for silent, and by that same fix
 the waiting calls took no room. It had 47,000 of them, and counted 5,000. The test now stages the batches again if none was refused, and makes the same claims of the first round that fills the room.
-A second reader found it as strict: only the staging is repeated, no failed claim is, and a room that never fills still fails the test.
+A second reader found it as strict, but a later one did not: it excused a round with no refusal whatever the cause. [That is mended](#a-round-of-batches-that-fills-no-room-needs-an-excuse).
 With twelve copies on two cores, the old test also failed its other claims in 3 runs of 36. In the one that was looked at, batches were refused after a second, as a late thread does by design. That is not mended.
 
 ## The `trust` seeds destroyed a node that owed an answer
@@ -1506,3 +1506,9 @@ A second reader went through them up to `040ca94b`, and **found no test looser**
 - A script may name its number of replicas. The default is as it was.
 - The simulator counts `ReceiverMoved` among the messages of format 3, so it must not be sent before the upgrade.
 - The schema of format 3 has that message, and `is_elected` in `LatestBoot`. Those of the earlier formats are untouched.
+
+## A round of batches that fills no room needs an excuse
+
+`one_tokens_unanswered_batches_leave_room_for_anothers` staged its batches again whenever none was refused. Its first form failed then, which was wrong only if the node had been held up: calls that wait for a silent shard
+[take no room](../bugs/24-a-dead-shard-stops-healthy-ones.md). It now reads an account over and over during the round, and fails unless two answers were 120 ms apart, which is when a caller takes a shard for silent.
+The batches and the limits are the same. In 32 runs on busy cores, two rounds filled no room, and both had that excuse. Of the 32 rounds that filled it, 25 had no such gap, so the excuse is not always at hand. Not yet checked by a second reader.

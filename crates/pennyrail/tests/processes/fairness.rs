@@ -3,6 +3,7 @@
 use std::{
     fs,
     io::{Read, Write},
+    mem,
     net::{Shutdown, TcpStream},
     sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     thread,
@@ -326,20 +327,28 @@ fn a_node_that_was_paused_validates_the_batches_that_waited_for_it() {
 fn one_tokens_unanswered_batches_leave_room_for_anothers() {
     let bench = Bench::start_with_a_full_backlog();
     let (greedy, _) = bench.token(grant(&["reserve"], None));
-    // Calls take no room while their shard is silent. So if a busy machine holds the node up, the room may never fill.
+    // Calls take no room once their shard has been silent for this long. Only that excuses a round that fills no room.
+    let silence = Duration::from_millis(120);
     let refused = eventually(|| {
-        let (body, refused) = (batch(1000), AtomicUsize::new(0));
+        let (body, refused, mut reader) = (batch(1000), AtomicUsize::new(0), bench.web(0, &bench.cluster.admin));
         thread::scope(|scope| {
             let (body, refused) = (&body, &refused);
             let webs = Vec::from_iter((0..48).map(|_| bench.web(0, &greedy)));
+            let (began, mut heard, mut was_silent) = (Instant::now(), Instant::now(), false);
             let callers = Vec::from_iter(webs.into_iter().map(|mut web| {
                 scope.spawn(move || {
                     let (status, _) = web.send("POST /v1/transfers/batch", body).unwrap();
                     refused.fetch_add(usize::from(status == 503), Relaxed);
                 })
             }));
-            eventually(|| (refused.load(Relaxed) > 0 || callers.iter().all(|it| it.is_finished())).then_some(()));
+            while refused.load(Relaxed) == 0 && !callers.iter().all(|it| it.is_finished()) {
+                assert!(began.elapsed() < TEST_TIMEOUT, "the batches were never answered");
+                reader.send("GET /v1/accounts/reserve:PNY", "").unwrap();
+                was_silent |= mem::replace(&mut heard, Instant::now()).elapsed() >= silence;
+                thread::sleep(Duration::from_millis(2));
+            }
             let has_filled = refused.load(Relaxed) > 0;
+            assert!(has_filled || was_silent, "48 batches were let in by a node that was never held up");
             if has_filled {
                 assert_eq!(bench.http(0, &bench.cluster.admin, "POST /v1/transfers/batch", body).0, 200);
             }
