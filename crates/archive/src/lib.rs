@@ -12,6 +12,7 @@ mod fees;
 mod file;
 mod filter;
 mod folder;
+mod gateway;
 mod index;
 mod lineage;
 mod location;

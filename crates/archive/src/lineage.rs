@@ -48,6 +48,11 @@ impl Archive {
     /// Lets this archive read the history of that one, and of its ancestors. It writes nothing there.
     pub async fn descend_from(&self, parent: &Archive) -> Result<(), Error> {
         let older = read_text(&parent.store, ANCESTORS).await?.unwrap_or_default();
+        // It has no checksum, and is copied for good.
+        let is_place = |line: &str| line.starts_with('/') || line.contains("://") && line.parse::<Location>().is_ok();
+        if !older.lines().all(|line| line.is_empty() || is_place(line)) {
+            return Err(Error::BadLineage(parent.location.clone(), ANCESTORS));
+        }
         let lines = format!("{}\n{older}", parent.location.absolute()?);
         let is_ours = self.store.create(&ANCESTORS.into(), lines.into()).await?;
         is_ours.then_some(()).ok_or_else(|| Error::Foreign(self.location.clone()))
@@ -70,11 +75,14 @@ impl Archive {
     /// The first node that needs them lists them. Any list will do, since every file that the backup names is older.
     async fn find_inherited_days(&self) -> Result<String, Error> {
         if let Some(days) = read_text(&self.store, INHERITED_DAYS).await? {
-            return Ok(days);
+            // It has no checksum, and is remembered.
+            let is_list = days.lines().all(is_day);
+            return is_list.then_some(days).ok_or_else(|| Error::BadLineage(self.location.clone(), INHERITED_DAYS));
         }
         let (stores, mut days) = (self.ancestor_stores().await?, String::new());
         for store in &stores {
-            days.extend(store.names(&"history".into()).await?.iter().map(|folder| format!("{folder}\n")));
+            let folders = store.names(&"history".into()).await?;
+            days.extend(folders.iter().filter(|folder| is_day(folder)).map(|day| format!("{day}\n")));
         }
         if !stores.is_empty() {
             self.store.create(&INHERITED_DAYS.into(), days.clone().into()).await?;
@@ -187,6 +195,10 @@ impl Ancestors {
         stores().push((location.clone(), store.clone()));
         Ok(store)
     }
+}
+
+fn is_day(folder: &str) -> bool {
+    folder.starts_with("date=")
 }
 
 async fn read_text(store: &Store, name: &str) -> Result<Option<String>, Error> {

@@ -5,7 +5,7 @@ use std::{fmt, io::ErrorKind, path::PathBuf, str::FromStr, sync::Arc, time::Dura
 use ledger::Invalid;
 use object_store::{RetryConfig, aws::AmazonS3Builder, prefix::PrefixStore};
 
-use crate::{Error, folder::Folder, store::Store};
+use crate::{Error, folder::Folder, gateway, store::Store};
 
 /// A folder, `s3://BUCKET/PREFIX`, or `http(s)://HOST/BUCKET/PREFIX` for any other server that speaks S3.
 /// Credentials and the region come from the usual `AWS_*` variables.
@@ -51,6 +51,9 @@ impl Location {
                 if let Some(endpoint) = endpoint {
                     s3 = s3.with_endpoint(endpoint).with_allow_http(endpoint.starts_with("http:"));
                 }
+                // Credentials may come from services that do not speak S3, so they keep the usual client.
+                let credentials = s3.clone().build()?.credentials().clone();
+                s3 = s3.with_credentials(credentials).with_http_connector(gateway::Connector);
                 Store::Bucket(Arc::new(PrefixStore::new(s3.build()?, prefix.as_str())))
             }
         })

@@ -1,7 +1,7 @@
 //! The requests that an archive makes of its folder or bucket.
 //!
 //! **Invariant:** every answer is the archive's own. "No such object" and an empty list never come from what lies beneath a
-//! mount point, and nothing is written there: see [`Folder`]. Nor do they come from a gateway in front of a bucket.
+//! mount point, and nothing is written there: see [`Folder`]. Nor do they come from a [gateway](crate::gateway) in front of a bucket.
 
 use std::{ops::Range, sync::Arc};
 

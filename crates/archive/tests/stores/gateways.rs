@@ -1,4 +1,4 @@
-//! A gateway in front of an S3 server may answer 404 by itself while that server is away, or pass only small requests.
+//! A gateway in front of an S3 server may answer 404, a redirect or a page by itself while that server is away, or pass only small requests.
 
 use std::{
     io::{self, BufRead, BufReader, Read, Write},
@@ -6,12 +6,16 @@ use std::{
     thread,
 };
 
-use archive::Archive;
+use archive::{Archive, Error};
 
 use crate::{CLUSTER, in_folder, s3::CREDENTIALS};
 
 /// An archive whose every request gets the status and the body that `choose` gives for its first line and the length of its own body.
 fn behind(choose: impl Fn(&str, u64) -> (u16, String) + Send + 'static) -> Archive {
+    behind_with("ETag: \"1\"", choose)
+}
+
+fn behind_with(headers: &'static str, choose: impl Fn(&str, u64) -> (u16, String) + Send + 'static) -> Archive {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}/ledger", listener.local_addr().unwrap());
     let answer = move |mut stream: TcpStream| -> io::Result<()> {
@@ -20,10 +24,7 @@ fn behind(choose: impl Fn(&str, u64) -> (u16, String) + Send + 'static) -> Archi
         let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
         let (status, body) = choose(&head[0], io::copy(&mut reader.take(length.unwrap_or(0)), &mut io::sink())?);
         let length = body.len();
-        write!(
-            stream,
-            "HTTP/1.1 {status} \r\nETag: \"1\"\r\nContent-Length: {length}\r\nConnection: close\r\n\r\n{body}"
-        )
+        write!(stream, "HTTP/1.1 {status} \r\n{headers}\r\nContent-Length: {length}\r\nConnection: close\r\n\r\n{body}")
     };
     thread::spawn(move || listener.incoming().for_each(|stream| _ = stream.and_then(&answer)));
     let credentials = CREDENTIALS.map(|(name, value)| (name.into(), value.into()));
@@ -39,6 +40,7 @@ async fn a_probe_fails_where_only_requests_of_one_packet_pass() {
     let passing = |most| {
         behind(move |line, length| match length <= most {
             true if line.contains("list-type") => (200, "<ListBucketResult></ListBucketResult>".into()),
+            true if line.starts_with("PUT") => (200, String::new()),
             true => (200, format!("{CLUSTER:016x}\n")),
             false => (400, String::new()),
         })
@@ -70,4 +72,56 @@ async fn a_bare_404_counts_only_if_a_listing_agrees() {
     restored.claim().await.unwrap();
     assert!(restored.descend_from(&listing("ancestors")).await.is_err(), "a listed object was taken for absent");
     restored.descend_from(&listing("cluster")).await.unwrap();
+}
+
+const PAGE: &str = "<html><body><h1>Back soon</h1></body></html>";
+
+/// It passes the check of the archive's owner, which comes before most requests, and gives the rest to `choose`.
+fn after_the_check(headers: &'static str, choose: impl Fn(&str) -> (u16, &'static str) + Send + 'static) -> Archive {
+    behind_with(headers, move |line, _| match choose(line) {
+        _ if line.starts_with("GET /ledger/cluster ") => (200, format!("{CLUSTER:016x}\n")),
+        (status, body) => (status, body.into()),
+    })
+}
+
+#[tokio::test]
+async fn a_write_is_not_stored_by_a_redirect_or_a_page() {
+    let write = async |status, page| {
+        let archive = after_the_check("ETag: \"1\"\r\nLocation: /page", move |line| match line {
+            _ if line.contains("list-type") => (200, "<ListBucketResult></ListBucketResult>"),
+            _ if line.contains(" /page ") => (200, page),
+            _ => (status, page),
+        });
+        archive.probe(1).await
+    };
+    write(200, "").await.unwrap();
+    for (status, page) in [(200, PAGE), (200, "ok"), (303, PAGE), (303, ""), (302, ""), (307, "")] {
+        assert!(write(status, page).await.is_err(), "{status} and {page:?} were taken for a stored write");
+    }
+}
+
+#[tokio::test]
+async fn a_page_is_not_an_empty_list_of_marks() {
+    let empty = "<ListBucketResult></ListBucketResult>";
+    let marks = async |status, page| {
+        let choose = move |line: &str| (if line.contains(" /page ") { 200 } else { status }, page);
+        after_the_check("ETag: \"1\"\r\nLocation: /page", choose).marks().await
+    };
+    assert!(marks(200, empty).await.unwrap().is_empty());
+    for (status, page) in [(200, PAGE), (302, PAGE), (302, empty)] {
+        assert!(marks(status, page).await.is_err(), "{status} and {page:?} were taken for the bucket's list");
+    }
+}
+
+#[tokio::test]
+async fn a_page_is_not_an_object() {
+    for headers in ["ETag: \"1\"\r\nContent-Type: text/html", "Content-Type: text/plain"] {
+        let checked = behind_with(headers, |_, _| (200, PAGE.into())).verify().await;
+        assert!(matches!(checked, Err(Error::Unreachable(_))), "{headers:?} gave {checked:?}");
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let restored = in_folder(folder.path(), CLUSTER + 1);
+    restored.claim().await.unwrap();
+    assert!(restored.descend_from(&behind(|_, _| (200, "Back soon".into()))).await.is_err());
+    restored.descend_from(&behind(|_, _| (200, "s3://ledger/1\n/srv/archive\n".into()))).await.unwrap();
 }

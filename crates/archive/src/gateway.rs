@@ -1,0 +1,72 @@
+//! Tells a bucket's own answers from those of a gateway in front of it, such as a page that says "back soon".
+//!
+//! **Invariant:** an answer is taken only from the address that was asked, and a success only in the form that S3 gives.
+//! The S3 client by itself follows redirects, and takes any page for a stored write, an empty list or an object.
+
+use async_trait::async_trait;
+use object_store::{
+    ClientOptions,
+    client::{
+        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
+    },
+};
+use tower_http::follow_redirect::RequestUri;
+use url::Url;
+
+/// Makes clients for which a gateway's answer is a failure.
+#[derive(Debug)]
+pub(crate) struct Connector;
+
+impl HttpConnector for Connector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(Checked(ReqwestConnector::default().connect(options)?)))
+    }
+}
+
+#[derive(Debug)]
+struct Checked(HttpClient);
+
+#[async_trait]
+impl HttpService for Checked {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let (method, asked) = (request.method().clone(), request.uri().clone());
+        let response = self.0.execute(request).await?;
+        // The client has no setting that stops redirects, but it tells where they led.
+        let answerer = response.extensions().get::<RequestUri>();
+        if answerer.is_none_or(|it| Url::parse(&it.0.to_string()) != Url::parse(&asked.to_string())) {
+            return Err(refusal("the request was redirected"));
+        }
+        if !response.status().is_success() {
+            return Ok(response);
+        }
+        let is_listing = asked.query().is_some_and(|query| query.split('&').any(|it| it == "list-type=2"));
+        let element = match method.as_str() {
+            "GET" if is_listing => Some("ListBucketResult"),
+            "GET" | "HEAD" => return object(response),
+            "POST" => Some("DeleteResult"),
+            _ => None,
+        };
+        let (head, body) = response.into_parts();
+        let body = body.bytes().await?;
+        let text = String::from_utf8_lossy(&body);
+        if element.map_or(text.trim().is_empty(), |element| text.contains(element)) {
+            Ok(HttpResponse::from_parts(head, body.into()))
+        } else {
+            Err(refusal(PAGE))
+        }
+    }
+}
+
+const PAGE: &str = "a page came in place of the store's answer";
+
+/// Every object has an `ETag`, and none of an archive's is HTML. A page that is neither is left to the reader's checks.
+fn object(response: HttpResponse) -> Result<HttpResponse, HttpError> {
+    let header = |name| response.headers().get(name).and_then(|value| value.to_str().ok());
+    let is_page = header("etag").is_none() || header("content-type").is_some_and(|it| it.contains("html"));
+    if is_page { Err(refusal(PAGE)) } else { Ok(response) }
+}
+
+/// The request may have taken effect.
+fn refusal(why: &'static str) -> HttpError {
+    HttpError::new(HttpErrorKind::Interrupted, std::io::Error::other(why))
+}

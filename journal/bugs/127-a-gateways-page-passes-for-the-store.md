@@ -1,0 +1,27 @@
+# 127. A gateway's redirect or page was taken for the bucket's answer
+
+**Found by** a tester of the clients and connectors, on real processes.
+
+**How it showed.** A gateway in front of the S3 server sent some requests on to its maintenance page. Status said "All is well" after both of these.
+
+- With a 303 for one request in five, 7 and 8 of 91 confirmed payments were in no file of the bucket, and their shard had forgotten them (G14, G15). Balances stayed right.
+- With a 302 for half of the requests, a shard on old copies of all its folders read the list of marks as empty, and **spent a balance twice** (G24).
+
+**Cause.** The S3 client follows redirects, and a 303 turns a `PUT` into a `GET`. It takes any 2xx with an `ETag` for a stored write, and any well-formed page for an empty list.
+[Bug 113](113-a-gateways-404-hides-an-ancestor.md) had closed that hole for a 404 only.
+
+**Fix.** `crates/archive/src/gateway.rs` judges every answer before the S3 client sees it. Each of these is a failure, which is tried again or reported:
+
+- any answer that comes from another address than was asked;
+- a success of a write that has a body, or of a listing or a deletion that is not S3's document;
+- an object that has no `ETag`, or is HTML.
+
+Files and backups have checksums. The two objects that have none and are kept once read, `ancestors` in a restore and `inherited-days`, must now have the form of their lists.
+
+**Tests.** In `crates/archive/tests/stores/gateways.rs`: `a_write_is_not_stored_by_a_redirect_or_a_page`, `a_page_is_not_an_empty_list_of_marks` and `a_page_is_not_an_object`. All three fail without the fix.
+In the first cases, none of 96 payments was now missing, and the old folders served in none of 8 starts.
+
+**Cost.** A store that answers with redirects, as one does that hands downloads to a cache, can no longer hold an archive. A restore refuses a list of `ancestors` in which somebody has written a relative path.
+Opening a bucket builds the S3 client twice, since credentials come from services that do not speak S3.
+
+**What no check can see.** A gateway that itself answers a write with an empty 200 and an `ETag`, or a listing with S3's own document, is a store that lies.
