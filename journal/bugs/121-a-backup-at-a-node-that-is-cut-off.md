@@ -1,6 +1,6 @@
 # 121. A backup or an audit failed at a node that was cut off, and status said that all was well
 
-**Found by** a tester of the operator's tools, on real processes. **It is fixed for the command line's backup and audit, and open for status.**
+**Found by** a tester of the operator's tools, on real processes.
 
 **How it showed.** One node of four was cut off from the others, but not from the operator, and its replicas had been replaced. Every shard served. Of 12 backups 4 failed after a minute or hung, and of 24 audits one failed.
 Both blamed the shards, and status showed nothing (G5, D24).
@@ -15,7 +15,25 @@ In the first case, none of 12 backups and none of 24 audits now failed.
 
 **What it cost.** A backup that first meets a node which leads nothing asks every node for its status. That takes a second if one is down, and so does the search after an audit that has reached no shard.
 
-**What stays open.** Status has no finding for such a node: `known_bug_121_status_names_a_node_that_no_other_hears`. A node's status does not say whom it hears, and no fix was tried. Its `/readyz` fails.
-Its HTTP API is cut off with it, and a backup that is under way when the cut comes stays there until it fails.
-
 **What was tried to break it.** Another tester reran the first case, and made 196 audits and backups under cuts of one or two nodes, in one direction or both. None failed.
+
+## Status
+
+**Cause.** A leader misses a voter that is cut off, but nobody missed a node that votes nowhere, and a node's status does not say whom it hears.
+
+**The fix** is `Survey::probe_spares`, in `crates/monitor/src/survey.rs`. With the new request `Reach`, status has each such node call one that serves and has just answered. If that gets no answer in a second, the node calls three.
+If those fail too, the finding `node_cut_off` names it. A node calls only one of which it has a record, since it greets whatever it dials with the nodes' secret.
+
+| option | why not |
+| --- | --- |
+| Report how long the node has heard no other | It misses a node that hears and is not heard. An idle node whose few gossip partners are down is silent too. |
+| Ask it `WhoLeads`, which the last release knows | Any packet from the leader answers that, so it too misses a cut in one direction. |
+| Let every node ping the others all the time | It adds traffic to every cluster, for a question that only a viewer asks. |
+
+**The tests** are in the same file. `status_names_a_node_that_no_other_hears` was the expected failure. It now also heals the cut, and then cuts one direction alone.
+The others are `a_node_that_reaches_one_of_those_that_serve_is_not_called_cut_off` and `a_node_cannot_be_made_to_call_a_stranger`.
+
+**What it cost.** One new request, which is sent only to nodes that support format 3, so a node of the last release is not checked. Each status costs one more call, and one between nodes, for each node that votes nowhere.
+It takes two seconds longer while such a node is cut off. While no shard has a working leader nothing is checked, and other findings say so.
+
+The node's own HTTP API is still cut off with it, and a backup that is under way there when the cut comes fails. The finding says to send callers only to nodes whose `/readyz` passes.

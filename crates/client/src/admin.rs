@@ -75,6 +75,12 @@ impl Client {
         Ok(ask!(self, Ask::FirstRoster(node, Box::new(split)), Reply::FirstRoster)?.map(|roster| *roster))
     }
 
+    /// Has a node call each of these others, and says for each whether it answered within a second. The node must support
+    /// [`Format::REPAIRS`].
+    pub async fn reach(&self, node: &Addr, others: &[Addr]) -> Vec<Result<bool, Error>> {
+        ask_all!(self, others.iter().map(|other| Ask::Reach(node.clone(), other.clone())), Reply::Reached).collect()
+    }
+
     /// Returns once the merge of the shard with exactly this prefix and its sibling has begun.
     pub async fn merge(&self, prefix: Prefix) -> Result<Handoff, Error> {
         ask!(self, Ask::Merge(prefix), Reply::Begun)

@@ -34,6 +34,8 @@ pub enum Reply {
     NodeRecords(Result<Vec<NodeRecord>, Error>),
     /// The members that a split has chosen, or `None` if that node is not giving in it.
     FirstRoster(Result<Option<Box<Roster>>, Error>),
+    /// Whether one node has had an answer from another.
+    Reached(Result<bool, Error>),
     /// A change with no result has been made.
     Done(Result<(), Error>),
     /// How many replicas may now vote.
@@ -225,6 +227,7 @@ pub(crate) enum Kind {
     Status,
     NodeRecords,
     FirstRoster,
+    Reached,
     Done,
     Trusted,
     Audited,
@@ -265,6 +268,7 @@ impl Kind {
             }
             (Kind::NodeRecords, Answer::NodeRecords(node_records)) => Reply::NodeRecords(Ok(node_records)),
             (Kind::FirstRoster, Answer::FirstRoster(roster)) => Reply::FirstRoster(Ok(roster)),
+            (Kind::Reached, Answer::Reached(is_reached)) => Reply::Reached(Ok(is_reached)),
             (Kind::Done, Answer::Done) => Reply::Done(Ok(())),
             (Kind::Trusted, Answer::Trusted(replicas)) => Reply::Trusted(Ok(replicas)),
             (Kind::Audited, Answer::Audited(totals)) => Reply::Audited(Ok(totals)),
@@ -294,6 +298,7 @@ impl Kind {
             Kind::Status => Reply::Status(Err(error)),
             Kind::NodeRecords => Reply::NodeRecords(Err(error)),
             Kind::FirstRoster => Reply::FirstRoster(Err(error)),
+            Kind::Reached => Reply::Reached(Err(error)),
             Kind::Done => Reply::Done(Err(error)),
             Kind::Trusted => Reply::Trusted(Err(error)),
             Kind::Audited => Reply::Audited(Err(error)),

@@ -99,6 +99,8 @@ pub enum Ask {
     TrustBrokenLogs(Addr, Prefix),
     /// Ends in [`Reply::FirstRoster`]. That node must support [`Format::REPAIRS`].
     FirstRoster(Addr, Box<Handoff>),
+    /// Ends in [`Reply::Reached`]. The first node calls the second, and must support [`Format::REPAIRS`].
+    Reach(Addr, Addr),
     /// Ends in [`Reply::Audited`].
     Audit,
     /// `Audit` by this node.
@@ -153,6 +155,7 @@ impl Ask {
             Ask::ReplacePolicy(_) | Ask::ConfirmRelease(_) | Ask::EditPolicyIf(..) | Ask::AssignIf(..) => Kind::Done,
             Ask::Trust(..) | Ask::TrustWithoutArchive(..) | Ask::TrustBrokenLogs(..) => Kind::Trusted,
             Ask::FirstRoster(..) => Kind::FirstRoster,
+            Ask::Reach(..) => Kind::Reached,
             Ask::Audit | Ask::AuditAt(_) => Kind::Audited,
             Ask::Backup(..) => Kind::Backup,
             Ask::Tokens(_) | Ask::TokensAfter(_) | Ask::TokenAt(..) => Kind::Tokens,
@@ -196,6 +199,7 @@ impl Ask {
             Ask::TrustBrokenLogs(node, prefix) => (Op::TrustBrokenLogs(prefix), Some(node)),
             Ask::TrustWithoutArchive(node, prefix) => (Op::TrustWithoutArchive(prefix), Some(node)),
             Ask::FirstRoster(node, split) => (Op::FirstRoster(split), Some(node)),
+            Ask::Reach(node, other) => (Op::Reach(other), Some(node)),
             Ask::Audit => (Op::Audit, None),
             Ask::AuditAt(node) => (Op::Audit, Some(node)),
             Ask::Backup(node, request) => (Op::Backup(request), Some(node)),

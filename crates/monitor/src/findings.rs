@@ -64,6 +64,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         left_behind(status),
         dead(status, survey),
         withheld(status, survey),
+        cut_off(status, survey),
         short(status, survey).or_else(|| short_receivers(survey)),
         shared_machines(status, survey),
         stuck_handoffs(status),
@@ -246,6 +247,14 @@ fn withheld(status: &Status, survey: &Survey) -> Option<Finding> {
     let advice = "Such a node is running, but has not heard from a majority of any shard, and cannot tell which tokens are valid. \
                   To see it meanwhile, run this with the nodes' secret as the token.";
     finding(Severity::Warning, "status_withheld", format!("No status for this token from {running}."), advice)
+}
+
+fn cut_off(status: &Status, survey: &Survey) -> Option<Finding> {
+    let cut_off = nodes(status, |node| survey.cut_off.contains(&node.address.as_str().into()))?;
+    let summary = format!("Running, but cut off from the nodes that serve: {cut_off}.");
+    let advice = "Check the network and the firewall between them, in both directions. Until then no repair or split can \
+                  use such a node. Send HTTP callers only to nodes whose /readyz passes.";
+    finding(Severity::Warning, "node_cut_off", summary, advice)
 }
 
 fn short(status: &Status, survey: &Survey) -> Option<Finding> {

@@ -9,11 +9,17 @@ use std::{
 use client::{Client, Error, Routes, Unknown};
 use tokio::task::JoinSet;
 use wire::{
-    Addr, BackupName, ClusterConfig, Member, NodeRecord, NodeStatus, ReplicaId, ReplicaStatus, Role, Route, Unavailable,
+    Addr, BackupName, ClusterConfig, Format, Member, NodeRecord, NodeStatus, ReplicaId, ReplicaStatus, Role, Route, Unavailable,
 };
+
+use crate::shards;
 
 /// A node that takes longer than this to speak of itself is taken to be dead.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// A node gives another a second to answer, and needs some time to say that it has not.
+const REACH_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// The nodes that one calls before it is taken to be cut off. One or two of them may have failed since the survey.
+const NODES_CALLED: usize = 3;
 /// Nodes asked at once. Each may need a new connection.
 const AT_ONCE: usize = 128;
 
@@ -29,6 +35,8 @@ pub struct Survey {
     pub routes: Vec<Arc<Route>>,
     /// The voters of leaderless shards whose nodes have the disk and lack the replica, as an old copy of a folder does.
     pub forgotten: BTreeSet<ReplicaId>,
+    /// The nodes that answered, and that [`Survey::probe_spares`] has found to get no answer from those that serve.
+    pub cut_off: BTreeSet<Addr>,
 }
 
 impl Survey {
@@ -46,8 +54,35 @@ impl Survey {
                 Err(_dead) => {}
             }
         }
-        let survey = Survey { node_records, statuses, other_versions, withheld, routes, forgotten: BTreeSet::new() };
+        let (forgotten, cut_off) = Default::default();
+        let survey = Survey { node_records, statuses, other_versions, withheld, routes, forgotten, cut_off };
         Ok(Survey { forgotten: survey.find_forgotten(client).await, ..survey })
+    }
+
+    /// A leader misses a voter that is cut off, but nobody misses a node that votes nowhere. So each of those is asked to call
+    /// nodes that have just answered, and that a working shard hears. That takes two seconds if one is cut off.
+    pub async fn probe_spares(self, client: &Client) -> Survey {
+        let leaders = || self.replicas().filter(|it| it.role == Role::Leader);
+        let working = leaders().filter(|it| it.roster.is_quorum(|voter| !it.missing.contains(&voter)));
+        let heard = working.flat_map(|it| it.roster.voters.iter().filter(|voter| !it.missing.contains(&voter.replica)));
+        let serving = BTreeSet::from_iter(heard.map(|it| &it.addr).filter(|addr| self.statuses.contains_key(addr)));
+        if serving.is_empty() {
+            return self;
+        }
+        let serving = Vec::from_iter(serving);
+        let shards = shards::shards(&self);
+        let voters = BTreeSet::from_iter(shards.iter().flat_map(|shard| &shard.addresses));
+        let can_call = |node: &&NodeStatus| node.cluster_config.is_some() && node.formats.newest >= Format::REPAIRS;
+        let spares = self.up().filter(can_call).map(|node| node.addr.clone()).filter(|addr| !voters.contains(addr));
+        let ask = |client: Client, spare: Addr| {
+            // Spares share the work among the serving nodes, and each keeps to its own, to which it then has a link.
+            let first = ledger::digest(&spare) as usize % serving.len();
+            let others = serving[first..].iter().chain(&serving[..first]).take(NODES_CALLED);
+            is_cut_off(client, spare, others.copied().cloned().collect())
+        };
+        let verdicts = ask_each(client, spares.collect(), ask).await;
+        let cut_off = verdicts.into_iter().filter_map(|(spare, is_cut_off)| is_cut_off.then_some(spare)).collect();
+        Survey { cut_off, ..self }
     }
 
     /// The routes were read before the statuses, so a voter that they name had been made by then. If its node lacks it, it was
@@ -106,6 +141,17 @@ impl Survey {
     pub(crate) fn has_its_disk(&self, member: &Member) -> Option<bool> {
         self.statuses.get(&member.addr).map(|node| node.disk == member.disk)
     }
+}
+
+/// It takes two failures in a row, so that no single stall of a machine passes for a cut. A node that does not say is given
+/// the benefit of the doubt. One that has no record of the other says to try again.
+async fn is_cut_off(client: Client, node: Addr, others: Vec<Addr>) -> bool {
+    let client = client.with_timeout(REACH_TIMEOUT);
+    let has_failed = |answer: &Result<bool, Error>| {
+        matches!(answer, Ok(false) | Err(Error::Unknown(Unknown::Unavailable(Unavailable::NoOwner))))
+    };
+    client.reach(&node, &others[..1]).await.iter().all(has_failed)
+        && client.reach(&node, &others).await.iter().all(has_failed)
 }
 
 async fn ask_each<T: Send + 'static, F: Future<Output = T> + Send + 'static>(

@@ -168,6 +168,9 @@ pub enum Op {
     TrustBrokenLogs(Prefix),
     /// `FirstRoster` of the group that this split makes. It is sent only to a node that supports [`Format::REPAIRS`].
     FirstRoster(Box<Handoff>),
+    /// `Reached`, once the node that is asked has called this one. It calls only a node of which it has a record. It is sent
+    /// like `FirstRoster`.
+    Reach(Addr),
 }
 
 // A payment is moved a dozen times, and no rarer operation may make it larger.
@@ -306,7 +309,7 @@ impl Op {
             }
             Op::SetPolicy(_) | Op::Assign(..) | Op::Trust(_) | Op::PutToken(..) | Op::Backup(_) => None,
             Op::TokensAfter(_) | Op::TokenAt(..) | Op::PutTokenAt(..) => None,
-            Op::TrustWithoutArchive(_) | Op::TrustBrokenLogs(_) | Op::FirstRoster(_) => None,
+            Op::TrustWithoutArchive(_) | Op::TrustBrokenLogs(_) | Op::FirstRoster(_) | Op::Reach(_) => None,
             Op::Peer(PeerOp::Expect(_) | PeerOp::Import { .. } | PeerOp::CheckedImport { .. }) => None,
             Op::Peer(PeerOp::Capacity | PeerOp::Keep(_)) => None,
         }
@@ -427,6 +430,8 @@ pub enum Answer {
     OpenerForgotten,
     /// None unless a replica on this node is giving in that split.
     FirstRoster(Option<Box<Roster>>),
+    /// Whether the other node answered within a second.
+    Reached(bool),
 }
 
 // Likewise, no rarer answer may make a payment's larger.

@@ -95,6 +95,11 @@ pub(crate) enum RpcTag {
         _claim: Option<Claim>,
         _wait: Option<Wait>,
     },
+    /// A call that shows this caller whether another node can be reached.
+    Reach {
+        caller: Caller,
+        _claim: Option<Claim>,
+    },
     Audit,
     Backup,
     /// The answer does not matter.

@@ -165,6 +165,7 @@ impl Leader {
             | Op::Upgrade(_)
             | Op::NodeRecords
             | Op::FirstRoster(_)
+            | Op::Reach(_)
             | Op::Assign(..)
             | Op::AssignIf(..)
             | Op::Trust(_)

@@ -120,6 +120,10 @@ impl Node {
             (_, &Op::TrustWithoutArchive(prefix)) => Answer::Trusted(self.trust_without_archive(prefix)),
             (_, Op::Peer(PeerOp::Capacity)) => Answer::Capacity(Box::new(self.capacity())),
             _ if self.cx.env.cluster_config.is_none() => Answer::Retry(Unavailable::NoOwner),
+            // A node greets whatever it dials with the nodes' secret.
+            (_, Op::Reach(node)) if !self.cx.hints.node_records().contains_key(node) => {
+                Answer::Retry(Unavailable::NoOwner)
+            }
             (_, &Op::WhoLeads { key, known }) => return self.take_inquiry(caller, key, known),
             (_, Op::SetPolicy(policy)) => return self.set_policy(caller, **policy),
             // A node that is not enrolled lets a release in only so that a retry can learn of its success.

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use ledger::{Absence, AccountId, GroupId, Handoff, Key, Query, Shard, Transfer, TransferId};
 use routing::{Target, Work};
-use wire::{Answer, Claim, Op, PeerOp, Relay, TokenId, Unavailable};
+use wire::{Addr, Answer, Claim, Op, PeerOp, Relay, TokenId, Unavailable};
 
 use crate::{
     Node,
@@ -86,6 +86,7 @@ impl Node {
             Op::Peer(PeerOp::Expect(ref handoff) | PeerOp::Import { ref handoff, .. }) => {
                 self.dispatch_to_receiver(**handoff, request)
             }
+            Op::Reach(node) => self.reach(node, request.caller, request.claim),
             _ => self.dispatch_to_owner(request.op.key().expect("a request with no key was dispatched"), request),
         }
     }
@@ -209,6 +210,13 @@ impl Node {
         if is_gathered {
             cx.overlay.carry(id);
         }
+    }
+
+    /// Nodes of every release answer this question at once, and it changes nothing.
+    fn reach(&mut self, node: Addr, caller: Caller, claim: Option<Claim>) {
+        self.waiting.relayed += 1;
+        let (cx, op, tag) = (&mut self.cx, Op::Peer(PeerOp::Capacity), RpcTag::Reach { caller, _claim: claim });
+        cx.calls.start_direct(cx.env.now, cx.hints.routes(), op, Target::Node(node), cx.env.now + RPC_TIMEOUT, tag);
     }
 
     pub(crate) fn end_relay(&mut self, caller: Caller, is_gathered: bool, answer: Answer) {

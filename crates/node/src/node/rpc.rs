@@ -26,6 +26,9 @@ impl Node {
     fn conclude(&mut self, tag: RpcTag, answer: Answer) {
         match tag {
             RpcTag::Relay { caller, is_gathered, .. } => self.end_relay(caller, is_gathered, answer),
+            RpcTag::Reach { caller, .. } => {
+                self.end_relay(caller, false, Answer::Reached(matches!(answer, Answer::Capacity(_))))
+            }
             RpcTag::Order(id) => self.heard_from_keeper(id, answer),
             RpcTag::Release(caller) => self.heard_of_offer(caller, answer),
             RpcTag::Enrolment(voter) => self.heard_from_voter(voter, answer),

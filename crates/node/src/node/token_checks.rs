@@ -79,7 +79,7 @@ impl Node {
             Op::Trust(_) | Op::TrustBrokenLogs(_) | Op::TrustWithoutArchive(_) => {
                 (!self.is_enrolled()).then_some(Voters::Any)
             }
-            Op::Status | Op::Routes | Op::NodeRecords => {
+            Op::Status | Op::Routes | Op::NodeRecords | Op::Reach(_) => {
                 (!self.is_enrolled() && self.replicas.is_empty()).then_some(Voters::Any)
             }
             // It is refused the rest, except the repeat of its own release, which changes nothing.

@@ -531,18 +531,51 @@ fn a_backup_passes_over_a_node_that_is_cut_off() {
     bench.runtime.block_on(client_of(&bench, idle).backup(|_, _| {})).unwrap();
 }
 
+/// What status says of nodes that are cut off, on the command line and over HTTP.
+fn warnings_of_cuts(bench: &Bench, asked: usize) -> [Option<String>; 2] {
+    let printed = bench.run(["status", "--json", "--node", bench.cluster.nodes[asked].addr.as_str()]).stdout;
+    let served = bench.http(asked, &bench.cluster.admin, "GET /v1/status", "").1;
+    [serde_json::from_slice(&printed).unwrap(), served].map(|status: serde_json::Value| {
+        let finding = status["findings"].as_array().unwrap().iter().find(|it| it["code"] == "node_cut_off")?;
+        assert_eq!(finding["severity"], "warning");
+        Some(finding["summary"].as_str().unwrap().into())
+    })
+}
+
 #[test]
-#[should_panic(expected = "status does not warn of a node that is cut off")]
-fn known_bug_121_status_names_a_node_that_no_other_hears() {
+fn status_names_a_node_that_no_other_hears() {
     let (bench, idle) = cut_off_the_idle_node();
-    thread::sleep(Duration::from_secs(5));
-    let (_, status) = bench.http((idle + 1) % 4, &bench.cluster.admin, "GET /v1/status", "");
-    // A busy machine can bring these about, whatever is cut.
-    let is_chance = |code: &str| ["node_slow", "node_dead", "http_saturated", "clock_wrong"].contains(&code);
-    let warns = |finding: &serde_json::Value| {
-        finding["severity"] != "ok"
-            && !is_chance(finding["code"].as_str().unwrap())
-            && finding["summary"].as_str().unwrap().contains(&format!("n{}", idle + 1))
-    };
-    assert!(status["findings"].as_array().unwrap().iter().any(warns), "status does not warn of a node that is cut off");
+    let (node, asked) = (&bench.cluster.nodes[idle], (idle + 1) % 4);
+    let warning = Some(format!("Running, but cut off from the nodes that serve: {}.", node.name));
+    let is_named = || warnings_of_cuts(&bench, asked).iter().all(|it| *it == warning).then_some(());
+    eventually(is_named);
+
+    node.remote().set_faults(&Faults::default()).unwrap();
+    eventually(|| (warnings_of_cuts(&bench, asked) == [None, None]).then_some(()));
+
+    // It still hears their gossip.
+    let others = bench.cluster.nodes.iter().map(|it| it.addr.clone()).filter(|it| *it != node.addr);
+    node.remote().set_faults(&Faults { mute_to: Nodes::These(others.collect()), ..Faults::default() }).unwrap();
+    eventually(is_named);
+}
+
+#[test]
+fn a_node_that_reaches_one_of_those_that_serve_is_not_called_cut_off() {
+    let (bench, idle) = cut_off_the_idle_node();
+    let nodes = &bench.cluster.nodes;
+    let others = Nodes::These([2, 3].map(|step| nodes[(idle + step) % 4].addr.clone()).into_iter().collect());
+    nodes[idle].remote().set_faults(&Faults { mute_to: others.clone(), deaf_to: others, ..Faults::default() }).unwrap();
+    assert_eq!(warnings_of_cuts(&bench, (idle + 1) % 4), [None, None]);
+}
+
+/// It would show the nodes' secret to whoever listens there.
+#[test]
+fn a_node_cannot_be_made_to_call_a_stranger() {
+    let (bench, stranger) = (Bench::start(3), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let others = [bench.cluster.nodes[1].addr.clone(), stranger.local_addr().unwrap().to_string().as_str().into()];
+    let client = bench.client.with_timeout(Duration::from_millis(500));
+    let ask = || bench.runtime.block_on(client.reach(&bench.cluster.nodes[0].addr, &others));
+    assert!(eventually(|| Some(ask()).filter(|answers| answers[0] == Ok(true)))[1].is_err());
+    stranger.set_nonblocking(true).unwrap();
+    assert!(stranger.accept().is_err());
 }
