@@ -6,13 +6,13 @@
 use std::{
     collections::HashMap,
     sync::{
-        Arc, RwLock,
+        Arc, OnceLock, RwLock,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-use wire::{Claim, Denial, Fingerprint, Grant, Op, Request, Secret, Share, Token, TokenId};
+use wire::{Claim, Denial, Fingerprint, Grant, Op, Request, Scope, Secret, Share, Token, TokenId};
 
 use crate::{Membership, fingerprint, rate::RateLimit};
 
@@ -20,6 +20,9 @@ use crate::{Membership, fingerprint, rate::RateLimit};
 /// That is a few percent of a core. Beyond it, the token's connections are made to wait.
 const REFUSED_MESSAGE_COST: Duration = Duration::from_millis(1);
 const REFUSED_REQUEST_COST: Duration = Duration::from_micros(10);
+/// An admin's token may be revoking itself, and its request may reach a node just after the news of it. Its connections are kept
+/// this long for that, which with a review each second still closes them within the two seconds that are promised.
+const CONFIRMATION_GRACE: Duration = Duration::from_millis(500);
 
 pub struct Keyring {
     /// The fingerprint of the nodes' secret. With none, anybody may do anything.
@@ -56,7 +59,9 @@ impl Keyring {
                 let state = states
                     .entry(token.fingerprint)
                     .or_insert_with(|| TokenState::new(token.fingerprint.into(), token.grant.clone()));
-                state.revoked.fetch_or(token.revoked, SeqCst);
+                if token.revoked {
+                    state.revoked_at.get_or_init(Instant::now);
+                }
             }
         }
         self.is_current.store(is_current, SeqCst);
@@ -110,7 +115,7 @@ pub struct TokenState {
     /// What its connections to the binary port hold in memory.
     pub buffered_bytes: Share,
     connections: Share,
-    revoked: AtomicBool,
+    revoked_at: OnceLock<Instant>,
     requests: RateLimit,
     refusals: RateLimit,
 }
@@ -123,14 +128,19 @@ impl TokenState {
             unanswered_transfers: Share::default(),
             buffered_bytes: Share::default(),
             connections: Share::default(),
-            revoked: AtomicBool::new(false),
+            revoked_at: OnceLock::new(),
             requests: RateLimit::new(),
             refusals: RateLimit::new(),
         })
     }
 
     pub fn is_revoked(&self) -> bool {
-        self.revoked.load(SeqCst)
+        self.revoked_at.get().is_some()
+    }
+
+    /// Whether its connections to the binary port must be closed.
+    pub fn must_disconnect(&self) -> bool {
+        self.revoked_at.get().is_some_and(|at| !self.grant.has(Scope::Admin) || at.elapsed() >= CONFIRMATION_GRACE)
     }
 
     /// Whose share a request on this token's connection takes. Only the nodes' secret may speak for another token.
@@ -140,6 +150,8 @@ impl TokenState {
 
     pub fn permit(&self, op: &Op) -> Result<(), Denial> {
         match (self.is_revoked(), self.grant.allows(op)) {
+            // The node refuses it too, unless it changes nothing and shows nothing.
+            (true, true) if op.own_revocation(self.id).is_some() => Ok(()),
             (true, _) => Err(Denial::Revoked),
             (false, false) => Err(Denial::Forbidden),
             (false, true) => Ok(()),

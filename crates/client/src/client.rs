@@ -61,7 +61,7 @@ pub enum ConnectError {
 pub struct Client {
     pub(crate) driver: driver::Handle,
     seeds: Arc<[Addr]>,
-    credentials: Credentials,
+    pub(crate) credentials: Credentials,
     pub(crate) timeout: Duration,
     settle_timeout: Duration,
     on_behalf_of: TokenId,

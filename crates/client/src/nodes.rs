@@ -278,7 +278,7 @@ impl Client {
     }
 
     /// Those of the nodes that answer in time.
-    async fn prompt_statuses(&self, nodes: Vec<Addr>) -> BTreeMap<Addr, NodeStatus> {
+    pub(crate) async fn prompt_statuses(&self, nodes: Vec<Addr>) -> BTreeMap<Addr, NodeStatus> {
         let hasty = self.with_timeout(STATUS_TIMEOUT);
         let answers = ask_all!(hasty, nodes.iter().map(|node| Ask::Status(Some(node.clone()))), Reply::Status);
         // The address may lead to another node by now, such as one that was installed in its place under a host name.

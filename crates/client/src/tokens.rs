@@ -6,12 +6,20 @@
 //! A revocation needs a majority of *every* shard's voters. A node that starts asks the majority of any one shard, and so
 //! meets a voter that has the revocation, or that has named the node to the revoker. For the same reason, only a majority
 //! of every shard's voters can say that there is no such token.
+//!
+//! Who votes is read after the revocation. A token that revokes itself must read that before, and each node then says, in its
+//! answer, whether that is still so. A node's refusal of that token confirms nothing: it may come before the sync, and it does
+//! not name the newcomers that have enrolled there.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use routing::Routes;
 use tokio::task::JoinSet;
-use wire::{Addr, Format, Grant, NodesDigest, Roster, Route, Secret, Token, Unavailable};
+use wire::{Addr, Denial, Format, Grant, NodeStatus, NodesDigest, Roster, Route, Secret, Token, Unavailable};
 
 use crate::{
     Ask, Client, Error, Reply, Unknown,
@@ -37,9 +45,16 @@ struct Audience {
     /// Of the nodes that the cluster lists as on.
     listed: NodesDigest,
     format: Format,
+    /// If a token revokes itself: what the nodes showed it just before.
+    shown: BTreeMap<Addr, NodeStatus>,
 }
 
 impl Audience {
+    fn digest_for(&self, node: &Addr) -> NodesDigest {
+        let Some(status) = self.shown.get(node) else { return self.listed };
+        self.listed.with_rosters(status.replicas.iter().map(|replica| (replica.marker, &replica.roster)))
+    }
+
     fn some_shard_agrees(&self, silent: &[Addr]) -> bool {
         self.routes.spans().any(|(_, route)| has_quorum(&route.roster, |node| !silent.contains(node)))
     }
@@ -54,6 +69,20 @@ impl Audience {
 
 fn has_quorum(roster: &Roster, agrees: impl Fn(&Addr) -> bool) -> bool {
     roster.is_quorum(|voter| roster.member(voter).is_some_and(|member| agrees(&member.addr)))
+}
+
+/// Whether these nodes are a majority of every shard. Routes may be stale, so it goes by the rosters that their own replicas
+/// have. No roster is left behind until one of any such majority has seen it change.
+fn cover_every_shard(statuses: impl Iterator<Item = NodeStatus>) -> bool {
+    let (mut routes, mut nodes) = (Routes::default(), BTreeSet::new());
+    for status in statuses {
+        nodes.insert(status.addr);
+        for replica in status.replicas {
+            let Some(marker) = replica.marker else { continue };
+            routes.learn(Arc::new(Route { marker, roster: replica.roster, term: 0, leader: replica.replica }));
+        }
+    }
+    routes.is_complete() && routes.spans().all(|(_, route)| has_quorum(&route.roster, |node| nodes.contains(node)))
 }
 
 impl Client {
@@ -76,20 +105,25 @@ impl Client {
         grant.validate().map_err(|problem| Error::Invalid(problem.into()))?;
         let secret = access::new_secret();
         let token = Token { fingerprint: access::fingerprint(&secret), grant, revoked: false };
-        Ok((secret, self.spread(token, &self.audience().await?).await?))
+        Ok((secret, self.spread(token, &mut self.audience().await?).await?))
     }
 
     /// None if there is no token with this [`id`](wire::Fingerprint::id). It is safe to repeat.
     pub async fn revoke_token(&self, id: u64) -> Result<Option<Spread>, Error> {
-        let audience = self.audience().await?;
+        let mut audience = self.audience().await?;
         let Some(token) = self.find(id, &audience).await? else { return Ok(None) };
-        let spread = self.spread(Token { revoked: true, ..Token::clone(&token) }, &audience).await?;
-        // A token that has revoked itself can no longer ask for the rosters.
-        let is_sure = spread.unconfirmed.is_empty() || audience.every_roster_can_spare(spread.unconfirmed.len());
-        if !is_sure && !self.every_shard_agrees(&audience, &spread.unconfirmed).await {
-            return Err(Error::Unconfirmed(spread.unconfirmed));
+        let is_own = self.holds(id);
+        if is_own {
+            audience.shown = self.fresh_statuses(&audience.nodes).await;
         }
-        Ok(Some(spread))
+        let spread = self.spread(Token { revoked: true, ..Token::clone(&token) }, &mut audience).await?;
+        let is_confirmed = spread.unconfirmed.is_empty()
+            || audience.every_roster_can_spare(spread.unconfirmed.len())
+            || match is_own {
+                true => cover_every_shard(audience.shown.into_values()),
+                false => self.every_shard_agrees(&audience, &spread.unconfirmed).await,
+            };
+        if is_confirmed { Ok(Some(spread)) } else { Err(Error::Unconfirmed(spread.unconfirmed)) }
     }
 
     async fn audience(&self) -> Result<Audience, Error> {
@@ -102,24 +136,22 @@ impl Client {
         let mut nodes = BTreeSet::from_iter(self.addresses().await?);
         let listed = NodesDigest::of(&nodes);
         nodes.extend(routes.spans().flat_map(|(_, route)| route.roster.members()).map(|member| member.addr.clone()));
-        Ok(Audience { routes, nodes, listed, format })
+        Ok(Audience { routes, nodes, listed, format, shown: BTreeMap::new() })
     }
 
-    /// Whether the nodes that have answered are a majority of every shard. Routes may be stale, so it goes by the rosters
-    /// that their own replicas have now. No roster is left behind until one of any such majority has seen it change.
+    /// Whether the nodes that have answered are a majority of every shard, by the rosters that they have now.
     async fn every_shard_agrees(&self, audience: &Audience, silent: &[Addr]) -> bool {
         let asks =
             audience.nodes.iter().filter(|node| !silent.contains(node)).map(|node| Ask::Status(Some(node.clone())));
-        let (mut routes, mut answered) = (Routes::default(), BTreeSet::new());
-        for status in ask_all!(self.with_timeout(CONFIRM_TIMEOUT), asks, Reply::Status).flatten() {
-            answered.insert(status.addr);
-            for replica in status.replicas {
-                let Some(marker) = replica.marker else { continue };
-                routes.learn(Arc::new(Route { marker, roster: replica.roster, term: 0, leader: replica.replica }));
-            }
-        }
-        let agrees = |node: &Addr| answered.contains(node) && !silent.contains(node);
-        routes.is_complete() && routes.spans().all(|(_, route)| has_quorum(&route.roster, agrees))
+        let statuses = ask_all!(self.with_timeout(CONFIRM_TIMEOUT), asks, Reply::Status).flatten();
+        cover_every_shard(statuses.map(|status| *status).filter(|status| !silent.contains(&status.addr)))
+    }
+
+    /// It also opens the connections, which a node will not do for a token that it knows to be revoked.
+    async fn fresh_statuses(&self, nodes: &BTreeSet<Addr>) -> BTreeMap<Addr, NodeStatus> {
+        let statuses = self.prompt_statuses(nodes.iter().cloned().collect()).await;
+        // They have aged while a silent node was waited for.
+        if statuses.len() < nodes.len() { self.prompt_statuses(statuses.into_keys().collect()).await } else { statuses }
     }
 
     /// Asks every node, and goes on as soon as one knows the token.
@@ -153,14 +185,18 @@ impl Client {
         if self.every_shard_agrees(audience, &silent).await { Ok(None) } else { Err(clearest(errors)) }
     }
 
-    async fn spread(&self, token: Token, audience: &Audience) -> Result<Spread, Error> {
+    /// Of what the nodes have shown, it leaves only what was still so when they had the change.
+    async fn spread(&self, token: Token, audience: &mut Audience) -> Result<Spread, Error> {
         let put = if audience.format >= Format::REPAIRS { Ask::PutTokenAt } else { Ask::PutToken };
         let (token, mut nodes) = (Arc::new(token), audience.nodes.clone());
         let (mut unasked, mut unconfirmed, mut errors) = (Vec::from_iter(nodes.clone()), Vec::new(), Vec::new());
         while !unasked.is_empty() {
-            let asks = unasked.iter().map(|node| put(node.clone(), token.clone(), audience.listed));
+            let asks = unasked.iter().map(|node| put(node.clone(), token.clone(), audience.digest_for(node)));
             let answers = ask_all!(self.with_timeout(CONFIRM_TIMEOUT), asks, Reply::TokenPut);
             for (node, answer) in std::mem::take(&mut unasked).into_iter().zip(answers) {
+                if !answer.as_ref().is_ok_and(Vec::is_empty) {
+                    audience.shown.remove(&node);
+                }
                 match answer {
                     // A newcomer takes tokens before all have heard of it, but the voters with which it enrolled have.
                     Ok(known) => unasked.extend(known.into_iter().filter(|node| nodes.insert(node.clone()))),
@@ -171,7 +207,18 @@ impl Client {
                 }
             }
         }
-        if audience.some_shard_agrees(&unconfirmed) { Ok(Spread { token, unconfirmed }) } else { Err(clearest(errors)) }
+        if audience.some_shard_agrees(&unconfirmed) {
+            return Ok(Spread { token, unconfirmed });
+        }
+        Err(match clearest(errors) {
+            Error::Denied(Denial::Revoked) if self.holds(token.fingerprint.id()) => Error::Unconfirmed(unconfirmed),
+            error => error,
+        })
+    }
+
+    /// Whether this client's own token has that id.
+    fn holds(&self, id: u64) -> bool {
+        access::fingerprint(self.credentials.secret()).id() == id
     }
 }
 

@@ -9,7 +9,8 @@ use std::{
 use client::{Client, Error, Routes, Unknown};
 use tokio::task::JoinSet;
 use wire::{
-    Addr, BackupName, ClusterConfig, Format, Member, NodeRecord, NodeStatus, ReplicaId, ReplicaStatus, Role, Route, Unavailable,
+    Addr, BackupName, ClusterConfig, Format, Member, NodeRecord, NodeStatus, ReplicaId, ReplicaStatus, Role, Route,
+    Unavailable,
 };
 
 use crate::shards;

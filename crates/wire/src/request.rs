@@ -120,7 +120,8 @@ pub enum Op {
     /// `Tokens`: those that this node knows.
     Tokens,
     /// `TokenPut`, once this node has the token or its revocation on disk. Or `Conflict`, if there are too many.
-    /// The digest is of the nodes that the caller will ask in any case.
+    /// The digest is of the nodes that the caller will ask in any case. A token that revokes itself makes it
+    /// [with the rosters](NodesDigest::with_rosters) that it has read at this node.
     PutToken(Arc<Token>, NodesDigest),
     /// Refused from clients.
     Peer(PeerOp),
@@ -398,7 +399,7 @@ pub enum Answer {
     /// With the shard's marker in that cut. None if it does not have the cut.
     Cursors(Option<(Marker, Cursors)>),
     /// Every node that this one knows, and so every one that has had its tokens from it. It is empty if those
-    /// are exactly the nodes of the caller's digest.
+    /// are exactly the nodes of the caller's digest, and any rosters in that are still this node's.
     TokenPut(Vec<Addr>),
     /// The node has just heard from the leader. Either of these may make that leader's answers late.
     StillLeads {

@@ -3,9 +3,9 @@
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use types::{AccountId, Amount, Outcome, Query, QueryResult, Record, Terms, Transfer};
+use types::{AccountId, Amount, Marker, Outcome, Query, QueryResult, Record, Terms, Transfer};
 
-use crate::{Addr, Answer, Intent, Op};
+use crate::{Addr, Answer, Intent, Op, Roster, TokenId};
 
 /// What a caller shows to get in. It cannot be printed by accident.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -248,6 +248,12 @@ impl Op {
         )
     }
 
+    /// What it puts, if that is the revocation of a token with the caller's own short id.
+    pub fn own_revocation(&self, caller: TokenId) -> Option<(Fingerprint, NodesDigest)> {
+        let (Op::PutToken(put, seen) | Op::PutTokenAt(_, put, seen)) = self else { return None };
+        (put.revoked && TokenId::from(put.fingerprint) == caller).then_some((put.fingerprint, *seen))
+    }
+
     /// How many requests it counts as. Each fee is a payee to check, a credit and an entry, as a payment is.
     pub fn weight(&self) -> u32 {
         let is_heavy =
@@ -271,5 +277,10 @@ pub struct NodesDigest(u64);
 impl NodesDigest {
     pub fn of(nodes: &BTreeSet<Addr>) -> NodesDigest {
         NodesDigest(types::digest(nodes))
+    }
+
+    /// Stands for the same nodes, and for the shards and rosters of one node's replicas, in the order of its status.
+    pub fn with_rosters<'a>(self, replicas: impl Iterator<Item = (Option<Marker>, &'a Roster)>) -> NodesDigest {
+        NodesDigest(types::digest(&(self, Vec::from_iter(replicas))))
     }
 }

@@ -19,9 +19,7 @@ use std::{
 };
 
 use rand::Rng;
-use wire::{
-    Addr, Answer, Fingerprint, Format, NodesDigest, PeerMessage, Response, Scope, Token, TokenId, TokensVersion,
-};
+use wire::{Addr, Answer, Fingerprint, Format, PeerMessage, Response, Scope, Token, TokenId, TokensVersion};
 
 use super::gossip::Hints;
 use crate::{
@@ -90,8 +88,8 @@ impl Tokens {
         self.valid.get(&id) == Some(&0) || self.revoked_admins.contains(&id)
     }
 
-    pub(crate) fn knows(&self, fingerprint: Fingerprint) -> bool {
-        self.known.contains_key(&fingerprint)
+    pub(crate) fn get(&self, fingerprint: Fingerprint) -> Option<&Arc<Token>> {
+        self.known.get(&fingerprint)
     }
 
     pub(crate) fn with_id(&self, id: u64) -> impl Iterator<Item = &Arc<Token>> {
@@ -205,8 +203,8 @@ impl Tokens {
         }
     }
 
-    /// Creates or revokes a token, and answers once that is synced.
-    pub(crate) fn put(&mut self, caller: Caller, token: Arc<Token>, nodes: NodesDigest, hints: &Hints, env: &mut Env) {
+    /// Creates or revokes a token, and answers once that is synced. The answer lists the nodes if they may be news.
+    pub(crate) fn put(&mut self, caller: Caller, token: Arc<Token>, is_news: bool, hints: &Hints, env: &mut Env) {
         let refusal = match (token.grant.validate(), &caller) {
             (Err(problem), _) => Answer::Invalid(problem.into()),
             (_, Caller::Node(..) | Caller::Overlay(..)) => Answer::Invalid("a token cannot be relayed".into()),
@@ -215,7 +213,6 @@ impl Tokens {
             }
             (_, &Caller::Client(client, _, id)) => {
                 self.learn(token, env);
-                let is_news = NodesDigest::of(hints.nodes()) != nodes;
                 let answer = Answer::TokenPut(hints.nodes().iter().filter(|_| is_news).cloned().collect());
                 return env.wal.after_sync(Effect::Respond(client, Response::new(id, answer)));
             }
@@ -261,7 +258,7 @@ impl Tokens {
 
 #[cfg(test)]
 mod tests {
-    use wire::{Grant, Op, Request};
+    use wire::{Grant, NodesDigest, Op, Request};
 
     use super::*;
     use crate::{ClientId, Config, Event, Limits, LogWrite, Node, Now, Recovery, testing};

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use wire::{Answer, Denial, Format, Intent, Op, PeerOp, Policy, Relay, Request, TokenId, Unavailable};
+use wire::{Answer, Denial, Format, Intent, NodesDigest, Op, PeerOp, Policy, Relay, Request, TokenId, Unavailable};
 
 use crate::{
     Node,
@@ -46,6 +46,19 @@ impl Node {
     fn all_take_versions(&self) -> bool {
         let mut on = self.cx.hints.node_records().values().filter(|record| record.intent.is_on());
         self.cx.env.format >= Format::REPAIRS || on.all(|record| record.formats.newest >= Format::REPAIRS)
+    }
+
+    fn digest_with_rosters(&self) -> NodesDigest {
+        let groups = self.replicas.values().map(|replica| &replica.group);
+        NodesDigest::of(self.cx.hints.nodes()).with_rosters(groups.map(|it| (it.shard.marker(), it.consensus.roster())))
+    }
+
+    /// Whether a token is revoking itself, and this node has heard of that from another first. The request then changes nothing,
+    /// and its answer says only that all is still as the token saw it while it was valid.
+    fn only_confirms(&self, token: TokenId, op: &Op) -> bool {
+        op.own_revocation(token).is_some_and(|(put, seen)| {
+            self.tokens.get(put).is_some_and(|known| known.revoked) && seen == self.digest_with_rosters()
+        })
     }
 
     /// Admits a request about whose token no quorum is left to ask.
@@ -100,7 +113,7 @@ impl Node {
         let answer = match (invalid, &op) {
             (Some(problem), _) => Answer::Invalid(problem.into()),
             // The node that let it in, at its HTTP port, may be one that a revocation did not reach.
-            _ if self.tokens.is_revoked(token) => Answer::Denied(Denial::Revoked),
+            _ if self.tokens.is_revoked(token) && !self.only_confirms(token, &op) => Answer::Denied(Denial::Revoked),
             (_, Op::Status) => return self.cx.read_in_turn(token, LongRead::View(caller, View::Status)),
             (_, Op::Routes) => return self.cx.read_in_turn(token, LongRead::View(caller, View::Routes)),
             (_, Op::FirstRoster(split)) => Answer::FirstRoster(self.first_roster(**split).map(Box::new)),
@@ -152,7 +165,8 @@ impl Node {
             (_, &Op::TokenAt(_, id)) => Answer::Tokens(self.tokens.with_id(id).take(1).cloned().collect()),
             (_, Op::Tokens) => return self.cx.read_in_turn(token, LongRead::View(caller, View::Tokens)),
             (_, Op::PutToken(token, nodes) | Op::PutTokenAt(_, token, nodes)) => {
-                return self.tokens.put(caller, token.clone(), *nodes, &self.cx.hints, &mut self.cx.env);
+                let is_news = *nodes != NodesDigest::of(self.cx.hints.nodes()) && *nodes != self.digest_with_rosters();
+                return self.tokens.put(caller, token.clone(), is_news, &self.cx.hints, &mut self.cx.env);
             }
             (_, &Op::Backup(request)) => Answer::Backup(self.backups.request(request, &mut self.cx)),
             (_, Op::Audit) => return self.auditor.request(caller, token, &mut self.cx),

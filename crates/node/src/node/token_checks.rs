@@ -85,11 +85,7 @@ impl Node {
             // It is refused the rest, except the repeat of its own release, which changes nothing.
             _ if !self.is_enrolled() => None,
             // A token that revokes itself would be refused by each node that heard of that from its quorum.
-            Op::PutToken(put, _) | Op::PutTokenAt(_, put, _)
-                if put.revoked && TokenId::from(put.fingerprint) == token && self.tokens.knows(put.fingerprint) =>
-            {
-                None
-            }
+            _ if op.own_revocation(token).is_some_and(|(put, _)| self.tokens.get(put).is_some()) => None,
             Op::Assign(_, Intent::Released) | Op::AssignIf(_, Intent::Released, _) if self.cx.hints.is_released => None,
             Op::PutToken(..) | Op::PutTokenAt(..) | Op::Tokens | Op::TokensAfter(_) | Op::TokenAt(..) => {
                 Some(Voters::Vouched)

@@ -16,7 +16,7 @@ use server::{
     drill::{Faults, Nodes},
     local::ask,
 };
-use wire::{Answer, Denial, Fingerprint, Grant, Hello, MAX_FRAME_BYTES, Op, Request, Response, Token};
+use wire::{Answer, Denial, Fingerprint, Grant, Hello, MAX_FRAME_BYTES, NodesDigest, Op, Request, Response, Token};
 
 use crate::{
     backups::{archive, back_up, rehearse, said},
@@ -575,11 +575,73 @@ fn a_token_that_revokes_itself_while_a_node_is_down_is_told_of_its_success() {
 }
 
 #[test]
-#[should_panic(expected = "every voter has the revocation, and it is not confirmed")]
-fn known_bug_112_a_token_that_revokes_itself_while_two_idle_nodes_are_down_is_told_of_its_success() {
+fn a_token_that_revokes_itself_while_two_idle_nodes_are_down_is_told_of_its_success() {
     let mut bench = Bench::start(5);
     let ((own, id), (_, idle)) = (stolen_token(&bench), busy_and_idle(&mut bench));
     idle.iter().for_each(|&node| bench.cluster.nodes[node].kill());
     let revoked = bench.runtime.block_on(bench.client_with(&own).revoke_token(id));
     assert!(revoked.is_ok(), "every voter has the revocation, and it is not confirmed: {revoked:?}");
+}
+
+#[test]
+fn a_token_that_revokes_itself_is_not_told_of_success_while_a_shard_lacks_its_majority() {
+    let mut bench = Bench::start(6);
+    bench.cluster.split_to(2, TEST_TIMEOUT).unwrap();
+    let ((own, id), routes) = (stolen_token(&bench), bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap());
+    let client = bench.client_with(&own);
+    bench.runtime.block_on(client.shards()).unwrap();
+    let mut doomed = routes[1].roster.voters.clone();
+    doomed.sort_by_key(|voter| routes[0].roster.members().any(|member| member.addr == voter.addr));
+    let is_doomed = |addr: &wire::Addr| doomed[..2].iter().any(|voter| voter.addr == *addr);
+    bench.cluster.nodes.iter_mut().filter(|node| is_doomed(&node.addr)).for_each(|node| node.kill());
+    let revoked = bench.runtime.block_on(client.revoke_token(id));
+    assert!(matches!(revoked, Err(Error::Unconfirmed(_) | Error::Unknown(_))), "{revoked:?}");
+}
+
+/// The connection is from before the revocation. Each attempt has a token of its own, since that is closed in half a second.
+#[test]
+fn a_node_that_has_heard_first_confirms_a_tokens_own_revocation_and_shows_it_nothing() {
+    let bench = Bench::start(3);
+    let node = bench.cluster.nodes[0].addr.clone();
+    let answers = eventually(|| {
+        let (own, id) = stolen_token(&bench);
+        let tokens = bench.runtime.block_on(bench.client.tokens()).unwrap();
+        let revocation = |is_own| {
+            let token = tokens.iter().find(|token| (token.fingerprint.id() == id) == is_own).unwrap();
+            Token { revoked: true, ..Token::clone(token) }
+        };
+        let nodes = NodesDigest::of(&bench.cluster.nodes.iter().map(|node| node.addr.clone()).collect());
+        let replicas = bench.cluster.nodes[0].remote().status().unwrap().replicas;
+        let seen = nodes.with_rosters(replicas.iter().map(|it| (it.marker, &it.roster)));
+        let earlier = wire::Roster { version: replicas[0].roster.version - 1, ..replicas[0].roster.clone() };
+        let outdated = nodes.with_rosters([(replicas[0].marker, &earlier)].into_iter());
+        let mut decoy = revocation(true);
+        decoy.fingerprint.0[31] ^= 1;
+
+        let (mut socket, mut unread) = (TcpStream::connect(node.as_str()).unwrap(), Vec::new());
+        wire::encode(&Hello::Client(own.secret().clone()), &mut unread);
+        socket.write_all(&std::mem::take(&mut unread)).unwrap();
+        let mut call = |op| {
+            let mut bytes = Vec::new();
+            wire::encode(&[Request::new(1, false, op)][..], &mut bytes);
+            socket.write_all(&bytes).ok()?;
+            loop {
+                let mut buffer = [0; 1 << 12];
+                let count = socket.read(&mut buffer).ok().filter(|&count| count > 0)?;
+                unread.extend_from_slice(&buffer[..count]);
+                if let Some(mut frame) = wire::decode::<Vec<Response>>(&mut &unread[..], MAX_FRAME_BYTES).unwrap() {
+                    unread.clear();
+                    return frame.pop().map(|response| response.answer);
+                }
+            }
+        };
+        call(Op::Cluster)?;
+        revoke_without(&bench, 0, id, &[]);
+        let own = revocation(true);
+        let puts = [(&own, seen), (&own, outdated), (&own, nodes), (&decoy, seen), (&revocation(false), seen)]
+            .map(|(token, digest)| Op::PutTokenAt(node.clone(), token.clone().into(), digest));
+        puts.into_iter().chain([Op::Status]).map(call).collect::<Option<Vec<_>>>()
+    });
+    assert_eq!(answers[0], Answer::TokenPut(Vec::new()));
+    assert_eq!(answers[1..], [const { Answer::Denied(Denial::Revoked) }; 5]);
 }

@@ -153,7 +153,7 @@ impl Connection {
     /// Once a second. Returns whether it must be closed: it is too slow to send a frame, or its token has been revoked.
     pub fn review(&mut self) -> bool {
         self.reviews = self.reviews.saturating_add(u8::from(!self.partial.is_empty() && !self.has_backlog));
-        self.reviews > REVIEWS_PER_FRAME || self.token().is_some_and(TokenState::is_revoked)
+        self.reviews > REVIEWS_PER_FRAME || self.token().is_some_and(TokenState::must_disconnect)
     }
 
     /// Delivers this connection's share of a pass, and returns how many bytes it decoded. After an error it must be closed.
