@@ -40,7 +40,7 @@ If none of them answers, the giver's replicas are asked whom the split has chose
 and `a_sealed_split_whose_new_group_is_silent_keeps_only_its_own_nodes_from_being_ready`. Each fails without the fix.
 
 **What it cost.** Each start of a node whose `/readyz` is asked costs one survey, as `pennyrail status` does, on connections that are then closed. After a restart of all n nodes that is n² connections, which was not measured in a large cluster.
-The first 200 takes a second longer while any node is down. There is one new request, `FirstRoster`, which is sent only to nodes that support format 3.
+The first 200 takes a second longer while any node is down. There is one new request, `ReceiverRoster`, which is sent only to nodes that support format 3.
 
 **What stays open.** The node passes if the new group's other nodes are all silent, and the giver's are silent too or have the last release, which has no request that names a split's nodes:
 `known_bug_91_a_node_is_not_ready_while_every_other_node_of_its_split_is_silent`. No node that it reaches can then tell it of its part, and it sees just what a node sees beside a dead shard that never chose it.

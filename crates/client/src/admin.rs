@@ -69,10 +69,10 @@ impl Client {
         ask!(self, Ask::Split(prefix), Reply::Begun)
     }
 
-    /// The members that a split has chosen for its new group, or `None` if this node is not giving in it. The node must
+    /// The latest members of a split's new group that this node knows, or `None` if this node is not giving in it. The node must
     /// support [`Format::REPAIRS`].
-    pub async fn first_roster(&self, node: Addr, split: Handoff) -> Result<Option<Roster>, Error> {
-        Ok(ask!(self, Ask::FirstRoster(node, Box::new(split)), Reply::FirstRoster)?.map(|roster| *roster))
+    pub async fn receiver_roster(&self, node: Addr, split: Handoff) -> Result<Option<Roster>, Error> {
+        Ok(ask!(self, Ask::ReceiverRoster(node, Box::new(split)), Reply::ReceiverRoster)?.map(|roster| *roster))
     }
 
     /// Has a node call each of these others, and says for each whether it answered within a second. The node must support

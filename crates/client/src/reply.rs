@@ -32,8 +32,8 @@ pub enum Reply {
     Status(Result<Box<NodeStatus>, Error>),
     /// The nodes that one node knows.
     NodeRecords(Result<Vec<NodeRecord>, Error>),
-    /// The members that a split has chosen, or `None` if that node is not giving in it.
-    FirstRoster(Result<Option<Box<Roster>>, Error>),
+    /// The members of a split's new group, or `None` if that node is not giving in it.
+    ReceiverRoster(Result<Option<Box<Roster>>, Error>),
     /// Whether one node has had an answer from another.
     Reached(Result<bool, Error>),
     /// A change with no result has been made.
@@ -226,7 +226,7 @@ pub(crate) enum Kind {
     Routes,
     Status,
     NodeRecords,
-    FirstRoster,
+    ReceiverRoster,
     Reached,
     Done,
     Trusted,
@@ -267,7 +267,7 @@ impl Kind {
                 Reply::Status(Ok(status))
             }
             (Kind::NodeRecords, Answer::NodeRecords(node_records)) => Reply::NodeRecords(Ok(node_records)),
-            (Kind::FirstRoster, Answer::FirstRoster(roster)) => Reply::FirstRoster(Ok(roster)),
+            (Kind::ReceiverRoster, Answer::ReceiverRoster(roster)) => Reply::ReceiverRoster(Ok(roster)),
             (Kind::Reached, Answer::Reached(is_reached)) => Reply::Reached(Ok(is_reached)),
             (Kind::Done, Answer::Done) => Reply::Done(Ok(())),
             (Kind::Trusted, Answer::Trusted(replicas)) => Reply::Trusted(Ok(replicas)),
@@ -297,7 +297,7 @@ impl Kind {
             Kind::Routes => Reply::Routes(Err(error)),
             Kind::Status => Reply::Status(Err(error)),
             Kind::NodeRecords => Reply::NodeRecords(Err(error)),
-            Kind::FirstRoster => Reply::FirstRoster(Err(error)),
+            Kind::ReceiverRoster => Reply::ReceiverRoster(Err(error)),
             Kind::Reached => Reply::Reached(Err(error)),
             Kind::Done => Reply::Done(Err(error)),
             Kind::Trusted => Reply::Trusted(Err(error)),

@@ -97,8 +97,8 @@ pub enum Ask {
     TrustWithoutArchive(Addr, Prefix),
     /// Ends in [`Reply::Trusted`].
     TrustBrokenLogs(Addr, Prefix),
-    /// Ends in [`Reply::FirstRoster`]. That node must support [`Format::REPAIRS`].
-    FirstRoster(Addr, Box<Handoff>),
+    /// Ends in [`Reply::ReceiverRoster`]. That node must support [`Format::REPAIRS`].
+    ReceiverRoster(Addr, Box<Handoff>),
     /// Ends in [`Reply::Reached`]. The first node calls the second, and must support [`Format::REPAIRS`].
     Reach(Addr, Addr),
     /// Ends in [`Reply::Audited`].
@@ -154,7 +154,7 @@ impl Ask {
             Ask::NodeRecords | Ask::NodeRecordsAt(_) => Kind::NodeRecords,
             Ask::ReplacePolicy(_) | Ask::ConfirmRelease(_) | Ask::EditPolicyIf(..) | Ask::AssignIf(..) => Kind::Done,
             Ask::Trust(..) | Ask::TrustWithoutArchive(..) | Ask::TrustBrokenLogs(..) => Kind::Trusted,
-            Ask::FirstRoster(..) => Kind::FirstRoster,
+            Ask::ReceiverRoster(..) => Kind::ReceiverRoster,
             Ask::Reach(..) => Kind::Reached,
             Ask::Audit | Ask::AuditAt(_) => Kind::Audited,
             Ask::Backup(..) => Kind::Backup,
@@ -198,7 +198,7 @@ impl Ask {
             Ask::Trust(node, prefix) => (Op::Trust(prefix), Some(node)),
             Ask::TrustBrokenLogs(node, prefix) => (Op::TrustBrokenLogs(prefix), Some(node)),
             Ask::TrustWithoutArchive(node, prefix) => (Op::TrustWithoutArchive(prefix), Some(node)),
-            Ask::FirstRoster(node, split) => (Op::FirstRoster(split), Some(node)),
+            Ask::ReceiverRoster(node, split) => (Op::ReceiverRoster(split), Some(node)),
             Ask::Reach(node, other) => (Op::Reach(other), Some(node)),
             Ask::Audit => (Op::Audit, None),
             Ask::AuditAt(node) => (Op::Audit, Some(node)),

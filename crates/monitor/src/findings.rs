@@ -5,10 +5,10 @@ use std::{
     collections::{BTreeSet, HashMap, HashSet},
 };
 
-use ledger::{GroupId, Receiver};
+use ledger::GroupId;
 use serde::Serialize;
 use utoipa::ToSchema;
-use wire::{ClusterConfig, Intent, Member, Stage};
+use wire::{ClusterConfig, Format, Intent, Member, Stage};
 
 use crate::{Node, NodeState, Shard, ShardState, Status, Survey};
 
@@ -52,12 +52,13 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
                       the same credentials and reach the same archive. Only if there has never been a cluster, found one with `pennyrail init`.";
         return Vec::from_iter(finding(Severity::Critical, "not_joined", summary, advice));
     };
+    let with_moves = |it: Finding| Finding { advice: it.advice + &if_receivers_have_moved(status, survey), ..it };
     let findings = [
         forming(status, cluster_config),
         outdated(status),
-        disks_lost(status),
-        no_majority(status, survey),
-        stranded(status),
+        disks_lost(status).map(with_moves),
+        no_majority(status, survey).map(with_moves),
+        stranded(status).map(with_moves),
         awaits_archive(status),
         leaderless(status),
         other_versions(status, survey),
@@ -304,7 +305,7 @@ fn stuck_handoffs(status: &Status) -> Option<Finding> {
     let summary = format!("Stuck: {}.", list(names.collect())?);
     let (severity, advice) = if stuck.iter().any(|handoff| handoff.stage == Stage::Sealed) {
         let advice = "Nobody serves sealed keys, and nothing undoes a seal. It ends by itself once both of its groups \
-                      have a majority and reach each other, so bring back their nodes.";
+                      have a majority that can vote, and reach each other, so bring back their nodes and mend any other finding.";
         (Severity::Critical, advice)
     } else {
         (Severity::Warning, "Its keys are served meanwhile. Look for a slow disk or link on the nodes of its shards.")
@@ -424,40 +425,52 @@ fn idle(status: &Status) -> Option<Finding> {
     finding(Severity::Ok, "node_idle", format!("Nothing is kept on {idle}."), advice)
 }
 
-/// The groups that splits are making. No route names them, so they are no [`Shard`]s yet.
-fn receivers(survey: &Survey) -> HashSet<GroupId> {
-    let receivers = survey.replicas().filter_map(|replica| Some(replica.handoff?.0.receiver));
-    receivers.filter_map(|receiver| if let Receiver::New(group) = receiver { Some(group) } else { None }).collect()
-}
-
-/// The silent voters of those that have no majority.
+/// The silent voters of those groups that splits are making which have no majority.
 fn awaited_by_receivers(survey: &Survey) -> Option<String> {
-    let latest = |group| survey.replicas().filter(|it| it.group == group).max_by_key(|it| it.roster.version);
-    let rosters = receivers(survey).into_iter().filter_map(latest).map(|it| &it.roster);
+    let rosters = survey.receivers.values();
     let short = rosters.filter(|roster| !roster.is_quorum(|voter| survey.replicas().any(|it| it.replica == voter)));
     let silent = short.flat_map(|roster| &roster.voters).filter(|voter| survey.has_its_disk(voter).is_none());
     list(BTreeSet::from_iter(silent.map(|voter| voter.name.to_string())).into_iter().collect())
 }
 
+/// A sentence for the end of some advice, or nothing. Such a group's latest members may be known only to nodes that are silent.
+fn if_receivers_have_moved(status: &Status, survey: &Survey) -> String {
+    let is_repaired = status.format >= Some(Format::REPAIRS.0);
+    let unled = Vec::from_iter(survey.receivers.iter().filter(|(group, _)| is_repaired && !survey.is_led(**group)));
+    let may_have_joined = |node: &Node| {
+        !node.is_up()
+            && node.state != NodeState::Released
+            && unled.iter().any(|(_, roster)| roster.voters.iter().all(|voter| voter.addr.as_str() != node.address))
+    };
+    nodes(status, may_have_joined).map_or(String::new(), |silent| {
+        format!(" Repairs may have moved the shard that a split is making, so first try to bring back {silent} too.")
+    })
+}
+
 /// Such a split is aborted, unless its seal comes first. Either way the next node must not be stopped yet.
 fn short_receivers(survey: &Survey) -> Option<Finding> {
-    let receivers = receivers(survey);
-    let replicas = Vec::from_iter(survey.replicas().filter(|it| it.marker.is_none() && receivers.contains(&it.group)));
     let is_lost = |voter: &&Member| {
         survey.has_its_disk(voter) == Some(false)
-            || replicas.iter().any(|it| it.replica == voter.replica && !it.vouched)
+            || survey.replicas().any(|it| it.replica == voter.replica && !it.vouched)
     };
-    let lost = replicas.iter().flat_map(|it| &it.roster.voters).filter(is_lost).map(|voter| voter.name.to_string());
+    let is_waiting = |group: GroupId| survey.replicas().all(|it| it.group != group || it.marker.is_none());
+    let short =
+        survey.receivers.iter().filter(|(it, roster)| is_waiting(**it) && roster.voters.iter().any(|it| is_lost(&it)));
+    let lost = short.clone().flat_map(|(_, it)| &it.voters).filter(is_lost).map(|voter| voter.name.to_string());
     let lost = list(BTreeSet::from_iter(lost).into_iter().collect())?;
     let summary = format!(
         "Too few copies of a shard that a split is making: {lost} came back from a reboot, or on another disk."
     );
-    finding(Severity::Warning, "short_of_replicas", summary, "This mends by itself. Stop no other node until it has.")
+    let advice = match short.clone().all(|(group, _)| survey.is_led(*group)) {
+        true => "This mends by itself. Stop no other node until it has.",
+        false => "That shard has no leader. Stop no other node, and bring back any that does not answer.",
+    };
+    finding(Severity::Warning, "short_of_replicas", summary, advice)
 }
 
 fn off(status: &Status, survey: &Survey) -> Option<Finding> {
     let off = nodes(status, |node| node.state == NodeState::Off && !is_withheld(node, survey))?;
-    let advice = if receivers(survey).is_empty() {
+    let advice = if !survey.replicas().any(|it| it.handoff.is_some_and(|(handoff, _)| handoff.is_split())) {
         "No shard counts on such a node. If you did not switch it off, it has failed and been replaced."
     } else {
         "No shard that serves counts on such a node, but a split that is under way may. Drain it before you delete its folder."

@@ -132,7 +132,7 @@ async fn find_seats(client: &Client) -> Result<Vec<Seat>, NotReady> {
         let handoffs = node.replicas.iter().filter_map(|replica| Some(replica.handoff?.0));
         for split in handoffs.filter(|it| it.is_split() && !heard.contains(&it.receiving_group())) {
             let (client, node) = (client.clone(), node.addr.clone());
-            asking.spawn(async move { (split, client.first_roster(node, split).await) });
+            asking.spawn(async move { (split, client.receiver_roster(node, split).await) });
         }
     }
     for (split, answer) in asking.join_all().await {

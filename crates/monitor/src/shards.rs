@@ -1,14 +1,17 @@
 //! Each shard's state, pieced together from its replicas.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+};
 
 use client::Routes;
-use ledger::{GroupId, Prefix};
+use ledger::{GroupId, Marker, Prefix};
 use serde::Serialize;
 use utoipa::ToSchema;
 use wire::{Addr, Member, ReplicaId, ReplicaStatus, Role, Route, Stage};
 
-use crate::Survey;
+use crate::{Survey, survey::sealed_split};
 
 #[derive(Clone, Debug, Default, Serialize, ToSchema)]
 #[schema(as = ShardStatus)]
@@ -37,7 +40,7 @@ pub struct Shard {
     pub receipts: u64,
     /// Records of history that are not archived yet.
     pub unarchived: u64,
-    /// Whether `replicas` names the nodes that these keys need. Those of a sealed split's receiver are not known, and a
+    /// Whether `replicas` names the nodes that these keys need. Those of a sealed split's receiver may have changed, and a
     /// shard that has no majority, or that no node has seen led since it started, may be known only by an old roster.
     #[serde(skip)]
     pub is_placed: bool,
@@ -95,6 +98,20 @@ pub(crate) fn shards(survey: &Survey) -> Vec<Shard> {
             left.extend(prefix.halves().into_iter().flatten().rev());
         } else {
             shards.push(Shard { prefix: prefix.to_string(), ..Shard::default() });
+        }
+    }
+
+    // The routes still give a sealed half to its giver. But it cannot serve again without its new group either.
+    for split in BTreeSet::from_iter(survey.replicas().filter_map(sealed_split)) {
+        let (prefix, group) = (split.moving(), split.receiving_group());
+        let has_ended = routes.get(prefix.first()).is_some_and(|route| split.is_ended_by(route.marker));
+        let Some(roster) = survey.receivers.get(&group).filter(|_| !has_ended) else { continue };
+        let marker = Marker { prefix, epoch: split.giver.epoch.next(), group };
+        let receiver = shard(prefix, &Route { marker, roster: roster.clone(), term: 0, leader: ReplicaId(0) });
+        if matches!(receiver.state, ShardState::NoMajority | ShardState::Stranded)
+            && let Some(half) = shards.iter_mut().find(|half| half.prefix == receiver.prefix)
+        {
+            *half = Shard { epoch: half.epoch, accounts: half.accounts, is_placed: false, ..receiver };
         }
     }
     shards

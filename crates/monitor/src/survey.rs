@@ -7,10 +7,11 @@ use std::{
 };
 
 use client::{Client, Error, Routes, Unknown};
+use ledger::{GroupId, Handoff};
 use tokio::task::JoinSet;
 use wire::{
-    Addr, BackupName, ClusterConfig, Format, Member, NodeRecord, NodeStatus, ReplicaId, ReplicaStatus, Role, Route,
-    Unavailable,
+    Addr, BackupName, ClusterConfig, Format, Member, NodeRecord, NodeStatus, ReplicaId, ReplicaStatus, Role, Roster,
+    Route, Stage, Unavailable,
 };
 
 use crate::shards;
@@ -36,6 +37,8 @@ pub struct Survey {
     pub routes: Vec<Arc<Route>>,
     /// The voters of leaderless shards whose nodes have the disk and lack the replica, as an old copy of a folder does.
     pub forgotten: BTreeSet<ReplicaId>,
+    /// The groups that splits are making, each with the latest roster that its replicas or its giver know. No route names them.
+    pub receivers: BTreeMap<GroupId, Roster>,
     /// The nodes that answered, and that [`Survey::probe_spares`] has found to get no answer from those that serve.
     pub cut_off: BTreeSet<Addr>,
 }
@@ -55,9 +58,36 @@ impl Survey {
                 Err(_dead) => {}
             }
         }
-        let (forgotten, cut_off) = Default::default();
-        let survey = Survey { node_records, statuses, other_versions, withheld, routes, forgotten, cut_off };
-        Ok(Survey { forgotten: survey.find_forgotten(client).await, ..survey })
+        let (forgotten, receivers, cut_off) = Default::default();
+        let survey = Survey { node_records, statuses, other_versions, withheld, routes, forgotten, receivers, cut_off };
+        let (forgotten, receivers) = tokio::join!(survey.find_forgotten(client), survey.find_receivers(client));
+        Ok(Survey { forgotten, receivers, ..survey })
+    }
+
+    /// A replica that such a group has replaced stays until the split has ended. So those that answer may all be former members,
+    /// and if none leads, the giver is asked too.
+    async fn find_receivers(&self, client: &Client) -> BTreeMap<GroupId, Roster> {
+        let splits = self.replicas().filter_map(|it| it.handoff).filter(|(handoff, _)| handoff.is_split());
+        let groups = BTreeSet::from_iter(splits.map(|(split, _)| split.receiving_group()));
+        let replicas = self.replicas().filter(|it| groups.contains(&it.group));
+        let mut rosters = Vec::from_iter(replicas.map(|it| (it.group, it.roster.clone())));
+
+        let mut asking = JoinSet::new();
+        for node in self.up().filter(|node| node.formats.newest >= Format::REPAIRS) {
+            for split in node.replicas.iter().filter_map(sealed_split).filter(|it| !self.is_led(it.receiving_group())) {
+                let (client, node) = (client.with_timeout(STATUS_TIMEOUT), node.addr.clone());
+                asking.spawn(async move {
+                    Some((split.receiving_group(), client.receiver_roster(node, split).await.ok()??))
+                });
+            }
+        }
+        rosters.extend(asking.join_all().await.into_iter().flatten());
+        rosters.sort_by_key(|(_, roster)| roster.version);
+        rosters.into_iter().collect()
+    }
+
+    pub(crate) fn is_led(&self, group: GroupId) -> bool {
+        self.replicas().any(|it| it.group == group && it.role == Role::Leader)
     }
 
     /// A leader misses a voter that is cut off, but nobody misses a node that votes nowhere. So each of those is asked to call
@@ -142,6 +172,10 @@ impl Survey {
     pub(crate) fn has_its_disk(&self, member: &Member) -> Option<bool> {
         self.statuses.get(&member.addr).map(|node| node.disk == member.disk)
     }
+}
+
+pub(crate) fn sealed_split(giver: &ReplicaStatus) -> Option<Handoff> {
+    giver.handoff.filter(|(handoff, stage)| handoff.is_split() && *stage == Stage::Sealed).map(|(split, _)| split)
 }
 
 /// It takes two failures in a row, so that no single stall of a machine passes for a cut. A node that does not say is given

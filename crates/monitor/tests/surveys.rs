@@ -7,7 +7,7 @@ use std::{
 };
 
 use client::{Client, Credentials};
-use ledger::{Epoch, GroupId, Marker, Prefix};
+use ledger::{Epoch, GroupId, Handoff, Marker, Prefix, Receiver};
 use monitor::{Finding, Monitor, NodeState, Status, Survey};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -17,7 +17,7 @@ use tokio::{
 };
 use wire::{
     Answer, Boot, ClusterConfig, ClusterId, Counters, DiskId, Intent, Member, NodeRecord, NodeStatus, Op, ReplicaId,
-    Request, Response, Roster, Route,
+    ReplicaStatus, Request, Response, Role, Roster, Route, Stage,
 };
 
 const NODES: usize = 200;
@@ -201,4 +201,56 @@ async fn a_shard_that_is_merged_away_or_moved_during_a_survey_has_not_lost_its_m
     for hints in cases {
         assert_eq!(worst_finding(0, hints).await.code, "no_leader");
     }
+}
+
+/// The giver is on n0 to n2. The split's new group has moved from n3, n4 and n5 to n6, n7 and n8, which are down, like n4 and n5.
+/// Only the replica that it has left on n3 answers. The giver's leader may have been told of the move.
+async fn advice_on_a_moved_receiver(is_told: bool) -> String {
+    let (client, _) = cluster(9, 5, |_, _, _| Vec::new()).await;
+    let mut survey = Survey::take(&client).await.unwrap();
+    let records = survey.node_records.clone();
+    let roster = |version, first: usize| Roster {
+        version,
+        ..Roster::of(route(1, 1, 1, 1, &[&records[..1], &records].concat())[0].roster.voters[first..first + 3].to_vec())
+    };
+    let giver = Marker { prefix: Prefix::ROOT, epoch: Epoch(1), group: GroupId(1) };
+    let split = Handoff { giver, receiver: Receiver::New(GroupId(2)) };
+    let kept = Marker { prefix: Prefix::ROOT.halves().unwrap()[0], epoch: Epoch(2), ..giver };
+    survey.routes = vec![Arc::new(Route { marker: giver, roster: roster(1, 0), term: 1, leader: ReplicaId(1) })];
+    for (node, record) in records[..4].iter().enumerate() {
+        let gives = node < 3;
+        survey.statuses.get_mut(&record.addr).unwrap().replicas.push(ReplicaStatus {
+            replica: ReplicaId(node as u64 + 1),
+            group: GroupId(if gives { 1 } else { 2 }),
+            anchor: if gives { kept.prefix.first() } else { split.moving().first() },
+            marker: gives.then_some(kept),
+            roster: roster(1, if gives { 0 } else { 3 }),
+            role: if node == 0 { Role::Leader } else { Role::Follower },
+            missing: Vec::new(),
+            vouched: true,
+            outdated: false,
+            term: 1,
+            applied: 1,
+            commands: 1,
+            accounts: 0,
+            receipts: 0,
+            records: 0,
+            unarchived: 0,
+            ops: 0,
+            ops_slope: None,
+            handoff: Some((split, if gives { Stage::Sealed } else { Stage::Copying })),
+        });
+    }
+    survey.receivers.insert(GroupId(2), if is_told { roster(10, 6) } else { roster(1, 3) });
+    let worst = Status::of(&survey).findings.remove(0);
+    assert_eq!(worst.summary, "No majority, and so no payments, for shard 1*.");
+    worst.advice
+}
+
+#[tokio::test]
+async fn the_present_members_of_a_splits_new_group_are_asked_for_though_only_a_former_one_answers() {
+    let advice = advice_on_a_moved_receiver(true).await;
+    assert!(advice.starts_with("Bring back n6, n7 and n8,"), "{advice}");
+    let advice = advice_on_a_moved_receiver(false).await;
+    assert!(advice.ends_with("so first try to bring back n6, n7 and n8 too."), "{advice}");
 }

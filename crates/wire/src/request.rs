@@ -167,10 +167,10 @@ pub enum Op {
     AssignIf(Addr, Intent, Option<u64>),
     /// `Trust`, also for the replicas whose log ended in a broken record, which that passes over.
     TrustBrokenLogs(Prefix),
-    /// `FirstRoster` of the group that this split makes. It is sent only to a node that supports [`Format::REPAIRS`].
-    FirstRoster(Box<Handoff>),
+    /// `ReceiverRoster` of the group that this split makes. It is sent only to a node that supports [`Format::REPAIRS`].
+    ReceiverRoster(Box<Handoff>),
     /// `Reached`, once the node that is asked has called this one. It calls only a node of which it has a record. It is sent
-    /// like `FirstRoster`.
+    /// like `ReceiverRoster`.
     Reach(Addr),
 }
 
@@ -310,7 +310,7 @@ impl Op {
             }
             Op::SetPolicy(_) | Op::Assign(..) | Op::Trust(_) | Op::PutToken(..) | Op::Backup(_) => None,
             Op::TokensAfter(_) | Op::TokenAt(..) | Op::PutTokenAt(..) => None,
-            Op::TrustWithoutArchive(_) | Op::TrustBrokenLogs(_) | Op::FirstRoster(_) | Op::Reach(_) => None,
+            Op::TrustWithoutArchive(_) | Op::TrustBrokenLogs(_) | Op::ReceiverRoster(_) | Op::Reach(_) => None,
             Op::Peer(PeerOp::Expect(_) | PeerOp::Import { .. } | PeerOp::CheckedImport { .. }) => None,
             Op::Peer(PeerOp::Capacity | PeerOp::Keep(_)) => None,
         }
@@ -430,7 +430,7 @@ pub enum Answer {
     /// The account exists, and an earlier attempt of this call may have opened it.
     OpenerForgotten,
     /// None unless a replica on this node is giving in that split.
-    FirstRoster(Option<Box<Roster>>),
+    ReceiverRoster(Option<Box<Roster>>),
     /// Whether the other node answered within a second.
     Reached(bool),
 }

@@ -193,7 +193,7 @@ impl Grant {
             Op::AwaitCredit { .. } => self.has(Scope::Pay) || self.has(Scope::Reserve) || self.has(Scope::Read),
             Op::Search(Query::Outcome { payer, .. }) => self.has(Scope::Read) || self.may_pay_from(*payer),
             Op::Read(_) | Op::Search(Query::Statement { .. }) => self.has(Scope::Read),
-            Op::Status | Op::NodeRecords | Op::FirstRoster(_) | Op::Reach(_) | Op::Audit => self.has(Scope::Read),
+            Op::Status | Op::NodeRecords | Op::ReceiverRoster(_) | Op::Reach(_) | Op::Audit => self.has(Scope::Read),
             Op::Issue { .. }
             | Op::IssueAs { .. }
             | Op::Split(_)

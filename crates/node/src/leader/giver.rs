@@ -61,7 +61,7 @@ pub(super) struct Giver {
     /// The nodes that a split has chosen. A merge has none.
     first_members: Vec<Addr>,
     /// The latest roster that a split's new group has told of. It tells only once it has been repaired.
-    present_roster: Option<Roster>,
+    pub present_roster: Option<Roster>,
     /// Why this leader no longer wants the handoff.
     withdrawn: Option<&'static str>,
     /// The receiver has every parcel before `imported`. Those before `sent` are on their way.

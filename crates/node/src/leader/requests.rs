@@ -164,7 +164,7 @@ impl Leader {
             | Op::Peer(PeerOp::CheckedImport { .. })
             | Op::Upgrade(_)
             | Op::NodeRecords
-            | Op::FirstRoster(_)
+            | Op::ReceiverRoster(_)
             | Op::Reach(_)
             | Op::Assign(..)
             | Op::AssignIf(..)

@@ -116,7 +116,7 @@ impl Node {
             _ if self.tokens.is_revoked(token) && !self.only_confirms(token, &op) => Answer::Denied(Denial::Revoked),
             (_, Op::Status) => return self.cx.read_in_turn(token, LongRead::View(caller, View::Status)),
             (_, Op::Routes) => return self.cx.read_in_turn(token, LongRead::View(caller, View::Routes)),
-            (_, Op::FirstRoster(split)) => Answer::FirstRoster(self.first_roster(**split).map(Box::new)),
+            (_, Op::ReceiverRoster(split)) => Answer::ReceiverRoster(self.receiver_roster(**split).map(Box::new)),
             (_, Op::Cluster) => Answer::Cluster(self.cluster()),
             (_, Op::NodeRecords) => return self.cx.read_in_turn(token, LongRead::View(caller, View::NodeRecords)),
             // Trust is given when the folders may be old, and then only the archive remembers a revocation.

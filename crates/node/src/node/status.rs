@@ -38,10 +38,13 @@ impl Node {
         }
     }
 
-    /// The members that a split has chosen for its new group, if a replica here is giving in it.
-    pub(crate) fn first_roster(&self, split: Handoff) -> Option<Roster> {
-        let mut givings = self.replicas.all_of(split.giver.group).filter_map(|replica| replica.group.shard.giving());
-        givings.find(|giving| giving.handoff() == split && split.is_split()).map(leader::first_roster)
+    /// The members of a split's new group, if a replica here is giving in it. Only a leader hears of any after the first.
+    pub(crate) fn receiver_roster(&self, split: Handoff) -> Option<Roster> {
+        self.replicas.all_of(split.giver.group).find_map(|replica| {
+            let giving = replica.group.shard.giving().filter(|giving| giving.handoff() == split && split.is_split())?;
+            let present = replica.leader.as_ref().and_then(|leader| leader.present_roster(split));
+            Some(present.cloned().unwrap_or_else(|| leader::first_roster(giving)))
+        })
     }
 
     /// None until it has joined.

@@ -361,6 +361,53 @@ fn status_asks_for_the_nodes_of_a_sealed_splits_new_group_beside_those_of_its_gi
     eventually(|| String::from_utf8(status()).unwrap().contains(&advice).then_some(()));
 }
 
+/// Waits until status has a finding with this code, and gives its summary and advice.
+fn await_finding(bench: &Bench, node: usize, code: &str) -> String {
+    eventually(|| {
+        let printed = bench.run(["status", "--json", "--node", bench.cluster.nodes[node].addr.as_str()]).stdout;
+        let status: serde_json::Value = serde_json::from_slice(&printed).ok()?;
+        let finding = status["findings"].as_array()?.iter().find(|it| it["code"] == code)?;
+        Some(format!("{} {}", finding["summary"].as_str()?, finding["advice"].as_str()?))
+    })
+}
+
+#[test]
+fn status_asks_for_trust_in_a_sealed_splits_new_group() {
+    let (mut bench, _) = with_a_split_held_at(Stage::Sealed);
+    let members = nodes_of_the_new_group(&bench);
+    members.iter().for_each(|&node| bench.cluster.nodes[node].lose_power().unwrap());
+    members[1..].iter().for_each(|&node| bring_back(&mut bench, node));
+    let awaited = format!("Bring back {}.", bench.cluster.nodes[members[0]].name);
+    let is_asked = |said: String| said.contains("1*") && said.contains(&awaited);
+    eventually(|| is_asked(await_finding(&bench, members[1], "needs_trust")).then_some(()));
+    let status = bench.run(["status", "--node", bench.cluster.nodes[members[1]].addr.as_str()]).stdout;
+    assert!(!String::from_utf8(status).unwrap().contains("mends by itself"));
+}
+
+/// With all three gone, only the giver can say where they were.
+#[test]
+fn status_asks_for_the_folders_of_a_sealed_splits_new_group() {
+    let (mut bench, members) = loop {
+        let (bench, _) = with_a_split_held_at(Stage::Sealed);
+        if bench.cluster.statuses().iter().all(|node| node.replicas.len() == 1) {
+            let members = nodes_of_the_new_group(&bench);
+            break (bench, members);
+        }
+    };
+    let giver = (0..6).find(|node| !members.contains(node)).unwrap();
+    let seed = bench.cluster.nodes[giver].addr.to_string();
+    for lost in [&members[..2], &members[2..]] {
+        lost.iter().for_each(|&node| bench.cluster.nodes[node].kill());
+        for &node in lost {
+            bench.cluster.nodes[node].wipe().unwrap();
+            bench.cluster.nodes[node].command.extend(["--join".into(), seed.clone()]);
+            bring_back(&mut bench, node);
+        }
+        let is_named = |said: String| lost.iter().all(|&node| said.contains(&bench.cluster.nodes[node].name));
+        eventually(|| is_named(await_finding(&bench, giver, "disks_lost")).then_some(()));
+    }
+}
+
 fn is_ready(bench: &Bench, node: usize) -> bool {
     bench.http(node, &Credentials::default(), "GET /readyz", "").0 == 200
 }
