@@ -96,13 +96,14 @@ export class Client {
     return this.#changeToken("POST", "/v1/tokens", token);
   }
 
-  /** Revokes the token with this id, for good. */
+  /** Revokes the token with this id, for good. After `NoAnswer` some nodes may still take it. */
   revokeToken(id: string): Promise<models.TokenChange> {
     return this.#changeToken("DELETE", path("tokens", id));
   }
 
   async #changeToken(method: string, path: string, body?: object): Promise<models.TokenChange> {
-    return (await this.#transport.send<models.TokenChange>(method, path, body, undefined, { nodeWaitMs: TOKEN_WAIT_MS })).body;
+    const expected = { nodeWaitMs: TOKEN_WAIT_MS, mayEndToken: method === "DELETE" };
+    return (await this.#transport.send<models.TokenChange>(method, path, body, undefined, expected)).body;
   }
 
   async #call<T>(method: string, path: string, body?: object): Promise<T> {

@@ -45,6 +45,8 @@ interface Expectations {
   isNamed?: boolean;
   /** How long a sound node may itself wait. */
   nodeWaitMs?: number;
+  /** Whether an earlier attempt may be the reason why the token is refused, which is then no answer. */
+  mayEndToken?: boolean;
 }
 
 /** A refusal that came after an attempt which may have taken effect, or may yet. */
@@ -77,7 +79,7 @@ export class Transport {
 
   /** Returns a success, or throws `Refused` or `NoAnswer`. */
   async send<T>(method: string, path: string, body?: object, key?: string, expected: Expectations = {}): Promise<Answer<T>> {
-    const { isNamed = true, nodeWaitMs = 0 } = expected;
+    const { isNamed = true, nodeWaitMs = 0, mayEndToken = false } = expected;
     const headers = new Headers({ Authorization: `Bearer ${this.#token}`, "Content-Type": "application/json" });
     if (key !== undefined) headers.set("Idempotency-Key", key);
     // With `redirect: "error"`, Node.js 20 may collect what joins the signal to the answer's body, which then has no timeout.
@@ -87,6 +89,8 @@ export class Transport {
     let attemptTimeoutMs = this.#attemptTimeoutMs + nodeWaitMs;
     let backoffMs = MIN_BACKOFF_MS;
     let reason = "no node was asked";
+    // The last reason that a node itself gave for waiting. It says more than a later silence, or refusal of the token.
+    let excuse: string | undefined;
     let isRetry = false;
     const isBrief = this.#timeoutMs < 2 * attemptTimeoutMs;
     const skipped = this.#doubtsFirst && Math.random() < 0.5 ? 1 : 0;
@@ -98,13 +102,14 @@ export class Transport {
         const leftMs = deadline - performance.now();
         if (leftMs <= 0) {
           this.#doubtsFirst ||= isBrief;
-          throw new NoAnswer(`no answer in ${this.#timeoutMs} ms; ${reason}`);
+          throw new NoAnswer(`no answer in ${this.#timeoutMs} ms; ${withExcuse(reason, excuse)}`);
         }
         const signal = AbortSignal.timeout(Math.ceil(Math.min(attemptTimeoutMs, leftMs, MAX_TIMER_MS)));
         const result = await attempt<T>(node + path, { ...request, signal }, isNamed ? key : undefined);
         if ("reason" in result) {
           if (!result.isFromNode && node !== this.#nodes[0]) this.#nodes = [...this.#others(node), node];
           reason = `${node}: ${result.reason}`;
+          if (result.isFromNode) excuse = reason;
           retryAfterMs = Math.max(retryAfterMs, result.retryAfterMs);
           isUnsure ||= !result.wasNotSent;
           isRetry ||= isUnsure;
@@ -119,7 +124,10 @@ export class Transport {
           return result;
         }
       }
-      if (unauthorized && !isUnsure) throw unauthorized;
+      if (unauthorized && !isUnsure) {
+        if (!(isRetry && mayEndToken)) throw unauthorized;
+        throw new NoAnswer(`an attempt may have taken effect; ${withExcuse(unauthorized.message, excuse)}`);
+      }
       const pauseMs = retryAfterMs + Math.random() * backoffMs;
       await sleep(Math.max(0, Math.min(pauseMs, Math.ceil(deadline - performance.now()) + 1)));
       backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
@@ -158,6 +166,10 @@ async function attempt<T>(url: string, request: RequestInit, key?: string): Prom
     return { reason: body.detail, retryAfterMs: 1_000 * (Number(response.headers.get("Retry-After")) || 0), isFromNode: true };
   }
   return new Refused(body, replayed);
+}
+
+function withExcuse(reason: string, excuse?: string): string {
+  return excuse === undefined || excuse === reason ? reason : `${reason}; before that, ${excuse}`;
 }
 
 function isAbout(key: string | undefined, named: unknown): boolean {

@@ -172,8 +172,8 @@ fn key(keys: &[&[u8]]) -> Result<TransferId, Problem> {
             "send one Idempotency-Key header, with the UUIDv7 that is stored for this payment",
         ));
     };
-    // The IETF draft writes the key in quotes, and most callers do not.
-    text("Idempotency-Key", String::from_utf8_lossy(header).trim_matches('"'))
+    // The IETF draft writes the key in quotes, and most callers do not. Either is taken wherever a key is.
+    text("Idempotency-Key", &String::from_utf8_lossy(header))
 }
 
 fn keyed_transfer(keys: &[&[u8]], body: &[u8]) -> Result<(Instruction, Wait), Problem> {

@@ -119,6 +119,8 @@ impl FromStr for UsedKey {
     type Err = Invalid;
 
     fn from_str(text: &str) -> Result<Self, Invalid> {
+        // The header that gave it may have had it in quotes, or between spaces.
+        let text = text.trim_ascii().trim_matches('"');
         let uuid = Uuid::try_parse(text).map_err(|_| Invalid("give the key that was used, which is a UUID"))?;
         Ok(UsedKey(uuid.as_u128().into()))
     }

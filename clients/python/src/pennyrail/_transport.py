@@ -75,10 +75,12 @@ class Transport:
         *,
         is_named: bool = True,
         node_wait: float = 0,
+        may_end_token: bool = False,
     ) -> Answer:
         """Returns a success, or raises `Refused` or `NoAnswer`.
 
         With `is_named`, a success must have the key as its id. `node_wait` is how long a sound node may itself wait.
+        With `may_end_token`, an earlier attempt may be the reason why the token is refused, so that is no answer.
         """
         headers = self._headers if key is None else self._headers | {"Idempotency-Key": key}
         content = None if body is None else json.dumps(body).encode()
@@ -86,6 +88,8 @@ class Transport:
         attempt_timeout, backoff = self._attempt_timeout + node_wait, _MIN_BACKOFF
         is_brief, passes_first = self._timeout < 2 * attempt_timeout, self._doubts_first and random.random() < 0.5
         reason, is_retry = "no node was asked", False
+        # The last reason that a node itself gave for waiting. It says more than a later silence, or refusal of the token.
+        excuse: str | None = None
         while True:
             retry_after, unauthorized, is_unsure = 0.0, None, False
             first, *others = self._nodes
@@ -93,13 +97,14 @@ class Transport:
                 left = deadline - time.monotonic()
                 if left <= 0:
                     self._doubts_first |= is_brief
-                    raise NoAnswer(f"no answer in {self._timeout} s; {reason}")
+                    raise NoAnswer(f"no answer in {self._timeout} s; {_with_excuse(reason, excuse)}")
                 url, timeout = node + path, min(attempt_timeout, left, _MAX_ATTEMPT)
                 result = self._attempt(method, url, headers, content, key if is_named else None, timeout)
                 if isinstance(result, _Failure):
                     if not result.is_from_node and node != self._nodes[0]:
                         self._nodes = [*self._others(node), node]
                     reason = f"{node}: {result.reason}"
+                    excuse = reason if result.is_from_node else excuse
                     retry_after = max(retry_after, result.retry_after)
                     is_unsure |= result.may_have_arrived
                     is_retry |= is_unsure
@@ -112,6 +117,8 @@ class Transport:
                         raise RefusedRetry(result.problem, result.replayed) if is_retry else result
                     return result
             if unauthorized is not None and not is_unsure:
+                if is_retry and may_end_token:
+                    raise NoAnswer(f"an attempt may have taken effect; {_with_excuse(str(unauthorized), excuse)}")
                 raise unauthorized
             pause = retry_after + random.uniform(0, backoff)
             time.sleep(max(0, min(pause, deadline - time.monotonic())))
@@ -143,6 +150,10 @@ class Transport:
             retry_after = fields.get("retry-after", "")
             return _Failure(body["detail"], int(retry_after) if retry_after.isdecimal() else 0, is_from_node=True)
         return Refused(body, replayed)
+
+
+def _with_excuse(reason: str, excuse: str | None) -> str:
+    return reason if excuse in (None, reason) else f"{reason}; before that, {excuse}"
 
 
 def _is_about(key: str | None, named: object) -> bool:

@@ -111,8 +111,9 @@ class Client:
         return cast(models.TokenChange, self._transport.send("POST", "/v1/tokens", token, node_wait=_TOKEN_WAIT).body)
 
     def revoke_token(self, id: str) -> models.TokenChange:
-        """Revokes the token with this id, for good."""
-        return cast(models.TokenChange, self._transport.send("DELETE", _path("tokens", id), node_wait=_TOKEN_WAIT).body)
+        """Revokes the token with this id, for good. After `NoAnswer` some nodes may still take it."""
+        answer = self._transport.send("DELETE", _path("tokens", id), node_wait=_TOKEN_WAIT, may_end_token=True)
+        return cast(models.TokenChange, answer.body)
 
     def _call(self, method: str, path: str, body: Mapping[str, object] | None = None) -> Any:
         return self._transport.send(method, path, body).body

@@ -55,6 +55,8 @@ in_each_language![
     a_call_that_is_slow_everywhere_moves_no_other_to_another_node,
     a_token_is_made_once_while_a_node_is_down,
     a_key_has_its_outcome_however_it_is_written,
+    a_key_in_quotes_is_taken_by_every_call,
+    an_unconfirmed_revocation_of_its_own_token_is_no_refusal,
     the_books_balance_when_the_node_in_use_dies,
 ];
 
@@ -350,6 +352,31 @@ fn a_key_has_its_outcome_however_it_is_written(language: Language) {
             assert_eq!(outcome["kind"], if amount == 1 { "committed" } else { "rejected" });
         }
     }
+}
+
+fn a_key_in_quotes_is_taken_by_every_call(language: Language) {
+    let up = Up::with_accounts(1, 2);
+    let mut package = Driver::start(language, &all_nodes(&up), &up.token, LONG);
+    let [released, captured, sale] = [(); 3].map(|()| format!("\"{}\"", new_key()));
+    for key in [&released, &captured] {
+        committed(package.call(json!(["hold", key, { "account": "1", "amount": 5, "expires_in_s": 600 }])));
+    }
+    assert_eq!(package.call(json!(["release_hold", "1", released])), Value::Null);
+    committed(package.call(json!(["transfer", sale, { "from": "1", "to": "2", "amount": 5, "hold": captured }])));
+    assert_eq!(package.call(json!(["look_up", "1", sale]))["amount"], 5);
+    committed(package.call(json!(["transfer", new_key(), { "from": "2", "to": "1", "amount": 5, "refund_of": sale }])));
+}
+
+/// The first attempt revokes the token and gets a 503, so the nodes refuse the retry.
+fn an_unconfirmed_revocation_of_its_own_token_is_no_refusal(language: Language) {
+    let up = Up::with_accounts(1, 1);
+    let mut admin = Driver::start(language, &all_nodes(&up), &up.token, LONG);
+    let token = admin.call(json!(["create_token", { "name": "own", "scopes": ["admin"] }]));
+    let mut replies = [UNAVAILABLE].into_iter();
+    let unsure = proxy(up.url(0), move |_| replies.next().unwrap_or(Reply::Faithful));
+    let mut own = Driver::start(language, &[&unsure], token["token"].as_str().unwrap(), LONG);
+    assert_eq!(own.call(json!(["revoke_token", token["id"]])), json!({ "error": "no_answer" }));
+    assert_eq!(own.call(json!(["revoke_token", token["id"]])), json!({ "error": "unauthorized" }));
 }
 
 fn the_books_balance_when_the_node_in_use_dies(language: Language) {
