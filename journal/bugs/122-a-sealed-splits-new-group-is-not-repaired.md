@@ -47,7 +47,7 @@ The second and third scripts fail without their mends. The tester's own scripts 
 Another tester attacked that form. It held six splits under load on 4 to 7 nodes, while members of the new group were killed, rebooted or wiped 18 times, and all 5,232 payments added up. It also aborted a split whose members had all been replaced and
 began another, cut the power of a group that had moved, and finished a split that the last release had sealed. No range had two owners, no handoff stuck, and no orphan stayed.
 Outside the fault model, old copies of two first members were activated in place of the group that had moved, in 9 runs of 12. The real group then stayed as an orphan, and nothing was spent twice.
-Once, with a group that had moved wholly down, status spoke of its former members. That was not followed up.
+Once, with a group that had moved wholly down, status spoke of its former members. That is mended with [bug 128](128-status-overlooks-a-sealed-splits-new-group.md).
 
 ## What stays open
 

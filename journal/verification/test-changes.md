@@ -1517,3 +1517,7 @@ The batches and the limits are the same. In 32 runs on busy cores, two rounds fi
 
 For [bug 127](../bugs/127-a-gateways-page-passes-for-the-store.md), the server of `a_probe_fails_where_only_requests_of_one_packet_pass` answers a `PUT` with no body, where it sent the owner's id. Its sizes and assertions are the same.
 Not yet checked by a second reader.
+## The expected failures of bugs 112 and 121
+
+`known_bug_112_*` is an ordinary test, with the same body. `known_bug_121_*` is now `status_names_a_node_that_no_other_hears`, with the same cut. It took any warning that named the node, once, after 5 s.
+It now waits for `node_cut_off` with that name alone, on the command line and over HTTP, then for its end, and then for a cut in one direction. Not yet checked by a second reader.
