@@ -36,7 +36,7 @@ until its routes have reached the epoch that ends that split. From there the rou
 Once is enough. A replica is lost only while its process is down, and a new group agrees to its split only when all of its members exist. So the other members were there before the node came back, and a later split names its present disk and boot.
 If none of them answers, the giver's replicas are asked whom the split has chosen. A stuck split therefore holds back only its own nodes, and silent nodes hold back none (promise 9). The handoff is as it was.
 
-**The tests** are in `crates/pennyrail/tests/processes/isolation.rs`: `a_node_is_not_ready_while_a_splits_new_group_lacks_its_replica`, which was the expected failure, `a_rebooted_node_of_a_sealed_splits_new_group_is_ready_once_that_group_is_whole`
+**The tests** are in `crates/pennyrail/tests/processes/isolation.rs`: `a_node_is_not_ready_until_a_splits_new_group_does_without_its_lost_replica`, which was the expected failure, `a_rebooted_node_of_a_sealed_splits_new_group_is_ready_once_that_group_is_whole`
 and `a_sealed_split_whose_new_group_is_silent_keeps_only_its_own_nodes_from_being_ready`. Each fails without the fix.
 
 **What it cost.** Each start of a node whose `/readyz` is asked costs one survey, as `pennyrail status` does, on connections that are then closed. After a restart of all n nodes that is n² connections, which was not measured in a large cluster.

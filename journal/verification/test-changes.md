@@ -1521,3 +1521,9 @@ Not yet checked by a second reader.
 
 `known_bug_112_*` is an ordinary test, with the same body. `known_bug_121_*` is now `status_names_a_node_that_no_other_hears`, with the same cut. It took any warning that named the node, once, after 5 s.
 It now waits for `node_cut_off` with that name alone, on the command line and over HTTP, then for its end, and then for a cut in one direction. Not yet checked by a second reader.
+
+## A node had to stay unready after its lost replica had been replaced
+
+`a_node_is_not_ready_while_a_splits_new_group_lacks_its_replica` demanded a 503 for a whole minute. Since the fix of bug 122 the group replaces that replica after 10 s, so the rest of that minute demanded bug 132.
+It is now `a_node_is_not_ready_until_a_splits_new_group_does_without_its_lost_replica`, with the same fault. At the first 200 the group's latest roster must not count on the lost disk, and that 200 must come while the split is still sealed.
+Not yet checked by a second reader.

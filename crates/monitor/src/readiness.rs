@@ -6,6 +6,7 @@
 //!
 //! No route names the group that a split is making, and a node that has lost its replica of one knows nothing of it. So
 //! before it is first ready, it asks every other node. Once is enough: a replica is lost only while its process is down.
+//! But the group may replace that replica, so the node asks again for as long as it lacks one.
 //!
 //! **Invariant:** anybody may ask, so however many do, there is one check at a time, and [`MIN_INTERVAL`] between them.
 
@@ -16,13 +17,15 @@ use std::{
 };
 
 use client::{Client, Routes};
-use ledger::{Epoch, Handoff, Key};
+use ledger::{Epoch, GroupId, Handoff, Key};
 use tokio::{sync::Mutex, task::JoinSet, time::Instant};
-use wire::{Addr, Condition, Format, NodeStatus, ReplicaId, ReplicaStatus, Role, Roster, Route};
+use wire::{Addr, Condition, Format, Member, NodeStatus, ReplicaStatus, Role, Roster, Route};
 
 use crate::Survey;
 
 const MIN_INTERVAL: Duration = Duration::from_millis(250);
+/// The least time between two surveys of all nodes, which is well under the ten seconds that a repair waits.
+const MIN_SURVEY_INTERVAL: Duration = Duration::from_secs(2);
 /// A probe is commonly given a second, and a dead leader takes all of this.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(700);
 /// A node that votes nowhere asks the leaders of this many shards, to see that it reaches the cluster.
@@ -50,8 +53,9 @@ pub struct Readiness(Arc<Mutex<Checks>>);
 #[derive(Default)]
 struct Checks {
     latest: Option<Latest>,
+    groups: BTreeMap<GroupId, Group>,
     /// None until the other nodes have been asked.
-    seats: Option<Vec<Seat>>,
+    next_survey: Option<Instant>,
 }
 
 struct Latest {
@@ -59,23 +63,19 @@ struct Latest {
     stale_at: Instant,
 }
 
-/// A voter that some group has on this node. From this epoch of that key on, the routes show whether it is still counted on.
-struct Seat {
-    replica: ReplicaId,
+/// The latest roster that any survey has shown. From this epoch of that key on, the routes show whom the group counts on.
+struct Group {
+    roster: Roster,
     key: Key,
     epoch: Epoch,
 }
 
-impl Seat {
-    fn all_in(roster: &Roster, node: &Addr, (key, epoch): (Key, Epoch)) -> impl Iterator<Item = Seat> {
-        let voters = roster.voters.iter().filter(move |voter| voter.addr == *node);
-        voters.map(move |voter| Seat { replica: voter.replica, key, epoch })
-    }
-
-    /// Whether its replica is lost or unvouched, and no route would show that.
-    fn is_empty_unseen(&self, own: &NodeStatus, routes: &Routes) -> bool {
+impl Group {
+    /// Whether its voter on this node is lost or unvouched, and no route would show that.
+    fn lacks_unseen(&self, own: &NodeStatus, routes: &Routes) -> bool {
+        let is_here = |voter: &Member| own.replicas.iter().any(|here| here.replica == voter.replica && here.vouched);
         routes.get(self.key).is_none_or(|route| route.marker.epoch < self.epoch)
-            && !own.replicas.iter().any(|here| here.replica == self.replica && here.vouched)
+            && self.roster.voters.iter().any(|voter| voter.addr == own.addr && !is_here(voter))
     }
 }
 
@@ -97,18 +97,38 @@ impl Readiness {
 
 impl Checks {
     async fn run(&mut self, client: &Client) -> Result<(), NotReady> {
-        if self.seats.is_none() {
-            check(client, &[]).await?;
-            // A twin's connections end with it.
-            self.seats = Some(find_seats(&client.twin()).await?);
+        if self.next_survey.is_none() {
+            let (own, routes) = look_at_node(client).await?;
+            check_leaders(client, &own, &routes).await?;
+            self.survey(client).await?;
         }
-        check(client, self.seats.as_deref().unwrap_or_default()).await
+        let (own, routes) = look_at_node(client).await?;
+        if !self.groups.values().any(|group| group.lacks_unseen(&own, &routes)) {
+            return check_leaders(client, &own, &routes).await;
+        }
+        if self.next_survey.is_some_and(|due| due <= Instant::now()) && self.survey(client).await.is_err() {
+            self.next_survey = Some(Instant::now() + MIN_SURVEY_INTERVAL);
+        }
+        Err(NotReady::NotVoting)
+    }
+
+    /// Only a later roster takes the place of one, so no silence ends a seat.
+    async fn survey(&mut self, client: &Client) -> Result<(), NotReady> {
+        // A twin's connections end with it.
+        for (id, Group { roster, key, epoch }) in find_groups(&client.twin()).await? {
+            let known = self.groups.entry(id).or_insert_with(|| Group { roster: roster.clone(), key, epoch });
+            known.epoch = known.epoch.max(epoch);
+            if known.roster.version < roster.version {
+                known.roster = roster;
+            }
+        }
+        self.next_survey = Some(Instant::now() + MIN_SURVEY_INTERVAL);
+        Ok(())
     }
 }
 
 /// Silent nodes are passed over, since they may be those of a dead shard that has nothing to do with this node.
-async fn find_seats(client: &Client) -> Result<Vec<Seat>, NotReady> {
-    let own = client.status(client.seeds().first().cloned()).await.map_err(|_| NotReady::Silent)?.addr;
+async fn find_groups(client: &Client) -> Result<Vec<(GroupId, Group)>, NotReady> {
     let survey = Survey::take(client).await.map_err(|_| NotReady::Silent)?;
     // A newcomer may hear of every shard before it has heard of every node.
     let leads = |node: &&NodeStatus| node.replicas.iter().any(|replica| replica.role == Role::Leader);
@@ -117,36 +137,40 @@ async fn find_seats(client: &Client) -> Result<Vec<Seat>, NotReady> {
     }
 
     let ending = |split: Handoff| (split.moving().first(), split.giver.epoch.next());
-    let mut seats = Vec::new();
+    let mut groups = Vec::new();
     for replica in survey.replicas() {
         let activated = replica.marker.map(|marker| (replica.anchor, marker.epoch));
-        if let Some(routed) = activated.or(replica.handoff.map(|(split, _)| ending(split))) {
-            seats.extend(Seat::all_in(&replica.roster, &own, routed));
+        if let Some((key, epoch)) = activated.or(replica.handoff.map(|(split, _)| ending(split))) {
+            groups.push((replica.group, Group { roster: replica.roster.clone(), key, epoch }));
         }
     }
 
-    // If no member of a new group has answered, only its giver can name them.
-    let heard = BTreeSet::from_iter(survey.replicas().map(|replica| replica.group));
+    // Unless a new group's leader has answered, only its giver may be able to name its present members.
     let mut asking = JoinSet::new();
     for node in survey.up().filter(|node| node.formats.newest >= Format::REPAIRS) {
-        let handoffs = node.replicas.iter().filter_map(|replica| Some(replica.handoff?.0));
-        for split in handoffs.filter(|it| it.is_split() && !heard.contains(&it.receiving_group())) {
+        let handoffs =
+            node.replicas.iter().filter_map(|it| Some(it.handoff?.0).filter(|split| split.giver.group == it.group));
+        for split in handoffs.filter(|it| it.is_split() && !survey.is_led(it.receiving_group())) {
             let (client, node) = (client.clone(), node.addr.clone());
             asking.spawn(async move { (split, client.receiver_roster(node, split).await) });
         }
     }
     for (split, answer) in asking.join_all().await {
         match answer {
-            Ok(Some(roster)) => seats.extend(Seat::all_in(&roster, &own, ending(split))),
+            Ok(Some(roster)) => {
+                let (key, epoch) = ending(split);
+                groups.push((split.receiving_group(), Group { roster, key, epoch }));
+            }
             // The split has just ended, so the next survey will show how.
             Ok(None) => return Err(NotReady::NotJoined),
             Err(_silent) => {}
         }
     }
-    Ok(seats)
+    Ok(groups)
 }
 
-async fn check(client: &Client, seats: &[Seat]) -> Result<(), NotReady> {
+/// The status and the routes of a node that has joined, and is not leaving.
+async fn look_at_node(client: &Client) -> Result<(NodeStatus, Routes), NotReady> {
     let node = client.seeds().first().cloned();
     let (own, hints) =
         tokio::try_join!(client.status(node.clone()), client.routes(node)).map_err(|_| NotReady::Silent)?;
@@ -161,12 +185,12 @@ async fn check(client: &Client, seats: &[Seat]) -> Result<(), NotReady> {
     if own.condition == Condition::Leaving {
         return Err(NotReady::Leaving);
     }
-    if seats.iter().any(|seat| seat.is_empty_unseen(&own, &routes)) {
-        return Err(NotReady::NotVoting);
-    }
+    Ok((own, routes))
+}
 
+async fn check_leaders(client: &Client, own: &NodeStatus, routes: &Routes) -> Result<(), NotReady> {
     let (voted_in, others): (Vec<&Route>, Vec<&Route>) =
-        latest_of_each_group(&routes).partition(|route| route.roster.voters.iter().any(|voter| voter.addr == own.addr));
+        latest_of_each_group(routes).partition(|route| route.roster.voters.iter().any(|voter| voter.addr == own.addr));
     if voted_in.is_empty() {
         let sample = Vec::from_iter(others.iter().copied().step_by(others.len().div_ceil(SHARDS_SAMPLED)));
         let leaders = ask_leaders(client, &sample).await;
@@ -175,7 +199,7 @@ async fn check(client: &Client, seats: &[Seat]) -> Result<(), NotReady> {
     let leaders = ask_leaders(client, &voted_in).await;
     voted_in.iter().try_for_each(|route| {
         let leader = working_leader(route, &leaders).ok_or(NotReady::NoMajority)?;
-        votes_under(leader, &own).then_some(()).ok_or(NotReady::NotVoting)
+        votes_under(leader, own).then_some(()).ok_or(NotReady::NotVoting)
     })
 }
 

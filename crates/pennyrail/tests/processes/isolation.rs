@@ -15,7 +15,7 @@ use server::{
     drill::{Faults, Nodes},
     local::Process,
 };
-use wire::{Failpoint, NodeStatus, ReplicaStatus, Role, Route, Stage};
+use wire::{Failpoint, NodeStatus, ReplicaStatus, Role, Roster, Route, Stage};
 
 use crate::harness::{Bench, TEST_TIMEOUT, assert_fails, currency, eventually, top_up};
 
@@ -271,8 +271,12 @@ fn a_node_whose_volume_is_not_mounted_is_not_called_empty() {
 
 /// Six nodes, of which a split has chosen the three that held nothing. It is held at this stage. Gives one of those.
 fn with_a_split_held_at(stage: Stage) -> (Bench, usize) {
+    with_a_split_held_among(6, stage)
+}
+
+fn with_a_split_held_among(nodes: usize, stage: Stage) -> (Bench, usize) {
     loop {
-        let mut bench = Bench::start(6);
+        let mut bench = Bench::start(nodes);
         let giver = bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap().remove(0);
         let holds = [Failpoint { prefix: Prefix::ROOT, stage }];
         bench.cluster.nodes.iter().for_each(|node| node.remote().set_holds(&holds).unwrap());
@@ -436,15 +440,45 @@ fn nodes_of_the_new_group(bench: &Bench) -> Vec<usize> {
     Vec::from_iter((0..bench.cluster.nodes.len()).filter(|&node| takes(&bench.cluster.nodes[node])))
 }
 
+/// The latest roster that a replica of a split's new group has.
+fn roster_of_the_new_group(bench: &Bench) -> Option<Roster> {
+    let replicas = bench.cluster.statuses().into_iter().flat_map(|node| node.replicas);
+    replicas.filter(|it| it.marker.is_none()).map(|it| it.roster).max_by_key(|roster| roster.version)
+}
+
+/// The group replaces that replica after ten seconds, while the split stays sealed.
 #[test]
-fn a_node_is_not_ready_while_a_splits_new_group_lacks_its_replica() {
+fn a_node_is_not_ready_until_a_splits_new_group_does_without_its_lost_replica() {
     let (bench, chosen) = with_a_receiver_that_has_lost_a_disk();
-    let began = Instant::now();
-    while began.elapsed() < TEST_TIMEOUT {
-        let (status, _) = bench.http(chosen, &Credentials::default(), "GET /readyz", "");
-        assert_ne!(status, 200, "a node that has lost its replica was ready");
-        thread::sleep(Duration::from_millis(100));
-    }
+    let own = eventually(|| bench.cluster.nodes[chosen].remote().status().ok());
+    eventually(|| is_ready(&bench, chosen).then_some(()));
+    let voters = eventually(|| roster_of_the_new_group(&bench)).voters;
+    let is_lost = voters.iter().any(|voter| voter.addr == own.addr && voter.disk != own.disk);
+    assert!(!is_lost, "a node that has lost its replica was ready");
+    assert_eq!(stage_of_the_split(&bench), Some(Stage::Sealed));
+}
+
+/// Only the giver's leader knows of the replacement. The member that it has replaced is up, and has the first roster.
+#[test]
+fn a_replacement_in_a_splits_new_group_is_not_ready_without_its_disk() {
+    let (mut bench, former) = with_a_split_held_among(7, Stage::Sealed);
+    let first = nodes_of_the_new_group(&bench);
+    let split = bench.cluster.statuses().iter().flat_map(|it| &it.replicas).find_map(|it| it.handoff).unwrap().0;
+    bench.cluster.nodes[former].kill();
+    let addrs = Vec::from_iter(bench.cluster.nodes.iter().map(|node| node.addr.clone()));
+    let ask = |node: usize| bench.runtime.block_on(bench.client.receiver_roster(addrs[node].clone(), split)).ok()?;
+    let has_moved = |roster: &Roster| roster.members().all(|member| member.addr != addrs[former]);
+    let present = eventually(|| (0..7).filter(|&node| node != former).filter_map(ask).find(has_moved));
+    let members = Vec::from_iter((0..7).filter(|&node| present.voters.iter().any(|it| it.addr == addrs[node])));
+    let replacement = *members.iter().find(|node| !first.contains(node)).unwrap();
+
+    let seed = (0..7).find(|node| *node != former && !members.contains(node)).unwrap();
+    members.iter().for_each(|&node| bench.cluster.nodes[node].kill());
+    bring_back(&mut bench, former);
+    bench.cluster.nodes[replacement].wipe().unwrap();
+    bench.cluster.nodes[replacement].command.extend(["--join".into(), addrs[seed].to_string()]);
+    bring_back(&mut bench, replacement);
+    assert_is_counted_on(&bench, replacement);
 }
 
 #[test]
