@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use types::{Key, Prefix};
-use wire::Route;
+use wire::{Route, RouteVersion};
 
 type Span = (Prefix, Arc<Route>);
 
@@ -58,6 +58,16 @@ impl Routes {
             let depths = neighbours.map(|span| (span.first().0 ^ key.0).leading_zeros() as u8 + 1);
             Prefix::of(key, depths.max().unwrap_or(0))
         })
+    }
+
+    /// A route later than `known` that parts the keys around `key` from their sibling, if no whole route to them has been
+    /// learned. So it is while a split is sealed: the half that stays has a new route, and the frozen half has none yet.
+    pub fn later_sibling(&self, key: Key, known: RouteVersion) -> Option<&Arc<Route>> {
+        let span = self.span_of(key);
+        let sibling = span.sibling().filter(|_| self.get(key).is_none_or(|route| route.marker.prefix != span))?;
+        let start = self.spans.partition_point(|(span, _)| span.last() < sibling.first());
+        let under = self.spans[start..].iter().take_while(|(span, _)| sibling.covers(*span));
+        under.map(|(_, route)| route).find(|route| route.version() > known)
     }
 
     /// Disjoint prefixes in key order. A prefix is narrower than its route's where a later route hides a part.

@@ -57,3 +57,20 @@ fn of_two_leaderless_routes_the_one_with_the_later_roster_is_kept() {
     let roster = Roster { version: 1, ..Roster::default() };
     assert!(routes.learn(Route { marker, roster, term: 0, leader: ReplicaId(1) }.into()), "it hid a leader in doubt");
 }
+
+#[test]
+fn the_half_of_a_split_that_has_no_route_yet_is_told_apart_by_a_route_to_its_sibling() {
+    let [lower, upper] = Prefix::ROOT.halves().unwrap();
+    let before = route(Prefix::ROOT, 1, 1);
+    // Either half may be heard of first, and may have split again. A node that has restarted lacks the earlier route.
+    for (heard, unheard) in [(lower, upper), (upper, lower), (upper.halves().unwrap()[1], lower)] {
+        for earlier in [Some(&before), None] {
+            let (mut routes, later) = (Routes::default(), route(heard, 2, 1));
+            earlier.into_iter().chain([&later]).for_each(|route| _ = routes.learn(route.clone()));
+            assert_eq!(routes.later_sibling(unheard.first(), before.version()), Some(&later));
+            assert_eq!(routes.later_sibling(unheard.first(), later.version()), None);
+            routes.learn(route(unheard, 2, 1));
+            assert_eq!(routes.later_sibling(unheard.first(), before.version()), None);
+        }
+    }
+}

@@ -211,7 +211,7 @@ fn pays_in(world: &mut World, half: Half, client: usize) -> bool {
 /// `expected` is how many payments the upper half takes, and then the lower half before and after the archive's return, of 100 each.
 fn pay_beside_a_stuck_handoff(limits: Limits, is_merge: bool, expected: [usize; 3]) {
     let mut world = cluster_with_clients(2, limits, Capacity::default());
-    // Each half has its own client, because of bug 126.
+    // Each half has its own client, so that only the shard's budget can hold a payment back.
     let taken = |world: &mut World, half: Half| (0..100).take_while(|_| pays_in(world, half, half as usize)).count();
     if is_merge {
         world.ask(0, Ask::Split(Prefix::ROOT)).and_then(|_| world.settle()).unwrap();
@@ -253,20 +253,16 @@ fn frozen_records_that_fill_a_node_leave_the_half_that_stays_an_even_part_and_no
     pay_beside_a_stuck_handoff(limits, false, [40, 20, 100]);
 }
 
-/// The client's route is from before the seal, so it takes both halves for one shard that is down.
+/// The client's route is from before the seal, so it could take both halves for one shard that is down.
 #[test]
-#[should_panic(expected = "waits behind one for the frozen half")]
-fn known_bug_126_a_client_that_waits_for_a_frozen_half_still_pays_in_the_half_that_stays() {
+fn a_client_that_waits_for_a_frozen_half_still_pays_in_the_half_that_stays() {
     let mut world = cluster_with_clients(2, Limits::default(), Capacity::default());
     world.inject(Fault::Hold(Failpoint { prefix: Prefix::ROOT, stage: Stage::Sealed })).unwrap();
     world.ask(1, Ask::Split(Prefix::ROOT)).and_then(|_| world.run_for(1000 * MS)).unwrap();
     assert!(!pays_in(&mut world, Half::Upper, 0));
     world.run_for(5000 * MS).unwrap();
     assert!(pays_in(&mut world, Half::Lower, 1));
-    let call = world.calls().len();
-    pays_in(&mut world, Half::Lower, 0);
-    world.run_for(10_000 * MS).unwrap();
-    assert!(world.calls()[call].paid().is_some(), "a payment waits behind one for the frozen half");
+    assert!(pays_in(&mut world, Half::Lower, 0), "a payment waits behind one for the frozen half");
 }
 
 /// Node 2 starts again with these limits, and the others keep theirs.

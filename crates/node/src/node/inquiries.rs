@@ -67,6 +67,12 @@ struct Inquiry {
 impl Node {
     pub(crate) fn take_inquiry(&mut self, caller: Caller, key: Key, known: RouteVersion) {
         let now = self.cx.env.now;
+        // A client hears no gossip. With a route from before a seal, it would take both halves for one shard that is down.
+        if let Caller::Client(..) = caller
+            && let Some(route) = self.cx.hints.routes().later_sibling(key, known)
+        {
+            self.cx.env.output.answer(caller.clone(), Answer::Routes(vec![route.clone()]));
+        }
         if let Some(answer) = self.answer_from_evidence(key, known, now) {
             return self.answer_inquiry(caller, answer);
         }

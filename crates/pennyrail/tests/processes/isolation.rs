@@ -194,6 +194,30 @@ fn an_absent_node_of_a_lost_shard_is_not_called_empty() {
     assert_fails(&pair.run(&["drain", name]), "may hold a shard whose nodes are not known");
 }
 
+/// A node's HTTP server is a client, whose route is from before the seal. It refuses at once what needs a shard that is down.
+#[test]
+fn over_http_the_half_that_stays_is_served_while_requests_wait_for_the_frozen_half() {
+    let bench = Bench::start(3);
+    let [staying, frozen] = Prefix::ROOT
+        .halves()
+        .unwrap()
+        .map(|half| (1..).map(AccountId::from).find(|account| half.contains(account.key())).unwrap());
+    let read = |account| bench.http(0, &bench.cluster.admin, &format!("GET /v1/accounts/{account}"), "").0;
+    // The first answer may come before the route does.
+    (0..3).for_each(|_| eventually(|| (read(staying) == 404).then_some(())));
+    let holds = [Failpoint { prefix: Prefix::ROOT, stage: Stage::Sealed }];
+    bench.cluster.nodes.iter().for_each(|node| node.remote().set_holds(&holds).unwrap());
+    eventually(|| bench.runtime.block_on(bench.client.split(Prefix::ROOT)).ok());
+    eventually(|| (stage_of_the_split(&bench) == Some(Stage::Sealed)).then_some(()));
+
+    thread::scope(|scope| {
+        let waiting = scope.spawn(|| read(frozen));
+        thread::sleep(Duration::from_secs(3));
+        assert_eq!(read(staying), 404);
+        assert_eq!(waiting.join().unwrap(), 503);
+    });
+}
+
 /// No route leads to a split's receiver until it serves, and after the seal no other group can take its keys.
 #[test]
 fn an_absent_node_of_a_sealed_splits_receiver_is_not_disowned() {
