@@ -56,7 +56,7 @@ While any shard writes files, each idle one costs a commit, an empty object and 
 
 They could split, merge and replace replicas. A node that stayed up kept those routes, and the latest replicas deleted themselves on hearing them.
 
-Such a group is now *overruled* until it has been compared with the archive, and does none of that (`crates/node/src/consensus/overruling.rs`). The test is
+Such a group is now *overruled* until it has been compared with the archive, and does none of that (`crates/node/src/consensus/caveat.rs`). The test is
 `old_copies_that_are_let_serve_publish_no_route_that_deletes_the_latest_replicas`, which restarts them all and changes their leader. Without the fix the shard never answers again.
 
 So after `trust --without-archive` a shard is not repaired until the archive is back (`disks/overruled-shard-is-repaired-once-compared`). Format 3 has a record for it. In format 2 a group forgets it if all of its nodes restart.

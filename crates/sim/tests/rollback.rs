@@ -105,6 +105,48 @@ fn old_copies_of_a_sealed_merge_serve_no_key_that_the_archive_has_seen_change() 
     }
 }
 
+/// The giver's old copies stay down, so the new group's hear of no later marker, and only the archive knows that the split has ended.
+#[test]
+fn old_copies_of_a_splits_new_group_are_not_repaired_once_the_archive_has_seen_its_keys_change() {
+    let (mut world, [_, upper]) = two_shards(9, 0);
+    let depth = (1..).find(|&depth| is_in_upper_half(upper[0], depth));
+    let depth = depth.unwrap();
+    (1..depth).for_each(|depth| finish(&mut world, Ask::Split(Prefix::of(upper[0].key(), depth))));
+    let givers = nodes_of(&world, upper[0]);
+    let hold = world.inject(Fault::Hold(Failpoint { prefix: Prefix::ROOT, stage: Stage::Sealed })).unwrap();
+    world.ask(0, Ask::Split(Prefix::of(upper[0].key(), depth))).unwrap();
+    world.run_for(SECOND).unwrap();
+    let waiting = |world: &World| {
+        let replicas = world.nodes().flat_map(|node| world.replicas(node).into_iter().map(move |it| (node, it)));
+        Vec::from_iter(replicas.filter(|(_, it)| it.marker.is_none()).map(|(node, it)| (node, it.roster.version)))
+    };
+    let first = waiting(&world);
+    assert!(first.len() == 3 && first.iter().all(|(node, _)| !givers.contains(node)));
+    back_up(&mut world);
+    world.heal(hold).unwrap();
+    world.settle().unwrap();
+    pay(&mut world, upper);
+    archive(&mut world);
+
+    let stop = |world: &mut World, node| world.inject(Fault::Crash { node, loses_power: true, damage: None }).unwrap();
+    let mut stops = Vec::from_iter(givers.iter().map(|&node| stop(&mut world, node)));
+    exchange_folders(&mut world, true);
+    world.run_for(5 * SECOND).unwrap();
+    let absence = world.inject(Fault::Pause { node: first[0].0, suspended: true }).unwrap();
+    world.run_for(15 * SECOND).unwrap();
+    assert_eq!(waiting(&world), first, "the old copies have changed their roster");
+
+    stops.push(absence);
+    stops.into_iter().for_each(|stop| world.heal(stop).unwrap());
+    assert_eq!(balance(&mut world, upper[0]), None);
+    exchange_folders(&mut world, true);
+    assert_eq!(balance(&mut world, upper[0]), Some(0));
+}
+
+fn is_in_upper_half(account: AccountId, depth: u8) -> bool {
+    Prefix::of(account.key(), depth).halves().is_some_and(|[_, upper]| upper.contains(account.key()))
+}
+
 /// Only the upper shard has a payment between the copy and its return. No caller's payment is confirmed and then lost.
 fn assert_the_cure_loses_nothing(mut world: World, [lower, upper]: [[AccountId; 2]; 2], outage: Option<Fault>) {
     back_up(&mut world);

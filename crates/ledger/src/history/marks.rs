@@ -51,6 +51,16 @@ impl Shard {
         self.served().is_none() && self.marker().is_some_and(|marker| self.lacks(marker.prefix, mark))
     }
 
+    /// Whether it is a split's new group that waits for its keys, and one of them has reached the mark after that split ended.
+    /// It is then an old copy, or the split was aborted. The last release's marks name no epoch, and so never show this.
+    pub fn has_missed_its_split(&self, mark: ArchiveMark) -> bool {
+        self.taking().map(|taking| taking.handoff()).is_some_and(|handoff| {
+            handoff.is_split()
+                && handoff.moving().intersection(mark.prefix).is_some()
+                && mark.number >> EPOCH_SHIFT > handoff.giver.epoch.0
+        })
+    }
+
     fn lacks(&self, keys: Prefix, mark: ArchiveMark) -> bool {
         keys.intersection(mark.prefix).is_some_and(|shared| self.cursors.lowest(MARKS, shared) < mark.number)
     }

@@ -66,3 +66,15 @@ fn a_mark_that_meets_a_seal_is_not_committed() {
     mark(&mut shard);
     assert!(!shard.has_committed(late));
 }
+
+#[test]
+fn a_new_group_has_missed_its_split_only_if_its_own_keys_have_a_later_mark() {
+    let mut giver = funded(&[]);
+    let handoff = Handoff { giver: giver.marker().unwrap(), receiver: Receiver::New(GroupId(2)) };
+    let (waiting, before) = (Shard::waiting(handoff, DEPTH, SECRET), mark(&mut giver));
+    let mut upper = split(&mut giver, 2);
+    assert!(!waiting.has_missed_its_split(before));
+    assert!(!waiting.has_missed_its_split(mark(&mut giver)));
+    assert!(waiting.has_missed_its_split(mark(&mut split(&mut upper, 3))));
+    assert!(waiting.has_missed_its_split(mark(&mut upper)));
+}

@@ -35,6 +35,7 @@
 //! A unanimous election, and an operator's trust, therefore vouch only *provisionally*. Such a replica votes and follows
 //! like any other, but says in its votes that it is provisional, and logs nothing, so that it is unvouched again after a
 //! restart. It is vouched for outright by a leader that is not in doubt. So no change of leader and no restart ends a doubt.
+//! Only a split's new group vouches outright before that, and its replicas then log the doubt as a [caveat](super::caveat).
 
 use bytes::Bytes;
 use raft::{
@@ -47,7 +48,7 @@ use wire::RaftMessage;
 use super::Raft;
 use crate::env::Env;
 
-/// The context of a provisional replica's vote, and of the appends and heartbeats of a leader in doubt. Raft makes nothing
+/// The start of the context of a provisional replica's vote, and of the appends and heartbeats of a leader in doubt. Raft makes nothing
 /// of it in those messages, and neither does the release before this rule.
 pub(super) const IN_DOUBT: Bytes = Bytes::from_static(b"?");
 
@@ -181,7 +182,7 @@ impl Vouching {
             MsgAppend | MsgHeartbeat | MsgTimeoutNow if !self.vouched && envelope.echo != Some(self.run) => {
                 Verdict::Refuse
             }
-            MsgAppend | MsgHeartbeat if message.context != IN_DOUBT => {
+            MsgAppend | MsgHeartbeat if !message.context.starts_with(&IN_DOUBT) => {
                 self.cleared_term = self.cleared_term.max(message.term);
                 Verdict::Step(message)
             }
@@ -192,7 +193,7 @@ impl Vouching {
                 Verdict::Step(message)
             }
             MsgRequestVoteResponse if !message.reject => {
-                let is_outright = envelope.vouched && message.context != IN_DOUBT;
+                let is_outright = envelope.vouched && !message.context.starts_with(&IN_DOUBT);
                 if is_outright && message.term == raft.term && envelope.echo == Some(self.run) {
                     self.outright_votes.retain(|&(term, voter)| term >= raft.term && voter != message.from);
                     self.outright_votes.push((message.term, message.from));

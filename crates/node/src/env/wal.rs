@@ -58,14 +58,23 @@ pub(crate) enum Record {
     Time(Timestamp),
     /// The cluster's own archive was last found at this address. Since format 3.
     Archive(Arc<str>),
-    /// Whether this replica's group serves on an operator's word, and has yet to be compared with the archive. Since
-    /// [`Format::REPAIRS`].
-    Overruled {
+    /// Since [`Format::REPAIRS`].
+    Caveat {
         replica: ReplicaId,
-        is_overruled: bool,
+        caveat: Caveat,
     },
     /// What that node last said of its memory. Since [`Format::REPAIRS`].
     Room(Addr, Room),
+}
+
+/// Why a group has yet to be compared with the archive, though its replicas are vouched for. The strictest comes last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Caveat {
+    None,
+    /// It serves on an operator's word.
+    Overruled,
+    /// It was in doubt before it had a marker, and still is.
+    Deferred,
 }
 
 /// Raft's hard state.

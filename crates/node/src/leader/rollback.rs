@@ -7,11 +7,14 @@
 //!
 //! A shard must serve without its archive. So requests wait for the comparison only if the leader is
 //! [in doubt](crate::consensus::Consensus::is_in_doubt), and then for as long as it takes: no timer ends a doubt.
+//!
+//! A split's new group has nothing to compare until it is activated, which may take for ever. It makes an *early* comparison, which
+//! asks only whether its keys have a mark from after the split. To pass that lets it be repaired, and never lets it serve.
 
 use std::time::Duration;
 
 use ledger::{ArchiveMark, Command, Marker, Shard};
-use wire::Unavailable;
+use wire::{Format, Unavailable};
 
 use super::proposals::{Proposals, Waiter};
 use crate::{ArchiveTask, env::Env, group::Group};
@@ -29,8 +32,10 @@ pub(super) struct RollbackCheck {
 enum State {
     /// The marks are to be read at this time.
     Due(Duration),
-    /// They are being read, for the keys of this marker.
-    Reading(Marker),
+    /// They are being read, for the keys of this marker, or for an early comparison.
+    Reading(Option<Marker>),
+    /// The early comparison has been made. The marks are read again at the activation.
+    Early { has_passed: bool },
     /// The shard is behind one, and a `Compare` is on its way through the log.
     Suspect,
     /// It is the sealed giver of a merge, and its keys have moved on. So a sound receiver needs nothing more from it, and an
@@ -49,10 +54,15 @@ impl Default for State {
 impl RollbackCheck {
     /// Reads the marks when a leader begins, and again whenever keys may have come to it from another shard.
     pub fn tick(&mut self, group: &Group, env: &mut Env) {
-        let Some(marker) = group.shard.marker() else { return };
+        let (marker, consensus) = (group.shard.marker(), &group.consensus);
+        let is_kept_from_repair = consensus.is_in_doubt() && !consensus.is_doubt_deferred() || consensus.is_overruled();
+        if marker.is_none() && !(is_kept_from_repair && env.format >= Format::REPAIRS) {
+            return;
+        }
         let is_due = match self.state {
             State::Due(at) => env.now >= at,
-            State::Passed(passed, _) => passed != marker,
+            State::Passed(passed, _) => Some(passed) != marker,
+            State::Early { .. } => marker.is_some(),
             State::Reading(_) | State::Suspect | State::Overtaken => false,
         };
         if is_due {
@@ -65,14 +75,17 @@ impl RollbackCheck {
     pub fn read(&mut self, marks: Option<&[ArchiveMark]>, proposals: &mut Proposals, shard: &Shard, env: &Env) {
         let State::Reading(marker) = self.state else { return };
         self.has_failed = marks.is_none();
-        self.state = match marks {
-            None => State::Due(env.now + RETRY_INTERVAL),
-            Some(marks) if let Some(&ahead) = marks.iter().find(|&&mark| shard.is_behind(mark)) => {
+        self.state = match (marks, marker) {
+            (None, _) => State::Due(env.now + RETRY_INTERVAL),
+            (Some(marks), None) => {
+                State::Early { has_passed: !marks.iter().any(|&mark| shard.has_missed_its_split(mark)) }
+            }
+            (Some(marks), _) if let Some(&ahead) = marks.iter().find(|&&mark| shard.is_behind(mark)) => {
                 proposals.push(Command::Compare(ahead), Waiter::Compare);
                 State::Suspect
             }
-            Some(marks) if marks.iter().any(|&mark| shard.is_overtaken(mark)) => State::Overtaken,
-            Some(marks) => {
+            (Some(marks), _) if marks.iter().any(|&mark| shard.is_overtaken(mark)) => State::Overtaken,
+            (Some(marks), Some(marker)) => {
                 State::Passed(marker, marks.iter().copied().filter(|mark| marker.prefix.covers(mark.prefix)).collect())
             }
         };
@@ -100,6 +113,21 @@ impl RollbackCheck {
 
     pub fn has_passed(&self, shard: &Shard) -> bool {
         matches!(self.state, State::Passed(marker, _) if shard.marker() == Some(marker))
+    }
+
+    pub fn has_passed_early(&self) -> bool {
+        matches!(self.state, State::Early { has_passed: true })
+    }
+
+    /// Whether the roster may change. A replacement is vouched for outright, so it would end a doubt that is not deferred. And old
+    /// copies must not get a later roster than the latest folders have.
+    pub fn allows_repair(&self, group: &Group) -> bool {
+        let (consensus, is_new) = (&group.consensus, group.shard.marker().is_none());
+        if consensus.is_in_doubt() {
+            is_new && consensus.is_doubt_deferred()
+        } else {
+            !consensus.is_overruled() || is_new && self.has_passed_early()
+        }
     }
 
     /// Notes a mark that is about to be stored, and returns the earlier ones that it makes redundant.

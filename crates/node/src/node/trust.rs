@@ -7,7 +7,7 @@
 
 use ledger::Prefix;
 
-use crate::{Node, replica::Replica};
+use crate::{Node, env::wal::Caveat, replica::Replica};
 
 impl Node {
     /// Vouches for the stranded replicas under `prefix`, and says how many there were.
@@ -33,8 +33,7 @@ impl Node {
         let waiting = led.filter(|it| it.consensus.is_in_doubt() && !it.shard.is_outdated());
         let mut count = 0;
         for group in waiting.filter(|it| prefix.contains(it.shard.anchor().0)) {
-            group.consensus.clear_doubt();
-            group.consensus.set_overruled(true, &mut self.cx.env);
+            group.consensus.settle_doubt(Caveat::Overruled, &mut self.cx.env);
             count += 1;
         }
         count

@@ -14,7 +14,7 @@ use wire::{Addr, Birth, Boot, ClusterConfig, Create, Format, NodeRecord, Policy,
 use crate::{
     Replay, SnapshotId, Tokens,
     consensus::Boots,
-    env::wal::{HardState, Record, Saved},
+    env::wal::{Caveat, HardState, Record, Saved},
 };
 
 /// The node's files are inconsistent. The text says how.
@@ -48,7 +48,7 @@ pub(crate) struct Recovered {
     pub origin: Create,
     pub vouched_in: Boot,
     pub boots: Boots,
-    pub is_overruled: bool,
+    pub caveat: Caveat,
     pub hard_state: HardState,
     pub entries: VecDeque<RaftEntry>,
     pub snapshot: Option<Saved>,
@@ -69,7 +69,7 @@ impl Recovered {
             origin,
             vouched_in,
             boots: Boots::default(),
-            is_overruled: false,
+            caveat: Caveat::None,
             hard_state,
             entries,
             snapshot: None,
@@ -135,9 +135,9 @@ impl Recovery {
                 let Some(replica) = self.replicas.get_mut(&replica) else { return };
                 replica.boots.latest = latest;
             }
-            Record::Overruled { replica, is_overruled } => {
+            Record::Caveat { replica, caveat } => {
                 let Some(replica) = self.replicas.get_mut(&replica) else { return };
-                replica.is_overruled = is_overruled;
+                replica.caveat = caveat;
             }
             Record::OldCopy(replica) => {
                 let Some(replica) = self.replicas.get_mut(&replica) else { return };

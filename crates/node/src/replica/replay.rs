@@ -15,7 +15,7 @@ use super::{
 use crate::{
     Damaged,
     consensus::{Boots, Position},
-    env::wal::{HardState, Saved},
+    env::wal::{Caveat, HardState, Saved},
     group::Change,
 };
 
@@ -31,7 +31,7 @@ pub struct CaughtUp {
     pub(crate) origin: Create,
     pub(crate) vouched_in: Boot,
     pub(crate) boots: Boots,
-    pub(crate) is_overruled: bool,
+    pub(crate) caveat: Caveat,
     pub(crate) snapshot: Option<Saved>,
     pub(crate) hard_state: HardState,
     /// The log position of its snapshot, or of its creation if it has none. `roster` is as of this position.
@@ -52,8 +52,7 @@ impl Replay {
     }
 
     pub fn apply(self) -> Result<CaughtUp, Damaged> {
-        let Recovered { origin, vouched_in, boots, is_overruled, hard_state, entries, snapshot, loading } =
-            self.recovered;
+        let Recovered { origin, vouched_in, boots, caveat, hard_state, entries, snapshot, loading } = self.recovered;
         let damaged = |problem| Damaged(format!("replica {:?} has {problem}", origin.member.replica));
         let (mut shard, base, mut commands, roster) = match (&snapshot, loading) {
             (Some(Saved { end, .. }), Loading::Whole(shard)) => {
@@ -93,7 +92,7 @@ impl Replay {
         Ok(CaughtUp {
             origin,
             vouched_in,
-            is_overruled,
+            caveat,
             boots,
             snapshot,
             hard_state,

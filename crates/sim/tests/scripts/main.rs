@@ -88,8 +88,7 @@ fn known_bug_122_a_sealed_splits_new_group_is_repaired_before_the_upgrade() {
 }
 
 #[test]
-#[should_panic(expected = "stuck")]
-fn known_bug_122_a_sealed_splits_new_group_is_repaired_after_a_power_cut() {
+fn a_sealed_splits_new_group_is_repaired_after_a_power_cut() {
     let script = include_str!("../../scripts/hard-cases/receiver-outlasts-its-first-members");
     let script =
         script.replace("heal hold\n", "heal hold\nunplug first\nunplug second\nunplug third\nheal unplug\nrun 15s\n");

@@ -174,7 +174,7 @@ impl Group {
         for (me, Machine { consensus, env, start, is_harmed, elected, .. }) in self.machines.iter_mut().enumerate() {
             if !consensus.is_vouched() && self.rng.random_ratio(4, 5) {
                 consensus.vouch_by_election(env);
-                consensus.clear_doubt();
+                consensus.vouching.clear(&consensus.raw.raft);
                 consensus.confirm_vouching(env);
                 (*is_harmed, *elected) = (false, Some(name(me, *start, consensus)));
                 let own = consensus.boots.latest.iter().filter(|it| it.replica == consensus.id());

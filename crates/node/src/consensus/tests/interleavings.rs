@@ -273,7 +273,7 @@ impl Group {
         }
         // The archive has nothing against any leader here.
         if consensus.leads() {
-            consensus.clear_doubt();
+            consensus.vouching.clear(&consensus.raw.raft);
         }
         consensus.confirm_vouching(env);
         env.output.flush(testing::packet);

@@ -1,0 +1,86 @@
+//! A group whose replicas are vouched for outright may still owe the archive a comparison, and be old copies all the same.
+//! It then has a *caveat*, until one of its leaders has made that comparison.
+//!
+//! **Invariant:** a group that an operator has let serve is *overruled*. It changes no roster once it has a marker, and takes no
+//! unsealed handoff further. So its routes have no epoch and no roster that the latest folders lack, and cannot get those deleted.
+//!
+//! **Invariant:** a split's new group that was in doubt stays so, though all of its replicas be replaced. It can be compared only
+//! once it is activated, and must be repaired meanwhile. So its doubt is *deferred*: it passes from the votes to a caveat.
+//!
+//! A caveat outlasts leaders, restarts and repairs. The message that vouches for a replica outright also tells it the caveat.
+//! It logs that, and tells whoever it votes for. A deferred doubt goes with every append and every vote, so the quorum that commits a
+//! repair has logged it, and each later leader has it from a voter, just as it has that entry.
+
+use bytes::Bytes;
+use raft::eraftpb::{Message, MessageType};
+use wire::{Format, RaftMessage};
+
+use super::{Consensus, vouching::IN_DOUBT};
+use crate::env::{
+    Env,
+    wal::{Caveat, Record},
+};
+
+/// The contexts of the votes, appends and heartbeats of a replica with a caveat. The second may follow `IN_DOUBT`.
+const OVERRULED: Bytes = Bytes::from_static(b"!");
+const DEFERRED: Bytes = Bytes::from_static(b"~");
+
+impl Consensus {
+    pub fn is_overruled(&self) -> bool {
+        self.caveat == Caveat::Overruled
+    }
+
+    /// Whether its caveat is all that keeps it in doubt. After another power cut the votes do so again.
+    pub fn is_doubt_deferred(&self) -> bool {
+        self.caveat == Caveat::Deferred && self.vouching.is_cleared(&self.raw.raft)
+    }
+
+    /// Lets this leader vouch outright for its replicas, which take this caveat.
+    pub fn settle_doubt(&mut self, caveat: Caveat, env: &mut Env) {
+        self.set_caveat(caveat, env);
+        self.vouching.clear(&self.raw.raft);
+    }
+
+    /// It is not logged while the cluster's format has no record for it. No doubt is deferred before then.
+    pub fn set_caveat(&mut self, caveat: Caveat, env: &mut Env) {
+        self.caveat = caveat;
+        if caveat != self.logged_caveat && env.format >= Format::REPAIRS {
+            self.logged_caveat = caveat;
+            self.last_write = env.wal.append(&Record::Caveat { replica: self.id(), caveat });
+        }
+    }
+
+    /// The record that a checkpoint writes for it.
+    pub fn restate_caveat(&self) -> Option<Record> {
+        let caveat = self.logged_caveat;
+        (caveat != Caveat::None).then_some(Record::Caveat { replica: self.id(), caveat })
+    }
+
+    /// Only a leader that vouches outright can lift a caveat. Any other sender only adds to it.
+    pub(super) fn hear_of_caveat(&mut self, message: &Message, env: &mut Env) {
+        use MessageType::*;
+        let caveat = match &message.context {
+            context if *context == OVERRULED => Caveat::Overruled,
+            context if context.ends_with(&DEFERRED) => Caveat::Deferred,
+            _ => Caveat::None,
+        };
+        match message.msg_type {
+            _ if message.term < self.term() => {}
+            MsgAppend | MsgHeartbeat if !message.context.starts_with(&IN_DOUBT) => self.set_caveat(caveat, env),
+            MsgAppend | MsgHeartbeat | MsgRequestVoteResponse => self.set_caveat(caveat.max(self.caveat), env),
+            _ => {}
+        }
+    }
+
+    pub(super) fn stamp_caveat(&self, kind: MessageType, envelope: &mut RaftMessage) {
+        use MessageType::*;
+        if matches!(kind, MsgAppend | MsgHeartbeat | MsgRequestVoteResponse) {
+            match (self.caveat, envelope.context == IN_DOUBT) {
+                (Caveat::None, _) | (Caveat::Overruled, true) => {}
+                (Caveat::Overruled, false) => envelope.context = OVERRULED,
+                (Caveat::Deferred, false) => envelope.context = DEFERRED,
+                (Caveat::Deferred, true) => envelope.context = [IN_DOUBT, DEFERRED].concat().into(),
+            }
+        }
+    }
+}
