@@ -44,7 +44,7 @@ pub struct ReplicaLoad {
     pub led_ops: Option<u32>,
     /// Whether its group has yet to be activated.
     pub is_pending: bool,
-    /// Whether it takes part in a handoff or a snapshot.
+    /// Whether it takes part in a handoff or a snapshot that has not stalled.
     pub is_copying: bool,
     pub accounts: u64,
 }

@@ -140,6 +140,10 @@ pub const COOLDOWN_MERGE_AFTERS: u32 = 4;
 /// The random pause, in milliseconds, between looks for a replica to move. Leaders hear of a drain at the same
 /// moment, and must not all act at once.
 pub const MOVE_PAUSE_MS: Range<u64> = 100..900;
+
+/// A roster that has been changing for this long no longer keeps moves away from its nodes. If its copy is still going on,
+/// the node that takes it says so itself.
+pub const STALE_CHANGE: Duration = Duration::from_secs(20);
 /// Among more shards than this, only so many look after each pause, at random, unless a node must be vacated. At a peak or after
 /// one every shard has a reason to look, and each look may open a dozen connections.
 pub const MAX_LOOKING_SHARDS: u32 = 32;

@@ -16,7 +16,7 @@ use crate::{
     Need, ShardLoad, ShardView, View,
     consolidate::{self, Consolidation},
     node_load::combined_heat,
-    params::{MAX_LOOKING_SHARDS, MOVE_PAUSE_MS},
+    params::{MAX_LOOKING_SHARDS, MOVE_PAUSE_MS, STALE_CHANGE},
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -73,6 +73,8 @@ pub struct Rebalancer {
     next_look: Duration,
     /// Why the last move began.
     begun: Option<MoveReason>,
+    /// The rosters that were changing at the last proposal, and since when each has been seen.
+    changes: Vec<(Roster, Duration)>,
 }
 
 impl Rebalancer {
@@ -99,8 +101,12 @@ impl Rebalancer {
         if unfit.is_none() && shards > MAX_LOOKING_SHARDS && !rng.random_ratio(MAX_LOOKING_SHARDS, shards) {
             return None;
         }
+        let seen = |roster: &Roster| (roster.clone(), self.first_saw(roster).unwrap_or(view.now));
+        self.changes = view.rosters().filter(|roster| roster.is_changing()).map(seen).collect();
         // One replica leaves a node at a time, since that may be enough.
-        let undisturbed = || voters.iter().filter(|voter| !is_in_a_move(&voter.addr, view));
+        let is_in_a_move =
+            |node: &Addr| self.changing_rosters(view).flat_map(Roster::members).any(|it| it.addr == *node);
+        let undisturbed = || voters.iter().filter(|voter| !is_in_a_move(&voter.addr));
         let need = |from: &Member| {
             let staying: Vec<&Member> = voters.iter().filter(|voter| *voter != from).collect();
             Need::replacement(&staying, shard.accounts, view)
@@ -123,12 +129,22 @@ impl Rebalancer {
     /// Whether the move may begin now. It may not while this node or the target is in another copy.
     pub fn try_begin(&mut self, proposal: &MoveProposal, target: &NodeCapacity, view: &View) -> bool {
         // Another leader may have chosen the target since it answered the survey.
-        let awaits_learner = changing_rosters(view).flat_map(|it| &it.learners).any(|it| it.addr == target.addr);
+        let awaits_learner = self.changing_rosters(view).flat_map(|it| &it.learners).any(|it| it.addr == target.addr);
         let may_begin = target.copies == 0 && view.load.copies == 0 && !awaits_learner;
         if may_begin {
             self.begun = Some(proposal.reason);
         }
         may_begin
+    }
+
+    /// A shard that has lost its majority in the middle of a change keeps that roster, so an old change is left out.
+    fn changing_rosters<'a>(&'a self, view: &'a View) -> impl Iterator<Item = &'a Roster> {
+        let is_recent = |roster: &&Roster| self.first_saw(roster).is_none_or(|at| view.now < at + STALE_CHANGE);
+        view.rosters().filter(|roster| roster.is_changing()).filter(is_recent)
+    }
+
+    fn first_saw(&self, roster: &Roster) -> Option<Duration> {
+        self.changes.iter().find(|(seen, _)| seen == roster).map(|&(_, at)| at)
     }
 
     /// Whether the move that it began should be given up. `is_giving` says that the shard has begun a handoff.
@@ -163,14 +179,6 @@ fn is_strained(voter: &Member, view: &View) -> bool {
     } else {
         view.condition_of(&voter.addr).is_some_and(Condition::is_strained)
     }
-}
-
-fn is_in_a_move(node: &Addr, view: &View) -> bool {
-    changing_rosters(view).flat_map(Roster::members).any(|member| member.addr == *node)
-}
-
-fn changing_rosters<'a>(view: &'a View) -> impl Iterator<Item = &'a Roster> {
-    view.rosters().filter(|roster| roster.is_changing())
 }
 
 /// Where a strained node sends a replica. For heat, that is only a node that holds under half as many, and that would
@@ -216,6 +224,22 @@ mod tests {
         assert!(!rebalancer.try_begin(&proposal, &NodeCapacity { copies: 1, ..capacity("d") }, &it.view()));
         assert!(rebalancer.try_begin(&proposal, &capacity("d"), &it.view()));
         assert!(!rebalancer.should_abort(true, &it.load, &it.view()));
+    }
+
+    #[test]
+    fn the_learner_of_a_dead_shard_keeps_a_drain_from_its_node_only_for_a_while() {
+        let (mut it, mut rebalancer) = (Fixture::new(), Rebalancer::default());
+        it.world.place_with_a_learner("0", "aefd");
+        it.world.drain("b");
+        let mut may_begin = |it: &Fixture, copies| {
+            let proposal = rebalancer.look(&it.load, &it.world.shard(), &it.view(), &mut rng()).unwrap();
+            rebalancer.try_begin(&proposal, &NodeCapacity { copies, ..capacity("d") }, &it.view())
+        };
+        assert!(!may_begin(&it, 0));
+        it.now += STALE_CHANGE;
+        assert!(!may_begin(&it, 1));
+        it.now += STALE_CHANGE;
+        assert!(may_begin(&it, 0));
     }
 
     #[test]

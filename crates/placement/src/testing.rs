@@ -84,7 +84,17 @@ pub struct World {
 impl World {
     /// Puts a shard on the nodes with these letters. The first leads.
     pub fn place(&mut self, prefix: &str, nodes: &str) {
-        let roster = roster(nodes);
+        self.publish(prefix, roster(nodes));
+    }
+
+    /// The same, with a learner on the last of them.
+    pub fn place_with_a_learner(&mut self, prefix: &str, nodes: &str) {
+        let mut roster = roster(nodes);
+        roster.learners.extend(roster.voters.pop());
+        self.publish(prefix, roster);
+    }
+
+    fn publish(&mut self, prefix: &str, roster: Roster) {
         self.term += 1;
         let leader = roster.voters[0].replica;
         self.routes.learn(Arc::new(Route { marker: marker(prefix), roster, term: self.term, leader }));

@@ -1,6 +1,6 @@
 //! Adds up what this node's replicas carry, for the `placement` crate and for other nodes that ask.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use placement::{ReplicaLoad, node_load::accounts_that_fit};
 use wire::{Addr, Condition, Format, NodeCapacity, PeerMessage};
@@ -73,7 +73,9 @@ pub(super) fn probe_links(cx: &mut Context) {
     }
 }
 
-pub(super) fn replica_load(Replica { group, leader, .. }: &Replica) -> ReplicaLoad {
+pub(super) fn replica_load(replica: &mut Replica, now: Duration) -> ReplicaLoad {
+    let is_making_progress = replica.is_making_progress(now);
+    let Replica { group, leader, .. } = replica;
     let is_pending = group.shard.marker().is_none();
     let is_in_handoff = group.shard.giving().is_some() || group.shard.taking().is_some();
     let has_learner = !group.consensus.roster().learners.is_empty();
@@ -81,7 +83,7 @@ pub(super) fn replica_load(Replica { group, leader, .. }: &Replica) -> ReplicaLo
     ReplicaLoad {
         led_ops: leader.as_ref().map(Leader::ops),
         is_pending,
-        is_copying: is_pending || is_in_handoff || feeds_learner,
+        is_copying: (is_pending || is_in_handoff) && is_making_progress || feeds_learner,
         accounts: group.shard.size(),
     }
 }

@@ -31,7 +31,7 @@ impl Replicas {
         self.by_id.get_mut(id)
     }
 
-    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut Replica> {
+    pub fn values_mut(&mut self) -> impl ExactSizeIterator<Item = &mut Replica> {
         self.by_id.values_mut()
     }
 
