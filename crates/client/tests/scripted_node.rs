@@ -724,6 +724,21 @@ async fn a_refill_does_not_need_the_archive_for_a_note_that_has_been_written_bef
     assert_eq!(balance_in_the_end(&ledger, Vec::new(), odd), 600);
 }
 
+#[tokio::test]
+async fn a_load_recovers_what_one_of_the_last_release_left_with_other_distributors() {
+    let (currency, account) = ("PNY".parse().unwrap(), AccountId::from(1000));
+    let name = u128::from(u32::from_be_bytes(*b"CASH")) << 96 | u128::from(u32::from(currency)) << 64;
+    let left = Account::new(AccountId::from(name | u128::from(account.key().0)), currency, 7, 1);
+    let reserve = Account::new(AccountId::reserve(currency), currency, 93, 2);
+    let accounts = [(reserve.id, reserve), (left.id, left)].into();
+    let ledger = Arc::new(Mutex::new(SlowLedger { accounts, ..Default::default() }));
+    let served = ledger.clone();
+    let node = node(move |op| Some(served.lock().unwrap().answer(op)));
+    let bulk = Bulk { accounts: 1000..1001, currency, balance: Some(Amount::try_from(7).unwrap()) };
+    Client::new(vec![node.await], Credentials::default()).load(bulk, |_| {}).await.unwrap();
+    assert_eq!([account, left.id, reserve.id].map(|id| balance_in_the_end(&ledger, Vec::new(), id)), [7, 0, 93]);
+}
+
 /// The last release pays under random keys, so nothing tells its payment from a customer's.
 #[tokio::test]
 #[should_panic(expected = "an account was funded twice")]

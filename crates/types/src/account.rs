@@ -80,8 +80,17 @@ impl AccountId {
 
     /// The ids among which a load finds the accounts that carry the reserve's money to those that it funds.
     pub fn distributors(currency: Currency) -> impl Iterator<Item = AccountId> {
+        AccountId::salted_distributors(currency, DISTRIBUTOR_SALT)
+    }
+
+    /// Those that earlier releases used for a load from this account on.
+    pub fn older_distributors(currency: Currency, first: AccountId) -> impl Iterator<Item = AccountId> {
+        AccountId::salted_distributors(currency, first.key().0)
+    }
+
+    fn salted_distributors(currency: Currency, salt: u64) -> impl Iterator<Item = AccountId> {
         let high = DISTRIBUTORS << 32 | u64::from(u32::from(currency));
-        (0..=u16::MAX).map(move |number| AccountId(high, DISTRIBUTOR_SALT ^ u64::from(number)))
+        (0..=u16::MAX).map(move |number| AccountId(high, salt ^ u64::from(number)))
     }
 
     /// It tests 80 bits, since some wallet's random id may well start with the same 32.

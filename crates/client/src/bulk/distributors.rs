@@ -43,11 +43,34 @@ pub struct Draws {
 
 impl Distributors {
     pub fn of(currency: Currency) -> Distributors {
-        let candidates = || AccountId::distributors(currency);
+        Distributors::among(currency, || AccountId::distributors(currency))
+    }
+
+    fn among<I: Iterator<Item = AccountId>>(currency: Currency, candidates: impl Fn() -> I) -> Distributors {
         let under = |place| {
             candidates().find(|id| Distributors::place(*id) == place).expect("no id has a key under the prefix")
         };
         Distributors { currency, ids: std::array::from_fn(under) }
+    }
+
+    /// Gives back what a load of the last release from this account on has left with its own distributors. Nothing guards
+    /// those, so it is tried once, and passes over any that somebody has made unfit to pay.
+    pub async fn recover_older(&self, client: &Client, first: AccountId) -> Result<(), BulkError> {
+        let older = Distributors::among(self.currency, || AccountId::older_distributors(self.currency, first));
+        if older.ids == self.ids {
+            return Ok(());
+        }
+        let (mut returns, mut amounts) = (Vec::new(), Vec::new());
+        for (found, id) in client.account_batch(&older.ids).await.into_iter().zip(older.ids) {
+            let found = found.map_err(|error| BulkError::Open(id, error))?;
+            let fit = found.filter(|it| it.currency == self.currency && !it.frozen && it.held == 0);
+            if let Some(amount) = fit.and_then(|it| Amount::try_from(it.balance).ok()) {
+                returns.push(Series::new(id, AccountId::reserve(self.currency)));
+                amounts.push(amount);
+            }
+        }
+        catch_up(client, &mut returns).await?;
+        pay_and_settle(client, &Vec::from_iter(returns.into_iter().zip(amounts))).await.map(drop)
     }
 
     /// Which distributor pays this account.

@@ -1,0 +1,15 @@
+# 135. A load did not recover what an interrupted one of the last release had left
+
+**Found by** a tester of the operator's tools, on real processes.
+
+**How it showed.** A load of the last release with `--first 1000` was interrupted, and the same command was run with this release. It succeeded, and the reserve had paid over 500,000 for a load of 300,000.
+Nobody was paid twice, and the audit added up. The rest lay in accounts that nobody knew of, though the command's reference says that a repeat recovers it.
+
+**Cause.** The last release's distributors depend on a load's first account. Since [bug 7](07-load-funds-twice.md) every load uses those of account 1, and looked at no others.
+
+**Fix.** Before it draws, a load gives back to the reserve what the last release's distributors for its own first account hold. [Nothing guards those](93-a-load-is-robbed.md), so it tries once, and passes over any that is frozen, has a hold or is in another currency.
+
+**Test.** `a_load_recovers_what_one_of_the_last_release_left_with_other_distributors`, in `crates/client/tests/scripted_node.rs`, fails without the fix. In the first case the reserve now pays exactly 300,000.
+
+**Cost.** 64 more reads for a load. One of the last release that runs at the same time from the same account loses its money, and fails; such loads [must not overlap](98-a-load-beside-the-last-releases.md) anyway.
+The last release's program still cannot recover what this one has left. The next load of this release in that currency does.
