@@ -308,7 +308,10 @@ fn stuck_handoffs(status: &Status) -> Option<Finding> {
                       have a majority that can vote, and reach each other, so bring back their nodes and mend any other finding.";
         (Severity::Critical, advice)
     } else {
-        (Severity::Warning, "Its keys are served meanwhile. Look for a slow disk or link on the nodes of its shards.")
+        (
+            Severity::Warning,
+            "That holds up no keys. Mend any other finding, and look for a slow disk or link on the nodes of its shards.",
+        )
     };
     finding(severity, "handoff_stuck", summary, advice)
 }
