@@ -2,12 +2,21 @@
 
 import { NoAnswer, Refused } from "./errors.js";
 import { newKey } from "./keys.js";
-import type * as models from "./models.js";
+import * as models from "./models.js";
 import type { Outcome } from "./outcomes.js";
-import { type Options, RefusedRetry, Transport } from "./transport.js";
+import { type Form, type Options, RefusedRetry, Transport } from "./transport.js";
 
 /** A node that changes a token waits up to 2 s for a shard that is down, and as long again for a node that is. */
 const TOKEN_WAIT_MS = 4_000;
+
+// The fields by which each success is told from a proxy's own JSON. The last release's nodes give them too.
+const ACCOUNT = ["id", "currency", "key"];
+const CURRENCY = ["code", "supply", "reserve"];
+const HOLD = ["id", "account", "amount", "expires_at"];
+const PAST_TRANSFER = ["id", "status", "from", "to", "amount", "time"];
+const STATEMENT = ["entries"];
+const TOKEN_CHANGE = ["id", "revoked", "unconfirmed"];
+const TRANSFER = ["id", "status", "from", "to", "amount", "balance", "sequence"];
 
 export interface EntriesOptions {
   /** The earliest time, inclusive. */
@@ -28,18 +37,18 @@ export class Client {
 
   /** Pays, at most once for this payer and key, however often it is called. */
   transfer(key: string, transfer: models.NewTransfer): Promise<Outcome<models.Transfer>> {
-    return this.#once("/v1/transfers", key, transfer);
+    return this.#once("/v1/transfers", TRANSFER, key, transfer);
   }
 
   /** Reserves money, at most once for this account and key. A transfer whose `hold` is this key captures it. */
   hold(key: string, hold: models.NewHold): Promise<Outcome<models.Hold>> {
-    return this.#once("/v1/holds", key, hold);
+    return this.#once("/v1/holds", HOLD, key, hold);
   }
 
   /** Frees what the hold reserves, if it is still open. After `hold_not_found` this call will free nothing. */
   async releaseHold(account: string, key: string): Promise<void> {
     try {
-      await this.#call("DELETE", path("accounts", account, "holds", key));
+      await this.#call("DELETE", path("accounts", account, "holds", key), null);
     } catch (error) {
       throw error instanceof RefusedRetry && error.problem.status === 404 ? unanswered(error) : error;
     }
@@ -47,24 +56,24 @@ export class Client {
 
   /** What became of a key. Null is not final: an attempt may still be on its way. */
   lookUp(payer: string, key: string): Promise<models.PastTransfer | null> {
-    return this.#find(path("accounts", payer, "transfers", key), "transfer_not_found");
+    return this.#find(path("accounts", payer, "transfers", key), PAST_TRANSFER, "transfer_not_found");
   }
 
   /** A linearizable read. Null if there is no such account. */
   account(id: string): Promise<models.Account | null> {
-    return this.#find(path("accounts", id), "account_not_found");
+    return this.#find(path("accounts", id), ACCOUNT, "account_not_found");
   }
 
   /** Opens an empty account, unless it exists with this currency. */
   openAccount(id: string, currency: string): Promise<models.Account> {
-    return this.#call("PUT", path("accounts", id), { currency });
+    return this.#call("PUT", path("accounts", id), ACCOUNT, { currency });
   }
 
   /** Freezes or thaws an account that has this version. After `version_mismatch` this call changes nothing. */
   async setFrozen(id: string, frozen: boolean, version: number): Promise<models.Account> {
     try {
-      const change = { frozen, version };
-      return (await this.#transport.send<models.Account>("PATCH", path("accounts", id), change, newKey(), { isNamed: false })).body;
+      const [target, change] = [path("accounts", id), { frozen, version }];
+      return (await this.#transport.send<models.Account>("PATCH", target, ACCOUNT, change, newKey(), { isNamed: false })).body;
     } catch (error) {
       if (!(error instanceof RefusedRetry && [404, 409].includes(error.problem.status))) throw error;
       // Only the opposite change, from that very version, shows that no attempt has taken effect or ever will.
@@ -79,7 +88,7 @@ export class Client {
     if (since) query.set("since", since.toISOString());
     if (until) query.set("until", until.toISOString());
     for (;;) {
-      const page = await this.#call<models.Statement>("GET", `${path("accounts", account, "entries")}?${query}`);
+      const page = await this.#call<models.Statement>("GET", `${path("accounts", account, "entries")}?${query}`, STATEMENT);
       yield* page.entries;
       if (!page.next) return;
       query.set("cursor", page.next);
@@ -88,7 +97,7 @@ export class Client {
 
   /** Creates a currency, unless it exists with this supply. */
   createCurrency(code: string, supply: number): Promise<models.Currency> {
-    return this.#call("PUT", path("currencies", code), { supply });
+    return this.#call("PUT", path("currencies", code), CURRENCY, { supply });
   }
 
   /** Makes a token. If an answer is lost, the retry makes a second, and nobody has the secret of the first. */
@@ -103,34 +112,34 @@ export class Client {
 
   async #changeToken(method: string, path: string, body?: object): Promise<models.TokenChange> {
     const expected = { nodeWaitMs: TOKEN_WAIT_MS, mayEndToken: method === "DELETE" };
-    return (await this.#transport.send<models.TokenChange>(method, path, body, undefined, expected)).body;
+    return (await this.#transport.send<models.TokenChange>(method, path, TOKEN_CHANGE, body, undefined, expected)).body;
   }
 
-  async #call<T>(method: string, path: string, body?: object): Promise<T> {
-    return (await this.#transport.send<T>(method, path, body)).body;
+  async #call<T>(method: string, path: string, form: Form, body?: object): Promise<T> {
+    return (await this.#transport.send<T>(method, path, form, body)).body;
   }
 
-  async #find<T>(path: string, missing: models.Code): Promise<T | null> {
+  async #find<T>(path: string, form: Form, missing: models.Code): Promise<T | null> {
     try {
-      return await this.#call<T>("GET", path);
+      return await this.#call<T>("GET", path, form);
     } catch (error) {
       if (error instanceof Refused && error.code === missing) return null;
       throw error;
     }
   }
 
-  /** Only a success or a 422 is final. Any other error may have followed an attempt that was paid. */
-  async #once<T>(path: string, key: string, body: object): Promise<Outcome<T>> {
+  /** Only a success or a rejection is final. Any other error may have followed an attempt that was paid. */
+  async #once<T>(path: string, form: Form, key: string, body: object): Promise<Outcome<T>> {
     try {
-      const answer = await this.#transport.send<T>("POST", path, body, key);
+      const answer = await this.#transport.send<T>("POST", path, form, body, key);
       return { kind: "committed", value: answer.body, replayed: answer.replayed };
     } catch (error) {
       if (error instanceof NoAnswer) return { kind: "unknown", cause: error };
       if (!(error instanceof Refused)) throw error;
       const { code, problem, replayed } = error;
-      if (problem.status !== 422) return { kind: "unknown", cause: error };
       if (code === "idempotency_conflict") return { kind: "conflict", problem };
-      return { kind: "rejected", code: code as models.RejectionCode, problem, replayed };
+      const rejection = models.REJECTIONS.find((known) => known === code);
+      return rejection ? { kind: "rejected", code: rejection, problem, replayed } : { kind: "unknown", cause: error };
     }
   }
 }

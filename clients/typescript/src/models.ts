@@ -347,3 +347,47 @@ export type UsedKey = components['schemas']['UsedKey'];
 export type Wait = components['schemas']['Wait'];
 export type $defs = Record<string, never>;
 export type operations = Record<string, never>;
+export const STATUSES: Record<Code, number> = {
+    "invalid_request": 400,
+    "invalid_batch": 400,
+    "unauthorized": 401,
+    "forbidden": 403,
+    "account_not_found": 404,
+    "transfer_not_found": 404,
+    "hold_not_found": 404,
+    "token_not_found": 404,
+    "node_not_found": 404,
+    "not_found": 404,
+    "method_not_allowed": 405,
+    "body_incomplete": 408,
+    "conflict": 409,
+    "id_in_future": 409,
+    "version_mismatch": 409,
+    "body_too_large": 413,
+    "insufficient_funds": 422,
+    "unknown_account": 422,
+    "currency_mismatch": 422,
+    "account_frozen": 422,
+    "unknown_payment": 422,
+    "refund_exceeds_payment": 422,
+    "already_refunded": 422,
+    "hold_not_open": 422,
+    "too_many_holds": 422,
+    "idempotency_conflict": 422,
+    "unknown_currency": 422,
+    "over_limit": 429,
+    "outcome_unknown": 503,
+    "unavailable": 503,
+    "out_of_memory": 507
+};
+export const REJECTIONS: readonly RejectionCode[] = [
+    "insufficient_funds",
+    "unknown_account",
+    "currency_mismatch",
+    "account_frozen",
+    "unknown_payment",
+    "refund_exceeds_payment",
+    "already_refunded",
+    "hold_not_open",
+    "too_many_holds"
+];

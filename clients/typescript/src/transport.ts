@@ -2,14 +2,15 @@
  * Sends a request to one node after another, until one of them answers it.
  *
  * Invariant: every attempt has the same key and the same bytes, and only what has the ledger's own form counts as an
- * answer. So a proxy's error page is never taken for a rejection, and neither is the outcome of another key.
+ * answer: a success with its call's fields, or a problem with a known code and that code's status. So a proxy's own
+ * page is never taken for a success or a rejection, and neither is a later release's code or the outcome of another key.
  * A refusal says whether an earlier attempt may have reached a node, which may act on it yet.
  */
 
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { NoAnswer, Refused } from "./errors.js";
-import type { Problem } from "./models.js";
+import { type Problem, STATUSES } from "./models.js";
 
 /** The statuses after which another node, or the same one later, may answer differently. */
 const TRANSIENT = [408, 429, 503];
@@ -32,6 +33,9 @@ export interface Answer<T> {
   body: T;
   replayed: boolean;
 }
+
+/** The fields that a call's success has, or null if it has no body. */
+export type Form = readonly string[] | null;
 
 interface Failure {
   reason: string;
@@ -78,7 +82,7 @@ export class Transport {
   }
 
   /** Returns a success, or throws `Refused` or `NoAnswer`. */
-  async send<T>(method: string, path: string, body?: object, key?: string, expected: Expectations = {}): Promise<Answer<T>> {
+  async send<T>(method: string, path: string, form: Form, body?: object, key?: string, expected: Expectations = {}): Promise<Answer<T>> {
     const { isNamed = true, nodeWaitMs = 0, mayEndToken = false } = expected;
     const headers = new Headers({ Authorization: `Bearer ${this.#token}`, "Content-Type": "application/json" });
     if (key !== undefined) headers.set("Idempotency-Key", key);
@@ -105,7 +109,7 @@ export class Transport {
           throw new NoAnswer(`no answer in ${this.#timeoutMs} ms; ${withExcuse(reason, excuse)}`);
         }
         const signal = AbortSignal.timeout(Math.ceil(Math.min(attemptTimeoutMs, leftMs, MAX_TIMER_MS)));
-        const result = await attempt<T>(node + path, { ...request, signal }, isNamed ? key : undefined);
+        const result = await attempt<T>(node + path, { ...request, signal }, form, isNamed ? key : undefined);
         if ("reason" in result) {
           if (!result.isFromNode && node !== this.#nodes[0]) this.#nodes = [...this.#others(node), node];
           reason = `${node}: ${result.reason}`;
@@ -141,7 +145,7 @@ export class Transport {
   }
 }
 
-async function attempt<T>(url: string, request: RequestInit, key?: string): Promise<Answer<T> | Refused | Failure> {
+async function attempt<T>(url: string, request: RequestInit, form: Form, key?: string): Promise<Answer<T> | Refused | Failure> {
   let response: Response;
   let body: unknown;
   try {
@@ -154,18 +158,20 @@ async function attempt<T>(url: string, request: RequestInit, key?: string): Prom
   }
 
   const replayed = response.headers.get("Idempotent-Replayed") === "true";
-  if (isObject(body) && response.ok && isAbout(key, body.id)) {
+  if (isObject(body) && isSuccess(body, response.status, form) && isAbout(key, body.id)) {
     return { body: body as T, replayed };
   }
   // The nodes of earlier releases name no key in a rejection.
   const named = response.headers.get("Idempotency-Key") ?? key;
-  if (response.ok || !isProblem(body, response.status) || !isAbout(key, named)) {
+  if (!isProblem(body, response.status) || !isAbout(key, named)) {
     return { reason: `a ${response.status} that is not the ledger's`, retryAfterMs: 0 };
   }
+  const isKnown = STATUSES[body.code] === response.status;
+  const reason = isKnown ? body.detail : `a ${response.status} with the unknown code ${body.code}: ${body.detail}`;
   if (TRANSIENT.includes(response.status)) {
-    return { reason: body.detail, retryAfterMs: 1_000 * (Number(response.headers.get("Retry-After")) || 0), isFromNode: true };
+    return { reason, retryAfterMs: 1_000 * (Number(response.headers.get("Retry-After")) || 0), isFromNode: isKnown };
   }
-  return new Refused(body, replayed);
+  return isKnown ? new Refused(body, replayed) : { reason, retryAfterMs: 0 };
 }
 
 function withExcuse(reason: string, excuse?: string): string {
@@ -183,6 +189,10 @@ function digits(key: string): string {
 
 function isObject(body: unknown): body is Record<string, unknown> {
   return typeof body === "object" && body !== null && !Array.isArray(body);
+}
+
+function isSuccess(body: object, status: number, form: Form): boolean {
+  return form === null ? status === 204 : [200, 201].includes(status) && form.every((field) => Object.hasOwn(body, field));
 }
 
 function isProblem(body: unknown, status: number): body is Problem {

@@ -1,7 +1,8 @@
 """Sends a request to one node after another, until one of them answers it.
 
 Invariant: every attempt has the same key and the same bytes, and only what has the ledger's own form counts as an
-answer. So a proxy's error page is never taken for a rejection, and neither is the outcome of another key.
+answer: a success with its call's fields, or a problem with a known code and that code's status. So a proxy's own
+page is never taken for a success or a rejection, and neither is a later release's code or the outcome of another key.
 A refusal says whether an earlier attempt may have reached a node, which may act on it yet.
 """
 
@@ -11,11 +12,11 @@ import re
 import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any, TypeGuard
+from typing import Any, TypeAlias, TypeGuard
 
 from ._connections import CONNECT_ERRORS, ERRORS, Connections
 from .errors import NoAnswer, Refused
-from .models import Problem
+from .models import STATUSES, Problem
 
 # The statuses after which another node, or the same one later, may answer differently.
 _TRANSIENT = {408, 429, 503}
@@ -26,6 +27,9 @@ _MAX_BACKOFF = 2.0
 
 # The most seconds that one attempt is given. A socket refuses a timeout that is too large.
 _MAX_ATTEMPT = 86_400.0
+
+# The fields that a call's success has, or None if it has no body.
+Form: TypeAlias = set[str] | None
 
 
 @dataclass(frozen=True)
@@ -70,6 +74,7 @@ class Transport:
         self,
         method: str,
         path: str,
+        form: Form,
         body: Mapping[str, object] | None = None,
         key: str | None = None,
         *,
@@ -99,7 +104,7 @@ class Transport:
                     self._doubts_first |= is_brief
                     raise NoAnswer(f"no answer in {self._timeout} s; {_with_excuse(reason, excuse)}")
                 url, timeout = node + path, min(attempt_timeout, left, _MAX_ATTEMPT)
-                result = self._attempt(method, url, headers, content, key if is_named else None, timeout)
+                result = self._attempt(method, url, form, headers, content, key if is_named else None, timeout)
                 if isinstance(result, _Failure):
                     if not result.is_from_node and node != self._nodes[0]:
                         self._nodes = [*self._others(node), node]
@@ -130,7 +135,14 @@ class Transport:
         return [other for other in self._nodes if other != node]
 
     def _attempt(
-        self, method: str, url: str, headers: Mapping[str, str], content: bytes | None, key: str | None, timeout: float
+        self,
+        method: str,
+        url: str,
+        form: Form,
+        headers: Mapping[str, str],
+        content: bytes | None,
+        key: str | None,
+        timeout: float,
     ) -> Answer | Refused | _Failure:
         try:
             response = self._connections.request(method, url, headers, content, timeout)
@@ -138,18 +150,20 @@ class Transport:
         except (*ERRORS, ValueError) as error:
             return _Failure(repr(error), may_have_arrived=not isinstance(error, CONNECT_ERRORS))
 
-        status, is_success = response.status, 200 <= response.status < 300
+        status = response.status
         fields = {name.decode("latin-1").lower(): value.decode("latin-1") for name, value in response.headers}
         replayed = fields.get("idempotent-replayed") == "true"
-        if isinstance(body, dict) and is_success and _is_about(key, body.get("id")):
+        if _is_success(body, status, form) and _is_about(key, body.get("id")):
             return Answer(body, replayed)
         # The nodes of earlier releases name no key in a rejection.
-        if is_success or not _is_problem(body, status) or not _is_about(key, fields.get("idempotency-key", key)):
+        if not _is_problem(body, status) or not _is_about(key, fields.get("idempotency-key", key)):
             return _Failure(f"a {status} that is not the ledger's")
+        is_known = STATUSES.get(body["code"]) == status
+        reason = body["detail"] if is_known else f"a {status} with the unknown code {body['code']}: {body['detail']}"
         if status in _TRANSIENT:
             retry_after = fields.get("retry-after", "")
-            return _Failure(body["detail"], int(retry_after) if retry_after.isdecimal() else 0, is_from_node=True)
-        return Refused(body, replayed)
+            return _Failure(reason, int(retry_after) if retry_after.isdecimal() else 0, is_from_node=is_known)
+        return Refused(body, replayed) if is_known else _Failure(reason)
 
 
 def _with_excuse(reason: str, excuse: str | None) -> str:
@@ -163,6 +177,12 @@ def _is_about(key: str | None, named: object) -> bool:
 def _digits(key: str) -> str:
     """A node takes a key in any of the ways to write a UUID, and names it in one."""
     return re.sub(r'urn:uuid:|[-{}"\s]', "", key.lower())
+
+
+def _is_success(body: Any, status: int, form: Form) -> bool:
+    if form is None:
+        return status == 204
+    return status in (200, 201) and isinstance(body, dict) and form <= body.keys()
 
 
 def _is_problem(body: Any, status: int) -> TypeGuard[Problem]:

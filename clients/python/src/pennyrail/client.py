@@ -7,13 +7,22 @@ from typing import Any, Self, cast
 from urllib.parse import quote, urlencode
 
 from . import models
-from ._transport import RefusedRetry, Transport
+from ._transport import Form, RefusedRetry, Transport
 from .errors import NoAnswer, Refused
 from .keys import new_key
 from .outcomes import Committed, Conflict, Outcome, Rejected, Unknown
 
 # A node that changes a token waits up to 2 s for a shard that is down, and as long again for a node that is.
 _TOKEN_WAIT = 4.0
+
+# The fields by which each success is told from a proxy's own JSON. The last release's nodes give them too.
+_ACCOUNT = {"id", "currency", "key"}
+_CURRENCY = {"code", "supply", "reserve"}
+_HOLD = {"id", "account", "amount", "expires_at"}
+_PAST_TRANSFER = {"id", "status", "from", "to", "amount", "time"}
+_STATEMENT = {"entries"}
+_TOKEN_CHANGE = {"id", "revoked", "unconfirmed"}
+_TRANSFER = {"id", "status", "from", "to", "amount", "balance", "sequence"}
 
 
 class Client:
@@ -45,16 +54,16 @@ class Client:
 
     def transfer(self, key: str, transfer: models.NewTransfer) -> Outcome[models.Transfer]:
         """Pays, at most once for this payer and key, however often it is called."""
-        return self._once("/v1/transfers", key, transfer)
+        return self._once("/v1/transfers", _TRANSFER, key, transfer)
 
     def hold(self, key: str, hold: models.NewHold) -> Outcome[models.Hold]:
         """Reserves money, at most once for this account and key. A transfer whose `hold` is this key captures it."""
-        return self._once("/v1/holds", key, hold)
+        return self._once("/v1/holds", _HOLD, key, hold)
 
     def release_hold(self, account: str, key: str) -> None:
         """Frees what the hold reserves, if it is still open. After `hold_not_found` this call will free nothing."""
         try:
-            self._call("DELETE", _path("accounts", account, "holds", key))
+            self._call("DELETE", _path("accounts", account, "holds", key), form=None)
         except RefusedRetry as refusal:
             if refusal.problem["status"] == 404:
                 raise _unanswered(refusal) from refusal
@@ -63,21 +72,22 @@ class Client:
     def look_up(self, payer: str, key: str) -> models.PastTransfer | None:
         """What became of a key. None is not final: an attempt may still be on its way."""
         path = _path("accounts", payer, "transfers", key)
-        return cast(models.PastTransfer | None, self._find(path, "transfer_not_found"))
+        return cast(models.PastTransfer | None, self._find(path, _PAST_TRANSFER, "transfer_not_found"))
 
     def account(self, id: str) -> models.Account | None:
         """A linearizable read. None if there is no such account."""
-        return cast(models.Account | None, self._find(_path("accounts", id), "account_not_found"))
+        return cast(models.Account | None, self._find(_path("accounts", id), _ACCOUNT, "account_not_found"))
 
     def open_account(self, id: str, currency: str) -> models.Account:
         """Opens an empty account, unless it exists with this currency."""
-        return cast(models.Account, self._call("PUT", _path("accounts", id), {"currency": currency}))
+        return cast(models.Account, self._call("PUT", _path("accounts", id), _ACCOUNT, {"currency": currency}))
 
     def set_frozen(self, id: str, frozen: bool, version: int) -> models.Account:
         """Freezes or thaws an account that has this version. After `version_mismatch` this call changes nothing."""
         path, change = _path("accounts", id), {"frozen": frozen, "version": version}
         try:
-            return cast(models.Account, self._transport.send("PATCH", path, change, new_key(), is_named=False).body)
+            answer = self._transport.send("PATCH", path, _ACCOUNT, change, new_key(), is_named=False)
+            return cast(models.Account, answer.body)
         except RefusedRetry as refusal:
             if refusal.problem["status"] not in (404, 409):
                 raise
@@ -93,10 +103,10 @@ class Client:
         self, account: str, *, since: datetime | None = None, until: datetime | None = None, page_size: int = 100
     ) -> Iterator[models.Entry]:
         """An account's entries, newest first, from `since` up to but not including `until`. It pages as needed."""
-        query = {"limit": str(page_size)}
+        path, query = _path("accounts", account, "entries"), {"limit": str(page_size)}
         query |= {name: _rfc3339(time) for name, time in [("since", since), ("until", until)] if time is not None}
         while True:
-            page: models.Statement = self._call("GET", f"{_path('accounts', account, 'entries')}?{urlencode(query)}")
+            page: models.Statement = self._call("GET", f"{path}?{urlencode(query)}", _STATEMENT)
             yield from page["entries"]
             if (cursor := page.get("next")) is None:
                 return
@@ -104,40 +114,42 @@ class Client:
 
     def create_currency(self, code: str, supply: int) -> models.Currency:
         """Creates a currency, unless it exists with this supply."""
-        return cast(models.Currency, self._call("PUT", _path("currencies", code), {"supply": supply}))
+        return cast(models.Currency, self._call("PUT", _path("currencies", code), _CURRENCY, {"supply": supply}))
 
     def create_token(self, token: models.NewToken) -> models.TokenChange:
         """Makes a token. If an answer is lost, the retry makes a second, and nobody has the secret of the first."""
-        return cast(models.TokenChange, self._transport.send("POST", "/v1/tokens", token, node_wait=_TOKEN_WAIT).body)
+        answer = self._transport.send("POST", "/v1/tokens", _TOKEN_CHANGE, token, node_wait=_TOKEN_WAIT)
+        return cast(models.TokenChange, answer.body)
 
     def revoke_token(self, id: str) -> models.TokenChange:
         """Revokes the token with this id, for good. After `NoAnswer` some nodes may still take it."""
-        answer = self._transport.send("DELETE", _path("tokens", id), node_wait=_TOKEN_WAIT, may_end_token=True)
+        path = _path("tokens", id)
+        answer = self._transport.send("DELETE", path, _TOKEN_CHANGE, node_wait=_TOKEN_WAIT, may_end_token=True)
         return cast(models.TokenChange, answer.body)
 
-    def _call(self, method: str, path: str, body: Mapping[str, object] | None = None) -> Any:
-        return self._transport.send(method, path, body).body
+    def _call(self, method: str, path: str, form: Form, body: Mapping[str, object] | None = None) -> Any:
+        return self._transport.send(method, path, form, body).body
 
-    def _find(self, path: str, missing: models.Code) -> Any:
+    def _find(self, path: str, form: Form, missing: models.Code) -> Any:
         try:
-            return self._call("GET", path)
+            return self._call("GET", path, form)
         except Refused as refusal:
             if refusal.code == missing:
                 return None
             raise
 
-    def _once(self, path: str, key: str, body: Mapping[str, object]) -> Outcome[Any]:
-        """Only a success or a 422 is final. Any other error may have followed an attempt that was paid."""
+    def _once(self, path: str, form: Form, key: str, body: Mapping[str, object]) -> Outcome[Any]:
+        """Only a success or a rejection is final. Any other error may have followed an attempt that was paid."""
         try:
-            answer = self._transport.send("POST", path, body, key)
+            answer = self._transport.send("POST", path, form, body, key)
         except NoAnswer as silence:
             return Unknown(silence)
         except Refused as refusal:
-            if refusal.problem["status"] != 422:
-                return Unknown(refusal)
             if refusal.code == "idempotency_conflict":
                 return Conflict(refusal.problem)
-            return Rejected(cast(models.RejectionCode, refusal.code), refusal.problem, refusal.replayed)
+            if refusal.code not in models.REJECTIONS:
+                return Unknown(refusal)
+            return Rejected(refusal.code, refusal.problem, refusal.replayed)
         return Committed(answer.body, answer.replayed)
 
 

@@ -48,6 +48,8 @@ in_each_language![
     a_freeze_succeeds_only_if_it_made_the_change,
     a_node_that_does_not_know_the_token_is_passed_over,
     spoiled_answers_are_never_taken_for_rejections,
+    a_proxys_own_success_is_no_answer,
+    a_proxys_own_problem_is_no_answer,
     an_answer_that_stalls_or_trickles_is_given_up,
     a_silent_node_does_not_use_up_the_time_of_every_call,
     a_silent_node_that_is_first_is_passed_over,
@@ -270,6 +272,48 @@ fn spoiled_answers_are_never_taken_for_rejections(language: Language) {
     let mut misled = Driver::start(language, &[&proxy(up.url(0), |_| MALFORMED)], &up.token, LONG);
     assert_eq!(misled.call(pay(&new_key(), 1, 2, 1)), unknown("invalid_request"));
     assert_eq!(up.balance(1), balance - 1);
+}
+
+/// The proxy's node is of another cluster, so only a call that moves on has any effect, or reads anything.
+fn a_proxys_own_success_is_no_answer(language: Language) {
+    let (up, elsewhere) = (Up::with_accounts(1, 2), Up::start(1));
+    // A new client for each call, since one that has moved on would not ask the proxy again.
+    let after = |reply: Reply, call: Value| {
+        Driver::start(language, &[&proxy(elsewhere.url(0), move |_| reply), up.url(0)], &up.token, LONG).call(call)
+    };
+    let page = Reply::Forged(200, r#"{"id": "request-7", "code": "maintenance", "message": "back soon"}"#);
+    let (key, hold) = (new_key(), json!({ "account": "1", "amount": 5, "expires_in_s": 600 }));
+    let queued = Reply::Forged(202, json!({ "id": key, "status": "queued" }).to_string().leak());
+
+    assert_eq!(committed(after(queued, json!(["hold", key, hold])))["amount"], 5);
+    assert_eq!(committed(after(queued, pay(&key, 2, 1, 1)))["balance"], 99);
+    assert_eq!(after(page, json!(["release_hold", "1", key])), Value::Null);
+    let account = after(page, json!(["account", "1"]));
+    assert!(account["balance"].is_u64() && account["available"] == account["balance"], "{account}");
+    assert_eq!(after(page, json!(["look_up", "2", key]))["amount"], 1);
+    assert_eq!(after(page, json!(["entries", "2", 10]))[0]["amount"], -1);
+    assert_eq!(after(page, json!(["create_currency", "EUR", 7]))["supply"], 7);
+    assert_eq!(after(page, json!(["open_account", "3", "EUR"]))["currency"], "EUR");
+    let token = after(page, json!(["create_token", { "name": "till", "scopes": ["pay"] }]));
+    assert_eq!(after(page, json!(["revoke_token", token["id"]]))["revoked"], true);
+    assert_eq!(after(page, json!(["set_frozen", "1", true, 0]))["frozen"], true);
+    assert_eq!(after(Reply::Forged(204, ""), json!(["set_frozen", "1", false, 1]))["frozen"], false);
+}
+
+/// In every case the ledger pays. A code of a later release looks the same as a proxy's.
+fn a_proxys_own_problem_is_no_answer(language: Language) {
+    let up = Up::with_accounts(1, 2);
+    let pay_after = |status: u16, code: &str| {
+        let problem = json!({ "status": status, "code": code, "detail": "a proxy's own" }).to_string();
+        let reply = Reply::Forged(status, problem.leak());
+        let nodes = [&proxy(up.url(0), move |_| reply), up.url(1)];
+        Driver::start(language, &nodes, &up.token, LONG).call(pay(&new_key(), 1, 2, 1))
+    };
+    for (status, code) in [(422, "duplicate"), (422, "invalid_request"), (502, "bad_gateway"), (502, "unavailable")] {
+        let outcome = pay_after(status, code);
+        assert_eq!((&outcome["kind"], &outcome["replayed"]), (&json!("committed"), &json!(true)), "{status} {code}");
+    }
+    assert_eq!(pay_after(422, "unknown_currency"), unknown("unknown_currency"));
 }
 
 /// The first node's answer would take over 20 s, or for ever. The second node's tells that the first was given up.
