@@ -12,8 +12,9 @@ so the oldest archive's statements and keys got 503 until somebody edited that l
 **Test.** `only_the_stores_own_404_means_that_an_archive_has_no_ancestors`, in `crates/archive/tests/stores`, fails without the fix. `a_bare_404_counts_only_if_a_listing_agrees` covers the listing.
 
 **The first fix caused a bug.** It took no 404 without those codes, so a server that leaves them out could no longer hold an archive. The case that first showed [bug 22](22-backups-are-starved.md) has such a server, and failed before it began. With the listing it passes again.
+A tester then found that a listing of a busy day's whole folder outlasts a read, so that a restored ledger's statements got 503. It now takes one page, from just before the object: `a_bare_404_takes_one_page_of_a_listing`.
 
-**Cost.** One more request for the size of a file that is not there. At a server that leaves those codes out of its 404, every missing object costs a listing.
+**Cost.** One more request for the size of a file that is not there. At a server that leaves those codes out of its 404, every missing object costs a page of a listing.
 
 **What was tried to break it.** Another tester reran the first case, in which 49 restores all kept both ancestors. Founding, two replacements, old keys and statements worked on three S3 servers: moto, s3s-fs and ministack.
 With 15% of a gateway's answers 404 under load, and 4% during three replacements, balances and ancestors stayed right, though old keys were then very slow.

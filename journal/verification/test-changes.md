@@ -1511,12 +1511,13 @@ A second reader went through them up to `040ca94b`, and **found no test looser**
 
 `one_tokens_unanswered_batches_leave_room_for_anothers` staged its batches again whenever none was refused. Its first form failed then, which was wrong only if the node had been held up: calls that wait for a silent shard
 [take no room](../bugs/24-a-dead-shard-stops-healthy-ones.md). It now reads an account over and over during the round, and fails unless two answers were 120 ms apart, which is when a caller takes a shard for silent.
-The batches and the limits are the same. In 32 runs on busy cores, two rounds filled no room, and both had that excuse. Of the 32 rounds that filled it, 25 had no such gap, so the excuse is not always at hand. Not yet checked by a second reader.
+The batches and the limits are the same. In 32 runs on busy cores, two rounds filled no room, and both had that excuse. Of the 32 rounds that filled it, 25 had no such gap, so the excuse is not always at hand.
+**A second reader found the first form wrong for a node that is held up, and this one as strict otherwise**, by reading. The excuse is slightly wider than its cause, since a stall of the test's own thread counts too.
 
 ## The scripted gateway answers a write as S3 does
 
 For [bug 127](../bugs/127-a-gateways-page-passes-for-the-store.md), the server of `a_probe_fails_where_only_requests_of_one_packet_pass` answers a `PUT` with no body, where it sent the owner's id. Its sizes and assertions are the same.
-Not yet checked by a second reader.
+**A second reader found it as strict**, and the old answer wrong.
 ## The expected failures of bugs 112 and 121
 
 `known_bug_112_*` is an ordinary test, with the same body. `known_bug_121_*` is now `status_names_a_node_that_no_other_hears`, with the same cut. It took any warning that named the node, once, after 5 s.

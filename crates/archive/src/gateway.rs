@@ -39,9 +39,11 @@ impl HttpService for Checked {
         if !response.status().is_success() {
             return Ok(response);
         }
-        let is_listing = asked.query().is_some_and(|query| query.split('&').any(|it| it == "list-type=2"));
+        let asks_for = |what| asked.query().is_some_and(|query| query.split('&').any(|it| it == what));
         let element = match method.as_str() {
-            "GET" if is_listing => Some("ListBucketResult"),
+            "GET" if asks_for("list-type=2") => Some("ListBucketResult"),
+            // A directory bucket gives out credentials of its own.
+            "GET" if asks_for("session") => Some("Credentials"),
             "GET" | "HEAD" => return object(response),
             "POST" => Some("DeleteResult"),
             _ => None,
@@ -69,4 +71,35 @@ fn object(response: HttpResponse) -> Result<HttpResponse, HttpError> {
 /// The request may have taken effect.
 fn refusal(why: &'static str) -> HttpError {
     HttpError::new(HttpErrorKind::Interrupted, std::io::Error::other(why))
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::client::HttpRequestBody;
+
+    use super::*;
+
+    /// Answers every request with this, and no header.
+    #[derive(Debug)]
+    struct Says(&'static str);
+
+    #[async_trait]
+    impl HttpService for Says {
+        async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+            let mut response = HttpResponse::new(String::from(self.0).into());
+            response.extensions_mut().insert(RequestUri(request.uri().clone()));
+            Ok(response)
+        }
+    }
+
+    #[tokio::test]
+    async fn a_directory_buckets_session_is_not_taken_for_a_page() {
+        let ask = async |body| {
+            let mut request = HttpRequest::new(HttpRequestBody::empty());
+            *request.uri_mut() = "https://ledger.example/?session".parse().unwrap();
+            Checked(HttpClient::new(Says(body))).call(request).await
+        };
+        ask("<CreateSessionResult><Credentials></Credentials></CreateSessionResult>").await.unwrap();
+        assert!(ask("Back soon").await.is_err());
+    }
 }

@@ -41,8 +41,8 @@ impl Archive {
 
     /// The cluster that has claimed this place, whether or not it has been fenced since.
     pub async fn owner(&self) -> Result<u64, Error> {
-        let cluster = self.store.owner().await?.and_then(|owner| owner_in(&owner));
-        cluster.ok_or_else(|| Error::NotShared(self.location.clone()))
+        let owner = self.store.owner().await?.ok_or_else(|| Error::NotShared(self.location.clone()))?;
+        owner_in(&owner).ok_or_else(|| Error::BadLineage(self.location.clone(), OWNER))
     }
 
     /// Lets this archive read the history of that one, and of its ancestors. It writes nothing there.

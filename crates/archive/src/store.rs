@@ -3,12 +3,12 @@
 //! **Invariant:** every answer is the archive's own. "No such object" and an empty list never come from what lies beneath a
 //! mount point, and nothing is written there: see [`Folder`]. Nor do they come from a [gateway](crate::gateway) in front of a bucket.
 
-use std::{ops::Range, sync::Arc};
+use std::{future::ready, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use futures_util::TryStreamExt;
+use futures_util::{TryStreamExt, stream::BoxStream};
 use ledger::Timestamp;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, path::Path};
 
 use crate::{
     Error, OWNER,
@@ -18,8 +18,10 @@ use crate::{
 #[derive(Clone)]
 pub(crate) enum Store {
     Folder(Folder),
-    Bucket(Arc<dyn ObjectStore>),
+    Bucket(Bucket),
 }
+
+type Bucket = Arc<dyn ObjectStore>;
 
 pub(crate) struct Object {
     pub path: Path,
@@ -48,7 +50,7 @@ impl Store {
     pub async fn get(&self, path: &Path) -> Result<Option<Bytes>, Error> {
         match self {
             Store::Folder(folder) => folder.with(path, |root, path| root.read(path)).await,
-            Store::Bucket(bucket) => self.found(path, async { bucket.get(path).await?.bytes().await }.await).await,
+            Store::Bucket(bucket) => read(bucket, path).await,
         }
     }
 
@@ -56,7 +58,7 @@ impl Store {
     pub async fn get_range(&self, path: &Path, range: Range<u64>) -> Result<Option<Bytes>, Error> {
         match self {
             Store::Folder(folder) => folder.with(path, |root, path| root.read_range(path, range)).await,
-            Store::Bucket(bucket) => self.found(path, bucket.get_range(path, range).await).await,
+            Store::Bucket(bucket) => found(bucket, path, bucket.get_range(path, range).await).await,
         }
     }
 
@@ -66,7 +68,7 @@ impl Store {
             Store::Bucket(bucket) => match bucket.head(path).await {
                 // The answer to a HEAD has no body to show whose it is.
                 Err(object_store::Error::NotFound { .. }) => {
-                    self.found(path, bucket.get(path).await.map(|it| it.meta.size)).await
+                    found(bucket, path, bucket.get(path).await.map(|it| it.meta.size)).await
                 }
                 result => Ok(Some(result?.size)),
             },
@@ -130,16 +132,34 @@ impl Store {
             }
         }
     }
+}
 
-    /// S3's own 404 has the code `NoSuchKey` or `NoSuchBucket` in its body. Any other may be a gateway's, so it counts only
-    /// if a listing agrees, which a gateway cannot give by itself.
-    async fn found<T>(&self, path: &Path, result: object_store::Result<T>) -> Result<Option<T>, Error> {
-        let Err(object_store::Error::NotFound { source, .. }) = &result else { return Ok(Some(result?)) };
-        if source.to_string().contains("NoSuch") {
-            return Ok(None);
-        }
-        let neighbours = self.names(&path.parent().unwrap_or_default()).await?;
-        let is_listed = neighbours.iter().any(|name| path.filename() == Some(name));
-        if is_listed { Ok(Some(result?)) } else { Ok(None) }
+/// S3's own 404 has the code `NoSuchKey` or `NoSuchBucket` in its body. Any other may be a gateway's, so it counts only
+/// if a listing agrees, which a gateway cannot give by itself.
+async fn found<T>(bucket: &Bucket, path: &Path, result: object_store::Result<T>) -> Result<Option<T>, Error> {
+    let Err(object_store::Error::NotFound { source, .. }) = &result else { return Ok(Some(result?)) };
+    if source.to_string().contains("<Code>NoSuch") {
+        return Ok(None);
     }
+    let next = listed_from(bucket, path).try_filter(|it| ready(it.location >= *path)).try_next().await?;
+    if next.is_some_and(|it| it.location == *path) { Ok(Some(result?)) } else { Ok(None) }
+}
+
+/// A blank page has nothing that shows whose it is, so it too counts only if a listing agrees.
+async fn read(bucket: &Bucket, path: &Path) -> Result<Option<Bytes>, Error> {
+    let contents = found(bucket, path, async { bucket.get(path).await?.bytes().await }.await).await?;
+    if contents.as_ref().is_some_and(Bytes::is_empty) {
+        let listed = listed_from(bucket, path).try_filter(|it| ready(it.location == *path)).try_next().await?;
+        if listed.is_none_or(|it| it.size > 0) {
+            return Err(Error::Unreachable(format!("a blank page came in place of `{path}`")));
+        }
+    }
+    Ok(contents)
+}
+
+/// The objects of its folder in order, from just before it on. A day's folder has too many to list them all.
+fn listed_from(bucket: &Bucket, path: &Path) -> BoxStream<'static, object_store::Result<ObjectMeta>> {
+    let mut before = path.to_string();
+    before.pop();
+    bucket.list_with_offset(path.parent().as_ref(), &before.into())
 }

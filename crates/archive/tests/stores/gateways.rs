@@ -125,3 +125,45 @@ async fn a_page_is_not_an_object() {
     assert!(restored.descend_from(&behind(|_, _| (200, "Back soon".into()))).await.is_err());
     restored.descend_from(&behind(|_, _| (200, "s3://ledger/1\n/srv/archive\n".into()))).await.unwrap();
 }
+
+/// A list of one object. If `is_cut`, it says that there are more.
+fn list_of(key: &str, size: u64, is_cut: bool) -> String {
+    let object = format!("<Key>{key}</Key><Size>{size}</Size><LastModified>2027-01-01T00:00:00Z</LastModified>");
+    let more = if is_cut { "<NextContinuationToken>more</NextContinuationToken>" } else { "" };
+    format!("<ListBucketResult><Contents>{object}</Contents>{more}</ListBucketResult>")
+}
+
+#[tokio::test]
+async fn neither_a_blank_page_nor_a_web_sites_404_hides_the_ancestors() {
+    let parent = |size, (status, page): (u16, &'static str)| {
+        behind(move |line, _| match line.contains("list-type") {
+            true => (200, list_of("ancestors", size, false)),
+            false => (status, page.into()),
+        })
+    };
+    let folder = tempfile::tempdir().unwrap();
+    let restored = in_folder(folder.path(), CLUSTER + 1);
+    restored.claim().await.unwrap();
+    for answer in [(200, ""), (404, "<html><li>Code: NoSuchKey</li></html>")] {
+        assert!(restored.descend_from(&parent(14, answer)).await.is_err(), "{answer:?} was taken for the store's word");
+    }
+    restored.descend_from(&parent(0, (200, ""))).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_bare_404_takes_one_page_of_a_listing() {
+    let parent = behind(|line, _| match line.contains("start-after=ancestor") && !line.contains("continuation") {
+        true => (200, list_of("cluster", 17, true)),
+        false => (404, String::new()),
+    });
+    let folder = tempfile::tempdir().unwrap();
+    let restored = in_folder(folder.path(), CLUSTER + 1);
+    restored.claim().await.unwrap();
+    restored.descend_from(&parent).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_page_in_place_of_the_owner_does_not_show_that_there_is_no_archive() {
+    let owner = behind(|_, _| (200, "Back soon".into())).owner().await;
+    assert!(matches!(owner, Err(Error::BadLineage(..))), "{owner:?}");
+}
