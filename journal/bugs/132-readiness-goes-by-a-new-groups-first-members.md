@@ -10,7 +10,9 @@ And a first member that had rebooted, and been replaced on its own node, failed 
 **The fix** is in `crates/monitor/src/readiness.rs`. The giver is asked unless the new group's leader has answered, and since [bug 128](128-status-overlooks-a-sealed-splits-new-group.md) its leader gives the latest roster.
 A node keeps each group's latest roster, and surveys again while it lacks a voter of one. Only a later roster ends a seat, so no silence makes a node ready.
 
+The first case still failed with that alone. It silences the group within 100 ms of its repair, and a group told its giver only every 200 ms. A replica now tells of a new roster on its next tick. That part has no test of its own.
+
 **The tests** are `a_replacement_in_a_splits_new_group_is_not_ready_without_its_disk` and `a_node_is_not_ready_until_a_splits_new_group_does_without_its_lost_replica`, in `crates/pennyrail/tests/processes/isolation.rs`.
 
 **What it cost.** While it lacks such a replica and is being probed, a node asks every other for its status every 2 s, and that probe takes a second longer if one is down.
-A giver's leader that was elected after the group fell silent knows only the first members, which is the open part of bug 91.
+A giver's leader that was elected after the group fell silent knows only the first members, which is the open part of bug 91. So does one whose group fell silent within a tick of its repair.
