@@ -170,6 +170,28 @@ fn a_drain_that_a_stale_node_confirms_takes_effect() {
     }
 }
 
+/// Before the upgrade any node writes a whole policy, in one round. This one hears nothing of a change and its undoing.
+#[test]
+fn a_policy_that_a_stale_node_confirms_before_the_upgrade_takes_effect() {
+    let mut world = cluster_before_the_upgrade();
+    let stale = world.nodes().find(|node| world.replicas(*node).is_empty()).unwrap();
+    let voter = world.nodes().find(|node| !world.replicas(*node).is_empty()).unwrap();
+    let deaf = world.inject(Fault::Cut { from: Parties::NODES, to: Parties::node(stale), both_ways: false }).unwrap();
+    let first = world.shape().policy;
+    for policy in [Policy { split_above: Some(999), ..first }, first] {
+        status(&mut world, voter);
+        assert_eq!(ask(&mut world, Ask::SetPolicy(policy)), Reply::Done(Ok(())));
+    }
+    world.run_for(500 * MS).unwrap();
+    status(&mut world, stale);
+    world.heal(deaf).unwrap();
+    let wanted = split_above().applied_to(first);
+    assert_eq!(ask(&mut world, Ask::SetPolicy(wanted)), Reply::Done(Ok(())));
+
+    world.run_for(3 * SECOND).unwrap();
+    (0..5).for_each(|node| assert_eq!(world.status(node).unwrap().policy, wanted, "at n{node}"));
+}
+
 /// Four machines can spare one. Two nodes are each asked to drain themselves, while one of them hears nothing for a time.
 /// Gives the replies, and the intents that the nodes are left with.
 fn drain_two_at_once(formats: Formats, seed: u64) -> [(Reply, Intent); 2] {
