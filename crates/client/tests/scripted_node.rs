@@ -739,6 +739,23 @@ async fn a_load_recovers_what_one_of_the_last_release_left_with_other_distributo
     assert_eq!([account, left.id, reserve.id].map(|id| balance_in_the_end(&ledger, Vec::new(), id)), [7, 0, 93]);
 }
 
+#[tokio::test]
+async fn a_load_goes_on_though_it_may_not_pay_from_a_distributor_of_the_last_release() {
+    let (currency, account) = ("PNY".parse().unwrap(), AccountId::from(1000));
+    let taken = Account::new(AccountId::older_distributors(currency, account).next().unwrap(), currency, 1, 1);
+    let reserve = Account::new(AccountId::reserve(currency), currency, 99, 2);
+    let accounts = [(reserve.id, reserve), (taken.id, taken)].into();
+    let ledger = Arc::new(Mutex::new(SlowLedger { accounts, ..Default::default() }));
+    let served = ledger.clone();
+    let node = node(move |op| match op {
+        Op::Pay(transfer) if transfer.from == taken.id => Some(Answer::Denied(wire::Denial::Forbidden)),
+        op => Some(served.lock().unwrap().answer(op)),
+    });
+    let bulk = Bulk { accounts: 1000..1001, currency, balance: Some(Amount::try_from(7).unwrap()) };
+    Client::new(vec![node.await], Credentials::default()).load(bulk, |_| {}).await.unwrap();
+    assert_eq!(balance_in_the_end(&ledger, Vec::new(), account), 7);
+}
+
 /// The last release pays under random keys, so nothing tells its payment from a customer's.
 #[tokio::test]
 #[should_panic(expected = "an account was funded twice")]

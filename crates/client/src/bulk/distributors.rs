@@ -12,13 +12,13 @@
 //! A run draws again when another has taken the distributors' money. It first makes sure, from their statements, that
 //! nothing but loads has.
 
-use types::{AccountId, Amount, Currency, Page, Query};
+use types::{AccountId, Amount, Currency, Page, Query, Transfer};
 
 use super::{
     BulkError, open_all,
     series::{Payment, Series, await_credits, catch_up, pay_all},
 };
-use crate::Client;
+use crate::{Client, PayError, Unknown, Wait, new_transfer_id};
 
 /// The length of a distributor's prefix.
 const DEPTH: u8 = 6;
@@ -53,24 +53,27 @@ impl Distributors {
         Distributors { currency, ids: std::array::from_fn(under) }
     }
 
-    /// Gives back what a load of the last release from this account on has left with its own distributors. Nothing guards
-    /// those, so it is tried once, and passes over any that somebody has made unfit to pay.
+    /// Gives back what a load of the last release from this account on has left with its own distributors. Anybody may use those
+    /// accounts and their keys, so each is tried once, under a new key, and no refusal stops the load.
     pub async fn recover_older(&self, client: &Client, first: AccountId) -> Result<(), BulkError> {
         let older = Distributors::among(self.currency, || AccountId::older_distributors(self.currency, first));
         if older.ids == self.ids {
             return Ok(());
         }
-        let (mut returns, mut amounts) = (Vec::new(), Vec::new());
-        for (found, id) in client.account_batch(&older.ids).await.into_iter().zip(older.ids) {
-            let found = found.map_err(|error| BulkError::Open(id, error))?;
-            let fit = found.filter(|it| it.currency == self.currency && !it.frozen && it.held == 0);
-            if let Some(amount) = fit.and_then(|it| Amount::try_from(it.balance).ok()) {
-                returns.push(Series::new(id, AccountId::reserve(self.currency)));
-                amounts.push(amount);
-            }
+        let (to, mut returns) = (AccountId::reserve(self.currency), Vec::new());
+        for (found, from) in client.account_batch(&older.ids).await.into_iter().zip(older.ids) {
+            let found = found.map_err(|error| BulkError::Open(from, error))?;
+            let left = found.and_then(|it| Amount::try_from(it.balance.saturating_sub(it.held)).ok());
+            returns.extend(left.map(|amount| Transfer { id: new_transfer_id(), from, to, amount }));
         }
-        catch_up(client, &mut returns).await?;
-        pay_and_settle(client, &Vec::from_iter(returns.into_iter().zip(amounts))).await.map(drop)
+        let is_silence =
+            |error: &PayError| matches!(error, PayError::Unknown(why) if !matches!(why, Unknown::Denied(_)));
+        let outcomes = client.transfer_batch(&returns, Wait::Settled).await;
+        outcomes
+            .into_iter()
+            .filter_map(Result::err)
+            .find(is_silence)
+            .map_or(Ok(()), |error| Err(BulkError::Fund(to, error)))
     }
 
     /// Which distributor pays this account.
