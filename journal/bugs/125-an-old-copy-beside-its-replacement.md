@@ -1,10 +1,10 @@
-# 125. A shard stays without a leader, since `trust` would take an old copy along with its replacement
+# 125. A shard stayed without a leader, since `trust` would take an old copy along with its replacement
 
-**Found by** the simulator's seeds. **It is open, and no fix has been tried.**
+**Found by** the simulator's seeds.
 
 **How it showed.** Seed 12111917 of `--faults sleepers` on `403984f8` ended with a shard that had no leader (G10, G11). It reported no wrong answer. It does the same on `77d12cef`.
 
-**Cause.** `trust` takes all of a node's replicas of a shard, unless one of them has applied a roster that demotes the other.
+**Cause.** `trust` took all of a node's replicas of a shard, unless one of them had applied a roster that demotes the other.
 
 | at | what happened |
 | --- | --- |
@@ -16,7 +16,19 @@
 
 No replica was taken for an old copy by its boots, so by reading this is older than the fixes of bugs 100 and 102. It is what was left of [an earlier bug](../verification/bugs.md#a-demoted-replica-would-have-been-trusted-with-its-replacement).
 
-**What might fix it.** To pass over every replica whose replacement is on its node [was tried before](../verification/simulator.md#what-it-holds-back-from), and stuck more seeds, since the older one is often needed.
-A `trust` that names one replica, or one that takes a leaving voter only on a further word, has not been tried.
+**Fix.** A node with two replicas of one group that both wait for `trust` asks the other voters' nodes for their status. If one of those has applied a later roster in which the older replica does not vote, `trust` passes
+that replica over, and `pennyrail status` says so. An answer can only keep a replica from being trusted, so `trust` vouches for nothing that it did not before. The simulated operator reads the same mark that status does.
 
-**Test.** `known_bug_125_a_replacement_can_be_trusted_without_the_old_copy_beside_it` plays the script `known-bugs/old-copy-beside-its-replacement`, which stages it on three nodes.
+A repair is over when the old replica is removed, and by then a majority has its demotion on disk. So whichever majority is left knows of it. If a second disk is lost before any survivor has applied the demotion, two of the shard's
+replicas are harmed at once, which is beyond the fault model. The joint quorum then needs the older replica, and `trust` takes both as before.
+
+**What was not chosen.** To pass over every replica whose replacement is on its node [was tried before](../verification/simulator.md#what-it-holds-back-from), and stuck more seeds, since the older one is often needed.
+Gossip carries rosters too, but a stale route with a leader outranks a later one with none, and a split's new group has no route.
+
+**Tests.** The script `disks/old-copy-beside-its-replacement` was the expected failure. In `disks/old-copy-beside-a-replacement-that-missed-its-promotion` the replacement is still a learner on its own disk.
+`disks/trust-takes-a-replica-that-is-still-leaving` shows that the older replica is still trusted while it is needed. With the fix applied to `403984f8`, seed 12111917 reaches the operator at the same moment, one replica on n0 is trusted, and it passes.
+`it_says_that_trust_takes_a_replacement_alone_whose_node_lost_power_before_the_repair_was_over` stages the power cut on real processes, and reads status.
+Seeds 12,500,000..12,503,000 of `--faults sleepers` and 12,600,000..12,600,300 of `--faults trust` pass with the fix. The case is so rare that they mostly show that nothing else broke.
+
+**Cost.** None in format. While two such replicas wait, their node asks each other voter's node for its status five times a second. What it learns is not logged. So a `trust` that comes just after a restart, before any answer, takes both as before.
+If the only node that knew of the demotion is then lost too, the others may need the older replica again, and its node must be restarted before `trust` takes it.

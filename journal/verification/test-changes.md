@@ -1528,3 +1528,9 @@ It now waits for `node_cut_off` with that name alone, on the command line and ov
 `a_node_is_not_ready_while_a_splits_new_group_lacks_its_replica` demanded a 503 for a whole minute. Since the fix of bug 122 the group replaces that replica after 10 s, so the rest of that minute demanded bug 132.
 It is now `a_node_is_not_ready_until_a_splits_new_group_does_without_its_lost_replica`, with the same fault. At the first 200 the group's latest roster must not count on the lost disk, and that 200 must come while the split is still sealed.
 Not yet checked by a second reader.
+
+## The operator and a replica that status says is passed over
+
+For [bug 125](../bugs/125-an-old-copy-beside-its-replacement.md) the simulated operator also gives `trust` where a harmed replica lies beside another of its group, if the node's status marks it as one that `trust` passes over.
+`pennyrail status` shows that mark, and the guide allows the step. A run still fails if a harmed replica is trusted, or if more are trusted than the operator meant. Its grounds for stepping in and its time limits are the same.
+The expected failures of bugs 125 and 126 now run as ordinary tests, and the second allows its payment 250 ms where it allowed 10 s. **Not yet checked by a second reader.**

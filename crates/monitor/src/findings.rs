@@ -176,7 +176,16 @@ fn stranded(status: &Status) -> Option<Finding> {
              `pennyrail trust --broken-logs`."
         )
     });
-    let advice = format!("{first} stop any node whose folder may be an old copy, and run `pennyrail trust`.{broken}");
+    let replaced = status
+        .shards
+        .iter()
+        .filter(|shard| is_stranded(shard))
+        .flat_map(|shard| shard.replacements.iter().map(|node| format!("shard {}* on {node}", shard.prefix)));
+    let replaced = list(replaced.collect()).map_or(String::new(), |replaced| {
+        format!(" For {replaced} `trust` takes only the replacement, and not the older replica beside it.")
+    });
+    let advice =
+        format!("{first} stop any node whose folder may be an old copy, and run `pennyrail trust`.{broken}{replaced}");
     finding(Severity::Critical, "needs_trust", summary, advice)
 }
 

@@ -33,6 +33,9 @@ pub struct Shard {
     /// The voters whose log ended in a broken record, and which a plain `trust` therefore passes over.
     #[serde(skip)]
     pub broken_logs: Vec<String>,
+    /// The voters beside which lies the replica that they replaced, and whose nodes will not trust that one.
+    #[serde(skip)]
+    pub replacements: Vec<String>,
     pub accounts: u64,
     /// Transfers and reads a second.
     pub ops: u32,
@@ -136,7 +139,7 @@ impl Shard {
         // A known old copy counts only in a unanimous election, since `trust` passes it over.
         let is_up = |voter: &Member| replicas.iter().any(|it| it.replica == voter.replica);
         let is_useless = |voter: &Member| {
-            replicas.iter().any(|it| it.replica == voter.replica && it.is_old_copy()) && !voters.iter().all(is_up)
+            replicas.iter().any(|it| it.replica == voter.replica && it.cannot_be_trusted()) && !voters.iter().all(is_up)
         };
         let is_away = |voter: &Member| survey.has_its_disk(voter) != Some(true) || is_useless(voter);
         // While the others are a majority, the shard awaits an election or `trust`, and not a forgotten voter.
@@ -151,6 +154,17 @@ impl Shard {
         let wiped = voters.iter().filter(|voter| survey.has_its_disk(voter) == Some(false));
         let has_broken_log =
             |voter: &&Member| replicas.iter().any(|it| it.replica == voter.replica && it.has_broken_log());
+        let is_passed_over = |old: &ReplicaStatus| {
+            let stays = voters.iter().any(|it| it.replica == old.replica) && route.roster.leaving != Some(old.replica);
+            old.cannot_be_trusted() && !stays
+        };
+        let is_trusted_alone = |voter: &&Member| {
+            let is_beside = |it: &&&ReplicaStatus| {
+                it.replica != voter.replica && it.roster.member(it.replica).is_some_and(|it| it.addr == voter.addr)
+            };
+            let mut beside = replicas.iter().filter(is_beside).peekable();
+            is_up(voter) && !is_useless(voter) && beside.peek().is_some() && beside.all(|it| is_passed_over(it))
+        };
         let found = voters.len() - missing.len();
         let votes = |replica: &&&ReplicaStatus| voters.iter().any(|voter| voter.replica == replica.replica);
         let useless = voters.iter().filter(|voter| is_useless(voter)).count();
@@ -194,6 +208,7 @@ impl Shard {
             missing,
             wiped: wiped.map(name).collect(),
             broken_logs: voters.iter().filter(has_broken_log).map(name).collect(),
+            replacements: voters.iter().filter(is_trusted_alone).map(name).collect(),
             accounts: latest.map_or(0, |replica| replica.accounts),
             ops: latest.map_or(0, |replica| replica.ops),
             receipts: latest.map_or(0, |replica| replica.receipts),

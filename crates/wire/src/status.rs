@@ -71,8 +71,8 @@ pub struct ReplicaStatus {
     pub roster: Roster,
     pub role: Role,
     /// If it leads: the voters that are far behind, or that for a second have been silent or have synced no waiting entry.
-    /// If not: itself, if it is known to be an old copy, which `trust` passes over. Or else the other voters, if its log
-    /// ended in a broken record that only they may still have, so that a plain `trust` passes it over.
+    /// If not: itself, if `trust` passes it over, as a known old copy or because it has been replaced on its own node. Or else the
+    /// other voters, if its log ended in a broken record that only they may still have, so that a plain `trust` passes it over.
     pub missing: Vec<ReplicaId>,
     /// A leader says no for as long as it has yet to compare its shard with the archive, after a reboot.
     pub vouched: bool,
@@ -98,7 +98,7 @@ pub struct ReplicaStatus {
 }
 
 impl ReplicaStatus {
-    pub fn is_old_copy(&self) -> bool {
+    pub fn cannot_be_trusted(&self) -> bool {
         self.role != Role::Leader && self.missing.contains(&self.replica)
     }
 

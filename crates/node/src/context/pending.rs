@@ -112,6 +112,8 @@ pub(crate) enum RpcTag {
     Enrolment(Addr),
     /// A question to the voter at this address, whose answer shows which tokens it knows.
     TokenCheck(Addr),
+    /// A question to another node, whose rosters may show which of two replicas of one group on this node still votes.
+    Twins,
     /// A confirmed read of one account, from its owner.
     Check(Box<Check>, Wait),
     /// A lookup of several accounts, which any replica may answer.

@@ -33,6 +33,7 @@ impl Node {
             RpcTag::Release(caller) => self.heard_of_offer(caller, answer),
             RpcTag::Enrolment(voter) => self.heard_from_voter(voter, answer),
             RpcTag::TokenCheck(voter) => self.heard_for_token_check(voter, answer),
+            RpcTag::Twins => self.heard_about_twins(answer),
             RpcTag::Audit => self.auditor.answered(answer, &mut self.cx),
             RpcTag::Backup => self.backups.answered(answer, &self.tokens, &mut self.cx),
             RpcTag::Nobody => {}

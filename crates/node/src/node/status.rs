@@ -33,7 +33,7 @@ impl Node {
             lost_files: cx.archive.lost_files.clone(),
             backups: self.backups.status(cx),
             known_nodes: cx.hints.current_node_records().count() as u32,
-            replicas: self.replicas.values().map(|replica| replica.status(&cx.env)).collect(),
+            replicas: self.replicas.values().map(|replica| replica.status(self.is_demoted(replica), &cx.env)).collect(),
             counters: cx.env.metrics.counters(cx.env.now),
         }
     }
@@ -71,11 +71,11 @@ impl Node {
 }
 
 impl Replica {
-    fn status(&self, env: &Env) -> ReplicaStatus {
+    fn status(&self, is_demoted: bool, env: &Env) -> ReplicaStatus {
         let Group { id, consensus, shard, applied, commands, .. } = &self.group;
         let giving = shard.giving().map(|giving| (giving.handoff(), leader::stage(giving)));
         let voters = consensus.roster().voters.iter().map(|voter| voter.replica);
-        let bars_trust = |voter| match consensus.is_old_copy() {
+        let bars_trust = |voter| match consensus.is_old_copy() || is_demoted {
             _ if consensus.is_vouched() || consensus.leads() => false,
             true => voter == consensus.id(),
             false => voter != consensus.id() && consensus.has_broken_log(),

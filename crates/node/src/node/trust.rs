@@ -4,10 +4,24 @@
 //! leader replaces its unvouched replicas instead, and none of those is trusted. Nor is one that its fellows have shown to
 //! be an old copy. One whose log ended in a broken record may have lost a payment that it acknowledged, which the operator
 //! cannot know, so it is trusted only on the further word that such a loss is accepted.
+//!
+//! An old copy may lie beside its own replacement, and the operator cannot name one without the other. So a replica is
+//! passed over once a later roster shows that it no longer votes. The node may have lost power before it learned of that
+//! roster, so it asks the group's other nodes. Their answers can only keep a replica from being trusted.
+
+use std::collections::BTreeSet;
 
 use ledger::Prefix;
+use routing::Target;
+use wire::{Answer, Op, Roster};
 
-use crate::{Node, env::wal::Caveat, replica::Replica};
+use crate::{
+    Node,
+    consensus::Consensus,
+    context::{RPC_TIMEOUT, RpcTag},
+    env::wal::Caveat,
+    replica::Replica,
+};
 
 impl Node {
     /// Vouches for the stranded replicas under `prefix`, and says how many there were.
@@ -39,14 +53,46 @@ impl Node {
         count
     }
 
-    /// Whether another replica of the same group on this node has a later roster in which this one does not vote. This
-    /// one may be the very stale copy that was being replaced.
-    fn is_demoted(&self, replica: &Replica) -> bool {
-        let own = &replica.group.consensus;
-        self.twins(replica).map(|twin| twin.roster()).any(|roster| {
-            roster.version > own.roster().version && roster.voters.iter().all(|voter| voter.replica != own.id())
-        })
+    /// Whether another replica of the same group has a later roster in which this one does not vote. This one may be the
+    /// very stale copy that was being replaced.
+    pub(super) fn is_demoted(&self, replica: &Replica) -> bool {
+        replica.is_demoted_elsewhere || self.twins(replica).any(|twin| demotes(twin.roster(), &replica.group.consensus))
     }
+
+    /// Asks for the status of the other voters' nodes, wherever `trust` would take two replicas of one group.
+    pub(crate) fn ask_about_twins(&mut self) {
+        let waits = |it: &&Replica| it.group.consensus.is_stranded(&self.cx.env) && !self.is_demoted(it);
+        let has_twin = |it: &&Replica| self.replicas.all_of(it.group.id).filter(waits).count() > 1;
+        let twins = self.replicas.values().filter(waits).filter(has_twin);
+        let nodes = twins.flat_map(|it| &it.group.consensus.roster().voters).map(|voter| voter.addr.clone());
+        let nodes = BTreeSet::from_iter(nodes);
+        let cx = &mut self.cx;
+        for node in nodes.into_iter().filter(|node| *node != cx.env.config.addr) {
+            let (now, routes) = (cx.env.now, cx.hints.routes());
+            cx.calls.start(now, routes, Op::Status, Target::Node(node), now + RPC_TIMEOUT, RpcTag::Twins);
+        }
+    }
+
+    /// A roster that any replica has applied was committed. It says nothing against a learner, which may be promoted later.
+    pub(crate) fn heard_about_twins(&mut self, answer: Answer) {
+        let Answer::Status(status) = answer else { return };
+        let is_shown = |replica: &Replica| {
+            let own = &replica.group.consensus;
+            own.is_stranded(&self.cx.env)
+                && self.twins(replica).next().is_some()
+                && own.roster().voters.iter().any(|voter| voter.replica == own.id())
+                && status.replicas.iter().any(|it| it.group == replica.group.id && demotes(&it.roster, own))
+        };
+        let demoted = Vec::from_iter(self.replicas.iter().filter(|(_, it)| is_shown(it)).map(|(id, _)| *id));
+        for id in &demoted {
+            self.replicas.get_mut(id).expect("a replica vanished while it was being looked at").is_demoted_elsewhere =
+                true;
+        }
+    }
+}
+
+fn demotes(roster: &Roster, replica: &Consensus) -> bool {
+    roster.version > replica.roster().version && roster.voters.iter().all(|voter| voter.replica != replica.id())
 }
 
 /// A power cut can leave two replicas with one anchor on a node. Random runs reach that once in about 100,000 seeds, and

@@ -213,6 +213,40 @@ fn it_does_not_ask_for_trust_that_would_pass_over_a_known_old_copy() {
 }
 
 #[test]
+fn it_says_that_trust_takes_a_replacement_alone_whose_node_lost_power_before_the_repair_was_over() {
+    let mut bench = Bench::start(3);
+    let replicas_at =
+        |bench: &Bench, node: usize| eventually(|| bench.cluster.nodes[node].remote().status().ok()).replicas;
+    // The node must be killed within a few milliseconds of the promotion, which may take several tries.
+    loop {
+        let before = bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap()[0].roster.version;
+        bench.cluster.nodes[1].kill();
+        bench.cluster.nodes[1].lose_power().unwrap();
+        bench.cluster.nodes[1].start().unwrap();
+        let (deadline, promotion) = (Instant::now() + TEST_TIMEOUT, before + 2);
+        while replicas_at(&bench, 1).iter().all(|it| it.roster.version < promotion) {
+            assert!(Instant::now() < deadline, "the replica was not replaced");
+        }
+        bench.cluster.nodes[1].kill();
+        eventually(|| replicas_at(&bench, 2).iter().any(|it| it.roster.version >= promotion + 2).then_some(()));
+        bench.cluster.nodes.iter_mut().for_each(|node| node.kill());
+        bench.cluster.nodes.iter_mut().for_each(|node| node.lose_power().unwrap());
+        bench.cluster.nodes[1..].iter_mut().for_each(|node| node.start().unwrap());
+        let twins = replicas_at(&bench, 1);
+        if twins.len() == 2 && twins.iter().all(|it| it.roster.version <= promotion) {
+            break;
+        }
+        bench.cluster.nodes[0].start().unwrap();
+        eventually(|| bench.is_readable().then_some(()));
+    }
+    eventually(|| status(&bench, &["--json"]).1.contains("on n2 `trust` takes only the replacement").then_some(()));
+    eventually(|| {
+        bench.run(["trust", "--broken-logs", "--timeout", "1s", "--node", bench.cluster.nodes[2].addr.as_str()]);
+        bench.is_readable().then_some(())
+    });
+}
+
+#[test]
 fn it_asks_for_trust_when_a_folder_is_older_than_its_replica_which_is_not_made_again() {
     let mut bench = Bench::start(4);
     let nodes = expect(&bench, &[])["nodes"].as_array().unwrap().clone();

@@ -74,12 +74,6 @@ fn known_bug_58_a_shard_serves_after_a_power_cut_though_one_folder_is_older_than
 }
 
 #[test]
-#[should_panic(expected = "has no leader")]
-fn known_bug_125_a_replacement_can_be_trusted_without_the_old_copy_beside_it() {
-    play(Path::new("scripts/known-bugs/old-copy-beside-its-replacement"));
-}
-
-#[test]
 #[should_panic(expected = "stuck")]
 fn known_bug_122_a_sealed_splits_new_group_is_repaired_before_the_upgrade() {
     let script = include_str!("../../scripts/hard-cases/receiver-outlasts-its-first-members");
