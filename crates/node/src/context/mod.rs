@@ -7,7 +7,7 @@ mod placement_view;
 use std::{collections::BTreeMap, time::Duration};
 
 use ledger::{Absence, AccountId, Currency, GroupId, Key, Mark, Query, Shard};
-use placement::NodeLoad;
+use placement::{Claims, NodeLoad};
 use routing::{Calls, Target};
 use wire::{Note, Op, PeerOp, TokenId};
 
@@ -38,6 +38,7 @@ pub(crate) struct Context {
     pub overlay: Overlay,
     pub archive: Archive,
     pub load: NodeLoad,
+    pub claims: Claims,
     pub rooms: Rooms,
     pub batch_timer: BatchTimer,
     pub delay: QueueingDelay,

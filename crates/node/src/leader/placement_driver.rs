@@ -178,7 +178,7 @@ fn hand_over(Handover { to, reason, next_handover }: Handover, group: &mut Group
     group.consensus.hand_over(to.replica);
 }
 
-fn shard_view(Group { shard, consensus, .. }: &Group) -> ShardView<'_> {
+pub(super) fn shard_view(Group { shard, consensus, .. }: &Group) -> ShardView<'_> {
     ShardView {
         marker: shard.marker(),
         served: shard.served(),

@@ -16,13 +16,19 @@
 //!
 //! A copy that goes on is never begun again for being slow. Once the shard has outgrown it, it gives way only to another
 //! node that has answered, and could take its place. In a repair the same holds for a learner that stays behind.
+//!
+//! A repair takes a node that lacks the memory rather than wait for another. After a restore that is whichever node joins
+//! first, so the copy of a group that has yet to serve gives way to a node that has the memory, as soon as one answers.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use placement::{Need, targets::new_member};
 use wire::{Addr, Birth, Create, Format, Intent, Member, NodeCapacity, PeerMessage, ReplicaId, Roster};
 
-use super::{placement_driver::abdicate, survey::Survey};
+use super::{
+    placement_driver::{abdicate, shard_view},
+    survey::Survey,
+};
 use crate::{context::Context, env::Env, group::Group};
 
 /// The pause between `Create` messages to silent members, and between attempts to place a replacement.
@@ -90,6 +96,9 @@ pub(super) struct Repair {
     /// When each member last said that it will not follow.
     refusals: BTreeMap<ReplicaId, Duration>,
     survey: Option<(Survey, Need)>,
+    /// The learner that was placed on a node without the memory for it, and the node that it has given way to.
+    misfit: Option<ReplicaId>,
+    roomier: Option<NodeCapacity>,
     moving: Option<Move>,
     next_attempt: Duration,
     roster_version: u64,
@@ -241,6 +250,26 @@ impl Repair {
         Some(rival)
     }
 
+    /// Looks for a node with the memory that the learner's lacks. One that has been given up is not tried, so this ends.
+    fn find_room(
+        &mut self,
+        learner: &Member,
+        staying: &[&Member],
+        may_ask: bool,
+        group: &Group,
+        cx: &mut Context,
+    ) -> Option<NodeCapacity> {
+        if self.survey.is_none() && may_ask {
+            self.survey = Some(survey_spares(staying, group, cx));
+        }
+        let (survey, need) = self.survey.as_ref()?;
+        let mut spares = spares(survey, need, group, cx)?;
+        spares.retain(|node| need.fits(node) && node.addr != learner.addr && !self.given_up.contains_key(&node.addr));
+        let roomier = survey.conclude(need.choose(&spares).cloned().ok_or(()))?;
+        self.survey = None;
+        roomier.ok()
+    }
+
     fn give_up(&mut self, learner: &Member) {
         self.shunned.0.push(learner.addr.clone());
         *self.given_up.entry(learner.addr.clone()).or_default() += 1;
@@ -305,7 +334,16 @@ impl Repair {
                 let reason = format!("remove the learner on {}: it is lost, or makes no progress", learner.name);
                 return Some((without(roster, learner), reason));
             }
-            if self.should_yield(learner, &learner.addr) {
+            let is_first_copy = roster.voters.len() < wanted && !consensus.progress(learner.replica).has_started;
+            if is_first_copy && self.misfit == Some(learner.replica) {
+                if let Some(node) = self.find_room(learner, &staying, may_place, group, cx) {
+                    // The next roster removes this learner, and the one after it adds the other.
+                    cx.claims.add(group.id, node.addr.clone(), roster.version + 2, cx.hints.routes());
+                    let reason = format!("remove the learner on {}: {} has more memory left", learner.name, node.name);
+                    self.roomier = Some(node);
+                    return Some((without(roster, learner), reason));
+                }
+            } else if self.should_yield(learner, &learner.addr) {
                 match self.find_rival(learner, &staying, may_place, group, cx) {
                     Some(Ok(rival)) => {
                         self.give_up(learner);
@@ -337,18 +375,29 @@ impl Repair {
         }
 
         let staying: Vec<&Member> = kept().collect();
+        if let Some(node) = self.roomier.take() {
+            return Some(self.add_learner(new_member(node, &mut cx.env.rng), group, cx));
+        }
         if !is_short {
             self.survey = None;
         } else if self.survey.is_none() && may_place {
             self.survey = Some(survey_spares(&staying, group, cx));
         }
         let (survey, need) = self.survey.as_ref()?;
-        let chosen = self.shunned.choose(survey.answers(&mut cx.env)?, |answers| need.choose(answers).cloned());
-        let chosen = survey.conclude(chosen.ok_or(()))?;
+        let chosen = self.shunned.choose(&spares(survey, need, group, cx)?, |spares| need.choose_for_repair(spares));
+        let chosen = survey.conclude(chosen.map(|node| (need.fits(&node), node)).ok_or(()))?;
         self.survey = None;
-        let learners = vec![new_member(chosen.ok()?, &mut cx.env.rng)];
-        let reason = format!("add a learner on {}: {}", learners[0].name, self.shortfall(group, &cx.env));
-        Some((Roster { learners, ..roster.clone() }, reason))
+        let (fits, node) = chosen.ok()?;
+        let learner = new_member(node, &mut cx.env.rng);
+        self.misfit = (!fits).then_some(learner.replica);
+        Some(self.add_learner(learner, group, cx))
+    }
+
+    fn add_learner(&self, learner: Member, group: &Group, cx: &mut Context) -> (Roster, String) {
+        let roster = group.consensus.roster();
+        cx.claims.add(group.id, learner.addr.clone(), roster.version + 1, cx.hints.routes());
+        let reason = format!("add a learner on {}: {}", learner.name, self.shortfall(group, &cx.env));
+        (Roster { learners: vec![learner], ..roster.clone() }, reason)
     }
 
     /// Why the group is short of sound voters.
@@ -377,6 +426,13 @@ fn survey_spares(staying: &[&Member], group: &Group, cx: &mut Context) -> (Surve
     let (view, rng) = cx.placement_view();
     let need = Need::replacement(staying, group.shard.size(), &view);
     (Survey::of(need.candidates(&view, rng), group, cx), need)
+}
+
+/// The answers of the nodes that could take the replica, with the accounts that are on their way to each.
+fn spares(survey: &Survey, need: &Need, group: &Group, cx: &mut Context) -> Option<Vec<NodeCapacity>> {
+    let mut spares = Vec::from_iter(survey.answers(&mut cx.env)?.iter().filter(|node| need.allows(node)).cloned());
+    cx.claims.count_in(&mut spares, &shard_view(group), cx.hints.routes());
+    Some(spares)
 }
 
 fn shares_machine(one: &Member, other: &Member, cx: &Context) -> bool {

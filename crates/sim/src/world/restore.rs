@@ -13,7 +13,7 @@ use crate::Failure;
 
 impl World {
     /// The complete ones.
-    pub(crate) fn backups(&self) -> impl Iterator<Item = BackupName> {
+    pub fn backups(&self) -> impl Iterator<Item = BackupName> {
         self.backups.manifests.keys().copied()
     }
 
@@ -30,7 +30,7 @@ impl World {
     }
 
     /// A new cluster, which reads the old one's files. The first attempt to found it may meet a failing disk.
-    pub(crate) fn restore(old: &World, name: BackupName, shape: Shape, rng: &mut SmallRng) -> Result<World, Failure> {
+    pub fn restore(old: &World, name: BackupName, shape: Shape, rng: &mut SmallRng) -> Result<World, Failure> {
         let mut world = World::unfounded(shape, rng.random(), old.verbosity);
         world.skipped = old.skipped + old.now;
         world.archive = old.archive.clone();
