@@ -53,7 +53,7 @@ impl Node {
         let members = routes.spans().flat_map(|(_, route)| route.roster.members());
         let counted_on = members.filter(|member| member.addr == record.addr).count();
         let replicas = status.as_ref().map_or(0, |status| status.replicas.len()).max(counted_on);
-        Node { may_hold_more: replicas == 0 && !names_every_member(routes), record, status, replicas }
+        Node { may_hold_more: replicas == 0 && !routes.names_every_member(), record, status, replicas }
     }
 
     /// Whether an operator may be about to delete its folder, because nothing so far says that it is needed.
@@ -73,12 +73,6 @@ impl Node {
             _ => NodeState::Serving,
         }
     }
-}
-
-/// No route leads to the receiver of a sealed split. And one with no leader is only what some replica found on its disk,
-/// which may have been replaced long ago.
-fn names_every_member(routes: &Routes) -> bool {
-    routes.is_complete() && routes.spans().all(|(_, route)| route.term > 0)
 }
 
 /// Whether each route's leader has just said that it leads that shard, with no member that the route lacks. A route can have
@@ -153,7 +147,7 @@ impl Client {
         if intent == Intent::Removed && node.status.is_some() {
             return Err(Error::Conflict(format!("{} is running; drain it and stop it first", node.record.name)));
         }
-        if intent == Intent::Removed && !names_every_member(&self.known_shards(self.timeout).await?) {
+        if intent == Intent::Removed && !self.known_shards(self.timeout).await?.names_every_member() {
             let name = &node.record.name;
             return Err(Error::Conflict(format!(
                 "{name} may hold a shard whose nodes are not known; see `pennyrail status`"

@@ -84,6 +84,12 @@ impl Routes {
         self.covers_every_key() && self.spans().all(|(span, route)| span == route.marker.prefix)
     }
 
+    /// No route leads to the receiver of a sealed split. And one with no leader is only what some replica found on its disk,
+    /// which may have been replaced long ago.
+    pub fn names_every_member(&self) -> bool {
+        self.is_complete() && self.spans().all(|(_, route)| route.term > 0)
+    }
+
     /// Some route or other.
     pub(crate) fn pick(&self, number: usize) -> Option<&Arc<Route>> {
         Some(&self.spans[number.checked_rem(self.spans.len())?].1)

@@ -108,7 +108,7 @@ pub enum Op {
     SetPolicy(Box<Policy>),
     /// `NodeRecords` of every node that has not been removed.
     NodeRecords,
-    /// `Done` like `SetPolicy`, or `Conflict`.
+    /// `Done` like `SetPolicy`, or `Conflict`. An untagged drain or removal is refused while the routes may not name every member.
     Assign(Addr, Intent),
     /// `Trusted`: this node's leaderless replicas may vote again, though nothing vouches for its disk.
     /// Only those of shards whose lowest key is under the prefix.

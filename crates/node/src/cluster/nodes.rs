@@ -165,7 +165,7 @@ impl Hints {
         })
     }
 
-    fn is_member(&self, node: &Addr) -> bool {
+    pub fn is_member(&self, node: &Addr) -> bool {
         self.routes().spans().any(|(_, route)| route.roster.members().any(|member| member.addr == *node))
     }
 

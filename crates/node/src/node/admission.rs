@@ -148,6 +148,13 @@ impl Node {
             (_, Op::AssignIf(node, Intent::Released, named)) if *node == self.cx.env.config.addr => {
                 return self.release(caller, *named);
             }
+            (_, Op::Assign(node, intent) | Op::AssignIf(node, intent, None))
+                if matches!(intent, Intent::Drain | Intent::Removed)
+                    && !caller.is_tagged()
+                    && let Some(refusal) = self.refusal_to_disown(node) =>
+            {
+                refusal
+            }
             (_, Op::Assign(node, intent)) => return self.assign(caller, node, *intent),
             (_, Op::Peer(PeerOp::Keep(order))) => return self.keep_order(caller, (**order).clone()),
             (_, Op::Tokens | Op::TokensAfter(_) | Op::TokenAt(..) | Op::PutToken(..) | Op::PutTokenAt(..))

@@ -36,6 +36,7 @@ use crate::{
     cluster::gossip::Hints,
     context::{RPC_TIMEOUT, RpcTag},
     env::output::Caller,
+    leader,
 };
 
 /// The version of a leader's order has its leader's term above this many bits.
@@ -136,6 +137,23 @@ impl Node {
         let policy = edit.applied_to(hints.policy());
         hints.adopt_policy((version, policy), env);
         self.ask_keepers(caller, Order::Policy(version, policy), Round::Edited, known);
+    }
+
+    /// The answer to the last release's drain or removal of a node, if it must not be confirmed now. That caller takes the
+    /// routes for the whole truth about a silent node, and none names a split's receiver before its activation.
+    pub(super) fn refusal_to_disown(&self, node: &Addr) -> Option<Answer> {
+        let (hints, routes) = (&self.cx.hints, self.cx.hints.routes());
+        let name = &hints.node_records().get(node)?.name;
+        let has_sealed = routes.covers_every_key() && !routes.is_complete();
+        let splits = self.replicas.values().filter_map(|replica| replica.group.shard.giving());
+        let mut rosters = splits.filter(|giving| giving.handoff().is_split()).map(leader::first_roster);
+        let is_chosen = rosters.any(|roster| roster.members().any(|member| member.addr == *node));
+        if (has_sealed || is_chosen) && !hints.is_member(node) {
+            // The caller may have counted no replica, and would not count again if a later attempt were confirmed.
+            let why = format!("a split that is under way may count on {name}; keep its folder, and try again after it");
+            return Some(Answer::Conflict(why));
+        }
+        (!routes.names_every_member()).then_some(Answer::Retry(Unavailable::NoOwner))
     }
 
     pub(crate) fn assign(&mut self, caller: Caller, node: &Addr, intent: Intent) {
