@@ -41,3 +41,11 @@ It can open no new connection.
 
 **What it cost.** Such a revocation asks each node for its status once or twice, and begins a second later while a node is down. A revoked admin's connections to the binary port are closed after 0.5 to 1.5 s, and not within one.
 The answer is still "unconfirmed", which promises nothing, if too many nodes have the last release, are over half a second late, or change a roster in that moment.
+
+**What was tried to break it.** A third tester made 252 such revocations with the command lines of both releases, on new and mixed clusters, with splits, merges, nodes down or no majority.
+After a success no node that it did not name served the token. All 12 without a majority were unconfirmed. In 12 revocations an admin's open connection was closed after 0.6 to 1.46 s.
+
+## What stays open
+
+In a mixed cluster with two nodes down, the new command line said "unconfirmed" 16 times of 16. A node of the last release takes the wider digest for a wrong list of nodes, so its answer does not say that its rosters are the same.
+It then refuses the token any further question. The test is `known_bug_112_a_token_that_revokes_itself_at_nodes_of_the_last_release_is_told_of_its_success`, in `crates/client/tests/scripted_node.rs`, whose nodes are scripted.

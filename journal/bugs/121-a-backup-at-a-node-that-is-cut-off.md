@@ -37,3 +37,6 @@ The others are `a_node_that_reaches_one_of_those_that_serve_is_not_called_cut_of
 It takes two seconds longer while such a node is cut off. While no shard has a working leader nothing is checked, and other findings say so.
 
 The node's own HTTP API is still cut off with it, and a backup that is under way there when the cut comes fails. The finding says to send callers only to nodes whose `/readyz` passes.
+
+**What was tried to break it.** A third tester tried cuts in one direction and in both, a delay of 400 ms, a restart, a wipe, a drain and a former voter that was cut off, on new and mixed clusters.
+Each full cut of a node of this release was named, and 506 calls of status under load gave no false warning.

@@ -17,3 +17,19 @@ The group that has moved is only staged, as a survey: `the_present_members_of_a_
 
 **What it cost.** The request `FirstRoster` of format 3 is now `ReceiverRoster`, since a leader answers it with the latest roster. A survey sends it to each of the giver's nodes while a sealed split's new group has no leader.
 If no replica of the group answers and all of the giver's nodes have the last release, status still says only that the split is stuck.
+
+**What was tried to break it.** A tester of the operator's tools had found the bug separately. Another tester reran that case, both first cases and six variants, and status was right in each.
+During 327 splits and merges, 702 calls of status gave no false critical finding. That tester also found the gap below.
+
+## Copies from before the split
+
+**How it showed.** Two nodes of a sealed split's new group rebooted on copies of their folders from before the split. Status gave only `handoff_stuck`, and said to bring back nodes that were all up (D24).
+
+**Cause.** Such a node has the right disk and lacks the replica. `Survey::find_forgotten` looked for those only among the voters that a route names.
+
+**The fix.** It also looks among those of each sealed split's new group. A node may give its status just before the group is made, and the giver its own just after the seal. So a node that lacks a replica is asked once more.
+Both of the tester's cases now give `no_majority`, and name the two nodes. During 325 splits and merges, 671 calls of status gave no finding but `no_leader`, twice, as earlier builds did.
+
+**The test** is `status_names_the_nodes_of_a_sealed_splits_new_group_that_are_on_copies_from_before_it`, in `crates/pennyrail/tests/processes/isolation.rs`. The second question has no test of its own.
+
+**What it cost.** One more status from each node that lacks its replica of a shard with no leader, and its routes if that shard is a split's new group.

@@ -12,3 +12,5 @@
 **The test** is `an_unconfirmed_revocation_of_its_own_token_is_no_refusal`, in `crates/pennyrail/tests/clients/packages/mod.rs`, in both languages. The wording of the error has no test.
 
 **What it cost.** A revocation with a token that is simply wrong also ends in `NoAnswer`, if an earlier attempt had no answer. Its message has the refusal.
+
+**What was tried to break it.** Another tester made 8 such revocations through the packages while a shard had no majority. Each ended in `NoAnswer`.

@@ -11,3 +11,5 @@
 **The test** is `a_key_in_quotes_is_taken_by_every_call`, in `crates/pennyrail/tests/clients/packages/mod.rs`.
 
 **What it cost.** Nothing. A node of the last release still answers 400.
+
+**What was tried to break it.** Another tester made 43 calls in each language, with two tokens and on both releases, against the fixes of bugs 129 to 131. Nodes of the last release still refuse a quoted key in a path.

@@ -19,3 +19,5 @@ All 10 of the first cases now get the right answer, also from nodes of the last 
 **Cost.** A code that a later release adds looks like a proxy's. A call that gets it from every node is retried until its timeout, and ends as unknown or in `NoAnswer`, whose message has the code and the detail.
 
 **What no check can see.** A proxy that gives the very answer that a node would is believed: a 204 to a release, or one of the ledger's codes with its status. The last release marks its answers in no other way.
+
+**What was tried to break it.** Another tester reran the first cases, and 10 of 10 passed. In 43 calls in each language, with two tokens and on both releases, no real answer was taken for a proxy's.

@@ -7,6 +7,8 @@
 //! No route names the group that a split is making, and a node that has lost its replica of one knows nothing of it. So
 //! before it is first ready, it asks every other node. Once is enough: a replica is lost only while its process is down.
 //! But the group may replace that replica, so the node asks again for as long as it lacks one.
+//! A node that has its replica of such a group is judged by that group's leader from the seal on. Until then the group may
+//! be holding its first election, and a split that fails is only aborted.
 //!
 //! **Invariant:** anybody may ask, so however many do, there is one check at a time, and [`MIN_INTERVAL`] between them.
 
@@ -21,7 +23,7 @@ use ledger::{Epoch, GroupId, Handoff, Key};
 use tokio::{sync::Mutex, task::JoinSet, time::Instant};
 use wire::{Addr, Condition, Format, Member, NodeStatus, ReplicaStatus, Role, Roster, Route};
 
-use crate::Survey;
+use crate::{Survey, survey::sealed_split};
 
 const MIN_INTERVAL: Duration = Duration::from_millis(250);
 /// The least time between two surveys of all nodes, which is well under the ten seconds that a repair waits.
@@ -104,27 +106,109 @@ impl Checks {
         }
         let (own, routes) = look_at_node(client).await?;
         if !self.groups.values().any(|group| group.lacks_unseen(&own, &routes)) {
-            return check_leaders(client, &own, &routes).await;
+            let verdicts =
+                tokio::join!(check_leaders(client, &own, &routes), self.check_receivers(client, &own, &routes));
+            return verdicts.0.and(verdicts.1);
         }
-        if self.next_survey.is_some_and(|due| due <= Instant::now()) && self.survey(client).await.is_err() {
-            self.next_survey = Some(Instant::now() + MIN_SURVEY_INTERVAL);
-        }
+        self.survey_if_due(client).await;
         Err(NotReady::NotVoting)
     }
 
-    /// Only a later roster takes the place of one, so no silence ends a seat.
+    async fn check_receivers(&mut self, client: &Client, own: &NodeStatus, routes: &Routes) -> Result<(), NotReady> {
+        for (split, roster) in self.seats(own, routes) {
+            if !may_be_sealed(client, split, routes).await {
+                continue;
+            }
+            let group = split.receiving_group();
+            let working = |node: NodeStatus| {
+                node.replicas.iter().find(|it| it.group == group && is_working_leader(it, &node)).cloned()
+            };
+            let failure = match ask_voters(client, &roster, working).await {
+                Some(leader) => {
+                    let (votes, (key, epoch)) = (votes_under(&leader, own), ending(split));
+                    self.learn(group, Group { roster: leader.roster, key, epoch });
+                    if votes {
+                        continue;
+                    }
+                    NotReady::NotVoting
+                }
+                None => NotReady::NoMajority,
+            };
+            // The group may have replaced this replica without its knowledge, or the split may have ended meanwhile.
+            self.survey_if_due(client).await;
+            let (own, routes) = look_at_node(client).await?;
+            if self.seats(&own, &routes).iter().any(|(still, _)| *still == split) {
+                return Err(failure);
+            }
+        }
+        Ok(())
+    }
+
+    /// The splits that have not ended and in whose new groups a replica of this node votes, with the latest roster of each.
+    fn seats(&self, own: &NodeStatus, routes: &Routes) -> Vec<(Handoff, Roster)> {
+        let seat = |replica: &ReplicaStatus| {
+            let (split, _) = replica.handoff.filter(|(split, _)| split.is_split() && replica.marker.is_none())?;
+            let has_ended = routes.get(split.moving().first()).is_some_and(|route| split.is_ended_by(route.marker));
+            let known = self.groups.get(&replica.group).map(|group| &group.roster);
+            let roster = known.filter(|known| known.version > replica.roster.version).unwrap_or(&replica.roster);
+            let votes = roster.voters.iter().any(|voter| voter.replica == replica.replica);
+            (votes && !has_ended).then(|| (split, roster.clone()))
+        };
+        own.replicas.iter().filter_map(seat).collect()
+    }
+
+    async fn survey_if_due(&mut self, client: &Client) {
+        if self.next_survey.is_some_and(|due| due <= Instant::now()) && self.survey(client).await.is_err() {
+            self.next_survey = Some(Instant::now() + MIN_SURVEY_INTERVAL);
+        }
+    }
+
     async fn survey(&mut self, client: &Client) -> Result<(), NotReady> {
         // A twin's connections end with it.
-        for (id, Group { roster, key, epoch }) in find_groups(&client.twin()).await? {
-            let known = self.groups.entry(id).or_insert_with(|| Group { roster: roster.clone(), key, epoch });
-            known.epoch = known.epoch.max(epoch);
-            if known.roster.version < roster.version {
-                known.roster = roster;
-            }
+        for (id, group) in find_groups(&client.twin()).await? {
+            self.learn(id, group);
         }
         self.next_survey = Some(Instant::now() + MIN_SURVEY_INTERVAL);
         Ok(())
     }
+
+    /// Only a later roster takes the place of one, so no silence ends a seat.
+    fn learn(&mut self, id: GroupId, Group { roster, key, epoch }: Group) {
+        let known = self.groups.entry(id).or_insert_with(|| Group { roster: roster.clone(), key, epoch });
+        known.epoch = known.epoch.max(epoch);
+        if known.roster.version < roster.version {
+            known.roster = roster;
+        }
+    }
+}
+
+/// A key that the split moves, and the epoch in which its new group first has it.
+fn ending(split: Handoff) -> (Key, Epoch) {
+    (split.moving().first(), split.giver.epoch.next())
+}
+
+/// Only the giver's leader can say that it is not.
+async fn may_be_sealed(client: &Client, split: Handoff, routes: &Routes) -> bool {
+    let Some(giver) = routes.get(split.giver.prefix.first()) else { return true };
+    let says = |replica: &ReplicaStatus| {
+        let is_sealed = sealed_split(replica) == Some(split);
+        (is_sealed || replica.group == giver.marker.group && replica.role == Role::Leader).then_some(is_sealed)
+    };
+    ask_voters(client, &giver.roster, |node| node.replicas.iter().find_map(says)).await.unwrap_or(true)
+}
+
+/// Asks each for its status, and waits for no other once one has shown what is sought.
+async fn ask_voters<T>(client: &Client, roster: &Roster, seek: impl Fn(NodeStatus) -> Option<T>) -> Option<T> {
+    let mut asking = JoinSet::from_iter(roster.voters.iter().map(|voter| {
+        let (client, addr) = (client.clone(), voter.addr.clone());
+        async move { client.status(Some(addr)).await }
+    }));
+    while let Some(answer) = asking.join_next().await {
+        if let Some(found) = answer.ok().and_then(Result::ok).and_then(&seek) {
+            return Some(found);
+        }
+    }
+    None
 }
 
 /// Silent nodes are passed over, since they may be those of a dead shard that has nothing to do with this node.
@@ -136,7 +220,6 @@ async fn find_groups(client: &Client) -> Result<Vec<(GroupId, Group)>, NotReady>
         return Err(NotReady::NotJoined);
     }
 
-    let ending = |split: Handoff| (split.moving().first(), split.giver.epoch.next());
     let mut groups = Vec::new();
     for replica in survey.replicas() {
         let activated = replica.marker.map(|marker| (replica.anchor, marker.epoch));
@@ -244,13 +327,17 @@ async fn ask_leaders(client: &Client, routes: &[&Route]) -> BTreeMap<Addr, NodeS
     asking.join_all().await.into_iter().flatten().map(|status| (status.addr.clone(), status)).collect()
 }
 
-/// The replica that the route names, if it still leads, has all its voters appointed, and hears a quorum of them.
+/// The replica that the route names, if it still works as a leader.
 fn working_leader<'a>(route: &Route, statuses: &'a BTreeMap<Addr, NodeStatus>) -> Option<&'a ReplicaStatus> {
     let node = statuses.get(&route.leader()?.addr)?;
-    let leader = node.replicas.iter().find(|replica| replica.replica == route.leader)?;
-    let is_formed = leader.roster.voters.len() >= node.cluster_config?.replicas.into();
+    node.replicas.iter().find(|replica| replica.replica == route.leader && is_working_leader(replica, node))
+}
+
+/// Whether it leads, has all its voters appointed, and hears a quorum of them.
+fn is_working_leader(leader: &ReplicaStatus, node: &NodeStatus) -> bool {
+    let is_formed = node.cluster_config.is_some_and(|config| leader.roster.voters.len() >= config.replicas.into());
     let has_quorum = leader.roster.is_quorum(|voter| !leader.missing.contains(&voter));
-    (leader.role == Role::Leader && is_formed && has_quorum && leader.vouched && !leader.outdated).then_some(leader)
+    leader.role == Role::Leader && is_formed && has_quorum && leader.vouched && !leader.outdated
 }
 
 /// Whether every voter that the leader has on this node is there, vouched for, in its term, and keeping up.

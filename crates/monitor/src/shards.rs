@@ -1,17 +1,14 @@
 //! Each shard's state, pieced together from its replicas.
 
-use std::{
-    collections::{BTreeSet, HashMap},
-    sync::Arc,
-};
+use std::{collections::HashMap, sync::Arc};
 
 use client::Routes;
-use ledger::{GroupId, Marker, Prefix};
+use ledger::{GroupId, Prefix};
 use serde::Serialize;
 use utoipa::ToSchema;
 use wire::{Addr, Member, ReplicaId, ReplicaStatus, Role, Route, Stage};
 
-use crate::{Survey, survey::sealed_split};
+use crate::Survey;
 
 #[derive(Clone, Debug, Default, Serialize, ToSchema)]
 #[schema(as = ShardStatus)]
@@ -105,12 +102,11 @@ pub(crate) fn shards(survey: &Survey) -> Vec<Shard> {
     }
 
     // The routes still give a sealed half to its giver. But it cannot serve again without its new group either.
-    for split in BTreeSet::from_iter(survey.replicas().filter_map(sealed_split)) {
-        let (prefix, group) = (split.moving(), split.receiving_group());
-        let has_ended = routes.get(prefix.first()).is_some_and(|route| split.is_ended_by(route.marker));
-        let Some(roster) = survey.receivers.get(&group).filter(|_| !has_ended) else { continue };
-        let marker = Marker { prefix, epoch: split.giver.epoch.next(), group };
-        let receiver = shard(prefix, &Route { marker, roster: roster.clone(), term: 0, leader: ReplicaId(0) });
+    for (split, route) in survey.sealed_receivers() {
+        if routes.get(split.moving().first()).is_some_and(|route| split.is_ended_by(route.marker)) {
+            continue;
+        }
+        let receiver = shard(split.moving(), &route);
         if matches!(receiver.state, ShardState::NoMajority | ShardState::Stranded)
             && let Some(half) = shards.iter_mut().find(|half| half.prefix == receiver.prefix)
         {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use client::{Client, Error, Routes, Unknown};
-use ledger::{GroupId, Handoff};
+use ledger::{GroupId, Handoff, Marker};
 use tokio::task::JoinSet;
 use wire::{
     Addr, BackupName, ClusterConfig, Format, Member, NodeRecord, NodeStatus, ReplicaId, ReplicaStatus, Role, Roster,
@@ -60,8 +60,8 @@ impl Survey {
         }
         let (forgotten, receivers, cut_off) = Default::default();
         let survey = Survey { node_records, statuses, other_versions, withheld, routes, forgotten, receivers, cut_off };
-        let (forgotten, receivers) = tokio::join!(survey.find_forgotten(client), survey.find_receivers(client));
-        Ok(Survey { forgotten, receivers, ..survey })
+        let survey = Survey { receivers: survey.find_receivers(client).await, ..survey };
+        Ok(Survey { forgotten: survey.find_forgotten(client).await, ..survey })
     }
 
     /// A replica that such a group has replaced stays until the split has ended. So those that answer may all be former members,
@@ -84,6 +84,15 @@ impl Survey {
         rosters.extend(asking.join_all().await.into_iter().flatten());
         rosters.sort_by_key(|(_, roster)| roster.version);
         rosters.into_iter().collect()
+    }
+
+    /// Each sealed split, with the route that its new group would have if it were activated.
+    pub(crate) fn sealed_receivers(&self) -> impl Iterator<Item = (Handoff, Route)> {
+        BTreeSet::from_iter(self.replicas().filter_map(sealed_split)).into_iter().filter_map(|split| {
+            let group = split.receiving_group();
+            let marker = Marker { prefix: split.moving(), epoch: split.giver.epoch.next(), group };
+            Some((split, Route { marker, roster: self.receivers.get(&group)?.clone(), term: 0, leader: ReplicaId(0) }))
+        })
     }
 
     pub(crate) fn is_led(&self, group: GroupId) -> bool {
@@ -119,11 +128,14 @@ impl Survey {
     /// The routes were read before the statuses, so a voter that they name had been made by then. If its node lacks it, it was
     /// either forgotten or rightly deleted, as a merge's giver is. A node deletes one on hearing of a later route, so that node
     /// is asked for its routes. Any other might not have heard yet.
+    ///
+    /// A split's new group is made before the seal, but a node may have given its status before both. So it gives it again.
     async fn find_forgotten(&self, client: &Client) -> BTreeSet<ReplicaId> {
         let led = BTreeSet::from_iter(self.replicas().filter(|it| it.role == Role::Leader).map(|it| it.group));
         let held = BTreeSet::from_iter(self.replicas().map(|it| it.replica));
         let mut absent = BTreeMap::<&Addr, Vec<_>>::new();
-        for route in self.routes.iter().filter(|route| !led.contains(&route.marker.group)) {
+        let receivers = Vec::from_iter(self.sealed_receivers().map(|(_, route)| Arc::new(route)));
+        for route in self.routes.iter().chain(&receivers).filter(|route| !led.contains(&route.marker.group)) {
             for voter in &route.roster.voters {
                 if self.has_its_disk(voter) == Some(true) && !held.contains(&voter.replica) {
                     absent.entry(&voter.addr).or_default().push((route, voter.replica));
@@ -131,15 +143,18 @@ impl Survey {
             }
         }
 
-        let ask = |client: Client, addr| async move { client.routes(Some(addr)).await };
+        let ask = |client: Client, addr: Addr| async move {
+            Ok::<_, Error>((client.status(Some(addr.clone())).await?, client.routes(Some(addr)).await?))
+        };
         let mut forgotten = BTreeSet::new();
         for (addr, answer) in ask_each(client, absent.keys().copied().cloned().collect(), ask).await {
-            let Ok(hints) = answer else { continue };
+            let Ok((status, hints)) = answer else { continue };
             let mut own = Routes::default();
             hints.into_iter().for_each(|hint| _ = own.learn(hint));
             for &(route, replica) in &absent[&addr] {
                 let later = own.get(route.marker.prefix.first()).filter(|own| own.is_later_than(route));
-                if later.is_none_or(|later| later.roster.member(replica).is_some()) {
+                let is_made = status.replicas.iter().any(|it| it.replica == replica);
+                if !is_made && later.is_none_or(|later| later.roster.member(replica).is_some()) {
                     forgotten.insert(replica);
                 }
             }

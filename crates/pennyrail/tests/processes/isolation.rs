@@ -1,6 +1,8 @@
 //! One shard of two is out, and the other must not suffer for it (isolation of failures, promise 9).
 
 use std::{
+    fs,
+    process::Command,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -479,6 +481,60 @@ fn status_asks_for_the_folders_of_a_sealed_splits_new_group() {
         let is_named = |said: String| lost.iter().all(|&node| said.contains(&bench.cluster.nodes[node].name));
         eventually(|| is_named(await_finding(&bench, giver, "disks_lost")).then_some(()));
     }
+}
+
+/// Their disks are the right ones, so nothing but the absence of the replicas shows it.
+#[test]
+fn status_names_the_nodes_of_a_sealed_splits_new_group_that_are_on_copies_from_before_it() {
+    let (mut bench, copied) = loop {
+        let mut bench = Bench::start(6);
+        let giver = bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap().remove(0).roster;
+        let is_idle = |node: &usize| giver.members().all(|it| it.addr != bench.cluster.nodes[*node].addr);
+        let copied = Vec::from_iter((0..6).filter(is_idle).take(2));
+        for &node in &copied {
+            bench.cluster.nodes[node].kill();
+            let data = &bench.cluster.nodes[node].data;
+            assert!(Command::new("cp").arg("-a").arg(data).arg(data.with_extension("old")).status().unwrap().success());
+            bring_back(&mut bench, node);
+            eventually(|| is_ready(&bench, node).then_some(()));
+        }
+        let holds = [Failpoint { prefix: Prefix::ROOT, stage: Stage::Sealed }];
+        bench.cluster.nodes.iter().for_each(|node| node.remote().set_holds(&holds).unwrap());
+        eventually(|| bench.runtime.block_on(bench.client.split(Prefix::ROOT)).ok());
+        eventually(|| (stage_of_the_split(&bench) == Some(Stage::Sealed)).then_some(()));
+        // A node that is slow to answer may be passed over.
+        if copied.iter().all(|node| nodes_of_the_new_group(&bench).contains(node)) {
+            break (bench, copied);
+        }
+    };
+    copied.iter().for_each(|&node| bench.cluster.nodes[node].lose_power().unwrap());
+    for &node in &copied {
+        let data = &bench.cluster.nodes[node].data;
+        fs::remove_dir_all(data).and_then(|()| fs::rename(data.with_extension("old"), data)).unwrap();
+        bring_back(&mut bench, node);
+    }
+    let said = await_finding(&bench, copied[0], "no_majority");
+    let is_named = |&node: &usize| said.contains(&bench.cluster.nodes[node].name);
+    assert!(said.contains("1*") && said.contains("with the same data folder") && copied.iter().all(is_named), "{said}");
+}
+
+#[test]
+fn the_last_node_of_a_sealed_splits_new_group_is_not_ready_until_that_has_a_majority() {
+    // The giver must keep its own majority, so that the node reaches some shard.
+    let (mut bench, chosen) = loop {
+        let (bench, chosen) = with_a_split_held_at(Stage::Sealed);
+        if bench.cluster.statuses().iter().all(|node| node.replicas.len() == 1) {
+            break (bench, chosen);
+        }
+    };
+    eventually(|| is_ready(&bench, chosen).then_some(()));
+    let others = Vec::from_iter(nodes_of_the_new_group(&bench).into_iter().filter(|&node| node != chosen));
+    others.iter().for_each(|&node| bench.cluster.nodes[node].kill());
+    let refusal = || bench.http(chosen, &Credentials::default(), "GET /readyz", "").1.to_string();
+    eventually(|| refusal().contains("no leader with a majority").then_some(()));
+    assert!(!is_ready(&bench, chosen));
+    bring_back(&mut bench, others[0]);
+    eventually(|| is_ready(&bench, chosen).then_some(()));
 }
 
 fn is_ready(bench: &Bench, node: usize) -> bool {
