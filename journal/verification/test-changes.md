@@ -1534,3 +1534,13 @@ Not yet checked by a second reader.
 For [bug 125](../bugs/125-an-old-copy-beside-its-replacement.md) the simulated operator also gives `trust` where a harmed replica lies beside another of its group, if the node's status marks it as one that `trust` passes over.
 `pennyrail status` shows that mark, and the guide allows the step. A run still fails if a harmed replica is trusted, or if more are trusted than the operator meant. Its grounds for stepping in and its time limits are the same.
 The expected failures of bugs 125 and 126 now run as ordinary tests, and the second allows its payment 250 ms where it allowed 10 s. **Not yet checked by a second reader.**
+
+## Three planted bugs had come to be hidden by second rules
+
+They were not caught on `1630f5cf`. No test was changed, and two were added.
+
+- `superseded-order-is-confirmed`: orders now have a round that reads first. Before the upgrade a whole policy has not, and `a_policy_that_a_stale_node_confirms_before_the_upgrade_takes_effect` catches it there.
+- `drained-learner-is-promoted`: in the older script the drained node now refuses the learner. In `nodes/drain-gives-up-a-learner-that-has-begun` it has it already.
+- `only-leaders-invite`: a new group now agrees to its split only once all of its members exist. So the planted bug takes out both rules, and seed 62 catches it. No test shows the first rule alone to be needed.
+
+Not yet checked by a second reader.
