@@ -18,3 +18,5 @@ Nor does one load wait for a credit that is still on its way to those accounts, 
 **What was tried to break it.** Another tester killed 24 loads of the last release and repeated each at once, and the reserve paid exactly its sum each time. But **the first fix caused a bug**: a token with `open` and `pay` could put money in one of those accounts,
 and so fail every load whose token lacked `pay`, or use up its keys until the load's search for a free one overflowed. No refusal now stops a load, and it searches no keys there.
 `a_load_goes_on_though_it_may_not_pay_from_a_distributor_of_the_last_release` fails on the first fix, and the tester's case now passes.
+A third tester found that the new key was dated by the caller's clock, so that one which was ahead stopped the load. It is now dated as a load's other keys are, which the first test above checks.
+A load whose token lacks `pay`, as the last release's could not, leaves that money where it is.

@@ -737,6 +737,11 @@ async fn a_load_recovers_what_one_of_the_last_release_left_with_other_distributo
     let bulk = Bulk { accounts: 1000..1001, currency, balance: Some(Amount::try_from(7).unwrap()) };
     Client::new(vec![node.await], Credentials::default()).load(bulk, |_| {}).await.unwrap();
     assert_eq!([account, left.id, reserve.id].map(|id| balance_in_the_end(&ledger, Vec::new(), id)), [7, 0, 93]);
+    let is_by_a_clock = |id: TransferId| id.date() >= Timestamp(1 << 40);
+    assert!(
+        !ledger.lock().unwrap().records.keys().any(|&(_, id)| is_by_a_clock(id)),
+        "a wrong clock would stop this load"
+    );
 }
 
 #[tokio::test]

@@ -12,13 +12,13 @@
 //! A run draws again when another has taken the distributors' money. It first makes sure, from their statements, that
 //! nothing but loads has.
 
-use types::{AccountId, Amount, Currency, Page, Query, Transfer};
+use types::{AccountId, Amount, Currency, Page, Query};
 
 use super::{
     BulkError, open_all,
     series::{Payment, Series, await_credits, catch_up, pay_all},
 };
-use crate::{Client, PayError, Unknown, Wait, new_transfer_id};
+use crate::{Client, PayError, Unknown, Wait};
 
 /// The length of a distributor's prefix.
 const DEPTH: u8 = 6;
@@ -64,7 +64,7 @@ impl Distributors {
         for (found, from) in client.account_batch(&older.ids).await.into_iter().zip(older.ids) {
             let found = found.map_err(|error| BulkError::Open(from, error))?;
             let left = found.and_then(|it| Amount::try_from(it.balance.saturating_sub(it.held)).ok());
-            returns.extend(left.map(|amount| Transfer { id: new_transfer_id(), from, to, amount }));
+            returns.extend(left.map(|amount| Series::new(from, to).stray(amount)));
         }
         let is_silence =
             |error: &PayError| matches!(error, PayError::Unknown(why) if !matches!(why, Unknown::Denied(_)));
