@@ -32,3 +32,7 @@ Seeds 12,500,000..12,503,000 of `--faults sleepers` and 12,600,000..12,600,300 o
 
 **Cost.** None in format. While two such replicas wait, their node asks each other voter's node for its status five times a second. What it learns is not logged. So a `trust` that comes just after a restart, before any answer, takes both as before.
 If the only node that knew of the demotion is then lost too, the others may need the older replica again, and its node must be restarted before `trust` takes it.
+
+**What was tried to break it.** A tester cut the power amid repairs in 135 runs of real processes, over 50 of them beside nodes of the last release. Every balance was exact. But in that last case, which takes no restored folder, status said only to bring back a node that was up,
+or else to restore the ledger. It now says which node to restart: `a_node_that_withholds_a_vote_which_is_still_needed_is_to_be_restarted`, in `crates/monitor/tests/surveys.rs`. That restart is a cost of the fix.
+To let the node forget by itself was not chosen: a `trust` could then take an old copy just after status had said that it would not.

@@ -27,10 +27,12 @@ Opening a bucket builds the S3 client twice, since credentials come from service
 **What no check can see.** A gateway that itself answers a write with an empty 200 and an `ETag`, or a listing with S3's own document, is a store that lies.
 
 **What was tried to break it.** Under redirects, pages and a mix of seven kinds of answer, another tester missed none of 373 payments, and old folders served in none of 38 starts. Three S3 servers still worked, as did
-TLS, a proxy, and imitations of the services that give credentials. That tester found these, which are mended. Each has a test that fails without its mend, and the tester's scripts now pass.
+TLS, a proxy, and imitations of the services that give credentials. That tester found these, which are mended. Each has a test that fails without its mend, and the scripts for the first two now pass.
 
 | fault | mend |
 | --- | --- |
 | The fix refused the session of a directory bucket, as imitated locally, so such an archive could not be reached. | That document is known too: `a_directory_buckets_session_is_not_taken_for_a_page`. |
 | A restore still lost its oldest ancestor to a blank page, or to a web site's 404 that mentions `NoSuchKey`. | An empty object is confirmed by a listing, and the code must be in S3's element: `neither_a_blank_page_nor_a_web_sites_404_hides_the_ancestors`. |
 | By reading, a page in place of the owner's id passed for an archive that has been deleted. It has no script. | It is an error of its own: `a_page_in_place_of_the_owner_does_not_show_that_there_is_no_archive`. |
+
+A third tester read those mends and reran their cases, in which 112 restores kept both ancestors.

@@ -8,7 +8,7 @@ use std::{
 use ledger::GroupId;
 use serde::Serialize;
 use utoipa::ToSchema;
-use wire::{ClusterConfig, Format, Intent, Member, Stage};
+use wire::{ClusterConfig, Format, Intent, Member, NodeStatus, Stage};
 
 use crate::{Node, NodeState, Shard, ShardState, Status, Survey};
 
@@ -150,11 +150,29 @@ fn no_majority(status: &Status, survey: &Survey) -> Option<Finding> {
     let folders = put_folders_back(&status.shards, is_lost).map_or(String::new(), |advice| advice + " ");
     let receivers = awaited_by_receivers(survey)
         .map_or(String::new(), |awaited| format!("The shard that a split is making needs {awaited} in the same way. "));
+    let restarts = withholding_a_vote(survey).map_or(String::new(), |nodes| {
+        format!(
+            "On {nodes} `trust` passes over a replica that is being replaced, and whose vote is still needed. If no old copy \
+             of the folder was put back there, restart that node, and look at status again. "
+        )
+    });
     let advice = format!(
-        "Bring back {needed}, with the same data folder. {receivers}{folders}Nothing is lost while those disks exist; never \
+        "Bring back {needed}, with the same data folder. {restarts}{receivers}{folders}Nothing is lost while those disks exist; never \
          put back an old copy of one. If they are destroyed, restore the ledger as docs/guides/backup.md says."
     );
     finding(Severity::Critical, "no_majority", format!("No majority, and so no payments, for {lost}."), advice)
+}
+
+/// The nodes that were told of a replica's demotion by one that has since been lost. Only a restart makes them forget it.
+fn withholding_a_vote(survey: &Survey) -> Option<String> {
+    let withholds = |node: &&NodeStatus| {
+        node.replicas.iter().filter(|old| old.cannot_be_trusted() && !survey.is_led(old.group)).any(|old| {
+            let latest = survey.replicas().filter(|it| it.group == old.group).max_by_key(|it| it.roster.version);
+            latest.is_some_and(|it| it.roster.leaving == Some(old.replica))
+                && node.replicas.iter().any(|it| it.group == old.group && it.replica != old.replica)
+        })
+    };
+    list(survey.up().filter(withholds).map(|node| node.name.to_string()).collect())
 }
 
 fn stranded(status: &Status) -> Option<Finding> {

@@ -254,3 +254,40 @@ async fn the_present_members_of_a_splits_new_group_are_asked_for_though_only_a_f
     let advice = advice_on_a_moved_receiver(false).await;
     assert!(advice.ends_with("so first try to bring back n6, n7 and n8 too."), "{advice}");
 }
+
+/// A replica on n1 is being replaced there. Only n2, which is down, has applied its demotion, and has told n1 of that.
+#[tokio::test]
+async fn a_node_that_withholds_a_vote_which_is_still_needed_is_to_be_restarted() {
+    let (client, _) = cluster(3, 1, |_, _, _| Vec::new()).await;
+    let mut survey = Survey::take(&client).await.unwrap();
+    let records = survey.node_records.clone();
+    let mut voters = route(1, 1, 1, 1, &[&records[..1], &records].concat())[0].roster.voters[..3].to_vec();
+    voters.push(Member { replica: ReplicaId(9), ..voters[1].clone() });
+    let roster = Roster { version: 3, leaving: Some(voters[1].replica), ..Roster::of(voters) };
+    let marker = Marker { prefix: Prefix::ROOT, epoch: Epoch(1), group: GroupId(1) };
+    for voter in roster.voters.iter().filter(|voter| voter.addr != records[2].addr) {
+        survey.statuses.get_mut(&voter.addr).unwrap().replicas.push(ReplicaStatus {
+            replica: voter.replica,
+            group: marker.group,
+            anchor: marker.prefix.first(),
+            marker: Some(marker),
+            roster: roster.clone(),
+            role: Role::Follower,
+            missing: roster.leaving.into_iter().filter(|leaving| *leaving == voter.replica).collect(),
+            vouched: false,
+            outdated: false,
+            term: 1,
+            applied: 1,
+            commands: 1,
+            accounts: 0,
+            receipts: 0,
+            records: 0,
+            unarchived: 0,
+            ops: 0,
+            ops_slope: None,
+            handoff: None,
+        });
+    }
+    let Finding { code, advice, .. } = Status::of(&survey).findings.remove(0);
+    assert!(code == "no_majority" && advice.contains("On n1 `trust` passes over a replica"), "{code}: {advice}");
+}
