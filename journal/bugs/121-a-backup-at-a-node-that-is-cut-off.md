@@ -21,7 +21,7 @@ In the first case, none of 12 backups and none of 24 audits now failed.
 
 **Cause.** A leader misses a voter that is cut off, but nobody missed a node that votes nowhere, and a node's status does not say whom it hears.
 
-**The fix** is `Survey::probe_spares`, in `crates/monitor/src/survey.rs`. With the new request `Reach`, status has each such node call one that serves and has just answered. If that gets no answer in a second, the node calls three.
+**The fix** is `Survey::probe_links`, in `crates/monitor/src/survey.rs`. With the new request `Reach`, status has each such node call one that serves and has just answered. If that gets no answer in a second, the node calls three.
 If those fail too, the finding `node_cut_off` names it. A node calls only one of which it has a record, since it greets whatever it dials with the nodes' secret.
 
 | option | why not |

@@ -66,6 +66,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         dead(status, survey),
         withheld(status, survey),
         cut_off(status, survey),
+        parted(status, survey),
         short(status, survey).or_else(|| short_receivers(survey)),
         shared_machines(status, survey),
         stuck_handoffs(status),
@@ -283,6 +284,16 @@ fn cut_off(status: &Status, survey: &Survey) -> Option<Finding> {
     let advice = "Check the network and the firewall between them, in both directions. Until then no repair or split can \
                   use such a node. Send HTTP callers only to nodes whose /readyz passes.";
     finding(Severity::Warning, "node_cut_off", summary, advice)
+}
+
+/// Only one pair is named, since a cut shows from both of its sides.
+fn parted(status: &Status, survey: &Survey) -> Option<Finding> {
+    let pair = survey.parted.iter().min()?.each_ref();
+    let [callers, others] = pair.map(|set| nodes(status, |node| set.contains(&node.address.as_str().into())));
+    let summary = format!("The network parts the shards on {} from those on {}.", callers?, others?);
+    let advice = "Check the network and the firewall between them, in both directions. Other nodes may be on either side. \
+                  No money is lost, but payments and reads that must cross are refused until then.";
+    finding(Severity::Critical, "shards_parted", summary, advice)
 }
 
 fn short(status: &Status, survey: &Survey) -> Option<Finding> {

@@ -8,7 +8,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 use wire::{Addr, Member, ReplicaId, ReplicaStatus, Role, Route, Stage};
 
-use crate::Survey;
+use crate::{Survey, survey::sealed_split};
 
 #[derive(Clone, Debug, Default, Serialize, ToSchema)]
 #[schema(as = ShardStatus)]
@@ -79,6 +79,13 @@ pub(crate) fn shards(survey: &Survey) -> Vec<Shard> {
         // Who leads is read from the replicas below, and never from a route.
         let route = |marker| Route { marker, roster: replica.roster.clone(), term: replica.term, leader: ReplicaId(0) };
         replica.marker.into_iter().for_each(|marker| _ = routes.learn(Arc::new(route(marker))));
+    }
+    // Routes are not logged, so after a restart only the giver's handoff may say whose a sealed half is.
+    for giver in groups.values().filter_map(|replicas| replicas.iter().max_by_key(|replica| replica.applied)) {
+        if let Some(split) = sealed_split(giver).filter(|split| routes.get(split.moving().first()).is_none()) {
+            let roster = giver.roster.clone();
+            routes.learn(Arc::new(Route { marker: split.giver, roster, term: giver.term, leader: ReplicaId(0) }));
+        }
     }
 
     let wanted = survey.cluster_config().map_or(0, |cluster_config| cluster_config.replicas.into());

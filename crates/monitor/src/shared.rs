@@ -41,7 +41,7 @@ impl Monitor {
 
 async fn refresh(latest: &mut Option<Latest>, client: &Client) -> Result<Arc<Status>, Error> {
     let began = Instant::now();
-    let survey = Survey::take(client).await?.probe_spares(client).await;
+    let survey = Survey::take(client).await?.probe_links(client).await;
     let recent = latest.take().filter(|latest| began < latest.stale_at + ABSENCE);
     let (mut trend, trend_began) = recent.map_or((Trend::default(), began), |last| (last.trend, last.trend_began));
 

@@ -39,8 +39,10 @@ pub struct Survey {
     pub forgotten: BTreeSet<ReplicaId>,
     /// The groups that splits are making, each with the latest roster that its replicas or its giver know. No route names them.
     pub receivers: BTreeMap<GroupId, Roster>,
-    /// The nodes that answered, and that [`Survey::probe_spares`] has found to get no answer from those that serve.
+    /// The nodes that answered, and that [`Survey::probe_links`] has found to get no answer from those that serve.
     pub cut_off: BTreeSet<Addr>,
+    /// Pairs of sets of nodes that each hold a working shard, where it has found that the first gets no answer from the second.
+    pub parted: Vec<[Vec<Addr>; 2]>,
 }
 
 impl Survey {
@@ -58,8 +60,9 @@ impl Survey {
                 Err(_dead) => {}
             }
         }
-        let (forgotten, receivers, cut_off) = Default::default();
-        let survey = Survey { node_records, statuses, other_versions, withheld, routes, forgotten, receivers, cut_off };
+        let (forgotten, receivers, cut_off, parted) = Default::default();
+        let survey =
+            Survey { node_records, statuses, other_versions, withheld, routes, forgotten, receivers, cut_off, parted };
         let survey = Survey { receivers: survey.find_receivers(client).await, ..survey };
         Ok(Survey { forgotten: survey.find_forgotten(client).await, ..survey })
     }
@@ -99,30 +102,55 @@ impl Survey {
         self.replicas().any(|it| it.group == group && it.role == Role::Leader)
     }
 
-    /// A leader misses a voter that is cut off, but nobody misses a node that votes nowhere. So each of those is asked to call
-    /// nodes that have just answered, and that a working shard hears. That takes two seconds if one is cut off.
-    pub async fn probe_spares(self, client: &Client) -> Survey {
-        let leaders = || self.replicas().filter(|it| it.role == Role::Leader);
-        let working = leaders().filter(|it| it.roster.is_quorum(|voter| !it.missing.contains(&voter)));
-        let heard = working.flat_map(|it| it.roster.voters.iter().filter(|voter| !it.missing.contains(&voter.replica)));
-        let serving = BTreeSet::from_iter(heard.map(|it| &it.addr).filter(|addr| self.statuses.contains_key(addr)));
+    /// A leader misses a voter that is cut off, but nobody misses a node that votes nowhere, or the nodes of another shard.
+    /// So some nodes are asked to call others, which have just answered. That takes two seconds if there is a cut.
+    pub async fn probe_links(self, client: &Client) -> Survey {
+        let leaders = self.replicas().filter(|it| it.role == Role::Leader);
+        let working = leaders.filter(|it| it.roster.is_quorum(|voter| !it.missing.contains(&voter)));
+        let sets = working.map(|leader| {
+            let heard = leader.roster.voters.iter().filter(|voter| !leader.missing.contains(&voter.replica));
+            BTreeSet::from_iter(heard.map(|it| &it.addr).filter(|addr| self.statuses.contains_key(addr)))
+        });
+        let sets = BTreeSet::from_iter(sets.filter(|set| !set.is_empty()));
+        let (cut_off, parted) = tokio::join!(self.probe_spares(client, &sets), self.probe_sets(client, &sets));
+        Survey { cut_off, parted, ..self }
+    }
+
+    /// Each set calls the next, in a ring, which any cut between the sets must cross. While all is well only the last node of
+    /// one calls the first of the next, so a node gains one peer for each set that it is in, however large the cluster.
+    async fn probe_sets(&self, client: &Client, sets: &BTreeSet<BTreeSet<&Addr>>) -> Vec<[Vec<Addr>; 2]> {
+        let mut asking = JoinSet::new();
+        for (set, next) in sets.iter().zip(sets.iter().cycle().skip(1)).filter(|(set, next)| set.is_disjoint(next)) {
+            let callers =
+                Vec::from_iter(set.iter().rev().filter(|it| can_call(&self.statuses[**it])).copied().cloned());
+            let (client, others) = (client.clone(), Vec::from_iter(next.iter().copied().cloned()));
+            if !callers.is_empty() {
+                asking.spawn(async move {
+                    are_cut_off(client, callers.clone(), others.clone()).await.then_some([callers, others])
+                });
+            }
+        }
+        asking.join_all().await.into_iter().flatten().collect()
+    }
+
+    async fn probe_spares(&self, client: &Client, sets: &BTreeSet<BTreeSet<&Addr>>) -> BTreeSet<Addr> {
+        let serving = BTreeSet::from_iter(sets.iter().flatten().copied());
         if serving.is_empty() {
-            return self;
+            return BTreeSet::new();
         }
         let serving = Vec::from_iter(serving);
-        let shards = shards::shards(&self);
+        let shards = shards::shards(self);
         let voters = BTreeSet::from_iter(shards.iter().flat_map(|shard| &shard.addresses));
-        let can_call = |node: &&NodeStatus| node.cluster_config.is_some() && node.formats.newest >= Format::REPAIRS;
-        let spares = self.up().filter(can_call).map(|node| node.addr.clone()).filter(|addr| !voters.contains(addr));
+        let spares =
+            self.up().filter(|it| can_call(it)).map(|node| node.addr.clone()).filter(|addr| !voters.contains(addr));
         let ask = |client: Client, spare: Addr| {
             // Spares share the work among the serving nodes, and each keeps to its own, to which it then has a link.
             let first = ledger::digest(&spare) as usize % serving.len();
             let others = serving[first..].iter().chain(&serving[..first]).take(NODES_CALLED);
-            is_cut_off(client, spare, others.copied().cloned().collect())
+            are_cut_off(client, vec![spare], others.copied().cloned().collect())
         };
         let verdicts = ask_each(client, spares.collect(), ask).await;
-        let cut_off = verdicts.into_iter().filter_map(|(spare, is_cut_off)| is_cut_off.then_some(spare)).collect();
-        Survey { cut_off, ..self }
+        verdicts.into_iter().filter_map(|(spare, is_cut_off)| is_cut_off.then_some(spare)).collect()
     }
 
     /// The routes were read before the statuses, so a voter that they name had been made by then. If its node lacks it, it was
@@ -193,15 +221,23 @@ pub(crate) fn sealed_split(giver: &ReplicaStatus) -> Option<Handoff> {
     giver.handoff.filter(|(handoff, stage)| handoff.is_split() && *stage == Stage::Sealed).map(|(split, _)| split)
 }
 
+fn can_call(node: &NodeStatus) -> bool {
+    node.cluster_config.is_some() && node.formats.newest >= Format::REPAIRS
+}
+
 /// It takes two failures in a row, so that no single stall of a machine passes for a cut. A node that does not say is given
 /// the benefit of the doubt. One that has no record of the other says to try again.
-async fn is_cut_off(client: Client, node: Addr, others: Vec<Addr>) -> bool {
+async fn are_cut_off(client: Client, nodes: Vec<Addr>, others: Vec<Addr>) -> bool {
     let client = client.with_timeout(REACH_TIMEOUT);
     let has_failed = |answer: &Result<bool, Error>| {
         matches!(answer, Ok(false) | Err(Error::Unknown(Unknown::Unavailable(Unavailable::NoOwner))))
     };
-    client.reach(&node, &others[..1]).await.iter().all(has_failed)
-        && client.reach(&node, &others).await.iter().all(has_failed)
+    let call_all = |client: Client, node| {
+        let others = others.clone();
+        async move { client.with_timeout(REACH_TIMEOUT).reach(&node, &others).await }
+    };
+    client.reach(&nodes[0], &others[..1]).await.iter().all(has_failed)
+        && ask_each(&client, nodes, call_all).await.iter().flat_map(|(_, answers)| answers).all(has_failed)
 }
 
 async fn ask_each<T: Send + 'static, F: Future<Output = T> + Send + 'static>(

@@ -8,7 +8,7 @@ use std::{
 
 use client::{Client, Credentials};
 use ledger::{Epoch, GroupId, Handoff, Marker, Prefix, Receiver};
-use monitor::{Finding, Monitor, NodeState, Status, Survey};
+use monitor::{Finding, Monitor, NodeState, ShardState, Status, Survey};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -205,7 +205,7 @@ async fn a_shard_that_is_merged_away_or_moved_during_a_survey_has_not_lost_its_m
 
 /// The giver is on n0 to n2. The split's new group has moved from n3, n4 and n5 to n6, n7 and n8, which are down, like n4 and n5.
 /// Only the replica that it has left on n3 answers. The giver's leader may have been told of the move.
-async fn advice_on_a_moved_receiver(is_told: bool) -> String {
+async fn survey_of_a_moved_receiver(is_told: bool) -> Survey {
     let (client, _) = cluster(9, 5, |_, _, _| Vec::new()).await;
     let mut survey = Survey::take(&client).await.unwrap();
     let records = survey.node_records.clone();
@@ -242,7 +242,11 @@ async fn advice_on_a_moved_receiver(is_told: bool) -> String {
         });
     }
     survey.receivers.insert(GroupId(2), if is_told { roster(10, 6) } else { roster(1, 3) });
-    let worst = Status::of(&survey).findings.remove(0);
+    survey
+}
+
+async fn advice_on_a_moved_receiver(is_told: bool) -> String {
+    let worst = Status::of(&survey_of_a_moved_receiver(is_told).await).findings.remove(0);
     assert_eq!(worst.summary, "No majority, and so no payments, for shard 1*.");
     worst.advice
 }
@@ -290,4 +294,21 @@ async fn a_node_that_withholds_a_vote_which_is_still_needed_is_to_be_restarted()
     }
     let Finding { code, advice, .. } = Status::of(&survey).findings.remove(0);
     assert!(code == "no_majority" && advice.contains("On n1 `trust` passes over a replica"), "{code}: {advice}");
+}
+
+/// Every node has restarted, so none has a route from before the seal.
+#[tokio::test]
+async fn a_sealed_half_that_no_route_names_lacks_a_majority_only_if_its_new_group_does() {
+    let mut survey = survey_of_a_moved_receiver(false).await;
+    survey.routes.clear();
+    let states = |survey: &Survey| Vec::from_iter(Status::of(survey).shards.iter().map(|shard| shard.state));
+    let without_majority = states(&survey);
+
+    let mut second = survey.statuses[&survey.node_records[3].addr].clone();
+    second.addr = survey.node_records[4].addr.clone();
+    (second.replicas[0].replica, second.replicas[0].role) = (ReplicaId(5), Role::Leader);
+    survey.statuses.insert(second.addr.clone(), second);
+    assert_eq!(states(&survey), [ShardState::Serving, ShardState::Sealed]);
+    assert!(Status::of(&survey).findings.iter().all(|finding| finding.code != "no_majority"));
+    assert_eq!(without_majority, [ShardState::Serving, ShardState::NoMajority]);
 }

@@ -12,7 +12,7 @@ pub struct Diagnose {}
 
 impl Action for Diagnose {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
-        let status = Status::of(&Survey::take(client).await?.probe_spares(client).await);
+        let status = Status::of(&Survey::take(client).await?.probe_links(client).await);
         let mut paragraphs = vec![overview(&status)];
         paragraphs.extend(status.findings.iter().map(advice));
         let failure = (status.health > Severity::Ok).then_some("the cluster needs attention");

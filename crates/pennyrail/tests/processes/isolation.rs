@@ -565,6 +565,45 @@ fn nodes_of_the_new_group(bench: &Bench) -> Vec<usize> {
     Vec::from_iter((0..bench.cluster.nodes.len()).filter(|&node| takes(&bench.cluster.nodes[node])))
 }
 
+/// Every node has restarted during a sealed split, whose two groups do not hear each other. Gives a node of the giver.
+fn restart_a_sealed_split_that_waits_for_a_link() -> (Bench, usize) {
+    // A node that is slow to answer may be passed over for one of the giver's.
+    let mut bench = loop {
+        let (bench, _) = with_a_split_held_at(Stage::Sealed);
+        if bench.cluster.statuses().iter().all(|node| node.replicas.len() == 1) {
+            break bench;
+        }
+    };
+    let members = nodes_of_the_new_group(&bench);
+    let givers = Vec::from_iter((0..6).filter(|node| !members.contains(node)));
+    // A restarted replica applies only what its own log says was committed, which trails by a write.
+    let applied = |node: &usize| bench.cluster.nodes[*node].remote().status().unwrap().replicas[0].applied;
+    for account in (1..).map(AccountId::from).filter(|it| Prefix::ROOT.halves().unwrap()[0].contains(it.key())).take(3)
+    {
+        let before = givers.iter().map(applied).max().unwrap();
+        eventually(|| bench.runtime.block_on(bench.client.open(account, currency())).ok());
+        eventually(|| givers.iter().all(|node| applied(node) > before).then_some(()));
+    }
+    bench.cluster.nodes.iter_mut().for_each(Process::kill);
+    let others = Nodes::These(givers.iter().map(|&node| bench.cluster.nodes[node].addr.clone()).collect());
+    let cut = Faults { mute_to: others.clone(), deaf_to: others, ..Faults::default() };
+    for node in members {
+        bring_back(&mut bench, node);
+        bench.cluster.nodes[node].remote().set_faults(&cut).unwrap();
+    }
+    givers.iter().for_each(|&node| bring_back(&mut bench, node));
+    (bench, givers[0])
+}
+
+#[test]
+#[should_panic(expected = "the shards were not listed")]
+fn known_bug_138_the_shards_are_listed_after_a_restart_during_a_sealed_split() {
+    let (bench, giver) = restart_a_sealed_split_that_waits_for_a_link();
+    let get = |request| bench.http(giver, &bench.cluster.admin, request, "");
+    eventually(|| (get("GET /v1/status").1["shards"][1]["state"] == "sealed").then_some(()));
+    assert_eq!(get("GET /v1/shards").0, 200, "the shards were not listed");
+}
+
 /// The latest roster that a replica of a split's new group has.
 fn roster_of_the_new_group(bench: &Bench) -> Option<Roster> {
     let replicas = bench.cluster.statuses().into_iter().flat_map(|node| node.replicas);
@@ -772,6 +811,31 @@ fn a_node_that_reaches_one_of_those_that_serve_is_not_called_cut_off() {
     let others = Nodes::These([2, 3].map(|step| nodes[(idle + step) % 4].addr.clone()).into_iter().collect());
     nodes[idle].remote().set_faults(&Faults { mute_to: others.clone(), deaf_to: others, ..Faults::default() }).unwrap();
     assert_eq!(warnings_of_cuts(&bench, (idle + 1) % 4), [None, None]);
+}
+
+#[test]
+fn status_says_when_the_network_parts_two_shards() {
+    let pair = Pair::start();
+    let nodes = &pair.bench.cluster.nodes;
+    let summaries = || {
+        let printed = serde_json::from_slice(&pair.run(&["status", "--json"]).stdout).unwrap();
+        [printed, pair.get("/v1/status").1].map(|status: serde_json::Value| {
+            let finding = status["findings"].as_array()?.iter().find(|it| it["code"] == "shards_parted")?;
+            Some(finding["summary"].as_str().unwrap().to_string())
+        })
+    };
+    let others = Nodes::These(pair.healthy.iter().map(|&node| nodes[node].addr.clone()).collect());
+    let mute = Faults { mute_to: others, ..Faults::default() };
+    pair.doomed[1..].iter().for_each(|&node| nodes[node].remote().set_faults(&mute).unwrap());
+    assert_eq!(summaries(), [None, None]);
+
+    nodes[pair.doomed[0]].remote().set_faults(&mute).unwrap();
+    let names_all =
+        |summary: Option<String>| summary.is_some_and(|it| nodes.iter().all(|node| it.contains(&node.name)));
+    eventually(|| summaries().into_iter().all(names_all).then_some(()));
+
+    pair.doomed.iter().for_each(|&node| nodes[node].remote().set_faults(&Faults::default()).unwrap());
+    eventually(|| (summaries() == [None, None]).then_some(()));
 }
 
 /// It would show the nodes' secret to whoever listens there.

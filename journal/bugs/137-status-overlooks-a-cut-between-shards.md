@@ -1,0 +1,22 @@
+# 137. Status said that all was well while the network parted two shards
+
+**Found by** a tester of the fix of bug 122, on real processes.
+
+**How it showed.** Two shards had three nodes each, and a firewall parted the two sets, but not the operator from either. Payments and reads across got 503, and status said "All is well" (D24). Nothing was lost.
+
+**Cause.** A voter's cut shows only within its own shard, and bug 121's probe checked only nodes that vote nowhere.
+
+**The fix** is `Survey::probe_sets`, in `crates/monitor/src/survey.rs`. It puts the distinct sets of nodes that hold a working shard in a ring, which any cut into two sides must cross. One node of each set calls one of the next, unless the two sets share a node.
+If that gets no answer in a second, every node of the one calls every node of the other. Only if all of those fail too does status give the critical finding `shards_parted`.
+
+| what lost, on paper | why |
+| --- | --- |
+| Each leader calls the first shard's nodes. | Those would get a peer for each leader in the cluster. |
+| Every set calls every other. | The calls grow with the square of the cluster. |
+
+**The test** is `status_says_when_the_network_parts_two_shards`, in `crates/pennyrail/tests/processes/isolation.rs`. It also checks that one node which gets through is enough, and that the finding ends with the cut.
+
+**What it cost.** Each status makes one more call, and one between nodes, for each set. Two nodes of each set gain a peer. Status takes two seconds longer during such a cut.
+
+**What it does not cover.** A cut between two sets alone, which both reach a third, is seen only if they are neighbours in the ring. Nodes of the last release call nobody.
+`/readyz` still passes on both sides, since each serves its own shard.

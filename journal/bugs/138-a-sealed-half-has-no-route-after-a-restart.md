@@ -1,0 +1,17 @@
+# 138. After a power cut during a sealed split, status advised a restore with every node up
+
+**Found by** a tester of the fix of bug 122, on real processes. **Part of it is open.**
+
+**How it showed.** A split was sealed, its two groups were cut from each other, and all six nodes lost power and came back. In 5 runs of 7 status said "No majority" of the sealed half, and spoke of a restore (D24).
+In 3 of those the list of shards was refused too (D1). Nothing was lost, and the half served once the link was mended.
+
+**Cause.** Only the route from before the seal names that half, and routes are not logged. A restarted giver publishes only the half that stays, so status took the other's owner for unknown.
+
+**The fix** is in `crates/monitor/src/shards.rs`. Where no route names a sealed half, status makes one from the handoff of the giver's most advanced replica. So the half shows as it does without a restart: as sealed, or with the trouble of its new group. It costs nothing.
+
+**The test** is `a_sealed_half_that_no_route_names_lacks_a_majority_only_if_its_new_group_does`, in `crates/monitor/tests/surveys.rs`.
+
+## What stays open
+
+`pennyrail shards` and `GET /v1/shards` read the nodes' routes, so they can be refused until the split has ended. The test is `known_bug_138_the_shards_are_listed_after_a_restart_during_a_sealed_split`.
+The likely fix is for a sealed giver to publish its old marker too, in `publish_whereabouts`. It has not been tried, since it changes the routes of every node and caller, and there was no time left to test that.
