@@ -77,12 +77,58 @@ The first script also fails if that comparison ends the doubt, or if the doubt i
 - 2,000 ordinary seeds passed, and so did 2,000 of `sleepers` and 500 each of `trust` and `upgrade`.
 
 **Cost.** One more listing of the marks after such a power cut. If the group is activated meanwhile, its comparison waits for that listing to end. The log's record of an overruled group, in format 3, has a third value.
-A replica that sleeps from before the activation until an election puts the winner in doubt, which costs a wait if the archive is then away.
+A replica that sleeps through the activation may cost one more comparison, as below.
 
 **What it does not cover.** The group is not repaired until the archive has answered once, like any shard after [a power cut without it](52-a-power-cut-needs-the-archive.md).
 Old copies of all its members pass the early comparison if the true group has stored no mark, or only marks of the last release. They may then change their roster, as [any old copies](05-the-latest-folders-are-set-aside.md) that the archive cannot tell from the latest may.
+
+## The attack on the deferred doubt
+
+A tester attacked it on real processes, and found no lost data and no range with two owners.
+
+- After a power cut all three members were replaced in turn with the archive away, and the doubt survived a restart of them all. So it did for a split that was sealed on `c61c1d0`, with the power cut before format 3.
+- The doubt survived a real checkpoint on all three nodes, and two restarts.
+- In 3 runs on old copies of every folder, no roster changed and no read was answered.
+- There were 5 runs with 44 random faults, on 3 or 5 replicas.
+- An abort of a group with a deferred doubt was not tried.
+
+The tester found two faults that the fix had caused, and had one lead.
+
+### A sleeper put a compared shard back in doubt
+
+**How it showed.** One follower was killed while the doubt was deferred. The shard was activated and compared, and served. Then the archive went away and the three processes restarted.
+Payments got 503 until the archive was back, in 3 runs of 3, though the two others could have elected a leader (D17, G8 and G16).
+
+**Cause.** A candidate took a deferred doubt from any vote, even one that it did not need, and then told it to everybody.
+
+**Fix.** It still does, but drops that doubt again once it makes a quorum with voters that are vouched for outright and have no caveat. It must itself have been such a replica when the doubt reached it, in the same term and with the same roster.
+
+**Why no doubt that is owed is lost.** The network may lose any message. Had it lost every other vote, that quorum would have elected the same leader in the same term, with no doubt, under the old rule too. So the new rule lets no leader serve that the old one could be relied on to stop.
+Meanwhile the leader does nothing that one without a doubt may not do. A doubt on which a repair rests has been logged by a quorum, so every election has a vote that carries it, until a comparison or an operator has lifted it.
+
+**Tests.** `a_sleeper_whose_vote_is_not_needed_does_not_renew_a_deferred_doubt` fails without the fix. `a_deferred_doubt_is_dropped_only_by_a_quorum_that_is_vouched_for_outright_and_has_no_caveat` tries five kinds of vote in every order,
+for three kinds of candidate among three and five voters. It fails without the fix, if a vote with a caveat counts, which is a planted bug, and if a provisional candidate counts itself. The tester's case now pays, in 3 runs of 3.
+
+**What its author tried to break it.** In 800 random scripts most or all of a waiting group of three or five lost power, and the rest were often away when the doubt was deferred. Members were then killed and paused, around an activation with the archive away.
+No group served. Those scripts seldom reach the new rule: with the planted bug only one of them served, which is why the test above tries every order. 1,500 seeds of `sleepers` passed. No second reader has attacked this rule.
+
+**Cost.** Two small records in the logs of the replicas that hear of the doubt before it is dropped.
+
+### A leader with a deferred doubt passed for a lost copy
+
+**How it showed.** Until the activation, the leader's node failed `/readyz`, and status said that it had come back from a reboot, though the group was whole and that node had never restarted (D24).
+
+**Cause and fix.** Every leader in doubt reported itself as unvouched, which is how status learns that a shard waits for the archive. One whose doubt is deferred waits for no archive until it has a marker, and now says so only from then on.
+The script `disks/leader-with-a-deferred-doubt-is-no-lost-copy` fails without that. In the tester's case all three nodes are now ready, and the warning is gone.
+
+### A follower that has not heard of format 3
+
+The lead was that such a follower would log its vouching and not the caveat, so that a crash could lose the doubt. By reading, that cannot happen. Only a node in format 3 defers a doubt or tells of one, every packet names its sender's format,
+and `receive_packet` takes that up before it reads any message. So the follower's log gets the format, the caveat and the vouching in that order, and a crash cuts only its end. A node of the last release stops at such a packet. Nothing was changed.
 
 ## What stays open
 
 - Before the upgrade to format 3 the group is not repaired, since a giver of the last release would not find it: `known_bug_122_a_sealed_splits_new_group_is_repaired_before_the_upgrade`.
 - The word of where the group is takes no detour through other nodes. So a group that has left all of its first members is not found while none of its nodes can send to any of the giver's. The range waits until one can. The test is `known_bug_122_a_repaired_new_group_is_found_though_it_can_send_to_none_of_the_givers`.
+- A replica that slept through the activation still puts the shard back in doubt if its vote is needed, if it wins, or if the other voters hear of its doubt from the winner before they vote. The shard then waits until the archive answers.
+  To end that, a replica would have to overrule a needed vote by its own memory of a comparison, which an old copy may have too. No argument was found that this is safe, so it was not built. The test is `known_bug_122_a_sleeper_whose_vote_is_needed_does_not_renew_a_deferred_doubt`.

@@ -25,3 +25,5 @@ The client could have fetched all routes at a leader's refusal. That was not cho
 
 **Cost.** One more route in the answer to each inquiry about a frozen half, or about a key for which the node has no route. No format changes, since clients already take routes that they have not asked for.
 A node of the last release sends none, so the fault lasts until the client's inquiries reach a node of this one.
+
+**The attack on the fix.** A tester read in the half that stays through 7 nodes, on real processes, with a dead receiver, a killed leader and a restart of every node. None of about 4,300 answered reads was refused or took over 1 s.

@@ -12,3 +12,5 @@ By reading, a shard that died with a learner in its roster kept moves away from 
 **Tests.** The script `nodes/drain-beside-a-merge-that-waits`, and `the_learner_of_a_dead_shard_keeps_a_drain_from_its_node_only_for_a_while` in `crates/placement`. Each fails without its part of the fix. In the first case the shard now moves in a second.
 
 **Cost.** A copy that pauses for over 5 s may find another beside it when it goes on. A strained node may lose a second replica while its first is still being copied, after 20 s.
+
+**The attack on the fix.** In one run by a tester, on real processes, a healthy shard left a drained node in 2.5 s, beside a waiting new group whose giver was dead. The rule about stale learners was not attacked.

@@ -74,7 +74,8 @@ pub struct ReplicaStatus {
     /// If not: itself, if `trust` passes it over, as a known old copy or because it has been replaced on its own node. Or else the
     /// other voters, if its log ended in a broken record that only they may still have, so that a plain `trust` passes it over.
     pub missing: Vec<ReplicaId>,
-    /// A leader says no for as long as it has yet to compare its shard with the archive, after a reboot.
+    /// A leader says no for as long as it has yet to compare its shard with the archive, after a reboot. That of a split's
+    /// new group says yes between its early comparison and its activation.
     pub vouched: bool,
     /// Whether its shard has been found to be older than the archive, and so serves no more.
     pub outdated: bool,

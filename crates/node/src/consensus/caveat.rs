@@ -10,6 +10,9 @@
 //! A caveat outlasts leaders, restarts and repairs. The message that vouches for a replica outright also tells it the caveat.
 //! It logs that, and tells whoever it votes for. A deferred doubt goes with every append and every vote, so the quorum that commits a
 //! repair has logged it, and each later leader has it from a voter, just as it has that entry.
+//!
+//! A voter may have slept through the comparison. So a leader drops a deferred doubt that it has only from votes which it did not
+//! need. That loses no doubt that is owed: the network might have lost those votes, and it would then have won without one.
 
 use bytes::Bytes;
 use raft::eraftpb::{Message, MessageType};
@@ -41,7 +44,8 @@ impl Consensus {
         self.vouching.clear(&self.raw.raft);
     }
 
-    /// It is not logged while the cluster's format has no record for it. No doubt is deferred before then.
+    /// It is not logged while the cluster's format has no record for it. No doubt is deferred before then, and the packet that
+    /// tells of one raises the format before its messages are read.
     pub fn set_caveat(&mut self, caveat: Caveat, env: &mut Env) {
         self.caveat = caveat;
         if caveat != self.logged_caveat && env.format >= Format::REPAIRS {
@@ -64,11 +68,26 @@ impl Consensus {
             context if context.ends_with(&DEFERRED) => Caveat::Deferred,
             _ => Caveat::None,
         };
+        let is_vote = message.msg_type == MsgRequestVoteResponse && message.term == self.term();
+        if is_vote && (self.caveat, caveat) == (Caveat::None, Caveat::Deferred) && self.is_vouched_outright() {
+            self.doubt_borrowed_in = Some((self.term(), self.roster.version));
+        }
         match message.msg_type {
             _ if message.term < self.term() => {}
             MsgAppend | MsgHeartbeat if !message.context.starts_with(&IN_DOUBT) => self.set_caveat(caveat, env),
             MsgAppend | MsgHeartbeat | MsgRequestVoteResponse => self.set_caveat(caveat.max(self.caveat), env),
             _ => {}
+        }
+    }
+
+    /// Lifts a deferred doubt that this leader has only from votes, once the others are enough to have elected it without one.
+    pub(super) fn drop_borrowed_doubt(&mut self, env: &mut Env) {
+        if self.caveat == Caveat::Deferred
+            && self.leads()
+            && self.doubt_borrowed_in == Some((self.term(), self.roster.version))
+            && self.vouching.has_quorum_without_caveats(&self.raw.raft)
+        {
+            self.set_caveat(Caveat::None, env);
         }
     }
 

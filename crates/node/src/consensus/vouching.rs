@@ -57,9 +57,8 @@ pub(super) struct Vouching {
     is_provisional: bool,
     /// The latest term whose leader is known not to be in doubt.
     cleared_term: u64,
-    /// Those that have voted for this replica and are vouched for outright, each with the term. A vote that comes after
-    /// the victory counts too.
-    outright_votes: Vec<(u64, u64)>,
+    /// The votes for this replica from those that are vouched for outright. A vote that comes after the victory counts too.
+    outright_votes: Vec<OutrightVote>,
     /// A random id for this start of the replica, like an incarnation number. It tells its messages from those of
     /// earlier runs.
     run: u64,
@@ -68,6 +67,12 @@ pub(super) struct Vouching {
     /// The last request for a vote that Raft was given.
     last_request: Option<VoteRequest>,
     poll: Poll,
+}
+
+struct OutrightVote {
+    term: u64,
+    voter: u64,
+    has_caveat: bool,
 }
 
 struct VoteRequest {
@@ -143,11 +148,17 @@ impl Vouching {
     /// Clears a leader that needed no unvouched or provisional vote.
     pub fn review_victory(&mut self, raft: &Raft) {
         if raft.state == StateRole::Leader && !self.is_cleared(raft) {
-            let others = self.outright_votes.iter().filter(|(term, _)| *term == raft.term).map(|(_, voter)| *voter);
+            let others = self.outright_votes.iter().filter(|vote| vote.term == raft.term).map(|vote| vote.voter);
             if raft.prs().has_quorum(&others.chain(self.is_vouched_outright().then_some(raft.id)).collect()) {
                 self.clear(raft);
             }
         }
+    }
+
+    /// Whether this replica makes a quorum with those of its voters that are vouched for outright and have no caveat.
+    pub fn has_quorum_without_caveats(&self, raft: &Raft) -> bool {
+        let others = self.outright_votes.iter().filter(|vote| vote.term == raft.term && !vote.has_caveat);
+        raft.prs().has_quorum(&others.map(|vote| vote.voter).chain([raft.id]).collect())
     }
 
     /// Starts another run, unvouched. What this one was granted, it was granted under false pretences.
@@ -195,8 +206,9 @@ impl Vouching {
             MsgRequestVoteResponse if !message.reject => {
                 let is_outright = envelope.vouched && !message.context.starts_with(&IN_DOUBT);
                 if is_outright && message.term == raft.term && envelope.echo == Some(self.run) {
-                    self.outright_votes.retain(|&(term, voter)| term >= raft.term && voter != message.from);
-                    self.outright_votes.push((message.term, message.from));
+                    self.outright_votes.retain(|vote| vote.term >= raft.term && vote.voter != message.from);
+                    let has_caveat = !message.context.is_empty();
+                    self.outright_votes.push(OutrightVote { term: message.term, voter: message.from, has_caveat });
                 }
                 let asked = raft.state == StateRole::Candidate && message.term == raft.term;
                 if asked && envelope.echo == Some(self.run) {

@@ -80,6 +80,8 @@ impl Replica {
             true => voter == consensus.id(),
             false => voter != consensus.id() && consensus.has_broken_log(),
         };
+        // A new group has no comparison to wait for until it is activated.
+        let awaits_archive = consensus.is_in_doubt() && !(shard.marker().is_none() && consensus.is_doubt_deferred());
         ReplicaStatus {
             replica: consensus.id(),
             group: *id,
@@ -88,7 +90,7 @@ impl Replica {
             roster: consensus.roster().clone(),
             role: consensus.role(),
             missing: voters.filter(|&voter| consensus.misses(voter, env) || bars_trust(voter)).collect(),
-            vouched: consensus.is_vouched() && !(consensus.leads() && consensus.is_in_doubt()),
+            vouched: consensus.is_vouched() && !(consensus.leads() && awaits_archive),
             outdated: shard.is_outdated(),
             term: consensus.term(),
             applied: applied.index,

@@ -169,3 +169,21 @@ fn a_look_up_that_outlasts_its_key_gives_the_first_outcome() {
         assert!([fare_first, &toll_first].contains(&&*lines.concat()), "with seed {seed}: {output}");
     });
 }
+
+const SLEEPER: &str = include_str!("../../scripts/many-seeds/sleeper-does-not-renew-a-doubt");
+
+/// Who leads, and whose vote comes first, is chance.
+#[test]
+fn a_sleeper_whose_vote_is_not_needed_does_not_renew_a_deferred_doubt() {
+    (0..20).into_par_iter().for_each(|seed| {
+        let output = goldenscript::generate(&mut Runner::new(seed), SLEEPER).unwrap();
+        assert!(output == SLEEPER, "with seed {seed}: {output}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "t2: no answer yet")]
+fn known_bug_122_a_sleeper_whose_vote_is_needed_does_not_renew_a_deferred_doubt() {
+    let script = SLEEPER.replace("kill second\nheal kill\n", "unplug second\nheal kill\n");
+    assert_eq!(goldenscript::generate(&mut Runner::new(0), &script).unwrap(), script);
+}

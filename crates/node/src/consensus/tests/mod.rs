@@ -1,5 +1,6 @@
 //! Tests of the rules for vouching, which need to reach inside a replica.
 
 mod boots;
+mod caveats;
 mod elections;
 mod interleavings;
