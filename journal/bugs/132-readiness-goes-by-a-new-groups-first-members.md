@@ -39,3 +39,5 @@ During 325 splits and merges, on a new and a mixed cluster, nodes with the fix p
 
 **What it cost.** While a node votes in a split's new group, a probe asks the giver's voters for their status, and from the seal on the group's too. It waits 0.7 s for each group of which no leader answers, and then perhaps for a survey.
 Before the seal a node stays ready though its new group has no majority, since the giver still has the keys. A replaced member fails if its group is silent and no node that answers knows of the repair.
+
+A third tester tried the mends of this bug and of bug 128. Their cases passed. Among splits and merges, 3 of 3,428 probes got 503, which is no more often than before them.

@@ -44,4 +44,8 @@ A learner counts twice between the arrival of its snapshot and its promotion, an
 
 - A node that is the only one to have joined is sent every shard, and those copies give way only as fast as nodes with room join. That caused the two kills above. To prevent it a group would have to wait for a node
   that may never come, while it has one copy and does not serve. The guide now says to start the first machine last. The expected failure is `known_bug_134_nor_is_a_node_overfilled_if_it_stays_the_only_one_until_its_copies_end`.
+- A learner that is promoted while another shard's survey is under way can be counted by neither. A tester saw a node a shard or two over its limit in 2 of 48 restores, and in 2 of 16 on saturated cores, and `open` was then refused.
+  To count the learners that were known when the survey began has not been tried. It has no test of its own.
 - Leaders on different nodes that choose before they hear each other's routes can each fill the same spare. That is from reading. A spare as large as the lost node has room for all that the lost one held.
+
+**What was tried to break it.** That tester's 88 small restores, some with kills, all had the right balances, and four of the first case killed no node. In 20 ordinary losses of one or two nodes none went over its limit. Repairs under a load of payments were not tried.

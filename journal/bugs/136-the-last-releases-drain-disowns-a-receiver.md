@@ -36,3 +36,6 @@ The old `drain` counts first and then sends the order. If it counted nothing, it
 - **The old `status`** says that no shard counts on a receiver's silent nodes. It works that out from the routes, and a route to a group that does not own its keys yet would misdirect every caller.
 
 So [the guide](../../docs/guides/upgrade.md#before-you-start) now says to upgrade the command line before any drain or removal.
+
+**What was tried to break it.** A tester sent about 70 of the last release's drains and removals during sealed splits, in both formats, and none was confirmed. During an unsealed split all 10 were refused in format 3, but 9 of 10 were confirmed in format 2,
+which fits the second case above. About 150 ordinary drains still succeeded. By reading, a node that a repair adds to the new group before the seal is overlooked too.

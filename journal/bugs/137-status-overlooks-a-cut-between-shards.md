@@ -18,5 +18,7 @@ If that gets no answer in a second, every node of the one calls every node of th
 
 **What it cost.** Each status makes one more call, and one between nodes, for each set. Two nodes of each set gain a peer. Status takes two seconds longer during such a cut.
 
-**What it does not cover.** A cut between two sets alone, which both reach a third, is seen only if they are neighbours in the ring. Nodes of the last release call nobody.
+**What it does not cover.** A cut between two sets alone, which both reach a third, is seen only if they are neighbours in the ring. That stays open: `known_bug_137_a_cut_between_two_shards_that_both_reach_the_others_is_seen`. Nodes of the last release call nobody.
 `/readyz` still passes on both sides, since each serves its own shard.
+
+**What was tried to break it.** A tester made 2,807 calls of status on 9 and 18 nodes, among splits, merges and a rolling upgrade, some on one starved core. None gave a false `shards_parted`, `node_cut_off` or `no_majority`. By reading, one call could if all of a shard's nodes died in the middle of it.

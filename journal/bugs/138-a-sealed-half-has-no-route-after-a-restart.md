@@ -14,4 +14,6 @@ In 3 of those the list of shards was refused too (D1). Nothing was lost, and the
 ## What stays open
 
 `pennyrail shards` and `GET /v1/shards` read the nodes' routes, so they can be refused until the split has ended. The test is `known_bug_138_the_shards_are_listed_after_a_restart_during_a_sealed_split`.
-The likely fix is for a sealed giver to publish its old marker too, in `publish_whereabouts`. It has not been tried, since it changes the routes of every node and caller, and there was no time left to test that.
+The likely fix is for a sealed giver to publish its old marker too, in `publish_whereabouts`. It has not been tried. It would change the routes of every node and caller.
+
+**What was tried to break the fix.** The tester of [bug 137's](137-status-overlooks-a-cut-between-shards.md) reran the first case, and saw no false `no_majority` in those runs.

@@ -47,3 +47,5 @@ The first 200 takes a second longer while any node is down. There is one new req
 That node must be ready, by promise 9, so no rule at this node can tell the two apart. To gossip each split's nodes would only move the limit, since a seal cannot wait for every node to have heard.
 
 **On real processes** another tester made about 300 restarts, reboots and wipes that waited only for `/readyz`, beside about 790 splits, some in a mixed cluster. Nodes were ready within 1.6 s, and the audits balanced.
+
+The same holds for a node that a repair has added to the group, if the giver has changed its leader since. [Bug 132](132-readiness-goes-by-a-new-groups-first-members.md) tells of that, which has no test of its own.

@@ -1518,22 +1518,25 @@ The batches and the limits are the same. In 32 runs on busy cores, two rounds fi
 
 For [bug 127](../bugs/127-a-gateways-page-passes-for-the-store.md), the server of `a_probe_fails_where_only_requests_of_one_packet_pass` answers a `PUT` with no body, where it sent the owner's id. Its sizes and assertions are the same.
 **A second reader found it as strict**, and the old answer wrong.
+
 ## The expected failures of bugs 112 and 121
 
 `known_bug_112_*` is an ordinary test, with the same body. `known_bug_121_*` is now `status_names_a_node_that_no_other_hears`, with the same cut. It took any warning that named the node, once, after 5 s.
-It now waits for `node_cut_off` with that name alone, on the command line and over HTTP, then for its end, and then for a cut in one direction. Not yet checked by a second reader.
+It now demands `node_cut_off` with that name alone, on the command line and over HTTP, and then waits for its end, and for a cut in one direction.
+**A second reader found it stricter in what it demands, but looser in time**, since it waited up to 60 s. It again looks once, after 5 s, as that reader asked.
 
 ## A node had to stay unready after its lost replica had been replaced
 
 `a_node_is_not_ready_while_a_splits_new_group_lacks_its_replica` demanded a 503 for a whole minute. Since the fix of bug 122 the group replaces that replica after 10 s, so the rest of that minute demanded bug 132.
 It is now `a_node_is_not_ready_until_a_splits_new_group_does_without_its_lost_replica`, with the same fault. At the first 200 the group's latest roster must not count on the lost disk, and that 200 must come while the split is still sealed.
-Not yet checked by a second reader.
+**A second reader found the old test wrong once the group has replaced the replica, and the new one as strict until then.**
 
 ## The operator and a replica that status says is passed over
 
 For [bug 125](../bugs/125-an-old-copy-beside-its-replacement.md) the simulated operator also gives `trust` where a harmed replica lies beside another of its group, if the node's status marks it as one that `trust` passes over.
 `pennyrail status` shows that mark, and the guide allows the step. A run still fails if a harmed replica is trusted, or if more are trusted than the operator meant. Its grounds for stepping in and its time limits are the same.
-The expected failures of bugs 125 and 126 now run as ordinary tests, and the second allows its payment 250 ms where it allowed 10 s. **Not yet checked by a second reader.**
+The expected failures of bugs 125 and 126 now run as ordinary tests, and the second allows its payment 250 ms where it allowed 10 s.
+**A second reader found the operator as strict**, since a false mark still fails the run.
 
 ## Three planted bugs had come to be hidden by second rules
 
@@ -1543,4 +1546,13 @@ They were not caught on `1630f5cf`. No test was changed, and two were added.
 - `drained-learner-is-promoted`: in the older script the drained node now refuses the learner. In `nodes/drain-gives-up-a-learner-that-has-begun` it has it already.
 - `only-leaders-invite`: a new group now agrees to its split only once all of its members exist. So the planted bug takes out both rules, and seed 62 catches it. No test shows the first rule alone to be needed.
 
-Not yet checked by a second reader.
+**A second reader found the first two unchanged, and the third easier to catch.** Its first rule alone is now unguarded.
+
+## Every other line that a test lost after `1630f5cf`
+
+A second reader went through them up to `ca0ffdfe`, by reading.
+
+- The expected failure of bug 122 after a power cut is an ordinary test, with the same body.
+- Three planted bugs quote their rules anew. Two have the same effect. `one-shard-confirms-a-revocation` no longer reaches a token's revocation of itself, which has a branch of its own and no planted bug.
+- The schema of format 3 has `ReceiverRoster` for `FirstRoster`, and gains `Reach` and `Reached`.
+- Two tests of consensus spell out a function that is gone, and some fixtures have parameters with the old defaults.

@@ -745,6 +745,23 @@ async fn a_load_recovers_what_one_of_the_last_release_left_with_other_distributo
 }
 
 #[tokio::test]
+#[should_panic(expected = "the older load's money was left")]
+async fn known_bug_135_a_load_recovers_what_was_still_on_its_way_to_the_last_releases_distributor() {
+    let (currency, account) = ("PNY".parse().unwrap(), AccountId::from(1000));
+    let older = Account::new(AccountId::older_distributors(currency, account).next().unwrap(), currency, 0, 0);
+    let reserve = Account::new(AccountId::reserve(currency), currency, 100, 1);
+    let mut ledger = SlowLedger { accounts: [(reserve.id, reserve), (older.id, older)].into(), ..Default::default() };
+    let amount = Amount::try_from(7).unwrap();
+    ledger.pay(Transfer { id: pennyrail_client::new_transfer_id(), from: reserve.id, to: older.id, amount });
+    let ledger = Arc::new(Mutex::new(ledger));
+    let served = ledger.clone();
+    let node = node(move |op| Some(served.lock().unwrap().answer(op)));
+    let bulk = Bulk { accounts: 1000..1001, currency, balance: Some(amount) };
+    Client::new(vec![node.await], Credentials::default()).load(bulk, |_| {}).await.unwrap();
+    assert_eq!(balance_in_the_end(&ledger, Vec::new(), older.id), 0, "the older load's money was left");
+}
+
+#[tokio::test]
 async fn a_load_goes_on_though_it_may_not_pay_from_a_distributor_of_the_last_release() {
     let (currency, account) = ("PNY".parse().unwrap(), AccountId::from(1000));
     let taken = Account::new(AccountId::older_distributors(currency, account).next().unwrap(), currency, 1, 1);

@@ -28,7 +28,8 @@ type Asked = Arc<Mutex<HashSet<u64>>>;
 /// The routes that a node gives, by its number, by whether it has given its status yet, and by the records of all nodes.
 type Hints = fn(usize, bool, &[NodeRecord]) -> Vec<Arc<Route>>;
 
-/// The client's seed is the first node. The last `off` nodes do not answer.
+/// The client's seed is the first node. The last `off` nodes do not answer. By their addresses, the first three nodes and
+/// the third three do not reach each other.
 async fn cluster(nodes: usize, off: usize, hints: Hints) -> (Client, Asked) {
     let (mut listeners, mut node_records, asked) = (Vec::new(), Vec::new(), Asked::default());
     for node in 0..nodes {
@@ -73,6 +74,10 @@ async fn serve(
             let answer = match op {
                 Op::NodeRecords => Answer::NodeRecords(node_records.to_vec()),
                 Op::Routes => Answer::Routes(hints(node, has_given_status, &node_records)),
+                Op::Reach(other) => {
+                    let set = |addr| node_records.iter().filter(|it| it.addr < addr).count() / 3;
+                    Answer::Reached(![[0, 2], [2, 0]].contains(&[node_records[node].addr.clone(), other].map(set)))
+                }
                 _ => {
                     has_given_status = true;
                     asked.lock().unwrap().insert(id);
@@ -259,6 +264,30 @@ async fn the_present_members_of_a_splits_new_group_are_asked_for_though_only_a_f
     assert!(advice.ends_with("so first try to bring back n6, n7 and n8 too."), "{advice}");
 }
 
+fn stranded(replica: ReplicaId, marker: Marker, roster: Roster) -> ReplicaStatus {
+    ReplicaStatus {
+        replica,
+        group: marker.group,
+        anchor: marker.prefix.first(),
+        marker: Some(marker),
+        roster,
+        role: Role::Follower,
+        missing: Vec::new(),
+        vouched: false,
+        outdated: false,
+        term: 1,
+        applied: 1,
+        commands: 1,
+        accounts: 0,
+        receipts: 0,
+        records: 0,
+        unarchived: 0,
+        ops: 0,
+        ops_slope: None,
+        handoff: None,
+    }
+}
+
 /// A replica on n1 is being replaced there. Only n2, which is down, has applied its demotion, and has told n1 of that.
 #[tokio::test]
 async fn a_node_that_withholds_a_vote_which_is_still_needed_is_to_be_restarted() {
@@ -271,25 +300,8 @@ async fn a_node_that_withholds_a_vote_which_is_still_needed_is_to_be_restarted()
     let marker = Marker { prefix: Prefix::ROOT, epoch: Epoch(1), group: GroupId(1) };
     for voter in roster.voters.iter().filter(|voter| voter.addr != records[2].addr) {
         survey.statuses.get_mut(&voter.addr).unwrap().replicas.push(ReplicaStatus {
-            replica: voter.replica,
-            group: marker.group,
-            anchor: marker.prefix.first(),
-            marker: Some(marker),
-            roster: roster.clone(),
-            role: Role::Follower,
             missing: roster.leaving.into_iter().filter(|leaving| *leaving == voter.replica).collect(),
-            vouched: false,
-            outdated: false,
-            term: 1,
-            applied: 1,
-            commands: 1,
-            accounts: 0,
-            receipts: 0,
-            records: 0,
-            unarchived: 0,
-            ops: 0,
-            ops_slope: None,
-            handoff: None,
+            ..stranded(voter.replica, marker, roster.clone())
         });
     }
     let Finding { code, advice, .. } = Status::of(&survey).findings.remove(0);
@@ -311,4 +323,29 @@ async fn a_sealed_half_that_no_route_names_lacks_a_majority_only_if_its_new_grou
     assert_eq!(states(&survey), [ShardState::Serving, ShardState::Sealed]);
     assert!(Status::of(&survey).findings.iter().all(|finding| finding.code != "no_majority"));
     assert_eq!(without_majority, [ShardState::Serving, ShardState::NoMajority]);
+}
+
+/// Whether status sees the cut, with a shard on each three nodes.
+async fn sees_the_cut_among(shards: usize) -> bool {
+    let (client, _) = cluster(3 * shards, 0, |_, _, _| Vec::new()).await;
+    let mut survey = Survey::take(&client).await.unwrap();
+    let mut records = survey.node_records.clone();
+    records.sort_by(|a, b| a.addr.cmp(&b.addr));
+    for (group, set) in (1..).zip(records.chunks(3)) {
+        let Route { marker, roster, leader, .. } = (*route(1, 1, 1, 1, &[&set[..1], set].concat())[0]).clone();
+        survey.statuses.get_mut(&set[0].addr).unwrap().replicas.push(ReplicaStatus {
+            group: GroupId(group),
+            role: Role::Leader,
+            vouched: true,
+            ..stranded(leader, marker, roster)
+        });
+    }
+    !survey.probe_links(&client).await.parted.is_empty()
+}
+
+#[tokio::test]
+#[should_panic(expected = "a cut between two shards of four was not seen")]
+async fn known_bug_137_a_cut_between_two_shards_that_both_reach_the_others_is_seen() {
+    assert!(sees_the_cut_among(3).await, "the cut was not staged");
+    assert!(sees_the_cut_among(4).await, "a cut between two shards of four was not seen");
 }

@@ -793,7 +793,8 @@ fn status_names_a_node_that_no_other_hears() {
     let (node, asked) = (&bench.cluster.nodes[idle], (idle + 1) % 4);
     let warning = Some(format!("Running, but cut off from the nodes that serve: {}.", node.name));
     let is_named = || warnings_of_cuts(&bench, asked).iter().all(|it| *it == warning).then_some(());
-    eventually(is_named);
+    thread::sleep(Duration::from_secs(5));
+    assert!(is_named().is_some(), "status does not warn of a node that is cut off");
 
     node.remote().set_faults(&Faults::default()).unwrap();
     eventually(|| (warnings_of_cuts(&bench, asked) == [None, None]).then_some(()));
