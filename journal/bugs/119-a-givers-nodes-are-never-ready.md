@@ -9,5 +9,6 @@
 **Fix.** `crates/monitor/src/readiness.rs` judges each group by its latest route alone.
 
 **Test.** `a_givers_nodes_are_ready_after_its_leader_has_changed_during_a_sealed_split`, in `crates/pennyrail/tests/processes/isolation.rs`, fails without the fix.
+The first case was rerun on `ca0ffdfe`: that test and the two of bug 91 that hold a sealed split passed 20 runs of 20 on busy cores.
 
 **Cost.** None is known.

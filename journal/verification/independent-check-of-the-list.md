@@ -278,3 +278,68 @@ Both fit a recorder that was behind, as in `wide` above. That is not proved, sin
 That makes 60 promises held and 13 broken. B12, B13, B19, D3 and D30 were not exercised.
 
 On the same code, the 20,000 ordinary seeds from 14,000,000 and the 10,000 of `--faults sleepers` from 13,000,000 all passed. The planted bugs and the full-size scenarios were not run on it. On `4f088ba7`, `sleeping-leader` and `lagging-merge` passed at full size.
+
+## On `1630f5cf`, by another tester
+
+All 75 scenes and six of the runs made 3,190,039 requests through 508 faults, on six cores at a load average of 55 to 158. **No money was lost or spent twice inside the fault model.**
+With that tester's own finds, which are bugs 128, 132 and 133, 47 promises held, 28 were broken and 3 were not exercised. Beside the eight scenes of open bugs, `round` met bug 58 by chance.
+
+The other breaches but one were of time limits, on cores that were shared two scenes to one. `backups` and two scenes held when they were repeated with more room, and `refunds_all_at_once` failed again. `slow`, `tides` and `upgrade` were not repeated.
+In `upgrade` one transfer was dated 72 ms early, while four nodes of five had the last release. That was not traced.
+
+## On `ca0ffdfe`, the final code
+
+Later commits change only tests and documents. The whole check made 4,917,298 requests through 529 faults in 19 minutes, on 22 cores that other tests shared, at a load average of up to 93. Of its 84 runs and scenes 72 held.
+**No money was lost or spent twice inside the fault model, and no new bug was found.** No scene aims at bugs 125 to 138, whose fixes were attacked by hand, as their files say.
+
+The eight scenes that stage bugs 5, 17, 33, 52, 54, 55, 58 and 71 broke the same promises as before. Four runs broke some too:
+
+| where | promises | what happened |
+| --- | --- | --- |
+| `wide` | B5, G5, G7, G8, G13, G19, D28 | A paused node was ended by SIGHUP, which neither the ledger nor the check sends, within 0.1 s of the end of the shell that had started the check. The breaches that were read all name that node. The same seed was played once more, detached from any shell, and held. |
+| `round` | G7, G8 | 429 calls missed the 2 s. Those that were read were answered in 2.1 s, just after a kill, while the nodes logged waits for a core. That fits bug 37, and is not proved to be it. The same seed was played once more. It then met [bug 58](../bugs/58-a-power-cut-with-a-copy-older-than-its-replica.md) by chance: two shards waited 16 s for `trust`, which broke B5, B11, G5, G7 to G11 and G15. |
+| `floods`, `tides` | G12 | Of 66,629 batches, 39 waited for 10 to 12.3 s. That fits [bug 43](../bugs/43-a-flood-outlasts-a-seal.md). |
+
+The table counts the first playing of each. That makes 58 promises held, 17 broken, and 3 not exercised.
+
+| promise | verdict | promise | verdict | promise | verdict |
+| --- | --- | --- | --- | --- | --- |
+| B1 | held, 4,830,444 | G8 | **broken**, 1,278 of 1,176,155 | D7 | held, 6,180,755 |
+| B2 | held, 5,541,536 | G9 | held, 27,081 | D8 | held, 51,970 |
+| B3 | held, 5,572,446 | G10 | **broken**, 40 of 14,961 | D9 | held, 6,811,170 |
+| B4 | held, 9,947,696 | G11 | **broken**, 1 of 2,374,905 | D10 | held, 127,960 |
+| B5 | **broken**, 3 of 59,637 | G12 | **broken**, 39 of 294,063 | D11 | held, 5,692,025 |
+| B6 | held, 54,934 | G13 | **broken**, 1 of 33,637 | D12 | **broken**, 1 of 269,522 |
+| B7 | held, 569 | G14 | held, 14,786,456 | D13 | **broken**, 1 of 269,522 |
+| B8 | held, 2,711 | G15 | held, 711,121 | D14 | held, 103,063 |
+| B9 | held, 2,494,721 | G16 | held, 1,897 | D15 | held, 14,773,326 |
+| B10 | held, 26 | G17 | held, 16,120 | D16 | **broken**, 398 of 3,811,918 |
+| B11 | held, 4,854,082 | G18 | held, 90,286 | D17 | **broken**, 3 of 2,900 |
+| B12 | not exercised | G19 | **broken**, 167 of 91,886 | D18 | held, 611 |
+| B13 | not exercised | G20 | held, 127,966 | D19 | held, 22,712 |
+| B14 | held, 88 | G21 | held, 28,266 | D20 | held, 93 |
+| B15 | held, 11 | G22 | held, 339,209 | D21 | held, 66 |
+| B16 | held, 14,776,691 | G23 | held, 5 | D22 | held, 4 |
+| B17 | **broken**, 2 of 1,500 | G24 | held, 540 | D23 | held, 14 |
+| B18 | **broken**, 2 of 4,830,020 | G25 | **broken**, 2 of 269,529 | D24 | held, 7 |
+| B19 | not exercised | G26 | held, 103,063 | D25 | held, 36 |
+| G1 | held, 11,214,932 | G27 | held, 13 | D26 | held, 339,857 |
+| G2 | held, 5,541,536 | D1 | held, 2,494,001 | D27 | held, 70,238 |
+| G3 | held, 4,969,090 | D2 | held, 102 | D28 | **broken**, 167 of 110,760 |
+| G4 | held, 9,947,696 | D3 | held, 16 | D29 | held, 12,514 |
+| G5 | **broken**, 3 of 59,637 | D4 | held, 1 | D30 | held, 384 |
+| G6 | held, 2,494,721 | D5 | held, 3 | D31 | held, 992 |
+| G7 | **broken**, 1,278 of 843,045 | D6 | held, 22,772 | D32 | held, 2 |
+
+### The scenarios and the first cases
+
+On the same code each of these passed at full size, at its first playing, with no transfer unanswered. The simulator's seeds and other tests shared the cores, so the latencies say nothing of the code.
+
+| scenario | transfers | splits | merges | p99 of a commit, in ms |
+| --- | --- | --- | --- | --- |
+| `sleeping-leader` | 17,409,318 | 5 | 0 | 792 |
+| `lagging-merge` | 8,044,158 | 0 | 4 | 65 |
+| `hot-prefix` | 5,179,807 | 22 | 20 | 159 |
+| `evening-rush` | 18,579,509 | 15 | 13 | 1,660 |
+
+Of the 56 scripts that first showed bugs 1 to 39, none shows its bug. One of [bug 18](../bugs/18-revoked-token-works.md) gives no verdict, as that file explains. [The seeds and the planted bugs](simulator.md#on-ca0ffdfe-the-final-code) have their own record.

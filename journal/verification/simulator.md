@@ -151,3 +151,17 @@ The aim was 100,000 fresh seeds of `--faults sleepers` with none stuck. **It was
 | `403984f8` | `trust` and `clones` | 12,000,000..12,001,000 of each | none |
 
 The seeds on `77d12cef` did not find the [gap in the fix of bug 102](../bugs/102-an-old-copy-counts-past-the-latest-boot.md) that a script then showed.
+
+## On `ca0ffdfe`, the final code
+
+Later commits change only tests and documents. **All 200,000 fresh seeds passed, and none was stuck.**
+
+| faults | seeds | handoffs | calls | faults injected |
+| --- | --- | --- | --- | --- |
+| `sleepers` | 41,000,000..41,100,000 | 916,605 | 38,514,947 | 4,643,485 |
+| the ordinary ones | 42,000,000..42,100,000 | 1,792,006 | 62,478,284 | 3,181,859 |
+
+**The planted bugs were run whole only on `1630f5cf`**, where 230 of 234 were caught. Two survived, and a third was given up after 43 minutes of seeds: [second rules had come to hide them](test-changes.md#three-planted-bugs-had-come-to-be-hidden-by-second-rules).
+The fourth had no verdict, since on starved cores a test timed out without the bug. On the final code those four were caught, as were the six others that had been added or quoted anew. The other 227 were not planted again.
+
+`a_steep_climb_with_faults_keeps_every_promise`, which CI leaves out, passed on `1630f5cf` with its 225 nodes, in 52 minutes.
