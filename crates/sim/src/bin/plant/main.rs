@@ -23,7 +23,7 @@ struct Options {
     /// A bug has survived once this many seeds have passed
     #[arg(long, default_value_t = 20_000)]
     seeds: u64,
-    /// Tries every bug on these tests instead, as in "-p sim --test scripts"
+    /// Tries every bug on these tests instead, as in "-p sim --test suite scripts::"
     #[arg(long, allow_hyphen_values = true)]
     tests: Option<String>,
     /// Default: one for each core

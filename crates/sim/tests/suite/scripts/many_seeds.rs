@@ -5,9 +5,9 @@ use std::{sync::LazyLock, time::Duration};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rayon::prelude::*;
 
-use crate::Runner;
+use super::Runner;
 
-const STRAIN: &str = include_str!("../../scripts/many-seeds/strain");
+const STRAIN: &str = include_str!("../../../scripts/many-seeds/strain");
 
 fn play_strain(seed: u64) -> String {
     goldenscript::generate(&mut Runner::new(seed), STRAIN).unwrap()
@@ -58,7 +58,7 @@ fn of_two_late_refunds_that_race_through_a_slow_archive_exactly_one_is_paid() {
 /// Which shards split is partly chance. But the backlog must drain, whoever leads them.
 #[test]
 fn a_swamped_cluster_commits_everything_and_keeps_nobody_waiting_five_seconds() {
-    let script = include_str!("../../scripts/nodes/swamped-in-a-full-cluster");
+    let script = include_str!("../../../scripts/nodes/swamped-in-a-full-cluster");
     (0..20).into_par_iter().for_each(|seed| {
         let mut runner = Runner::new(seed);
         let output = goldenscript::generate(&mut runner, script).unwrap();
@@ -72,7 +72,7 @@ fn a_swamped_cluster_commits_everything_and_keeps_nobody_waiting_five_seconds() 
 /// Who wins the election is chance: the follower, which was told of the silence, or the restarted leader, which is told anew.
 #[test]
 fn a_repair_outlasts_a_change_of_leader_whoever_wins() {
-    let script = include_str!("../../scripts/nodes/repair-outlasts-a-change-of-leader");
+    let script = include_str!("../../../scripts/nodes/repair-outlasts-a-change-of-leader");
     (0..20).into_par_iter().for_each(|seed| {
         assert_eq!(goldenscript::generate(&mut Runner::new(seed), script).unwrap(), script, "with seed {seed}");
     });
@@ -154,7 +154,7 @@ fn assert_served_despite(damage: &str) {
 /// Two late keys race to a new leader, and either may be paid first. Every other line must be as written.
 #[test]
 fn a_look_up_that_outlasts_its_key_gives_the_first_outcome() {
-    let fare_first = include_str!("../../scripts/many-seeds/look-up-outlasts-its-key");
+    let fare_first = include_str!("../../../scripts/many-seeds/look-up-outlasts-its-key");
     let toll_first =
         fare_first.replace("entry 82 of the payer, leaving 113", "entry 83 of the payer, leaving 110").replace(
             "toll: committed as entry 83 of the payer, leaving 110",
@@ -170,7 +170,7 @@ fn a_look_up_that_outlasts_its_key_gives_the_first_outcome() {
     });
 }
 
-const SLEEPER: &str = include_str!("../../scripts/many-seeds/sleeper-does-not-renew-a-doubt");
+const SLEEPER: &str = include_str!("../../../scripts/many-seeds/sleeper-does-not-renew-a-doubt");
 
 /// Who leads, and whose vote comes first, is chance.
 #[test]

@@ -6,7 +6,7 @@ use ledger::Prefix;
 use sim::{Damage, Fault, Parties};
 use wire::Failpoint;
 
-use crate::{Result, cast::Cast, command::Command};
+use super::{Result, cast::Cast, command::Command};
 
 /// Gives them with the name by which `heal` knows them.
 pub fn of(command: &Command, cast: &Cast) -> Result<(&'static str, Vec<Fault>)> {

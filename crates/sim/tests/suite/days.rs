@@ -1,6 +1,6 @@
 //! Whole days on small machines, under the ledger's own policy, with a scheduler that switches released nodes off.
 //!
-//! `cargo test -p sim --test days -- --include-ignored --nocapture` prints each day as it goes.
+//! `cargo test -p sim --test suite days:: -- --include-ignored --nocapture` prints each day as it goes.
 
 use std::{
     collections::{BTreeMap, VecDeque},

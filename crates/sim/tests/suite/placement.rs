@@ -1,6 +1,6 @@
 //! Where shards end up on many nodes, and what becomes of slow nodes, over several seeds.
 //!
-//! `cargo test -p sim --test placement -- --include-ignored --nocapture` prints the figures.
+//! `cargo test -p sim --test suite placement:: -- --include-ignored --nocapture` prints the figures.
 
 use std::{collections::BTreeSet, time::Duration};
 

@@ -1,7 +1,7 @@
 //! What a node sends must grow neither with the square of the cluster nor with its past.
 //!
 //! Each test prints what it measured. To run them at another size:
-//! `SHARDS=1024 cargo test --release -p sim --test growth -- --nocapture`
+//! `SHARDS=1024 cargo test --release -p sim --test suite growth:: -- --nocapture`
 
 use std::{collections::BTreeSet, time::Duration};
 

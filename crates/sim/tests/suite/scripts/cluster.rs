@@ -7,7 +7,7 @@ use node::Limits;
 use sim::{Capacity, Shape};
 use wire::Policy;
 
-use crate::{Result, command::Command};
+use super::{Result, command::Command};
 
 pub fn shape(command: &Command) -> Result<Shape> {
     let &Command::Cluster {

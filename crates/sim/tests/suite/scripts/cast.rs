@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ledger::{GroupId, Prefix};
 use sim::{Parties, Party, World};
 
-use crate::Result;
+use super::Result;
 
 pub struct Cast(BTreeMap<String, Vec<usize>>);
 

@@ -7,7 +7,7 @@ use ledger::{AccountId, Currency, Instruction, Prefix, Query, Terms, Timestamp, 
 use sim::{Fault, FaultId, Party, Path, World};
 use wire::{Format, Formats, Intent, Policy, Stage};
 
-use crate::{
+use super::{
     Result,
     cast::Cast,
     cluster,

@@ -1,7 +1,7 @@
 //! What a node does for a payment must not grow with the cluster, and a large merchant must keep nobody else waiting.
 //!
 //! Each test prints what it measured. To count a node's work at another size or load:
-//! `NODES=128 SHARDS=128 RATE=2500 cargo test --release -p sim --test work among_many -- --nocapture`
+//! `NODES=128 SHARDS=128 RATE=2500 cargo test --release -p sim --test suite among_many -- --nocapture`
 
 use std::time::Duration;
 

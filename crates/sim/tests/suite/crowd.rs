@@ -1,6 +1,6 @@
 //! 10,000 clients that each call seldom, at machines where a frame costs far more than a payment.
 //!
-//! `cargo test -p sim --test crowd -- --nocapture` prints each second of each run.
+//! `cargo test -p sim --test suite crowd:: -- --nocapture` prints each second of each run.
 
 use std::{collections::BTreeMap, time::Duration};
 

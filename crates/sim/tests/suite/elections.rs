@@ -1,7 +1,7 @@
 //! How long a shard is without a leader, over many failovers. A split vote needs two campaigns within a network hop of each
 //! other, so it takes many tries to meet one.
 //!
-//! `cargo test --release -p sim --test elections -- --include-ignored --nocapture` prints the figures.
+//! `cargo test --release -p sim --test suite elections:: -- --include-ignored --nocapture` prints the figures.
 
 use std::time::Duration;
 

@@ -105,7 +105,7 @@ fn a_cluster_is_upgraded_under_faults() {
 
 #[test]
 fn every_seed_that_ever_failed_passes() {
-    let lines = include_str!("failed-seeds.txt").lines().map(|line| line.split('#').next().unwrap_or_default());
+    let lines = include_str!("../failed-seeds.txt").lines().map(|line| line.split('#').next().unwrap_or_default());
     let seeds: Vec<u64> = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed")).collect();
     seeds.into_par_iter().for_each(|seed| _ = run(seed));
 }

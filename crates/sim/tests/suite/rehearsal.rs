@@ -1,7 +1,7 @@
 //! A rehearsal of `scenarios/million-a-second.toml`: a load that doubles every 15 s, on a network where a hop takes
 //! milliseconds and a new connection far longer. It takes minutes, and prints every fifth second.
 //!
-//! `NODES=225 RATE=110 CAPACITY=170 cargo test --release -p sim --test rehearsal -- --ignored --nocapture`
+//! `NODES=225 RATE=110 CAPACITY=170 cargo test --release -p sim --test suite rehearsal:: -- --ignored --nocapture`
 //!
 //! `RATE` is the peak for each node, and `CAPACITY` is each node's `--capacity`.
 

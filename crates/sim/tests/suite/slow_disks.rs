@@ -1,7 +1,7 @@
 //! How long callers wait at a leader whose disk is slow and has not hung. Each sync takes a random time, and the worst
 //! waits need several unlucky ones in a row, so it takes many tries to meet them.
 //!
-//! `cargo test --release -p sim --test slow_disks -- --include-ignored --nocapture` prints percentiles of each run's
+//! `cargo test --release -p sim --test suite slow_disks:: -- --include-ignored --nocapture` prints percentiles of each run's
 //! longest wait.
 
 use std::time::Duration;

@@ -16,7 +16,7 @@ use ledger::Prefix;
 use node::Limits;
 use test_each_file::test_each_path;
 
-use crate::{command::Command, theatre::Theatre};
+use self::{command::Command, theatre::Theatre};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -62,28 +62,28 @@ fn known_bug_94_a_log_whose_last_sync_is_erased_is_not_trusted() {
 #[test]
 #[should_panic(expected = "fare: no answer yet")]
 fn known_bug_52_a_shard_serves_after_a_power_cut_though_the_archive_is_away() {
-    let script = include_str!("../../scripts/known-bugs/power-cut-without-the-archive");
+    let script = include_str!("../../../scripts/known-bugs/power-cut-without-the-archive");
     assert_eq!(goldenscript::generate(&mut Runner::new(0), script).unwrap(), script);
 }
 
 #[test]
 #[should_panic(expected = "fare: no answer yet")]
 fn known_bug_58_a_shard_serves_after_a_power_cut_though_one_folder_is_older_than_its_replica() {
-    let script = include_str!("../../scripts/known-bugs/power-cut-with-a-copy-older-than-its-replica");
+    let script = include_str!("../../../scripts/known-bugs/power-cut-with-a-copy-older-than-its-replica");
     assert_eq!(goldenscript::generate(&mut Runner::new(0), script).unwrap(), script);
 }
 
 #[test]
 #[should_panic(expected = "stuck")]
 fn known_bug_122_a_sealed_splits_new_group_is_repaired_before_the_upgrade() {
-    let script = include_str!("../../scripts/hard-cases/receiver-outlasts-its-first-members");
+    let script = include_str!("../../../scripts/hard-cases/receiver-outlasts-its-first-members");
     goldenscript::generate(&mut Runner::new(0), &script.replace("cluster nodes=9", "cluster nodes=9 formats=\"2\""))
         .unwrap();
 }
 
 #[test]
 fn a_sealed_splits_new_group_is_repaired_after_a_power_cut() {
-    let script = include_str!("../../scripts/hard-cases/receiver-outlasts-its-first-members");
+    let script = include_str!("../../../scripts/hard-cases/receiver-outlasts-its-first-members");
     let script =
         script.replace("heal hold\n", "heal hold\nunplug first\nunplug second\nunplug third\nheal unplug\nrun 15s\n");
     goldenscript::generate(&mut Runner::new(0), &script).unwrap();
@@ -131,7 +131,7 @@ impl goldenscript::Runner for Runner {
 #[test]
 #[should_panic(expected = "the split waits")]
 fn known_bug_122_a_repaired_new_group_is_found_though_it_can_send_to_none_of_the_givers() {
-    let script = include_str!("../../scripts/hard-cases/repaired-receiver-is-found-by-the-givers-followers");
+    let script = include_str!("../../../scripts/hard-cases/repaired-receiver-is-found-by-the-givers-followers");
     let script = script.replace("cut spares head\ncut spares deputy\n", "cut spares givers\n");
     let output = goldenscript::generate(&mut Runner::new(0), &script).unwrap();
     assert!(output.contains("t1: committed"), "the split waits: {output}");

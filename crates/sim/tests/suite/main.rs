@@ -1,0 +1,36 @@
+//! The tests that run on the simulator. They are one program, so that they link once and share the cores.
+
+mod archive_access;
+mod audit_in_a_flood;
+mod backups;
+mod capacity;
+mod catching_up;
+mod crowd;
+mod days;
+mod dead_shards;
+mod distant_spare;
+mod elections;
+mod growth;
+mod hold_clocks;
+mod hold_lifetimes;
+mod isolation;
+mod long_outage;
+mod long_pause;
+mod many_refunds;
+mod memory;
+mod one_wrong_clock;
+mod openings;
+mod placement;
+mod readers;
+mod reboot;
+mod rehearsal;
+mod release;
+mod restores;
+mod rollback;
+mod scripts;
+mod seeds;
+mod sleepers;
+mod slow_disks;
+mod upkeep;
+mod wide_area;
+mod work;
