@@ -70,13 +70,13 @@ impl Client {
     }
 
     /// The latest members of a split's new group that this node knows, or `None` if this node is not giving in it. The node must
-    /// support [`Format::REPAIRS`].
+    /// support [`Format::V3`].
     pub async fn receiver_roster(&self, node: Addr, split: Handoff) -> Result<Option<Roster>, Error> {
         Ok(ask!(self, Ask::ReceiverRoster(node, Box::new(split)), Reply::ReceiverRoster)?.map(|roster| *roster))
     }
 
     /// Has a node call each of these others, and says for each whether it answered within a second. The node must support
-    /// [`Format::REPAIRS`].
+    /// [`Format::V3`].
     pub async fn reach(&self, node: &Addr, others: &[Addr]) -> Vec<Result<bool, Error>> {
         ask_all!(self, others.iter().map(|other| Ask::Reach(node.clone(), other.clone())), Reply::Reached).collect()
     }
@@ -163,19 +163,19 @@ impl Client {
     }
 
     pub(crate) async fn takes_edits(&self, status: &NodeStatus) -> Result<bool, Error> {
-        Ok(status.format >= Format::REPAIRS || !self.has_last_release().await?)
+        Ok(status.format >= Format::V3 || !self.has_last_release().await?)
     }
 
     /// Whether a node that is meant to be on has the last release.
     pub(crate) async fn has_last_release(&self) -> Result<bool, Error> {
-        let has_it = |node: &NodeRecord| node.intent.is_on() && node.formats.newest < Format::REPAIRS;
+        let has_it = |node: &NodeRecord| node.intent.is_on() && node.formats.newest < Format::V3;
         Ok(self.node_records().await?.iter().any(has_it))
     }
 
     /// Makes the cluster write the newest format that any node supports, and returns it. **No node can then go back to
     /// a release without that format.** It is refused unless every node that is meant to be on answers, and supports it.
     pub async fn upgrade(&self) -> Result<Format, Error> {
-        let (mut newest, nodes) = (Format::FIRST, self.nodes().await?);
+        let (mut newest, nodes) = (Format::V1, self.nodes().await?);
         for node in nodes.iter().filter(|node| node.record.intent.is_on()) {
             let silent = || Error::Conflict(format!("{} does not answer; start or remove it first", node.record.name));
             newest = newest.max(node.status.as_ref().ok_or_else(silent)?.formats.newest);

@@ -73,7 +73,7 @@ pub enum Ask {
     Status(Option<Addr>),
     /// Ends in [`Reply::Done`]. It is the only change of policy that the last release takes, and leaves out the policy's basis.
     SetPolicy(Policy),
-    /// Ends in [`Reply::Done`]. Every node must support [`Format::REPAIRS`].
+    /// Ends in [`Reply::Done`]. Every node must support [`Format::V3`].
     EditPolicy(Box<PolicyEdit>),
     /// `EditPolicy` of this version alone. [`Error::OtherVersion`] may follow an attempt of this very call that was carried out.
     EditPolicyIf(Box<PolicyEdit>, u64),
@@ -97,9 +97,9 @@ pub enum Ask {
     TrustWithoutArchive(Addr, Prefix),
     /// Ends in [`Reply::Trusted`].
     TrustBrokenLogs(Addr, Prefix),
-    /// Ends in [`Reply::ReceiverRoster`]. That node must support [`Format::REPAIRS`].
+    /// Ends in [`Reply::ReceiverRoster`]. That node must support [`Format::V3`].
     ReceiverRoster(Addr, Box<Handoff>),
-    /// Ends in [`Reply::Reached`]. The first node calls the second, and must support [`Format::REPAIRS`].
+    /// Ends in [`Reply::Reached`]. The first node calls the second, and must support [`Format::V3`].
     Reach(Addr, Addr),
     /// Ends in [`Reply::Audited`].
     Audit,

@@ -88,7 +88,7 @@ fn cover_every_shard(statuses: impl Iterator<Item = NodeStatus>) -> bool {
 impl Client {
     /// Lists the cluster's tokens, including revoked ones.
     pub async fn tokens(&self) -> Result<Vec<Arc<Token>>, Error> {
-        if self.status(None).await?.format < Format::REPAIRS {
+        if self.status(None).await?.format < Format::V3 {
             return ask!(self, Ask::Tokens(None), Reply::Tokens);
         }
         let mut tokens: Vec<Arc<Token>> = Vec::new();
@@ -157,7 +157,7 @@ impl Client {
     /// Asks every node, and goes on as soon as one knows the token.
     async fn find(&self, id: u64, audience: &Audience) -> Result<Option<Arc<Token>>, Error> {
         let has_id = |tokens: Vec<Arc<Token>>| tokens.into_iter().find(|token| token.fingerprint.id() == id);
-        let is_upgraded = audience.format >= Format::REPAIRS;
+        let is_upgraded = audience.format >= Format::V3;
         // A node of the last release can only give its whole list, so one is asked before all are.
         if !is_upgraded && let Some(token) = has_id(ask!(self, Ask::Tokens(None), Reply::Tokens)?) {
             return Ok(Some(token));
@@ -187,7 +187,7 @@ impl Client {
 
     /// Of what the nodes have shown, it leaves only what was still so when they had the change.
     async fn spread(&self, token: Token, audience: &mut Audience) -> Result<Spread, Error> {
-        let put = if audience.format >= Format::REPAIRS { Ask::PutTokenAt } else { Ask::PutToken };
+        let put = if audience.format >= Format::V3 { Ask::PutTokenAt } else { Ask::PutToken };
         let (token, mut nodes) = (Arc::new(token), audience.nodes.clone());
         let (mut unasked, mut unconfirmed, mut errors) = (Vec::from_iter(nodes.clone()), Vec::new(), Vec::new());
         while !unasked.is_empty() {

@@ -816,7 +816,7 @@ async fn a_refill_needs_no_more_scopes_at_a_node_of_the_last_release() {
             intent: wire::Intent::Serve,
             name: "n1".into(),
             machine: "m1".into(),
-            formats: wire::Formats { oldest: wire::Format::FIRST, newest: wire::Format::ACKNOWLEDGED_GAPS },
+            formats: wire::Formats { oldest: wire::Format::V1, newest: wire::Format::V2 },
         }])),
         _ => None,
     };
@@ -844,7 +844,7 @@ async fn known_bug_112_a_token_that_revokes_itself_at_nodes_of_the_last_release_
 
 /// The first three of the nodes hold the only shard.
 fn answer_of_the_last_release(op: Op, number: usize, nodes: &[Addr], token: &Arc<wire::Token>) -> Option<Answer> {
-    let formats = wire::Formats { oldest: wire::Format::FIRST, newest: wire::Format::ACKNOWLEDGED_GAPS };
+    let formats = wire::Formats { oldest: wire::Format::V1, newest: wire::Format::V2 };
     let member = |number: usize| wire::Member {
         replica: wire::ReplicaId(number as u64 + 1),
         name: format!("n{number}").into(),

@@ -476,7 +476,7 @@ fn awaited_by_receivers(survey: &Survey) -> Option<String> {
 
 /// A sentence for the end of some advice, or nothing. Such a group's latest members may be known only to nodes that are silent.
 fn if_receivers_have_moved(status: &Status, survey: &Survey) -> String {
-    let is_repaired = status.format >= Some(Format::REPAIRS.0);
+    let is_repaired = status.format >= Some(Format::V3.0);
     let unled = Vec::from_iter(survey.receivers.iter().filter(|(group, _)| is_repaired && !survey.is_led(**group)));
     let may_have_joined = |node: &Node| {
         !node.is_up()

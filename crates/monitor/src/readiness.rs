@@ -230,7 +230,7 @@ async fn find_groups(client: &Client) -> Result<Vec<(GroupId, Group)>, NotReady>
 
     // Unless a new group's leader has answered, only its giver may be able to name its present members.
     let mut asking = JoinSet::new();
-    for node in survey.up().filter(|node| node.formats.newest >= Format::REPAIRS) {
+    for node in survey.up().filter(|node| node.formats.newest >= Format::V3) {
         let handoffs =
             node.replicas.iter().filter_map(|it| Some(it.handoff?.0).filter(|split| split.giver.group == it.group));
         for split in handoffs.filter(|it| it.is_split() && !survey.is_led(it.receiving_group())) {

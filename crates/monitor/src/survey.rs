@@ -76,7 +76,7 @@ impl Survey {
         let mut rosters = Vec::from_iter(replicas.map(|it| (it.group, it.roster.clone())));
 
         let mut asking = JoinSet::new();
-        for node in self.up().filter(|node| node.formats.newest >= Format::REPAIRS) {
+        for node in self.up().filter(|node| node.formats.newest >= Format::V3) {
             for split in node.replicas.iter().filter_map(sealed_split).filter(|it| !self.is_led(it.receiving_group())) {
                 let (client, node) = (client.with_timeout(STATUS_TIMEOUT), node.addr.clone());
                 asking.spawn(async move {
@@ -222,7 +222,7 @@ pub(crate) fn sealed_split(giver: &ReplicaStatus) -> Option<Handoff> {
 }
 
 fn can_call(node: &NodeStatus) -> bool {
-    node.cluster_config.is_some() && node.formats.newest >= Format::REPAIRS
+    node.cluster_config.is_some() && node.formats.newest >= Format::V3
 }
 
 /// It takes two failures in a row, so that no single stall of a machine passes for a cut. A node that does not say is given

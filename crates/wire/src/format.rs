@@ -12,11 +12,13 @@ use serde::{Deserialize, Serialize};
 pub struct Format(pub u8);
 
 impl Format {
-    pub const FIRST: Format = Format(1);
+    pub const V1: Format = Format(1);
     /// A shard logs the receipts that have been credited by the gaps between their numbers.
-    pub const ACKNOWLEDGED_GAPS: Format = Format(2);
-    /// The commands, records and messages that the fixes in `journal/bugs` need.
-    pub const REPAIRS: Format = Format(3);
+    pub const V2: Format = Format(2);
+    /// The format of release 0.1.0.
+    pub const V3: Format = Format(3);
+    /// Not released yet, so it may still change.
+    pub const V4: Format = Format(4);
 }
 
 impl fmt::Display for Format {
@@ -33,7 +35,7 @@ pub struct Formats {
 }
 
 impl Formats {
-    pub const OF_THIS_BUILD: Formats = Formats { oldest: Format::ACKNOWLEDGED_GAPS, newest: Format::REPAIRS };
+    pub const OF_THIS_BUILD: Formats = Formats { oldest: Format::V3, newest: Format::V4 };
 
     pub fn check(self, found: Format) -> Result<(), Unsupported> {
         (self.oldest..=self.newest).contains(&found).then_some(()).ok_or(Unsupported { found, supported: self })

@@ -76,23 +76,23 @@ pub enum PeerMessage {
         member: ReplicaId,
         silence: Duration,
     },
-    /// "A restore has replaced this cluster." Since [`Format::REPAIRS`](crate::Format::REPAIRS).
+    /// "A restore has replaced this cluster." Since [`Format::V3`](crate::Format::V3).
     Fenced,
-    /// From a replica that knows of members that have started unvouched. Since [`Format::REPAIRS`].
+    /// From a replica that knows of members that have started unvouched. Since [`Format::V3`].
     #[strum(serialize = "raft")]
     RaftWithBoots(RaftMessage, Arc<[LatestBoot]>),
-    /// "What time is it?" The number is new for each poll or challenge. Since [`Format::REPAIRS`].
+    /// "What time is it?" The number is new for each poll or challenge. Since [`Format::V3`].
     WhatTime(u64),
     /// The clocks in this packet were read after that question had come.
     ThisTime(u64),
-    /// To each node that votes in some shard with the sender. Since [`Format::REPAIRS`].
+    /// To each node that votes in some shard with the sender. Since [`Format::V3`].
     Room(Room),
     /// A part of a long slice, which goes on in the copy's next message. Its last part is a plain `Snapshot`.
-    /// Since [`Format::REPAIRS`].
+    /// Since [`Format::V3`].
     #[strum(serialize = "snapshot")]
     SnapshotFragment(Box<SnapshotSlice>),
     /// "The group that your split has made now has this roster." From its replicas to the giver's voters, while it has been
-    /// repaired and is not activated. Since [`Format::REPAIRS`].
+    /// repaired and is not activated. Since [`Format::V3`].
     ReceiverMoved(Box<Handoff>, Box<Roster>),
 }
 

@@ -44,8 +44,8 @@ impl Request {
     /// one would close the connection on a new operation, but takes a tagged request for a plain one.
     ///
     /// - An `Open` or an `Issue` becomes a *probe*, which creates nothing, and gets `NotOpen` where it would have.
-    /// - Once every node supports [`Format::REPAIRS`], an `Assign` of anything but a release changes nothing, and gets `OtherVersion`.
-    /// - A `Keep` is taken by the rules of [`Format::REPAIRS`], whatever the format. If it is of a node's record, gossip
+    /// - Once every node supports [`Format::V3`], an `Assign` of anything but a release changes nothing, and gets `OtherVersion`.
+    /// - A `Keep` is taken by the rules of [`Format::V3`], whatever the format. If it is of a node's record, gossip
     ///   of every node's comes before its answer.
     pub fn tag_id(id: u64) -> u64 {
         ID_TAG | id & !ID_TAG_MASK
@@ -141,7 +141,7 @@ pub enum Op {
     /// It goes to the leader of the first key.
     Upgrade(Format),
     /// `Tokens`: a page of those that this node knows, in order of their fingerprints. The last page is empty.
-    /// This and the next two are sent only once the cluster's format has reached [`Format::REPAIRS`].
+    /// This and the next two are sent only once the cluster's format has reached [`Format::V3`].
     TokensAfter(Option<Fingerprint>),
     /// `Tokens`: one with this id, or none. Only the node at this address answers it.
     TokenAt(Addr, u64),
@@ -149,10 +149,10 @@ pub enum Op {
     PutTokenAt(Addr, Arc<Token>, NodesDigest),
     /// `Trusted`: this node's leaders that wait for the archive after a reboot may serve without it. The prefix is as in `Trust`.
     TrustWithoutArchive(Prefix),
-    /// `Done` like `SetPolicy`. It goes to the leader of the first key. Until the format has reached [`Format::REPAIRS`] it
+    /// `Done` like `SetPolicy`. It goes to the leader of the first key. Until the format has reached [`Format::V3`] it
     /// is sent only if every node supports that, and no node passes it on.
     EditPolicy(Box<PolicyEdit>),
-    /// `EditPolicy`, or `Conflict` if the policy is none of these. With none, it may be any. From [`Format::REPAIRS`] on,
+    /// `EditPolicy`, or `Conflict` if the policy is none of these. With none, it may be any. From [`Format::V3`] on,
     /// a node also makes it of a `SetPolicy`, with the policies that its connection knows.
     /// It gets `OtherVersion` if it names a version that the policy does not have.
     EditPolicyIf(Box<PolicyEdit>, Vec<PolicyDigest>, Option<u64>),
@@ -163,11 +163,11 @@ pub enum Op {
     IssueAs { currency: Currency, supply: Amount, opener: Opener },
     /// `Assign`, which goes to the leader of the first key, unless it releases the node that is asked. It is sent like
     /// `EditPolicy`, and gets `OtherVersion` if it names a version that the node's record does not have. From
-    /// [`Format::REPAIRS`] on, a node makes a plain `Assign` into one that names none.
+    /// [`Format::V3`] on, a node makes a plain `Assign` into one that names none.
     AssignIf(Addr, Intent, Option<u64>),
     /// `Trust`, also for the replicas whose log ended in a broken record, which that passes over.
     TrustBrokenLogs(Prefix),
-    /// `ReceiverRoster` of the group that this split makes. It is sent only to a node that supports [`Format::REPAIRS`].
+    /// `ReceiverRoster` of the group that this split makes. It is sent only to a node that supports [`Format::V3`].
     ReceiverRoster(Box<Handoff>),
     /// `Reached`, once the node that is asked has called this one. It calls only a node of which it has a record. It is sent
     /// like `ReceiverRoster`.
@@ -201,7 +201,7 @@ pub enum PeerOp {
     /// Asks for this node's [`NodeCapacity`].
     Capacity,
     /// `Done`, once it is on this node's disk. If the node has a later order about the same thing, gossip of that comes first.
-    /// From [`Format::REPAIRS`] it is `Conflict` instead, if the node has it but may have lost earlier orders.
+    /// From [`Format::V3`] it is `Conflict` instead, if the node has it but may have lost earlier orders.
     Keep(Box<Order>),
     /// `Copy`, from the shard that owns this key. It copies itself for the backup for as long as it is asked.
     /// Nobody has cut 0.
@@ -210,10 +210,10 @@ pub enum PeerOp {
     EndCopy { key: Key, backup: BackupName },
     /// `InFlight` by these cursors, from the shard that owns this key, which has answered `Backlog` for that cut.
     InFlight { key: Key, number: u64, cursors: Cursors },
-    /// `Import` from [`Format::REPAIRS`] on, with the parcel's `digest`. One that does not match is answered with `Retry`.
+    /// `Import` from [`Format::V3`] on, with the parcel's `digest`. One that does not match is answered with `Retry`.
     CheckedImport { handoff: Box<Handoff>, parcel: Box<Parcel>, is_sealed: bool, checksum: u64 },
     /// The node that has this record takes no replica until it is answered, and offers to be released, or withdraws that offer.
-    /// It goes to the leader of the first key, from [`Format::REPAIRS`] on. `NodeRecords` has a confirmed record of that node,
+    /// It goes to the leader of the first key, from [`Format::V3`] on. `NodeRecords` has a confirmed record of that node,
     /// which says whether it is released. If it is not, no offer that it has made so far can release it.
     Release { record: Box<NodeRecord>, is_withdrawn: bool },
 }
@@ -222,7 +222,7 @@ impl PeerOp {
     /// Gives a parcel a checksum, if the format has one. Without it, damage on the way spoils the whole copy.
     pub fn with_checksum(self, format: Format) -> PeerOp {
         match self {
-            PeerOp::Import { handoff, parcel, is_sealed } if format >= Format::REPAIRS => {
+            PeerOp::Import { handoff, parcel, is_sealed } if format >= Format::V3 => {
                 PeerOp::CheckedImport { checksum: types::digest(&parcel), handoff, parcel, is_sealed }
             }
             op => op,

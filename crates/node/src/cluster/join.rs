@@ -191,8 +191,8 @@ mod tests {
 
     #[test]
     fn through_an_outage_a_member_takes_replicas_only_under_the_address_that_it_last_verified() {
-        let plain = log_after_a_check(Format::REPAIRS, Limits::default());
-        let mut trimmed = log_after_a_check(Format::REPAIRS, Limits { log_bytes: 0, ..Limits::default() });
+        let plain = log_after_a_check(Format::V3, Limits::default());
+        let mut trimmed = log_after_a_check(Format::V3, Limits { log_bytes: 0, ..Limits::default() });
         trimmed.retain(|write| write.restates);
         for log in [plain, trimmed].map(|log| Vec::from_iter(log.into_iter().map(|write| write.bytes))) {
             for others_reach in [false, true] {
@@ -209,7 +209,7 @@ mod tests {
     #[test]
     #[should_panic(expected = "it has taken a replica")]
     fn known_bug_08_a_member_takes_no_replica_while_its_address_leads_to_another_clusters_silent_archive() {
-        let log = log_after_a_check(Format::REPAIRS, Limits::default());
+        let log = log_after_a_check(Format::V3, Limits::default());
         let log = Vec::from_iter(log.into_iter().map(|write| write.bytes));
         assert!(!accepts_invitation(member(&log, "own", silence()), false), "it has taken a replica");
     }

@@ -113,7 +113,7 @@ impl Hints {
             return Answer::Retry(Unavailable::NoOwner);
         };
         let objection = match intent {
-            Intent::Released if node_record.intent == intent && env.format >= Format::REPAIRS => {
+            Intent::Released if node_record.intent == intent && env.format >= Format::V3 => {
                 let version = node_record.version.max(least_version) | CONFIRMED_IN_ABSENCE;
                 self.adopt_node_record(NodeRecord { version, ..node_record }, env);
                 return Answer::Done;

@@ -128,7 +128,7 @@ impl Tokens {
 
     /// Computes the versions anew with the keyed hash, once the cluster's format has reached it.
     pub(crate) fn follow_format(&mut self, format: Format) {
-        if let Some(hash) = self.coming_hash.take_if(|_| format >= Format::REPAIRS) {
+        if let Some(hash) = self.coming_hash.take_if(|_| format >= Format::V3) {
             (self.hash, self.version) = (Some(hash), TokensVersion::default());
             self.known.clear();
             self.valid.clear();
@@ -308,7 +308,7 @@ mod tests {
     }
 
     fn joined() -> Recovery {
-        Recovery { cluster_config: Some(testing::CLUSTER), format: Some(Format::REPAIRS), ..Recovery::default() }
+        Recovery { cluster_config: Some(testing::CLUSTER), format: Some(Format::V3), ..Recovery::default() }
     }
 
     /// The messages of the node's next two turns.

@@ -114,7 +114,7 @@ impl Consensus {
 
     /// Makes sure that whatever a replica that started unvouched says from now on names its present boot.
     pub(super) fn announce_boot(&mut self, env: &mut Env) {
-        if !self.is_vouched_outright() && env.format >= Format::REPAIRS {
+        if !self.is_vouched_outright() && env.format >= Format::V3 {
             let is_named = self.own_latest_boot().is_some_and(|own| own.boot == env.identity.boot);
             if !is_named {
                 self.number_present_boot(env);

@@ -48,7 +48,7 @@ impl Consensus {
     /// tells of one raises the format before its messages are read.
     pub fn set_caveat(&mut self, caveat: Caveat, env: &mut Env) {
         self.caveat = caveat;
-        if caveat != self.logged_caveat && env.format >= Format::REPAIRS {
+        if caveat != self.logged_caveat && env.format >= Format::V3 {
             self.logged_caveat = caveat;
             self.last_write = env.wal.append(&Record::Caveat { replica: self.id(), caveat });
         }

@@ -47,23 +47,23 @@ pub(crate) enum Record {
     Fenced,
     /// What follows may be in this format.
     Format(Format),
-    /// The latest boots that this replica knows of its group's members. Since [`Format::REPAIRS`].
+    /// The latest boots that this replica knows of its group's members. Since [`Format::V3`].
     Boots {
         replica: ReplicaId,
         latest: Arc<[LatestBoot]>,
     },
-    /// This replica is an old copy, whatever its witness says, until it is next vouched for. Since [`Format::REPAIRS`].
+    /// This replica is an old copy, whatever its witness says, until it is next vouched for. Since [`Format::V3`].
     OldCopy(ReplicaId),
     /// The node's trusted time, which has passed whatever the clocks say after a restart. Since format 3.
     Time(Timestamp),
     /// The cluster's own archive was last found at this address. Since format 3.
     Archive(Arc<str>),
-    /// Since [`Format::REPAIRS`].
+    /// Since [`Format::V3`].
     Caveat {
         replica: ReplicaId,
         caveat: Caveat,
     },
-    /// What that node last said of its memory. Since [`Format::REPAIRS`].
+    /// What that node last said of its memory. Since [`Format::V3`].
     Room(Addr, Room),
 }
 

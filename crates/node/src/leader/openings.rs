@@ -57,7 +57,7 @@ fn propose(request: PendingRequest, polled: Option<Timestamp>, format: Format, p
     let Op::PayWith(instruction) = &request.op else { unreachable!("a request that opens no hold was kept as one") };
     let (instruction, absence) = (instruction.clone(), request.absence);
     proposals.date_no_earlier_than(polled.unwrap_or_default());
-    let command = if polled.is_none() && format >= Format::REPAIRS {
+    let command = if polled.is_none() && format >= Format::V3 {
         Command::OpenTimedHold { instruction, absence }
     } else {
         Command::PayWith { instruction, payee: Payee::Unchecked, absence, findings: Box::default() }

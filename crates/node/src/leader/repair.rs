@@ -419,7 +419,7 @@ impl Repair {
 /// of the last release looks for the group only at its first members.
 fn must_keep_first_members(group: &Group, env: &Env) -> bool {
     let has_imported = group.shard.taking().is_some_and(|taking| taking.next() > 0);
-    group.shard.marker().is_none() && !(has_imported && env.format >= Format::REPAIRS)
+    group.shard.marker().is_none() && !(has_imported && env.format >= Format::V3)
 }
 
 fn survey_spares(staying: &[&Member], group: &Group, cx: &mut Context) -> (Survey, Need) {

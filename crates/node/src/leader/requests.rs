@@ -71,7 +71,7 @@ impl Leader {
                 }
             }
             // Its caller has heard of the upgrade before this node.
-            Op::OpenAs { .. } | Op::IssueAs { .. } if cx.env.format < Format::REPAIRS => {
+            Op::OpenAs { .. } | Op::IssueAs { .. } if cx.env.format < Format::V3 => {
                 Err(Answer::Retry(Unavailable::NoOwner))
             }
             &(Op::Open { account, currency } | Op::OpenAs { account, currency, .. }) => match request.checked {
@@ -282,7 +282,7 @@ fn answer_probe(request: &PendingRequest, account: AccountId, shard: &Shard, env
     if !request.caller.is_tagged() || shard.currency_of(account).is_some() {
         return Ok(());
     }
-    Err(Answer::NotOpen { since: (env.format >= Format::REPAIRS).then(|| shard.opener_count(account.key())) })
+    Err(Answer::NotOpen { since: (env.format >= Format::V3).then(|| shard.opener_count(account.key())) })
 }
 
 /// Turns the result of a command into its caller's answer.
@@ -336,7 +336,7 @@ fn report_cut(serves: Prefix, cut: Option<&Cut>, env: &Env) -> Answer {
         Some(cut) if cut.receipts() <= env.config.limits.outbox_receipts / LISTED_SHARE => {
             Answer::Cut { serves, sums: Some(cut.listed().into()) }
         }
-        Some(cut) if env.format >= Format::REPAIRS => {
+        Some(cut) if env.format >= Format::V3 => {
             Answer::Backlog { serves, sums: cut.sums.clone(), streams: cut.streams() }
         }
         _ => Answer::Cut { serves, sums: None },

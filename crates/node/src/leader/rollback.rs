@@ -56,7 +56,7 @@ impl RollbackCheck {
     pub fn tick(&mut self, group: &Group, env: &mut Env) {
         let (marker, consensus) = (group.shard.marker(), &group.consensus);
         let is_kept_from_repair = consensus.is_in_doubt() && !consensus.is_doubt_deferred() || consensus.is_overruled();
-        if marker.is_none() && !(is_kept_from_repair && env.format >= Format::REPAIRS) {
+        if marker.is_none() && !(is_kept_from_repair && env.format >= Format::V3) {
             return;
         }
         let is_due = match self.state {

@@ -61,7 +61,7 @@ impl Timers {
         if now - std::mem::replace(&mut self.last_tick, now) > LOG_INTERVAL {
             (self.met, self.met_before) = Default::default();
         }
-        if self.is_outstanding || now < self.next_pass || cx.env.format < Format::REPAIRS {
+        if self.is_outstanding || now < self.next_pass || cx.env.format < Format::V3 {
             return;
         }
         let seem_due = clock.untrusted_time(now).into_iter().flat_map(|time| shard.expired_holds(time));
@@ -115,7 +115,7 @@ impl UnloggedTimers {
         if now - std::mem::replace(&mut self.last_pass, now) > LOG_INTERVAL {
             watches.clear();
         }
-        let time = clock.untrusted_time(now).filter(|_| cx.env.format < Format::REPAIRS)?;
+        let time = clock.untrusted_time(now).filter(|_| cx.env.format < Format::V3)?;
         let (mut accounts, mut passed) = (Vec::new(), time);
         for account in shard.with_expired_holds(time).take(MAX_HOLDS) {
             let holds = shard.dated_holds(account).filter(|hold| hold.expires <= time);

@@ -117,7 +117,7 @@ impl Uploads {
 impl Upload {
     fn new(backup: BackupName, group: &mut Group, env: &mut Env) -> Upload {
         // A node of an earlier release draws any number for a backup's cut.
-        let stride = if env.format >= Format::REPAIRS { BACKUP_CUT_STRIDE } else { 1 };
+        let stride = if env.format >= Format::V3 { BACKUP_CUT_STRIDE } else { 1 };
         Upload {
             copy: group.shard.start_backup(stride),
             job: CopyJob::new(group.inflow()),

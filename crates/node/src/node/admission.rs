@@ -45,7 +45,7 @@ impl Node {
     /// Whether every node that is meant to be on can read an order that names a version.
     fn all_take_versions(&self) -> bool {
         let mut on = self.cx.hints.node_records().values().filter(|record| record.intent.is_on());
-        self.cx.env.format >= Format::REPAIRS || on.all(|record| record.formats.newest >= Format::REPAIRS)
+        self.cx.env.format >= Format::V3 || on.all(|record| record.formats.newest >= Format::V3)
     }
 
     fn digest_with_rosters(&self) -> NodesDigest {
@@ -65,7 +65,7 @@ impl Node {
     pub(super) fn admit_checked(&mut self, caller: Caller, Request { relay, token, op, .. }: Request) {
         // Its caller may not know that only one node takes it.
         let (op, relay) = match op {
-            Op::SetPolicy(policy) if self.cx.env.format >= Format::REPAIRS => (
+            Op::SetPolicy(policy) if self.cx.env.format >= Format::V3 => (
                 Op::EditPolicyIf(Box::new((*policy).into()), self.orders.known_to(&caller, *policy), None),
                 Relay::Detour,
             ),
@@ -76,12 +76,12 @@ impl Node {
             Op::Assign(node, Intent::Released) if node == self.cx.env.config.addr => {
                 (Op::AssignIf(node, Intent::Released, None), relay)
             }
-            Op::Assign(node, intent) if self.cx.env.format >= Format::REPAIRS => {
+            Op::Assign(node, intent) if self.cx.env.format >= Format::V3 => {
                 (Op::AssignIf(node, intent, None), Relay::Detour)
             }
             // A node of the last release could not read it.
             Op::EditPolicy(_) | Op::EditPolicyIf(..) | Op::OpenAs { .. } | Op::IssueAs { .. } | Op::AssignIf(..)
-                if self.cx.env.format < Format::REPAIRS =>
+                if self.cx.env.format < Format::V3 =>
             {
                 (op, Relay::No)
             }

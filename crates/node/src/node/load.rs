@@ -57,7 +57,7 @@ pub(super) fn weigh_memory(replicas: &Replicas, tells: bool, cx: &mut Context) {
         }
     }
     cx.rooms.weigh(all, &shared, &cx.env);
-    if tells && cx.env.format >= Format::REPAIRS {
+    if tells && cx.env.format >= Format::V3 {
         cx.rooms.review(all, &shared, &mut cx.env);
     }
 }

@@ -12,7 +12,7 @@
 //! has the present policy kept, which brings any later one to light, and then the edited one. Keepers take a policy only
 //! from their leader, and its version begins with the leader's term, so a deposed leader's edit can undo nothing.
 //!
-//! A drain, its undoing and a removal take two rounds too, and from [`Format::REPAIRS`] on are made by that leader in the same
+//! A drain, its undoing and a removal take two rounds too, and from [`Format::V3`] on are made by that leader in the same
 //! way. So one that was never confirmed is outbid by any that follows it. The keepers tell of every node's record, and the
 //! machines that a drain leaves are counted after each round. Of two drains, one at least then sees the other.
 //! From that format on the same leader also makes a [release](super::release), once the node has offered it.
@@ -107,7 +107,7 @@ struct Copying {
 }
 
 impl Node {
-    /// Replaces the whole policy, as any node may before [`Format::REPAIRS`].
+    /// Replaces the whole policy, as any node may before [`Format::V3`].
     pub(crate) fn set_policy(&mut self, caller: Caller, policy: Policy) {
         let hints = &mut self.cx.hints;
         let known = self.orders.known_to(&caller, policy);
@@ -157,7 +157,7 @@ impl Node {
     }
 
     pub(crate) fn assign(&mut self, caller: Caller, node: &Addr, intent: Intent) {
-        let has_two_rounds = intent != Intent::Released || self.cx.env.format >= Format::REPAIRS;
+        let has_two_rounds = intent != Intent::Released || self.cx.env.format >= Format::V3;
         match self.cx.hints.node_records().get(node).filter(|_| has_two_rounds) {
             Some(record) => {
                 self.ask_keepers(caller, Order::Node(record.clone()), Round::BeforeAssigning(intent), Vec::new())
@@ -186,7 +186,7 @@ impl Node {
     fn change_intent(&mut self, caller: Caller, node: &Addr, intent: Intent, round: Round) {
         let (least, hints, env) = (self.least_version(), &mut self.cx.hints, &mut self.cx.env);
         let answer = match least {
-            None if env.format >= Format::REPAIRS => Answer::Retry(Unavailable::NoOwner),
+            None if env.format >= Format::V3 => Answer::Retry(Unavailable::NoOwner),
             _ => hints.assign(node, intent, least.unwrap_or(0), env),
         };
         if answer != Answer::Done {
@@ -228,9 +228,9 @@ impl Node {
 
     /// Logs an order that another node took.
     pub(crate) fn keep_order(&mut self, caller: Caller, order: Order) {
-        let is_strict = self.cx.env.format >= Format::REPAIRS || caller.is_tagged();
+        let is_strict = self.cx.env.format >= Format::V3 || caller.is_tagged();
         let is_for_leader = match order {
-            Order::Node(_) => self.cx.env.format >= Format::REPAIRS && caller.is_tagged(),
+            Order::Node(_) => self.cx.env.format >= Format::V3 && caller.is_tagged(),
             Order::Policy(..) => is_strict,
             Order::Format => false,
         };

@@ -3,7 +3,7 @@
 //! **Invariant:** from before a node offers to be released, it creates no replica. That ends only with its process, or once a
 //! confirmed record shows that none of its offers has been accepted, or ever can be.
 //!
-//! From [`Format::REPAIRS`] on, the leader of the first key's shard accepts or refuses an offer, as it makes any other
+//! From [`Format::V3`] on, the leader of the first key's shard accepts or refuses an offer, as it makes any other
 //! [order](super::orders). So a release and a drain are counted against each other, and the later of two orders wins. An offer
 //! names the node's record, and a refusal raises that record's version, so a late copy of the offer is void. A node that gets
 //! no answer withdraws its offer, until it hears which way it went.
@@ -37,7 +37,7 @@ impl Node {
         if !is_repeat && let Some(objection) = hints.why_not_release(record, self.replicas.len(), env) {
             return env.output.answer(caller, Answer::Conflict(objection));
         }
-        if env.format >= Format::REPAIRS {
+        if env.format >= Format::V3 {
             if is_repeat && hints.is_released {
                 return env.output.answer(caller, Answer::Done);
             }

@@ -17,7 +17,7 @@ pub(super) const RECORD_INTERVAL: Duration = Duration::from_secs(10);
 /// Format 2 has no such question. But every release answers [`Op::Cluster`] at once, with the request's id, and in a packet
 /// that carries its clocks. A node asks that for nothing else.
 fn ask_the_time(node: &Addr, question: u64, env: &mut Env) {
-    let message = if env.format >= Format::REPAIRS {
+    let message = if env.format >= Format::V3 {
         PeerMessage::WhatTime(question)
     } else {
         PeerMessage::Request(Request::new(question, false, Op::Cluster))
@@ -93,7 +93,7 @@ impl Node {
         let early = if env.wal.has_open_write() { RECORD_INTERVAL * 9 / 10 } else { Duration::ZERO };
         // A node whose disk hangs must not pile up writes. One without replicas may be given some, and its peers ask it the time.
         if env.now + early >= self.next_time_record
-            && env.format >= Format::REPAIRS
+            && env.format >= Format::V3
             && !env.disk_stall.is_suspected()
             && let Some(time) = clock.time_to_log(env.now)
         {

@@ -48,7 +48,7 @@ pub fn found_restored(
 
 /// Founding claims the archive, so its address counts as verified.
 fn archive(config: &Config) -> Option<Record> {
-    (config.formats.newest >= Format::REPAIRS).then(|| Record::Archive(config.archive.clone()))
+    (config.formats.newest >= Format::V3).then(|| Record::Archive(config.archive.clone()))
 }
 
 /// The node may be started with the same entropy, and must not draw these ids again. So the seed is inverted.

@@ -50,7 +50,7 @@ async fn back_up(shards: [&mut Shard; 2], archive: &Archive) {
     }
     let (cluster_config, policy) = (ClusterConfig::new(ClusterId(archive.cluster()), 1, DEPTH), Policy::default());
     let manifest =
-        Manifest { format: Format::FIRST, name: NAME, cluster_config, cut, shards: copies, policy, tokens: Vec::new() };
+        Manifest { format: Format::V1, name: NAME, cluster_config, cut, shards: copies, policy, tokens: Vec::new() };
     archive.write_manifest(&manifest).await.unwrap();
 }
 

@@ -38,7 +38,7 @@ fn sample(format: Format) -> PathBuf {
 }
 
 fn samples() -> impl Iterator<Item = PathBuf> {
-    (Format::FIRST.0..=NEWEST.0).map(Format).map(sample)
+    (Format::V1.0..=NEWEST.0).map(Format).map(sample)
 }
 
 fn read(path: PathBuf) -> String {
@@ -175,7 +175,7 @@ fn shards(folder: &Path) -> String {
         entropy: 0,
         hash_secret: ledger::HashSecret::new(0),
         // A cluster that has been upgraded may still have records of any earlier format in its logs.
-        formats: Formats { oldest: Format::FIRST, newest: NEWEST },
+        formats: Formats { oldest: Format::V1, newest: NEWEST },
         limits: Limits::default(),
     };
     let folder = disk::Directory::from(fs::File::open(dir.path().join("copy")).unwrap());

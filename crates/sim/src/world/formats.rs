@@ -8,27 +8,27 @@ use crate::Failure;
 /// The format that introduced a message, or the latest command that it carries.
 fn since(message: &PeerMessage) -> Format {
     let own = match message {
-        PeerMessage::Absent { .. } | PeerMessage::Fenced | PeerMessage::RaftWithBoots(..) => Format::REPAIRS,
-        PeerMessage::WhatTime(_) | PeerMessage::ThisTime(_) => Format::REPAIRS,
-        PeerMessage::Room(_) | PeerMessage::SnapshotFragment(_) | PeerMessage::ReceiverMoved(..) => Format::REPAIRS,
-        PeerMessage::Response(Response { answer: Answer::Backlog { .. }, .. }) => Format::REPAIRS,
-        PeerMessage::Request(Request { op: Op::EditPolicy(_) | Op::EditPolicyIf(..), .. }) => Format::REPAIRS,
+        PeerMessage::Absent { .. } | PeerMessage::Fenced | PeerMessage::RaftWithBoots(..) => Format::V3,
+        PeerMessage::WhatTime(_) | PeerMessage::ThisTime(_) => Format::V3,
+        PeerMessage::Room(_) | PeerMessage::SnapshotFragment(_) | PeerMessage::ReceiverMoved(..) => Format::V3,
+        PeerMessage::Response(Response { answer: Answer::Backlog { .. }, .. }) => Format::V3,
+        PeerMessage::Request(Request { op: Op::EditPolicy(_) | Op::EditPolicyIf(..), .. }) => Format::V3,
         PeerMessage::Request(Request { op: Op::OpenAs { .. } | Op::IssueAs { .. } | Op::AssignIf(..), .. }) => {
-            Format::REPAIRS
+            Format::V3
         }
-        PeerMessage::Request(Request { op: Op::Peer(PeerOp::CheckedImport { .. }), .. }) => Format::REPAIRS,
-        PeerMessage::Request(Request { op: Op::Peer(PeerOp::Release { .. }), .. }) => Format::REPAIRS,
-        _ => Format::FIRST,
+        PeerMessage::Request(Request { op: Op::Peer(PeerOp::CheckedImport { .. }), .. }) => Format::V3,
+        PeerMessage::Request(Request { op: Op::Peer(PeerOp::Release { .. }), .. }) => Format::V3,
+        _ => Format::V1,
     };
     let entries = message.raft().into_iter().flat_map(|message| &message.entries);
     let commands = entries.filter(|entry| !entry.changes_roster && !entry.data.is_empty()).flat_map(|entry| {
         postcard::from_bytes::<(Timestamp, Vec<Command>)>(&entry.data).expect("a log entry could not be decoded").1
     });
     let since = |command| match command {
-        Command::AcknowledgeGaps { .. } => Format::ACKNOWLEDGED_GAPS,
-        Command::OpenAs { .. } | Command::IssueAs { .. } => Format::REPAIRS,
-        Command::OpenTimedHold { .. } | Command::TimeHolds(_) => Format::REPAIRS,
-        _ => Format::FIRST,
+        Command::AcknowledgeGaps { .. } => Format::V2,
+        Command::OpenAs { .. } | Command::IssueAs { .. } => Format::V3,
+        Command::OpenTimedHold { .. } | Command::TimeHolds(_) => Format::V3,
+        _ => Format::V1,
     };
     commands.map(since).fold(own, Format::max)
 }

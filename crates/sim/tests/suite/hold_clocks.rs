@@ -24,8 +24,7 @@ fn cluster(seed: u64, nodes: usize) -> World {
 
 /// The same, before its upgrade.
 fn cluster_of_format_2(nodes: usize) -> World {
-    let mut world =
-        young_cluster(Formats { oldest: Format::ACKNOWLEDGED_GAPS, newest: Format::ACKNOWLEDGED_GAPS }, 0, nodes);
+    let mut world = young_cluster(Formats { oldest: Format::V2, newest: Format::V2 }, 0, nodes);
     world.run_for(5 * SECOND).unwrap();
     world
 }

@@ -316,7 +316,7 @@ fn a_small_node_that_is_down_is_given_no_more_accounts_than_it_can_hold() {
 #[test]
 #[should_panic(expected = "over its limit")]
 fn known_bug_36_nor_is_it_before_the_upgrade() {
-    let last_release = Formats { oldest: Format::FIRST, newest: Format::ACKNOWLEDGED_GAPS };
+    let last_release = Formats { oldest: Format::V1, newest: Format::V2 };
     let mut world = World::of_build(last_release, Shape::plain(3), 0, 0).unwrap();
     world.ask(0, Ask::Issue("PNY".parse().unwrap(), 1.try_into().unwrap())).and_then(|_| world.settle()).unwrap();
     let accounts = accounts_on_a_small_node(world, true);

@@ -98,7 +98,7 @@ fn start(voter: usize, replicas: usize, disk: Disk, entropy: u64) -> (Consensus,
     let cluster_config = Some(ClusterConfig::new(ClusterId(0), VOTERS as u8, 0));
     let identity = Identity { boot: disk.boot, ..testing::IDENTITY };
     let mut env = Env::new(config, identity, cluster_config, Wal::new(0, 1), Duration::ZERO);
-    env.format = Format::REPAIRS;
+    env.format = Format::V3;
     let roster =
         Roster { learners: (VOTERS..replicas).map(member).collect(), ..Roster::of((0..VOTERS).map(member).collect()) };
     let Disk { hard_state, entries, vouched, boots, .. } = disk;
