@@ -63,21 +63,14 @@ struct Start<'a> {
     now: Now,
 }
 
-impl Start<'_> {
-    fn check_format(&self) -> Result<(), Fault> {
-        let checked = self.recovery.format().map_or(Ok(()), |format| self.config.formats.check(format));
-        checked.map_err(|unsupported| Fault::Stop(Error::Format(unsupported)))
-    }
-}
-
 impl Reader for Start<'_> {
     type Output = Node;
 
     fn replay(&mut self, write: &[u8]) -> Result<(), Fault> {
         let replayed = self.recovery.replay(write);
         // A later format explains what could not be read, and such files must stay where they are.
-        if self.recovery.format() > Some(self.config.formats.newest) {
-            self.check_format()?;
+        if let Some(format) = self.recovery.format() {
+            self.config.formats.check_stored(format).map_err(|later| Fault::Stop(Error::Format(later)))?;
         }
         replayed?;
         match (self.recovery.cluster_config(), self.cluster) {
@@ -101,7 +94,6 @@ impl Reader for Start<'_> {
     }
 
     fn finish(self, identity: Identity) -> Result<Node, Fault> {
-        self.check_format()?;
         Ok(Node::start(self.config.clone(), identity, self.recovery, self.now, apply_side_by_side)?)
     }
 }

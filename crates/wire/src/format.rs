@@ -40,6 +40,11 @@ impl Formats {
     pub fn check(self, found: Format) -> Result<(), Unsupported> {
         (self.oldest..=self.newest).contains(&found).then_some(()).ok_or(Unsupported { found, supported: self })
     }
+
+    /// A build reads the folders and backups of every format up to its newest.
+    pub fn check_stored(self, found: Format) -> Result<(), Unsupported> {
+        self.check(found.max(self.oldest))
+    }
 }
 
 impl fmt::Display for Formats {
@@ -75,7 +80,7 @@ impl fmt::Display for Unsupported {
         if *found > supported.newest {
             write!(f, "run a release that supports format {found}")
         } else {
-            write!(f, "upgrade through the releases in between, with `pennyrail upgrade` after each")
+            write!(f, "stop every node of that cluster, and then start each with this program")
         }
     }
 }

@@ -219,10 +219,10 @@ pub enum PeerOp {
 }
 
 impl PeerOp {
-    /// Gives a parcel a checksum, if the format has one. Without it, damage on the way spoils the whole copy.
-    pub fn with_checksum(self, format: Format) -> PeerOp {
+    /// Gives a parcel a checksum. Without it, damage on the way spoils the whole copy.
+    pub fn with_checksum(self) -> PeerOp {
         match self {
-            PeerOp::Import { handoff, parcel, is_sealed } if format >= Format::V3 => {
+            PeerOp::Import { handoff, parcel, is_sealed } => {
                 PeerOp::CheckedImport { checksum: types::digest(&parcel), handoff, parcel, is_sealed }
             }
             op => op,

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use wire::{Format, PeerMessage, ReplicaId};
+use wire::{PeerMessage, ReplicaId};
 
 use super::Consensus;
 use crate::env::Env;
@@ -53,7 +53,7 @@ impl Consensus {
         let absences = self.roster.members().map(|member| (member.replica, self.absence(member.replica, env)));
         let absences = Vec::from_iter(absences.filter(|&(_, silence)| silence >= MIN_ABSENCE));
         let listeners = self.roster.voters.iter().filter(|voter| (voter.replica == leader) != self.leads());
-        for listener in listeners.filter(|_| env.format >= Format::V3) {
+        for listener in listeners {
             for &(member, silence) in absences.iter().filter(|(member, _)| *member != listener.replica) {
                 env.output.send(&listener.addr, PeerMessage::Absent { to: listener.replica, member, silence });
             }

@@ -20,7 +20,7 @@
 use std::sync::Arc;
 
 use raft::eraftpb::{Message, MessageType};
-use wire::{Format, LatestBoot, PeerMessage, RaftMessage, ReplicaId, Roster};
+use wire::{LatestBoot, PeerMessage, RaftMessage, ReplicaId, Roster};
 
 use super::Consensus;
 use crate::env::{Env, wal::Record};
@@ -114,11 +114,8 @@ impl Consensus {
 
     /// Makes sure that whatever a replica that started unvouched says from now on names its present boot.
     pub(super) fn announce_boot(&mut self, env: &mut Env) {
-        if !self.is_vouched_outright() && env.format >= Format::V3 {
-            let is_named = self.own_latest_boot().is_some_and(|own| own.boot == env.identity.boot);
-            if !is_named {
-                self.number_present_boot(env);
-            }
+        if !self.is_vouched_outright() && self.own_latest_boot().is_none_or(|own| own.boot != env.identity.boot) {
+            self.number_present_boot(env);
         }
     }
 

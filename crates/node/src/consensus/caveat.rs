@@ -16,7 +16,7 @@
 
 use bytes::Bytes;
 use raft::eraftpb::{Message, MessageType};
-use wire::{Format, RaftMessage};
+use wire::RaftMessage;
 
 use super::{Consensus, vouching::IN_DOUBT};
 use crate::env::{
@@ -44,20 +44,16 @@ impl Consensus {
         self.vouching.clear(&self.raw.raft);
     }
 
-    /// It is not logged while the cluster's format has no record for it. No doubt is deferred before then, and the packet that
-    /// tells of one raises the format before its messages are read.
     pub fn set_caveat(&mut self, caveat: Caveat, env: &mut Env) {
-        self.caveat = caveat;
-        if caveat != self.logged_caveat && env.format >= Format::V3 {
-            self.logged_caveat = caveat;
+        if caveat != self.caveat {
+            self.caveat = caveat;
             self.last_write = env.wal.append(&Record::Caveat { replica: self.id(), caveat });
         }
     }
 
     /// The record that a checkpoint writes for it.
     pub fn restate_caveat(&self) -> Option<Record> {
-        let caveat = self.logged_caveat;
-        (caveat != Caveat::None).then_some(Record::Caveat { replica: self.id(), caveat })
+        (self.caveat != Caveat::None).then_some(Record::Caveat { replica: self.id(), caveat: self.caveat })
     }
 
     /// Only a leader that vouches outright can lift a caveat. Any other sender only adds to it.

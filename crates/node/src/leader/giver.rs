@@ -214,7 +214,7 @@ impl Giver {
         for parcel in giving.parcels() {
             if parcel.number >= self.sent && !(parcel.closes && cx.env.is_at_failpoint(self.handoff, Stage::Sealed)) {
                 self.sent = parcel.number + 1;
-                self.call(import(giving, parcel.clone(), &cx.env), giving, group, cx);
+                self.call(import(giving, parcel.clone()), giving, group, cx);
             }
         }
         self.send_detour(giving, group, cx);
@@ -238,7 +238,7 @@ impl Giver {
             bytes += parcel.contents.len();
             let pause = Duration::from_millis((bytes / DETOUR_BYTES_PER_MS) as u64);
             self.next_detour = Some(cx.env.now + if self.detour.is_empty() { pause.max(DETOUR_AFTER) } else { pause });
-            let op = import(giving, parcel, &cx.env);
+            let op = import(giving, parcel);
             Overlay::send_through(&via, member, Op::Peer(op), &mut cx.env);
         }
     }
@@ -411,9 +411,9 @@ impl Giver {
     }
 }
 
-fn import(giving: &Giving, parcel: Parcel, env: &Env) -> PeerOp {
+fn import(giving: &Giving, parcel: Parcel) -> PeerOp {
     PeerOp::Import { handoff: giving.handoff().into(), parcel: parcel.into(), is_sealed: giving.is_sealed() }
-        .with_checksum(env.format)
+        .with_checksum()
 }
 
 /// The first members of the group that a split makes. `Begin` keeps them, so that every leader uses the same.

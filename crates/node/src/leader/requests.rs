@@ -9,7 +9,7 @@ use std::time::Duration;
 use ledger::{
     Absence, AccountId, Applied, Command, Cut, Giving, Payee, Prefix, Query, Refusal, Shard, Step, Terms, Transfer,
 };
-use wire::{Answer, Format, Note, Op, PeerOp, Stage, Unavailable};
+use wire::{Answer, Note, Op, PeerOp, Stage, Unavailable};
 
 use super::{Leader, proposals::Waiter};
 use crate::{
@@ -70,10 +70,6 @@ impl Leader {
                     }),
                 }
             }
-            // Its caller has heard of the upgrade before this node.
-            Op::OpenAs { .. } | Op::IssueAs { .. } if cx.env.format < Format::V3 => {
-                Err(Answer::Retry(Unavailable::NoOwner))
-            }
             &(Op::Open { account, currency } | Op::OpenAs { account, currency, .. }) => match request.checked {
                 // Opening an account again takes no memory.
                 Some(Payee::Holds(_)) if !has_memory(group, cx) && shard.currency_of(account).is_none() => {
@@ -83,12 +79,12 @@ impl Leader {
                     Ok(Command::OpenAs { account, currency, opener })
                 }
                 Some(Payee::Holds(_)) => {
-                    answer_probe(&request, account, shard, &cx.env).map(|()| Command::Open { account, currency })
+                    answer_probe(&request, account, shard).map(|()| Command::Open { account, currency })
                 }
                 Some(Payee::Missing) => Err(Answer::UnknownCurrency),
                 Some(Payee::Unchecked) | None => Err(Answer::Retry(Unavailable::Unreachable)),
             },
-            &Op::Issue { currency, supply } => answer_probe(&request, AccountId::reserve(currency), shard, &cx.env)
+            &Op::Issue { currency, supply } => answer_probe(&request, AccountId::reserve(currency), shard)
                 .map(|()| Command::Issue { currency, supply }),
             &Op::IssueAs { currency, supply, opener } => Ok(Command::IssueAs { currency, supply, opener }),
             &Op::ReleaseHold { account, id } => Ok(Command::ReleaseHold { account, id }),
@@ -278,11 +274,11 @@ fn has_memory(group: &Group, cx: &Context) -> bool {
 
 /// Keeps a probe out of the log unless its account exists, so that it creates nothing. `NotOpen` may be stale, since it only
 /// tells the caller to go on.
-fn answer_probe(request: &PendingRequest, account: AccountId, shard: &Shard, env: &Env) -> Result<(), Answer> {
+fn answer_probe(request: &PendingRequest, account: AccountId, shard: &Shard) -> Result<(), Answer> {
     if !request.caller.is_tagged() || shard.currency_of(account).is_some() {
         return Ok(());
     }
-    Err(Answer::NotOpen { since: (env.format >= Format::V3).then(|| shard.opener_count(account.key())) })
+    Err(Answer::NotOpen { since: Some(shard.opener_count(account.key())) })
 }
 
 /// Turns the result of a command into its caller's answer.
@@ -336,9 +332,7 @@ fn report_cut(serves: Prefix, cut: Option<&Cut>, env: &Env) -> Answer {
         Some(cut) if cut.receipts() <= env.config.limits.outbox_receipts / LISTED_SHARE => {
             Answer::Cut { serves, sums: Some(cut.listed().into()) }
         }
-        Some(cut) if env.format >= Format::V3 => {
-            Answer::Backlog { serves, sums: cut.sums.clone(), streams: cut.streams() }
-        }
-        _ => Answer::Cut { serves, sums: None },
+        Some(cut) => Answer::Backlog { serves, sums: cut.sums.clone(), streams: cut.streams() },
+        None => Answer::Cut { serves, sums: None },
     }
 }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use wire::{Format, Note, ReplicaId};
+use wire::{Note, ReplicaId};
 
 use crate::{Effect, Node, env::wal::Record};
 
@@ -45,7 +45,7 @@ impl Node {
         }
         cx.env.wal.flush(false, &mut cx.env.output.effects);
         cx.env.wal.append(&Record::Format(cx.env.format));
-        let time = cx.clock.time_to_log(cx.env.now).filter(|_| cx.env.format >= Format::V3).map(Record::Time);
+        let time = cx.clock.time_to_log(cx.env.now).map(Record::Time);
         let joined = cx.env.cluster_config.map(Record::Joined).into_iter().chain(cx.archive.restate(cx.env.format));
         let joined = joined.chain(cx.rooms.restate());
         let tokens = self.tokens.all().cloned().map(Record::Token);

@@ -197,7 +197,7 @@ impl Node {
         let cx = &mut self.cx;
         let is_gathered = request.relay == Relay::Gateway && request.op.is_routine();
         let op = match request.op {
-            Op::Peer(op) => Op::Peer(op.with_checksum(cx.env.format)),
+            Op::Peer(op) => Op::Peer(op.with_checksum()),
             op => op,
         };
         let is_probe = request.caller.is_tagged() && matches!(op, Op::Open { .. } | Op::Issue { .. });

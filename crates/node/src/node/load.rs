@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use placement::{ReplicaLoad, node_load::accounts_that_fit};
-use wire::{Addr, Condition, Format, NodeCapacity, PeerMessage};
+use wire::{Addr, Condition, NodeCapacity, PeerMessage};
 
 use super::Node;
 use crate::{
@@ -57,7 +57,7 @@ pub(super) fn weigh_memory(replicas: &Replicas, tells: bool, cx: &mut Context) {
         }
     }
     cx.rooms.weigh(all, &shared, &cx.env);
-    if tells && cx.env.format >= Format::V3 {
+    if tells {
         cx.rooms.review(all, &shared, &mut cx.env);
     }
 }

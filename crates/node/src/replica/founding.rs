@@ -3,7 +3,7 @@
 
 use ledger::GroupId;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use wire::{Birth, ClusterConfig, Create, Format, Manifest, Member, Policy, ReplicaId, Roster, SnapshotEnd};
+use wire::{Birth, ClusterConfig, Create, Manifest, Member, Policy, ReplicaId, Roster, SnapshotEnd};
 
 use crate::{
     Config, Identity, SnapshotId,
@@ -17,9 +17,8 @@ pub fn found(config: &Config, identity: Identity, cluster_config: ClusterConfig,
     let member = founder(config, identity, &mut rng);
     let root = first_replica(member, GroupId(rng.random()));
     let format = Record::Format(config.formats.newest);
-    [format, Record::Joined(cluster_config), Record::Policy(1, policy), Record::Created(root)]
+    [format, Record::Joined(cluster_config), Record::Policy(1, policy), Record::Created(root), archive(config)]
         .iter()
-        .chain(&archive(config))
         .flat_map(encode)
         .collect()
 }
@@ -35,7 +34,7 @@ pub fn found_restored(
     let mut rng = rng(config);
     let mut records =
         vec![Record::Format(config.formats.newest), Record::Joined(cluster_config), Record::Policy(1, manifest.policy)];
-    records.extend(archive(config));
+    records.push(archive(config));
     records.extend(manifest.tokens.iter().cloned().map(Record::Token));
     for &(group, file) in groups {
         let origin = first_replica(founder(config, identity, &mut rng), group);
@@ -47,8 +46,8 @@ pub fn found_restored(
 }
 
 /// Founding claims the archive, so its address counts as verified.
-fn archive(config: &Config) -> Option<Record> {
-    (config.formats.newest >= Format::V3).then(|| Record::Archive(config.archive.clone()))
+fn archive(config: &Config) -> Record {
+    Record::Archive(config.archive.clone())
 }
 
 /// The node may be started with the same entropy, and must not draw these ids again. So the seed is inverted.

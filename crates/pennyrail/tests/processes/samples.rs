@@ -174,8 +174,7 @@ fn shards(folder: &Path) -> String {
         memory_bytes: 1 << 30,
         entropy: 0,
         hash_secret: ledger::HashSecret::new(0),
-        // A cluster that has been upgraded may still have records of any earlier format in its logs.
-        formats: Formats { oldest: Format::V1, newest: NEWEST },
+        formats: Formats::OF_THIS_BUILD,
         limits: Limits::default(),
     };
     let folder = disk::Directory::from(fs::File::open(dir.path().join("copy")).unwrap());

@@ -7,7 +7,6 @@ use client::{Ask, Commit, Error, Held, Opened, PayError, Reply, Session, Wait};
 use ledger::{
     Account, AccountId, Currency, Entry, Instruction, MAX_OPENERS, Outcome, Period, Query, Record, Rejection, Total,
 };
-use wire::Format;
 
 use super::{Party, World, network::Message};
 use crate::{Failure, Path};
@@ -146,7 +145,7 @@ impl World {
     fn may_forget_opener(&self, number: usize) -> bool {
         let start = self.calls[number].start;
         let overlaps = |call: &&Call| call.opens().is_some() && call.reply.as_ref().is_none_or(|(at, _)| *at >= start);
-        self.first_format < Format::V3 || self.calls.iter().filter(overlaps).count() > MAX_OPENERS
+        self.calls.iter().filter(overlaps).count() > MAX_OPENERS
     }
 
     fn count_reply(&mut self, call: usize, reply: &Reply) -> Result<(), Failure> {

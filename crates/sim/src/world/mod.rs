@@ -136,8 +136,6 @@ pub struct World {
     open_calls: usize,
     /// The accounts and reserves that some call has been told that it created.
     created: BTreeSet<ledger::AccountId>,
-    /// The format in which the cluster was founded.
-    first_format: wire::Format,
     notes: Vec<(usize, Note)>,
     last_ballot: Option<[usize; 2]>,
     coverage: Coverage,
@@ -155,7 +153,6 @@ impl World {
     pub fn of_build(formats: Formats, shape: Shape, seed: u64, verbosity: u8) -> Result<World, Failure> {
         let mut world = World::unfounded(shape, seed, verbosity);
         world.hosts.iter_mut().for_each(|host| host.formats = formats);
-        world.first_format = formats.newest;
         let Shape { replicas, max_depth, policy, .. } = world.shape;
         let (config, cluster_config) = (world.config(0), ClusterConfig::new(world.cluster, replicas, max_depth));
         world.disk(0).found(&config, cluster_config, policy).map_err(|error| Failure::Stopped(error.to_string()))?;
@@ -196,7 +193,6 @@ impl World {
             calls: Vec::new(),
             open_calls: 0,
             created: BTreeSet::new(),
-            first_format: Formats::OF_THIS_BUILD.newest,
             notes: Vec::new(),
             last_ballot: None,
             coverage: Coverage::default(),

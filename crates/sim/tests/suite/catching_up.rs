@@ -7,7 +7,7 @@ use ledger::{AccountId, Fee, Instruction, Prefix, Terms, Transfer, TransferId};
 use node::Limits;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use sim::{Fault, Party, Shape, Weather, World};
-use wire::{Failpoint, Formats, Note, Role, Stage};
+use wire::{Failpoint, Note, Role, Stage};
 
 const MS: Duration = Duration::from_millis(1);
 const RIDERS: u128 = 256;
@@ -19,11 +19,7 @@ struct Cluster {
 
 impl Cluster {
     fn new(shape: Shape, splits: &[&str]) -> Cluster {
-        Cluster::of_build(Formats::OF_THIS_BUILD, shape, splits)
-    }
-
-    fn of_build(formats: Formats, shape: Shape, splits: &[&str]) -> Cluster {
-        let (mut world, currency) = (World::of_build(formats, shape, 0, 0).unwrap(), "PNY".parse().unwrap());
+        let (mut world, currency) = (World::new(shape, 0, 0).unwrap(), "PNY".parse().unwrap());
         let mut ask_all = |asks: Vec<Ask>| {
             asks.into_iter().for_each(|ask| _ = world.ask(0, ask).unwrap());
             world.settle().unwrap();
@@ -281,9 +277,9 @@ fn known_bug_31_a_copy_that_gets_on_is_not_given_up_for_a_spare_that_is_no_faste
 
 /// A split's receiver stalls while payments with many fees go on. Then the giver loses a follower, and the other needs a snapshot,
 /// whose last slice holds the whole backlog. It must catch up within so many seconds, despite the fault on its `link`.
-fn lose_a_givers_follower(formats: Formats, link: Option<fn(usize) -> Fault>, seconds: u32) {
+fn lose_a_givers_follower(link: Option<fn(usize) -> Fault>, seconds: u32) {
     let limits = Limits { tail_bytes: 512 << 10, ..Limits::default() };
-    let mut world = Cluster::of_build(formats, Shape { limits, ..Shape::plain(6) }, &[]).world;
+    let mut world = Cluster::new(Shape { limits, ..Shape::plain(6) }, &[]).world;
     let (currency, amount, upper) = ("PNY".parse().unwrap(), 1.try_into().unwrap(), "1".parse::<Prefix>().unwrap());
     // Their ids are as long as UUIDs.
     let moving = (0..).map(|nth| AccountId::from((1 << 126) + nth)).filter(|account| upper.contains(account.key()));
@@ -332,23 +328,17 @@ fn lose_a_givers_follower(formats: Formats, link: Option<fn(usize) -> Fault>, se
 
 #[test]
 fn a_givers_snapshot_fits_in_frames() {
-    lose_a_givers_follower(Formats::OF_THIS_BUILD, None, 5);
+    lose_a_givers_follower(None, 5);
 }
 
 /// The backlog takes 6 s on this link, and a leader steps down if its only follower is silent for a tenth of that.
 #[test]
 fn a_givers_backlog_does_not_hold_up_the_heartbeats_of_the_follower_that_it_needs() {
-    lose_a_givers_follower(Formats::OF_THIS_BUILD, Some(|node| Fault::Narrow { node, bandwidth: 12_500_000 }), 15);
+    lose_a_givers_follower(Some(|node| Fault::Narrow { node, bandwidth: 12_500_000 }), 15);
 }
 
 #[test]
 fn fragments_are_joined_in_order_though_some_are_lost_repeated_or_overtaken() {
     const WEATHER: Weather = Weather { loss: 0.02, duplication: 0.2, lateness: 0.02, delay: Duration::from_millis(20) };
-    lose_a_givers_follower(Formats::OF_THIS_BUILD, Some(|_| Fault::Weather(WEATHER)), 20);
-}
-
-#[test]
-#[should_panic(expected = "no node would read")]
-fn known_bug_97_a_givers_snapshot_fits_in_frames_before_the_upgrade() {
-    lose_a_givers_follower(Formats { newest: Formats::OF_THIS_BUILD.oldest, ..Formats::OF_THIS_BUILD }, None, 5);
+    lose_a_givers_follower(Some(|_| Fault::Weather(WEATHER)), 20);
 }

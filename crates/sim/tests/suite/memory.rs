@@ -7,7 +7,7 @@ use client::{Ask, Wait};
 use ledger::{AccountId, Fee, Hold, Instruction, Lifetime, Outcome, Prefix, Terms, Transfer, TransferId};
 use node::Limits;
 use sim::{Capacity, Fault, Parties, Party, Shape, World};
-use wire::{Condition, Failpoint, Format, Formats, Intent, ReplicaStatus, Stage};
+use wire::{Condition, Failpoint, Intent, ReplicaStatus, Stage};
 
 const MS: Duration = Duration::from_millis(1);
 const RIDERS: u128 = 10;
@@ -311,16 +311,6 @@ fn a_small_node_that_is_down_is_given_no_more_accounts_than_it_can_hold() {
         let accounts = accounts_on_a_small_node(world, true);
         assert!((40..45).contains(&accounts), "the node holds {accounts} accounts, and its limit is 40");
     }
-}
-
-#[test]
-#[should_panic(expected = "over its limit")]
-fn known_bug_36_nor_is_it_before_the_upgrade() {
-    let last_release = Formats { oldest: Format::V1, newest: Format::V2 };
-    let mut world = World::of_build(last_release, Shape::plain(3), 0, 0).unwrap();
-    world.ask(0, Ask::Issue("PNY".parse().unwrap(), 1.try_into().unwrap())).and_then(|_| world.settle()).unwrap();
-    let accounts = accounts_on_a_small_node(world, true);
-    assert!(accounts < 45, "the node holds {accounts} accounts, which is over its limit");
 }
 
 /// The others checkpoint all the time, so the record of its word is trimmed from their logs.

@@ -2,20 +2,16 @@
 
 use std::time::Duration;
 
-use client::{Ask, Error, Reply, Unknown};
+use client::{Ask, Error, Reply};
 use ledger::{Amount, Prefix};
 use sim::{Fault, Parties, Party, Shape, World};
-use wire::Formats;
 
 const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
 
-const NEW: Formats = Formats::OF_THIS_BUILD;
-const OLD: Formats = Formats { newest: NEW.oldest, ..NEW };
-
 /// Clients that know their shard's leader, which is given too.
-fn cluster(formats: Formats, seed: u64) -> (World, usize) {
-    let mut world = World::of_build(formats, Shape { clients: 2, ..Shape::plain(3) }, seed, 0).unwrap();
+fn cluster(seed: u64) -> (World, usize) {
+    let mut world = World::new(Shape { clients: 2, ..Shape::plain(3) }, seed, 0).unwrap();
     world.run_for(3 * SECOND).unwrap();
     for client in 0..2 {
         world.ask(client, Ask::Issue("PNY".parse().unwrap(), Amount::MAX)).and_then(|_| world.settle()).unwrap();
@@ -39,8 +35,8 @@ fn created(world: &World, call: usize) -> Result<bool, Error> {
 }
 
 /// Each call is made by a client of its own, and the leader fails at a moment that the seed picks.
-fn open_in_a_failover(formats: Formats, seed: u64, asks: &[Ask]) -> (World, Vec<Result<bool, Error>>) {
-    let (mut world, node) = cluster(formats, seed);
+fn open_in_a_failover(seed: u64, asks: &[Ask]) -> (World, Vec<Result<bool, Error>>) {
+    let (mut world, node) = cluster(seed);
     let calls = Vec::from_iter((0..).zip(asks).map(|(client, ask)| world.ask(client, ask.clone()).unwrap()));
     world.run_for(MS / 8 * seed as u32).unwrap();
     let fault = match seed % 3 {
@@ -57,26 +53,10 @@ fn open_in_a_failover(formats: Formats, seed: u64, asks: &[Ask]) -> (World, Vec<
 #[test]
 fn of_the_calls_that_open_an_account_in_a_failover_exactly_one_is_told_that_it_did() {
     for seed in 0..48 {
-        assert_eq!(open_in_a_failover(NEW, seed, &[opening(seed)]).1, [Ok(true)], "seed {seed}");
-        let (_, answers) = open_in_a_failover(NEW, seed, &[opening(seed), opening(seed)]);
+        assert_eq!(open_in_a_failover(seed, &[opening(seed)]).1, [Ok(true)], "seed {seed}");
+        let (_, answers) = open_in_a_failover(seed, &[opening(seed), opening(seed)]);
         assert!(answers.contains(&Ok(true)) && answers.contains(&Ok(false)), "seed {seed}: {answers:?}");
     }
-}
-
-#[test]
-fn before_the_upgrade_an_opening_that_may_have_found_its_own_account_is_unknown() {
-    let mut unknown = 0;
-    for seed in 0..48 {
-        let (mut world, answers) = open_in_a_failover(OLD, seed, &[opening(seed)]);
-        if answers != [Ok(true)] {
-            assert_eq!(answers, [Err(Unknown::Opener.into())], "seed {seed}");
-            unknown += 1;
-        }
-        let repeat = world.ask(0, opening(seed)).unwrap();
-        world.settle().unwrap();
-        assert_eq!(created(&world, repeat), Ok(false), "seed {seed}");
-    }
-    assert!(unknown > 0, "no leader failed between an opening's commit and its answer");
 }
 
 /// The client hears the answer to its probe, and then nothing until the account has been moved twice, and every node has
@@ -84,7 +64,7 @@ fn before_the_upgrade_an_opening_that_may_have_found_its_own_account_is_unknown(
 #[test]
 fn an_opening_is_recognised_after_a_split_a_merge_and_a_restart() {
     for seed in 0..4 {
-        let (mut world, leader) = cluster(NEW, seed);
+        let (mut world, leader) = cluster(seed);
         let hung = [0, 1, 2].map(|node| world.inject(Fault::HungDisk(node)).unwrap());
         let call = world.ask(0, opening(seed)).unwrap();
         world.run_for(20 * MS).unwrap();
@@ -109,7 +89,7 @@ fn an_opening_is_recognised_after_a_split_a_merge_and_a_restart() {
 #[test]
 fn an_opening_that_is_relayed_is_recognised_too() {
     for seed in 0..4 {
-        let (mut world, leader) = cluster(NEW, seed);
+        let (mut world, leader) = cluster(seed);
         let client = [Party::Client(0)].into_iter().collect();
         world.inject(Fault::Cut { from: client, to: Parties::node(leader), both_ways: true }).unwrap();
         let accounts = |world: &World| world.replicas(leader)[0].accounts;
@@ -126,15 +106,5 @@ fn an_opening_that_is_relayed_is_recognised_too() {
         world.inject(Fault::Crash { node: leader, loses_power: false, damage: None }).unwrap();
         world.run_for(5 * SECOND).unwrap();
         assert_eq!(created(&world, call), Ok(true), "seed {seed}");
-    }
-}
-
-/// The last release's library sends no probe, and a node of that release takes a probe for the opening itself.
-#[test]
-#[should_panic(expected = "the only call was told that the account existed")]
-fn known_bug_73_the_only_opening_of_the_last_release_is_told_that_it_opened_the_account() {
-    for seed in 0..48 {
-        let (_, answers) = open_in_a_failover(NEW, seed, &[Ask::EnsureOpen(77.into(), "PNY".parse().unwrap())]);
-        assert_ne!(answers, [Ok(false)], "the only call was told that the account existed");
     }
 }

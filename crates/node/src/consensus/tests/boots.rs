@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
-use wire::{Boot, ClusterConfig, ClusterId, Format, LatestBoot};
+use wire::{Boot, ClusterConfig, ClusterId, LatestBoot};
 
 use super::interleavings::member;
 use crate::{Identity, consensus::*, env::wal::Wal, testing};
@@ -46,7 +46,6 @@ fn start(me: usize, replicas: usize, folder: &Folder) -> (Consensus, Env) {
     let cluster_config = Some(ClusterConfig::new(ClusterId(0), replicas as u8, 0));
     let identity = Identity { boot: Boot(folder.boot), ..testing::IDENTITY };
     let mut env = Env::new(testing::config("n"), identity, cluster_config, Wal::new(0, 1), Duration::ZERO);
-    env.format = Format::V3;
     let (roster, (hard_state, entries)) = (Roster::of((0..replicas).map(member).collect()), Default::default());
     let Folder { boots, vouched, .. } = folder.clone();
     let start = Start { base: GENESIS, roster, hard_state, entries, applied: GENESIS.index, vouched, boots };

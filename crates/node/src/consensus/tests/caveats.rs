@@ -1,7 +1,7 @@
 //! What a candidate makes of the caveats in its votes, for every kind of voter in every order.
 
 use bytes::Bytes;
-use wire::{ClusterConfig, ClusterId, Format};
+use wire::{ClusterConfig, ClusterId};
 
 use super::interleavings::member;
 use crate::{consensus::*, env::wal::Wal, testing};
@@ -19,7 +19,6 @@ enum Candidate {
 fn campaign(candidate: Candidate, replicas: usize) -> (Consensus, Env) {
     let cluster_config = Some(ClusterConfig::new(ClusterId(0), replicas as u8, 0));
     let mut env = Env::new(testing::config("n"), testing::IDENTITY, cluster_config, Wal::new(0, 1), Duration::ZERO);
-    env.format = Format::V3;
     let (roster, (hard_state, entries, boots)) = (Roster::of((0..replicas).map(member).collect()), Default::default());
     let start = Start { base: GENESIS, roster, hard_state, entries, applied: GENESIS.index, vouched: true, boots };
     let mut consensus = Consensus::new(member(0).replica, start, &mut env);

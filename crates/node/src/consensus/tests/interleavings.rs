@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
-use wire::{Boot, ClusterConfig, ClusterId, DiskId, Format, LatestBoot, Member};
+use wire::{Boot, ClusterConfig, ClusterId, DiskId, LatestBoot, Member};
 
 use crate::{Config, Effect, Identity, consensus::*, env::wal::Wal, testing};
 
@@ -98,7 +98,6 @@ fn start(voter: usize, replicas: usize, disk: Disk, entropy: u64) -> (Consensus,
     let cluster_config = Some(ClusterConfig::new(ClusterId(0), VOTERS as u8, 0));
     let identity = Identity { boot: disk.boot, ..testing::IDENTITY };
     let mut env = Env::new(config, identity, cluster_config, Wal::new(0, 1), Duration::ZERO);
-    env.format = Format::V3;
     let roster =
         Roster { learners: (VOTERS..replicas).map(member).collect(), ..Roster::of((0..VOTERS).map(member).collect()) };
     let Disk { hard_state, entries, vouched, boots, .. } = disk;

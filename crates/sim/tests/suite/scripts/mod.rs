@@ -74,14 +74,6 @@ fn known_bug_58_a_shard_serves_after_a_power_cut_though_one_folder_is_older_than
 }
 
 #[test]
-#[should_panic(expected = "stuck")]
-fn known_bug_122_a_sealed_splits_new_group_is_repaired_before_the_upgrade() {
-    let script = include_str!("../../../scripts/hard-cases/receiver-outlasts-its-first-members");
-    goldenscript::generate(&mut Runner::new(0), &script.replace("cluster nodes=9", "cluster nodes=9 formats=\"2\""))
-        .unwrap();
-}
-
-#[test]
 fn a_sealed_splits_new_group_is_repaired_after_a_power_cut() {
     let script = include_str!("../../../scripts/hard-cases/receiver-outlasts-its-first-members");
     let script =
