@@ -262,6 +262,10 @@ impl Kind {
             (Kind::Opened, Answer::UnknownCurrency) => self.failed(Error::UnknownCurrency),
             (Kind::Begun, Answer::Begun(handoff)) => Reply::Begun(Ok(*handoff)),
             (Kind::Routes, Answer::Routes(routes)) => Reply::Routes(Ok(routes)),
+            (Kind::Status, Answer::StatusAndFacts(mut status, facts)) => {
+                status.facts = *facts;
+                self.answered(Answer::Status(status))
+            }
             (Kind::Status, Answer::Status(mut status)) => {
                 status.policy = status.policy.as_read();
                 Reply::Status(Ok(status))

@@ -311,7 +311,7 @@ impl<T: Clone> Session<T> {
             follow_up = Some(Box::new(FollowUp::Open(Work { op: op.clone(), token }, deadline)));
         }
         let target = node.clone().map_or(Target::Owner, Target::Node);
-        if is_probed || is_assigning {
+        if is_probed || is_assigning || matches!(op, Op::Status) {
             let pending = Pending { tag, kind, started: now, node, follow_up };
             return self.calls.start_tagged(now, &self.routes, Work { op, token }, target, deadline, pending);
         }

@@ -890,6 +890,7 @@ fn answer_of_the_last_release(op: Op, number: usize, nodes: &[Addr], token: &Arc
             lost_files: Vec::new(),
             backups: Default::default(),
             known_nodes: nodes.len() as u32,
+            facts: Default::default(),
             counters: Default::default(),
             replicas: vec![wire::ReplicaStatus {
                 replica: own.replica,

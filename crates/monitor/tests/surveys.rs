@@ -119,6 +119,7 @@ fn status(node_record: &NodeRecord) -> NodeStatus {
         lost_files: Vec::new(),
         backups: Default::default(),
         known_nodes: 0,
+        facts: Default::default(),
         replicas: Vec::new(),
         counters: Counters::default(),
     }

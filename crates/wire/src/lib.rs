@@ -35,5 +35,5 @@ pub use peer::{
 pub use request::{Answer, NodeCapacity, Op, Order, PeerOp, Relay, Request, Response, Unavailable};
 pub use settings::{Basis, ClusterConfig, DEFAULT_RETRY_WINDOW, Origin, Policy, PolicyDigest, PolicyEdit};
 pub use share::{Claim, Share, TokenId};
-pub use status::{HttpStatus, NodeStatus, ReplicaStatus, Role};
+pub use status::{Facts, HttpStatus, NodeStatus, ReplicaStatus, Role};
 pub use token::{Denial, Fingerprint, Grant, NodesDigest, Scope, Secret, Token, TokensVersion};

@@ -102,7 +102,7 @@ pub enum Op {
     Routes,
     /// `Cluster`: the one that this node belongs to, if it has joined.
     Cluster,
-    /// `Status` of this node.
+    /// `Status` of this node. If the request is [tagged](Request::tag_id), a node that supports [`Format::V4`] gives `StatusAndFacts`.
     Status,
     /// `Done`, once it is on two disks at least, with those of most voters of the first key's shard. Gossip spreads it.
     SetPolicy(Box<Policy>),
@@ -433,6 +433,8 @@ pub enum Answer {
     ReceiverRoster(Option<Box<Roster>>),
     /// Whether the other node answered within a second.
     Reached(bool),
+    /// `Status`, for a [tagged](Request::tag_id) request.
+    StatusAndFacts(Box<NodeStatus>, Box<crate::Facts>),
 }
 
 // Likewise, no rarer answer may make a payment's larger.

@@ -41,7 +41,15 @@ pub struct NodeStatus {
     pub known_nodes: u32,
     pub replicas: Vec<ReplicaStatus>,
     pub counters: Counters,
+    /// They travel beside the rest, in [`Answer::StatusAndFacts`](crate::Answer::StatusAndFacts).
+    #[serde(skip)]
+    pub facts: Facts,
 }
+
+/// What [`Format::V4`] adds to a node's status. A node that does not support that format is taken to have said the default,
+/// so no field's default may cause a finding.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Facts {}
 
 /// A node's HTTP server, as it was up to a second ago.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -42,6 +42,7 @@ pub fn status(node: u64, disk: u64) -> Fact {
         lost_files: Vec::new(),
         backups: Default::default(),
         known_nodes: 6,
+        facts: Default::default(),
         replicas: Vec::new(),
         counters: Default::default(),
     }))

@@ -12,6 +12,7 @@ use wire::{Answer, Op, Token, Unavailable};
 use crate::{
     Node,
     context::{LongRead, PendingRequest, View},
+    env::output::Caller,
 };
 
 /// What any read counts as besides its contents, in records.
@@ -28,8 +29,8 @@ impl Node {
             let records = match read {
                 LongRead::Statement(group, request) => self.read_statement(group, *request),
                 LongRead::View(caller, view) => {
-                    let (records, answer) = self.show(view);
-                    if let Answer::Status(status) = &answer {
+                    let (records, answer) = self.show(view, &caller);
+                    if let Answer::Status(status) | Answer::StatusAndFacts(status, _) = &answer {
                         self.orders.shown(&caller, status.policy);
                     }
                     self.cx.env.output.answer(caller, answer);
@@ -59,11 +60,16 @@ impl Node {
     }
 
     /// Returns the answer, after its cost in records.
-    fn show(&self, view: View) -> (u32, Answer) {
+    fn show(&self, view: View, caller: &Caller) -> (u32, Answer) {
         match view {
             View::Status => {
-                let status = Box::new(self.status());
-                (STATUS_RECORDS + REPLICA_RECORDS * status.replicas.len() as u32, Answer::Status(status))
+                let mut status = Box::new(self.status());
+                let records = STATUS_RECORDS + REPLICA_RECORDS * status.replicas.len() as u32;
+                let facts = Box::new(std::mem::take(&mut status.facts));
+                (
+                    records,
+                    if caller.is_tagged() { Answer::StatusAndFacts(status, facts) } else { Answer::Status(status) },
+                )
             }
             View::Routes => {
                 let routes = Vec::from_iter(self.cx.hints.routes().spans().map(|(_, route)| route.clone()));

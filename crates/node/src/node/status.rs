@@ -1,7 +1,7 @@
 //! Read-only views of a node, for operators and for the simulator.
 
 use ledger::{GroupId, Handoff, Shard};
-use wire::{ClusterId, NodeStatus, ReplicaId, ReplicaStatus, Roster, Stage};
+use wire::{ClusterId, Facts, NodeStatus, ReplicaId, ReplicaStatus, Roster, Stage};
 
 use crate::{
     Node,
@@ -35,6 +35,7 @@ impl Node {
             known_nodes: cx.hints.current_node_records().count() as u32,
             replicas: self.replicas.values().map(|replica| replica.status(self.is_demoted(replica), &cx.env)).collect(),
             counters: cx.env.metrics.counters(cx.env.now),
+            facts: Facts {},
         }
     }
 
