@@ -1,9 +1,15 @@
 //! Where an archive is.
+//!
+//! **Invariant:** requests go to the host and the bucket that the location names, whatever the environment says.
 
-use std::{fmt, io::ErrorKind, path::PathBuf, str::FromStr, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, fmt, io::ErrorKind, path::PathBuf, str::FromStr, sync::Arc, time::Duration};
 
 use ledger::Invalid;
-use object_store::{RetryConfig, aws::AmazonS3Builder, prefix::PrefixStore};
+use object_store::{
+    RetryConfig,
+    aws::{AmazonS3Builder, AmazonS3ConfigKey as Setting},
+    prefix::PrefixStore,
+};
 
 use crate::{Error, folder::Folder, gateway, store::Store};
 
@@ -41,22 +47,68 @@ impl Location {
             Location::Bucket { endpoint, bucket, prefix } => {
                 // Callers try again by themselves, and must soon hear that the store is down.
                 let retry = RetryConfig { max_retries: 2, retry_timeout: Duration::from_secs(2), ..Default::default() };
-                let mut s3 = AmazonS3Builder::new();
-                for (name, value) in variables.into_iter().filter(|(name, _)| name.starts_with("AWS_")) {
-                    if let Ok(setting) = name.to_ascii_lowercase().parse() {
-                        s3 = s3.with_config(setting, value);
-                    }
-                }
-                s3 = s3.with_bucket_name(bucket).with_retry(retry);
-                if let Some(endpoint) = endpoint {
-                    s3 = s3.with_endpoint(endpoint).with_allow_http(endpoint.starts_with("http:"));
-                }
+                let mut s3 = s3_settings(endpoint.as_deref(), bucket, variables)?.with_retry(retry);
                 // Credentials may come from services that do not speak S3, so they keep the usual client.
                 let credentials = s3.clone().build()?.credentials().clone();
                 s3 = s3.with_credentials(credentials).with_http_connector(gateway::Connector);
                 Store::Bucket(Arc::new(PrefixStore::new(s3.build()?, prefix.as_str())))
             }
         })
+    }
+}
+
+/// The variables supply only what the location leaves open. One that is empty counts as not set.
+fn s3_settings(
+    endpoint: Option<&str>,
+    bucket: &str,
+    variables: impl IntoIterator<Item = (String, String)>,
+) -> Result<AmazonS3Builder, Error> {
+    let mut s3 = AmazonS3Builder::new();
+    // In sorted order `AWS_ENDPOINT_URL` overrides `AWS_ENDPOINT`, whichever was exported first.
+    for (name, value) in BTreeMap::from_iter(variables) {
+        if name.starts_with("AWS_")
+            && !value.trim().is_empty()
+            && let Ok(setting) = name.to_ascii_lowercase().parse()
+        {
+            s3 = s3.with_config(setting, value.trim());
+        }
+    }
+    let s3 = s3.with_bucket_name(bucket);
+    match endpoint {
+        Some(endpoint) => at_host(s3, endpoint),
+        None => ensure_bucket_is_used(&s3, bucket).map(|()| s3),
+    }
+}
+
+/// Overrides every setting that takes part in a request's URL or its route.
+fn at_host(s3: AmazonS3Builder, endpoint: &str) -> Result<AmazonS3Builder, Error> {
+    // The services that give out credentials are elsewhere, and may be reachable only through a proxy.
+    let s3 = s3.with_s3_express(false);
+    let credentials = s3.clone().build()?.credentials().clone();
+    Ok(s3
+        .with_credentials(credentials)
+        .with_config(Setting::S3Endpoint, endpoint)
+        .with_virtual_hosted_style_request(false)
+        .with_allow_http(endpoint.starts_with("http:"))
+        // The client ignores `HTTP_PROXY` and its like only if it has a proxy of its own, so it gets one that serves no host.
+        .with_proxy_url(endpoint)
+        .with_proxy_excludes("*,0.0.0.0/0,::/0"))
+}
+
+/// With virtual-hosted requests, the client takes the bucket from the endpoint's host, and ignores the one that was named.
+fn ensure_bucket_is_used(s3: &AmazonS3Builder, bucket: &str) -> Result<(), Error> {
+    let get = |setting| s3.get_config_value(&setting);
+    let is_off = |value: String| matches!(&*value.to_ascii_lowercase(), "0" | "false" | "off" | "no" | "n");
+    match get(Setting::S3Endpoint).or(get(Setting::Endpoint)) {
+        Some(endpoint)
+            if !get(Setting::VirtualHostedStyleRequest).is_none_or(is_off)
+                && !endpoint.contains(&format!("://{bucket}.")) =>
+        {
+            Err(Error::Unreachable(format!(
+                "AWS_VIRTUAL_HOSTED_STYLE_REQUEST makes {endpoint} the bucket, in place of {bucket}; unset that variable"
+            )))
+        }
+        _ => Ok(()),
     }
 }
 

@@ -12,6 +12,7 @@ mod holds;
 mod library;
 mod openapi;
 mod packages;
+mod places;
 mod proxy;
 mod python;
 #[path = "../../../archive/tests/stores/s3.rs"]

@@ -98,6 +98,16 @@ impl Layout {
         self.archive.clone().unwrap_or_else(|| dir.join(ARCHIVE).display().to_string())
     }
 
+    pub fn ensure_archive_is(&self, asked: &Location, dir: &Path) -> Result<()> {
+        let place = |text: &str| fs::canonicalize(text).unwrap_or_else(|_| text.into());
+        let own = self.archive(dir);
+        ensure!(
+            place(&own) == place(&asked.absolute()?.to_string()),
+            "this cluster's archive is {own}, not {asked}; leave out --archive and PENNYRAIL_ARCHIVE, or use a new folder"
+        );
+        Ok(())
+    }
+
     /// Founds the cluster on the first node's folder.
     pub fn found(&self, plan: &Plan, dir: &Path, nodes: &[Process]) -> Result<()> {
         for node in nodes {

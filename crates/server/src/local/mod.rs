@@ -108,6 +108,9 @@ impl Cluster {
                 dir.display()
             );
         }
+        if let Some((layout, asked)) = earlier.as_ref().zip(plan.archive.as_ref()) {
+            layout.ensure_archive_is(asked, &dir)?;
+        }
         let (layout, ports) =
             earlier.clone().map_or_else(|| Layout::choose(plan), |layout| Ok((layout, Reservation::default())))?;
         let authority = authority(&dir);
