@@ -33,6 +33,9 @@ export interface components {
          * @example 1001
          */
         AccountId: string;
+        NewAccount: {
+            currency: components["schemas"]["CurrencyCode"];
+        };
         /**
          * @description In the currency's smallest unit.
          * @example 250
@@ -88,6 +91,10 @@ export interface components {
          * @example PNY
          */
         CurrencyCode: string;
+        NewCurrency: {
+            /** @description All that there will ever be, in the smallest unit. It starts in the reserve account. */
+            supply: components["schemas"]["Amount"];
+        };
         /** @description One change of an account's balance. */
         Entry: components["schemas"]["Terms"] & {
             /** @description Negative for a debit, which includes its fees. */
@@ -107,6 +114,10 @@ export interface components {
             amount: number;
             to: string;
         };
+        NewFee: {
+            amount: components["schemas"]["Amount"];
+            to: components["schemas"]["AccountId"];
+        };
         /** @description A hold that has been opened. A retry is told the same, even once the hold has been closed. */
         Hold: {
             account: string;
@@ -115,6 +126,11 @@ export interface components {
             expires_at: string;
             /** @description The idempotency key, by which it is captured or released. */
             id: string;
+        };
+        NewHold: {
+            account: components["schemas"]["AccountId"];
+            amount: components["schemas"]["Amount"];
+            expires_in_s: components["schemas"]["Lifetime"];
         };
         /**
          * @description A UUIDv7: new for each payment, and the same for its retries. It belongs to the paying account.
@@ -126,62 +142,7 @@ export interface components {
          * @example 7200
          */
         Lifetime: number;
-        Limit: number | string;
-        NewAccount: {
-            currency: components["schemas"]["CurrencyCode"];
-        };
-        NewCurrency: {
-            /** @description All that there will ever be, in the smallest unit. It starts in the reserve account. */
-            supply: components["schemas"]["Amount"];
-        };
-        NewFee: {
-            amount: components["schemas"]["Amount"];
-            to: components["schemas"]["AccountId"];
-        };
-        NewHold: {
-            account: components["schemas"]["AccountId"];
-            amount: components["schemas"]["Amount"];
-            expires_in_s: components["schemas"]["Lifetime"];
-        };
-        NewToken: {
-            /**
-             * @description Open at once, at each node.
-             * @default 1000
-             */
-            connections?: number | null;
-            max_amount?: null | components["schemas"]["Amount"];
-            /** @example gate-17 */
-            name: string;
-            /**
-             * @description The only accounts that it may pay, with a transfer or with a fee. Without this, any. Not for an admin.
-             *     Payers and payees are 100 at most in all.
-             */
-            payees?: components["schemas"]["AccountId"][] | null;
-            /** @description The only accounts that it may pay from. Without this, any. Not for an admin. */
-            payers?: components["schemas"]["AccountId"][] | null;
-            /**
-             * @description Requests a second, at each node.
-             * @default 10000
-             */
-            rate?: number | null;
-            /**
-             * @example [
-             *       "pay"
-             *     ]
-             */
-            scopes: components["schemas"]["Scope"][];
-        };
-        NewTransfer: {
-            amount: components["schemas"]["Amount"];
-            /** @description Further payees. The payer is debited for `amount` and every fee, or for nothing. */
-            fees?: components["schemas"]["NewFee"][] | null;
-            from: components["schemas"]["Payer"];
-            hold?: null | components["schemas"]["UsedKey"];
-            reference?: null | components["schemas"]["Reference"];
-            refund_of?: null | components["schemas"]["UsedKey"];
-            to: components["schemas"]["AccountId"];
-            wait?: null | components["schemas"]["Wait"];
-        };
+        Limit: number;
         /**
          * @description What became of a key. `held`: it opened a hold, which may have been closed since.
          * @enum {string}
@@ -272,6 +233,34 @@ export interface components {
             /** @description The change is in force on every node but these, which learn it when they next hear from another. */
             unconfirmed: string[];
         };
+        NewToken: {
+            /**
+             * @description Open at once, at each node.
+             * @default 1000
+             */
+            connections?: number | null;
+            max_amount?: null | components["schemas"]["Amount"];
+            /** @example gate-17 */
+            name: string;
+            /**
+             * @description The only accounts that it may pay, with a transfer or with a fee. Without this, any. Not for an admin.
+             *     Payers and payees are 100 at most in all.
+             */
+            payees?: components["schemas"]["AccountId"][] | null;
+            /** @description The only accounts that it may pay from. Without this, any. Not for an admin. */
+            payers?: components["schemas"]["AccountId"][] | null;
+            /**
+             * @description Requests a second, at each node.
+             * @default 10000
+             */
+            rate?: number | null;
+            /**
+             * @example [
+             *       "pay"
+             *     ]
+             */
+            scopes: components["schemas"]["Scope"][];
+        };
         Tokens: {
             tokens: components["schemas"]["Token"][];
         };
@@ -286,6 +275,17 @@ export interface components {
             sequence: number;
             status: components["schemas"]["TransferStatus"];
             to: string;
+        };
+        NewTransfer: {
+            amount: components["schemas"]["Amount"];
+            /** @description Further payees. The payer is debited for `amount` and every fee, or for nothing. */
+            fees?: components["schemas"]["NewFee"][] | null;
+            from: components["schemas"]["Payer"];
+            hold?: null | components["schemas"]["UsedKey"];
+            reference?: null | components["schemas"]["Reference"];
+            refund_of?: null | components["schemas"]["UsedKey"];
+            to: components["schemas"]["AccountId"];
+            wait?: null | components["schemas"]["Wait"];
         };
         /**
          * @description `committed`: the payer is debited and the credit is certain. `settled`: the credit was seen to arrive.
@@ -312,22 +312,20 @@ export interface components {
 export type Account = components['schemas']['Account'];
 export type AccountChange = components['schemas']['AccountChange'];
 export type AccountId = components['schemas']['AccountId'];
+export type NewAccount = components['schemas']['NewAccount'];
 export type Amount = components['schemas']['Amount'];
 export type Code = components['schemas']['Code'];
 export type Currency = components['schemas']['Currency'];
 export type CurrencyCode = components['schemas']['CurrencyCode'];
+export type NewCurrency = components['schemas']['NewCurrency'];
 export type Entry = components['schemas']['Entry'];
 export type Fee = components['schemas']['Fee'];
+export type NewFee = components['schemas']['NewFee'];
 export type Hold = components['schemas']['Hold'];
+export type NewHold = components['schemas']['NewHold'];
 export type IdempotencyKey = components['schemas']['IdempotencyKey'];
 export type Lifetime = components['schemas']['Lifetime'];
 export type Limit = components['schemas']['Limit'];
-export type NewAccount = components['schemas']['NewAccount'];
-export type NewCurrency = components['schemas']['NewCurrency'];
-export type NewFee = components['schemas']['NewFee'];
-export type NewHold = components['schemas']['NewHold'];
-export type NewToken = components['schemas']['NewToken'];
-export type NewTransfer = components['schemas']['NewTransfer'];
 export type PastStatus = components['schemas']['PastStatus'];
 export type PastTransfer = components['schemas']['PastTransfer'];
 export type Payer = components['schemas']['Payer'];
@@ -340,8 +338,10 @@ export type Terms = components['schemas']['Terms'];
 export type Time = components['schemas']['Time'];
 export type Token = components['schemas']['Token'];
 export type TokenChange = components['schemas']['TokenChange'];
+export type NewToken = components['schemas']['NewToken'];
 export type Tokens = components['schemas']['Tokens'];
 export type Transfer = components['schemas']['Transfer'];
+export type NewTransfer = components['schemas']['NewTransfer'];
 export type TransferStatus = components['schemas']['TransferStatus'];
 export type UsedKey = components['schemas']['UsedKey'];
 export type Wait = components['schemas']['Wait'];

@@ -2,7 +2,7 @@
 
 use utoipa::{
     PartialSchema, ToSchema,
-    openapi::{KnownFormat, ObjectBuilder, OneOfBuilder, RefOr, Schema, SchemaFormat, Type},
+    openapi::{KnownFormat, ObjectBuilder, RefOr, Schema, SchemaFormat, Type},
 };
 
 /// 128 bits of the caller's choosing: a UUID with its hyphens, or a decimal number below 2^128.
@@ -72,7 +72,7 @@ impl PartialSchema for Lifetime {
     }
 }
 
-/// The length of a page. A query may leave it empty.
+/// The length of a page.
 pub struct Limit;
 
 impl ToSchema for Limit {}
@@ -80,21 +80,19 @@ impl ToSchema for Limit {}
 impl PartialSchema for Limit {
     fn schema() -> RefOr<Schema> {
         let number = ObjectBuilder::new().schema_type(Type::Integer).minimum(Some(1));
-        let empty = ObjectBuilder::new().schema_type(Type::String).max_length(Some(0));
-        OneOfBuilder::new().item(number.maximum(Some(ledger::Query::MAX_LIMIT))).item(empty).into()
+        number.maximum(Some(ledger::Query::MAX_LIMIT)).into()
     }
 }
 
-/// A time in RFC 3339, with any offset. A query may leave it empty.
+/// A time in RFC 3339, with any offset.
 pub struct Time;
 
 impl ToSchema for Time {}
 
 impl PartialSchema for Time {
     fn schema() -> RefOr<Schema> {
-        let text = || ObjectBuilder::new().schema_type(Type::String);
-        let time = text().min_length(Some(1)).format(Some(SchemaFormat::KnownFormat(KnownFormat::DateTime)));
-        OneOfBuilder::new().item(time).item(text().max_length(Some(0))).into()
+        let format = SchemaFormat::KnownFormat(KnownFormat::DateTime);
+        ObjectBuilder::new().schema_type(Type::String).format(Some(format)).into()
     }
 }
 

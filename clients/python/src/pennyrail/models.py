@@ -141,9 +141,21 @@ CurrencyCode: TypeAlias = str
 """
 
 
+class NewCurrency(TypedDict):
+    supply: Amount
+    """
+    All that there will ever be, in the smallest unit. It starts in the reserve account.
+    """
+
+
 class Fee(TypedDict):
     amount: int
     to: str
+
+
+class NewFee(TypedDict):
+    amount: Amount
+    to: AccountId
 
 
 class Hold(TypedDict):
@@ -175,29 +187,7 @@ In seconds.
 """
 
 
-Limit: TypeAlias = int | str
-
-
-class NewAccount(TypedDict):
-    currency: CurrencyCode
-
-
-class NewCurrency(TypedDict):
-    supply: Amount
-    """
-    All that there will ever be, in the smallest unit. It starts in the reserve account.
-    """
-
-
-class NewFee(TypedDict):
-    amount: Amount
-    to: AccountId
-
-
-class NewHold(TypedDict):
-    account: AccountId
-    amount: Amount
-    expires_in_s: Lifetime
+Limit: TypeAlias = int
 
 
 PastStatus: TypeAlias = Literal["committed", "settled", "rejected", "held"]
@@ -321,6 +311,29 @@ class TokenChange(Token):
     """
 
 
+class NewToken(TypedDict):
+    connections: NotRequired[int | None]
+    """
+    Open at once, at each node.
+    """
+    max_amount: NotRequired[Amount | None]
+    name: str
+    payees: NotRequired[list[AccountId] | None]
+    """
+    The only accounts that it may pay, with a transfer or with a fee. Without this, any. Not for an admin.
+    Payers and payees are 100 at most in all.
+    """
+    payers: NotRequired[list[AccountId] | None]
+    """
+    The only accounts that it may pay from. Without this, any. Not for an admin.
+    """
+    rate: NotRequired[int | None]
+    """
+    Requests a second, at each node.
+    """
+    scopes: list[Scope]
+
+
 class Tokens(TypedDict):
     tokens: list[Token]
 
@@ -341,6 +354,10 @@ Wait: TypeAlias = Literal["committed", "settled"]
 """
 `committed` answers once the payer is debited. `settled`, the default, waits up to 1 s more for the credit.
 """
+
+
+class NewAccount(TypedDict):
+    currency: CurrencyCode
 
 
 class Entry(Terms):
@@ -372,42 +389,10 @@ class Entry(Terms):
     """
 
 
-class NewToken(TypedDict):
-    connections: NotRequired[int | None]
-    """
-    Open at once, at each node.
-    """
-    max_amount: NotRequired[Amount | None]
-    name: str
-    payees: NotRequired[list[AccountId] | None]
-    """
-    The only accounts that it may pay, with a transfer or with a fee. Without this, any. Not for an admin.
-    Payers and payees are 100 at most in all.
-    """
-    payers: NotRequired[list[AccountId] | None]
-    """
-    The only accounts that it may pay from. Without this, any. Not for an admin.
-    """
-    rate: NotRequired[int | None]
-    """
-    Requests a second, at each node.
-    """
-    scopes: list[Scope]
-
-
-NewTransfer = TypedDict(
-    "NewTransfer",
-    {
-        "amount": Amount,
-        "fees": NotRequired[list[NewFee] | None],
-        "from": Payer,
-        "hold": NotRequired[UsedKey | None],
-        "reference": NotRequired[Reference | None],
-        "refund_of": NotRequired[UsedKey | None],
-        "to": AccountId,
-        "wait": NotRequired[Wait | None],
-    },
-)
+class NewHold(TypedDict):
+    account: AccountId
+    amount: Amount
+    expires_in_s: Lifetime
 
 
 PastTransfer = TypedDict(
@@ -457,6 +442,21 @@ Transfer = TypedDict(
         "sequence": int,
         "status": TransferStatus,
         "to": str,
+    },
+)
+
+
+NewTransfer = TypedDict(
+    "NewTransfer",
+    {
+        "amount": Amount,
+        "fees": NotRequired[list[NewFee] | None],
+        "from": Payer,
+        "hold": NotRequired[UsedKey | None],
+        "reference": NotRequired[Reference | None],
+        "refund_of": NotRequired[UsedKey | None],
+        "to": AccountId,
+        "wait": NotRequired[Wait | None],
     },
 )
 

@@ -6,9 +6,10 @@ use serde_json::Value;
 
 use crate::{
     python::python_with,
-    up::{PROGRAM, Up},
+    up::{PROGRAM, Up, new_key},
 };
 
+const GENERATOR: &str = "7.26.0";
 const SCHEMATHESIS: &str = "4.32.5";
 const VALIDATOR: &str = "0.9.0";
 const HERE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/clients/openapi");
@@ -66,4 +67,39 @@ fn every_integer_in_a_request_has_a_maximum() {
     let operations = description["paths"].as_object().unwrap().values().flat_map(|it| it.as_object().unwrap().values());
     let inputs = operations.flat_map(|operation| [&operation["requestBody"], &operation["parameters"]]);
     assert_eq!(Vec::from_iter(inputs.flat_map(|input| unbounded(&description, input))), [&Value::Null; 0]);
+}
+
+/// The schemas of integers, anywhere under this part of the description.
+fn integers(part: &Value) -> Vec<&Value> {
+    let inner = part.as_object().into_iter().flat_map(|it| it.values()).chain(part.as_array().into_iter().flatten());
+    let mut kinds = part["type"].as_array().into_iter().flatten().chain([&part["type"]]);
+    inner.flat_map(integers).chain(kinds.any(|kind| kind == "integer").then_some(part)).collect()
+}
+
+#[test]
+fn every_integer_in_the_description_is_an_int64() {
+    let printed = Command::new(PROGRAM).arg("openapi").output().unwrap().stdout;
+    let description: Value = serde_json::from_slice(&printed).unwrap();
+    assert!(integers(&description).len() > 50);
+    for integer in integers(&description) {
+        assert!(integer["format"] == "int64" && integer.get("maximum").is_none_or(Value::is_i64), "{integer}");
+    }
+}
+
+#[test]
+#[ignore = "needs Go 1.23, Java, and Python and pip, with which it installs openapi-generator into the target folder"]
+fn a_generated_go_client_compiles_and_pays_beyond_32_bits() {
+    let up = Up::start(1);
+    let (description, module) = (up.path("openapi.json"), up.path("go"));
+    std::fs::write(&description, Command::new(PROGRAM).arg("openapi").output().unwrap().stdout).unwrap();
+    let mut generator = python_with("openapi_generator_cli", GENERATOR);
+    generator.args(["-B", "-c", "from openapi_generator_cli import cli; cli()", "generate", "-g", "go", "-i"]);
+    let generated = generator.arg(description).arg("-o").arg(&module).output().unwrap();
+    assert!(module.join("go.mod").exists(), "{generated:?}");
+
+    let mut go = Command::new("go");
+    go.args(["run", &format!("{HERE}/wallet.go"), up.url(0), &up.token, &new_key()]);
+    let ran = go.current_dir(module).env("GOPROXY", "off").stderr(Stdio::inherit()).output().unwrap();
+    let (supply, paid) = ((1i64 << 53) - 1, 1i64 << 40);
+    assert_eq!(String::from_utf8(ran.stdout).unwrap(), format!("{} -{paid}\n", supply - paid));
 }
