@@ -31,6 +31,8 @@ pub enum Error {
     NoBackup(BackupName, Location),
     #[error("backup {0} {1}")]
     BadBackup(BackupName, String),
+    #[error("backup {0} lacks history that it needs: {1}")]
+    LacksHistory(BackupName, String),
     #[error("backup {0} has the name of another")]
     NameTaken(BackupName),
     #[error("archive file {0} is missing; restore it from a backup")]
@@ -59,7 +61,9 @@ impl Error {
             Error::Overwrites(_) => "the archive's store has no conditional writes",
             Error::NoArchive(_) | Error::BadLineage(..) => "an earlier cluster's archive cannot be found",
             Error::NameTaken(_) => "a backup has the name of another",
-            Error::NoBackup(..) | Error::BadBackup(..) => "a backup is missing, incomplete or damaged",
+            Error::NoBackup(..) | Error::BadBackup(..) | Error::LacksHistory(..) => {
+                "a backup is missing, incomplete or damaged"
+            }
             Error::Missing(_) => "an archive file is missing",
             Error::Damaged(..) => "an archive file is damaged",
             Error::Taken(_) => "an archive file already exists with other contents",

@@ -129,6 +129,12 @@ impl Index {
         self.activity.iter().find(|(keys, _)| keys.contains(&key)).map(|(_, filter)| filter)
     }
 
+    /// Every part of the file.
+    pub fn extents(&self) -> impl Iterator<Item = &Extent> {
+        let groups = self.groups.iter().flat_map(|group| [&group.rows, &group.bloom_filter]);
+        groups.chain(self.blocks.iter().map(|block| &block.forks)).chain(self.activity.iter().map(|(_, filter)| filter))
+    }
+
     pub fn memory(&self) -> usize {
         let late_ids: usize = self.groups.iter().map(|group| group.ids.memory()).sum();
         size_of_val(&self.groups[..]) + size_of_val(&self.blocks[..]) + size_of_val(&self.activity[..]) + late_ids

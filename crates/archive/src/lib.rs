@@ -7,6 +7,7 @@
 mod activity;
 mod backups;
 mod columns;
+mod completeness;
 mod error;
 mod fees;
 mod file;
@@ -30,7 +31,7 @@ use ledger::{Contents, Excerpt, FileId, Wanted};
 use object_store::path::Path;
 use tokio::sync::OnceCell;
 
-pub use crate::{error::Error, folder::make_folder, location::Location};
+pub use crate::{completeness::Scrutiny, error::Error, folder::make_folder, location::Location};
 use crate::{
     lineage::{Ancestors, REPLACED_BY},
     reader::Reader,

@@ -79,7 +79,7 @@ impl Reader {
     }
 
     pub async fn read(&self, file: FileId, wanted: Wanted) -> Result<Excerpt, Error> {
-        let index = self.cached((file, 0), Index::memory, || self.fetch_index(file)).await?;
+        let index = self.index(file).await?;
         Ok(match wanted {
             Wanted::ForkWith(_, account) if !self.may_be_active(&index, account.key()).await? => Excerpt::Inactive,
             Wanted::Fork(bucket) | Wanted::ForkWith(bucket, _) => Excerpt::Fork(self.fork(&index, bucket).await?),
@@ -88,6 +88,19 @@ impl Reader {
             }
             Wanted::Rows(account, which) => Excerpt::Rows(self.rows(&index, account, which).await?),
         })
+    }
+
+    pub async fn index(&self, file: FileId) -> Result<Arc<Index>, Error> {
+        self.cached((file, 0), Index::memory, || self.fetch_index(file)).await
+    }
+
+    /// Fetches all of a file's parts in one request, and compares each with its checksum. It caches none.
+    pub async fn check_contents(&self, file: FileId) -> Result<(), Error> {
+        let index = self.index(file).await?;
+        let Some(end) = index.extents().map(|extent| extent.span.end).max() else { return Ok(()) };
+        let bytes = self.read_range(file, 0..end).await?;
+        let part = |span: &Range<u64>| bytes.get(span.start as usize..span.end as usize).unwrap_or_default();
+        index.extents().try_for_each(|extent| extent.check(part(&extent.span))).map_err(damaged(file))
     }
 
     async fn may_be_active(&self, index: &Index, key: Key) -> Result<bool, Error> {

@@ -14,8 +14,8 @@ use std::{
 use bytes::Bytes;
 
 use crate::{
-    AccountId, CopyId, GroupId, Invalid, Marker, Prefix, Shard, Tally, Total, TransferId, handoff::HandoffRole,
-    shard::ShardState,
+    AccountId, CopyId, GroupId, Invalid, Key, Link, Marker, Prefix, Shard, Tally, Total, TransferId,
+    handoff::HandoffRole, shard::ShardState,
 };
 
 /// A backup draws only cuts whose numbers are multiples of this. Audits draw the next number, so that only one in this
@@ -140,6 +140,16 @@ impl Restored {
     /// Every account, with the sequence number of its last entry before the cut.
     pub fn sequences(&self) -> impl Iterator<Item = (AccountId, u64)> {
         self.shards.iter().flat_map(|shard| shard.store.buckets(Prefix::ROOT)).flat_map(|bucket| bucket.sequences())
+    }
+
+    /// The links by which the buckets lead to their archived records, each with its bucket's lowest key.
+    pub fn links(&self) -> impl Iterator<Item = (Key, Link)> {
+        let buckets = self.shards.iter().flat_map(|Shard { store, .. }| {
+            std::iter::successors(store.first_bucket(Prefix::ROOT, Key(0)), |&(key, _)| {
+                store.first_bucket(Prefix::ROOT, Key(store.prefix_of(key).last().0.checked_add(1)?))
+            })
+        });
+        buckets.flat_map(|(key, bucket)| bucket.catalogue.iter().map(move |&link| (key, link)))
     }
 
     /// The payer and the id of each payment that still has a receipt. Of the payments from before the cut, only these can

@@ -7,9 +7,11 @@ use std::{
 };
 
 use anyhow::Result;
-use archive::{Archive, Error, Location};
+use archive::{Archive, Error, Location, Scrutiny};
 use bytesize::ByteSize;
+use indicatif::{HumanCount, ProgressBar};
 use ledger::{Fact, Record, Timestamp, Transfer};
+use server::restore::Backup;
 use uuid::Uuid;
 use wire::BackupName;
 
@@ -34,7 +36,7 @@ pub struct Args {
 enum Command {
     /// List the backups, oldest first
     List,
-    /// Read a whole backup, and check that its money adds up
+    /// Read a whole backup and all the history that it needs, and check that its money adds up
     Check { name: BackupName },
     /// Delete all but the newest backups. It never deletes history
     Prune {
@@ -55,15 +57,39 @@ impl Args {
             let archive = Archive::open(from).await?;
             match self.command {
                 Command::List => list(&archive).await,
-                Command::Check { name } => {
-                    Ok(writeln!(stdout(), "{}", restore::summary(&restore::read(&archive, name).await?))?)
-                }
+                Command::Check { name } => check(&archive, name).await,
                 Command::Prune { keep } => prune(&archive, keep).await,
                 Command::Lost { name } => lost(&archive, name).await,
                 Command::Cut { name } => cut(&archive, name).await,
             }
         })
     }
+}
+
+async fn check(archive: &Archive, name: BackupName) -> Result<()> {
+    let backup = restore::read(archive, name).await?;
+    let files = check_history(archive, &backup, Scrutiny::Contents).await?;
+    Ok(writeln!(stdout(), "{}\nFiles of history checked: {}.", restore::summary(&backup), HumanCount(files))?)
+}
+
+/// Fails if a restore would leave statements or old keys without an answer.
+pub async fn check_before_restore(archive: &Archive, backup: &Backup) -> Result<()> {
+    match check_history(archive, backup, Scrutiny::Index).await {
+        Ok(_) => Ok(()),
+        Err(error) => anyhow::bail!(
+            "{error}. To restore backup {} all the same, give --skip-history-check; statements and old keys that need a \
+             missing file then fail until it is back",
+            backup.manifest.name
+        ),
+    }
+}
+
+async fn check_history(archive: &Archive, backup: &Backup, scrutiny: Scrutiny) -> Result<u64, Error> {
+    let spinner = ProgressBar::new_spinner();
+    let show = |files| spinner.set_message(format!("{} files of history checked", HumanCount(files)));
+    let files = archive.check_history(backup.manifest.name, backup.ledger.links(), scrutiny, show).await;
+    spinner.finish_and_clear();
+    files
 }
 
 /// What a complete backup holds. Its parts are all there, but have not been read.

@@ -61,6 +61,9 @@ impl Args {
     async fn restore(&self, successor: Successor<'_>, name: BackupName, from: Location) -> Result<()> {
         let source = Archive::open(from.clone()).await?;
         let mut backup = restore::read(&source, name).await?;
+        if !self.source.skip_history_check {
+            crate::backups::check_before_restore(&source, &backup).await?;
+        }
         println!("{}", restore::summary(&backup));
         backup.manifest.policy.autoscale &= !self.no_autoscale;
         let replicas = self.replicas.unwrap_or(backup.manifest.cluster_config.replicas);

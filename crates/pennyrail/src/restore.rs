@@ -15,6 +15,9 @@ pub struct Source {
     /// The archive that holds the backup. It must be kept: the history from before the backup stays there
     #[arg(long, value_name = "ARCHIVE", requires = "restore")]
     from: Option<Location>,
+    /// Restore without checking that every file of history is there, which takes two requests for each
+    #[arg(long, requires = "restore")]
+    pub skip_history_check: bool,
 }
 
 impl Source {

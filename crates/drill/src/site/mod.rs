@@ -74,6 +74,7 @@ impl Site {
         let (nodes, replicas) = (shape.nodes.into(), shape.replicas);
         let plan = Plan {
             restore: None,
+            skips_history_check: false,
             program: program.into(),
             dir: dir.clone(),
             nodes,

@@ -2,6 +2,7 @@
 
 mod archives;
 mod authentication;
+mod backup_history;
 mod backups;
 mod browser;
 mod clones;

@@ -58,13 +58,27 @@ pub struct Plan {
     pub tls: bool,
     /// A new cluster is a rehearsal of this backup, from this archive.
     pub restore: Option<(BackupName, archive::Location)>,
+    /// Whether the restore goes ahead without looking for the history that the backup needs.
+    pub skips_history_check: bool,
 }
 
 impl Plan {
     /// Three replicas of each shard, on any free ports, with nothing else asked for.
     pub fn new(program: impl Into<PathBuf>, dir: PathBuf, nodes: usize) -> Plan {
-        let (base_port, archive, retry_window, drill, tls, restore) = Default::default();
-        Plan { program: program.into(), dir, nodes, replicas: 3, base_port, archive, retry_window, drill, tls, restore }
+        let (base_port, archive, retry_window, drill, tls, restore, skips_history_check) = Default::default();
+        Plan {
+            program: program.into(),
+            dir,
+            nodes,
+            replicas: 3,
+            base_port,
+            archive,
+            retry_window,
+            drill,
+            tls,
+            restore,
+            skips_history_check,
+        }
     }
 }
 

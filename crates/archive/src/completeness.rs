@@ -1,0 +1,91 @@
+//! Checks that the history which a backup leads to is all there. A copy of an archive is made in no fixed order, so it can
+//! have a whole backup, and lack an earlier file.
+//!
+//! **Invariant:** the check visits every file that a search could. A search reaches a file only by a bucket's catalogue, or
+//! by an account's chain, whose files are in that catalogue too.
+
+use std::collections::{BTreeMap, HashSet};
+
+use futures_util::future::try_join_all;
+use ledger::{Excerpt, FileId, Key, Link, Wanted};
+use wire::BackupName;
+
+use crate::{Archive, Error};
+
+/// The files that are checked at once, of about 12 MB at most.
+const MAX_FILES: usize = 16;
+
+/// How much of each file a check reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scrutiny {
+    /// Its index, which shows that it is the right file, and has not been cut short.
+    Index,
+    /// Every byte that a search could read.
+    Contents,
+}
+
+/// For each level and file, the buckets that link there. The lowest level is taken first, which makes the walk depth-first, so
+/// this stays small however long the history is.
+type Pending = BTreeMap<(u8, FileId), Vec<Key>>;
+
+impl Archive {
+    /// Follows a backup's links, each with its bucket's lowest key, through this archive and its ancestors. Returns the number of
+    /// files, and tells `progress` how many it has checked so far.
+    pub async fn check_history(
+        &self,
+        backup: BackupName,
+        links: impl IntoIterator<Item = (Key, Link)>,
+        scrutiny: Scrutiny,
+        progress: impl Fn(u64),
+    ) -> Result<u64, Error> {
+        let (mut pending, mut checked) = (Pending::new(), HashSet::new());
+        add(&mut pending, links);
+        while !pending.is_empty() {
+            let next = std::iter::from_fn(|| pending.pop_first()).take(MAX_FILES);
+            let visits = next.map(|((level, file), buckets)| {
+                self.visit(file, checked.insert(file).then_some(scrutiny), if level > 0 { buckets } else { Vec::new() })
+            });
+            let forks = try_join_all(visits).await.map_err(|error| blame(backup, error))?;
+            add(&mut pending, forks.into_iter().flatten());
+            progress(checked.len() as u64);
+        }
+        Ok(checked.len() as u64)
+    }
+
+    /// Checks a file, unless `scrutiny` is None, and gives the links in its forks of these buckets.
+    async fn visit(
+        &self,
+        file: FileId,
+        scrutiny: Option<Scrutiny>,
+        buckets: Vec<Key>,
+    ) -> Result<Vec<(Key, Link)>, Error> {
+        match scrutiny {
+            Some(Scrutiny::Index) => drop(self.reader.index(file).await?),
+            Some(Scrutiny::Contents) => self.reader.check_contents(file).await?,
+            None => {}
+        }
+        let mut links = Vec::new();
+        for bucket in buckets {
+            match self.reader.read(file, Wanted::Fork(bucket)).await? {
+                Excerpt::Fork(fork) if !fork.is_empty() => links.extend(fork.into_iter().map(|link| (bucket, link))),
+                _ => return Err(Error::Damaged(file, "it lacks a fork that leads to older files".into())),
+            }
+        }
+        Ok(links)
+    }
+}
+
+fn add(pending: &mut Pending, links: impl IntoIterator<Item = (Key, Link)>) {
+    links.into_iter().for_each(|(bucket, link)| pending.entry((link.level, link.file)).or_default().push(bucket));
+}
+
+/// A store that cannot be reached says nothing about the backup.
+fn blame(backup: BackupName, error: Error) -> Error {
+    let problem = match error {
+        Error::Missing(file) => format!("{} is missing", crate::path(file)),
+        Error::Damaged(file, how) => format!("{} is damaged ({how})", crate::path(file)),
+        Error::NoArchive(_) => format!("{error}, which the object `ancestors` names"),
+        error => return error,
+    };
+    Error::LacksHistory(backup, problem)
+}

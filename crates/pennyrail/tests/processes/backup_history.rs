@@ -1,0 +1,76 @@
+//! A backup is sound only with the history that it leads to.
+
+use std::{fs, path::Path, process::Output};
+
+use server::local::{Cluster, Plan};
+
+use crate::{
+    backups::{archive, back_up, contents, forgetful, rehearse, said},
+    harness::{PROGRAM, TEST_TIMEOUT, assert_fails, run},
+    rollback::wait_until_archived,
+};
+
+fn check(name: &str, archive: &Path) -> Output {
+    run(["backups", "check", name, "--from", archive.to_str().unwrap()])
+}
+
+/// With over eight files, the oldest are named only by a fork in a later one.
+#[test]
+fn a_check_names_any_file_of_history_that_is_missing_or_damaged_in_an_archive_or_its_ancestor() {
+    let mut old = forgetful(1);
+    for _ in 0..11 {
+        old.pay(1);
+        wait_until_archived(&old);
+    }
+    let (name, needed) = (back_up(&old), contents(&archive(&old).join("history")));
+    old.pay(1);
+    wait_until_archived(&old);
+    old.cluster.nodes[0].kill();
+    let new = rehearse(&old, &name, 1);
+    let backups = [(name, archive(&old)), (back_up(&new), archive(&new))];
+
+    for (path, bytes) in &needed {
+        let mut flipped = bytes.clone();
+        flipped[10] ^= 1;
+        for (name, archive) in &backups {
+            let file = path.strip_prefix(&backups[0].1).unwrap().display();
+            fs::write(path, &flipped).unwrap();
+            assert_fails(
+                &check(name, archive),
+                &format!("backup {name} lacks history that it needs: {file} is damaged"),
+            );
+            fs::remove_file(path).unwrap();
+            assert_fails(
+                &check(name, archive),
+                &format!("backup {name} lacks history that it needs: {file} is missing"),
+            );
+        }
+        fs::write(path, bytes).unwrap();
+    }
+    let later = contents(&archive(&old).join("history")).into_iter().filter(|file| !needed.contains(file));
+    later.for_each(|(path, _)| fs::remove_file(path).unwrap());
+    backups.iter().for_each(|(name, archive)| _ = said(check(name, archive)));
+
+    fs::remove_dir_all(archive(&old)).unwrap();
+    assert_fails(&check(&backups[1].0, &backups[1].1), "lacks history that it needs: there is no archive at");
+}
+
+#[test]
+fn a_restore_refuses_a_backup_that_lacks_history_unless_it_is_told_to_skip_the_check() {
+    let old = forgetful(1);
+    old.pay(1);
+    wait_until_archived(&old);
+    let (name, archive, new) = (back_up(&old), archive(&old), tempfile::tempdir().unwrap());
+    fs::remove_file(contents(&archive.join("history")).remove(0).0).unwrap();
+
+    let (base_port, _ports) = server::local::reserve_any(6).unwrap();
+    let place = ["--data", new.path().to_str().unwrap(), "--from", archive.to_str().unwrap()];
+    let refused = run(["up", "--restore", &name, "--base-port", &base_port.to_string()].iter().chain(&place));
+    assert_fails(&refused, &format!("backup {name} lacks history"));
+    assert!(!new.path().join("archive").exists());
+
+    let (new, restore) =
+        (tempfile::tempdir().unwrap(), Some((name.parse().unwrap(), archive::Location::Folder(archive))));
+    let plan = Plan { restore, skips_history_check: true, ..Plan::new(PROGRAM, new.path().into(), 1) };
+    Cluster::start(&plan).unwrap().wait_until_serving(TEST_TIMEOUT).unwrap();
+}
