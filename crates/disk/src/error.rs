@@ -2,7 +2,7 @@
 
 use std::io;
 
-use wire::{ClusterId, Unsupported};
+use wire::{Addr, ClusterId, Unsupported};
 
 use crate::format::VERSION;
 
@@ -15,6 +15,8 @@ pub enum Error {
     Version(u32),
     #[error("it {0}. Nothing in it has been changed")]
     Format(Unsupported),
+    #[error("the cluster of the node at {0} {1}. Nothing in this folder has been changed")]
+    ClusterFormat(Addr, Unsupported),
     #[error("it has been used before; found a cluster in an empty folder, or start this one with `pennyrail node`")]
     Used,
     #[error(

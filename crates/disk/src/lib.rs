@@ -32,3 +32,4 @@ pub use memory::{Memory, MemoryFile};
 pub use open::{Disk, Opened, Reader, Standing};
 pub use segments::Sizes;
 pub use snapshots::Snapshots;
+pub use start::OldFolder;

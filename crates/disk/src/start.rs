@@ -1,15 +1,25 @@
 //! Starting a node from a disk.
+//!
+//! **Invariant:** a folder of any format up to this build's newest opens. One of a format before its oldest is raised to that.
 
-use std::thread;
+use std::{collections::BTreeSet, thread};
 
 use ledger::{Restored, Shard};
 use node::{CaughtUp, Config, Damaged, Identity, Node, Now, Recovery, Replay, SnapshotId, SnapshotWrite};
-use wire::{Boot, ClusterConfig, ClusterId, Manifest, Policy};
+use wire::{Addr, Boot, ClusterConfig, ClusterId, Format, Manifest, Policy};
 
 use crate::{Disk, Error, Fault, File, Folder, Opened, Reader};
 
 /// A replica with fewer entries to replay is replayed on the thread that opens the disk.
 const MIN_ENTRIES_FOR_A_THREAD: usize = 256;
+
+/// A folder of a format in which this build cannot serve, so that starting a node on it raises its format.
+pub struct OldFolder {
+    pub format: Format,
+    pub cluster: ClusterId,
+    /// The nodes that it knows of.
+    pub nodes: BTreeSet<Addr>,
+}
 
 impl<F: Folder> Disk<F> {
     /// Makes a folder that was never used into the first node of a new cluster.
@@ -47,11 +57,23 @@ impl<F: Folder> Disk<F> {
 
     /// Starts the node that the folder holds, or a new one. With `cluster`, a folder of any other is an error.
     pub fn open(self, config: &Config, cluster: Option<ClusterId>, now: Now) -> Result<Opened<F, Node>, Error> {
+        self.open_guarded(config, cluster, now, &|_| Ok(()))
+    }
+
+    /// The same, but `may_raise` is asked before an old folder is raised. If it fails, nothing has been written.
+    pub fn open_guarded(
+        self,
+        config: &Config,
+        cluster: Option<ClusterId>,
+        now: Now,
+        may_raise: &dyn Fn(&OldFolder) -> Result<(), Error>,
+    ) -> Result<Opened<F, Node>, Error> {
         self.open_with(config.entropy, || Start {
             recovery: Recovery::new(F::File::BLOCK_BYTES as u64),
             config,
             cluster,
             now,
+            may_raise,
         })
     }
 }
@@ -61,6 +83,7 @@ struct Start<'a> {
     config: &'a Config,
     cluster: Option<ClusterId>,
     now: Now,
+    may_raise: &'a dyn Fn(&OldFolder) -> Result<(), Error>,
 }
 
 impl Reader for Start<'_> {
@@ -94,6 +117,11 @@ impl Reader for Start<'_> {
     }
 
     fn finish(self, identity: Identity) -> Result<Node, Fault> {
+        if let Some(format) = self.recovery.format().filter(|&format| format < self.config.formats.oldest)
+            && let Some(ClusterConfig { cluster, .. }) = self.recovery.cluster_config()
+        {
+            (self.may_raise)(&OldFolder { format, cluster, nodes: self.recovery.nodes() }).map_err(Fault::Stop)?;
+        }
         Ok(Node::start(self.config.clone(), identity, self.recovery, self.now, apply_side_by_side)?)
     }
 }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use ledger::{HashSecret, MAX_DEPTH, Restore, Shard, Timestamp};
-use wire::{Addr, Birth, Boot, ClusterConfig, Create, Format, NodeRecord, Policy, RaftEntry, ReplicaId, Room};
+use wire::{Addr, Birth, Boot, ClusterConfig, Create, Format, Intent, NodeRecord, Policy, RaftEntry, ReplicaId, Room};
 
 use crate::{
     Replay, SnapshotId, Tokens,
@@ -91,6 +91,13 @@ impl Recovery {
     /// The latest that the log has named so far. If that is beyond this build, an unreadable record is no damage.
     pub fn format(&self) -> Option<Format> {
         self.format
+    }
+
+    /// The nodes that the log has named so far, but for those that it says have been removed.
+    pub fn nodes(&self) -> BTreeSet<Addr> {
+        let intents = BTreeMap::from_iter(self.node_records.iter().map(|it| (&it.addr, it.intent)));
+        let named = self.nodes.iter().chain(intents.keys().copied());
+        named.filter(|node| intents.get(node) != Some(&Intent::Removed)).cloned().collect()
     }
 
     /// Reads one write of the log. Call it for each, oldest first.
