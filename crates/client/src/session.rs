@@ -244,8 +244,6 @@ enum FollowUp {
     Changing(u64),
     /// It is sent, with this deadline, if the probe finds no account.
     Open(Work, Duration),
-    /// The opening has been sent without an [`Opener`], since the cluster's format has none yet.
-    OpeningUnnamed,
     /// This order is sent again, with this deadline, for whichever version it is told of. Only a call that is still open does
     /// that, so no late copy of one that has ended can undo a later order.
     Order(Op, TokenId, Duration),
@@ -350,13 +348,12 @@ impl<T: Clone> Session<T> {
             Some(FollowUp::Changing(named)) if matches!(answer, Answer::OtherVersion(it) if it > named + 1) => {
                 return self.replies.push((tag, kind.failed(Unknown::Overtaken.into())));
             }
-            Some(FollowUp::Open(Work { op, token }, deadline)) if let Answer::NotOpen { since } = answer => {
+            Some(FollowUp::Open(Work { op, token }, deadline))
+                if let Answer::NotOpen { since: Some(since) } = answer =>
+            {
                 self.nonce = self.nonce.wrapping_add(1);
-                let (op, follow_up) = match since {
-                    Some(since) => (op.with_opener(Opener { nonce: self.nonce, since }), None),
-                    None => (op, Some(Box::new(FollowUp::OpeningUnnamed))),
-                };
-                let pending = Pending { tag, kind, started, node, follow_up };
+                let op = op.with_opener(Opener { nonce: self.nonce, since });
+                let pending = Pending { tag, kind, started, node, follow_up: None };
                 self.calls.start(now, &self.routes, Work { op, token }, Target::Owner, deadline, pending);
                 return;
             }
@@ -367,9 +364,6 @@ impl<T: Clone> Session<T> {
                 let pending = Pending { tag, kind, started, node, follow_up };
                 self.calls.start(now, &self.routes, work, target, deadline, pending);
                 return;
-            }
-            Some(FollowUp::OpeningUnnamed) if answer == (Answer::Opened { created: false }) => {
-                return self.replies.push((tag, kind.failed(Unknown::Opener.into())));
             }
             Some(FollowUp::Settling(settling)) => Some(settling),
             Some(_) | None => None,

@@ -19,8 +19,8 @@ const CASHIERS: u64 = 0x4341_5348_4945_0052;
 const LOGBOOKS: u64 = 0x4c4f_4742_4f4f_004b;
 /// The top of every distributor's id, before its currency: "CASH".
 const DISTRIBUTORS: u64 = 0x4341_5348;
-/// The low word of a distributor's id is this, but for its last bits. Earlier releases gave such ids to a load from account 1
-/// on, so what that load left is recovered.
+/// The low word of a distributor's id is this, but for its last bits. It can never change, or a repeated load would pay
+/// from other accounts, and so pay twice.
 const DISTRIBUTOR_SALT: u64 = mix(mix(0) ^ 1);
 /// The length of the prefix that one cashier pays. It can never change, or a retried top-up would reach another payer.
 const CASHIER_DEPTH: u8 = 10;
@@ -80,17 +80,8 @@ impl AccountId {
 
     /// The ids among which a load finds the accounts that carry the reserve's money to those that it funds.
     pub fn distributors(currency: Currency) -> impl Iterator<Item = AccountId> {
-        AccountId::salted_distributors(currency, DISTRIBUTOR_SALT)
-    }
-
-    /// Those that earlier releases used for a load from this account on.
-    pub fn older_distributors(currency: Currency, first: AccountId) -> impl Iterator<Item = AccountId> {
-        AccountId::salted_distributors(currency, first.key().0)
-    }
-
-    fn salted_distributors(currency: Currency, salt: u64) -> impl Iterator<Item = AccountId> {
         let high = DISTRIBUTORS << 32 | u64::from(u32::from(currency));
-        (0..=u16::MAX).map(move |number| AccountId(high, salt ^ u64::from(number)))
+        (0..=u16::MAX).map(move |number| AccountId(high, DISTRIBUTOR_SALT ^ u64::from(number)))
     }
 
     /// It tests 80 bits, since some wallet's random id may well start with the same 32.

@@ -18,7 +18,7 @@ use super::{
     BulkError, open_all,
     series::{Payment, Series, await_credits, catch_up, pay_all},
 };
-use crate::{Client, PayError, Unknown, Wait};
+use crate::Client;
 
 /// The length of a distributor's prefix.
 const DEPTH: u8 = 6;
@@ -43,37 +43,12 @@ pub struct Draws {
 
 impl Distributors {
     pub fn of(currency: Currency) -> Distributors {
-        Distributors::among(currency, || AccountId::distributors(currency))
-    }
-
-    fn among<I: Iterator<Item = AccountId>>(currency: Currency, candidates: impl Fn() -> I) -> Distributors {
         let under = |place| {
-            candidates().find(|id| Distributors::place(*id) == place).expect("no id has a key under the prefix")
+            AccountId::distributors(currency)
+                .find(|id| Distributors::place(*id) == place)
+                .expect("no id has a key under the prefix")
         };
         Distributors { currency, ids: std::array::from_fn(under) }
-    }
-
-    /// Gives back what a load of the last release from this account on has left with its own distributors. Anybody may use those
-    /// accounts and their keys, so each is tried once, under a new key, and no refusal stops the load.
-    pub async fn recover_older(&self, client: &Client, first: AccountId) -> Result<(), BulkError> {
-        let older = Distributors::among(self.currency, || AccountId::older_distributors(self.currency, first));
-        if older.ids == self.ids {
-            return Ok(());
-        }
-        let (to, mut returns) = (AccountId::reserve(self.currency), Vec::new());
-        for (found, from) in client.account_batch(&older.ids).await.into_iter().zip(older.ids) {
-            let found = found.map_err(|error| BulkError::Open(from, error))?;
-            let left = found.and_then(|it| Amount::try_from(it.balance.saturating_sub(it.held)).ok());
-            returns.extend(left.map(|amount| Series::new(from, to).stray(amount)));
-        }
-        let is_silence =
-            |error: &PayError| matches!(error, PayError::Unknown(why) if !matches!(why, Unknown::Denied(_)));
-        let outcomes = client.transfer_batch(&returns, Wait::Settled).await;
-        outcomes
-            .into_iter()
-            .filter_map(Result::err)
-            .find(is_silence)
-            .map_or(Ok(()), |error| Err(BulkError::Fund(to, error)))
     }
 
     /// Which distributor pays this account.

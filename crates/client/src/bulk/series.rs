@@ -49,11 +49,6 @@ impl Series {
         id.date() == Series::new(from, to).key(0).date()
     }
 
-    /// A payment outside the series, under a key that nobody can foresee. No clock dates that either.
-    pub fn stray(self, amount: Amount) -> Transfer {
-        Transfer { id: TransferId::new(self.key(0).date(), rand::random()), from: self.from, to: self.to, amount }
-    }
-
     /// No clock can date a key that every run must agree on, so the payee's id does, as a time before 2005. A load funds
     /// its accounts in the order of their ids, so its keys are later than those that a shard has forgotten.
     fn key(self, place: u32) -> TransferId {
