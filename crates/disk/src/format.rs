@@ -3,7 +3,6 @@
 use std::io;
 
 use node::SnapshotId;
-use wire::DiskId;
 
 use crate::{Error, Fault, File, Folder};
 
@@ -117,8 +116,6 @@ pub enum Name {
     NewHead,
     Segment(u64),
     Snapshot(SnapshotId),
-    /// An empty file that repeats the head's note of a broken record. Earlier releases erase that, and leave this alone.
-    BrokenRecord(DiskId, u64),
 }
 
 impl Name {
@@ -126,10 +123,6 @@ impl Name {
         let name = match text.split_once('-') {
             Some(("log", number)) => Name::Segment(number.parse().ok()?),
             Some(("snapshot", id)) => Name::Snapshot(SnapshotId(u64::from_str_radix(id, 16).ok()?)),
-            Some(("broken", rest)) => {
-                let (disk, number) = rest.split_once('-')?;
-                Name::BrokenRecord(DiskId(u64::from_str_radix(disk, 16).ok()?), number.parse().ok()?)
-            }
             Some(_) => Name::NewHead,
             None => Name::Head,
         };
@@ -142,7 +135,6 @@ impl Name {
             Name::NewHead => "head-new".into(),
             Name::Segment(number) => format!("log-{number:08}"),
             Name::Snapshot(id) => format!("snapshot-{:016x}", id.0),
-            Name::BrokenRecord(disk, number) => format!("broken-{:016x}-{number}", disk.0),
         }
     }
 

@@ -10,6 +10,7 @@
 
 mod directory;
 mod error;
+mod filler;
 mod folder;
 mod format;
 mod log;

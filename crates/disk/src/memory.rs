@@ -9,8 +9,8 @@ use std::{
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::{
-    File, Folder, Stamp,
-    format::Record,
+    File, Folder, Stamp, filler,
+    format::{self, Name, Record},
     segments::{Head, Segment},
 };
 
@@ -133,7 +133,7 @@ impl Memory {
         Memory(Arc::new(Mutex::new(State { synced_names: names.clone(), names, ..State::default() })))
     }
 
-    /// Flips one bit of a file that has not been set aside, short of the zeros at its end. Returns the file's name.
+    /// Flips one bit of a file that has not been set aside, short of the filler or zeros at its end. Returns the file's name.
     pub fn flip_bit(&self, seed: u64) -> Option<String> {
         let mut rng = SmallRng::seed_from_u64(seed);
         let state = lock(&self.0);
@@ -141,7 +141,11 @@ impl Memory {
         let &(name, inode) = files.get(rng.random_range(0..files.len().max(1)))?;
         let mut contents = lock(inode);
         contents.flatten();
-        let last = contents.synced.iter().rposition(|&byte| byte != 0)?;
+        let unused = match (Name::parse(name), format::words(&contents.synced)) {
+            (Some(Name::Segment(_)), Some([_, _, _, _, salt])) => filler::of(salt, 0..contents.synced.len() as u64),
+            _ => vec![0; contents.synced.len()],
+        };
+        let last = contents.synced.iter().zip(unused).rposition(|(&byte, unused)| byte != unused)?;
         contents.synced[rng.random_range(0..=last)] ^= 1 << rng.random_range(0..8);
         Some(name.clone())
     }

@@ -168,13 +168,10 @@ impl<F: Folder> Disk<F> {
             previous_boot = witness_state.previous_boot;
         }
         let dropped = (tail.is_broken && standing == Standing::Unvouched).then_some(tail.record + 1);
-        let repeated = Name::list(&self.folder)?.into_iter().filter_map(|name| match name {
-            Name::BrokenRecord(disk, number) if disk == head.disk => Some(number),
-            _ => None,
-        });
-        // The next run's mark takes the number of the record that was dropped. No checksum covers the notes of it.
+        let unnoted = tail.is_of_an_earlier_release.then_some(tail.record);
+        // The next run's mark takes the number of the record that was dropped. No checksum covers the note of it.
         let broken_record = dropped
-            .or(head.broken_record.or(repeated.max()).max(tail.unnoted).map(|number| number.min(tail.record + 1)))
+            .or(head.broken_record.max(unnoted).map(|number| number.min(tail.record + 1)))
             .filter(|&number| reader.note_broken_log((tail.record >= number).then_some(tail.run.boot)));
         let needed = reader.snapshots();
         for &id in &needed {
@@ -183,9 +180,6 @@ impl<F: Folder> Disk<F> {
         let head = Head { last_segment: tail.segment, broken_record, ..head };
         let admitted = Admitted { head, run, previous_boot, last_record: tail.record, snapshots: needed };
         let node = reader.finish(admitted.identity())?;
-        if let Some(number) = broken_record {
-            self.folder.create(&Name::BrokenRecord(head.disk, number).text())?.sync()?;
-        }
         // The segments beyond the tail are about to be deleted, so the head must stop naming them.
         head.write(&self.folder)?;
         head.replace_last_segment(&self.folder, &tail_bytes)?;
@@ -203,7 +197,6 @@ impl<F: Folder> Disk<F> {
                 Name::Head | Name::NewHead => true,
                 Name::Segment(number) => head.segments().contains(&number),
                 Name::Snapshot(id) => snapshots.contains(&id),
-                Name::BrokenRecord(disk, number) => (disk, Some(number)) == (head.disk, head.broken_record),
             };
             if !needed {
                 self.folder.remove(&name.text())?;

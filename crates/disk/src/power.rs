@@ -1,7 +1,7 @@
 //! For drills on real files: what a power cut could have done to the folder of a node that was only killed.
 
 use crate::{
-    Disk, Error, Fault, File, Folder,
+    Disk, Error, Fault, File, Folder, filler,
     format::{Name, Record},
     segments::{Head, Segment},
     snapshots,
@@ -29,7 +29,8 @@ impl<F: Folder> Disk<F> {
             let mut reached_synced = false;
             for (offset, record) in Record::scan(segment.salt, &bytes) {
                 if record.number > witness_state.synced {
-                    segment.file.write(offset as u64, &vec![0; record.size()])?;
+                    let (start, end) = (offset as u64, (offset + record.size()) as u64);
+                    segment.file.write(start, &filler::of(segment.salt, start..end))?;
                 } else {
                     reached_synced = true;
                 }

@@ -23,15 +23,14 @@ pub struct Tail {
     pub record: u64,
     /// The segment that holds that record.
     pub segment: u64,
-    /// Whether anything follows that record, or a file that could have held more has been cut short.
+    /// Whether anything but filler follows that record, or a file that could have held more has been cut short.
     pub is_broken: bool,
-    /// The last broken record that an earlier release has dropped with no witness, if this release has not run since. That
-    /// one notes nothing, but leaves the record where it lies.
-    pub unnoted: Option<u64>,
+    /// Whether an earlier release wrote that record. It took zeros for a clean end, so it may have dropped a broken record
+    /// without a note when it began this boot, or any before it.
+    pub is_of_an_earlier_release: bool,
 }
 
-/// Passes each write to `each`, oldest first. Also returns the tail's segment as it was read, as far as the tail's block,
-/// and then a block of zeros.
+/// Passes each write to `each`, oldest first. Also returns the tail's segment as it was read, with only filler after the tail.
 pub fn replay<F: Folder>(
     folder: &F,
     head: &Head,
@@ -42,8 +41,8 @@ pub fn replay<F: Folder>(
     let mut tail: Option<Tail> = None;
     let mut tail_bytes = Vec::new();
     for number in head.segments() {
-        let mut segment = Segment::open(folder, head.disk, number)?;
-        let mut bytes = segment.file.read_up_to(0, segment.size)?;
+        let segment = Segment::open(folder, head.disk, number)?;
+        let bytes = segment.file.read_up_to(0, segment.size)?;
         let mut end = None;
         for (offset, record) in
             Record::scan(segment.salt, &bytes).filter(|(_, record)| record.number >= head.start.record)
@@ -59,27 +58,19 @@ pub fn replay<F: Folder>(
                 Kind::Contents => each(record.body).map(|()| tail.map(|tail| tail.run))?,
             };
             let run = run.ok_or_else(|| damaged(next))?;
-            let unnoted = tail
-                .filter(|_| segment.is_of_an_earlier_release())
-                .and_then(|last| (last.is_broken && last.run.boot != run.boot).then_some(next).or(last.unnoted));
-            tail = Some(Tail { run, record: next, segment: number, is_broken: false, unnoted });
+            let is_of_an_earlier_release = segment.filled.is_none();
+            tail = Some(Tail { run, record: next, segment: number, is_broken: false, is_of_an_earlier_release });
             next += 1;
             end = Some(offset + record.size());
         }
         if let Some(tail) = &mut tail {
-            tail.is_broken |= segment.may_be_written(&bytes, end.unwrap_or(LABEL_BYTES));
-        }
-        if let Some(end) = end {
-            let length = end.next_multiple_of(F::File::BLOCK_BYTES);
-            bytes.truncate(length);
-            // The copy that a start makes of these bytes must not pass for a file that was cut short.
-            bytes.resize(length + F::File::BLOCK_BYTES, 0);
-            segment.zeroed = segment.zeroed.min(bytes.len() as u64);
-            bytes[..LABEL_BYTES].copy_from_slice(&segment.label(head.disk));
-            tail_bytes = bytes;
+            tail.is_broken |= !segment.ends_at(&bytes, end.unwrap_or(LABEL_BYTES));
         }
         // Whatever has copied or moved the folder may not have synced it.
         segment.file.sync()?;
+        if let Some(end) = end {
+            tail_bytes = segment.cut(head.disk, bytes, end);
+        }
     }
     Ok((tail.ok_or_else(|| damaged(next))?, tail_bytes))
 }

@@ -4,9 +4,9 @@
 //! and synced before the head names it, and is reused only after the head has stopped naming it. So a segment that
 //! is missing has been lost, and a file that the head does not name can be deleted.
 //!
-//! A segment is filled before it is used, so that syncing a write changes none of the file system's own records. It is
-//! filled with zeros, even if it has been used before, so that whatever else lies beyond the log's end is a broken record.
-//! At least a block of zeros follows the log's end, even in a file that has had to grow, so a file without one was cut short.
+//! A segment is filled before it is used, so that syncing a write changes none of the file system's own records. It gets fresh
+//! [`filler`] for each use, so whatever else lies beyond the log's end, zeros included, is a broken record. At least a
+//! block of filler follows the log's end, even in a file that has had to grow, so a file without one was cut short.
 
 use std::io;
 
@@ -14,12 +14,16 @@ use rand::{Rng, rngs::SmallRng};
 use wire::DiskId;
 
 use crate::{
-    Fault, File, Folder, Stamp,
-    format::{self, Name, Record},
+    Fault, File, Folder, Stamp, filler,
+    format::{self, LABEL_BYTES, Name},
 };
 
 /// The most that is written between two syncs off the log's path. The log's own sync may have to wait behind it.
 pub const BACKGROUND_SYNC_BYTES: u64 = 1 << 20;
+
+/// Set in a label's count of filled bytes if they are filler. Release 0.1.0 filled segments with zeros. It reads a segment that has
+/// this bit as one that was cut short, and so keeps every record.
+const HAS_FILLER: u64 = 1 << 63;
 
 /// Segments start small and double as they fill, so that an idle node takes little space.
 #[derive(Clone, Copy, Debug)]
@@ -50,7 +54,7 @@ pub struct Head {
     /// The head's file shows that by holding its own [`Stamp`], after the label.
     pub has_stayed: bool,
     /// The number of the last broken record that a start has dropped with no witness to say that it was never synced, while
-    /// anything on the disk may still lack it. It comes after the stamp, where earlier releases do not look.
+    /// anything on the disk may still lack it. It comes after the stamp.
     pub broken_record: Option<u64>,
 }
 
@@ -65,9 +69,9 @@ impl Head {
         if segment.max(record).max(last_segment) > u64::MAX / 2 {
             return Err(Fault::Rejected("`head` makes no sense".into()));
         }
-        let written = file.read_up_to(format::LABEL_BYTES as u64, size_of::<Stamp>() as u64)?;
+        let written = file.read_up_to(LABEL_BYTES as u64, size_of::<Stamp>() as u64)?;
         let has_stayed = format::words(&written) == Some(file.stamp()?);
-        let rest = file.read_up_to((format::LABEL_BYTES + size_of::<Stamp>()) as u64, size_of::<u64>() as u64)?;
+        let rest = file.read_up_to((LABEL_BYTES + size_of::<Stamp>()) as u64, size_of::<u64>() as u64)?;
         let broken_record = format::words(&rest).map(|[number]| number);
         Ok(Head { disk: DiskId(disk), start: Place { segment, record }, last_segment, has_stayed, broken_record })
     }
@@ -79,7 +83,7 @@ impl Head {
             bytes.extend(file.stamp()?.map(u64::to_le_bytes).as_flattened());
         }
         if let Some(number) = self.broken_record {
-            bytes.resize(format::LABEL_BYTES + size_of::<Stamp>(), 0);
+            bytes.resize(LABEL_BYTES + size_of::<Stamp>(), 0);
             bytes.extend(number.to_le_bytes());
         }
         file.write(0, &bytes)?;
@@ -113,42 +117,44 @@ pub struct Segment<F: Folder> {
     pub file: F::File,
     pub salt: u64,
     pub size: u64,
-    /// How many zeros it was filled with before it was labelled. Earlier releases say 0, and used a segment again as it was.
-    pub zeroed: u64,
+    /// How many bytes of filler it was made with. None if an earlier release made it, which wrote no filler.
+    pub filled: Option<u64>,
 }
 
 impl<F: Folder> Segment<F> {
     pub fn label(&self, disk: DiskId) -> Vec<u8> {
-        format::label([disk.0, self.number, self.salt, self.zeroed])
+        format::label([disk.0, self.number, self.salt, self.filled.map_or(0, |bytes| bytes | HAS_FILLER)])
     }
 
-    pub fn is_of_an_earlier_release(&self) -> bool {
-        self.zeroed == 0
+    /// The least length of a file whose records end at `end`: the rest of that block, and one more.
+    fn min_length(end: usize) -> u64 {
+        (end.next_multiple_of(F::File::BLOCK_BYTES) + F::File::BLOCK_BYTES) as u64
     }
 
-    /// Whether anything may have been written after `end`, which is where the last whole record ends, or else the label.
-    pub fn may_be_written(&self, bytes: &[u8], end: usize) -> bool {
-        let (rest, block, salt) = (&bytes[end..], F::File::BLOCK_BYTES, self.salt.to_le_bytes());
-        let is_written = |bytes: &[u8]| bytes.iter().any(|&byte| byte != 0);
-        if !self.is_of_an_earlier_release() {
-            return self.size < self.zeroed || rest.len() < block || is_written(rest);
-        }
-        // Earlier releases wrote whole blocks, put each record straight after the one before, and padded the last with
-        // zeros. Beyond that, and after a label alone, may lie anything but a record under this salt.
-        let has_lost_its_salt = |record: &[u8]| Record::decode(self.salt, &[&salt, record].concat()).is_some();
-        !bytes.len().is_multiple_of(block)
-            || (end > format::LABEL_BYTES && is_written(&bytes[end..end.next_multiple_of(block)]))
-            || memchr::memmem::find(rest, &salt).is_some()
-            || rest.get(salt.len()..).is_some_and(has_lost_its_salt)
+    /// Whether the file's `bytes` show that nothing was written after `end`, where the last whole record ends, or else the label.
+    pub fn ends_at(&self, bytes: &[u8], end: usize) -> bool {
+        let length = bytes.len() as u64;
+        self.filled.is_some_and(|filled| length >= filled.max(Self::min_length(end)))
+            && bytes[end..] == filler::of(self.salt, end as u64..length)
+    }
+
+    /// Turns the file's `bytes` into those of a segment that ends cleanly at `end`.
+    pub fn cut(mut self, disk: DiskId, mut bytes: Vec<u8>, end: usize) -> Vec<u8> {
+        self.filled = Some(Self::min_length(end));
+        bytes.truncate(end);
+        bytes[..LABEL_BYTES].copy_from_slice(&self.label(disk));
+        filler::append(self.salt, end as u64..Self::min_length(end), &mut bytes);
+        bytes
     }
 
     pub fn open(folder: &F, disk: DiskId, number: u64) -> Result<Segment<F>, Fault> {
         let name = Name::Segment(number);
-        let (file, [owner, labelled, salt, zeroed]) = name.open(folder)?;
+        let (file, [owner, labelled, salt, filled]) = name.open(folder)?;
         if (owner, labelled) != (disk.0, number) {
             return Err(Fault::Rejected(format!("`{}` is a copy of another file", name.text())));
         }
-        Ok(Segment { number, size: file.size()?, file, salt, zeroed })
+        let filled = filled.checked_sub(HAS_FILLER);
+        Ok(Segment { number, size: file.size()?, file, salt, filled })
     }
 }
 
@@ -180,12 +186,11 @@ impl<F: Folder> Segments<F> {
             None => self.folder.create(&name)?,
         };
         let size = size.max(file.size()?);
-        let zeros = vec![0; size.min(BACKGROUND_SYNC_BYTES) as usize];
+        let segment = Segment::<F> { number, file, salt: self.rng.random(), size, filled: Some(size) };
         for offset in (0..size).step_by(BACKGROUND_SYNC_BYTES as usize) {
-            file.write(offset, &zeros[..(size - offset).min(BACKGROUND_SYNC_BYTES) as usize])?;
-            file.sync()?;
+            segment.file.write(offset, &filler::of(segment.salt, offset..size.min(offset + BACKGROUND_SYNC_BYTES)))?;
+            segment.file.sync()?;
         }
-        let segment = Segment::<F> { number, file, salt: self.rng.random(), size, zeroed: size };
         segment.file.write(0, &segment.label(self.head.disk))?;
         segment.file.sync()?;
         self.folder.sync()?;

@@ -33,8 +33,9 @@ fn a_log_that_ends_cleanly_is_not_broken() {
 }
 
 #[test]
-fn any_damage_that_leaves_a_trace_of_the_last_sync_is_noted() {
-    let harms: [fn(&mut [u8], usize); 3] = [
+fn any_damage_to_the_last_sync_is_noted() {
+    let harms: [fn(&mut [u8], usize); 4] = [
+        |bytes, _| bytes.fill(0),
         |bytes, at| bytes[at % bytes.len()] ^= 1 << (at % 8),
         |bytes, at| bytes.fill(at as u8 | 1),
         |bytes, at| {
@@ -54,7 +55,7 @@ fn any_damage_that_leaves_a_trace_of_the_last_sync_is_noted() {
 }
 
 #[test]
-fn so_is_a_file_that_was_cut_short_between_two_syncs() {
+fn a_file_that_was_cut_short_between_two_syncs_is_noted() {
     let machine = after(1);
     let start = machine.read("log-00000001")[..128].to_vec();
     machine.folder.create("log-00000001").unwrap().write(0, &start).unwrap();
@@ -128,25 +129,6 @@ fn it_is_remembered_through_checkpoints_restarts_and_reboots_until_the_disk_is_v
     assert!(!machine.start().has_broken_log);
 }
 
-#[test]
-fn what_an_earlier_release_left_in_a_segment_that_it_used_again_is_no_broken_record() {
-    for is_damaged in [false, true] {
-        let machine = after(3);
-        for name in machine.folder.list().unwrap().iter().filter(|name| name.starts_with("log-")) {
-            let mut bytes = machine.read(name);
-            bytes[40..48].fill(0);
-            let checksum = crc32fast::hash(&bytes[4..48]);
-            bytes[..4].copy_from_slice(&checksum.to_le_bytes());
-            bytes.extend([0xab; 64]);
-            machine.folder.open(name).unwrap().write(0, &bytes).unwrap();
-        }
-        if is_damaged {
-            machine.folder.harm_last_sync(|bytes| bytes[40] ^= 1);
-        }
-        assert_eq!(machine.start().has_broken_log, is_damaged);
-    }
-}
-
 /// Replaces the first segment, on a copy of the disk that has no witness.
 fn with_first_segment(machine: &Machine, bytes: &[u8]) -> Machine {
     let folder = machine.folder.copy();
@@ -175,7 +157,7 @@ fn without_a_spare(last: u64) -> (Machine, Vec<usize>) {
 }
 
 #[test]
-fn a_segment_that_has_outgrown_its_zeros_shows_that_it_was_cut_short() {
+fn a_segment_that_has_outgrown_its_filler_shows_that_it_was_cut_short() {
     let (machine, lengths) = without_a_spare(29);
     let bytes = machine.read(FIRST);
     for length in records(&bytes)[1..].iter().map(|record| record.start).chain(lengths) {
@@ -197,150 +179,103 @@ fn assert_ends_cleanly(original: &Machine, last: u64) {
 }
 
 #[test]
-fn a_segment_that_has_outgrown_its_zeros_can_end_cleanly() {
+fn a_segment_that_has_outgrown_its_filler_can_end_cleanly() {
     (1..30).for_each(|last| assert_ends_cleanly(&without_a_spare(last).0, last));
 }
 
-/// The log up to `last` as an earlier release wrote it: each record straight after the one before, zeros to the end of
-/// the last block, and then `stale` bytes from an earlier use. Also gives where the last record starts.
-fn of_an_earlier_release(last: u64, stale: usize) -> (Machine, usize) {
-    let (machine, _) = without_a_spare(last);
-    let written = machine.read(FIRST);
-    let (mut bytes, mut start) = (written[..48].to_vec(), 0);
-    bytes[40..].fill(0);
-    let checksum = crc32fast::hash(&bytes[4..]);
-    bytes[..4].copy_from_slice(&checksum.to_le_bytes());
-    for record in records(&written) {
-        start = bytes.len();
-        bytes.extend(&written[record]);
-    }
-    bytes.resize(bytes.len().next_multiple_of(BLOCK), 0);
-    bytes.extend(vec![0xab; stale]);
-    (with_first_segment(&machine, &bytes), start)
-}
-
-/// The logs of an earlier release whose last record starts a block, or else those where it does not.
-fn earlier_logs(starts_a_block: bool) -> Vec<(Machine, usize)> {
-    let logs = (1..60).map(|last| of_an_earlier_release(last, 2 * BLOCK));
-    let logs = Vec::from_iter(logs.filter(|(_, start)| start.is_multiple_of(BLOCK) == starts_a_block));
-    assert!(!logs.is_empty());
-    logs
-}
-
+/// The last sync holds three writes, so zeros may also begin between two records of one block.
 #[test]
-fn a_log_of_an_earlier_release_can_end_cleanly_even_at_the_end_of_its_file() {
-    for (last, stale) in (1..60).flat_map(|last| [(last, 0), (last, 2 * BLOCK)]) {
-        assert_ends_cleanly(&of_an_earlier_release(last, stale).0, last);
-    }
-}
-
-#[test]
-fn a_flipped_bit_in_the_last_salt_of_an_earlier_release_is_noted() {
-    for (machine, start) in [false, true].into_iter().flat_map(earlier_logs) {
-        for bit in 0..64 {
-            let mut bytes = machine.read(FIRST);
-            bytes[start + bit / 8] ^= 1 << (bit % 8);
-            assert!(with_first_segment(&machine, &bytes).start().has_broken_log, "{start}, {bit}");
+fn no_write_is_lost_unnoticed_wherever_a_segment_is_cut_short_or_turns_to_zeros() {
+    for last in [1, 2, 3, 4, 5, 6, 43, 44, 45, 46] {
+        let mut original = Machine::default();
+        let mut run = original.start();
+        commit_and_trim(&mut run, 1..=last);
+        (last + 1..=last + 3).for_each(|number| write(&mut run, number).unwrap());
+        run.log.sync().unwrap();
+        original.lose_power(0);
+        for name in segments(&original) {
+            let bytes = original.read(&name);
+            for (kept, length) in (0..bytes.len()).flat_map(|kept| [(kept, kept), (kept, bytes.len())]) {
+                let machine = Machine { folder: original.folder.copy(), ..Machine::default() };
+                let harmed = [&bytes[..kept], &vec![0; length - kept]].concat();
+                machine.folder.create(&name).unwrap().write(0, &harmed).unwrap();
+                let run = machine.start();
+                let is_noticed = run.has_broken_log || matches!(run.standing, Standing::SetAside { .. });
+                assert!(is_noticed || run.node.writes.last() == Some(&(last + 3)), "{last}, {name}, {kept}, {length}");
+            }
         }
     }
 }
 
-fn assert_garbage_and_cuts_are_noted(logs: Vec<(Machine, usize)>) {
-    for (machine, start) in logs {
-        let mut bytes = machine.read(FIRST);
-        bytes[start..].fill(0xcd);
-        let is_noted = [&bytes[..], &bytes[..start]].map(|it| with_first_segment(&machine, it).start().has_broken_log);
-        assert_eq!(is_noted, [true, true], "the loss of the record at {start} is not noted");
-    }
-}
-
 #[test]
-fn so_is_garbage_over_its_last_record_or_a_cut_before_it() {
-    assert_garbage_and_cuts_are_noted(earlier_logs(false));
-}
-
-#[test]
-#[should_panic(expected = "is not noted")]
-fn known_bug_94_the_loss_of_an_earlier_releases_record_that_starts_a_block_is_noted() {
-    assert_garbage_and_cuts_are_noted(earlier_logs(true));
-}
-
-/// Writes the head anew as an earlier release does, with only its label and its stamp.
-fn erase_the_heads_note(machine: &Machine) {
-    let head = machine.read("head");
-    machine.folder.create("head").unwrap().write(0, &head[..80]).unwrap();
-}
-
-#[test]
-fn a_broken_record_is_remembered_through_a_start_of_an_earlier_release_until_the_disk_is_vouched_for() {
-    let mut machine = after(5);
-    machine.folder.harm_last_sync(|bytes| bytes[40] ^= 1);
-    assert!(machine.start().has_broken_log);
-    erase_the_heads_note(&machine);
-    let mut run = machine.start();
-    assert!(run.has_broken_log);
-    commit_and_trim(&mut run, 5..=VOUCHING);
-    machine.lose_power(0);
-    assert!(!machine.start().has_broken_log);
-    assert!(!machine.folder.list().unwrap().iter().any(|name| name.starts_with("broken-")));
-}
-
-#[test]
-fn the_note_of_a_disk_that_an_earlier_release_has_set_aside_is_ignored() {
-    let machine = after(5);
-    machine.folder.create("broken-0000000000000001-3").unwrap();
-    assert!(!machine.start().has_broken_log);
-}
-
-/// Leaves what a start of an earlier release would, if the log ends in its first segment. That release leaves the segment as it
-/// is, notes nothing, and begins its run in one whose label names no zeros.
-fn start_an_earlier_release(machine: &Machine) -> Machine {
-    let first = machine.read(FIRST);
-    machine.start();
-    erase_the_heads_note(machine);
-    for name in machine.folder.list().unwrap().iter().filter(|name| name.starts_with("broken-")) {
-        machine.folder.remove(name).unwrap();
-    }
-    let name = machine.folder.list().unwrap().into_iter().filter(|name| name.starts_with("log-")).max().unwrap();
-    let mut label = machine.read(&name);
-    label[40..48].fill(0);
-    let checksum = crc32fast::hash(&label[4..48]);
-    label[..4].copy_from_slice(&checksum.to_le_bytes());
-    machine.folder.open(&name).unwrap().write(0, &label).unwrap();
-    with_first_segment(machine, &first)
-}
-
-#[test]
-fn a_broken_record_that_an_earlier_release_has_dropped_is_noted() {
+fn filler_from_another_segment_does_not_hide_the_last_sync() {
     let machine = after(1);
-    machine.folder.harm_last_sync(|bytes| bytes[40] ^= 1);
-    let mut machine = start_an_earlier_release(&machine);
-    let mut run = machine.start();
-    assert_eq!(run.node.writes, []);
-    assert!(run.has_broken_log, "the broken record is forgotten");
-    commit_and_trim(&mut run, 1..=45);
-    machine.lose_power(0);
-    assert!(machine.start().has_broken_log, "the note has gone with the segment");
+    let bytes = machine.read(FIRST);
+    let lost = records(&bytes).pop().unwrap();
+    let harmed = [&bytes[..lost.start], &machine.read("log-00000002")[lost.clone()], &bytes[lost.end..]].concat();
+    assert!(with_first_segment(&machine, &harmed).start().has_broken_log);
+}
+
+fn segments(machine: &Machine) -> Vec<String> {
+    machine.folder.list().unwrap().into_iter().filter(|name| name.starts_with("log-")).collect()
+}
+
+/// Machines whose node has been killed after `last`, with the log as each earlier release wrote it. Release 0.1.0 filled
+/// segments with zeros, and counted them in the label. The one before it counted none, and left what an earlier use had left.
+fn of_earlier_releases(last: u64) -> [Machine; 2] {
+    [0, 0xab].map(|unused| {
+        let machine = Machine::default();
+        commit_and_trim(&mut machine.start(), 1..=last);
+        for name in segments(&machine) {
+            let written = machine.read(&name);
+            let mut bytes = vec![unused; written.len()];
+            for kept in records(&written).into_iter().chain(std::iter::once(0..40)) {
+                bytes[kept.clone()].copy_from_slice(&written[kept]);
+            }
+            bytes[40..48].copy_from_slice(&if unused == 0 { written.len() as u64 } else { 0 }.to_le_bytes());
+            let checksum = crc32fast::hash(&bytes[4..48]);
+            bytes[..4].copy_from_slice(&checksum.to_le_bytes());
+            let file = machine.folder.open(&name).unwrap();
+            file.write(0, &bytes).and_then(|()| file.sync()).unwrap();
+        }
+        machine
+    })
 }
 
 #[test]
-fn a_start_of_an_earlier_release_breaks_no_log_that_ended_cleanly_or_had_a_witness() {
-    assert!(!start_an_earlier_release(&after(1)).start().has_broken_log);
-
-    let machine = Machine::default();
-    let mut run = machine.start();
-    commit(&mut run, [1]);
-    write(&mut run, 2).unwrap();
-    machine.folder.harm_last_sync(|bytes| bytes[40] ^= 1);
-    assert!(!start_an_earlier_release(&machine).start().has_broken_log);
+fn a_log_of_an_earlier_release_opens_whole_and_counts_as_broken_without_a_witness() {
+    for last in 1..30 {
+        for mut machine in of_earlier_releases(last) {
+            machine.lose_power(0);
+            let run = machine.start();
+            assert_eq!(run.standing, Standing::Unvouched);
+            assert_eq!((run.node.writes.last(), run.has_broken_log), (Some(&last), true));
+        }
+    }
 }
 
-/// That release deletes the segments beyond the last whole record, and leaves just what it would have left of a clean end.
+/// That release may have begun the boot by dropping a broken record, and have left no trace of it.
 #[test]
-#[should_panic(expected = "the broken record is forgotten")]
-fn known_bug_94_a_broken_record_whose_segment_an_earlier_release_has_deleted_is_noted() {
-    let begins_a_segment = |machine: &Machine| records(&machine.read("log-00000002")).len() == 1;
-    let machine = (1..10).map(after).find(begins_a_segment).unwrap();
-    machine.folder.harm_last_sync(|bytes| bytes[40] ^= 1);
-    assert!(start_an_earlier_release(&machine).start().has_broken_log, "the broken record is forgotten");
+fn what_is_not_vouched_for_in_a_boot_that_an_earlier_release_began_may_lack_a_broken_record() {
+    for mut machine in of_earlier_releases(5) {
+        let mut run = machine.start();
+        assert_eq!((&run.standing, run.has_broken_log), (&Standing::Vouched, true));
+        commit_and_trim(&mut run, 6..=45);
+        machine.lose_power(0);
+        assert!(machine.start().has_broken_log, "the note has gone with the segment");
+    }
+}
+
+#[test]
+fn an_upgrade_of_a_disk_that_is_vouched_for_breaks_nothing_even_if_its_first_start_crashes() {
+    for steps in 0..40 {
+        for mut machine in of_earlier_releases(VOUCHING) {
+            machine.folder.fail_after(Some(steps));
+            drop(machine.try_start());
+            machine.folder.fail_after(None);
+            assert!(!machine.start().has_broken_log, "after {steps} steps");
+            machine.lose_power(0);
+            assert!(!machine.start().has_broken_log, "after {steps} steps and a power cut");
+        }
+    }
 }

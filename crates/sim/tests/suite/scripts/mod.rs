@@ -33,43 +33,21 @@ test_each_path! { in "crates/sim/scripts/nodes" as nodes => play }
 test_each_path! { in "crates/sim/scripts/failover" as failover => play }
 test_each_path! { in "crates/sim/scripts/slow" as slow => play }
 test_each_path! { in "crates/sim/scripts/overload" as overload => play }
+test_each_path! { in "crates/sim/scripts/beyond-the-fault-model" as beyond_the_fault_model => assert_forks }
 
-/// In each of these the second payment of the same money breaks an invariant.
-#[test]
-#[should_panic(expected = "command 'pay' failed at line 15")]
-fn known_bug_17_a_machine_that_is_restored_with_its_memory_does_not_vote() {
-    play(Path::new("scripts/known-bugs/machine-restored-with-its-memory"));
-}
-
-#[test]
-#[should_panic(expected = "command 'pay' failed at line 20")]
-fn known_bug_17_a_copy_from_the_last_boot_is_not_trusted() {
-    play(Path::new("scripts/known-bugs/trust-in-a-copy-from-the-last-boot"));
-}
-
-#[test]
-#[should_panic(expected = "command 'pay' failed at line 24")]
-fn known_bug_17_a_disk_whose_clone_was_trusted_does_not_vote() {
-    play(Path::new("scripts/known-bugs/clone-trusted-elsewhere"));
-}
-
-#[test]
-#[should_panic(expected = "command 'pay' failed at line 19")]
-fn known_bug_94_a_log_whose_last_sync_is_erased_is_not_trusted() {
-    play(Path::new("scripts/known-bugs/trust-in-a-log-whose-last-sync-is-erased"));
+/// The script is sound up to its last command, a second payment of the same money, at which its shard's history forks.
+fn assert_forks(path: &Path) {
+    let script = std::fs::read_to_string(path).unwrap();
+    let line = 1 + script.lines().position(|line| line.starts_with("pay t2")).unwrap();
+    let failure = goldenscript::generate(&mut Runner::new(0), &script).unwrap_err().to_string();
+    let has_forked = failure.contains("replicas differ") || failure.contains("two leaders");
+    assert!(has_forked && failure.contains(&format!("line {line}")), "{failure}");
 }
 
 #[test]
 #[should_panic(expected = "fare: no answer yet")]
 fn known_bug_52_a_shard_serves_after_a_power_cut_though_the_archive_is_away() {
     let script = include_str!("../../../scripts/known-bugs/power-cut-without-the-archive");
-    assert_eq!(goldenscript::generate(&mut Runner::new(0), script).unwrap(), script);
-}
-
-#[test]
-#[should_panic(expected = "fare: no answer yet")]
-fn known_bug_58_a_shard_serves_after_a_power_cut_though_one_folder_is_older_than_its_replica() {
-    let script = include_str!("../../../scripts/known-bugs/power-cut-with-a-copy-older-than-its-replica");
     assert_eq!(goldenscript::generate(&mut Runner::new(0), script).unwrap(), script);
 }
 
