@@ -29,7 +29,8 @@ export interface components {
             version: number;
         };
         /**
-         * @description 128 bits of the caller's choosing: a UUID with its hyphens, or a decimal number below 2^128.
+         * @description 128 bits of the caller's choosing: a UUID with its hyphens, or a decimal number below 2^128. Answers write an id
+         *     below 2^64 as a number without leading zeros, and any other as a UUID. `reserve:` and a code is that currency's reserve.
          * @example 1001
          */
         AccountId: string;

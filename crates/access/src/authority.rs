@@ -8,7 +8,7 @@
 //! | `node/` | every node, and no client |
 
 use std::{
-    fs::{self, DirBuilder, File},
+    fs::{DirBuilder, File},
     io::Write,
     os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::{Path, PathBuf},
@@ -18,8 +18,9 @@ use anyhow::{Context, Result, ensure};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
 };
+use rustls::pki_types::ServerName;
 
-use crate::{Credentials, fingerprint, new_secret, tls::NODE_NAME};
+use crate::{Credentials, fingerprint, new_secret, read_text, tls::NODE_NAME};
 
 const ADMIN_TOKEN: &str = "admin.token";
 const CA_KEY: &str = "ca.key";
@@ -55,6 +56,10 @@ impl Authority {
     /// Gives the nodes a new certificate, from the same authority as any earlier one. HTTPS clients may reach them
     /// by any of `hosts`.
     pub fn certify(&self, hosts: &[String]) -> Result<()> {
+        for host in hosts {
+            let is_valid = ServerName::try_from(host.strip_prefix("*.").unwrap_or(host)).is_ok();
+            ensure!(is_valid, "{host:?} is not a DNS name or an address; give it without a scheme, a port or brackets");
+        }
         let names = [NODE_NAME, "localhost", "127.0.0.1"].map(String::from);
         let mut node =
             CertificateParams::new([&names, hosts].concat()).context("a host is a DNS name or an address")?;
@@ -64,7 +69,7 @@ impl Authority {
         node.use_authority_key_identifier_extension = true;
         let key = new_key()?;
         let certificate = node.signed_by(&key, &self.issuer()?)?;
-        write(&self.node().join(CA), &read(&self.ca())?)?;
+        write(&self.node().join(CA), &read_text(&self.ca())?)?;
         write(&self.node().join(KEY), &key.serialize_pem())?;
         write(&self.node().join(CERTIFICATE), &certificate.pem())
     }
@@ -83,8 +88,8 @@ impl Authority {
     }
 
     pub fn admin(&self) -> Result<Credentials> {
-        let credentials = Credentials::new(&read(&self.admin_token())?);
-        if self.ca().exists() { credentials.trusting(&read(&self.ca())?) } else { Ok(credentials) }
+        let credentials = Credentials::new(&read_text(&self.admin_token())?);
+        if self.ca().exists() { credentials.trusting(&read_text(&self.ca())?) } else { Ok(credentials) }
     }
 
     fn issuer(&self) -> Result<Issuer<'static, KeyPair>> {
@@ -97,17 +102,13 @@ impl Authority {
             write(&self.0.join(CA_KEY), &key.serialize_pem())?;
             write(&self.ca(), &ca.self_signed(&key)?.pem())?;
         }
-        Ok(Issuer::new(ca, KeyPair::from_pem(&read(&self.0.join(CA_KEY))?)?))
+        Ok(Issuer::new(ca, KeyPair::from_pem(&read_text(&self.0.join(CA_KEY))?)?))
     }
 }
 
 /// A node signs once in each handshake, and on the library's default curve, P-384, that takes several times as long.
 fn new_key() -> Result<KeyPair> {
     Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
-}
-
-pub(crate) fn read(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// For its owner's eyes only, and durably.

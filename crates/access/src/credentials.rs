@@ -13,7 +13,7 @@ use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde::{Deserialize, Serialize};
 use wire::Secret;
 
-use crate::{authority::read, tls};
+use crate::{read_text, tls};
 
 /// The default has no token, and speaks in the clear.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -37,10 +37,12 @@ impl Credentials {
     pub fn from_env() -> Result<Credentials> {
         let credentials = Credentials::new(&env::var("PENNYRAIL_TOKEN").unwrap_or_default());
         let Some(path) = env::var_os("PENNYRAIL_CA").filter(|path| !path.is_empty()) else { return Ok(credentials) };
-        read(Path::new(&path)).and_then(|pem| credentials.trusting(&pem)).context("PENNYRAIL_CA must name a ca.pem")
+        read_text(Path::new(&path))
+            .and_then(|pem| credentials.trusting(&pem))
+            .context("PENNYRAIL_CA must name a ca.pem")
     }
 
-    /// Speaks TLS, and only to the nodes of the cluster whose `ca.pem` has this text.
+    /// Speaks TLS, and only to the nodes of the cluster whose `ca.pem` has this text. It may hold several authorities.
     pub fn trusting(self, pem: &str) -> Result<Credentials> {
         let config = tls::client(tls::roots(pem)?).with_no_client_auth();
         Ok(Credentials { ca: Some((pem.into(), Arc::new(config))), ..self })

@@ -7,6 +7,7 @@
 //! | `keyring` | checks a token, and holds its caller to its grant |
 //! | `rate` | a rate limit |
 //! | `secret` | makes one secret, and its fingerprint |
+//! | `text` | reads files as editors save them |
 //! | `tls` | encryption, for any kind of socket |
 
 mod authority;
@@ -15,6 +16,7 @@ mod keyring;
 mod membership;
 mod rate;
 mod secret;
+mod text;
 mod tls;
 
 pub use authority::Authority;
@@ -22,4 +24,5 @@ pub use credentials::{Credentials, Stream};
 pub use keyring::{ConnectionPermit, Keyring, Refusal, TokenState};
 pub use membership::{Membership, ServerConfigs};
 pub use secret::{fingerprint, keyed_hash, new_secret};
+pub use text::read_text;
 pub use tls::{Tls, node_name};

@@ -6,14 +6,16 @@ use anyhow::{Context, Result, ensure};
 use hex::FromHex;
 use rustls::{
     ClientConfig, ServerConfig,
-    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    pki_types::{PrivateKeyDer, pem::PemObject},
     server::WebPkiClientVerifier,
 };
 use wire::{Fingerprint, Grant, Secret, Token};
 
 use crate::{
     Credentials,
-    authority::{ADMIN_FINGERPRINT, CA, CERTIFICATE, KEY, SECRET, read},
+    authority::{ADMIN_FINGERPRINT, CA, CERTIFICATE, KEY, SECRET},
+    read_text,
+    text::certificates,
     tls,
 };
 
@@ -40,9 +42,9 @@ pub struct ServerConfigs {
 impl Membership {
     /// From the `node` folder of an [`Authority`](crate::Authority).
     pub fn read(dir: &Path) -> Result<Membership> {
-        let credentials = Credentials::new(&read(&dir.join(SECRET))?);
+        let credentials = Credentials::new(&read_text(&dir.join(SECRET))?);
         ensure!(credentials.secret().reveal().len() >= 32, "{} is too short", dir.join(SECRET).display());
-        let fingerprint = FromHex::from_hex(read(&dir.join(ADMIN_FINGERPRINT))?.trim()).map(Fingerprint);
+        let fingerprint = FromHex::from_hex(read_text(&dir.join(ADMIN_FINGERPRINT))?.trim()).map(Fingerprint);
         let fingerprint = fingerprint.with_context(|| format!("{ADMIN_FINGERPRINT} is damaged"))?;
         let first_token = Some(Token { fingerprint, grant: Grant::unlimited("first"), revoked: false });
         let plain = Membership { credentials, first_token, servers: None, links: None };
@@ -56,13 +58,15 @@ impl Membership {
     }
 
     fn certified(self, dir: &Path) -> Result<Membership> {
-        let ca = read(&dir.join(CA))?;
-        let roots = tls::roots(&ca)?;
-        let chain = vec![CertificateDer::from_pem_slice(read(&dir.join(CERTIFICATE))?.as_bytes())?];
-        let key = PrivateKeyDer::from_pem_slice(read(&dir.join(KEY))?.as_bytes())?;
+        let ca = read_text(&dir.join(CA))?;
+        let unusable = |file| move || format!("cannot use {}", dir.join(file).display());
+        let roots = tls::roots(&ca).with_context(unusable(CA))?;
+        let chain = certificates(&read_text(&dir.join(CERTIFICATE))?).with_context(unusable(CERTIFICATE))?;
+        let key = PrivateKeyDer::from_pem_slice(read_text(&dir.join(KEY))?.as_bytes());
+        let key = key.context("that is not an unencrypted private key in PEM").with_context(unusable(KEY))?;
         let server = |verifier| -> Result<_> {
             let config = tls::server().with_client_cert_verifier(verifier);
-            let mut config = config.with_single_cert(chain.clone(), key.clone_key())?;
+            let mut config = config.with_single_cert(chain.clone(), key.clone_key()).with_context(unusable(KEY))?;
             // With no resumption, every connection proves itself afresh, and nothing is ever sent back on a link.
             config.send_tls13_tickets = 0;
             Ok(Arc::new(config))

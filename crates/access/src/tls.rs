@@ -5,16 +5,18 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use rustls::{
     ClientConfig, CommonState, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier,
     client::{UnbufferedClientConnection, WantsClientCert},
     crypto::{CryptoProvider, aws_lc_rs},
-    pki_types::{CertificateDer, ServerName, pem::PemObject},
+    pki_types::ServerName,
     server::UnbufferedServerConnection,
     unbuffered::{ConnectionState, UnbufferedStatus},
     version::TLS13,
 };
+
+use crate::text::certificates;
 
 /// Every node's certificate has this name. What a caller must know is that it has reached a node of its own cluster.
 /// Which one is a hint, like any route, so a machine can be added without signing anything.
@@ -30,7 +32,7 @@ pub(crate) fn provider() -> Arc<CryptoProvider> {
 
 pub(crate) fn roots(pem: &str) -> Result<Arc<RootCertStore>> {
     let mut roots = RootCertStore::empty();
-    roots.add(CertificateDer::from_pem_slice(pem.as_bytes()).context("that is not a certificate")?)?;
+    certificates(pem)?.into_iter().try_for_each(|authority| roots.add(authority))?;
     Ok(Arc::new(roots))
 }
 

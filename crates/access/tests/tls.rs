@@ -103,3 +103,51 @@ fn a_folder_that_has_lost_a_file_is_not_given_new_secrets() {
         assert!(irreplaceable() == before, "{lost}");
     }
 }
+
+fn can_link(from: &Membership, to: &Membership) -> bool {
+    converse(ends(from, to), b"hello", 4096, |_, _| ())
+        .iter()
+        .all(|(heard, error)| heard == b"hello" && error.is_none())
+}
+
+#[test]
+fn every_authority_in_a_bundle_is_trusted_however_its_files_were_joined() {
+    let nodes = [node(None), node(None)];
+    let pems = nodes.each_ref().map(|(_, authority, _)| std::fs::read_to_string(authority.ca()).unwrap());
+    for between in ["\n", "", "\r\n\u{feff}", "\n\n# the new one\n"] {
+        let [old, new] = nodes.each_ref().map(|(_, authority, _)| {
+            std::fs::write(authority.node().join("ca.pem"), [pems[0].trim(), &pems[1]].join(between)).unwrap();
+            Membership::read(&authority.node()).unwrap()
+        });
+        assert!(can_link(&old, &new) && can_link(&new, &old), "{between:?}");
+    }
+}
+
+#[test]
+fn credentials_that_windows_saved_mean_the_same() {
+    let utf_16 = |text: String| text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    for encode in [String::into_bytes, utf_16] {
+        let (clean, authority, _dir) = node(None);
+        for file in std::fs::read_dir(authority.node()).unwrap().map(|file| file.unwrap().path()) {
+            let text = std::fs::read_to_string(&file).unwrap().replace('\n', "\r\n");
+            std::fs::write(file, encode(format!("\u{feff}{text}"))).unwrap();
+        }
+        let saved = Membership::read(&authority.node()).unwrap();
+        assert!(can_link(&clean, &saved) && saved.first_token == clean.first_token);
+        assert_eq!(saved.credentials.secret().reveal(), clean.credentials.secret().reveal());
+    }
+}
+
+#[test]
+fn an_unusable_file_or_host_is_named() {
+    for file in ["ca.pem", "node.pem", "node.key", "secret", "admin.sha256"] {
+        let (_, authority, _dir) = node(None);
+        std::fs::write(authority.node().join(file), "something else").unwrap();
+        assert!(Membership::read(&authority.node()).err().unwrap().to_string().contains(file));
+    }
+    let (_, authority, _dir) = node(None);
+    for host in ["a.test:7101", "https://a.test", "a.test b.test", "[::1]"] {
+        assert!(authority.certify(&[host.into()]).unwrap_err().to_string().contains(host));
+    }
+    authority.certify(&["*.a.test", "ledger_1", "::1", "10.0.0.1"].map(String::from)).unwrap();
+}

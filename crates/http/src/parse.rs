@@ -4,7 +4,7 @@
 
 use std::str::FromStr;
 
-use chrono::DateTime;
+use chrono::{DateTime, FixedOffset};
 use client::Wait;
 use ledger::{
     AccountId, Amount, Bookmark, Currency, Fee, Hold, HoldTerm, Instruction, Invalid, Lifetime, Period, Prefix, Query,
@@ -146,18 +146,19 @@ pub fn prefix(body: &[u8]) -> Result<Prefix, Problem> {
 
 /// The `Idempotency-Key` headers and the body of `POST /v1/transfers`.
 pub fn transfer(keys: &[&[u8]], body: &[u8]) -> Result<(Instruction, Wait), Problem> {
-    keyed_transfer(keys, body).map_err(Problem::of_transfer)
+    keyed_transfer(key(keys)?, body).map_err(Problem::of_transfer)
 }
 
 /// The `Idempotency-Key` headers and the body of `POST /v1/holds`.
 pub fn hold(keys: &[&[u8]], body: &[u8]) -> Result<Hold, Problem> {
+    let id = key(keys)?;
     let read = || {
         let fields: NewHold = object(body, r#"{"account": "1001", "amount": 900, "expires_in_s": 7200}"#)?;
         // Whatever is not a whole number is out of range, as 0 is.
         let expires_in = Lifetime::try_from(fields.expires_in_s.as_u64().unwrap_or(0))
             .map_err(|invalid| Problem::invalid(format!("expires_in_s: {invalid}")))?;
         Ok(Hold {
-            id: key(keys)?,
+            id,
             account: string("account", &fields.account)?,
             amount: amount("amount", &fields.amount)?,
             expires_in,
@@ -170,14 +171,22 @@ fn key(keys: &[&[u8]]) -> Result<TransferId, Problem> {
     let [header] = keys else {
         return Err(Problem::invalid(
             "send one Idempotency-Key header, with the UUIDv7 that is stored for this payment",
-        ));
+        )
+        .of_transfer());
     };
     // The IETF draft writes the key in quotes, and most callers do not. Either is taken wherever a key is.
-    text("Idempotency-Key", &String::from_utf8_lossy(header))
+    let header = String::from_utf8_lossy(header);
+    text("Idempotency-Key", &header).map_err(|problem| match header.parse::<UsedKey>() {
+        // It may be a key that has paid, and was damaged on its way.
+        Err(_) => problem.of_transfer(),
+        Ok(_) => Problem::invalid(format!(
+            "{}. This UUID cannot pay. If the payment was ever sent with a UUIDv7, use that; only if not, store a new key for it",
+            problem.detail
+        )),
+    })
 }
 
-fn keyed_transfer(keys: &[&[u8]], body: &[u8]) -> Result<(Instruction, Wait), Problem> {
-    let id = key(keys)?;
+fn keyed_transfer(id: TransferId, body: &[u8]) -> Result<(Instruction, Wait), Problem> {
     let fields: NewTransfer = object(body, r#"{"from": "1001", "to": "1002", "amount": 250}"#)?;
     let instruction = fields.instruction(id)?;
     instruction.terms.validate(instruction.transfer).map_err(Problem::invalid)?;
@@ -238,10 +247,16 @@ pub fn period(since: Option<&str>, until: Option<&str>) -> Result<Period, Proble
 
 /// Entries are timed in whole milliseconds. Rounding up leaves each of them on the same side of the given time.
 fn time(name: &str, text: &str) -> Result<Timestamp, Problem> {
-    let refusal = |_| Problem::invalid(format!("{name}: a time is in RFC 3339, like 2027-01-05T06:00:00Z"));
-    let time = DateTime::parse_from_rfc3339(text).map_err(refusal)?;
+    let time = rfc_3339(text).map_err(|invalid| Problem::invalid(format!("{name}: {invalid}")))?;
     let milliseconds = time.timestamp_millis() + i64::from(!time.timestamp_subsec_nanos().is_multiple_of(1_000_000));
     Ok(Timestamp(milliseconds.max(0) as u64))
+}
+
+/// A time with any offset. One without an offset would depend on the machine that reads it.
+pub fn rfc_3339(text: &str) -> Result<DateTime<FixedOffset>, Invalid> {
+    DateTime::parse_from_rfc3339(text.trim()).map_err(|_| {
+        Invalid("a time is in RFC 3339, like 2027-01-05T06:00:00Z, and ends in Z or an offset like +01:00")
+    })
 }
 
 /// A segment of the path, or any other text that has a `name`.
@@ -250,12 +265,17 @@ pub fn text<T: FromStr<Err = Invalid>>(name: &str, text: &str) -> Result<T, Prob
 }
 
 pub(crate) fn object<'a, T: Deserialize<'a>>(body: &'a [u8], example: &str) -> Result<T, Problem> {
+    let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+    let refusal = |error: String| {
+        let is_text = str::from_utf8(body).is_ok_and(|text| !text.contains('\0'));
+        let cause = if is_text { &error } else { "the body must be in UTF-8, and not compressed; " };
+        Problem::invalid(format!("{cause}send a JSON object like {example}"))
+    };
     // Serde would take an array for a struct, and so pay by position.
     if !body.trim_ascii_start().starts_with(b"{") {
-        return Err(Problem::invalid(format!("send a JSON object like {example}")));
+        return Err(refusal(String::new()));
     }
-    serde_json::from_slice(body)
-        .map_err(|error| Problem::invalid(format!("{error}; send a JSON object like {example}")))
+    serde_json::from_slice(body).map_err(|error| refusal(format!("{error}; ")))
 }
 
 fn contents(id: TransferId, from: &Value, to: &Value, units: &Value) -> Result<Transfer, Problem> {
@@ -407,10 +427,15 @@ mod tests {
     #[test]
     fn a_transfer_needs_exactly_one_dated_key() {
         let body = r#"{"from": "1", "to": "2", "amount": 5}"#;
-        for keys in [&[][..], &[KEY, KEY], &[b"\xff"], &[b"6f1d2c3e-7b10-4c3e-9d41-5be0a6f2c917"]] {
+        for keys in [&[][..], &[KEY, KEY], &[b"\xff"]] {
             let detail = refusal(keys, body);
             assert!(detail.contains("UUIDv7") && detail.ends_with("with the same key"), "{detail}");
         }
+        let detail = refusal(&[b"6f1d2c3e-7b10-4c3e-9d41-5be0a6f2c917"], body);
+        assert!(
+            detail.contains("sent with a UUIDv7, use that; only if not") && !detail.contains("same key"),
+            "{detail}"
+        );
     }
 
     #[test]

@@ -5,15 +5,19 @@ use utoipa::{
     openapi::{KnownFormat, ObjectBuilder, RefOr, Schema, SchemaFormat, Type},
 };
 
-/// 128 bits of the caller's choosing: a UUID with its hyphens, or a decimal number below 2^128.
+/// 128 bits of the caller's choosing: a UUID with its hyphens, or a decimal number below 2^128. Answers write an id
+/// below 2^64 as a number without leading zeros, and any other as a UUID. `reserve:` and a code is that currency's reserve.
 #[derive(ToSchema)]
-#[schema(pattern = "^([0-9]{1,39}|[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12})$", example = "1001")]
+#[schema(
+    pattern = "^([0-9]{1,39}|[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}|reserve:[A-Z0-9]{3,6})$",
+    example = "1001"
+)]
 pub struct AccountId(pub String);
 
 /// An account's id, or `cashier:` and a currency's code for the cashier that tops up the payee.
 #[derive(ToSchema)]
 #[schema(
-    pattern = "^([0-9]{1,39}|[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}|cashier:[A-Z0-9]{3,6})$",
+    pattern = "^([0-9]{1,39}|[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}|(reserve|cashier):[A-Z0-9]{3,6})$",
     example = "1001"
 )]
 pub struct Payer(pub String);

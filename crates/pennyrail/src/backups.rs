@@ -28,7 +28,7 @@ pub struct Args {
     #[command(subcommand)]
     command: Command,
     /// The archive that holds them
-    #[arg(long, value_name = "ARCHIVE", env = "PENNYRAIL_ARCHIVE", global = true)]
+    #[arg(long, value_name = "ARCHIVE", env = "PENNYRAIL_ARCHIVE", value_parser = crate::typed::archive, global = true)]
     from: Option<Location>,
 }
 

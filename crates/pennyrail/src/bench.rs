@@ -23,7 +23,7 @@ pub struct Args {
     /// Transfers in each request
     #[arg(long, value_name = "N", default_value_t = 1)]
     batch: u32,
-    #[arg(long, value_name = "TIME", default_value = "20s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "20s", value_parser = crate::typed::duration)]
     duration: Duration,
     /// [default: a new one]
     #[arg(long)]

@@ -10,7 +10,7 @@ pub struct Args {
     /// Where to put them. In a folder that has them, only the nodes' certificate is made anew
     dir: PathBuf,
     /// Every name or address by which HTTPS clients will reach a node, such as *.ledger.example.com,10.0.0.1
-    #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', value_parser = crate::typed::word)]
     hosts: Vec<String>,
 }
 

@@ -1,12 +1,13 @@
 //! `drill` and `demo`.
 
 use std::{
-    fs::{self, File},
+    fs::File,
     io::{BufWriter, Write},
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
 
+use access::read_text;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use client::Credentials;
@@ -42,7 +43,7 @@ pub struct Drill {
     #[arg(long)]
     tls: bool,
     /// Keep history in this empty place, such as http://HOST/BUCKET/PREFIX, and leave it there [default: a temporary folder]
-    #[arg(long, value_name = "PLACE")]
+    #[arg(long, value_name = "PLACE", value_parser = crate::typed::archive)]
     archive: Option<archive::Location>,
     #[command(subcommand)]
     step: Option<Step>,
@@ -77,7 +78,7 @@ enum Step {
         #[arg(required = true)]
         histories: Vec<PathBuf>,
         /// How far apart the machines' clocks may have been, such as 2ms
-        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        #[arg(long, value_name = "TIME", value_parser = crate::typed::duration)]
         clock_error: Duration,
         /// The faults that were caused from outside
         #[arg(long, value_name = "FILE.toml")]
@@ -110,7 +111,7 @@ struct Scenario {
 #[derive(Args)]
 struct Cluster {
     /// The HTTP port of every node. They must run with --drill. Each step reads PENNYRAIL_TOKEN and PENNYRAIL_CA
-    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true, value_parser = address)]
     nodes: Vec<String>,
 }
 
@@ -149,7 +150,7 @@ impl Drill {
                 )
             }
             Some(Step::Judge { histories, clock_error, faults, report }) => {
-                let outside = faults.map(|path| Outside::read(&read(&path)?)).transpose()?.unwrap_or_default();
+                let outside = faults.map(|path| Outside::read(&read_text(&path)?)).transpose()?.unwrap_or_default();
                 conclude(report, || drill::judge(&histories, &outside, clock_error, Credentials::from_env()?))
             }
         }
@@ -158,12 +159,12 @@ impl Drill {
 
 impl Scenario {
     fn source(self) -> Result<Source> {
-        Ok(Source { text: read(&self.file)?, scale: self.scale, seed: self.seed, http: self.http })
+        Ok(Source { text: read_text(&self.file)?, scale: self.scale, seed: self.seed, http: self.http })
     }
 }
 
-fn read(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+fn address(text: &str) -> Result<String> {
+    crate::typed::address(text).map(|address| address.to_string())
 }
 
 /// The report's file is made first, so that a wrong path does not cost a whole run.

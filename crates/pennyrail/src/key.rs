@@ -2,13 +2,15 @@
 
 use std::{io::Write, time::SystemTime};
 
+use crate::typed;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Derive it from your own order's number, so that it is always the same
-    #[arg(long, requires = "created")]
+    #[arg(long, requires = "created", value_parser = typed::order)]
     order: Option<String>,
-    /// The time stored with that order, such as 2027-01-04T18:30:00.250Z
-    #[arg(long, value_name = "TIME", requires = "order", value_parser = humantime::parse_rfc3339)]
+    /// The time stored with that order, such as 2027-01-04T18:30:00.250Z or 2027-01-04T19:30:00.250+01:00
+    #[arg(long, value_name = "TIME", requires = "order", value_parser = typed::time)]
     created: Option<SystemTime>,
 }
 

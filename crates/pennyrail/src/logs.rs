@@ -8,7 +8,7 @@ use tracing::Level;
 #[command(next_help_heading = "Logging")]
 pub struct Logs {
     /// How to write the log, which goes to stderr
-    #[arg(long, value_name = "FORMAT", env = "PENNYRAIL_LOG_FORMAT", default_value = "text")]
+    #[arg(long, value_name = "FORMAT", env = "PENNYRAIL_LOG_FORMAT", default_value = "text", ignore_case = true)]
     log_format: Format,
     /// One of error, warn, info and debug, which adds each step of a handoff and each checkpoint
     #[arg(long, value_name = "LEVEL", env = "PENNYRAIL_LOG_LEVEL", default_value = "info")]

@@ -11,11 +11,15 @@ mod logs;
 mod remote;
 mod restore;
 mod serve;
+mod typed;
 mod up;
 
 use std::{io::Write, process::ExitCode};
 
-use clap::{Parser, Subcommand};
+use clap::{
+    Parser, Subcommand,
+    error::{ContextKind, ContextValue},
+};
 
 #[derive(Parser)]
 #[command(version, long_version = versions(), about)]
@@ -78,8 +82,20 @@ fn versions() -> &'static str {
     lines.join("\n").leak()
 }
 
+/// A refusal names the option, though its value may have come from a variable. This adds each variable that has that value.
+fn with_variables(mut error: clap::Error) -> clap::Error {
+    let Some(ContextValue::String(refused)) = error.get(ContextKind::InvalidValue) else { return error };
+    let names = std::env::vars_os().filter(|(_, value)| value == &**refused).flat_map(|(name, _)| name.into_string());
+    let names = names.filter(|name| name.starts_with("PENNYRAIL_") && name != "PENNYRAIL_TOKEN");
+    let tips = Vec::from_iter(names.map(|name| format!("{name} is set to {refused:?}").into()));
+    if !tips.is_empty() {
+        error.insert(ContextKind::Suggested, ContextValue::StyledStrs(tips));
+    }
+    error
+}
+
 fn main() -> ExitCode {
-    let cli = Cli::parse();
+    let cli = Cli::try_parse().unwrap_or_else(|error| with_variables(error).exit());
     let logs = if let Command::Node(args) = &cli.command { args.logs } else { logs::Logs::PLAIN };
     logs.start();
     // Every client has a socket of its own, and the usual soft limit is 1,024.

@@ -13,7 +13,7 @@ pub struct Source {
     #[arg(long, value_name = "NAME", requires = "from")]
     restore: Option<BackupName>,
     /// The archive that holds the backup. It must be kept: the history from before the backup stays there
-    #[arg(long, value_name = "ARCHIVE", requires = "restore")]
+    #[arg(long, value_name = "ARCHIVE", requires = "restore", value_parser = crate::typed::archive)]
     from: Option<Location>,
     /// Restore without checking that every file of history is there, which takes two requests for each
     #[arg(long, requires = "restore")]

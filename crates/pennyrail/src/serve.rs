@@ -7,23 +7,24 @@ use std::{
 use access::Membership;
 use anyhow::{Result, ensure};
 use archive::Location;
-use bytesize::ByteSize;
 use node::{Config, Limits};
 use server::{ArchivePlace, DataFolder, Options};
 use wire::{Addr, ClusterId, Formats};
+
+use crate::typed;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     node: Whereabouts,
     /// Where to serve the HTTP API
-    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7101", value_parser = address)]
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7101", value_parser = typed::address)]
     http: Addr,
     /// The threads that serve HTTP [default: half of the cores, from 1 to 8]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
     http_threads: Option<u8>,
     /// Nodes of the cluster. Any one that is up is enough
-    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = address)]
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = typed::address)]
     join: Vec<Addr>,
     // This keeps strangers out, with TLS and tokens. It is off only because a node cannot make its cluster's
     // certificates, so turn it on wherever there is real money. In one pair of runs of the rush, TLS cost 14% more CPU,
@@ -38,9 +39,9 @@ pub struct Args {
     /// Listen beyond loopback without TLS. Never for real money
     #[arg(long)]
     insecure: bool,
-    /// The memory that this node may use, such as 8GiB [default: all of the machine's]
-    #[arg(long, value_name = "SIZE")]
-    memory: Option<ByteSize>,
+    /// The memory that this node may use, such as 8GiB [default: the machine's, or its cgroup's limit]
+    #[arg(long, value_name = "SIZE", value_parser = typed::size)]
+    memory: Option<u64>,
     // With this, small machines are used in proportion to the load: in one simulated run, 12 nodes of 24 carried a peak
     // that took all 24 without it, at a p99 of 5.7 ms against 5.3. It is off because the operator must measure the
     // number. Set it on machines that look busy at a light load. See journal/decisions/night.md.
@@ -48,7 +49,7 @@ pub struct Args {
     #[arg(long, value_name = "OPS", env = "PENNYRAIL_CAPACITY", value_parser = clap::value_parser!(u32).range(1..))]
     capacity: Option<u32>,
     /// How long a shard remembers each key. An older retry is answered from the archive [default: 60s]
-    #[arg(long, value_name = "TIME", env = "PENNYRAIL_RETRY_WINDOW", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", env = "PENNYRAIL_RETRY_WINDOW", value_parser = typed::duration)]
     retry_window: Option<Duration>,
     /// Unarchived records, of 50 to 90 bytes and two to a transfer, at which a shard refuses new transfers
     #[arg(long, value_name = "RECORDS", env = "PENNYRAIL_ARCHIVE_BUDGET", default_value_t = Limits::default().unarchived_records, value_parser = clap::value_parser!(u64).range(1..))]
@@ -82,20 +83,20 @@ pub struct Whereabouts {
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
     /// Where to listen for clients and other nodes
-    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7100", value_parser = address)]
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7100", value_parser = typed::address)]
     listen: Addr,
     /// Where others reach this node [default: --listen]
-    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+    #[arg(long, value_name = "HOST:PORT", value_parser = typed::address)]
     advertise: Option<Addr>,
     /// What people call this node [default: its address]
-    #[arg(long)]
+    #[arg(long, value_parser = typed::word)]
     name: Option<String>,
     /// Nodes with the same label fail together, so they never hold two copies of a shard [default: the host's name]
-    #[arg(long, value_name = "LABEL")]
+    #[arg(long, value_name = "LABEL", value_parser = typed::word)]
     machine: Option<String>,
     /// Where history is kept, the same for every node: a shared folder, s3://BUCKET/PREFIX or
     /// http(s)://HOST/BUCKET/PREFIX, with credentials in AWS_* [default: a folder beside the data folder]
-    #[arg(long, value_name = "PLACE", env = "PENNYRAIL_ARCHIVE")]
+    #[arg(long, value_name = "PLACE", env = "PENNYRAIL_ARCHIVE", value_parser = typed::archive)]
     archive: Option<Location>,
     /// A folder that a power cut empties and a restart of the process does not. It must never be backed up or restored
     #[arg(long, value_name = "DIR", default_value = server::WITNESS_DIR)]
@@ -144,7 +145,7 @@ impl Args {
             });
         }
         let mut config = Config { seeds: self.join, ..self.node.config()? };
-        config.memory_bytes = self.memory.map_or(config.memory_bytes, |size| size.0);
+        config.memory_bytes = self.memory.unwrap_or(config.memory_bytes);
         config.limits.max_accounts = node::max_accounts(config.memory_bytes);
         config.limits.max_unarchived = node::max_unarchived(config.memory_bytes);
         config.limits.max_polled = server::max_polled();
@@ -168,13 +169,6 @@ impl Args {
     }
 }
 
-fn address(text: &str) -> Result<Addr, &'static str> {
-    match text.rsplit_once(':').map(|(host, port)| (host, port.parse::<u16>())) {
-        Some((host, Ok(1..))) if (1..=255).contains(&host.len()) && !host.contains('/') => Ok(text.into()),
-        _ => Err("an address is a host and a port, such as 10.0.0.1:7100"),
-    }
-}
-
 pub fn cluster_id(text: &str) -> Result<ClusterId, ParseIntError> {
-    u64::from_str_radix(text, 16).map(ClusterId)
+    u64::from_str_radix(text.trim(), 16).map(ClusterId)
 }

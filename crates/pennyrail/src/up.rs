@@ -37,7 +37,7 @@ pub struct Args {
     #[arg(long, value_name = "P")]
     base_port: Option<u16>,
     /// Where a new cluster keeps its history: a folder, s3://BUCKET/PREFIX or http(s)://HOST/BUCKET/PREFIX [default: DIR/archive]
-    #[arg(long, value_name = "PLACE", env = "PENNYRAIL_ARCHIVE")]
+    #[arg(long, value_name = "PLACE", env = "PENNYRAIL_ARCHIVE", value_parser = crate::typed::archive)]
     archive: Option<archive::Location>,
     // This keeps the shards where an operator or a test has put them. It is off because a ledger that never splits
     // cannot follow its load. Turn it on to split and merge by hand. The gain has not been measured.

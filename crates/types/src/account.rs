@@ -132,6 +132,9 @@ impl FromStr for AccountId {
 
     fn from_str(text: &str) -> Result<Self, Invalid> {
         const MAX_DIGITS: usize = u128::MAX.ilog10() as usize + 1;
+        if let Some(code) = text.strip_prefix("reserve:") {
+            return code.parse().map(AccountId::reserve);
+        }
         let id = if text.len() <= MAX_DIGITS && text.bytes().all(|byte| byte.is_ascii_digit()) {
             text.parse().ok()
         } else {

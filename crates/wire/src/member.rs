@@ -24,7 +24,7 @@ impl Addr {
 
 impl From<&str> for Addr {
     fn from(text: &str) -> Addr {
-        Addr(text.into())
+        Addr(text.trim().into())
     }
 }
 

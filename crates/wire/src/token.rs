@@ -17,9 +17,10 @@ impl Secret {
     }
 }
 
+/// The text may be a whole file's, with a byte order mark and a line break.
 impl From<&str> for Secret {
     fn from(text: &str) -> Secret {
-        Secret(text.trim().into())
+        Secret(text.trim_start_matches('\u{feff}').trim().into())
     }
 }
 

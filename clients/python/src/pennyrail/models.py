@@ -44,7 +44,8 @@ class AccountChange(TypedDict):
 
 AccountId: TypeAlias = str
 """
-128 bits of the caller's choosing: a UUID with its hyphens, or a decimal number below 2^128.
+128 bits of the caller's choosing: a UUID with its hyphens, or a decimal number below 2^128. Answers write an id
+below 2^64 as a number without leading zeros, and any other as a UUID. `reserve:` and a code is that currency's reserve.
 """
 
 

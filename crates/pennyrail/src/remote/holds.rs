@@ -57,7 +57,7 @@ impl Action for Release {
 }
 
 fn lifetime(text: &str) -> anyhow::Result<Lifetime> {
-    let span = humantime::parse_duration(text)?;
+    let span = crate::typed::duration(text)?;
     // Whatever is not a whole number of seconds is out of range, as 0 is.
     Ok(Lifetime::try_from(if span.subsec_nanos() == 0 { span.as_secs() } else { 0 })?)
 }

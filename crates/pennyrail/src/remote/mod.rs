@@ -149,11 +149,12 @@ pub struct Remote<A: Action> {
         env = "PENNYRAIL_NODE",
         value_name = "HOST:PORT",
         value_delimiter = ',',
+        value_parser = crate::typed::address,
         default_value = "127.0.0.1:7100"
     )]
-    node: Vec<String>,
+    node: Vec<Addr>,
     /// How long to keep trying
-    #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "5s", value_parser = crate::typed::duration)]
     timeout: Duration,
     // Turn this on in scripts, which can then parse the result. It is off because people read text more easily. It has
     // no gain to measure, and no entry in the journal.
@@ -167,8 +168,7 @@ impl<A: Action> Remote<A> {
         let Remote { action, node, timeout, json } = self;
         let credentials = Credentials::from_env()?;
         let result = tokio::runtime::Runtime::new()?.block_on(async {
-            let client =
-                Client::connect(node.iter().map(|node| Addr::from(node.as_str())).collect(), credentials).await;
+            let client = Client::connect(node, credentials).await;
             let client = client.map_err(|error| match error {
                 ConnectError::Denied(denial) => denial.into(),
                 ConnectError::Version { .. } | ConnectError::Unenrolled => Problem::unavailable(error),

@@ -169,14 +169,11 @@ pub fn with_next_step(error: PayError, payer: AccountId, id: TransferId) -> Prob
 }
 
 pub fn account(text: &str) -> Result<AccountId, Invalid> {
-    match text.strip_prefix("reserve:") {
-        Some(code) => code.parse().map(AccountId::reserve),
-        None => text.parse(),
-    }
+    text.trim().parse()
 }
 
 fn payer(text: &str) -> Result<Payer, Invalid> {
-    match text.strip_prefix("cashier:") {
+    match text.trim().strip_prefix("cashier:") {
         Some(code) => code.parse().map(Payer::Cashier),
         None => account(text).map(Payer::Account),
     }
@@ -189,5 +186,5 @@ fn fee(text: &str) -> Result<Fee, Invalid> {
 
 pub fn amount(text: &str) -> Result<Amount, Invalid> {
     // Whatever is not a whole number is out of range, as 0 is.
-    Amount::try_from(text.parse().unwrap_or(0))
+    Amount::try_from(text.trim().parse().unwrap_or(0))
 }

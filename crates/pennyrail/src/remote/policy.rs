@@ -23,7 +23,7 @@ pub struct Change {
     #[arg(long, value_name = "RATE", value_parser = rate)]
     merge_below: Option<Rate>,
     /// How long they must stay below it, such as 2m
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = crate::typed::duration)]
     merge_after: Option<Duration>,
     /// Shards do not gather on fewer nodes than this
     #[arg(long, value_name = "COUNT")]
@@ -43,8 +43,8 @@ fn rate(text: &str) -> Result<Rate, &'static str> {
 /// None is `never`.
 type Interval = Option<Duration>;
 
-fn interval(text: &str) -> Result<Interval, humantime::DurationError> {
-    if text == "never" { Ok(None) } else { humantime::parse_duration(text).map(Some) }
+fn interval(text: &str) -> anyhow::Result<Interval> {
+    if text == "never" { Ok(None) } else { crate::typed::duration(text).map(Some) }
 }
 
 impl Action for Change {

@@ -35,7 +35,7 @@ pub struct Create {
     /// Who it is for
     name: String,
     /// Any of read, open, pay, reserve, freeze and admin
-    #[arg(long, value_name = "SCOPE,...", value_delimiter = ',', required = true)]
+    #[arg(long, value_name = "SCOPE,...", value_delimiter = ',', required = true, value_parser = crate::typed::word)]
     scopes: Vec<String>,
     /// The only accounts that it may pay from [default: any]
     #[arg(long, value_name = "ACCOUNT,...", value_delimiter = ',', value_parser = account)]

@@ -9,6 +9,7 @@ mod frames;
 mod freezing;
 mod history;
 mod holds;
+mod input;
 mod library;
 mod openapi;
 mod packages;

@@ -565,7 +565,7 @@ fn a_shard_with_a_node_that_is_out_of_memory_opens_no_more_accounts_and_still_pa
     let node = &mut bench.cluster.nodes[follower];
     node.kill();
     let flag = node.command.iter().position(|word| word == "--memory").unwrap();
-    node.command[flag + 1] = (MAX_ACCOUNTS * 96).to_string();
+    node.command[flag + 1] = format!("{}B", MAX_ACCOUNTS * 96);
     node.start().unwrap();
     eventually(|| (bench.cluster.statuses().len() == 3).then_some(()));
 

@@ -84,7 +84,7 @@ impl Layout {
             flag("credentials", authority(dir).node().display().to_string());
             flag("archive", self.archive(dir));
             plan.retry_window.iter().for_each(|window| flag("retry-window", format!("{}ms", window.as_millis())));
-            flag("memory", memory.to_string());
+            flag("memory", format!("{memory}B"));
             flag("http-threads", http_threads.to_string());
             flag("cluster", format!("{:016x}", self.cluster));
             (1..=self.nodes).filter(|&seed| seed != i).take(4).for_each(|seed| flag("join", addr(seed)));

@@ -11,6 +11,8 @@ RESERVES = 0x5245_5345_5256_0045
 
 
 def number(account):
+    if account.startswith("reserve:"):
+        return RESERVES << 64 | int.from_bytes(account.removeprefix("reserve:").encode())
     return int(account) if account.isdigit() else uuid.UUID(account).int
 
 
