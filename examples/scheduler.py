@@ -36,7 +36,7 @@ class Scheduler:
         self.stopped = set()
         self.starting = {}  # by name, when to give up waiting for it
 
-    def ask(self, method, path, if_not_found=None):
+    def ask(self, method, path):
         """The answer of the first node that gives one. None if the ledger refuses, or no node answers."""
         headers = {"Authorization": "Bearer " + os.environ.get("PENNYRAIL_TOKEN", "")}
         for url in self.options.urls:
@@ -45,8 +45,6 @@ class Scheduler:
                 with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT) as answer:
                     return json.load(answer)
             except (OSError, http.client.HTTPException, ValueError) as error:
-                if if_not_found and isinstance(error, urllib.error.HTTPError) and b'"not_found"' in error.read():
-                    return if_not_found
                 print(f"{method} {url}{path}: {error}", file=sys.stderr)
                 if isinstance(error, urllib.error.HTTPError) and error.code == 409:
                     break
@@ -58,11 +56,10 @@ class Scheduler:
     def stop(self, name):
         """Asking again is harmless, and is how a node that has restarted since its release is kept from being stopped."""
         node = f"/v1/nodes/{urllib.parse.quote(name, safe='')}"
-        # Every attempt names this version, so one that is held up cannot undo a later order. The last release has none.
-        if not (read := self.ask("GET", f"{node}/version", if_not_found={"version": None})):
+        # Every attempt names this version, so one that is held up cannot undo a later order.
+        if not (read := self.ask("GET", f"{node}/version")):
             return
-        query = f"?version={read['version']}" if read["version"] else ""
-        if self.ask("POST", f"{node}/release{query}") and self.run(self.options.stop, name):
+        if self.ask("POST", f"{node}/release?version={read['version']}") and self.run(self.options.stop, name):
             self.stopped.add(name)
 
     def step(self, fleet, now):

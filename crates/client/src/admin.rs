@@ -5,9 +5,7 @@ use std::{sync::Arc, time::Duration};
 use routing::Routes;
 use tokio::time::{Instant, sleep};
 use types::{Handoff, Prefix, Total};
-use wire::{
-    Addr, BackupName, BackupProgress, Format, NodeRecord, NodeStatus, Policy, PolicyEdit, Roster, Route, Unavailable,
-};
+use wire::{Addr, BackupName, BackupProgress, Format, NodeStatus, Policy, PolicyEdit, Roster, Route, Unavailable};
 
 use crate::{
     Ask, Client, Error, Reply, Unknown,
@@ -131,14 +129,7 @@ impl Client {
     /// it is refused as a conflict once anybody has changed what was read. So read again before each change, or use
     /// [`edit_policy`](Client::edit_policy). One that was made afresh replaces whatever is there.
     pub async fn set_policy(&self, policy: Policy) -> Result<(), Error> {
-        let status = self.status(None).await?;
-        if self.takes_edits(&status).await? {
-            ask!(self, Ask::ReplacePolicy(policy), Reply::Done)
-        } else if status.policy.is_other_than(&policy.may_replace()) {
-            Err(Error::Conflict(Policy::HAS_CHANGED.into()))
-        } else {
-            ask!(self, Ask::SetPolicy(policy), Reply::Done)
-        }
+        ask!(self, Ask::ReplacePolicy(policy), Reply::Done)
     }
 
     /// Changes some of the policy's fields, and returns the policy. Its other fields may trail another change by a moment.
@@ -156,20 +147,9 @@ impl Client {
             versions::check(version, self.policy_version().await?)?;
             self.send_checked(Ask::EditPolicyIf(Box::new(edit), version)).await?;
         } else if edit != PolicyEdit::default() {
-            let has_edits = self.takes_edits(&status).await?;
-            ask!(self, if has_edits { Ask::EditPolicy(Box::new(edit)) } else { Ask::SetPolicy(policy) }, Reply::Done)?;
+            ask!(self, Ask::EditPolicy(Box::new(edit)), Reply::Done)?;
         }
         Ok(policy)
-    }
-
-    pub(crate) async fn takes_edits(&self, status: &NodeStatus) -> Result<bool, Error> {
-        Ok(status.format >= Format::V3 || !self.has_last_release().await?)
-    }
-
-    /// Whether a node that is meant to be on has the last release.
-    pub(crate) async fn has_last_release(&self) -> Result<bool, Error> {
-        let has_it = |node: &NodeRecord| node.intent.is_on() && node.formats.newest < Format::V3;
-        Ok(self.node_records().await?.iter().any(has_it))
     }
 
     /// Makes the cluster write the newest format that any node supports, and returns it. **No node can then go back to

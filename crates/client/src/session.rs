@@ -71,9 +71,7 @@ pub enum Ask {
     Routes(Option<Addr>),
     /// Ends in [`Reply::Status`], of that node or of any.
     Status(Option<Addr>),
-    /// Ends in [`Reply::Done`]. It is the only change of policy that the last release takes, and leaves out the policy's basis.
-    SetPolicy(Policy),
-    /// Ends in [`Reply::Done`]. Every node must support [`Format::V3`].
+    /// Ends in [`Reply::Done`]. It learns the policy's version, and names that.
     EditPolicy(Box<PolicyEdit>),
     /// `EditPolicy` of this version alone. [`Error::OtherVersion`] may follow an attempt of this very call that was carried out.
     EditPolicyIf(Box<PolicyEdit>, u64),
@@ -107,16 +105,12 @@ pub enum Ask {
     AuditAt(Addr),
     /// Ends in [`Reply::Backup`]. The first ask with this number starts one at that node, and repeats ask after it.
     Backup(Addr, u64),
-    /// Ends in [`Reply::Tokens`]: all of them at once, from that node or from any.
-    Tokens(Option<Addr>),
     /// Ends in [`Reply::Tokens`]: a page of them, from any node.
     TokensAfter(Option<Fingerprint>),
     /// Ends in [`Reply::Tokens`]: the one with this id, if that node knows it.
     TokenAt(Addr, u64),
     /// Ends in [`Reply::TokenPut`], which no other node can give in that one's place.
     PutTokenAt(Addr, Arc<Token>, NodesDigest),
-    /// Ends in [`Reply::TokenPut`].
-    PutToken(Addr, Arc<Token>, NodesDigest),
 }
 
 impl Ask {
@@ -150,7 +144,7 @@ impl Ask {
             Ask::Split(_) | Ask::Merge(_) => Kind::Begun,
             Ask::Routes(_) => Kind::Routes,
             Ask::Status(_) => Kind::Status,
-            Ask::SetPolicy(_) | Ask::EditPolicy(_) | Ask::Upgrade(_) | Ask::Assign(..) => Kind::Done,
+            Ask::EditPolicy(_) | Ask::Upgrade(_) | Ask::Assign(..) => Kind::Done,
             Ask::NodeRecords | Ask::NodeRecordsAt(_) => Kind::NodeRecords,
             Ask::ReplacePolicy(_) | Ask::ConfirmRelease(_) | Ask::EditPolicyIf(..) | Ask::AssignIf(..) => Kind::Done,
             Ask::Trust(..) | Ask::TrustWithoutArchive(..) | Ask::TrustBrokenLogs(..) => Kind::Trusted,
@@ -158,8 +152,8 @@ impl Ask {
             Ask::Reach(..) => Kind::Reached,
             Ask::Audit | Ask::AuditAt(_) => Kind::Audited,
             Ask::Backup(..) => Kind::Backup,
-            Ask::Tokens(_) | Ask::TokensAfter(_) | Ask::TokenAt(..) => Kind::Tokens,
-            Ask::PutToken(..) | Ask::PutTokenAt(..) => Kind::TokenPut,
+            Ask::TokensAfter(_) | Ask::TokenAt(..) => Kind::Tokens,
+            Ask::PutTokenAt(..) => Kind::TokenPut,
         }
     }
 
@@ -183,7 +177,6 @@ impl Ask {
             Ask::Upgrade(format) => (Op::Upgrade(format), None),
             Ask::EditPolicy(edit) => (Op::EditPolicyIf(edit, Vec::new(), Some(UNKNOWN_VERSION)), None),
             Ask::EditPolicyIf(edit, version) => (Op::EditPolicyIf(edit, Vec::new(), Some(version)), None),
-            Ask::SetPolicy(policy) => (Op::SetPolicy(Box::new(policy)), None),
             Ask::ReplacePolicy(policy) => {
                 (Op::EditPolicyIf(Box::new(policy.into()), policy.may_replace(), Some(UNKNOWN_VERSION)), None)
             }
@@ -203,11 +196,9 @@ impl Ask {
             Ask::Audit => (Op::Audit, None),
             Ask::AuditAt(node) => (Op::Audit, Some(node)),
             Ask::Backup(node, request) => (Op::Backup(request), Some(node)),
-            Ask::Tokens(node) => (Op::Tokens, node),
             Ask::TokensAfter(after) => (Op::TokensAfter(after), None),
             Ask::TokenAt(node, id) => (Op::TokenAt(node.clone(), id), Some(node)),
             Ask::PutTokenAt(node, token, nodes) => (Op::PutTokenAt(node.clone(), token, nodes), Some(node)),
-            Ask::PutToken(node, token, nodes) => (Op::PutToken(token, nodes), Some(node)),
         }
     }
 }

@@ -19,7 +19,7 @@ use std::{
 
 use routing::Routes;
 use tokio::task::JoinSet;
-use wire::{Addr, Denial, Format, Grant, NodeStatus, NodesDigest, Roster, Route, Secret, Token, Unavailable};
+use wire::{Addr, Denial, Grant, NodeStatus, NodesDigest, Roster, Route, Secret, Token, Unavailable};
 
 use crate::{
     Ask, Client, Error, Reply, Unknown,
@@ -44,7 +44,6 @@ struct Audience {
     nodes: BTreeSet<Addr>,
     /// Of the nodes that the cluster lists as on.
     listed: NodesDigest,
-    format: Format,
     /// If a token revokes itself: what the nodes showed it just before.
     shown: BTreeMap<Addr, NodeStatus>,
 }
@@ -88,9 +87,6 @@ fn cover_every_shard(statuses: impl Iterator<Item = NodeStatus>) -> bool {
 impl Client {
     /// Lists the cluster's tokens, including revoked ones.
     pub async fn tokens(&self) -> Result<Vec<Arc<Token>>, Error> {
-        if self.status(None).await?.format < Format::V3 {
-            return ask!(self, Ask::Tokens(None), Reply::Tokens);
-        }
         let mut tokens: Vec<Arc<Token>> = Vec::new();
         loop {
             match ask!(self, Ask::TokensAfter(tokens.last().map(|token| token.fingerprint)), Reply::Tokens)? {
@@ -127,7 +123,6 @@ impl Client {
     }
 
     async fn audience(&self) -> Result<Audience, Error> {
-        let format = self.status(None).await?.format;
         let routes = match self.with_timeout(CONFIRM_TIMEOUT).shards().await {
             Ok(routes) => routes,
             // A change must reach the nodes that answer, even if some shard cannot be found.
@@ -136,7 +131,7 @@ impl Client {
         let mut nodes = BTreeSet::from_iter(self.addresses().await?);
         let listed = NodesDigest::of(&nodes);
         nodes.extend(routes.spans().flat_map(|(_, route)| route.roster.members()).map(|member| member.addr.clone()));
-        Ok(Audience { routes, nodes, listed, format, shown: BTreeMap::new() })
+        Ok(Audience { routes, nodes, listed, shown: BTreeMap::new() })
     }
 
     /// Whether the nodes that have answered are a majority of every shard, by the rosters that they have now.
@@ -157,15 +152,10 @@ impl Client {
     /// Asks every node, and goes on as soon as one knows the token.
     async fn find(&self, id: u64, audience: &Audience) -> Result<Option<Arc<Token>>, Error> {
         let has_id = |tokens: Vec<Arc<Token>>| tokens.into_iter().find(|token| token.fingerprint.id() == id);
-        let is_upgraded = audience.format >= Format::V3;
-        // A node of the last release can only give its whole list, so one is asked before all are.
-        if !is_upgraded && let Some(token) = has_id(ask!(self, Ask::Tokens(None), Reply::Tokens)?) {
-            return Ok(Some(token));
-        }
         let mut answers = JoinSet::new();
         for node in audience.nodes.iter().cloned() {
             let client = self.with_timeout(CONFIRM_TIMEOUT);
-            let ask = if is_upgraded { Ask::TokenAt(node.clone(), id) } else { Ask::Tokens(Some(node.clone())) };
+            let ask = Ask::TokenAt(node.clone(), id);
             answers.spawn(async move { (node, ask!(client, ask, Reply::Tokens)) });
         }
         let (mut silent, mut errors) = (Vec::new(), Vec::new());
@@ -187,11 +177,11 @@ impl Client {
 
     /// Of what the nodes have shown, it leaves only what was still so when they had the change.
     async fn spread(&self, token: Token, audience: &mut Audience) -> Result<Spread, Error> {
-        let put = if audience.format >= Format::V3 { Ask::PutTokenAt } else { Ask::PutToken };
         let (token, mut nodes) = (Arc::new(token), audience.nodes.clone());
         let (mut unasked, mut unconfirmed, mut errors) = (Vec::from_iter(nodes.clone()), Vec::new(), Vec::new());
         while !unasked.is_empty() {
-            let asks = unasked.iter().map(|node| put(node.clone(), token.clone(), audience.digest_for(node)));
+            let asks =
+                unasked.iter().map(|node| Ask::PutTokenAt(node.clone(), token.clone(), audience.digest_for(node)));
             let answers = ask_all!(self.with_timeout(CONFIRM_TIMEOUT), asks, Reply::TokenPut);
             for (node, answer) in std::mem::take(&mut unasked).into_iter().zip(answers) {
                 if !answer.as_ref().is_ok_and(Vec::is_empty) {

@@ -14,22 +14,19 @@ use crate::{
 };
 
 impl Client {
-    /// The version of a node's record, for [`assign_if`](Client::assign_if). There is none while a node has the last release.
-    pub async fn node_version(&self, node: &Addr) -> Result<Option<u64>, Error> {
+    /// The version of a node's record, for [`assign_if`](Client::assign_if).
+    pub async fn node_version(&self, node: &Addr) -> Result<u64, Error> {
         self.probe(Ask::AssignIf(node.clone(), Intent::Drain, UNKNOWN_VERSION)).await
     }
 
-    /// The version of the policy, for [`edit_policy_if`](Client::edit_policy_if). There is none while a node has the last release.
-    pub async fn policy_version(&self) -> Result<Option<u64>, Error> {
+    /// The version of the policy, for [`edit_policy_if`](Client::edit_policy_if).
+    pub async fn policy_version(&self) -> Result<u64, Error> {
         self.probe(Ask::EditPolicyIf(Box::<PolicyEdit>::default(), UNKNOWN_VERSION)).await
     }
 
-    async fn probe(&self, order: Ask) -> Result<Option<u64>, Error> {
-        if !self.takes_edits(&self.status(None).await?).await? {
-            return Ok(None);
-        }
+    async fn probe(&self, order: Ask) -> Result<u64, Error> {
         match ask!(self, order, Reply::Done) {
-            Err(Error::OtherVersion(version)) => Ok(Some(version)),
+            Err(Error::OtherVersion(version)) => Ok(version),
             Err(error) => Err(error),
             Ok(()) => Err(Unknown::Misunderstood.into()),
         }
@@ -46,12 +43,6 @@ impl Client {
 }
 
 /// Refuses an order before any copy of it has been sent, which makes the refusal final.
-pub(crate) fn check(named: u64, present: Option<u64>) -> Result<(), Error> {
-    match present {
-        Some(present) if present == named => Ok(()),
-        Some(present) => Err(Error::OtherVersion(present)),
-        None => {
-            Err(Error::Conflict("a node has the last release, and cannot check a version; upgrade it first".into()))
-        }
-    }
+pub(crate) fn check(named: u64, present: u64) -> Result<(), Error> {
+    if named == present { Ok(()) } else { Err(Error::OtherVersion(present)) }
 }

@@ -4,7 +4,7 @@ use std::{
     cmp::Reverse,
     collections::{HashMap, HashSet},
     sync::{
-        Arc, Mutex, OnceLock,
+        Arc, Mutex,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -722,118 +722,4 @@ async fn a_refill_does_not_need_the_archive_for_a_note_that_has_been_written_bef
     let client = Client::new(vec![node.await], Credentials::default());
     client.refill_cashiers("PNY".parse().unwrap(), 600).await.unwrap();
     assert_eq!(balance_in_the_end(&ledger, Vec::new(), odd), 600);
-}
-
-/// Such a node takes the logbook for a wallet.
-#[tokio::test]
-async fn a_refill_needs_no_more_scopes_at_a_node_of_the_last_release() {
-    let (ledger, odd) = cashiers_at_600(100, 500);
-    let last_release = |op: &Op, _: &mut SlowLedger| match op {
-        Op::SetFrozen(_) => Some(Answer::Denied(wire::Denial::Forbidden)),
-        Op::NodeRecords => Some(Answer::NodeRecords(vec![wire::NodeRecord {
-            addr: "n1".into(),
-            version: 1,
-            intent: wire::Intent::Serve,
-            name: "n1".into(),
-            machine: "m1".into(),
-            formats: wire::Formats { oldest: wire::Format::V1, newest: wire::Format::V2 },
-        }])),
-        _ => None,
-    };
-    refill_through(&ledger, last_release).await.unwrap();
-    assert_eq!(balance_in_the_end(&ledger, Vec::new(), odd), 600);
-}
-
-/// Three voters are up, and two idle nodes are down. A node of the last release takes a digest that covers its rosters for a wrong
-/// list of nodes. So it answers with its own list, which does not say that its rosters are still the same.
-#[tokio::test]
-#[should_panic(expected = "every voter has the revocation, and it is not confirmed: Err(Unconfirmed(")]
-async fn known_bug_112_a_token_that_revokes_itself_at_nodes_of_the_last_release_is_told_of_its_success() {
-    let fingerprint = access::fingerprint(Credentials::default().secret());
-    let token = Arc::new(wire::Token { fingerprint, grant: wire::Grant::unlimited("own"), revoked: false });
-    let (all, mut addrs) = (Arc::new(OnceLock::<Vec<Addr>>::new()), Vec::new());
-    for number in 0..5 {
-        let (all, token) = (all.clone(), token.clone());
-        let script = move |op| (number < 3).then(|| answer_of_the_last_release(op, number, all.wait(), &token))?;
-        addrs.push(node(script).await);
-    }
-    all.set(addrs.clone()).unwrap();
-    let revoked = Client::new(vec![addrs[0].clone()], Credentials::default()).revoke_token(fingerprint.id()).await;
-    assert!(revoked.is_ok(), "every voter has the revocation, and it is not confirmed: {revoked:?}");
-}
-
-/// The first three of the nodes hold the only shard.
-fn answer_of_the_last_release(op: Op, number: usize, nodes: &[Addr], token: &Arc<wire::Token>) -> Option<Answer> {
-    let formats = wire::Formats { oldest: wire::Format::V1, newest: wire::Format::V2 };
-    let member = |number: usize| wire::Member {
-        replica: wire::ReplicaId(number as u64 + 1),
-        name: format!("n{number}").into(),
-        addr: nodes[number].clone(),
-        machine: format!("m{number}").into(),
-        disk: wire::DiskId(1),
-        boot: wire::Boot(1),
-    };
-    let record = |wire::Member { addr, name, machine, .. }| wire::NodeRecord {
-        addr,
-        version: 1,
-        intent: wire::Intent::Serve,
-        name,
-        machine,
-        formats,
-    };
-    let marker = types::Marker { prefix: types::Prefix::ROOT, epoch: types::Epoch(1), group: types::GroupId(1) };
-    let (roster, own) = (wire::Roster::of((0..3).map(member).collect()), member(number));
-    Some(match op {
-        Op::NodeRecords => Answer::NodeRecords((0..nodes.len()).map(member).map(record).collect()),
-        Op::Routes => Answer::Routes(vec![wire::Route { marker, roster, term: 1, leader: member(0).replica }.into()]),
-        Op::Tokens => Answer::Tokens(vec![token.clone()]),
-        Op::PutToken(_, digest) => {
-            let is_news = digest != wire::NodesDigest::of(&nodes.iter().cloned().collect());
-            Answer::TokenPut(nodes.iter().filter(|_| is_news).cloned().collect())
-        }
-        Op::Status => Answer::Status(Box::new(wire::NodeStatus {
-            format: formats.newest,
-            formats,
-            name: own.name,
-            addr: own.addr,
-            machine: own.machine,
-            disk: own.disk,
-            cluster_config: Some(wire::ClusterConfig::new(wire::ClusterId(1), 3, 14)),
-            policy: Default::default(),
-            condition: Default::default(),
-            busy: 0.0,
-            http: Default::default(),
-            pressure: 0.0,
-            clock_error_ms: 0,
-            archive_trouble: None,
-            archive_budget: 1,
-            lost_files: Vec::new(),
-            backups: Default::default(),
-            known_nodes: nodes.len() as u32,
-            facts: Default::default(),
-            counters: Default::default(),
-            replicas: vec![wire::ReplicaStatus {
-                replica: own.replica,
-                group: marker.group,
-                anchor: marker.prefix.first(),
-                marker: Some(marker),
-                roster,
-                role: if number == 0 { wire::Role::Leader } else { wire::Role::Follower },
-                missing: Vec::new(),
-                vouched: true,
-                outdated: false,
-                term: 1,
-                applied: 1,
-                commands: 1,
-                accounts: 0,
-                receipts: 0,
-                records: 0,
-                unarchived: 0,
-                ops: 0,
-                ops_slope: None,
-                handoff: None,
-            }],
-        })),
-        _ => return None,
-    })
 }

@@ -98,7 +98,7 @@ fn plain_script() -> Vec<Op> {
     script.extend((0..4).map(open).chain((0..2).map(pay)).chain([Op::Split(Prefix::ROOT)]).chain((1..9).map(pay)));
     script.extend([Op::Read(1.into()), Op::Audit, Op::Merge("1".parse().unwrap()), Op::Routes, Op::Status]);
     script.extend([
-        Op::SetPolicy(Box::new(Policy { split_above: Some(1), ..Policy::default() })),
+        Op::EditPolicyIf(Box::new(Policy { split_above: Some(1), ..Policy::default() }.into()), Vec::new(), Some(1)),
         Op::Trust(Prefix::ROOT),
     ]);
     script

@@ -103,13 +103,11 @@ async function lookUp({ account, key = "", cursor = "" }) {
   if (state.found === pending) update({ found: { ...found, at: new Date() } });
 }
 
-/** It names the node's version, so that it cannot undo a later order if it is held up. The last release has no versions. */
+/** It names the node's version, so that it cannot undo a later order if it is held up. */
 async function setDrain(method, name) {
   const node = `v1/nodes/${encodeURIComponent(name)}`;
-  const { version } = await call("GET", `${node}/version`).catch((error) =>
-    error.code === "not_found" ? {} : Promise.reject(error),
-  );
-  return call(method, `${node}/drain${version ? `?version=${version}` : ""}`);
+  const { version } = await call("GET", `${node}/version`);
+  return call(method, `${node}/drain?version=${version}`);
 }
 
 async function act(success, answer) {

@@ -51,6 +51,7 @@ impl From<client::Refill> for Refill {
         (status = 200, description = "Refilled", body = Refill),
         (status = 409, description = "The reserve ran out, or there has been another refill", body = Problem, content_type = MEDIA_TYPE),
         (status = 422, description = "There is no such currency", body = Problem, content_type = MEDIA_TYPE),
+        (status = 428, description = "It names no version", body = Problem, content_type = MEDIA_TYPE),
         (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
@@ -74,7 +75,7 @@ pub(crate) async fn put_cashiers(
             caller.permit(&Op::Pay(Transfer { id: 0.into(), from, to, amount: Amount::MAX }))?;
         }
     }
-    Ok(Json(client.refill_cashiers_if(currency, balance, version).await.map_err(Problem::of_order)?.into()))
+    Ok(Json(client.refill_cashiers_if(currency, balance, Some(version)).await.map_err(Problem::of_order)?.into()))
 }
 
 /// Read the version that a refill names
@@ -90,5 +91,5 @@ pub(crate) async fn refill_version(
     CallersClient(client): CallersClient,
     code: Segment,
 ) -> Result<Json<Version>, Problem> {
-    Ok(Json(Some(client.refill_version(parse::text("code", &code?)?).await?).into()))
+    Ok(Json(client.refill_version(parse::text("code", &code?)?).await?.into()))
 }

@@ -66,6 +66,8 @@ pub enum Code {
     IdempotencyConflict,
     /// There is no such currency.
     UnknownCurrency,
+    /// An order or a refill names no version, and has changed nothing.
+    VersionRequired,
     /// The token is over its rate, or has too many connections.
     OverLimit,
     /// The transfer may or may not have been made. Send it again with the same key.
@@ -93,6 +95,7 @@ impl Code {
             UnknownPayment | RefundExceedsPayment | AlreadyRefunded => StatusCode::UNPROCESSABLE_ENTITY,
             IdempotencyConflict | UnknownCurrency => StatusCode::UNPROCESSABLE_ENTITY,
             AccountFrozen | HoldNotOpen | TooManyHolds => StatusCode::UNPROCESSABLE_ENTITY,
+            VersionRequired => StatusCode::PRECONDITION_REQUIRED,
             OverLimit => StatusCode::TOO_MANY_REQUESTS,
             OutcomeUnknown | Unavailable => StatusCode::SERVICE_UNAVAILABLE,
             OutOfMemory => StatusCode::INSUFFICIENT_STORAGE,

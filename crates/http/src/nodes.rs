@@ -64,12 +64,12 @@ pub async fn find(client: &Client, name: &str) -> Result<client::Node, Problem> 
 }
 
 pub async fn assign(client: &Client, name: &str, intent: Intent) -> Result<Node, Problem> {
-    assign_if(client, name, intent, Named { version: None }).await
+    Ok(client.assign(find(client, name).await?, intent).await?.into())
 }
 
 async fn assign_if(client: &Client, name: &str, intent: Intent, named: Named) -> Result<Node, Problem> {
     let node = find(client, name).await?;
-    let version = named.version.map(|version| version ^ mask(&node));
+    let version = Some(named.version ^ mask(&node));
     Ok(client.assign_if(node, intent, version).await.map_err(Problem::of_order)?.into())
 }
 
@@ -107,7 +107,7 @@ pub(crate) async fn node_version(
     name: Segment,
 ) -> Result<Json<Version>, Problem> {
     let node = find(&client, &name?).await?;
-    Ok(Json(client.node_version(&node.record.addr).await?.map(|version| version ^ mask(&node)).into()))
+    Ok(Json((client.node_version(&node.record.addr).await? ^ mask(&node)).into()))
 }
 
 /// Drain a node
@@ -120,6 +120,7 @@ pub(crate) async fn node_version(
         (status = 202, description = "Begun", body = Node),
         (status = 404, description = "No such node", body = Problem, content_type = MEDIA_TYPE),
         (status = 409, description = "Too few machines would be left, or that is not its version", body = Problem, content_type = MEDIA_TYPE),
+        (status = 428, description = "It names no version", body = Problem, content_type = MEDIA_TYPE),
         (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
@@ -139,6 +140,7 @@ pub(crate) async fn drain(
         (status = 200, description = "It may be given replicas", body = Node),
         (status = 404, description = "No such node", body = Problem, content_type = MEDIA_TYPE),
         (status = 409, description = "It has been released, or that is not its version", body = Problem, content_type = MEDIA_TYPE),
+        (status = 428, description = "It names no version", body = Problem, content_type = MEDIA_TYPE),
         (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
@@ -160,6 +162,7 @@ pub(crate) async fn undrain(
         (status = 200, description = "It may be switched off", body = Node),
         (status = 404, description = "No such node", body = Problem, content_type = MEDIA_TYPE),
         (status = 409, description = "It has replicas, is needed, or has another version. Leave it on", body = Problem, content_type = MEDIA_TYPE),
+        (status = 428, description = "It names no version", body = Problem, content_type = MEDIA_TYPE),
         (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
@@ -179,6 +182,7 @@ pub(crate) async fn release(
         (status = 204, description = "Forgotten"),
         (status = 404, description = "No such node", body = Problem, content_type = MEDIA_TYPE),
         (status = 409, description = "It runs, still has replicas, or has another version", body = Problem, content_type = MEDIA_TYPE),
+        (status = 428, description = "It names no version", body = Problem, content_type = MEDIA_TYPE),
         (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]

@@ -138,6 +138,7 @@ pub(crate) async fn policy_version(CallersClient(client): CallersClient) -> Resu
     responses(
         (status = 200, description = "The policy as it now is", body = Policy),
         (status = 409, description = "That is not its version", body = Problem, content_type = MEDIA_TYPE),
+        (status = 428, description = "It names no version", body = Problem, content_type = MEDIA_TYPE),
         (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
@@ -147,5 +148,5 @@ pub(crate) async fn patch_policy(
     body: Body,
 ) -> Result<Json<Policy>, Problem> {
     let change: PolicyChange = parse::object(&body?, r#"{"split_above": 20000, "merge_below": null}"#)?;
-    change.apply_if(&client, version).await.map(Json)
+    change.apply_if(&client, Some(version)).await.map(Json)
 }

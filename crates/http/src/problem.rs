@@ -94,6 +94,13 @@ impl Problem {
         Problem::new(Code::NodeNotFound, detail)
     }
 
+    pub(crate) fn no_version(subject: &str) -> Problem {
+        let detail = format!(
+            "this request changed nothing, since it names no version; read one with GET {subject}/version, and add it as ?version="
+        );
+        Problem::new(Code::VersionRequired, detail)
+    }
+
     /// The problem of an order or a refill. The present version is left out: the caller must first look at what has changed.
     pub(crate) fn of_order(error: Error) -> Problem {
         let detail = "this request changed nothing: there has been a change since its version was read, which an earlier \

@@ -164,7 +164,7 @@ pub(crate) async fn post_token(
 ) -> Result<(StatusCode, Json<TokenChange>), Problem> {
     let new = parse::object(&body?, r#"{"name": "gate-17", "scopes": ["pay"]}"#)?;
     // The body may have been held back until after a revocation.
-    caller.permit(&Op::Tokens)?;
+    caller.permit(&Op::TokensAfter(None))?;
     // On the caller's behalf, so that the nodes which know that its token is revoked refuse.
     Ok((StatusCode::CREATED, Json(make(&client.on_behalf_of(&caller), new).await?)))
 }

@@ -44,8 +44,8 @@ impl Request {
     /// one would close the connection on a new operation, but takes a tagged request for a plain one.
     ///
     /// - An `Open` or an `Issue` becomes a *probe*, which creates nothing, and gets `NotOpen` where it would have.
-    /// - Once every node supports [`Format::V3`], an `Assign` of anything but a release changes nothing, and gets `OtherVersion`.
-    /// - A `Keep` is taken by the rules of [`Format::V3`], whatever the format. If it is of a node's record, gossip
+    /// - An `Assign` changes nothing, and gets `OtherVersion`.
+    /// - A `Keep` is taken only from the leader of the first key. If it is of a node's record, gossip
     ///   of every node's comes before its answer.
     pub fn tag_id(id: u64) -> u64 {
         ID_TAG | id & !ID_TAG_MASK
@@ -104,11 +104,11 @@ pub enum Op {
     Cluster,
     /// `Status` of this node. If the request is [tagged](Request::tag_id), a node that supports [`Format::V4`] gives `StatusAndFacts`.
     Status,
-    /// `Done`, once it is on two disks at least, with those of most voters of the first key's shard. Gossip spreads it.
+    /// `Invalid`, since it names no version.
     SetPolicy(Box<Policy>),
     /// `NodeRecords` of every node that has not been removed.
     NodeRecords,
-    /// `Done` like `SetPolicy`, or `Conflict`. An untagged drain or removal is refused while the routes may not name every member.
+    /// `OtherVersion`, with the version that this node knows, if its id is [tagged](Request::tag_id). Otherwise `Invalid`.
     Assign(Addr, Intent),
     /// `Trusted`: this node's leaderless replicas may vote again, though nothing vouches for its disk.
     /// Only those of shards whose lowest key is under the prefix.
@@ -117,11 +117,9 @@ pub enum Op {
     Audit,
     /// `Backup`, at once. The first request with this number starts a backup at this node, and repeats ask after it.
     Backup(u64),
-    /// `Tokens`: those that this node knows.
+    /// `Invalid`. See `TokensAfter`.
     Tokens,
-    /// `TokenPut`, once this node has the token or its revocation on disk. Or `Conflict`, if there are too many.
-    /// The digest is of the nodes that the caller will ask in any case. A token that revokes itself makes it
-    /// [with the rosters](NodesDigest::with_rosters) that it has read at this node.
+    /// `Invalid`. See `PutTokenAt`.
     PutToken(Arc<Token>, NodesDigest),
     /// Refused from clients.
     Peer(PeerOp),
@@ -137,33 +135,32 @@ pub enum Op {
     ReleaseHold { account: AccountId, id: TransferId },
     /// `HoldIsOpen`, or else `Released`: a linearizable read.
     ReadHold { account: AccountId, id: TransferId },
-    /// `Done` like `SetPolicy`: the cluster writes this format or a later one. `Conflict` if a node does not support it.
+    /// `Done` like `EditPolicyIf`: the cluster writes this format or a later one. `Conflict` if a node does not support it.
     /// It goes to the leader of the first key.
     Upgrade(Format),
     /// `Tokens`: a page of those that this node knows, in order of their fingerprints. The last page is empty.
-    /// This and the next two are sent only once the cluster's format has reached [`Format::V3`].
     TokensAfter(Option<Fingerprint>),
     /// `Tokens`: one with this id, or none. Only the node at this address answers it.
     TokenAt(Addr, u64),
-    /// `PutToken`, which only the node at this address answers.
+    /// `TokenPut`, once the node at this address has the token or its revocation on disk. Or `Conflict`, if there are too many.
+    /// The digest is of the nodes that the caller will ask in any case. A token that revokes itself makes it
+    /// [with the rosters](NodesDigest::with_rosters) that it has read at this node.
     PutTokenAt(Addr, Arc<Token>, NodesDigest),
     /// `Trusted`: this node's leaders that wait for the archive after a reboot may serve without it. The prefix is as in `Trust`.
     TrustWithoutArchive(Prefix),
-    /// `Done` like `SetPolicy`. It goes to the leader of the first key. Until the format has reached [`Format::V3`] it
-    /// is sent only if every node supports that, and no node passes it on.
+    /// `Invalid`, since it names no version.
     EditPolicy(Box<PolicyEdit>),
-    /// `EditPolicy`, or `Conflict` if the policy is none of these. With none, it may be any. From [`Format::V3`] on,
-    /// a node also makes it of a `SetPolicy`, with the policies that its connection knows.
-    /// It gets `OtherVersion` if it names a version that the policy does not have.
+    /// `Done`, once it is on two disks at least, with those of most voters of the first key's shard, whose leader takes it.
+    /// `Conflict` if the policy is none of these; with none, it may be any. `OtherVersion` if the policy does not have
+    /// this version, and `Invalid` if it names none.
     EditPolicyIf(Box<PolicyEdit>, Vec<PolicyDigest>, Option<u64>),
     /// `Open`, which says whether this call created the account, or else `OpenerForgotten`. It is sent only after a probe's
     /// `NotOpen` has given a count.
     OpenAs { account: AccountId, currency: Currency, opener: Opener },
     /// `Issue`, likewise.
     IssueAs { currency: Currency, supply: Amount, opener: Opener },
-    /// `Assign`, which goes to the leader of the first key, unless it releases the node that is asked. It is sent like
-    /// `EditPolicy`, and gets `OtherVersion` if it names a version that the node's record does not have. From
-    /// [`Format::V3`] on, a node makes a plain `Assign` into one that names none.
+    /// `Done` or `Conflict`, for this version of the node's record, and otherwise like `EditPolicyIf`. A release goes to the
+    /// node that is to be released. Any other node can only have it confirmed again.
     AssignIf(Addr, Intent, Option<u64>),
     /// `Trust`, also for the replicas whose log ended in a broken record, which that passes over.
     TrustBrokenLogs(Prefix),

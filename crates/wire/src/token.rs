@@ -251,7 +251,7 @@ impl Op {
 
     /// What it puts, if that is the revocation of a token with the caller's own short id.
     pub fn own_revocation(&self, caller: TokenId) -> Option<(Fingerprint, NodesDigest)> {
-        let (Op::PutToken(put, seen) | Op::PutTokenAt(_, put, seen)) = self else { return None };
+        let Op::PutTokenAt(_, put, seen) = self else { return None };
         (put.revoked && TokenId::from(put.fingerprint) == caller).then_some((put.fingerprint, *seen))
     }
 

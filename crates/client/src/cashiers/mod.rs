@@ -70,7 +70,7 @@ impl Client {
             return Err(Error::Invalid("a balance is at most 2^53 - 1".into()));
         }
         let mut run = Run::prepare(self, currency).await?;
-        version.map_or(Ok(()), |named| versions::check(named, Some(run.version())))?;
+        version.map_or(Ok(()), |named| versions::check(named, run.version()))?;
         let mut lowest = 0;
         // The cashiers get their money first. They must not run dry because the archive is away, or because each refill is
         // shut out by the next.

@@ -19,9 +19,9 @@ use types::{
     AccountId, Amount, Currency, Fact, HoldTerm, Instruction, Query, Record, Rejection, Terms, Timestamp, Transfer,
     TransferId,
 };
-use wire::{Denial, Unavailable};
+use wire::Unavailable;
 
-use crate::{Ask, Client, Error, PayError, Reply, Unknown, Wait, client::ask_all, ids::key_for, new_transfer_id};
+use crate::{Ask, Client, Error, PayError, Reply, Unknown, Wait, client::ask_all, ids::key_for};
 
 /// How often a run that has been overtaken looks whether the later one has ended.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -35,8 +35,7 @@ pub struct Run<'a> {
     /// The logbook's version, as the run found it.
     version: u64,
     follows_unfinished: bool,
-    has_begun: bool,
-    /// None once it has begun only if the token may not write in the logbook, and a node has the last release, which asks for more scopes.
+    /// None until it has begun.
     keys: Option<Keys>,
     /// How many keys of each series have an outcome.
     used: HashMap<Pair, u32>,
@@ -79,7 +78,6 @@ impl<'a> Run<'a> {
             currency,
             version,
             follows_unfinished,
-            has_begun: false,
             keys: None,
             used,
             has_unsettled: false,
@@ -90,11 +88,7 @@ impl<'a> Run<'a> {
 
     /// Fails if another run has begun or ended since this one was prepared.
     pub async fn begin(&mut self) -> Result<(), Error> {
-        self.keys = match self.take_number().await {
-            Err(Error::Denied(Denial::Forbidden)) if self.client.has_last_release().await? => None,
-            keys => Some(keys?),
-        };
-        self.has_begun = true;
+        self.keys = Some(self.take_number().await?);
         Ok(())
     }
 
@@ -104,14 +98,18 @@ impl<'a> Run<'a> {
     }
 
     pub fn has_begun(&self) -> bool {
-        self.has_begun
+        self.keys.is_some()
+    }
+
+    fn keys(&self) -> Keys {
+        self.keys.expect("a refill went on though it had not begun")
     }
 
     async fn take_number(&self) -> Result<Keys, Error> {
         let logbook = AccountId::logbook(self.currency);
         if self.version == 0 {
             match self.client.open(logbook, self.currency).await {
-                // The last release let anybody open it, and its currency does not matter.
+                // A ledger that began in format 2 may hold it in another currency, which does not matter.
                 Ok(_) | Err(Error::Conflict(_)) => {}
                 Err(error) => return Err(error),
             }
@@ -136,7 +134,7 @@ impl<'a> Run<'a> {
     pub async fn pay(&mut self, payments: &[(Pair, Amount)]) -> Result<Vec<AccountId>, Error> {
         let transfer = |&(pair @ (from, to), amount): &(Pair, Amount)| {
             let place = self.used.get(&pair).copied().unwrap_or(0);
-            Transfer { id: self.keys.map_or_else(new_transfer_id, |keys| keys.get(pair, place)), from, to, amount }
+            Transfer { id: self.keys().get(pair, place), from, to, amount }
         };
         let transfers = Vec::from_iter(payments.iter().map(transfer));
         let client = self.client.with_settle_timeout(self.client.timeout);
@@ -174,7 +172,7 @@ impl<'a> Run<'a> {
     /// Fails unless the run has begun, and nothing that it has sent can still arrive. A conflict leaves no payment in doubt.
     pub fn check_can_go_on(&self, so_far: &Result<(), Error>) -> Result<(), Error> {
         match so_far {
-            Err(error) if !self.has_begun || !matches!(error, Error::Conflict(_)) => Err(error.clone()),
+            Err(error) if !self.has_begun() || !matches!(error, Error::Conflict(_)) => Err(error.clone()),
             _ if self.has_unsettled => Err(Unknown::Unavailable(Unavailable::NotCredited).into()),
             _ => Ok(()),
         }
@@ -187,8 +185,7 @@ impl<'a> Run<'a> {
 
     /// Returns once nothing of any earlier run can still arrive. It may need the archive.
     pub async fn shut_out_earlier(&self) -> Result<(), Error> {
-        let (own, logbook) =
-            (self.keys.ok_or(Error::Denied(Denial::Forbidden))?.number, AccountId::logbook(self.currency));
+        let (own, logbook) = (self.keys().number, AccountId::logbook(self.currency));
         if self.client.account(logbook).await?.is_some_and(|it| it.version != own) {
             return Err(self.give_way().await);
         }
@@ -229,8 +226,7 @@ impl<'a> Run<'a> {
 
     /// Its own payments must have settled, and the earlier runs must have been shut out. Fails if a later one has begun.
     pub async fn end(&self) -> Result<(), Error> {
-        let Some(keys) = self.keys else { return Ok(()) };
-        match self.client.set_frozen(AccountId::logbook(self.currency), false, keys.number).await {
+        match self.client.set_frozen(AccountId::logbook(self.currency), false, self.keys().number).await {
             Err(Error::OtherVersion(_)) => Err(self.give_way().await),
             thawed => thawed.map(drop),
         }

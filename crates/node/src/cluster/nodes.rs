@@ -10,7 +10,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use wire::{Addr, Answer, Format, Intent, Member, NodeRecord, Unavailable};
+use wire::{Addr, Answer, Intent, Member, NodeRecord};
 
 use super::gossip::Hints;
 use crate::env::Env;
@@ -108,12 +108,9 @@ impl Hints {
     /// Carries out an operator's order to drain, remove or restore a node, in a record whose version is at least `least_version`.
     /// Even an order that changes nothing takes a new version, so that it outbids any earlier one that has yet to be heard of.
     pub fn assign(&mut self, node: &Addr, intent: Intent, least_version: u64, env: &mut Env) -> Answer {
-        // The caller saw the record on some node, so gossip will soon bring it here.
-        let Some(node_record) = self.node_records().get(node).cloned() else {
-            return Answer::Retry(Unavailable::NoOwner);
-        };
+        let node_record = self.node_records()[node].clone();
         let objection = match intent {
-            Intent::Released if node_record.intent == intent && env.format >= Format::V3 => {
+            Intent::Released if node_record.intent == intent => {
                 let version = node_record.version.max(least_version) | CONFIRMED_IN_ABSENCE;
                 self.adopt_node_record(NodeRecord { version, ..node_record }, env);
                 return Answer::Done;

@@ -19,7 +19,7 @@ use std::{
 };
 
 use rand::Rng;
-use wire::{Addr, Answer, Fingerprint, Format, PeerMessage, Response, Scope, Token, TokenId, TokensVersion};
+use wire::{Addr, Answer, Fingerprint, PeerMessage, Response, Scope, Token, TokenId, TokensVersion};
 
 use super::gossip::Hints;
 use crate::{
@@ -48,10 +48,8 @@ pub struct Tokens {
     revoked_admins: BTreeSet<TokenId>,
     version: TokensVersion,
     /// The hash that the version's digest is made with. An admin chooses fingerprints, and without a key could give two
-    /// nodes different tokens under one version. None until the cluster's format allows it.
+    /// nodes different tokens under one version. A node without credentials has no key.
     hash: Option<KeyedHash>,
-    /// The hash, until then.
-    coming_hash: Option<KeyedHash>,
     /// Each change in the order that this run learned it, with the version before it.
     changes: Vec<(TokensVersion, Arc<Token>)>,
     next_request: Duration,
@@ -122,18 +120,12 @@ impl Tokens {
         hash(&postcard::to_stdvec(&(fingerprint, (!revoked).then_some(grant))).expect("a token could not be encoded"))
     }
 
-    pub(crate) fn offer_hash(&mut self, hash: KeyedHash) {
-        self.coming_hash = Some(hash);
-    }
-
-    /// Computes the versions anew with the keyed hash, once the cluster's format has reached it.
-    pub(crate) fn follow_format(&mut self, format: Format) {
-        if let Some(hash) = self.coming_hash.take_if(|_| format >= Format::V3) {
-            (self.hash, self.version) = (Some(hash), TokensVersion::default());
-            self.known.clear();
-            self.valid.clear();
-            std::mem::take(&mut self.changes).iter().for_each(|(_, token)| _ = self.merge(token));
-        }
+    /// Computes the versions anew with the keyed hash, since the log is read before the credentials are.
+    pub(crate) fn use_hash(&mut self, hash: KeyedHash) {
+        (self.hash, self.version) = (Some(hash), TokensVersion::default());
+        self.known.clear();
+        self.valid.clear();
+        std::mem::take(&mut self.changes).iter().for_each(|(_, token)| _ = self.merge(token));
     }
 
     /// The changes since this node had that version. None if it never did.
@@ -258,7 +250,7 @@ impl Tokens {
 
 #[cfg(test)]
 mod tests {
-    use wire::{Grant, NodesDigest, Op, Request};
+    use wire::{Format, Grant, NodesDigest, Op, Request};
 
     use super::*;
     use crate::{ClientId, Config, Event, Limits, LogWrite, Node, Now, Recovery, testing};
@@ -374,7 +366,7 @@ mod tests {
     fn a_request_that_another_node_let_in_is_refused_if_its_token_is_known_here_to_be_revoked() {
         let mut node = testing::start(testing::config("n1"), joined()).unwrap();
         node.tokens.learn(token(1, true).into(), &mut node.cx.env);
-        let put = Request::new(1, false, Op::PutToken(token(2, false).into(), NodesDigest::default()));
+        let put = Request::new(1, false, Op::PutTokenAt("n1".into(), token(2, false).into(), NodesDigest::default()));
         let request = Request { token: token(1, true).fingerprint.into(), ..put };
         node.handle(Now::default(), Event::Request(ClientId(1), request));
         let denial = Response::new(1, Answer::Denied(wire::Denial::Revoked));
@@ -423,14 +415,14 @@ mod tests {
         let revoke = Request::new(
             1,
             false,
-            Op::PutToken(token(1, true).into(), NodesDigest::of(&["n1".into(), "n2".into()].into())),
+            Op::PutTokenAt("n1".into(), token(1, true).into(), NodesDigest::of(&["n1".into(), "n2".into()].into())),
         );
         node.handle(Now::default(), Event::Request(ClientId(1), revoke));
         let names_it = |effect: &Effect| matches!(effect, Effect::Respond(_, Response { answer: Answer::TokenPut(nodes), .. }) if nodes.contains(&"new".into()));
         assert!((0..2).any(|_| turn(&mut node, &mut Recovery::default()).iter().any(names_it)));
 
         let all = NodesDigest::of(&["n1", "n2", "new"].map(Addr::from).into());
-        let revoke = Request::new(2, false, Op::PutToken(token(2, true).into(), all));
+        let revoke = Request::new(2, false, Op::PutTokenAt("n1".into(), token(2, true).into(), all));
         node.handle(Now::default(), Event::Request(ClientId(1), revoke));
         let names_none = |effect: &Effect| matches!(effect, Effect::Respond(_, Response { answer: Answer::TokenPut(nodes), .. }) if nodes.is_empty());
         assert!((0..2).any(|_| turn(&mut node, &mut Recovery::default()).iter().any(names_none)));

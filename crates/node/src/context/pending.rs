@@ -78,7 +78,6 @@ pub(crate) enum View {
     Status,
     Routes,
     NodeRecords,
-    Tokens,
     TokensAfter(Option<Fingerprint>),
 }
 

@@ -4,13 +4,16 @@
 
 use std::time::Duration;
 
-use wire::{Answer, Denial, Format, Intent, NodesDigest, Op, PeerOp, Policy, Relay, Request, TokenId, Unavailable};
+use wire::{Answer, Denial, Intent, NodesDigest, Op, PeerOp, Policy, Request, TokenId, Unavailable};
 
 use crate::{
     Node,
     context::{LongRead, View},
     env::output::Caller,
 };
+
+const NEEDS_VERSION: &str =
+    "an order must name a version, and this program is too old to; upgrade it. This request changed nothing";
 
 /// A node counts as overloaded for this long after it has had to refuse a request.
 const OVERLOAD_DURATION: Duration = Duration::from_secs(2);
@@ -42,12 +45,6 @@ impl Node {
         }
     }
 
-    /// Whether every node that is meant to be on can read an order that names a version.
-    fn all_take_versions(&self) -> bool {
-        let mut on = self.cx.hints.node_records().values().filter(|record| record.intent.is_on());
-        self.cx.env.format >= Format::V3 || on.all(|record| record.formats.newest >= Format::V3)
-    }
-
     fn digest_with_rosters(&self) -> NodesDigest {
         let groups = self.replicas.values().map(|replica| &replica.group);
         NodesDigest::of(self.cx.hints.nodes()).with_rosters(groups.map(|it| (it.shard.marker(), it.consensus.roster())))
@@ -63,35 +60,14 @@ impl Node {
 
     /// Admits a request about whose token no quorum is left to ask.
     pub(super) fn admit_checked(&mut self, caller: Caller, Request { relay, token, op, .. }: Request) {
-        // Its caller may not know that only one node takes it.
-        let (op, relay) = match op {
-            Op::SetPolicy(policy) if self.cx.env.format >= Format::V3 => (
-                Op::EditPolicyIf(Box::new((*policy).into()), self.orders.known_to(&caller, *policy), None),
-                Relay::Detour,
-            ),
-            Op::Assign(node, _) if caller.is_tagged() && self.all_take_versions() => {
-                let version = self.cx.hints.node_records().get(&node).map_or(0, |record| record.version);
-                return self.cx.env.output.answer(caller, Answer::OtherVersion(version));
-            }
-            Op::Assign(node, Intent::Released) if node == self.cx.env.config.addr => {
-                (Op::AssignIf(node, Intent::Released, None), relay)
-            }
-            Op::Assign(node, intent) if self.cx.env.format >= Format::V3 => {
-                (Op::AssignIf(node, intent, None), Relay::Detour)
-            }
-            // A node of the last release could not read it.
-            Op::EditPolicy(_) | Op::EditPolicyIf(..) | Op::OpenAs { .. } | Op::IssueAs { .. } | Op::AssignIf(..)
-                if self.cx.env.format < Format::V3 =>
-            {
-                (op, Relay::No)
-            }
+        let op = match op {
             Op::Peer(PeerOp::CheckedImport { handoff, parcel, is_sealed, checksum }) => {
                 if ledger::digest(&parcel) != checksum {
                     return self.cx.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
                 }
-                (Op::Peer(PeerOp::Import { handoff, parcel, is_sealed }), relay)
+                Op::Peer(PeerOp::Import { handoff, parcel, is_sealed })
             }
-            op => (op, relay),
+            op => op,
         };
         // Handoffs and deliveries are how an overloaded node gets out of it, so they are refused last.
         let limit = self.cx.env.config.limits.open_requests
@@ -105,8 +81,12 @@ impl Node {
             Op::Open { account, .. } | Op::OpenAs { account, .. } if account.is_reserve() => {
                 Some("that id is kept for a reserve; choose another")
             }
-            Op::SetPolicy(policy) => policy.problem(),
-            Op::EditPolicy(edit) | Op::EditPolicyIf(edit, ..) => edit.applied_to(Policy::default()).problem(),
+            Op::SetPolicy(_) | Op::EditPolicy(_) | Op::EditPolicyIf(.., None) | Op::AssignIf(.., None) => {
+                Some(NEEDS_VERSION)
+            }
+            Op::Assign(..) if !caller.is_tagged() => Some(NEEDS_VERSION),
+            Op::Tokens | Op::PutToken(..) => Some("this program is too old to manage tokens; upgrade it"),
+            Op::EditPolicyIf(edit, ..) => edit.applied_to(Policy::default()).problem(),
             Op::Peer(_) if matches!(caller, Caller::Client(..)) => Some("only a node may ask that"),
             _ => None,
         };
@@ -138,28 +118,18 @@ impl Node {
                 Answer::Retry(Unavailable::NoOwner)
             }
             (_, &Op::WhoLeads { key, known }) => return self.take_inquiry(caller, key, known),
-            (_, Op::SetPolicy(policy)) => return self.set_policy(caller, **policy),
+            (_, Op::Assign(node, _)) => {
+                Answer::OtherVersion(self.cx.hints.node_records().get(node).map_or(0, |record| record.version))
+            }
             // A node that is not enrolled lets a release in only so that a retry can learn of its success.
-            (_, Op::Assign(_, Intent::Released) | Op::AssignIf(_, Intent::Released, _))
-                if !self.is_enrolled() && !self.cx.hints.is_released =>
-            {
+            (_, Op::AssignIf(_, Intent::Released, _)) if !self.is_enrolled() && !self.cx.hints.is_released => {
                 Answer::Retry(Unavailable::NoOwner)
             }
-            (_, Op::AssignIf(node, Intent::Released, named)) if *node == self.cx.env.config.addr => {
+            (_, Op::AssignIf(node, Intent::Released, Some(named))) if *node == self.cx.env.config.addr => {
                 return self.release(caller, *named);
             }
-            (_, Op::Assign(node, intent) | Op::AssignIf(node, intent, None))
-                if matches!(intent, Intent::Drain | Intent::Removed)
-                    && !caller.is_tagged()
-                    && let Some(refusal) = self.refusal_to_disown(node) =>
-            {
-                refusal
-            }
-            (_, Op::Assign(node, intent)) => return self.assign(caller, node, *intent),
             (_, Op::Peer(PeerOp::Keep(order))) => return self.keep_order(caller, (**order).clone()),
-            (_, Op::Tokens | Op::TokensAfter(_) | Op::TokenAt(..) | Op::PutToken(..) | Op::PutTokenAt(..))
-                if !self.is_enrolled() =>
-            {
+            (_, Op::TokensAfter(_) | Op::TokenAt(..) | Op::PutTokenAt(..)) if !self.is_enrolled() => {
                 Answer::Retry(Unavailable::NoOwner)
             }
             // All nodes have one certificate, so the network can pass one off as another.
@@ -170,8 +140,7 @@ impl Node {
                 return self.cx.read_in_turn(token, LongRead::View(caller, View::TokensAfter(after)));
             }
             (_, &Op::TokenAt(_, id)) => Answer::Tokens(self.tokens.with_id(id).take(1).cloned().collect()),
-            (_, Op::Tokens) => return self.cx.read_in_turn(token, LongRead::View(caller, View::Tokens)),
-            (_, Op::PutToken(token, nodes) | Op::PutTokenAt(_, token, nodes)) => {
+            (_, Op::PutTokenAt(_, token, nodes)) => {
                 let is_news = *nodes != NodesDigest::of(self.cx.hints.nodes()) && *nodes != self.digest_with_rosters();
                 return self.tokens.put(caller, token.clone(), is_news, &self.cx.hints, &mut self.cx.env);
             }

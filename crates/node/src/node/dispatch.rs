@@ -121,9 +121,6 @@ impl Node {
             if let Op::Peer(PeerOp::Release { record, is_withdrawn }) = request.op {
                 return self.judge_offer(request.caller, *record, is_withdrawn);
             }
-            if let Op::EditPolicy(edit) = request.op {
-                return self.edit_policy(request.caller, *edit, Vec::new());
-            }
             if let Op::EditPolicyIf(edit, known, _) = request.op {
                 return self.edit_policy(request.caller, *edit, known);
             }

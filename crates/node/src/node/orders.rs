@@ -12,40 +12,34 @@
 //! has the present policy kept, which brings any later one to light, and then the edited one. Keepers take a policy only
 //! from their leader, and its version begins with the leader's term, so a deposed leader's edit can undo nothing.
 //!
-//! A drain, its undoing and a removal take two rounds too, and from [`Format::V3`] on are made by that leader in the same
+//! A drain, its undoing and a removal take two rounds too, and are made by that leader in the same
 //! way. So one that was never confirmed is outbid by any that follows it. The keepers tell of every node's record, and the
 //! machines that a drain leaves are counted after each round. Of two drains, one at least then sees the other.
-//! From that format on the same leader also makes a [release](super::release), once the node has offered it.
+//! The same leader also makes a [release](super::release), once the node has offered it.
 //!
 //! A request may itself arrive late. So it names the version that its caller last heard of, and is refused for any other.
 //!
 //! A write of the whole policy is an edit that names the policy it was based on, and is refused if that has become anything
-//! else. The last release's `SetPolicy` names none, so for that a node remembers what each connection has read and written.
+//! else.
 
 use std::collections::BTreeMap;
 
 use ledger::Key;
 use routing::{Target, Work};
 use wire::{
-    Addr, Answer, Format, Gossip, Intent, NodeRecord, Op, Order, PeerMessage, PeerOp, Policy, PolicyDigest, PolicyEdit,
+    Addr, Answer, Gossip, Intent, NodeRecord, Op, Order, PeerMessage, PeerOp, Policy, PolicyDigest, PolicyEdit,
     TokenId, Unavailable,
 };
 
 use crate::{
-    ClientId, Node,
+    Node,
     cluster::gossip::Hints,
     context::{RPC_TIMEOUT, RpcTag},
     env::output::Caller,
-    leader,
 };
 
 /// The version of a leader's order has its leader's term above this many bits.
 const TERM_SHIFT: u32 = 32;
-
-/// The connections whose view of the policy is remembered. Beyond it the oldest is forgotten.
-const MAX_POLICY_READERS: usize = 4096;
-/// For one connection: the policy that it read, or its last writes, any of which may have failed.
-const MAX_KNOWN_POLICIES: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Orders {
@@ -54,35 +48,12 @@ pub(crate) struct Orders {
     copying: BTreeMap<u64, Copying>,
     /// Callers who are answered once the log write with that number is synced here, each with its order and its answer.
     syncing: Vec<(u64, Caller, Order, Answer)>,
-    /// The policy that each connection was last shown, and then those that it has written.
-    known: BTreeMap<ClientId, Vec<PolicyDigest>>,
-}
-
-impl Orders {
-    pub fn shown(&mut self, caller: &Caller, policy: Policy) {
-        let &Caller::Client(client, ..) = caller else { return };
-        self.known.insert(client, vec![policy.digest()]);
-        if self.known.len() > MAX_POLICY_READERS {
-            self.known.pop_first();
-        }
-    }
-
-    /// The policies that a caller means to replace, if it writes this one. With none, it has read none, and means any.
-    pub fn known_to(&mut self, caller: &Caller, written: Policy) -> Vec<PolicyDigest> {
-        let Caller::Client(client, ..) = caller else { return Vec::new() };
-        let Some(known) = self.known.get_mut(client) else { return Vec::new() };
-        known.retain(|policy| *policy != written.digest());
-        known.push(written.digest());
-        known.drain(..known.len().saturating_sub(MAX_KNOWN_POLICIES));
-        known.clone()
-    }
 }
 
 /// Why the keepers are asked to sync an order.
 #[derive(Clone, Copy)]
 enum Round {
-    /// It is an upgrade, or in format 2 a release or a whole policy, which any node gives in one round.
-    Only,
+    Upgraded,
     /// This edit is made once the present policy is known to be the latest.
     BeforeEdit(PolicyEdit),
     Edited,
@@ -107,18 +78,6 @@ struct Copying {
 }
 
 impl Node {
-    /// Replaces the whole policy, as any node may before [`Format::V3`].
-    pub(crate) fn set_policy(&mut self, caller: Caller, policy: Policy) {
-        let hints = &mut self.cx.hints;
-        let known = self.orders.known_to(&caller, policy);
-        if hints.policy().is_other_than(&known) {
-            return self.cx.env.output.answer(caller, Answer::Conflict(Policy::HAS_CHANGED.into()));
-        }
-        let version = hints.policy_version() + u64::from(policy != hints.policy());
-        hints.adopt_policy((version, policy), &mut self.cx.env);
-        self.ask_keepers(caller, Order::Policy(version, policy), Round::Only, known);
-    }
-
     pub(crate) fn edit_policy(&mut self, caller: Caller, edit: PolicyEdit, known: Vec<PolicyDigest>) {
         let hints = &self.cx.hints;
         self.ask_keepers(caller, Order::Policy(hints.policy_version(), hints.policy()), Round::BeforeEdit(edit), known);
@@ -139,31 +98,12 @@ impl Node {
         self.ask_keepers(caller, Order::Policy(version, policy), Round::Edited, known);
     }
 
-    /// The answer to the last release's drain or removal of a node, if it must not be confirmed now. That caller takes the
-    /// routes for the whole truth about a silent node, and none names a split's receiver before its activation.
-    pub(super) fn refusal_to_disown(&self, node: &Addr) -> Option<Answer> {
-        let (hints, routes) = (&self.cx.hints, self.cx.hints.routes());
-        let name = &hints.node_records().get(node)?.name;
-        let has_sealed = routes.covers_every_key() && !routes.is_complete();
-        let splits = self.replicas.values().filter_map(|replica| replica.group.shard.giving());
-        let mut rosters = splits.filter(|giving| giving.handoff().is_split()).map(leader::first_roster);
-        let is_chosen = rosters.any(|roster| roster.members().any(|member| member.addr == *node));
-        if (has_sealed || is_chosen) && !hints.is_member(node) {
-            // The caller may have counted no replica, and would not count again if a later attempt were confirmed.
-            let why = format!("a split that is under way may count on {name}; keep its folder, and try again after it");
-            return Some(Answer::Conflict(why));
-        }
-        (!routes.names_every_member()).then_some(Answer::Retry(Unavailable::NoOwner))
-    }
-
     pub(crate) fn assign(&mut self, caller: Caller, node: &Addr, intent: Intent) {
-        let has_two_rounds = intent != Intent::Released || self.cx.env.format >= Format::V3;
-        match self.cx.hints.node_records().get(node).filter(|_| has_two_rounds) {
-            Some(record) => {
-                self.ask_keepers(caller, Order::Node(record.clone()), Round::BeforeAssigning(intent), Vec::new())
-            }
-            None => self.change_intent(caller, node, intent, Round::Only),
-        }
+        // The caller saw the record on some node, so gossip will soon bring it here.
+        let Some(record) = self.cx.hints.node_records().get(node) else {
+            return self.cx.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
+        };
+        self.ask_keepers(caller, Order::Node(record.clone()), Round::BeforeAssigning(intent), Vec::new());
     }
 
     /// Takes a node's offer to be released, or its withdrawal. An offer stands only while the record that it names is the latest.
@@ -183,22 +123,20 @@ impl Node {
         self.ask_keepers(caller, Order::Node(node_record), Round::Settled, Vec::new());
     }
 
-    fn change_intent(&mut self, caller: Caller, node: &Addr, intent: Intent, round: Round) {
+    fn change_intent(&mut self, caller: Caller, node: &Addr, intent: Intent) {
         let (least, hints, env) = (self.least_version(), &mut self.cx.hints, &mut self.cx.env);
-        let answer = match least {
-            None if env.format >= Format::V3 => Answer::Retry(Unavailable::NoOwner),
-            _ => hints.assign(node, intent, least.unwrap_or(0), env),
-        };
+        let Some(least) = least else { return env.output.answer(caller, Answer::Retry(Unavailable::NoOwner)) };
+        let answer = hints.assign(node, intent, least, env);
         if answer != Answer::Done {
             return env.output.answer(caller, answer);
         }
         let node_record = hints.node_records()[node].clone();
-        self.ask_keepers(caller, Order::Node(node_record), round, Vec::new());
+        self.ask_keepers(caller, Order::Node(node_record), Round::Assigned, Vec::new());
     }
 
     /// An order that changed nothing is copied too: it may be the retry of one that is on this disk alone.
     pub(super) fn copy_order(&mut self, caller: Caller, order: Order) {
-        self.ask_keepers(caller, order, Round::Only, Vec::new());
+        self.ask_keepers(caller, order, Round::Upgraded, Vec::new());
     }
 
     fn ask_keepers(&mut self, caller: Caller, order: Order, round: Round, known: Vec<PolicyDigest>) {
@@ -213,7 +151,7 @@ impl Node {
             let (target, deadline) = (Target::Node(keeper), cx.env.now + RPC_TIMEOUT);
             let (now, routes, tag) = (cx.env.now, cx.hints.routes(), RpcTag::Order(id));
             match round {
-                Round::Only => _ = cx.calls.start_direct(now, routes, work, target, deadline, tag),
+                Round::Upgraded => _ = cx.calls.start_direct(now, routes, work, target, deadline, tag),
                 // Before the upgrade, only the tag tells a keeper that an edit must come from its leader.
                 Round::BeforeEdit(_)
                 | Round::Edited
@@ -228,12 +166,7 @@ impl Node {
 
     /// Logs an order that another node took.
     pub(crate) fn keep_order(&mut self, caller: Caller, order: Order) {
-        let is_strict = self.cx.env.format >= Format::V3 || caller.is_tagged();
-        let is_for_leader = match order {
-            Order::Node(_) => self.cx.env.format >= Format::V3 && caller.is_tagged(),
-            Order::Policy(..) => is_strict,
-            Order::Format => false,
-        };
+        let is_for_leader = caller.is_tagged();
         match order.clone() {
             _ if is_for_leader && self.follows_another_than(&caller) => {
                 return self.cx.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
@@ -243,8 +176,7 @@ impl Node {
             // It was logged when the packet arrived.
             Order::Format => {}
         }
-        // Nodes of the last release would pass that answer on to the operator, as if it were final.
-        let answer = if is_strict && self.may_have_lost_orders() {
+        let answer = if self.may_have_lost_orders() {
             Answer::Conflict("this node may have lost earlier orders".into())
         } else {
             Answer::Done
@@ -292,7 +224,7 @@ impl Node {
         } else if let Round::BeforeEdit(edit) = copying.round {
             self.make_edit(copying.caller, edit, copying.known);
         } else if let (Round::BeforeAssigning(intent), Order::Node(record)) = (copying.round, &copying.order) {
-            self.change_intent(copying.caller, &record.addr, intent, Round::Assigned);
+            self.change_intent(copying.caller, &record.addr, intent);
         } else if let (Round::BeforeSettling(wanted), Order::Node(record)) = (copying.round, &copying.order) {
             self.settle_offer(copying.caller, &record.addr, wanted);
         } else if let Round::Settled = copying.round {

@@ -30,9 +30,6 @@ impl Node {
                 LongRead::Statement(group, request) => self.read_statement(group, *request),
                 LongRead::View(caller, view) => {
                     let (records, answer) = self.show(view, &caller);
-                    if let Answer::Status(status) | Answer::StatusAndFacts(status, _) = &answer {
-                        self.orders.shown(&caller, status.policy);
-                    }
                     self.cx.env.output.answer(caller, answer);
                     records
                 }
@@ -79,7 +76,6 @@ impl Node {
                 let records = Vec::from_iter(self.cx.hints.current_node_records().cloned());
                 (records.len() as u32, Answer::NodeRecords(records))
             }
-            View::Tokens => list_of(self.tokens.all().cloned().collect()),
             View::TokensAfter(after) => list_of(self.tokens.page(after)),
         }
     }

@@ -3,15 +3,13 @@
 //! **Invariant:** from before a node offers to be released, it creates no replica. That ends only with its process, or once a
 //! confirmed record shows that none of its offers has been accepted, or ever can be.
 //!
-//! From [`Format::V3`] on, the leader of the first key's shard accepts or refuses an offer, as it makes any other
+//! The leader of the first key's shard accepts or refuses an offer, as it makes any other
 //! [order](super::orders). So a release and a drain are counted against each other, and the later of two orders wins. An offer
 //! names the node's record, and a refusal raises that record's version, so a late copy of the offer is void. A node that gets
 //! no answer withdraws its offer, until it hears which way it went.
-//!
-//! In earlier formats a node agrees by itself, and writes its own record.
 
 use routing::Target;
-use wire::{Answer, Format, Intent, NodeRecord, Order, PeerOp, Unavailable};
+use wire::{Answer, Intent, NodeRecord, PeerOp, Unavailable};
 
 use crate::{Node, context::RpcTag, env::output::Caller};
 
@@ -24,34 +22,28 @@ pub(super) enum Offer {
 }
 
 impl Node {
-    /// Carries out an operator's order to release this node, which may name a version of its record. It is idempotent.
-    pub(super) fn release(&mut self, caller: Caller, named: Option<u64>) {
+    /// Carries out an operator's order to release this node, which names a version of its record. It is idempotent.
+    pub(super) fn release(&mut self, caller: Caller, named: u64) {
         let (hints, env) = (&mut self.cx.hints, &mut self.cx.env);
         let record = hints.node_records().get(&env.config.addr).filter(|_| matches!(self.offer, Offer::Idle));
         let Some(record) = record else { return env.output.answer(caller, Answer::Retry(Unavailable::NoOwner)) };
         let is_repeat =
             hints.is_released && record.intent != Intent::Drain || hints.is_offered && !record.intent.is_on();
-        if !is_repeat && named.is_some_and(|named| named != record.version) {
+        if !is_repeat && named != record.version {
             return env.output.answer(caller, Answer::OtherVersion(record.version));
         }
         if !is_repeat && let Some(objection) = hints.why_not_release(record, self.replicas.len(), env) {
             return env.output.answer(caller, Answer::Conflict(objection));
         }
-        if env.format >= Format::V3 {
-            if is_repeat && hints.is_released {
-                return env.output.answer(caller, Answer::Done);
-            }
-            // The record may still be that of its last run's release.
-            hints.introduce(env);
-            hints.prepare_to_be_forgotten(env);
-            hints.is_offered = true;
-            self.offer = Offer::Syncing(env.wal.latest(), caller);
-            return self.send_synced_offer();
+        if is_repeat && hints.is_released {
+            return env.output.answer(caller, Answer::Done);
         }
-        hints.is_released = true;
+        // The record may still be that of its last run's release.
         hints.introduce(env);
-        let record = hints.node_records()[&env.config.addr].clone();
-        self.copy_order(caller, Order::Node(record));
+        hints.prepare_to_be_forgotten(env);
+        hints.is_offered = true;
+        self.offer = Offer::Syncing(env.wal.latest(), caller);
+        self.send_synced_offer();
     }
 
     /// The node may lose power before it hears that it is released, and its next run must still search for the cluster.

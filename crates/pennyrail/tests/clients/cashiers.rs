@@ -15,7 +15,11 @@ fn a_top_up_is_paid_once_through_splits_and_though_its_cashier_runs_dry() {
     let up = Up::start(1);
     up.says("currency PNY 1000000");
     up.says("open 1001 PNY");
-    let refill = |balance: u64| up.send("PUT", "/v1/currencies/PNY/cashiers", json!({ "balance": balance }));
+    let refill = |balance: u64| {
+        let read = up.get("/v1/currencies/PNY/cashiers/version").body;
+        let path = format!("/v1/currencies/PNY/cashiers?version={}", read["version"].as_str().unwrap());
+        up.send("PUT", &path, json!({ "balance": balance }))
+    };
     let top_up = |key: &str| up.pay(key, "cashier:PNY", 1001, 60);
     top_up(&new_key()).assert_problem(422, "unknown_account");
     assert_eq!(refill(100).body, json!({ "cashiers": 1024, "lowest": 0, "drawn": 102_400, "returned": 0 }));

@@ -77,7 +77,9 @@ fn every_path_is_as_shut_as_its_description_says() {
 /// Poses as a node, and sends a packet that would set a policy. Returns once the node has hung up, or has obeyed.
 fn pose_as_node(bench: &Bench, shown: &Membership, secret: &Secret, mark: u32) -> bool {
     let status = || bench.cluster.nodes[0].remote().status().unwrap();
-    let op = Op::SetPolicy(Box::new(Policy { split_above: Some(mark), ..status().policy }));
+    let policy = Policy { split_above: Some(mark), ..status().policy };
+    let version = bench.runtime.block_on(bench.client.policy_version()).unwrap();
+    let op = Op::EditPolicyIf(Box::new(policy.into()), Vec::new(), Some(version));
     let request = PeerMessage::Request(Request::new(1, false, op));
     let packet = crate::links::packet(status().cluster_config.map(|cluster_config| cluster_config.cluster), request);
     let mut bytes = Vec::new();

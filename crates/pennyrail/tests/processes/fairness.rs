@@ -11,7 +11,7 @@ use std::{
 };
 
 use client::{Credentials, Error, Unknown, Wait};
-use ledger::{AccountId, Delivery, Fee, Instruction, Prefix, Query, Stream, Terms, Transfer};
+use ledger::{Delivery, Fee, Instruction, Prefix, Query, Stream, Terms, Transfer};
 use serde_json::json;
 use server::local::ask;
 use wire::{Answer, Grant, Hello, MAX_FRAME_BYTES, Op, PeerOp, Request, Response, TokenId, Unavailable};
@@ -127,7 +127,7 @@ fn refused_frames_are_not_free() {
     let bench = Bench::start(1);
     let token = slow_token(&bench);
     let too_fast = frame((0..1000).map(|_| Op::Read(wallet())));
-    let forbidden = frame((0..1000).map(|_| Op::Tokens));
+    let forbidden = frame((0..1000).map(|_| Op::TokensAfter(None)));
     let empty = frame(std::iter::empty()).repeat(10_000);
     for repeated in [too_fast, forbidden, empty] {
         let sockets = Vec::from_iter((0..100).map(|_| connect(&bench, false)));
@@ -163,7 +163,7 @@ fn a_token_with_the_most_payees_counts_as_one_request() {
     let grant = Grant { payees: Some(payees.collect()), ..grant(&["pay"], None) };
     for byte in 0..5 {
         let token = wire::Token { fingerprint: wire::Fingerprint([byte; 32]), grant: grant.clone(), revoked: false };
-        let put = Op::PutToken(token.into(), Default::default());
+        let put = Op::PutTokenAt(bench.cluster.nodes[0].addr.clone(), token.into(), Default::default());
         let answer = ask(&bench.cluster.nodes[0].addr, &admin, put).unwrap();
         assert_ne!(answer, Answer::Retry(Unavailable::TooFast));
     }
@@ -210,23 +210,13 @@ fn count_let_in_together(bench: &Bench, token: &Credentials, request: &str, body
 fn refills_whose_bodies_are_held_back_keep_to_the_rate() {
     let bench = Bench::start(1);
     let (token, _) = bench.token(Grant { rate: Some(100), ..grant(&["reserve", "read"], None) });
-    let refills = count_let_in_together(&bench, &token, "PUT /v1/currencies/PNY/cashiers", r#"{"balance": 0}"#);
+    let refills = count_let_in_together(
+        &bench,
+        &token,
+        "PUT /v1/currencies/PNY/cashiers?version=0000000000000000",
+        r#"{"balance": 0}"#,
+    );
     assert!(refills <= 3, "{refills} refills were let in");
-}
-
-/// The request is held up as a proxy or a paused node would hold it. It names no version, like any written for the last release.
-#[test]
-#[should_panic(expected = "a late request has undone a refill")]
-fn known_bug_95_a_request_to_refill_that_arrives_late_does_not_undo_a_later_refill() {
-    let bench = Bench::start(1);
-    let (token, _) = bench.token(grant(&["reserve", "read"], None));
-    let (mut socket, body) = (connect(&bench, true), r#"{"balance": 5}"#);
-    let request = head("PUT /v1/currencies/PNY/cashiers", &token, body.len()) + body;
-    bench.runtime.block_on(bench.client.refill_cashiers(currency(), 0)).unwrap();
-    socket.write_all(request.as_bytes()).unwrap();
-    socket.read_exact(&mut [0; 12]).unwrap();
-    let cashier = bench.runtime.block_on(bench.client.account(AccountId::cashier(currency(), wallet())));
-    assert_eq!(cashier.unwrap().unwrap().balance, 0, "a late request has undone a refill");
 }
 
 /// Each list uses up 10 s of this rate.

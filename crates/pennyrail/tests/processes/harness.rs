@@ -134,6 +134,17 @@ impl Bench {
         self.web(node, credentials).send(request, body).expect("the node answers")
     }
 
+    /// Sends an order or a refill with the version that it has just read. If that read fails, it gives the read's answer.
+    pub fn order(&self, node: usize, credentials: &Credentials, request: &str, body: &str) -> (u16, serde_json::Value) {
+        let subject = request.split_once(' ').unwrap().1.trim_end_matches("/drain").trim_end_matches("/release");
+        match self.http(node, credentials, &format!("GET {subject}/version"), "") {
+            (200, read) => {
+                self.http(node, credentials, &format!("{request}?version={}", read["version"].as_str().unwrap()), body)
+            }
+            refusal => refusal,
+        }
+    }
+
     /// Runs a command as the admin.
     pub fn run(&self, args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Output {
         self.run_as(self.cluster.admin.secret().reveal(), args)

@@ -17,7 +17,7 @@ use server::{
     drill::{Faults, Nodes},
     local::Process,
 };
-use wire::{Answer, Failpoint, Intent, NodeStatus, Op, ReplicaStatus, Role, Roster, Route, Stage};
+use wire::{Failpoint, NodeStatus, ReplicaStatus, Role, Roster, Route, Stage};
 
 use crate::harness::{Bench, TEST_TIMEOUT, assert_fails, currency, eventually, top_up};
 
@@ -360,51 +360,6 @@ fn a_split_is_not_sealed_on_to_a_node_that_has_been_removed() {
     eventually(|| stage_of_the_split(&bench).is_none().then_some(()));
 }
 
-/// Gives an order as the last release's command line does: untagged, with no version, and to one node after another.
-fn order_plainly(bench: &Bench, takers: &[usize], node: usize, intent: Intent) -> Answer {
-    let (nodes, mut takers) = (&bench.cluster.nodes, takers.iter().cycle());
-    eventually(|| {
-        let order = Op::Assign(nodes[node].addr.clone(), intent);
-        let answer = server::local::ask(&nodes[*takers.next()?].addr, &bench.cluster.admin, order).ok();
-        answer.filter(|answer| matches!(answer, Answer::Done | Answer::Conflict(_)))
-    })
-}
-
-/// That command line calls a silent node empty as soon as its drain is confirmed, if no route names it.
-#[test]
-fn the_last_releases_command_line_cannot_disown_a_node_that_a_split_has_chosen() {
-    for stage in [Stage::Copying, Stage::Sealed] {
-        let (mut bench, chosen) = with_a_split_held_at(stage);
-        let others = Vec::from_iter((0..6).filter(|&node| node != chosen));
-        bench.cluster.nodes[chosen].kill();
-        for intent in [Intent::Drain, Intent::Removed] {
-            let answer = order_plainly(&bench, &others, chosen, intent);
-            let is_refused = matches!(&answer, Answer::Conflict(why) if why.contains("keep its folder"));
-            assert!(is_refused || stage_of_the_split(&bench).is_none(), "{intent:?} at {stage:?}: {answer:?}");
-        }
-        others.iter().for_each(|&node| bench.cluster.nodes[node].remote().set_holds(&[]).unwrap());
-        eventually(|| (order_plainly(&bench, &others, chosen, Intent::Drain) == Answer::Done).then_some(()));
-    }
-}
-
-/// That command line counts a node's replicas before it sends the drain, and does not count again if it found none.
-#[test]
-#[should_panic(expected = "a node with a replica was called empty")]
-fn known_bug_136_the_last_releases_command_line_calls_no_node_empty_that_was_chosen_after_it_counted() {
-    let mut bench = Bench::start(6);
-    bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap();
-    let holds_nothing = |node: &usize| bench.cluster.nodes[*node].remote().status().unwrap().replicas.is_empty();
-    let counted_empty = Vec::from_iter((0..6).filter(holds_nothing));
-    let chosen = eventually(|| {
-        _ = bench.runtime.block_on(bench.client.split(Prefix::ROOT));
-        let routes = bench.runtime.block_on(bench.client.routes(None)).ok()?;
-        let voters = Vec::from_iter(routes.iter().flat_map(|route| &route.roster.voters).map(|voter| &voter.addr));
-        counted_empty.iter().copied().find(|&node| voters.contains(&&bench.cluster.nodes[node].addr))
-    });
-    let answer = order_plainly(&bench, &[0, 1, 2, 3, 4, 5], chosen, Intent::Drain);
-    assert!(answer != Answer::Done || holds_nothing(&chosen), "a node with a replica was called empty");
-}
-
 /// Gives a node of a sealed split's new group, which has come back on a new disk.
 fn with_a_receiver_that_has_lost_a_disk() -> (Bench, usize) {
     let (mut bench, chosen) = with_a_split_held_at(Stage::Sealed);
@@ -741,7 +696,7 @@ fn a_node_is_not_called_empty_while_a_leader_has_not_heard_of_its_drain() {
 
     let order = format!("POST /v1/nodes/{}/drain", nodes[spare].name);
     let confirmed =
-        || Some(pair.bench.http(pair.healthy[0], &pair.bench.cluster.admin, &order, "")).filter(|it| it.0 == 202);
+        || Some(pair.bench.order(pair.healthy[0], &pair.bench.cluster.admin, &order, "")).filter(|it| it.0 == 202);
     assert_eq!(eventually(confirmed).1["state"], "draining");
     assert_fails(&pair.run(&["drain", &nodes[spare].name]), "may hold a shard whose nodes are not known");
 }

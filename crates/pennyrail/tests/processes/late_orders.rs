@@ -1,77 +1,56 @@
-//! Orders over HTTP that a node reads only after their callers have given up.
+//! Orders that a node reads only after their callers have given up.
 
-use std::{
-    io::{Read, Write},
-    net::{Shutdown, TcpStream},
-    thread,
-    time::Duration,
-};
+use std::{thread, time::Duration};
 
 use ledger::AccountId;
 use serde_json::Value;
+use wire::{Answer, Intent, Op, Policy};
 
-use crate::{
-    fairness::{connect, head},
-    harness::{Bench, currency, eventually, wallet},
-};
-
-fn send(bench: &Bench, request: &str, body: &str) -> TcpStream {
-    let mut socket = connect(bench, true);
-    socket.write_all((head(request, &bench.cluster.admin, body.len()) + body).as_bytes()).unwrap();
-    socket
-}
-
-/// To the node this is a caller that has hung up, but the test can still read the answer.
-fn send_and_half_close(bench: &Bench, request: &str, body: &str) -> TcpStream {
-    let socket = send(bench, request, body);
-    socket.shutdown(Shutdown::Write).unwrap();
-    socket
-}
-
-fn status(mut socket: TcpStream) -> u16 {
-    let mut line = [0; 12];
-    socket.read_exact(&mut line).unwrap();
-    str::from_utf8(&line[9..]).unwrap().parse().unwrap()
-}
+use crate::harness::{Bench, currency, eventually, wallet};
 
 fn min_nodes(bench: &Bench) -> u32 {
     bench.runtime.block_on(bench.client.status(None)).unwrap().policy.min_nodes
 }
 
 #[test]
-fn a_node_that_wakes_refuses_the_orders_of_callers_that_have_hung_up() {
+fn an_http_order_or_refill_without_a_version_changes_nothing_and_is_told_where_to_read_one() {
     let bench = Bench::start(1);
-    let (before, node) = (min_nodes(&bench), format!("/v1/nodes/{}", bench.cluster.nodes[0].addr));
-    bench.cluster.nodes[0].pause().unwrap();
-    thread::sleep(Duration::from_millis(200));
-    let orders = [
-        (format!("POST {node}/drain"), ""),
-        (format!("DELETE {node}/drain"), ""),
-        (format!("POST {node}/release"), ""),
-        (format!("DELETE {node}"), ""),
-        ("PATCH /v1/policy".into(), r#"{"min_nodes": 7}"#),
-        ("PUT /v1/currencies/PNY/cashiers".into(), r#"{"balance": 5}"#),
-    ];
-    let abandoned = orders.map(|(request, body)| send_and_half_close(&bench, &request, body));
-    let read = send_and_half_close(&bench, "GET /v1/policy", "");
-    let awaited = send(&bench, &format!("DELETE {node}/drain"), "");
-    thread::sleep(Duration::from_millis(300));
-    bench.cluster.nodes[0].resume().unwrap();
-
-    assert_eq!(abandoned.map(status), [503; 6]);
-    assert_eq!([read, awaited].map(status), [200; 2]);
+    let before = min_nodes(&bench);
+    for (request, body) in [
+        ("POST /v1/nodes/n1/drain", ""),
+        ("DELETE /v1/nodes/n1/drain", ""),
+        ("POST /v1/nodes/n1/release", ""),
+        ("DELETE /v1/nodes/n1", ""),
+        ("PATCH /v1/policy?other=1", r#"{"min_nodes": 7}"#),
+        ("PUT /v1/currencies/PNY/cashiers", r#"{"balance": 5}"#),
+    ] {
+        let (status, problem) = ask(&bench, 0, request, body);
+        assert_eq!((status, problem["code"].as_str()), (428, Some("version_required")), "{request}");
+        let detail = problem["detail"].as_str().unwrap();
+        let advised = detail[detail.find("GET ").unwrap()..].split(',').next().unwrap();
+        assert!(ask(&bench, 0, advised, "").1["version"].is_string(), "{detail}");
+    }
     assert_eq!(min_nodes(&bench), before);
-    let cashier = bench.runtime.block_on(bench.client.account(AccountId::cashier(currency(), wallet())));
-    assert!(cashier.unwrap().is_none_or(|cashier| cashier.balance == 0));
+    assert_eq!(bench.runtime.block_on(bench.client.account(AccountId::cashier(currency(), wallet()))), Ok(None));
 }
 
-/// On a crowded machine the node may be late to read it, and the caller then tries again, as after any 503.
 #[test]
-fn the_order_of_a_caller_that_half_closes_is_carried_out() {
+fn a_binary_order_without_a_version_is_refused() {
     let bench = Bench::start(1);
-    let order = || status(send_and_half_close(&bench, "PATCH /v1/policy", r#"{"min_nodes": 7}"#));
-    assert_eq!(eventually(|| Some(order()).filter(|status| *status != 503)), 200);
-    assert_eq!(min_nodes(&bench), 7);
+    let (node, before) = (&bench.cluster.nodes[0].addr, min_nodes(&bench));
+    let policy = Policy { min_nodes: 7, ..Policy::default() };
+    let edit = Box::new(wire::PolicyEdit::from(policy));
+    let mut orders =
+        vec![Op::SetPolicy(policy.into()), Op::EditPolicy(edit.clone()), Op::EditPolicyIf(edit, Vec::new(), None)];
+    for intent in [Intent::Serve, Intent::Drain, Intent::Released, Intent::Removed] {
+        orders.extend([Op::Assign(node.clone(), intent), Op::AssignIf(node.clone(), intent, None)]);
+    }
+    for order in orders {
+        let send = || server::local::ask(node, &bench.cluster.admin, order.clone()).ok();
+        let answer = eventually(|| send().filter(|answer| !matches!(answer, Answer::Retry(_))));
+        assert!(matches!(&answer, Answer::Invalid(why) if why.contains("name a version")), "{order:?} got {answer:?}");
+    }
+    assert_eq!(min_nodes(&bench), before);
 }
 
 fn ask(bench: &Bench, node: usize, request: &str, body: &str) -> (u16, Value) {
@@ -159,7 +138,9 @@ fn a_release_that_names_its_version_does_not_undo_an_order_that_is_confirmed_whi
         let released = scope.spawn(|| ask(&bench, other, &release, ""));
         // To find a silent node takes a second, for each of the two requests.
         thread::sleep(Duration::from_millis(500));
-        eventually(|| (ask(&bench, other, &format!("DELETE {node}/drain"), "").0 == 200).then_some(()));
+        eventually(|| {
+            (bench.order(other, &bench.cluster.admin, &format!("DELETE {node}/drain"), "").0 == 200).then_some(())
+        });
         bench.cluster.nodes[idle].resume().unwrap();
         let (status, answer) = released.join().unwrap();
         assert!(matches!(status, 409 | 503), "a late release has undone an order: {answer}");
@@ -175,16 +156,4 @@ fn an_order_that_names_a_wrong_version_is_refused() {
     }
     let misdirected = with_version(&bench, "DELETE /v1/nodes/n2/drain", "/v1/nodes/n3");
     assert_eq!(eventually(|| Some(ask(&bench, 0, &misdirected, "").0).filter(|status| *status != 503)), 409);
-}
-
-/// The test is the proxy: it passes the first order on only after the second has been confirmed, and awaits the answer.
-/// Neither names a version, as no request that was written for the last release does.
-#[test]
-#[should_panic(expected = "a late request has undone an order")]
-fn known_bug_96_an_order_that_a_proxy_holds_up_does_not_undo_a_later_one() {
-    let bench = Bench::start(1);
-    let held_up = r#"{"min_nodes": 7}"#;
-    assert_eq!(status(send(&bench, "PATCH /v1/policy", r#"{"min_nodes": 2}"#)), 200);
-    status(send(&bench, "PATCH /v1/policy", held_up));
-    assert_eq!(min_nodes(&bench), 2, "a late request has undone an order");
 }

@@ -179,7 +179,7 @@ fn a_refill_of_the_cashiers_is_no_way_around_a_limit() {
         (Grant { payees, ..wide.clone() }, 403),
         (wide, 200),
     ] {
-        let answer = bench.http(0, &bench.token(grant).0, "PUT /v1/currencies/PNY/cashiers", r#"{"balance": 6}"#);
+        let answer = bench.order(0, &bench.token(grant).0, "PUT /v1/currencies/PNY/cashiers", r#"{"balance": 6}"#);
         assert_eq!(answer.0, status, "{answer:?}");
     }
 }

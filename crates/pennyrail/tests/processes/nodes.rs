@@ -45,12 +45,9 @@ fn command(bench: &Bench, args: &[&str]) -> std::process::Output {
 
 /// Through the second node.
 fn request(bench: &Bench, method: &str, path: &str, body: Value) -> (u16, Value) {
-    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build().into();
-    let request = ureq::http::Request::builder().method(method).uri(format!("{}{path}", bench.cluster.nodes[1].http));
-    let request = request.header("Authorization", format!("Bearer {}", bench.cluster.admin.secret().reveal()));
     let body = if body.is_null() { String::new() } else { body.to_string() };
-    let mut response = agent.run(request.body(body).unwrap()).unwrap();
-    (response.status().as_u16(), response.body_mut().read_json().unwrap_or_default())
+    let send = if method == "GET" { Bench::http } else { Bench::order };
+    send(bench, 1, &bench.cluster.admin, &format!("{method} {path}"), &body)
 }
 
 fn listed(bench: &Bench, name: &str) -> Option<Value> {

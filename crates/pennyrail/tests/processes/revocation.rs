@@ -54,7 +54,7 @@ fn revoke_without(bench: &Bench, node: usize, id: u64, unconfirmed: &[usize]) {
 #[track_caller]
 fn assert_refused(bench: &Bench, node: usize, stolen: &Credentials) {
     eventually(|| bench.cluster.nodes[node].remote().status().ok()?.cluster_config);
-    let answer = ask(&bench.cluster.nodes[node].addr, stolen, Op::Tokens);
+    let answer = ask(&bench.cluster.nodes[node].addr, stolen, Op::TokensAfter(None));
     assert!(matches!(answer, Ok(Answer::Retry(_) | Answer::Denied(_)) | Err(_)), "{answer:?}");
     for (request, body) in [("GET /v1/tokens", ""), ("POST /v1/tokens", r#"{"name": "thief", "scopes": ["admin"]}"#)] {
         let answer = bench.web(node, stolen).send(request, body);
@@ -83,7 +83,7 @@ fn released_nodes_take_no_token_that_was_revoked_meanwhile_and_do_not_convince_e
     let ((stolen, id), (busy, idle)) = (stolen_token(&bench), busy_and_idle(&mut bench));
     for node in &idle {
         let release = format!("POST /v1/nodes/n{}/release", node + 1);
-        eventually(|| (bench.http(busy[0], &bench.cluster.admin, &release, "").0 == 200).then_some(()));
+        eventually(|| (bench.order(busy[0], &bench.cluster.admin, &release, "").0 == 200).then_some(()));
     }
     shun(&bench, &busy, &idle);
     revoke_without(&bench, busy[0], id, &[]);
@@ -135,7 +135,7 @@ fn a_node_that_joins_through_an_unconfirmed_one_takes_no_token() {
     let (sponsor, newcomer) = (idle[0], idle[1]);
     bench.cluster.nodes[newcomer].wipe().unwrap();
     let remove = format!("DELETE /v1/nodes/n{}", newcomer + 1);
-    eventually(|| matches!(bench.http(busy[0], &bench.cluster.admin, &remove, "").0, 204 | 404).then_some(()));
+    eventually(|| matches!(bench.order(busy[0], &bench.cluster.admin, &remove, "").0, 204 | 404).then_some(()));
     eventually(|| bench.cluster.statuses().iter().all(|status| status.known_nodes == 4).then_some(()));
 
     shun(&bench, &busy, &idle);
@@ -285,7 +285,7 @@ fn replace_a_voter_unseen(bench: &Bench, busy: &[usize], idle: &[usize]) -> Clie
     });
     isolate(bench, idle[0], false);
     let (client, drain) = (seeded(), format!("POST /v1/nodes/n{}/drain", busy[2] + 1));
-    eventually(|| (bench.http(busy[0], &bench.cluster.admin, &drain, "").0 == 202).then_some(()));
+    eventually(|| (bench.order(busy[0], &bench.cluster.admin, &drain, "").0 == 202).then_some(()));
     eventually(|| {
         let roster = bench.cluster.nodes[busy[0]].remote().status().ok()?.replicas.pop()?.roster;
         (!roster.is_changing() && roster.voters.iter().any(|voter| voter.addr == spare)).then_some(())
@@ -326,13 +326,14 @@ fn the_http_port_of_an_unconfirmed_node_gives_a_revoked_token_no_power_over_the_
     let mut bench = Bench::start(4);
     let ((stolen, id), (busy, idle)) = (stolen_token(&bench), busy_and_idle(&mut bench));
     let (other, other_id) = stolen_token(&bench);
+    let version = bench.runtime.block_on(bench.client.policy_version()).unwrap();
     eventually(|| (bench.http(idle[0], &stolen, "GET /v1/tokens", "").0 == 200).then_some(()));
     isolate(&bench, idle[0], true);
     revoke_without(&bench, busy[0], id, &[idle[0]]);
     isolate(&bench, idle[0], false);
     for (request, body) in [
         ("POST /v1/shards/split", r#"{"prefix": ""}"#),
-        ("PATCH /v1/policy", r#"{"min_nodes": 4}"#),
+        (&format!("PATCH /v1/policy?version={version:016x}"), r#"{"min_nodes": 4}"#),
         (&format!("DELETE /v1/tokens/{other_id:016x}"), ""),
     ] {
         let (status, answer) = bench.http(idle[0], &stolen, request, body);
@@ -346,7 +347,7 @@ fn a_node_that_has_not_enrolled_shows_a_revoked_token_no_status() {
     let mut bench = Bench::start(4);
     let ((stolen, id), (busy, idle)) = (stolen_token(&bench), busy_and_idle(&mut bench));
     let release = format!("POST /v1/nodes/n{}/release", idle[0] + 1);
-    eventually(|| (bench.http(busy[0], &bench.cluster.admin, &release, "").0 == 200).then_some(()));
+    eventually(|| (bench.order(busy[0], &bench.cluster.admin, &release, "").0 == 200).then_some(()));
     shun(&bench, &busy, &idle);
     revoke_without(&bench, busy[0], id, &[]);
     let status = bench.http(idle[0], &stolen, "GET /metrics", "").0;
@@ -396,7 +397,7 @@ fn revoke_behind_a_removed_node() -> (Bench, usize, Credentials) {
     eventually(|| (bench.http(idle[0], &stolen, "GET /readyz", "").0 == 200).then_some(()));
     isolate(&bench, idle[0], true);
     let remove = format!("DELETE /v1/nodes/n{}", idle[0] + 1);
-    eventually(|| matches!(bench.http(busy[0], &bench.cluster.admin, &remove, "").0, 204 | 404).then_some(()));
+    eventually(|| matches!(bench.order(busy[0], &bench.cluster.admin, &remove, "").0, 204 | 404).then_some(()));
     revoke_without(&bench, busy[0], id, &[]);
     isolate(&bench, idle[0], false);
     (bench, idle[0], stolen)
@@ -436,7 +437,7 @@ fn a_node_that_is_removed_while_it_runs_cut_off_takes_no_revoked_token() {
     let node = bench.cluster.nodes[idle[0]].remote();
     node.set_faults(&Faults { deaf_to_clients: true, ..cut_off.clone() }).unwrap();
     let remove = format!("DELETE /v1/nodes/n{}", idle[0] + 1);
-    eventually(|| matches!(bench.http(busy[0], &bench.cluster.admin, &remove, "").0, 204 | 404).then_some(()));
+    eventually(|| matches!(bench.order(busy[0], &bench.cluster.admin, &remove, "").0, 204 | 404).then_some(()));
     revoke_without(&bench, busy[0], id, &[]);
     node.set_faults(&cut_off).unwrap();
     let status = bench.http(idle[0], &stolen, "GET /v1/tokens", "").0;
@@ -524,7 +525,11 @@ fn a_thief_cannot_make_the_list_of_tokens_too_long_for_its_own_revocation() {
     for _ in 0..FRAMES {
         let decoy = |id| {
             let token = Token { fingerprint: Fingerprint(rand::random()), grant: wide.clone(), revoked: true };
-            Request::new(id, false, Op::PutToken(token.into(), Default::default()))
+            Request::new(
+                id,
+                false,
+                Op::PutTokenAt(bench.cluster.nodes[0].addr.clone(), token.into(), Default::default()),
+            )
         };
         wire::encode(&Vec::from_iter((1..=DECOYS_PER_FRAME).map(decoy)), &mut bytes);
         socket.write_all(&std::mem::take(&mut bytes)).unwrap();

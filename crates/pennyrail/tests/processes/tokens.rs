@@ -79,7 +79,7 @@ fn requests() -> Vec<(&'static str, Op, String, String)> {
             r#"{"supply": 5}"#.into(),
         ),
         ("merge", Op::Merge(Prefix::ROOT), "POST /v1/shards/merge".into(), r#"{"prefix": ""}"#.into()),
-        get("tokens", Op::Tokens, "tokens"),
+        get("tokens", Op::TokensAfter(None), "tokens"),
     ]
 }
 
@@ -147,7 +147,12 @@ fn a_stolen_token_cannot_hide_from_its_revocation_behind_a_decoy_with_its_id() {
         let mut fingerprint = Fingerprint([filler; 32]);
         fingerprint.0[..8].copy_from_slice(&id.to_be_bytes());
         let decoy = Token { fingerprint, grant: grant(&["admin"], None), revoked: false };
-        ask(&bench.cluster.nodes[0].addr, &stolen, Op::PutToken(decoy.into(), Default::default())).unwrap();
+        ask(
+            &bench.cluster.nodes[0].addr,
+            &stolen,
+            Op::PutTokenAt(bench.cluster.nodes[0].addr.clone(), decoy.into(), Default::default()),
+        )
+        .unwrap();
     }
     bench.runtime.block_on(bench.client.revoke_token(id)).unwrap().unwrap();
     assert_eq!(bench.http(0, &stolen, "GET /v1/tokens", "").0, 401);

@@ -301,9 +301,7 @@ impl Connection {
 /// How long a request may be before it counts as more than one. A valid token can be longer than any payment.
 fn usual_bytes(op: &Op) -> usize {
     match op {
-        Op::PutToken(token, _) | Op::PutTokenAt(_, token, _) if token.grant.validate().is_ok() => {
-            wire::MAX_REQUEST_BYTES
-        }
+        Op::PutTokenAt(_, token, _) if token.grant.validate().is_ok() => wire::MAX_REQUEST_BYTES,
         _ => USUAL_REQUEST_BYTES,
     }
 }

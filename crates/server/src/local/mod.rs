@@ -219,8 +219,13 @@ impl Cluster {
             let Some(behind) = statuses.iter().find(|it| edit.applied_to(it.policy) != it.policy) else {
                 return Ok(());
             };
-            // Only the first shard's leader takes it.
-            let takes = |node| matches!(ask(node, &cluster.own, Op::EditPolicy(Box::new(edit))), Ok(Answer::Done));
+            // Only the first shard's leader tells the version, and takes the edit.
+            let send =
+                |node, version| ask(node, &cluster.own, Op::EditPolicyIf(Box::new(edit), Vec::new(), Some(version)));
+            let takes = |node| match send(node, u64::MAX) {
+                Ok(Answer::OtherVersion(version)) => matches!(send(node, version), Ok(Answer::Done)),
+                _ => false,
+            };
             taken = taken || statuses.iter().any(|status| takes(&status.addr));
             Err(NotReady(format!("{} does not have the new policy", behind.name)))
         })

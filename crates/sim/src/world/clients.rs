@@ -217,7 +217,7 @@ impl World {
             }
             // Only a client that has read the policy can be told that it has changed since.
             Reply::Done(Err(Error::Conflict(_)))
-                if let Call { ask: Ask::SetPolicy(_) | Ask::ReplacePolicy(_), client, .. } = self.calls[call]
+                if let Call { ask: Ask::ReplacePolicy(_), client, .. } = self.calls[call]
                     && self.calls[..call].iter().any(|it| it.client == client && matches!(it.ask, Ask::Status(_))) =>
             {
                 return Ok(());

@@ -93,7 +93,7 @@ impl Cluster {
             pay(&mut world, AccountId::reserve(currency), to.into(), 1_000_000);
         }
         world.settle().unwrap();
-        world.ask(0, Ask::SetPolicy(policy)).unwrap();
+        world.ask(0, Ask::ReplacePolicy(policy)).unwrap();
         let records_call = world.ask(0, Ask::NodeRecords).unwrap();
         world.take_notes();
         Cluster {

@@ -286,7 +286,7 @@ const SPLITS_FOR_LOAD: [(usize, u32, u32); 3] = [(15, 16, 2_400), (12, 16, 9_600
 fn split_for_load(nodes: usize, shards: u32, rate: u32, seed: u64) -> Cluster {
     let mut cluster = Cluster::new(nodes, 1, seed).with_accounts();
     let policy = Policy { split_above: Some(rate / shards * 3 / 2), merge_below: Some(0), ..Policy::default() };
-    cluster.world.ask(0, Ask::SetPolicy(policy)).unwrap();
+    cluster.world.ask(0, Ask::ReplacePolicy(policy)).unwrap();
     while cluster.shards().len() < shards as usize {
         assert!(cluster.world.now() < 90 * SECOND, "the splits do not finish");
         cluster.flood_until(rate, SECOND, |_| false);

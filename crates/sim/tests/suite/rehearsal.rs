@@ -54,7 +54,7 @@ fn night(nodes: usize) -> World {
         let prefix = |number: u64| Prefix::of(Key(number.unbounded_shl(64 - u32::from(depth))), depth);
         ask_all((0..1 << depth).map(|number| Ask::Split(prefix(number))).collect());
     }
-    ask_all(vec![Ask::SetPolicy(Policy { merge_after: 10_000 * MS, ..Policy::default() })]);
+    ask_all(vec![Ask::ReplacePolicy(Policy { merge_after: 10_000 * MS, ..Policy::default() })]);
     world
 }
 

@@ -109,7 +109,7 @@ fn a_confirmed_policy_outlasts_the_disk_of_the_node_that_took_it() {
     for taker in 0..5 {
         let mut world = cluster(taker as u64);
         let policy = Policy { split_above: Some(12_345), ..world.shape().policy };
-        order_and_lose(&mut world, taker, Ask::SetPolicy(policy));
+        order_and_lose(&mut world, taker, Ask::ReplacePolicy(policy));
         assert_eq!(status(&mut world, (taker + 1) % 5).policy, policy, "n{taker}");
     }
 }
@@ -170,28 +170,6 @@ fn a_drain_that_a_stale_node_confirms_takes_effect() {
     }
 }
 
-/// Before the upgrade any node writes a whole policy, in one round. This one hears nothing of a change and its undoing.
-#[test]
-fn a_policy_that_a_stale_node_confirms_before_the_upgrade_takes_effect() {
-    let mut world = cluster_before_the_upgrade();
-    let stale = world.nodes().find(|node| world.replicas(*node).is_empty()).unwrap();
-    let voter = world.nodes().find(|node| !world.replicas(*node).is_empty()).unwrap();
-    let deaf = world.inject(Fault::Cut { from: Parties::NODES, to: Parties::node(stale), both_ways: false }).unwrap();
-    let first = world.shape().policy;
-    for policy in [Policy { split_above: Some(999), ..first }, first] {
-        status(&mut world, voter);
-        assert_eq!(ask(&mut world, Ask::SetPolicy(policy)), Reply::Done(Ok(())));
-    }
-    world.run_for(500 * MS).unwrap();
-    status(&mut world, stale);
-    world.heal(deaf).unwrap();
-    let wanted = split_above().applied_to(first);
-    assert_eq!(ask(&mut world, Ask::SetPolicy(wanted)), Reply::Done(Ok(())));
-
-    world.run_for(3 * SECOND).unwrap();
-    (0..5).for_each(|node| assert_eq!(world.status(node).unwrap().policy, wanted, "at n{node}"));
-}
-
 /// Four machines can spare one. Two nodes are each asked to drain themselves, while one of them hears nothing for a time.
 /// Gives the replies, and the intents that the nodes are left with.
 fn drain_two_at_once(formats: Formats, seed: u64) -> [(Reply, Intent); 2] {
@@ -236,13 +214,13 @@ fn before_the_upgrade_two_such_drains_are_not_both_confirmed() {
     }
 }
 
-/// The last release's library reads the policy and writes the whole of it back. Two clients do so, at any two nodes.
+/// Two clients read the policy at any two nodes, and write the whole of it back.
 #[test]
 fn of_two_clients_that_write_the_whole_policy_from_one_reading_one_is_refused() {
     for seed in 0..25 {
         let mut world = World::new(Shape { clients: 2, ..Shape::plain(5) }, seed, 0).unwrap();
         world.run_for(3 * SECOND).unwrap();
-        let read = world.shape().policy;
+        let read = world.shape().policy.as_read();
         let changes = [Policy { min_nodes: 3, ..read }, Policy { split_above: Some(12_345), ..read }];
         let nodes = [seed as usize % 5, seed as usize / 5];
         let read_and_wait = |world: &mut World, client: usize| {
@@ -250,9 +228,9 @@ fn of_two_clients_that_write_the_whole_policy_from_one_reading_one_is_refused() 
             world.run_for(50 * MS).unwrap();
         };
         (0..2).for_each(|client| read_and_wait(&mut world, client));
-        let first = world.ask(0, Ask::SetPolicy(changes[0])).unwrap();
+        let first = world.ask(0, Ask::ReplacePolicy(changes[0])).unwrap();
         world.run_for(MS * (seed as u32 % 3).pow(8)).unwrap();
-        let calls = [first, world.ask(1, Ask::SetPolicy(changes[1])).unwrap()];
+        let calls = [first, world.ask(1, Ask::ReplacePolicy(changes[1])).unwrap()];
         world.run_for(SECOND).unwrap();
         let is_done = |world: &World, call: usize| matches!(world.calls()[call].reply, Some((_, Reply::Done(Ok(())))));
         let refused = usize::from(is_done(&world, calls[0]));
@@ -261,10 +239,10 @@ fn of_two_clients_that_write_the_whole_policy_from_one_reading_one_is_refused() 
         assert!(is_done(&world, calls[1 - refused]), "seed {seed}");
         assert_eq!(status(&mut world, 0).policy, changes[1 - refused], "seed {seed}");
 
-        // It reads again, and may then write as often as it likes.
-        read_and_wait(&mut world, refused);
-        for policy in [Policy { min_nodes: 3, ..changes[1] }, read] {
-            let call = world.ask(refused, Ask::SetPolicy(policy)).unwrap();
+        // It may write as often as it likes, if it reads again each time.
+        for wanted in [Policy { min_nodes: 3, ..changes[1] }, read] {
+            let policy = Policy { basis: status(&mut world, nodes[refused]).policy.basis, ..wanted };
+            let call = world.ask(refused, Ask::ReplacePolicy(policy)).unwrap();
             world.run_for(200 * MS).unwrap();
             assert!(is_done(&world, call), "seed {seed}");
         }
@@ -304,19 +282,6 @@ fn of_two_writes_of_the_whole_policy_through_one_client_one_is_refused() {
         assert!(matches!(replies[1 - done], Reply::Done(Err(Error::Conflict(_)))), "seed {seed}: {replies:?}");
         (0..3).for_each(|node| assert_eq!(status(&mut world, node).policy, changes[done], "seed {seed}, n{node}"));
     }
-}
-
-/// Two tasks share one client of the last release's library. To the node, that client replaces its own change on purpose.
-#[test]
-#[should_panic(expected = "a confirmed change was undone")]
-fn known_bug_13_changes_that_write_the_whole_policy_through_one_client_both_take_effect() {
-    let mut world = cluster(0);
-    let read = status(&mut world, 0).policy;
-    let changes = [Policy { min_nodes: 3, ..read }, Policy { split_above: Some(12_345), ..read }];
-    changes.into_iter().for_each(|policy| assert_eq!(ask(&mut world, Ask::SetPolicy(policy)), Reply::Done(Ok(()))));
-    world.run_for(SECOND).unwrap();
-    let Policy { min_nodes, split_above, .. } = status(&mut world, 0).policy;
-    assert_eq!((min_nodes, split_above), (3, Some(12_345)), "a confirmed change was undone");
 }
 
 fn intent_of(world: &mut World, node: usize) -> Intent {
@@ -596,12 +561,6 @@ fn a_late_undoing_of_a_drain_is_refused_before_the_upgrade() {
     }
 }
 
-#[test]
-#[should_panic(expected = "a confirmed drain was undone")]
-fn known_bug_96_a_late_undoing_of_a_drain_is_refused_among_nodes_of_the_last_release() {
-    (0..8).for_each(|step| assert_a_late_undoing_is_refused(cluster_of_the_last_release(), MS / 2 * step));
-}
-
 /// The leader is held up at each moment of a drain. Where the others have not heard of that, they confirm a release.
 fn assert_a_late_drain_undoes_no_release(cluster: fn() -> World) {
     let mut confirmed = 0;
@@ -636,8 +595,7 @@ fn a_drain_that_timed_out_does_not_undo_a_later_release() {
 }
 
 #[test]
-#[should_panic(expected = "a confirmed release was undone")]
-fn known_bug_96_a_drain_that_timed_out_does_not_undo_a_later_release_before_the_upgrade() {
+fn a_drain_that_timed_out_does_not_undo_a_later_release_before_the_upgrade() {
     assert_a_late_drain_undoes_no_release(cluster_before_the_upgrade);
 }
 
@@ -663,8 +621,7 @@ fn a_release_that_crosses_a_drain_does_not_stall_it() {
 }
 
 #[test]
-#[should_panic(expected = "a confirmed drain cannot finish")]
-fn known_bug_90_a_release_that_crosses_a_drain_does_not_stall_it_before_the_upgrade() {
+fn a_release_that_crosses_a_drain_does_not_stall_it_before_the_upgrade() {
     let old = Formats { newest: Formats::OF_THIS_BUILD.oldest, ..Formats::OF_THIS_BUILD };
     assert_a_release_stalls_no_drain(old, 50 * MS);
 }

@@ -129,7 +129,7 @@ impl Theatre {
             &Command::Policy { merges, min_nodes } => {
                 let merge_below = (!merges).then_some(0);
                 let policy = Policy { autoscale: true, merge_below, min_nodes, ..self.world.shape().policy };
-                self.call("policy".into(), 0, Ask::SetPolicy(policy), SECOND)?;
+                self.call("policy".into(), 0, Ask::ReplacePolicy(policy), SECOND)?;
                 self.story.scales = true;
             }
             Command::Shards => {
