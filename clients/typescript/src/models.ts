@@ -74,13 +74,14 @@ export interface components {
          *     | `too_many_holds` | 422 | The account has as many open holds as it may. |
          *     | `idempotency_conflict` | 422 | The key was used with other contents, and may have paid with those. |
          *     | `unknown_currency` | 422 | There is no such currency. |
+         *     | `version_required` | 428 | An order or a refill names no version, and has changed nothing. |
          *     | `over_limit` | 429 | The token is over its rate, or has too many connections. |
          *     | `outcome_unknown` | 503 | The transfer may or may not have been made. Send it again with the same key. |
          *     | `unavailable` | 503 | There is no answer now. Ask again. |
          *     | `out_of_memory` | 507 | A node has no memory for another account. |
          * @enum {string}
          */
-        Code: "invalid_request" | "invalid_batch" | "unauthorized" | "forbidden" | "account_not_found" | "transfer_not_found" | "hold_not_found" | "token_not_found" | "node_not_found" | "not_found" | "method_not_allowed" | "body_incomplete" | "conflict" | "id_in_future" | "version_mismatch" | "body_too_large" | "insufficient_funds" | "unknown_account" | "currency_mismatch" | "account_frozen" | "unknown_payment" | "refund_exceeds_payment" | "already_refunded" | "hold_not_open" | "too_many_holds" | "idempotency_conflict" | "unknown_currency" | "over_limit" | "outcome_unknown" | "unavailable" | "out_of_memory";
+        Code: "invalid_request" | "invalid_batch" | "unauthorized" | "forbidden" | "account_not_found" | "transfer_not_found" | "hold_not_found" | "token_not_found" | "node_not_found" | "not_found" | "method_not_allowed" | "body_incomplete" | "conflict" | "id_in_future" | "version_mismatch" | "body_too_large" | "insufficient_funds" | "unknown_account" | "currency_mismatch" | "account_frozen" | "unknown_payment" | "refund_exceeds_payment" | "already_refunded" | "hold_not_open" | "too_many_holds" | "idempotency_conflict" | "unknown_currency" | "version_required" | "over_limit" | "outcome_unknown" | "unavailable" | "out_of_memory";
         Currency: {
             code: string;
             /** @description The account in which the supply starts. A top-up is a transfer from it. */
@@ -376,6 +377,7 @@ export const STATUSES: Record<Code, number> = {
     "too_many_holds": 422,
     "idempotency_conflict": 422,
     "unknown_currency": 422,
+    "version_required": 428,
     "over_limit": 429,
     "outcome_unknown": 503,
     "unavailable": 503,

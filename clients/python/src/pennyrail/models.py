@@ -83,6 +83,7 @@ Code: TypeAlias = Literal[
     "too_many_holds",
     "idempotency_conflict",
     "unknown_currency",
+    "version_required",
     "over_limit",
     "outcome_unknown",
     "unavailable",
@@ -120,6 +121,7 @@ Stable: programs should go by this.
 | `too_many_holds` | 422 | The account has as many open holds as it may. |
 | `idempotency_conflict` | 422 | The key was used with other contents, and may have paid with those. |
 | `unknown_currency` | 422 | There is no such currency. |
+| `version_required` | 428 | An order or a refill names no version, and has changed nothing. |
 | `over_limit` | 429 | The token is over its rate, or has too many connections. |
 | `outcome_unknown` | 503 | The transfer may or may not have been made. Send it again with the same key. |
 | `unavailable` | 503 | There is no answer now. Ask again. |
@@ -490,6 +492,7 @@ STATUSES: dict[Code, int] = {
     "too_many_holds": 422,
     "idempotency_conflict": 422,
     "unknown_currency": 422,
+    "version_required": 428,
     "over_limit": 429,
     "outcome_unknown": 503,
     "unavailable": 503,
