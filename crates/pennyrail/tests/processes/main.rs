@@ -19,6 +19,7 @@ mod late_orders;
 mod limits;
 mod links;
 mod logs;
+mod migration;
 mod narrow_tokens;
 mod nodes;
 mod overload;

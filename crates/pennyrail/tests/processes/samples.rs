@@ -5,40 +5,46 @@
 //! | `schema.txt` | the shape of every message and command |
 //! | `folder/`, `folder.txt` | a node's log and snapshots, and the shards that they give |
 //! | `archive/`, `archive.txt` | history and a backup, and the statements that they give |
+//! | `cluster.tar.gz`, `cluster.txt` | a [killed cluster](crate::migration) of four nodes, and its statements |
 
 use std::{
     collections::BTreeSet,
     fs,
     path::{Path, PathBuf},
-    process::Command,
+    process::{Command, Output, Stdio},
 };
 
 use archive::Location;
 use disk::{Disk, Sizes, Standing};
-use node::{Config, Limits, Now};
+use node::{Config, Limits, Node, Now};
 use serde_json::Value;
-use server::local::{Cluster, Plan};
-use wire::{Format, Formats};
+use server::local::{Cluster, Plan, ask, reserve_any};
+use wire::{Answer, Format, Formats, Op};
 
 use crate::{
     backups::{archive, back_up, forgetful, said},
-    harness::{Bench, PROGRAM, TEST_TIMEOUT, eventually},
+    harness::{Bench, PROGRAM, Running, TEST_TIMEOUT, eventually},
     schema::schema,
+    web::Web,
 };
 
-const ADVICE: &str = "This build cannot read what an earlier one wrote. Undo the change, or make it in a new format, as \
+pub const ADVICE: &str = "This build cannot read what an earlier one wrote. Undo the change, or make it in a new format, as \
                       \"Change a format\" in CONTRIBUTING.md says. Never rewrite the samples of a released format.";
 
-const NEWEST: Format = Formats::OF_THIS_BUILD.newest;
+pub const NEWEST: Format = Formats::OF_THIS_BUILD.newest;
 /// They fall on both sides of the first split.
-const ACCOUNTS: [&str; 4] = ["1001", "1002", "1003", "1004"];
+pub const ACCOUNTS: [&str; 4] = ["1001", "1002", "1003", "1004"];
 
-fn sample(format: Format) -> PathBuf {
+pub fn sample(format: Format) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/samples/{format}"))
 }
 
+pub fn formats() -> impl Iterator<Item = Format> {
+    (Format::V1.0..=NEWEST.0).map(Format)
+}
+
 fn samples() -> impl Iterator<Item = PathBuf> {
-    (Format::V1.0..=NEWEST.0).map(Format).map(sample)
+    formats().map(sample)
 }
 
 fn read(path: PathBuf) -> String {
@@ -71,11 +77,37 @@ fn the_folder_of_every_format_gives_the_same_shards() {
     }
 }
 
+/// The program has no archive here, so it only opens the folder, and adds to its log.
+#[test]
+fn the_program_starts_on_the_folder_of_every_format_and_leaves_the_same_accounts() {
+    let accounts = |folder: &Path| {
+        let node = replay(folder);
+        let find = |id: &str| node.shards().find_map(|(.., shard)| shard.account(id.parse().unwrap()).ok()?);
+        ACCOUNTS.map(|id| find(id).expect(ADVICE).balance)
+    };
+    for format in formats() {
+        let (dir, folder) = (tempfile::tempdir().unwrap(), sample(format).join("folder"));
+        let (data, ((port, _reserved), addr)) = (dir.path().join("n1"), (reserve_any(2).unwrap(), address_in(&folder)));
+        copy(&folder, &data);
+        let (listen, http) = (format!("127.0.0.1:{port}"), format!("127.0.0.1:{}", port + 1));
+        let words = format!("node --data n1 --witness-dir . --advertise {addr} --listen {listen} --http {http}");
+        let node = Running::spawn(Command::new(PROGRAM).args(words.split(' ')).current_dir(&dir).stderr(Stdio::null()));
+        let answer = eventually(|| ask(&listen.as_str().into(), &Default::default(), Op::Status).ok());
+        assert!(matches!(answer, Answer::Status(it) if it.format == format.max(Formats::OF_THIS_BUILD.oldest)));
+        drop(node);
+        assert_eq!(accounts(&data), accounts(&folder), "{ADVICE}");
+    }
+}
+
+fn address_in(folder: &Path) -> wire::Addr {
+    replay(folder).status().replicas[0].roster.voters[0].addr.clone()
+}
+
 #[test]
 fn the_archive_of_every_format_restores_with_the_same_statements() {
     for sample in samples() {
         let ledger = restore(&sample.join("archive"));
-        assert_eq!(statements(&ledger), read(sample.join("archive.txt")), "{ADVICE}");
+        assert_eq!(statements(ledger.web(0, &ledger.cluster.admin)), read(sample.join("archive.txt")), "{ADVICE}");
     }
 }
 
@@ -83,7 +115,7 @@ fn the_archive_of_every_format_restores_with_the_same_statements() {
 #[ignore = "it is `cargo samples`, which rewrites the samples of the newest format"]
 fn write_samples() {
     let (sample, schema) = (sample(NEWEST), schema());
-    _ = fs::remove_dir_all(&sample);
+    ["archive", "folder"].iter().for_each(|part| _ = fs::remove_dir_all(sample.join(part)));
     fs::create_dir_all(&sample).unwrap();
     fs::write(sample.join("schema.txt"), String::from_iter(schema.into_iter().map(|line| line + "\n"))).unwrap();
 
@@ -96,7 +128,7 @@ fn write_samples() {
     first.cluster.nodes[0].start().unwrap();
     do_everything(&mut first);
     back_up(&first);
-    fs::write(sample.join("archive.txt"), statements(&first)).unwrap();
+    fs::write(sample.join("archive.txt"), statements(first.web(0, &first.cluster.admin))).unwrap();
     first.cluster.nodes[0].stop().unwrap();
     copy(&archive(&first), &sample.join("archive"));
 
@@ -115,7 +147,13 @@ fn do_everything(bench: &mut Bench) {
         eventually(|| (bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap().len() == 1).then_some(()));
     }
     bench.cluster.split_to(2, TEST_TIMEOUT).unwrap();
-    let run = |words: &str| said(bench.run(words.split(' ')));
+    leave_every_record(|words| bench.run(words.split(' ')));
+    eventually(|| bench.cluster.statuses()[0].replicas.iter().all(|replica| replica.receipts == 0).then_some(()));
+}
+
+/// Opens the accounts, and gives them every kind of record. `command` runs the command line with these words.
+pub fn leave_every_record(command: impl Fn(&str) -> Output) {
+    let run = |words: &str| said(command(words));
     let key = |words: &str| {
         let answer: Value = serde_json::from_str(&run(&format!("{words} --json"))).unwrap();
         answer["id"].as_str().unwrap().to_owned()
@@ -130,10 +168,9 @@ fn do_everything(bench: &mut Bench) {
     run(&format!("release-hold 1003 {}", key("hold 1003 80 --expires-in 1h")));
     run("hold 1004 70 --expires-in 1h");
     run("freeze 1002");
-    assert!(!bench.run(["pay", "1002", "1001", "1"]).status.success());
+    assert!(!command("pay 1002 1001 1").status.success());
     run("thaw 1002");
     run("audit");
-    eventually(|| bench.cluster.statuses()[0].replicas.iter().all(|replica| replica.receipts == 0).then_some(()));
 }
 
 /// Starts a cluster from the only backup in an archive, which it leaves untouched.
@@ -147,10 +184,10 @@ pub fn restore(archive: &Path) -> Bench {
 }
 
 /// The fields are named, so that the HTTP API may gain others.
-fn statements(bench: &Bench) -> String {
+pub fn statements(mut web: Web) -> String {
     let mut text = String::new();
     for account in ACCOUNTS {
-        let (status, page) = bench.http(0, &bench.cluster.admin, &format!("GET /v1/accounts/{account}/entries"), "");
+        let (status, page) = web.send(&format!("GET /v1/accounts/{account}/entries"), "").unwrap();
         assert_eq!(status, 200, "{page}\n{ADVICE}");
         for entry in page["entries"].as_array().unwrap() {
             let fields =
@@ -161,8 +198,8 @@ fn statements(bench: &Bench) -> String {
     text
 }
 
-/// Replays a copy of the folder. A shard's digest covers all that it holds.
-fn shards(folder: &Path) -> String {
+/// Replays a copy of the folder in this process.
+fn replay(folder: &Path) -> Node {
     let dir = tempfile::tempdir().unwrap();
     copy(folder, &dir.path().join("copy"));
     let config = Config {
@@ -181,9 +218,14 @@ fn shards(folder: &Path) -> String {
     let opened = Disk { folder, witness: None, sizes: Sizes::default() }.open(&config, None, Now::default());
     let opened = opened.expect(ADVICE);
     assert_eq!(opened.standing, Standing::Unvouched, "{ADVICE}");
+    opened.node
+}
+
+/// A shard's digest covers all that it holds.
+fn shards(folder: &Path) -> String {
     let line = |(_, applied, shard): (_, u64, &ledger::Shard)| {
         let (prefix, accounts, digest) = (shard.served().unwrap(), shard.accounts(), shard.digest());
         format!("shard {prefix} at entry {applied}: {accounts} accounts, digest {digest:016x}\n")
     };
-    opened.node.shards().map(line).collect()
+    replay(folder).shards().map(line).collect()
 }
