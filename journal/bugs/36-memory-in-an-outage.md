@@ -78,7 +78,7 @@ On three real nodes, one with room for 10,000 accounts was killed, and a load of
 
 **Cost.** Format 3 has a new message and a new record. The message goes to each fellow once a second, and every 200 ms while the room changes. A node that dies full stops new accounts in its shards until it is replaced or has more memory.
 
-**What is left.** Format 2 cannot carry the word: `known_bug_36_nor_is_it_before_the_upgrade`. Nobody can know that a node will come back with less memory than it had. A logged word may be off by a 64th. Where a silent node's shards have different fellows, two of those can each spend the part of a shard that both share.
+**What is left.** Nobody can know that a node will come back with less memory than it had. A logged word may be off by a 64th. Where a silent node's shards have different fellows, two of those can each spend the part of a shard that both share.
 Accounts spread evenly, so only holds could do that, and such a cluster has nodes to replace the silent one after 10 s.
 
 The first version caused false refusals, which a tester found on real processes: during drains, 3 to 12 openings got 507 in each of four runs, with no node near its limit. A word about some shards was compared with what

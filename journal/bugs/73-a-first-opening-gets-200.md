@@ -33,8 +33,8 @@ The simulator now judges every such answer in every run: only one call is told t
 A bucket keeps up to 256 bytes, which is 4 MiB for a copy of the whole ledger, however many accounts it has. Format 3 has two more operations, commands and answers, and one more record in copies.
 Before the upgrade, an opening that meets a failover, or loses a race with another, gets 503, and its repeat gets 200. A token with `open` can learn that an account does not exist without opening it.
 
-**What is left.** The last release's library, and the HTTP API of its nodes, send no probe, and its nodes take a probe for the opening itself:
-`known_bug_73_the_only_opening_of_the_last_release_is_told_that_it_opened_the_account`. No change of this release reaches what those nodes apply and answer. Nor can a new node put that library right. Its second attempt has
+**What was left** went with [the end of formats 1 and 2](../decisions/old-formats.md), and so did its test and the openings without an opener. `c61c1d0`'s library, and the HTTP API of its nodes, send no probe, and its nodes take a probe for the opening itself.
+No change of this release reaches what those nodes apply and answer. Nor can a new node put that library right. Its second attempt has
 the bytes of another caller's first, but for the request's id, which the protocol does not make unique, so 201 could go to both. And to answer "unknown" for every account that exists would leave a repeat no way to succeed.
 
 **What was tried to break it.** On real processes, up to three rivals opened each of about 50,000 accounts and 900 currencies, by HTTP and the command line, through kills, pauses, cuts, a power cut, splits, merges and an upgrade, and pairs of library calls opened 4 million more.

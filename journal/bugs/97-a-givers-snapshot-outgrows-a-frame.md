@@ -38,10 +38,10 @@ On real processes in format 2, a node of the last release was repaired by a lead
 
 **Cost.** There is one new message, in format 3. A slice that comes in fragments is copied once more, and both ends still hold it whole in memory. A packet that is too long is encoded again.
 
-## What stays open
+## Format 2
 
-Before the upgrade to format 3 a slice goes whole, since the last release can read it in no other way. The expected failure is `known_bug_97_a_givers_snapshot_fits_in_frames_before_the_upgrade`.
-A limit in bytes on the backlog would end that, but would abort large splits that succeed today, and was not built.
+There a slice went whole, since `c61c1d0` can read it in no other way. That went with [the end of formats 1 and 2](../decisions/old-formats.md).
+A limit in bytes on the backlog would have ended it too, but would abort large splits that succeed, and was not built.
 
 **On real processes** another tester stalled a receiver as in the first case. The giver served again after 9 s, or 13 s at 200 Mbit/s, with exact balances, where the build before the fix had not after 40 s.
 `bench/rolling-upgrade` from `c61c1d0` passed, and so did 72,315 operations through 25 faults at 80 Mbit/s. No packet of over 64 MiB was provoked there.

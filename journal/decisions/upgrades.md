@@ -25,7 +25,7 @@ These were weighed, and not built.
 | An encoding with field tags | It costs bytes and CPU on every payment, and an old node that skips an unknown field in a command applies something else than its leader did. The gate would still be needed. |
 | Negotiating a version on each link | A follower stores an entry and may later send it to anyone, so the whole cluster's oldest build decides in any case. |
 
-The price is that a struct can never gain a field, even `NodeStatus`: it needs a successor in a new variant. Code that reads old formats is never deleted.
+The price is that a struct can never gain a field, even `NodeStatus`: it needs a successor in a new variant. Code that reads old formats is never deleted, and [a folder of any of them opens](old-formats.md).
 
 ## Noticing an accident
 
