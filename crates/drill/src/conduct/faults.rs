@@ -16,12 +16,15 @@ use super::Conductor;
 use crate::{
     load::Book,
     scenario::{Comeback, Fault, Nodes, Other},
-    site::{self, Backups, Site},
+    site::{self, OldCopies, Site},
     watch::{Ailment, Fact, Loss, Picture},
 };
 
 /// A stuttering node is stopped once in each period of this length.
 const STUTTER_PERIOD: Duration = Duration::from_millis(100);
+
+/// A killed node that is due back this long before the load ends must meet the load, or its event is missed.
+const RETURN_WITHIN: Duration = Duration::from_secs(1);
 
 /// A fault whose nodes have been named.
 pub struct Blow {
@@ -88,7 +91,7 @@ impl Conductor<'_> {
         scope: &'s Scope<'s, '_>,
         number: usize,
         blow: Blow,
-        backups: Option<Arc<Backups>>,
+        copies: Option<Arc<OldCopies>>,
     ) {
         for (node, ailment) in &blow.ailments {
             self.watch.tell(node, Fact::Ails(ailment.clone()));
@@ -122,12 +125,15 @@ impl Conductor<'_> {
             return;
         };
         for (node, ailment) in blow.ailments {
-            let backups = backups.clone();
+            let copies = copies.clone();
             scope.spawn(move || {
-                self.attempt(self.damage(&node, comeback, backups, landed, number));
+                self.attempt(self.damage(&node, comeback, copies, landed, number));
                 if let Some(lasts) = blow.lasts {
                     thread::sleep(self.watch.clock.until(end.min(landed + lasts)));
                     self.attempt(self.heal(&node, &ailment));
+                    if landed + lasts + RETURN_WITHIN < end && self.watch.clock.elapsed() >= end {
+                        self.record(number, None, format!("{node} came back only after the load"));
+                    }
                 }
             });
         }
@@ -160,45 +166,51 @@ impl Conductor<'_> {
     }
 
     /// Copies the disks `age` before `due`. For an event that then waits for its moment, it keeps copying.
-    pub(super) fn back_up<'s>(
+    pub(super) fn copy_folders<'s>(
         &'s self,
         scope: &'s Scope<'s, '_>,
         age: Duration,
         due: Duration,
         waits: bool,
-    ) -> Arc<Backups> {
-        let backups = Arc::new(Backups::new(age));
-        let (wanted, end) = (Arc::downgrade(&backups), self.scenario.end());
-        let times = std::iter::successors(Some(due.saturating_sub(age)), move |time| {
-            waits.then_some(*time + age.max(Duration::from_secs(1)))
-        });
+    ) -> Arc<OldCopies> {
+        let copies = Arc::new(OldCopies::new(age));
+        let (wanted, end) = (Arc::downgrade(&copies), self.scenario.end());
+        let (clock, mut next) = (self.watch.clock, Some(due.saturating_sub(age)));
         scope.spawn(move || {
-            for time in times.take_while(|time| *time < end) {
-                thread::sleep(self.watch.clock.until(time));
-                let Some(backups) = wanted.upgrade() else { break };
-                self.attempt(self.site().and_then(|site| backups.take(site, time)));
+            while let Some(time) = next.filter(|time| *time < end) {
+                thread::sleep(clock.until(time));
+                for folder in self.site.iter().flat_map(|site| site.folders()) {
+                    let Some(copies) = wanted.upgrade() else { return };
+                    self.attempt(copies.take(&folder, clock.elapsed()));
+                }
+                // The pause counts from the end of a round, so that slow copying cannot take all of the disk's time.
+                next = waits.then(|| clock.elapsed() + age.max(Duration::from_secs(1)));
             }
         });
-        backups
+        copies
     }
 
     fn damage(
         &self,
         node: &Addr,
         comeback: Comeback,
-        backups: Option<Arc<Backups>>,
+        copies: Option<Arc<OldCopies>>,
         now: Duration,
         number: usize,
     ) -> Result<()> {
         let site = self.site()?;
         site.node(node).kill();
-        match (comeback, backups) {
+        match (comeback, copies) {
             (Comeback::Rebooted, _) => site.node(node).lose_power(),
             (Comeback::Wiped, _) => site.node(node).wipe(),
             (Comeback::Corrupted, _) => {
                 site::corrupt(&site.node(node).data, &mut Book::new(self.scenario).random(number))
             }
-            (Comeback::RolledBack { .. }, Some(backups)) => backups.restore(site, node, now),
+            (Comeback::RolledBack { .. }, Some(copies)) => {
+                let mut node = site.node(node);
+                node.wipe()?;
+                copies.put_back(&node.data, now)
+            }
             _ => Ok(()),
         }
     }

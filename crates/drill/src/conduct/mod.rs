@@ -23,7 +23,7 @@ use crate::{
     load::Book,
     operator::Operator,
     scenario::{Action, Comeback, Event, Fault, Scenario},
-    site::{Backups, Site},
+    site::{OldCopies, Site},
     watch::{Picture, Watch},
 };
 
@@ -75,7 +75,7 @@ struct Cue<'a> {
     armed: Option<Duration>,
     /// Since when it has only lacked its nodes.
     ripe: Option<Duration>,
-    backups: Option<Arc<Backups>>,
+    copies: Option<Arc<OldCopies>>,
 }
 
 /// What an event comes to, once its moment has come.
@@ -131,13 +131,13 @@ impl<'a> Conductor<'a> {
                 completed: None,
                 detail,
             });
-            let backups = match event.action {
+            let copies = match event.action {
                 Action::Fault { fault: Fault::Kill(Comeback::RolledBack { age }), .. } => {
-                    Some(self.back_up(scope, age, due, event.when.is_some()))
+                    Some(self.copy_folders(scope, age, due, event.when.is_some()))
                 }
                 _ => None,
             };
-            Cue { number, event, due, armed: None, ripe: None, backups }
+            Cue { number, event, due, armed: None, ripe: None, copies }
         };
         times.into_iter().enumerate().map(cue).collect()
     }
@@ -194,7 +194,7 @@ impl<'a> Conductor<'a> {
 
     fn land<'s>(&'s self, scope: &'s Scope<'s, '_>, cue: Cue, deed: Deed) {
         let (prefix, is_split) = match deed {
-            Deed::Blow(blow) => return self.strike(scope, cue.number, blow, cue.backups),
+            Deed::Blow(blow) => return self.strike(scope, cue.number, blow, cue.copies),
             Deed::Backup => return self.take_backup(scope, cue.number),
             Deed::Split(prefix) => (prefix, true),
             Deed::Merge(prefix) => (prefix, false),

@@ -1,6 +1,7 @@
 //! A cluster of the drill's own: its processes and their folders.
 
 mod disks;
+mod old_copies;
 mod usage;
 
 use std::{
@@ -17,7 +18,8 @@ use rustix::process::{Pid, Signal, kill_process};
 use server::local::{Cluster, Plan, Process};
 use wire::Addr;
 
-pub use disks::{Backups, corrupt};
+pub use disks::corrupt;
+pub use old_copies::OldCopies;
 pub use usage::Usage;
 
 use crate::scenario::{self, Scenario};
@@ -102,6 +104,10 @@ impl Site {
 
     pub fn urls(&self) -> Vec<String> {
         self.nodes.keys().map(|node| self.node(node).http.clone()).collect()
+    }
+
+    pub fn folders(&self) -> Vec<PathBuf> {
+        self.nodes.keys().map(|node| self.node(node).data.clone()).collect()
     }
 
     pub fn node(&self, node: &Addr) -> MutexGuard<'_, Process> {
