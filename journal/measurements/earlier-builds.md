@@ -193,3 +193,86 @@ The time promises have been broken on machines with no time to spare. No answer 
 
 Two runs with 40 million accounts at 150,000 transfers a second, made when a remembered transfer took about twice the memory that it does now, needed 41 to 42 GB of
 memory and 22 GB of disk. A restart took 1 to 7 seconds in the run on 32 nodes, and up to 13 in the one on 16.
+
+## The figures that release 0.1.0 published
+
+`docs/reference/performance.md` had these at `7ef9068b`, several builds' side by side. It now keeps one figure for each thing.
+
+### The day
+
+Night, rush hour and night again in five minutes: 40 million accounts, 10,000 clients and one transfer a request, with 150,000 transfers and 50,000 reads a second at
+the peak. The 12 nodes, the clients and one disk shared 32 EPYC cores, without TLS. The ledger made 15 splits and 13 merges by itself, at the scenario's thresholds.
+
+```sh
+cargo run --release -- drill scenarios/evening-rush.toml --report rush.json    # 9 minutes, 15 GB of disk
+bench/plot rush.json > day.svg
+```
+
+![Load, shards and latency over the day](../../docs/images/day.svg)
+
+The plot shows the second of three runs. A target is met only if all three meet it.
+
+| | three runs | target | stretch |
+| --- | --- | --- | --- |
+| commit p99 while the payer's account is moved | 44, 21, 23 | | |
+| that, over the p99 of all commits | 1.8, 0.6, 0.4 (**missed**) | 1.25 | 1.1 |
+| the worst single handoff's p99 | 74, 23, 30 (**missed**) | 25 | |
+| commit p99 | 24, 35, 56 (**missed**) | 13 | 5 |
+| commit p99 in the worst 10 s | 48, 55, 75 (**missed**) | half of an earlier build's 65 to 119 | 10 |
+| commit p99.9 | 52, 56, 77 | 100 | 20 |
+| longest pause of a moving range | 29, 29, 28 (**missed**) | 20 | 5 |
+| settle p99 | 44, 48, 89 | 100 | 15 |
+| payments over 300 ms, per million | 0, 0, 0 | 100 | 0 |
+| memory of all nodes, GiB | 14.3, 14.1, 14.0 (**missed**) | 13 | 10 |
+| CPU of all nodes, s | 2,352, 2,370, 2,322 (**missed**) | 1,320 | 730 |
+
+The host was busy: it kept the cores waiting for about 780 core-seconds a run. The targets for the p99 and for CPU come from an earlier build's runs on another machine.
+[The journal](three-days.md) has the details.
+
+A later build ran the day once, also on a busy host: 2,141 s of CPU (**missed**), 12.5 GiB, and a commit p99 of 21 (**missed**). On a shortened day it took 0.82 times the CPU of the build that
+the targets come from, where the target is 0.6 (**missed**), with a p99 of 9 against 34. [The journal](../decisions/beats.md#the-day) has those runs.
+
+### Backups
+
+[Three runs](../decisions/backup-cost.md#the-result) of `rush-backup.toml`, which takes three backups of 40 million accounts at the peak, on 32 EPYC cores. The archive is on the logs' disk.
+
+| | measured | target |
+| --- | --- | --- |
+| the rise in commit p99 during each backup, in the worst run | 25%, 48% and 68% (**missed**) | 25% |
+| in the other two, whose host was quieter | 11% at most | 25% |
+| a backup, of 1.7 to 2.2 GiB | 15 to 17 s | |
+| restoring one on 12 nodes, until it serves | 149 s, in one run of an earlier build | a few minutes |
+
+### Failed, slow and overloaded nodes
+
+On 32 cores, with `pennyrail drill scenarios/NAME.toml`. `peak-failover` ran three times, and the others once.
+
+| scenario | measured | target |
+| --- | --- | --- |
+| `peak-failover`: the longest latency of a killed leader's payers | 191 to 620 (**missed** in all 9), on the day's busy host | 150 |
+| the same for a paused leader | 168 to 286 in two runs, and 418 to 1,037 (**missed**) in the third, whose clients themselves lagged by up to 509 | 300 |
+| all other payers | Their p99 doubled in 7 cases of 18 (**missed**) | less than double |
+| `stuttering-leader`, `lossy-leader` | The slow node led nothing after 0.6 s and 1.5 s. The p99 was then within 1.5 times normal | 3 s, 1.5 times |
+| `peak-failover`, once more on a quiet machine | Kills took 125 to 140, and pauses 132 to 142. The others' p99 rose by 44% at most | as above |
+| `thin-crowd` | One run on a shared machine: normal 3 s after the load fell, and no second committed less than it takes promptly. The longest wait was 10 s | 5 s, 90% |
+
+### TLS
+
+This section and the one on PostgreSQL are of an earlier build. The full day with `--tls`, for clients and between nodes, beside a plain run of the same build. With one run each, the difference in latency is partly chance.
+
+| | commit p99 while moved | commit p99, p99.9 | settle p99 | memory, GiB | CPU, s |
+| --- | --- | --- | --- | --- | --- |
+| plain | 23 | 14, 50 | 30 | 23.4 | 2,192 |
+| TLS | 30 | 53, 156 (**missed**) | 97 | 25.6 (**missed**) | 2,502 |
+
+### Over HTTP
+
+The latest build ran a shortened day with TLS once over each protocol: two minutes and 8 million accounts, at the same rates.
+
+| | commit p50, p99 | payments over 300 ms, per million | CPU, s |
+| --- | --- | --- | --- |
+| `--tls` | 5, 78 | 4 | 982 |
+| `--tls --http` | 15, 315 (**missed**: the target is twice the row above) | 11,329 (**missed**) | 1,391 |
+
+Beside PostgreSQL, batches ran at 1,028,000 to 1,159,000 a second and 10.8 to 12.0 CPU-seconds a million. A later build did 1,000,000 at 11.5, in runs of 10 s.
+On 64 machines under a rising load, the build before gateways passed a p99 of 100 ms at 300,000 a second, and ended at 4,600 ms.
