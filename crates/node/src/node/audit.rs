@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// An audit gives up after this many rounds. A round fails only if it meets a sealed range, the end of a merge, a
-/// replica restored from a snapshot, or before format 3 a long backlog of receipts.
+/// replica restored from a snapshot.
 const MAX_ROUNDS: u32 = 8;
 /// The most callers with one token that may wait for the next audit.
 const MAX_CALLERS: usize = 1024;
