@@ -49,6 +49,12 @@ pub enum Error {
     TimedOut(Duration),
     #[error("the archive's folder cannot be made: {0}")]
     Folder(#[from] std::io::Error),
+    #[error("nothing at {0} says where the cluster's fence is")]
+    NoFence(Location),
+    #[error("what is at {0} may be only a copy of the fence that was made at {1}")]
+    CopiedFence(Location, String),
+    #[error("the fence at {0} has just been changed by another command; try again")]
+    FenceChanged(Location),
 }
 
 impl Error {
@@ -70,6 +76,7 @@ impl Error {
             Error::Denied(_) => "the archive refuses this node's credentials",
             Error::Unreachable(_) => "the archive cannot be reached, or fails requests",
             Error::TimedOut(_) => "the archive does not answer",
+            Error::NoFence(_) | Error::CopiedFence(..) | Error::FenceChanged(_) => "the fence cannot be used",
             Error::Folder(_) => "the archive's folder cannot be made",
         }
     }

@@ -10,6 +10,7 @@ mod columns;
 mod completeness;
 mod error;
 mod fees;
+mod fence;
 mod file;
 mod filter;
 mod folder;
@@ -37,6 +38,7 @@ use crate::{
     reader::Reader,
     store::Store,
 };
+pub use fence::{Fence, FenceState};
 pub use index::VERSION;
 
 /// Holds the id of the cluster that the archive belongs to.

@@ -127,11 +127,7 @@ impl Archive {
 
     /// Tells this archive's cluster to stop for good. It fails if any other has replaced that cluster.
     pub async fn fence(&self, successor: &Archive) -> Result<(), Error> {
-        let fence = format!("{:016x}\n{}\n", successor.cluster, successor.location.absolute()?);
-        if !self.store.create(&FENCE.into(), fence.clone().into()).await? {
-            return Err(Error::Fenced(self.location.clone()));
-        }
-        self.disown(successor.cluster).await?;
+        let fence = self.point_to(successor.cluster, &successor.location.absolute()?.to_string()).await?;
         let mut revoked = self.own_revocations().await?;
         for earlier in &self.predecessors {
             revoked.extend(Archive::open_with(earlier.clone(), &self.variables).await?.own_revocations().await?);
@@ -147,6 +143,15 @@ impl Archive {
             }
         }
         Ok(())
+    }
+
+    /// Creates the object `fence`, and returns its contents. It fails if that names another successor.
+    pub async fn point_to(&self, successor: u64, archive: &str) -> Result<String, Error> {
+        let fence = format!("{successor:016x}\n{archive}\n");
+        if !self.store.create(&FENCE.into(), fence.clone().into()).await? {
+            return Err(Error::Fenced(self.location.clone()));
+        }
+        self.disown(successor).await.map(|()| fence)
     }
 
     /// Changes this archive's fence, if it has one. It first stores `revoked`, and whatever else the old fence leads to.

@@ -34,3 +34,4 @@ pub use open::{Disk, Opened, Reader, Standing};
 pub use segments::Sizes;
 pub use snapshots::Snapshots;
 pub use start::OldFolder;
+pub use witness::KeptLease;

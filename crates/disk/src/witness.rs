@@ -14,9 +14,11 @@
 //! That is, unless it goes further than the one that this boot began on, which was then the copy.
 //! Nor is a disk trusted once it has been copied or detached: it may have been away, and then put back as it left.
 
-use std::io;
+use std::{io, time::Duration};
 
-use wire::{Boot, DiskId};
+use ledger::Timestamp;
+use node::Lease;
+use wire::{Boot, ClusterId, DiskId};
 
 use crate::{Fault, File, format, replay::Tail, segments::Head};
 
@@ -98,5 +100,58 @@ impl WitnessState {
             return Ok(head.has_stayed);
         };
         Err(Fault::Rejected(reason))
+    }
+}
+
+/// The part of the witness that carries the node's lease on the fence through a restart. A lease is a fact about a cluster
+/// and one machine's clocks, so it holds whatever has become of the data folder, and in no other boot of the machine.
+pub struct KeptLease {
+    cluster: ClusterId,
+    machine_boot: u64,
+}
+
+impl KeptLease {
+    /// It lies beyond what the log's thread writes.
+    const OFFSET: u64 = 128;
+
+    pub fn new(cluster: ClusterId, machine_boot: u64) -> KeptLease {
+        KeptLease { cluster, machine_boot }
+    }
+
+    pub fn write(&self, witness: &impl File, lease: Lease) -> io::Result<()> {
+        witness.write(KeptLease::OFFSET, &self.encode(lease))
+    }
+
+    pub fn read(&self, witness: &impl File) -> Option<Lease> {
+        let bytes = witness.read_up_to(0, 2 * KeptLease::OFFSET).ok()?;
+        let bytes = bytes.get(KeptLease::OFFSET as usize..)?;
+        let [uptime_end, wall_end, length] = format::words(bytes)?;
+        let [uptime_end, length] = [uptime_end, length].map(Duration::from_nanos);
+        let lease = Lease { uptime_end, wall_end: Timestamp(wall_end), length };
+        bytes.starts_with(&self.encode(lease)).then_some(lease)
+    }
+
+    fn encode(&self, lease: Lease) -> Vec<u8> {
+        let [uptime_end, length] = [lease.uptime_end, lease.length].map(|time| time.as_nanos() as u64);
+        let words = [uptime_end, lease.wall_end.0, length, self.cluster.0, self.machine_boot];
+        let body = words.map(u64::to_le_bytes).concat();
+        [&body[..], &crc32fast::hash(&body).to_le_bytes()].concat()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Memory;
+
+    #[test]
+    fn a_kept_lease_holds_only_for_its_cluster_and_in_its_machines_boot() {
+        let (witness, kept) = (Memory::default().open_or_create("witness"), KeptLease::new(ClusterId(1), 7));
+        assert_eq!(kept.read(&witness), None);
+        let lease = Lease::new(node::Now::default(), Duration::from_secs(9));
+        kept.write(&witness, lease).unwrap();
+        assert_eq!(kept.read(&witness), Some(lease));
+        assert_eq!(KeptLease::new(ClusterId(2), 7).read(&witness), None);
+        assert_eq!(KeptLease::new(ClusterId(1), 8).read(&witness), None);
     }
 }

@@ -1,10 +1,8 @@
 //! Real nodes on fake disks, with a network that is instant and loses nothing.
 
-use std::time::Duration;
-
 use disk::{Disk, Memory, Opened, Sizes};
 use ledger::Timestamp;
-use node::{ArchiveResult, ArchiveTask, ClientId, Config, Effect, Event, Limits, Node, Now};
+use node::{ArchiveResult, ArchiveTask, ClientId, Config, Effect, Event, Lease, Limits, Node, Now};
 use wire::{ClusterConfig, ClusterId, Op, Policy, Request};
 
 pub const MAX_DEPTH: u8 = 3;
@@ -17,7 +15,6 @@ pub fn config(index: usize) -> Config {
         machine: name[..].into(),
         name: name.into(),
         seeds: vec!["n0".into()],
-        archive: "archive".into(),
         memory_bytes: 1 << 30,
         entropy: index as u64,
         hash_secret: ledger::HashSecret::new(index as u128),
@@ -38,7 +35,7 @@ pub struct Rig {
 
 impl Rig {
     pub fn new(nodes: u8) -> Rig {
-        let now = Now { elapsed: Duration::ZERO, wall: EPOCH };
+        let now = Now { wall: EPOCH, ..Now::default() };
         let start = |index| {
             let (folder, ram, config) = (Memory::default(), Memory::default(), config(index));
             if index == 0 {
@@ -92,6 +89,12 @@ impl Rig {
             }
             Effect::Archive(cluster, ArchiveTask::FindOwner) => {
                 node.handle(self.now, Event::Archive(ArchiveResult::Owner(Some(cluster))))
+            }
+            Effect::Archive(_, ArchiveTask::Check) => {
+                node.handle(self.now, Event::Archive(ArchiveResult::Checked(Ok(()))))
+            }
+            Effect::Archive(_, ArchiveTask::LookAtFence { since, .. }) => {
+                node.handle(self.now, Event::Archive(ArchiveResult::Lease(Ok(Lease::new(since, wire::DEFAULT_LEASE)))))
             }
             Effect::Stop(reason) => panic!("the node stopped: {reason}"),
             _ => {}

@@ -14,8 +14,6 @@ pub struct Config {
     pub machine: Arc<str>,
     /// Nodes to join through.
     pub seeds: Vec<Addr>,
-    /// Where its driver finds the archive. The node only compares it with that of its earlier runs.
-    pub archive: Arc<str>,
     /// The memory that this node may use.
     pub memory_bytes: u64,
     /// The seed of every random choice that the node makes, ids included. No two starts of any node may share one.

@@ -14,6 +14,34 @@ pub struct Now {
     pub elapsed: Duration,
     /// The wall clock. It may be wrong, and may jump.
     pub wall: Timestamp,
+    /// The time since the machine booted. It goes on while the machine is suspended, and from one process to the next.
+    pub uptime: Duration,
+}
+
+/// The right to answer about money until either of the machine's clocks reaches its end. A clock can stand still or be set
+/// back, but seldom both at once.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Lease {
+    pub uptime_end: Duration,
+    pub wall_end: Timestamp,
+    /// As the fence gave it.
+    pub length: Duration,
+}
+
+impl Lease {
+    pub fn new(since: Now, length: Duration) -> Lease {
+        Lease { uptime_end: since.uptime + length, wall_end: since.wall.plus(length), length }
+    }
+
+    pub fn runs_at(&self, now: Now) -> bool {
+        now.uptime < self.uptime_end && now.wall < self.wall_end
+    }
+
+    pub fn left(&self, now: Now) -> Duration {
+        self.uptime_end
+            .saturating_sub(now.uptime)
+            .min(Duration::from_millis(self.wall_end.0.saturating_sub(now.wall.0)))
+    }
 }
 
 /// One client connection. The driver never uses an id twice in a run.
@@ -93,6 +121,12 @@ pub enum ArchiveTask {
     /// Asks which cluster the archive belongs to, for a node that has joined none. The effect names the cluster that has
     /// welcomed the node.
     FindOwner,
+    /// Asks the fence for a lease that begins at `since`. A cluster that was founded in an earlier format has no fence until
+    /// one of its nodes founds it.
+    LookAtFence {
+        since: Now,
+        may_found: bool,
+    },
     /// Stores the mark, and only then the file. Once the mark is durable, the `redundant` ones may be deleted.
     Write {
         file: FileId,
@@ -129,6 +163,11 @@ pub enum ArchiveResult {
     Fenced,
     /// Another result of a check: this node has been given the archive of another cluster.
     Foreign(String),
+    Lease(Result<Lease, String>),
+    /// Another result of a look at the fence: a restore has replaced this cluster.
+    FenceClosed,
+    /// The lease that an earlier run on this machine has left in the witness. This is the result of no task.
+    KeptLease(Lease),
     /// None if the archive could not be read, or belongs to nobody.
     Owner(Option<ClusterId>),
     /// `Ok` only once the file is durable. After an error it may or may not exist.

@@ -39,7 +39,7 @@ pub use cluster::tokens::{KeyedHash, Tokens};
 pub use config::{Config, Identity, Limits, max_unarchived};
 pub use env::profile::Profile;
 pub use flow::batching::BEAT_CYCLE;
-pub use io::{ArchiveResult, ArchiveTask, ClientId, Effect, Event, LogWrite, Now, SnapshotId, SnapshotWrite};
+pub use io::{ArchiveResult, ArchiveTask, ClientId, Effect, Event, Lease, LogWrite, Now, SnapshotId, SnapshotWrite};
 pub use node::Node;
 pub use placement::{HealthSample, node_load::max_accounts, params::HEALTH_PERIOD};
 pub use replica::{

@@ -33,7 +33,6 @@ pub fn config(name: &str) -> Config {
         addr,
         machine,
         seeds: Vec::new(),
-        archive: "archive".into(),
         memory_bytes: 0,
         entropy: 0,
         hash_secret: HashSecret::new(0),

@@ -1,8 +1,10 @@
 //! `pennyrail init`
 
+use std::time::Duration;
+
 use anyhow::Result;
 use archive::{Archive, Location};
-use server::restore::Successor;
+use server::{FencePlan, restore::Successor};
 use wire::{BackupName, ClusterId, Policy};
 
 use crate::{
@@ -28,11 +30,26 @@ pub struct Args {
     #[command(flatten)]
     source: Source,
     // This fences the old cluster, so that only one ledger is live. It is off because a fence cannot be undone, and a
-    // restore without one is a harmless rehearsal. Give it only when the old cluster is lost. Such a restore took 7 s
-    // in the recorded run, 6 of them waiting for old nodes. See journal/decisions/backups.md.
-    /// Make the restored cluster the live ledger, and fence this one for good. Stop its nodes first
+    // restore without one is a harmless rehearsal. Give it only when the old cluster is lost.
+    // See journal/decisions/backups.md.
+    /// Make the restored cluster the live ledger, and fence this one for good. The new one serves once the old one's leases have ended
     #[arg(long, value_name = "CLUSTER_ID", requires = "restore", value_parser = cluster_id)]
     replace: Option<ClusterId>,
+    // This saves the wait for the old nodes' leases, which is 16.5 minutes by default. It is off because nothing can check it,
+    // and an old node that does run can spend until its lease ends. Give it once you have stopped every one yourself. See
+    // journal/decisions/fence-lease.md.
+    /// Declare that no node of these clusters runs, or will, so that the new one need not wait for their leases
+    #[arg(long, value_name = "CLUSTER_ID", requires = "replace", value_delimiter = ',', value_parser = cluster_id)]
+    stopped: Vec<ClusterId>,
+    // This lets a restore go on whose old fence is lost. It is off because an old cluster that does return is then a second
+    // live ledger, for good. Give it only once its machines or disks are deleted. See journal/decisions/fence-lease.md.
+    /// Declare that no node of these clusters can ever run again, so that their fence need not be reached either
+    #[arg(long, value_name = "CLUSTER_ID", requires = "replace", value_delimiter = ',', value_parser = cluster_id)]
+    destroyed: Vec<ClusterId>,
+    /// How long the cluster serves without reaching its fence. A replacement waits this long, and a tenth more [default: 15min,
+    /// or the replaced cluster's]
+    #[arg(long, value_name = "TIME", value_parser = crate::fence::lease)]
+    lease: Option<Duration>,
     /// For a parent that must know the id beforehand. No two clusters may share one
     #[arg(long, hide = true, value_parser = cluster_id)]
     cluster: Option<ClusterId>,
@@ -43,12 +60,23 @@ impl Args {
         let config = self.node.config()?;
         let cluster = self.cluster.unwrap_or_else(|| ClusterId(rand::random()));
         let (folder, archive, replicas) = (&self.node.lock()?, &self.node.archive(), self.replicas);
+        let fence = &FencePlan { place: self.node.fence.clone(), lease: self.lease };
         if let Some((name, from)) = self.source.get() {
-            let successor = Successor { folder, config: &config, archive, cluster, replicas, replaces: self.replace };
+            let successor = Successor {
+                folder,
+                config: &config,
+                archive,
+                fence,
+                cluster,
+                replicas,
+                replaces: self.replace,
+                stopped: &self.stopped,
+                destroyed: &self.destroyed,
+            };
             tokio::runtime::Runtime::new()?.block_on(self.restore(successor, name, from))?;
         } else {
             let policy = Policy { autoscale: !self.no_autoscale, ..Policy::default() };
-            server::found(folder, &config, archive, cluster, replicas.unwrap_or(REPLICAS), policy)?;
+            server::found(folder, &config, archive, fence, cluster, replicas.unwrap_or(REPLICAS), policy)?;
         }
         println!("Founded cluster {:016x}.", cluster.0);
         println!(
@@ -71,9 +99,17 @@ impl Args {
         let bar = restore::progress_bar();
         let founded = successor.found(&source, backup, &restore::show(&bar)).await;
         bar.finish_and_clear();
-        founded?;
+        let wait = founded?;
         match self.replace {
-            Some(old) => println!("Cluster {:016x} is fenced. Make sure that none of its nodes still runs.", old.0),
+            Some(old) if wait.is_zero() => {
+                println!("Cluster {:016x} is replaced. None of its nodes may run again.", old.0)
+            }
+            Some(old) => println!(
+                "Cluster {:016x} is fenced. The new one serves {} after its first node has started, when the old nodes' leases \
+                 have ended.",
+                old.0,
+                humantime::format_duration(wait)
+            ),
             None => println!("This is a rehearsal: the live ledger is untouched, and the money here is only a copy."),
         }
         println!(

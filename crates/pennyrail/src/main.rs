@@ -4,6 +4,7 @@ mod backups;
 mod bench;
 mod credentials;
 mod drills;
+mod fence;
 mod heap;
 mod init;
 mod key;
@@ -42,6 +43,8 @@ enum Command {
     Remote(remote::Command),
     /// List, check and prune the backups in an archive, or list the payments that came after one
     Backups(backups::Args),
+    /// Show or change where a cluster's fence is, and how long its nodes serve without reaching it
+    Fence(fence::Args),
     /// Print an idempotency key for a payment
     Key(key::Args),
     /// Print the description of the HTTP API, which nodes serve as /openapi.json
@@ -61,6 +64,7 @@ impl Command {
             Command::Node(args) => args.run(),
             Command::Remote(command) => command.run(),
             Command::Backups(args) => args.run(),
+            Command::Fence(args) => args.run(),
             Command::Key(args) => args.run(),
             Command::Openapi => Ok(writeln!(std::io::stdout(), "{}", http::description())?),
             Command::Drills(command) => command.run(),

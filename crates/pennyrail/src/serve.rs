@@ -98,6 +98,12 @@ pub struct Whereabouts {
     /// http(s)://HOST/BUCKET/PREFIX, with credentials in AWS_* [default: a folder beside the data folder]
     #[arg(long, value_name = "PLACE", env = "PENNYRAIL_ARCHIVE", value_parser = typed::archive)]
     archive: Option<Location>,
+    // With the fence in a third place, an outage of the archive ends no lease, and a restore can stop the old cluster though
+    // its archive is lost. It is off because it needs a second store. Set it wherever a restore may start from a copy of the
+    // archive. See journal/decisions/fence-lease.md.
+    /// Where the cluster's fence is, in the same forms. `init` puts it there, and `pennyrail fence` moves it [default: the archive]
+    #[arg(long, value_name = "PLACE", env = "PENNYRAIL_FENCE")]
+    pub fence: Option<Location>,
     /// A folder that a power cut empties and a restart of the process does not. It must never be backed up or restored
     #[arg(long, value_name = "DIR", default_value = server::WITNESS_DIR)]
     witness_dir: PathBuf,
@@ -126,7 +132,6 @@ impl Whereabouts {
             machine: self.machine.clone().unwrap_or_else(server::host_name).into(),
             addr,
             seeds: Vec::new(),
-            archive: self.archive().address()?.into(),
             memory_bytes: server::memory_bytes(),
             entropy: rand::random(),
             hash_secret: ledger::HashSecret::new(rand::random()),
@@ -158,6 +163,7 @@ impl Args {
             http_threads: self.http_threads.map_or_else(|| server::http_threads(server::cores()), usize::from),
             cluster: self.cluster,
             archive: self.node.archive(),
+            fence: self.node.fence.clone(),
             membership: self.credentials.as_deref().map(Membership::read).transpose()?.unwrap_or_default(),
             insecure: self.insecure,
             drill: self.drill,

@@ -16,5 +16,6 @@ pub fn last_multiple_of(period: Duration) -> Instant {
 }
 
 pub fn now(elapsed: Duration, skew_ms: i64) -> Now {
-    Now { elapsed, wall: Timestamp((since_1970().as_millis() as u64).saturating_add_signed(skew_ms)) }
+    let uptime = rustix::time::clock_gettime(rustix::time::ClockId::Boottime).try_into().unwrap_or_default();
+    Now { elapsed, wall: Timestamp((since_1970().as_millis() as u64).saturating_add_signed(skew_ms)), uptime }
 }

@@ -1,28 +1,32 @@
 //! Reading a backup, and founding a cluster from it.
 //!
 //! **Invariant:** nothing is written anywhere until the whole backup has been read and audited, and a replacement's folder
-//! can start only once the cluster that it replaces has been fenced. A rehearsal only reads the archive that it comes from.
+//! can start only once the cluster that it replaces has been fenced. The replacement's own fence then names every lease
+//! that it must wait for. A rehearsal only reads the archive that it comes from.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    time::Instant,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
-use archive::{Archive, Error};
+use archive::{Archive, Error, Fence, FenceState};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger::{GroupId, HashSecret, Restore, Restored, Shard};
 use node::Config;
-use wire::{BackupName, ClusterConfig, ClusterId, Fingerprint, Grant, Manifest, Origin, ShardCopy, Token};
+use tokio::time::timeout;
+use wire::{BackupName, ClusterConfig, ClusterId, Fingerprint, Format, Grant, Manifest, Origin, ShardCopy, Token};
 
-use crate::{ArchivePlace, DataFolder, storage::archive::WATCH_INTERVAL};
+use crate::{ArchivePlace, DataFolder, FencePlan};
 
 /// The parts of one shard that are fetched ahead of the one that is being decoded.
 const READ_AHEAD: usize = 4;
+/// The fence's place may be in a region that answers nothing.
+const FENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A backup that has been read into memory, and whose money adds up.
 pub struct Backup {
@@ -38,11 +42,26 @@ pub struct Successor<'a> {
     pub folder: &'a DataFolder,
     pub config: &'a Config,
     pub archive: &'a ArchivePlace,
+    pub fence: &'a FencePlan,
     pub cluster: ClusterId,
     /// With none, as many as the backup's cluster had.
     pub replicas: Option<u8>,
     /// The cluster that holds the ledger now, and is to stop. With none, this is a rehearsal.
     pub replaces: Option<ClusterId>,
+    /// The clusters of which the operator has declared that no node runs, or will. Their leases are not waited for.
+    pub stopped: &'a [ClusterId],
+    /// The same, for clusters whose fence may be out of reach too.
+    pub destroyed: &'a [ClusterId],
+}
+
+/// The cluster that a restore replaces.
+struct Replaced {
+    /// Its archive, or a copy of that.
+    archive: Archive,
+    /// None if that cannot be closed, and the operator's word must do.
+    fence: Option<Fence>,
+    /// The latest that is known of its fence.
+    state: Option<FenceState>,
 }
 
 impl Backup {
@@ -84,29 +103,37 @@ fn damaged(name: BackupName, why: &str) -> Error {
 
 impl Successor<'_> {
     /// Makes an unused folder the first node of a new cluster that holds the backup's ledger. Nothing is served
-    /// until [`serve`](crate::serve).
-    pub async fn found(&self, source: &Archive, backup: Backup, progress: Progress<'_>) -> Result<()> {
+    /// until [`serve`](crate::serve). Returns how long its nodes will then wait for the leases of those that it replaces.
+    pub async fn found(&self, source: &Archive, backup: Backup, progress: Progress<'_>) -> Result<Duration> {
         let Backup { mut manifest, ledger } = backup;
         let disk = self.folder.disk(&self.config.addr);
         disk.check_unused().with_context(|| self.folder.unusable())?;
         ensure!(source.cluster() != self.cluster.0, "a restored cluster needs an id of its own");
-        let replaced = match self.replaces {
-            Some(cluster) => Some(replaceable(source, &manifest, cluster).await?),
+        let mut replaced = match self.replaces {
+            Some(cluster) => Some(self.replaceable(source, &manifest, cluster).await?),
             None => None,
         };
+        let state = replaced.as_ref().and_then(|it| Some((it.state.as_ref()?, it.archive.cluster())));
+        let lease = self.fence.lease.or(state.map(|(state, _)| state.lease)).unwrap_or(wire::DEFAULT_LEASE);
+        let mut awaited = state.map_or_else(BTreeMap::new, |(state, cluster)| state.leases(cluster));
+        awaited.retain(|&cluster, _| !self.has_stopped(ClusterId(cluster)));
+        let wait = wire::time_to_outlast(awaited.values().copied().max().unwrap_or_default());
         let mut revoked = source.revocations().await?;
 
         let archive = self.archive.connect(self.cluster)?;
         archive.claim().await?;
         archive.descend_from(source).await?;
+        Fence::found(&archive, self.fence.place.as_ref(), lease, awaited).await?;
         let mut origin = Origin::Rehearsal(manifest.name);
-        if let Some(replaced) = &replaced {
-            replaced.fence(&archive).await?;
+        if let Some(replaced) = &mut replaced {
+            if let Some(fence) = &mut replaced.fence {
+                fence.close(&archive).await?;
+            }
+            replaced.archive.fence(&archive).await?;
             origin = Origin::Replacement(manifest.name);
             // They are read again after the fence, from which on the replaced cluster adds nothing.
             revoked.extend(source.revocations().await?);
         }
-        let fenced = Instant::now();
         revoke(&mut manifest.tokens, revoked);
         // A rehearsal has nothing that is worth a schedule of backups.
         manifest.policy.backup_every.take_if(|_| replaced.is_none());
@@ -120,11 +147,57 @@ impl Successor<'_> {
         };
         disk.found_restored(self.config, cluster_config, &manifest, ledger, count)
             .with_context(|| self.folder.unusable())?;
-        if replaced.is_some() {
-            // This gives old nodes that reach their archive time to see the fence. It proves nothing of those that do not.
-            tokio::time::sleep((2 * WATCH_INTERVAL).saturating_sub(fenced.elapsed())).await;
+        Ok(wait)
+    }
+
+    fn has_stopped(&self, cluster: ClusterId) -> bool {
+        self.stopped.contains(&cluster) || self.destroyed.contains(&cluster)
+    }
+
+    /// Fails unless `cluster` is the one that holds the backup's ledger now, and something will keep it from spending.
+    async fn replaceable(&self, source: &Archive, manifest: &Manifest, cluster: ClusterId) -> Result<Replaced> {
+        let (name, id) = (manifest.name, format!("{:016x}", cluster.0));
+        ensure!(
+            !matches!(manifest.cluster_config.origin, Origin::Rehearsal(_)),
+            "backup {name} is of a rehearsal, whose money is only a copy; restore one of the live ledger's"
+        );
+        let (archive, fence) = holder(source).await?;
+        ensure!(
+            archive.cluster() == cluster.0,
+            "this ledger is held by cluster {0:016x}, not {id}. To stop that one for good, give --replace {0:016x}",
+            archive.cluster()
+        );
+        let holds_leases = manifest.format >= Format::V4;
+        ensure!(
+            holds_leases || self.has_stopped(cluster),
+            "backup {name} is of format {}, so the nodes of cluster {id} may hold no lease, and no wait is sure to stop them. \
+             Stop each for good, and give --stopped {id}",
+            manifest.format
+        );
+        match fence {
+            Ok(fence) => Ok(Replaced { archive, state: Some(fence.state().clone()), fence: Some(fence) }),
+            Err(_) if self.destroyed.contains(&cluster) || !holds_leases => {
+                Ok(Replaced { state: archive.latest_link().await?, archive, fence: None })
+            }
+            Err(error) => Err(error).context(format!(
+                "the fence that cluster {id} reads cannot be closed, so its nodes could spend the same balances again. If \
+                 none of them can ever run again, give --destroyed {id}"
+            )),
         }
-        Ok(())
+    }
+}
+
+/// The archive of the cluster that holds this ledger now, and the fence that its nodes read.
+async fn holder(source: &Archive) -> Result<(Archive, Result<Fence, Error>)> {
+    loop {
+        let archive = source.current().await?;
+        let fence = timeout(FENCE_TIMEOUT, Fence::find_original(&archive)).await;
+        let fence = fence.unwrap_or(Err(Error::TimedOut(FENCE_TIMEOUT)));
+        // A restore from another copy of the archive, or one that failed half way, has closed only the fence.
+        match fence.as_ref().ok().and_then(|fence| fence.state().successor.as_ref()) {
+            Some((successor, address)) => _ = archive.point_to(*successor, address).await?,
+            None => return Ok((archive, fence)),
+        }
     }
 }
 
@@ -135,21 +208,4 @@ fn revoke(tokens: &mut Vec<Arc<Token>>, mut revoked: BTreeSet<Fingerprint>) {
     }
     let later = |fingerprint| Token { fingerprint, grant: Grant::unlimited("made-after-the-backup"), revoked: true };
     tokens.extend(revoked.into_iter().map(later).map(Arc::new));
-}
-
-/// The archive to fence, if `cluster` is the one that holds the backup's ledger now.
-async fn replaceable(source: &Archive, manifest: &Manifest, cluster: ClusterId) -> Result<Archive> {
-    ensure!(
-        !matches!(manifest.cluster_config.origin, Origin::Rehearsal(_)),
-        "backup {} is of a rehearsal, whose money is only a copy; restore one of the live ledger's",
-        manifest.name
-    );
-    let current = source.current().await?;
-    ensure!(
-        current.cluster() == cluster.0,
-        "this ledger is held by cluster {0:016x}, not {1:016x}. To stop that one for good, give --replace {0:016x}",
-        current.cluster(),
-        cluster.0
-    );
-    Ok(current)
 }

@@ -38,6 +38,8 @@ pub enum Failure {
     ForgottenFormat(usize),
     #[error("n{0} went to work again, after it had stopped for the fence")]
     ForgottenFence(usize),
+    #[error("two live ledgers: a replaced cluster answered {0}")]
+    TwoLedgers(String),
     #[error("a senseless answer: {0}")]
     Senseless(String),
     #[error("stuck: {0}")]

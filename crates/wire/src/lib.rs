@@ -8,6 +8,7 @@ mod counters;
 mod format;
 mod frame;
 mod health;
+mod lease;
 mod member;
 mod node_record;
 mod note;
@@ -25,6 +26,7 @@ pub use frame::{
     FrameError, Hello, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, RequestDecoder, VERSION, decode, encode, encode_packet,
 };
 pub use health::{Health, PacketCounts};
+pub use lease::{DEFAULT_LEASE, LEASES, LeaseStatus, renewal_interval, time_to_outlast};
 pub use member::{Addr, Boot, ClusterId, DiskId, Member, ReplicaId, Roster, Route, RouteVersion};
 pub use node_record::{Condition, Intent, NodeRecord};
 pub use note::{Failpoint, Note, Stage};

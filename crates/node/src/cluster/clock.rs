@@ -605,7 +605,7 @@ mod tests {
         fn new(skew: i64, nodes: usize, logged: Option<i64>) -> Rig {
             let (elapsed, nodes) =
                 (Duration::ZERO, (0..nodes).map(|node| format!("n{node}").as_str().into()).collect());
-            let clock = ClusterClock::new(Now { elapsed, wall: origin(skew) }, logged.map(origin), 0);
+            let clock = ClusterClock::new(Now { elapsed, wall: origin(skew), ..Now::default() }, logged.map(origin), 0);
             Rig { clock, elapsed, nodes, peers_trust: None }
         }
 
@@ -624,7 +624,7 @@ mod tests {
                 }
                 self.clock.hear(node, time(skew), self.peers_trust.map(time));
             }
-            self.clock.read(Now { elapsed, wall: time(skews[0]) });
+            self.clock.read(Now { elapsed, wall: time(skews[0]), ..Now::default() });
             let (nodes, machine_of) = (&self.nodes, &|node: &Addr| Some(node.as_str().into()));
             self.clock.review(&Census {
                 nodes,

@@ -115,23 +115,23 @@ impl Joining {
 #[cfg(test)]
 mod tests {
     use ledger::{Epoch, GroupId, Key};
-    use wire::{Birth, Create, Format, Formats, Intent, Member, NodeRecord, Packet, ReplicaId, Roster};
+    use wire::{Birth, Create, Intent, Member, NodeRecord, Packet, ReplicaId, Roster};
 
     use super::*;
-    use crate::{ArchiveResult, Config, Event, Limits, LogWrite, Node, Now, Recovery, env::wal::encode, testing};
+    use crate::{ArchiveResult, Config, Event, Node, Now, Recovery, env::wal::encode, testing};
 
-    /// A member that has restarted on these writes with this address of the archive, and has had these results of its checks.
-    fn member(log: &[Vec<u8>], archive: &str, checks: impl IntoIterator<Item = ArchiveResult>) -> Node {
+    /// A member that has restarted on these writes, and has had these results of its checks.
+    fn member(log: &[Vec<u8>], checks: impl IntoIterator<Item = ArchiveResult>) -> Node {
         let mut recovery = Recovery::default();
         recovery.replay(&encode(&Record::Joined(testing::CLUSTER))).unwrap();
         log.iter().for_each(|write| recovery.replay(write).unwrap());
-        let mut node = testing::start(Config { archive: archive.into(), ..testing::config("n1") }, recovery).unwrap();
+        let mut node = testing::start(testing::config("n1"), recovery).unwrap();
         checks.into_iter().for_each(|result| node.handle(Now::default(), Event::Archive(result)));
         node
     }
 
     fn takes_a_replica(checks: impl IntoIterator<Item = ArchiveResult>) -> bool {
-        accepts_invitation(member(&[], "archive", checks), true)
+        accepts_invitation(member(&[], checks), true)
     }
 
     /// `reaches_archive` is said by the node that invites it.
@@ -160,7 +160,7 @@ mod tests {
         for intent in [Intent::Serve, Intent::Drain] {
             let Config { addr, name, machine, formats, .. } = testing::config("n1");
             let own = NodeRecord { addr, version: 1, intent, name, machine, formats };
-            let node = member(&[encode(&Record::Node(own))], "archive", [ArchiveResult::Checked(Ok(()))]);
+            let node = member(&[encode(&Record::Node(own))], [ArchiveResult::Checked(Ok(()))]);
             assert_eq!(accepts_invitation(node, true), intent == Intent::Serve);
         }
     }
@@ -171,54 +171,20 @@ mod tests {
         assert!(!takes_a_replica([ArchiveResult::Checked(Err("timed out".into()))]), "it has taken a replica");
     }
 
-    fn silence() -> [ArchiveResult; 1] {
-        [ArchiveResult::Checked(Err("timed out".into()))]
-    }
-
-    /// The writes of a member that finds its archive at "own".
-    fn log_after_a_check(format: Format, limits: Limits) -> Vec<LogWrite> {
-        let mut recovery = Recovery::default();
-        recovery
-            .replay(&[Record::Format(format), Record::Joined(testing::CLUSTER)].map(|it| encode(&it)).concat())
-            .unwrap();
-        let mut node =
-            testing::start(Config { archive: "own".into(), limits, ..testing::config("n1") }, recovery).unwrap();
-        node.handle(Now::default(), Event::Archive(ArchiveResult::Checked(Ok(()))));
-        node.turn(Now::default())
-            .filter_map(|it| if let Effect::Log(write) = it { Some(write) } else { None })
-            .collect()
-    }
-
+    /// The address may lead to another cluster's archive now, through a mount or a name.
     #[test]
-    fn through_an_outage_a_member_takes_replicas_only_under_the_address_that_it_last_verified() {
-        let plain = log_after_a_check(Format::V3, Limits::default());
-        let mut trimmed = log_after_a_check(Format::V3, Limits { log_bytes: 0, ..Limits::default() });
-        trimmed.retain(|write| write.restates);
-        for log in [plain, trimmed].map(|log| Vec::from_iter(log.into_iter().map(|write| write.bytes))) {
-            for others_reach in [false, true] {
-                assert!(accepts_invitation(member(&log, "own", silence()), others_reach));
-                assert!(!accepts_invitation(member(&log, "other", silence()), others_reach));
-                let [silence] = silence();
-                let has_moved = [ArchiveResult::Checked(Ok(())), silence];
-                assert!(accepts_invitation(member(&log, "other", has_moved), others_reach));
-            }
+    fn a_member_takes_no_replica_on_the_word_of_an_earlier_run_or_of_other_nodes() {
+        for others_reach in [false, true] {
+            let node =
+                member(&[encode(&Record::Archive("own".into()))], [ArchiveResult::Checked(Err("timed out".into()))]);
+            assert!(!accepts_invitation(node, others_reach));
         }
     }
 
-    /// The usual address now leads to another cluster's archive. To the node that is an outage of its own.
     #[test]
-    #[should_panic(expected = "it has taken a replica")]
-    fn known_bug_08_a_member_takes_no_replica_while_its_address_leads_to_another_clusters_silent_archive() {
-        let log = log_after_a_check(Format::V3, Limits::default());
-        let log = Vec::from_iter(log.into_iter().map(|write| write.bytes));
-        assert!(!accepts_invitation(member(&log, "own", silence()), false), "it has taken a replica");
-    }
-
-    #[test]
-    fn a_folder_of_format_2_names_no_address_and_takes_replicas_through_an_outage_that_the_others_share() {
-        let log = log_after_a_check(Formats::OF_THIS_BUILD.oldest, Limits::default());
-        let log = Vec::from_iter(log.into_iter().map(|write| write.bytes));
-        assert!(accepts_invitation(member(&log, "own", silence()), false));
-        assert!(!accepts_invitation(member(&log, "own", silence()), true));
+    fn a_member_that_has_found_its_archive_takes_replicas_through_an_outage_but_not_once_it_finds_another() {
+        let (own, down) = (|| ArchiveResult::Checked(Ok(())), || ArchiveResult::Checked(Err("timed out".into())));
+        assert!(takes_a_replica([own(), down()]));
+        assert!(!takes_a_replica([own(), ArchiveResult::Foreign(String::new()), down()]));
     }
 }

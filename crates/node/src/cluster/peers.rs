@@ -31,6 +31,13 @@ impl Peers {
         self.nodes.retain(|_, node| now - node.report.heard < FORGET_AFTER);
     }
 
+    /// In order, so that a seed replays exactly.
+    pub fn addrs(&self) -> Vec<&Addr> {
+        let mut addrs = Vec::from_iter(self.nodes.keys());
+        addrs.sort();
+        addrs
+    }
+
     pub fn last_heard(&self, node: &Addr) -> Option<Duration> {
         self.nodes.get(node).map(|node| node.report.heard)
     }

@@ -1,6 +1,7 @@
 //! What all of a node's replicas share. A function that needs only the time, the log or the output takes an [`Env`].
 
 pub(crate) mod archive;
+pub(crate) mod lease;
 mod pending;
 mod placement_view;
 
@@ -37,6 +38,7 @@ pub(crate) struct Context {
     pub calls: Calls<RpcTag>,
     pub overlay: Overlay,
     pub archive: Archive,
+    pub lease: lease::Leaseholder,
     pub load: NodeLoad,
     pub claims: Claims,
     pub rooms: Rooms,

@@ -17,18 +17,6 @@ impl Context {
         self.load.condition(self.hints.intent(&config.addr), &limits(config))
     }
 
-    /// Whether this node's archive is another cluster's, or is silent and may be. The node then takes no replica.
-    ///
-    /// Shards must split and be repaired through an outage, so silence at the address that was last verified is no reason
-    /// to doubt. A folder of format 2 remembers none, and then silence is taken for an outage only if the other nodes share it.
-    pub fn doubts_archive(&self) -> bool {
-        let is_unverified = match self.archive.verified() {
-            Some(address) => *address != self.env.config.archive,
-            None => self.peers.any_reaches_archive(),
-        };
-        self.archive.is_foreign() || is_unverified && !self.archive.is_unchecked()
-    }
-
     /// Whether this node, or another that it has heard from lately, can hold no more accounts.
     pub fn is_out_of_memory(&self, node: &Addr) -> bool {
         if *node == self.env.config.addr {

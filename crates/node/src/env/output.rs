@@ -66,6 +66,23 @@ impl Output {
         }
     }
 
+    /// Turns every answer about money that has not left yet into "try again".
+    pub fn withhold_money(&mut self) {
+        let to_nodes = self.messages.values_mut().flatten().filter_map(|message| match message {
+            PeerMessage::Response(response) => Some(response),
+            _ => None,
+        });
+        let responses = self.responses.iter_mut().map(|it| &mut it.response).chain(to_nodes);
+        for Response { answer, .. } in responses.chain(self.overlay_responses.iter_mut().map(|it| &mut it.1)) {
+            use Answer::{Account, Audited, Found, HoldIsOpen, Opened, Paid, Released};
+            if let Paid { .. } | Account(_) | Found(_) | Opened { .. } | Released { .. } | HoldIsOpen | Audited(_) =
+                answer
+            {
+                *answer = Answer::Retry(wire::Unavailable::NoOwner);
+            }
+        }
+    }
+
     pub fn take_overlay_responses(&mut self) -> Vec<(Addr, Response)> {
         std::mem::take(&mut self.overlay_responses)
     }

@@ -56,7 +56,7 @@ pub(crate) enum Record {
     OldCopy(ReplicaId),
     /// The node's trusted time, which has passed whatever the clocks say after a restart. Since format 3.
     Time(Timestamp),
-    /// The cluster's own archive was last found at this address. Since format 3.
+    /// The archive's address, in logs of format 3. It is ignored.
     Archive(Arc<str>),
     /// Since [`Format::V3`].
     Caveat {

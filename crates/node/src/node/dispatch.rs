@@ -124,6 +124,9 @@ impl Node {
             if let Op::EditPolicyIf(edit, known, _) = request.op {
                 return self.edit_policy(request.caller, *edit, known);
             }
+            if !self.cx.lease.is_held() && !is_for_operator && !matches!(request.op, Op::Peer(_)) {
+                return self.await_owner(Some(group), request);
+            }
             // A retry that the archive answers needs neither its payee nor the log, so a flood of them costs little.
             if let Some((Transfer { from: payer, id, .. }, _)) = request.op.payment()
                 && id.date() < self.cx.clock.time(self.cx.env.now).minus(self.cx.env.config.limits.retry_window)

@@ -25,7 +25,7 @@ impl Node {
             disk: identity.disk,
             boot: identity.boot,
             // No leader then chooses it. It stays ready, and keeps the replicas that it has.
-            condition: if self.cx.doubts_archive() { Condition::Leaving } else { self.cx.condition() },
+            condition: if self.cx.archive.is_own(&self.cx.env) { self.cx.condition() } else { Condition::Leaving },
             heat: load.heat,
             steady_heat: load.steady_heat(),
             replicas: self.replicas.len() as u32,

@@ -34,7 +34,6 @@ pub fn found_restored(
     let mut rng = rng(config);
     let mut records =
         vec![Record::Format(config.formats.newest), Record::Joined(cluster_config), Record::Policy(1, manifest.policy)];
-    records.push(archive(config));
     records.extend(manifest.tokens.iter().cloned().map(Record::Token));
     for &(group, file) in groups {
         let origin = first_replica(founder(config, identity, &mut rng), group);
@@ -43,11 +42,6 @@ pub fn found_restored(
         records.extend([Record::Created(origin), Record::Saved { replica, snapshot, replaces_log: true }]);
     }
     records.iter().flat_map(encode).collect()
-}
-
-/// Founding claims the archive, so its address counts as verified.
-fn archive(config: &Config) -> Record {
-    Record::Archive(config.archive.clone())
 }
 
 /// The node may be started with the same entropy, and must not draw these ids again. So the seed is inverted.

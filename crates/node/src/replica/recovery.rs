@@ -3,10 +3,7 @@
 //! **Invariant:** a node starts with everything that it ever acknowledged, or not at all. Any inconsistency in its
 //! files is reported as [`Damaged`], and the caller then starts as a new, empty node.
 
-use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use ledger::{HashSecret, MAX_DEPTH, Restore, Shard, Timestamp};
 use wire::{Addr, Birth, Boot, ClusterConfig, Create, Format, Intent, NodeRecord, Policy, RaftEntry, ReplicaId, Room};
@@ -32,7 +29,6 @@ pub struct Recovery {
     pub(crate) node_records: Vec<NodeRecord>,
     pub(crate) policy: Option<(u64, Policy)>,
     pub(crate) time: Option<Timestamp>,
-    pub(crate) archive: Option<Arc<str>>,
     pub(crate) tokens: Tokens,
     pub(crate) rooms: BTreeMap<Addr, Room>,
     pub(crate) replicas: BTreeMap<ReplicaId, Recovered>,
@@ -124,7 +120,7 @@ impl Recovery {
             Record::Token(token) => _ = self.tokens.merge(&token),
             Record::Format(format) => self.format = self.format.max(Some(format)),
             Record::Time(time) => self.time = Some(time),
-            Record::Archive(address) => self.archive = Some(address),
+            Record::Archive(_) => {}
             Record::Room(node, room) => _ = self.rooms.insert(node, room),
             Record::Fenced => self.is_fenced = true,
             Record::Created(origin) => {

@@ -207,7 +207,6 @@ fn replay(folder: &Path) -> Node {
         addr: "n1".into(),
         machine: "n1".into(),
         seeds: Vec::new(),
-        archive: "archive".into(),
         memory_bytes: 1 << 30,
         entropy: 0,
         hash_secret: ledger::HashSecret::new(0),

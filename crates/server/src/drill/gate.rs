@@ -58,6 +58,10 @@ impl Gate {
                     ArchiveResult::Checked(_) | ArchiveResult::Fenced | ArchiveResult::Foreign(_) => {
                         ArchiveResult::Checked(cut)
                     }
+                    ArchiveResult::Lease(_) | ArchiveResult::FenceClosed => {
+                        ArchiveResult::Lease(cut.map(|()| Default::default()))
+                    }
+                    kept @ ArchiveResult::KeptLease(_) => kept,
                     ArchiveResult::Owner(_) => ArchiveResult::Owner(None),
                     ArchiveResult::Written(file, _) => ArchiveResult::Written(file, cut),
                     ArchiveResult::MarkWritten(mark, _) => ArchiveResult::MarkWritten(mark, cut),

@@ -48,14 +48,6 @@ pub enum ArchivePlace {
 }
 
 impl ArchivePlace {
-    /// A name for it that does not depend on the process's working folder.
-    pub fn address(&self) -> io::Result<String> {
-        Ok(match self {
-            ArchivePlace::At(location) => location.absolute()?.to_string(),
-            ArchivePlace::Beside(data) => format!("beside {}", std::path::absolute(data)?.display()),
-        })
-    }
-
     pub(crate) fn connect(&self, cluster: ClusterId) -> Result<Archive, archive::Error> {
         let location = match self {
             ArchivePlace::At(location) => location.clone(),
@@ -64,12 +56,6 @@ impl ArchivePlace {
             }
         };
         Archive::new(location, cluster.0)
-    }
-
-    /// Part of founding.
-    pub(crate) fn claim(&self, cluster: ClusterId) -> anyhow::Result<()> {
-        let runtime = Builder::new_current_thread().enable_all().build()?;
-        Ok(runtime.block_on(async { self.connect(cluster)?.claim().await })?)
     }
 }
 
@@ -223,6 +209,7 @@ impl Store {
     async fn run(&self, cluster: ClusterId, task: ArchiveTask) -> ArchiveResult {
         match task {
             ArchiveTask::Check => self.check(cluster).await,
+            ArchiveTask::LookAtFence { .. } => unreachable!("a look at the fence was given to the archive's threads"),
             ArchiveTask::FindOwner => {
                 // The connection is not kept, since the node may join another cluster than this one.
                 let find = async { self.place.connect(cluster)?.owner().await };

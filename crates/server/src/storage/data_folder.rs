@@ -34,6 +34,11 @@ impl DataFolder {
 
     /// With the witness of the node at this address.
     pub(crate) fn disk(&self, node: &Addr) -> Disk<Directory> {
+        self.disk_and_witness(node).0
+    }
+
+    /// The same, and a second handle on that witness.
+    pub(crate) fn disk_and_witness(&self, node: &Addr) -> (Disk<Directory>, Option<disk::LocalFile>) {
         let path = witness_path(&self.path, node, &self.witness_dir);
         let witness = open_witness(&path).inspect_err(|error| {
             tracing::warn!(
@@ -42,7 +47,8 @@ impl DataFolder {
                 path.display()
             );
         });
-        Disk { folder: self.folder.clone(), witness: witness.ok().map(Into::into), sizes: Sizes::default() }
+        let second = witness.as_ref().ok().and_then(|file| file.try_clone().ok()).map(Into::into);
+        (Disk { folder: self.folder.clone(), witness: witness.ok().map(Into::into), sizes: Sizes::default() }, second)
     }
 
     /// Leaves the folder as a power cut could have: unsynced writes are lost, and so is the witness.

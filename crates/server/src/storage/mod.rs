@@ -2,4 +2,5 @@
 
 pub mod archive;
 pub mod data_folder;
+pub mod fence;
 pub mod writers;

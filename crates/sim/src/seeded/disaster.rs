@@ -32,6 +32,9 @@ pub fn simulate(faults: Faults, rng: &mut SmallRng, verbosity: u8) -> Result<Rep
     let backup_every = rng.random_ratio(1, 3).then_some(Duration::from_secs(2));
     let shape = Shape { policy: Policy { backup_every, ..shape.policy }, ..shape };
     let mut old = World::new(shape.clone(), rng.random(), verbosity)?;
+    if matches!(faults, Faults::Fence) {
+        old.set_lease(span(rng, 1000, 4000));
+    }
     let mut load = Load::start(&mut old, SmallRng::from_rng(rng))?;
     old.back_up(0);
     old.settle()?;

@@ -1,11 +1,13 @@
 //! A restore that replaces a cluster whose operator has not stopped it.
 //!
 //! The old cluster goes on under load and faults, and some of its nodes may not reach the archive. Each must stop once
-//! it does, and for good. All that they sent each other meanwhile is also delivered to the new cluster's nodes, whose
+//! it does, and for good, and none may confirm a payment that is made once the leases have been waited out.
+//! All that they sent each other meanwhile is also delivered to the new cluster's nodes, whose
 //! history must show nothing of it.
 
 use std::{collections::VecDeque, time::Duration};
 
+use client::{Ask, Wait};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use super::{Adversary, contend, load::Load, nemesis::Nemesis, pick, span};
@@ -15,6 +17,8 @@ use crate::{Failure, Fault, Parties, Party, World, world::Stray};
 const WATCH_INTERVAL: Duration = Duration::from_secs(3);
 /// With no faults, every node stops within this time: a check that is under way may have failed, and the next cannot.
 const STOPPED_WITHIN: Duration = Duration::from_secs(2 * WATCH_INTERVAL.as_secs() + 1);
+/// New payments that the old cluster is sent once its replacement may serve.
+const LATE_PAYMENTS: usize = 8;
 
 /// Fences a cluster that is at work, runs it until every node has stopped, and then starts them all again.
 pub fn replace(old: &mut World, load: &mut Load, rng: &mut SmallRng) -> Result<Strays, Failure> {
@@ -27,7 +31,14 @@ pub fn replace(old: &mut World, load: &mut Load, rng: &mut SmallRng) -> Result<S
     let cut_off = old.nodes().filter(|_| rng.random_bool(share)).map(Party::Node).collect();
     old.inject(outage(cut_off))?;
     old.fence();
-    contend(old, load, &mut (nemesis, &mut supervisor), span(rng, 1000, 6000))?;
+    let mut foes = (nemesis, &mut supervisor);
+    contend(old, load, &mut foes, old.succession() - old.now())?;
+    // The load makes no more calls while many are open.
+    for _ in 0..LATE_PAYMENTS {
+        let payment = Ask::Pay(load.transfer(old), Wait::Committed);
+        old.ask(rng.random_range(0..old.shape().clients), payment)?;
+        contend(old, load, &mut foes, span(rng, 10, 500))?;
+    }
 
     old.heal_all()?;
     contend(old, load, &mut supervisor, STOPPED_WITHIN)?;
@@ -36,6 +47,7 @@ pub fn replace(old: &mut World, load: &mut Load, rng: &mut SmallRng) -> Result<S
     }
     old.inject(outage(Parties::NODES))?;
     contend(old, load, &mut supervisor, WATCH_INTERVAL)?;
+    old.check_one_ledger()?;
     Ok(Strays(old.take_strays().into()))
 }
 

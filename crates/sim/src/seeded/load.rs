@@ -181,7 +181,7 @@ impl Load {
         pick(&mut self.rng, &self.accounts[..among])
     }
 
-    fn transfer(&mut self, world: &World) -> Transfer {
+    pub fn transfer(&mut self, world: &World) -> Transfer {
         let (to, currency) = self.account();
         let (payer, payers_currency) = self.account();
         let is_mismatch = payers_currency != currency && self.rng.random_ratio(9, 10);

@@ -92,7 +92,7 @@ impl World {
     }
 
     fn start_archive_request(&mut self, node: usize, mut request: ArchiveRequest) {
-        let slowest = self.archive_trouble(node).map_or(self.shape.disk_latency, |(delay, _)| delay);
+        let slowest = self.archive_trouble(node, &request.task).map_or(self.shape.disk_latency, |(delay, _)| delay);
         let (queued, deadline) = (self.archive_pipe, self.now + UPLOAD_TIMEOUT);
         let mut carried = self.shape.capacity.archive_bandwidth.map_or(self.now, |bandwidth| {
             self.archive_pipe.carry(self.now, self.rows_moved(&request) as u64 * ROW_BYTES, bandwidth)
@@ -107,7 +107,7 @@ impl World {
     pub(super) fn finish_archive_task(&mut self, node: usize) {
         let ArchiveRequest { task, part, times_out } =
             self.hosts[node].process.as_mut().expect("it was due").finish_archive_task();
-        let failing = self.archive_trouble(node).map_or(0.0, |(_, failing)| failing);
+        let failing = self.archive_trouble(node, &task).map_or(0.0, |(_, failing)| failing);
         let result =
             if self.rng.random_bool(failing) || times_out { Err("the store is down".to_string()) } else { Ok(()) };
         if result.is_ok() && matches!(&task, ArchiveTask::Read { parts, .. } if part + 1 < parts.len()) {
@@ -118,6 +118,9 @@ impl World {
         }
         let result = match task {
             ArchiveTask::Check => ArchiveResult::Checked(result),
+            ArchiveTask::LookAtFence { since, .. } => {
+                ArchiveResult::Lease(result.map(|()| self.grant_lease(node, since)))
+            }
             ArchiveTask::FindOwner => ArchiveResult::Owner(result.is_ok().then_some(self.cluster)),
             ArchiveTask::Write { file, contents, mark, redundant } => {
                 self.coverage.count(if result.is_ok() { Path::FileWritten } else { Path::FileNotWritten });
@@ -187,6 +190,7 @@ impl World {
         match task {
             ArchiveTask::Check
             | ArchiveTask::FindOwner
+            | ArchiveTask::LookAtFence { .. }
             | ArchiveTask::WriteMark { .. }
             | ArchiveTask::ReadMarks(_)
             | ArchiveTask::WriteManifest(_)
@@ -200,7 +204,10 @@ impl World {
         }
     }
 
-    fn archive_trouble(&self, node: usize) -> Option<(Duration, f64)> {
+    fn archive_trouble(&self, node: usize, task: &ArchiveTask) -> Option<(Duration, f64)> {
+        if self.leases.is_apart && matches!(task, ArchiveTask::LookAtFence { .. }) {
+            return None;
+        }
         self.faults().find_map(|fault| match fault {
             Fault::Archive { nodes, delay, failing } if nodes.contains(Party::Node(node)) => Some((delay, failing)),
             _ => None,
@@ -213,6 +220,7 @@ fn refusal(task: &ArchiveTask) -> Option<ArchiveResult> {
     let fenced = || "the archive is fenced".to_string();
     Some(match *task {
         ArchiveTask::Check => ArchiveResult::Fenced,
+        ArchiveTask::LookAtFence { .. } => ArchiveResult::FenceClosed,
         ArchiveTask::Write { file, .. } => ArchiveResult::Written(file, Err(fenced())),
         ArchiveTask::WriteMark { mark, .. } => ArchiveResult::MarkWritten(mark, Err(fenced())),
         ArchiveTask::WritePart(part, _) => ArchiveResult::PartWritten(part, Err(fenced())),

@@ -30,7 +30,9 @@ impl Clock {
     pub fn now(&self, now: Duration) -> Now {
         let passed = now - self.set_at;
         let elapsed = self.read + if self.rate == 100 { passed } else { passed * self.rate / 100 };
-        Now { elapsed, wall: Timestamp(DAWN.plus(now).0.saturating_add_signed(self.skew_ms)) }
+        // The machine's own clock is as slow as a lease allows.
+        let uptime = now * 10 / 11;
+        Now { elapsed, wall: Timestamp(DAWN.plus(now).0.saturating_add_signed(self.skew_ms)), uptime }
     }
 
     /// The true time by which it will read `elapsed`. It must be running.

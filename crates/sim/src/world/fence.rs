@@ -1,11 +1,13 @@
 //! A cluster that a restore has replaced while its nodes still run.
 //!
 //! **Invariant:** a node that has stopped for the fence does nothing in any later run but tell of it and stop again, unless its
-//! disk has been harmed. That holds whether or not it can reach the archive.
+//! disk has been harmed. That holds whether or not it can reach the archive. And once the replacement may serve, the cluster
+//! answers no new call about money.
 
 use std::{collections::BTreeSet, time::Duration};
 
-use node::{ArchiveTask, Effect, Event};
+use disk::KeptLease;
+use node::{ArchiveResult, ArchiveTask, Effect, Event, Lease, Now};
 use rand::Rng;
 use wire::{Packet, PeerMessage};
 
@@ -17,6 +19,19 @@ pub struct Fence {
     /// The nodes that have stopped for it, on the disk that they have now.
     stopped: BTreeSet<usize>,
     strays: Vec<Stray>,
+}
+
+/// What the fence gives to a node that reaches it.
+pub struct Leases {
+    length: Duration,
+    /// Whether the fence is in a third place, which no fault of the archive touches.
+    pub is_apart: bool,
+}
+
+impl Default for Leases {
+    fn default() -> Leases {
+        Leases { length: wire::DEFAULT_LEASE, is_apart: false }
+    }
 }
 
 /// A packet between two nodes of a replaced cluster. A node of the new one may have taken over the receiver's address.
@@ -43,6 +58,40 @@ impl Fence {
 }
 
 impl World {
+    /// It must be set before the world has run.
+    pub fn set_lease(&mut self, length: Duration) {
+        self.leases.length = length;
+    }
+
+    pub fn move_fence_to_a_third_place(&mut self) {
+        self.leases.is_apart = true;
+    }
+
+    pub(super) fn grant_lease(&mut self, node: usize, since: Now) -> Lease {
+        let (lease, witness) =
+            (Lease::new(since, self.leases.length), self.hosts[node].memory.open_or_create("witness"));
+        KeptLease::new(self.cluster, 0).write(&witness, lease).expect("a write to memory has failed");
+        lease
+    }
+
+    /// Tells a node that has just started of the lease in its witness.
+    pub(super) fn recall_lease(&mut self, node: usize) {
+        if let Some(lease) = KeptLease::new(self.cluster, 0).read(&self.hosts[node].memory.open_or_create("witness")) {
+            self.hosts[node].tell(self.now, Event::Archive(ArchiveResult::KeptLease(lease)));
+        }
+    }
+
+    /// When the cluster that has replaced this one may serve.
+    pub(crate) fn succession(&self) -> Duration {
+        self.fence.as_ref().map_or(Duration::MAX, |fence| fence.since + wire::time_to_outlast(self.leases.length))
+    }
+
+    /// A payment that began before the succession may have been decided before it, however late its answer came.
+    pub(crate) fn check_one_ledger(&self) -> Result<(), Failure> {
+        let late = self.calls().iter().find(|call| call.start >= self.succession() && call.paid().is_some());
+        late.map_or(Ok(()), |call| Err(Failure::TwoLedgers(format!("{call:?}"))))
+    }
+
     /// From now on the archive takes nothing, and a check of it finds the fence.
     pub(crate) fn fence(&mut self) {
         self.trace(|| "the archive is fenced".into());

@@ -122,6 +122,7 @@ pub struct World {
     inheritance: Option<restore::Inheritance>,
     /// None unless a restore has replaced this cluster.
     fence: Option<fence::Fence>,
+    leases: fence::Leases,
     archive_pipe: Pipe,
     /// Of each node, once it is being counted.
     traffic: Option<Vec<Traffic>>,
@@ -180,6 +181,7 @@ impl World {
             backups: archive::Backups::default(),
             inheritance: None,
             fence: None,
+            leases: fence::Leases::default(),
             archive_pipe: Pipe::default(),
             traffic: None,
             look_ups: archive::LookUps::default(),

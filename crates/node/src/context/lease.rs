@@ -1,0 +1,149 @@
+//! Keeps the node's lease on the fence, without which it answers nothing about money.
+//!
+//! **Invariant:** a lease is counted from a moment before some node of the cluster found that no restore had replaced it.
+//! So however late an answer comes, and through however many nodes a lease has been passed, it ends no later than its length
+//! after the fence was closed. A replacement [waits for that](wire::time_to_outlast).
+//!
+//! This is the only safety argument that rests on the rate of clocks. Elections, handoffs and receipts need no lease.
+
+use std::time::Duration;
+
+use rand::{Rng, seq::IteratorRandom};
+use wire::{Addr, Format, LeaseStatus, PeerMessage};
+
+use crate::{
+    ArchiveTask, Lease, Now,
+    cluster::{gossip::Hints, peers::Peers},
+    env::{Env, output::Output},
+};
+
+/// The pause after a look at the fence has failed, and between rounds of questions while a lease is running out.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The pause between rounds of questions while the node has no lease, and payments may be waiting.
+const URGENT_INTERVAL: Duration = Duration::from_millis(100);
+/// The most nodes that are asked for their lease in one round.
+const MAX_ASKED: usize = 3;
+/// How long a node waits for its first look at the fence before it takes up the lease of its last run.
+const FIRST_LOOK_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(crate) struct Leaseholder {
+    /// As of the latest turn, or result of a look.
+    now: Now,
+    lease: Lease,
+    /// The lease of the last run, and when it may be taken up.
+    kept: Option<(Lease, Duration)>,
+    is_looking: bool,
+    next_look: Duration,
+    /// Why the last look gave no lease.
+    trouble: Option<String>,
+    /// The number of the latest question, and when it was first asked. It is repeated until it is answered, however slow the link.
+    question: Option<(u64, Now)>,
+    /// Some node has answered that question, so the next round asks a new one.
+    is_answered: bool,
+    next_round: Duration,
+    /// Other nodes' questions, which are answered at the end of the turn.
+    askers: Vec<(Addr, u64)>,
+}
+
+impl Leaseholder {
+    pub fn read_clocks(&mut self, now: Now) {
+        self.now = now;
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.lease.runs_at(self.now)
+    }
+
+    pub fn status(&self) -> LeaseStatus {
+        LeaseStatus { left: self.lease.left(self.now), length: self.lease.length, trouble: self.trouble.clone() }
+    }
+
+    /// Whether the node has no lease, and a look at the fence has failed to give it one.
+    pub fn is_denied(&self) -> bool {
+        self.trouble.is_some() && !self.is_held()
+    }
+
+    /// The time since the look at the fence that this lease comes from.
+    fn age(&self, lease: Lease) -> Duration {
+        lease.length.saturating_sub(lease.left(self.now))
+    }
+
+    pub fn tick(&mut self, hints: &mut Hints, peers: &Peers, env: &mut Env) {
+        if env.cluster_config.is_none() {
+            return;
+        }
+        if let Some((kept, _)) = self.kept.take_if(|(_, from)| env.now >= *from || self.trouble.is_some()) {
+            self.take(kept, hints);
+        }
+        // A step of the wall clock, or a suspension, can end a lease long before its renewal is due.
+        let has_lapsed_early = !self.is_held() && self.trouble.is_none();
+        if !self.is_looking && (env.now >= self.next_look || has_lapsed_early) {
+            self.is_looking = true;
+            env.use_archive(ArchiveTask::LookAtFence { since: self.now, may_found: env.format < Format::V4 });
+        }
+        let renewal = wire::renewal_interval(self.lease.length);
+        if env.now >= self.next_round && (!self.is_held() || self.age(self.lease) > 2 * renewal) {
+            self.next_round = env.now + if self.is_held() { RETRY_INTERVAL.min(renewal) } else { URGENT_INTERVAL };
+            self.ask_peers(hints, peers, env);
+        }
+    }
+
+    /// It asks only nodes that it is in touch with anyway, and those first that reach the archive.
+    fn ask_peers(&mut self, hints: &Hints, peers: &Peers, env: &mut Env) {
+        self.question.take_if(|_| std::mem::take(&mut self.is_answered));
+        let (question, _) = *self.question.get_or_insert_with(|| (env.rng.random(), self.now));
+        let newest = |node| hints.node_records().get(node).map_or(env.format, |it| it.formats.newest.max(env.format));
+        let able = Vec::from_iter(peers.addrs().into_iter().filter(|node| newest(*node) >= Format::V4));
+        let mut asked = Vec::from_iter(able.iter().filter(|node| peers.reaches_archive(node)).choose(&mut env.rng));
+        let others = able.iter().filter(|node| !asked.contains(node));
+        asked.extend(others.choose_multiple(&mut env.rng, MAX_ASKED - asked.len()));
+        asked.into_iter().for_each(|node| env.output.send(node, PeerMessage::WhatLease(question)));
+    }
+
+    pub fn looked(&mut self, result: Result<Lease, String>, hints: &mut Hints) {
+        let pause = result
+            .as_ref()
+            .map_or(RETRY_INTERVAL, |&lease| wire::renewal_interval(lease.length).saturating_sub(self.age(lease)));
+        (self.is_looking, self.next_look) = (false, self.now.elapsed + pause);
+        self.trouble = result.map(|lease| self.take(lease, hints)).err();
+    }
+
+    /// A node that can see the fence does not go by this lease, since its cluster may have been replaced while it was stopped.
+    pub fn recall(&mut self, kept: Lease) {
+        self.kept = Some((kept, self.now.elapsed + FIRST_LOOK_TIMEOUT));
+    }
+
+    pub fn hear_question(&mut self, from: &Addr, question: u64) {
+        self.askers.push((from.clone(), question));
+    }
+
+    pub fn hear_answer(&mut self, question: u64, left: Duration, length: Duration, hints: &mut Hints) {
+        if let Some((_, asked)) = self.question.filter(|(open, _)| *open == question) {
+            self.is_answered = true;
+            self.take(Lease { length, ..Lease::new(asked, left.min(*wire::LEASES.end())) }, hints);
+        }
+    }
+
+    /// Only a turn's clocks are read after all of its input has come. An event's may have been read before a long pause, so
+    /// whatever relies on the lease is decided here.
+    pub fn end_turn(&mut self, output: &mut Output) {
+        if !self.is_held() {
+            self.askers.clear();
+            output.withhold_money();
+        }
+        for (node, question) in self.askers.drain(..) {
+            let (left, length) = (self.lease.left(self.now), self.lease.length);
+            output.send(&node, PeerMessage::ThisLease { question, left, length });
+        }
+    }
+
+    /// Keeps the lease that comes from the later look.
+    fn take(&mut self, lease: Lease, hints: &mut Hints) {
+        if lease.runs_at(self.now) && (!self.is_held() || self.age(lease) <= self.age(self.lease)) {
+            // Requests that wait for a lease are dispatched again.
+            hints.owners_changed |= !self.is_held();
+            self.lease = lease;
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! `pennyrail fence`. It reads and writes the fence itself, so it works when no node serves.
+
+use std::{
+    io::{Write, stdout},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use archive::{Archive, Error, Fence, Location};
+use humantime::format_duration;
+use wire::ClusterId;
+
+use crate::serve::cluster_id;
+
+const ADVICE: &str = "the fence cannot be used. If its place is gone for good, and no restore has replaced this cluster, give \
+                      --move-to PLACE --old-place-gone";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster's archive
+    #[arg(long, value_name = "PLACE", env = "PENNYRAIL_ARCHIVE")]
+    archive: Location,
+    /// How long the cluster serves without reaching the fence. A replacement waits this long, and a tenth more
+    #[arg(long, value_name = "TIME", value_parser = lease)]
+    lease: Option<Duration>,
+    /// Keep the fence here: the archive, or an empty folder or prefix that every node reaches
+    #[arg(long, value_name = "PLACE")]
+    move_to: Option<Location>,
+    // This lets a cluster serve again whose fence has been lost. It is off because nothing can check the operator's word, and
+    // a wrong one can leave two live ledgers. Give it only after a move of the archive, or the loss of the fence's place. See
+    // journal/decisions/fence-lease.md.
+    /// Declare that nobody can reach the fence's present place any more, and that no restore has replaced this cluster
+    #[arg(long, requires = "move_to")]
+    old_place_gone: bool,
+    /// Declare that no node of these replaced clusters runs, or will, so that this one need not wait for their leases
+    #[arg(long, value_name = "CLUSTER_ID", value_delimiter = ',', value_parser = cluster_id)]
+    stopped: Vec<ClusterId>,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        tokio::runtime::Runtime::new()?.block_on(async {
+            let archive = Archive::open(self.archive.clone()).await?;
+            let fence = self.change(&archive).await?;
+            Ok(writeln!(stdout(), "{}", describe(archive.cluster(), &fence))?)
+        })
+    }
+
+    async fn change(&self, archive: &Archive) -> Result<Fence> {
+        let mut fence = match (Fence::find_original(archive).await, &self.move_to) {
+            (Err(error @ Error::Fenced(_)), _) => return Err(error.into()),
+            // The operator's word is taken only if the place cannot speak for itself.
+            (Err(_), Some(place)) if self.old_place_gone => Fence::recreate(archive, place).await?,
+            (found, _) => found.context(ADVICE)?,
+        };
+        for ClusterId(cluster) in &self.stopped {
+            ensure!(fence.state().awaited.contains_key(cluster), "this cluster does not wait for {cluster:016x}");
+        }
+        if !self.stopped.is_empty() {
+            fence.stop_awaiting(&Vec::from_iter(self.stopped.iter().map(|cluster| cluster.0))).await?;
+        }
+        if let Some(lease) = self.lease {
+            fence.set_lease(lease).await?;
+        }
+        if let Some(place) = &self.move_to {
+            fence.move_to(place).await?;
+        }
+        if self.lease.is_some() || self.move_to.is_some() {
+            fence.copy_to(archive).await?;
+        }
+        Ok(fence)
+    }
+}
+
+fn describe(cluster: u64, fence: &Fence) -> String {
+    let state = fence.state();
+    let mut lines = vec![format!("The fence of cluster {cluster:016x} is at {}.", state.address())];
+    if let Some((successor, archive)) = &state.successor {
+        lines.push(format!("It is closed: cluster {successor:016x} has replaced it, with its archive at {archive}."));
+        return lines.join("\n");
+    }
+    let (lease, wait) = (format_duration(state.lease), format_duration(wire::time_to_outlast(state.longest)));
+    lines.push(format!("A lease lasts {lease}. A replacement would wait {wait}."));
+    lines
+        .extend(state.awaited.keys().map(|old| format!("It gives none until those of cluster {old:016x} have ended.")));
+    lines.join("\n")
+}
+
+pub fn lease(text: &str) -> Result<Duration> {
+    let lease = humantime::parse_duration(text)?;
+    ensure!(wire::LEASES.contains(&lease), "a lease lasts from a second to a week, such as 15min");
+    Ok(lease)
+}

@@ -1,0 +1,171 @@
+//! The thread that looks at the fence for the node. It is apart from the archive's, so that an archive which hangs cannot
+//! keep a node from a fence in another place.
+
+use std::{
+    fs, io,
+    sync::mpsc::{Sender, channel},
+    thread,
+    time::{Duration, Instant},
+};
+
+use archive::{Error, Fence, Location};
+use disk::{KeptLease, LocalFile};
+use node::{ArchiveResult, Event, Lease, Now};
+use tokio::{runtime::Builder, task::spawn_blocking, time::timeout};
+use uuid::Uuid;
+use wire::ClusterId;
+
+use crate::{
+    ArchivePlace,
+    inbox::{InboxSender, Message},
+};
+
+/// For one way to the fence. A look needs two requests, or four if it starts afresh.
+const LOOK_TIMEOUT: Duration = Duration::from_secs(20);
+/// Between warnings in the log while looks fail.
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+/// See [`node::ArchiveTask::LookAtFence`].
+pub struct Look {
+    pub cluster: ClusterId,
+    pub since: Now,
+    pub may_found: bool,
+}
+
+struct Lookout {
+    /// Where the fence was when the operator last said so.
+    hint: Option<Location>,
+    archive: ArchivePlace,
+    fence: Option<Fence>,
+    /// The number of the fence's last link, and when this run first saw it.
+    seen: (u64, Instant),
+    /// With the id of the machine's boot.
+    witness: Option<(LocalFile, u64)>,
+    /// The last lease that a look has given.
+    lease: Lease,
+    last_warning: Option<Instant>,
+}
+
+/// `cluster` is the one that the node's folder belongs to, if it has joined any.
+pub fn spawn(
+    hint: Option<Location>,
+    archive: ArchivePlace,
+    (witness, cluster): (Option<LocalFile>, Option<ClusterId>),
+    to_loop: InboxSender,
+) -> io::Result<Sender<Look>> {
+    let tell = move |result| to_loop.post(Message::Event(Event::Archive(result)));
+    let witness = witness.zip(machine_boot());
+    let kept =
+        witness.as_ref().zip(cluster).and_then(|((file, boot), cluster)| KeptLease::new(cluster, *boot).read(file));
+    kept.into_iter().for_each(|lease| tell(ArchiveResult::KeptLease(lease)));
+    let (seen, lease) = ((0, Instant::now()), kept.unwrap_or_default());
+    let mut lookout = Lookout { hint, archive, fence: None, seen, witness, lease, last_warning: None };
+    let ((sender, looks), runtime) = (channel(), Builder::new_current_thread().enable_all().build()?);
+    thread::Builder::new().name("fence".into()).spawn(move || {
+        looks.into_iter().for_each(|look| tell(runtime.block_on(lookout.look(look))));
+    })?;
+    Ok(sender)
+}
+
+/// The kernel draws it at each boot, which is also when the clock of [`Now::uptime`] starts again.
+fn machine_boot() -> Option<u64> {
+    let id: Uuid = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().parse().ok()?;
+    Some(id.as_u64_pair().1)
+}
+
+impl Lookout {
+    async fn look(&mut self, look: Look) -> ArchiveResult {
+        let trouble = match self.read(&look).await {
+            Ok(Ok(length)) => {
+                self.lease = Lease::new(look.since, length);
+                if let Some((file, boot)) = &self.witness {
+                    // Without it a restart only loses the lease.
+                    _ = KeptLease::new(look.cluster, *boot).write(file, self.lease);
+                }
+                if self.last_warning.take().is_some() {
+                    tracing::info!(event = "lease_renewed", "the fence has given this node a lease of {length:?}");
+                }
+                return ArchiveResult::Lease(Ok(self.lease));
+            }
+            Err(Error::Fenced(_)) => return ArchiveResult::FenceClosed,
+            Ok(Err(wait)) => {
+                let trouble = format!("the leases of the replaced cluster may run for {} s more", wait.as_secs() + 1);
+                if self.may_warn() {
+                    tracing::warn!(event = "lease_awaited", "this cluster does not serve yet: {trouble}");
+                }
+                trouble
+            }
+            Err(error) => {
+                if self.may_warn() {
+                    let left_s = self.lease.left(crate::clock::now(Duration::ZERO, 0)).as_secs();
+                    tracing::warn!(
+                        event = "lease_not_renewed",
+                        left_s,
+                        "the fence cannot be read, so payments stop in {left_s} s unless another node reads it; see \
+                         `pennyrail fence`: {error}"
+                    );
+                }
+                "the fence cannot be read".into()
+            }
+        };
+        ArchiveResult::Lease(Err(trouble))
+    }
+
+    fn may_warn(&mut self) -> bool {
+        let is_due = self.last_warning.is_none_or(|at| at.elapsed() >= WARNING_INTERVAL);
+        if is_due {
+            self.last_warning = Some(Instant::now());
+        }
+        is_due
+    }
+
+    /// The length of the lease that the fence gives, or else how long the cluster must still wait for one.
+    /// The first node that has seen a wait pass writes that down, so no later start of any node waits again.
+    async fn read(&mut self, look: &Look) -> Result<Result<Duration, Duration>, Error> {
+        self.follow(look).await?;
+        let fence = self.fence.as_mut().expect("a fence was followed and not kept");
+        fence.check_open()?;
+        if self.seen.0 != fence.state().number {
+            self.seen = (fence.state().number, Instant::now());
+        }
+        let wait = fence.state().wait().map(|wait| wait.saturating_sub(self.seen.1.elapsed()));
+        let ended = if wait == Some(Duration::ZERO) { within(fence.end_wait()).await } else { Ok(()) };
+        if fence.state().awaited.is_empty() {
+            return Ok(Ok(fence.state().lease));
+        }
+        ended.map(|()| Err(wait.unwrap_or_default()))
+    }
+
+    /// Finds the fence's last link: from the one that it knows, or else from the hint, or else from the archive.
+    async fn follow(&mut self, look: &Look) -> Result<(), Error> {
+        let mut failure = None;
+        if let Some(fence) = &mut self.fence {
+            match within(fence.refresh()).await {
+                Err(error) if !matches!(error, Error::Fenced(_)) => failure = Some(error),
+                followed => return followed,
+            }
+        }
+        // A node that has been told of another place must not begin a second chain in the archive.
+        let may_found = look.may_found && self.hint.is_none() && self.fence.is_none();
+        for start in self.hint.clone().map(ArchivePlace::At).into_iter().chain([self.archive.clone()]) {
+            match within(find(start, look.cluster, may_found)).await {
+                Err(error) if !matches!(error, Error::Fenced(_)) => _ = failure.get_or_insert(error),
+                found => return found.map(|fence| self.fence = Some(fence)),
+            }
+        }
+        Err(failure.expect("no way to the fence was tried"))
+    }
+}
+
+async fn find(start: ArchivePlace, cluster: ClusterId, may_found: bool) -> Result<Fence, Error> {
+    let start = spawn_blocking(move || start.connect(cluster)).await.expect("connecting has panicked")?;
+    if may_found && start.latest_link().await?.is_none() {
+        start.verify().await?;
+        Fence::found(&start, None, wire::DEFAULT_LEASE, Default::default()).await?;
+    }
+    Fence::find(&start).await
+}
+
+async fn within<T>(work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+    timeout(LOOK_TIMEOUT, work).await.unwrap_or(Err(Error::TimedOut(LOOK_TIMEOUT)))
+}
