@@ -49,7 +49,10 @@ pub struct NodeStatus {
 /// What [`Format::V4`] adds to a node's status. A node that does not support that format is taken to have said the default,
 /// so no field's default may cause a finding.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Facts {}
+pub struct Facts {
+    /// None if it has not joined a cluster.
+    pub lease: Option<crate::LeaseStatus>,
+}
 
 /// A node's HTTP server, as it was up to a second ago.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

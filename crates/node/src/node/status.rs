@@ -35,7 +35,7 @@ impl Node {
             known_nodes: cx.hints.current_node_records().count() as u32,
             replicas: self.replicas.values().map(|replica| replica.status(self.is_demoted(replica), &cx.env)).collect(),
             counters: cx.env.metrics.counters(cx.env.now),
-            facts: Facts {},
+            facts: Facts { lease: self.cluster().map(|_| self.cx.lease.status()) },
         }
     }
 

@@ -17,7 +17,7 @@ pub fn found(config: &Config, identity: Identity, cluster_config: ClusterConfig,
     let member = founder(config, identity, &mut rng);
     let root = first_replica(member, GroupId(rng.random()));
     let format = Record::Format(config.formats.newest);
-    [format, Record::Joined(cluster_config), Record::Policy(1, policy), Record::Created(root), archive(config)]
+    [format, Record::Joined(cluster_config), Record::Policy(1, policy), Record::Created(root)]
         .iter()
         .flat_map(encode)
         .collect()
