@@ -8,7 +8,7 @@ use std::{
 use ledger::GroupId;
 use serde::Serialize;
 use utoipa::ToSchema;
-use wire::{ClusterConfig, Format, Intent, Member, NodeStatus, Stage};
+use wire::{ClusterConfig, Format, Intent, LeaseStatus, Member, NodeStatus, Stage};
 
 use crate::{Node, NodeState, Shard, ShardState, Status, Survey};
 
@@ -59,6 +59,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         disks_lost(status).map(with_moves),
         no_majority(status, survey).map(with_moves),
         stranded(status).map(with_moves),
+        lease(survey),
         awaits_archive(status),
         leaderless(status),
         other_versions(status, survey),
@@ -369,6 +370,25 @@ fn archive(status: &Status) -> Option<Finding> {
     };
     let advice = format!("{cure} At the budget a shard refuses new transfers; --archive-budget buys time with memory.");
     finding(if held >= budget { Severity::Critical } else { Severity::Warning }, code, summary, advice)
+}
+
+/// A node without a lease answers nothing about money. One that has just started has had no time to fail to get one.
+fn lease(survey: &Survey) -> Option<Finding> {
+    let leases = survey.up().filter_map(|node| Some((node, node.facts.lease.as_ref()?)));
+    let is_short = |lease: &LeaseStatus| lease.is_running_out() || lease.left.is_zero() && lease.trouble.is_some();
+    let mut short = Vec::from_iter(leases.filter(|(_, lease)| is_short(lease)));
+    let (_, worst) = *short.iter().min_by_key(|(_, lease)| lease.left)?;
+    short.retain(|(_, lease)| lease.left.is_zero() == worst.left.is_zero());
+    let names = list(short.iter().map(|(node, _)| node.name.to_string()).collect())?;
+    let why = worst.trouble.as_deref().unwrap_or("the fence does not answer");
+    let advice = "`pennyrail fence` says where the fence is, and the nodes' logs say what fails. Unless this cluster is only \
+                  waiting after a restore, let the nodes reach that place. See docs/guides/backup.md.";
+    if worst.left.is_zero() {
+        let summary = format!("There is no lease on {names}, so no shard that is led there serves: {why}.");
+        return finding(Severity::Critical, "no_lease", summary, advice);
+    }
+    let summary = format!("Payments stop in {} s, when the lease on {names} ends: {why}.", worst.left.as_secs());
+    finding(Severity::Warning, "lease_ending", summary, advice)
 }
 
 fn lost_files(survey: &Survey) -> Option<Finding> {

@@ -62,6 +62,7 @@ impl Metrics {
 
     fn node(&self, page: &mut Page) -> fmt::Result {
         let node = &self.0;
+        let lease = node.facts.lease.clone().unwrap_or_default();
         let count = |is_such: fn(&&ReplicaStatus) -> bool| node.replicas.iter().filter(is_such).count() as f64;
         let served = self.led().filter(|leader| self.serves(leader)).filter_map(|leader| leader.marker);
         let served = served.fold(0.0, |share, marker| share + 0.5f64.powi(marker.prefix.depth().into()));
@@ -78,6 +79,8 @@ impl Metrics {
             ("unvouched_replicas", "Replicas whose disk nothing vouches for yet.", count(|replica| !replica.vouched)),
             ("served_keys_ratio", "The share of all keys that it serves. A cluster's sum should be 1.", served),
             ("archive_up", "1 unless it fails to use the archive.", u8::from(node.archive_trouble.is_none()).into()),
+            ("lease_left_seconds", "Until it stops serving, unless it renews its lease.", lease.left.as_secs_f64()),
+            ("lease_seconds", "The whole length of that lease on the fence.", lease.length.as_secs_f64()),
             ("archive_lost_files", "Files that it has found missing or damaged.", node.lost_files.len() as f64),
             ("archive_budget_records", "The unarchived records at which a shard stops.", node.archive_budget as f64),
         ]

@@ -1,6 +1,7 @@
 //! The archive in a folder, and on a real S3 server.
 
 mod disasters;
+mod fences;
 mod gateways;
 mod s3;
 mod unconditional;

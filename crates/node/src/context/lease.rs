@@ -23,17 +23,17 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const URGENT_INTERVAL: Duration = Duration::from_millis(100);
 /// The most nodes that are asked for their lease in one round.
 const MAX_ASKED: usize = 3;
-/// How long a node waits for its first look at the fence before it takes up the lease of its last run.
-const FIRST_LOOK_TIMEOUT: Duration = Duration::from_millis(500);
+/// A look at the fence that takes longer counts as trouble, though the node still awaits its result.
+const SLOW_LOOK: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Leaseholder {
     /// As of the latest turn, or result of a look.
     now: Now,
     lease: Lease,
-    /// The lease of the last run, and when it may be taken up.
-    kept: Option<(Lease, Duration)>,
-    is_looking: bool,
+    /// The lease of the last run. It is taken up once a look is in trouble.
+    kept: Option<Lease>,
+    look_began: Option<Duration>,
     next_look: Duration,
     /// Why the last look gave no lease.
     trouble: Option<String>,
@@ -73,13 +73,20 @@ impl Leaseholder {
         if env.cluster_config.is_none() {
             return;
         }
-        if let Some((kept, _)) = self.kept.take_if(|(_, from)| env.now >= *from || self.trouble.is_some()) {
+        if self.look_began.is_some_and(|began| env.now >= began + SLOW_LOOK) {
+            self.trouble.get_or_insert_with(|| "the fence is slow to answer".into());
+        }
+        if let Some(kept) = self.kept.take_if(|_| self.trouble.is_some()) {
             self.take(kept, hints);
         }
         // A step of the wall clock, or a suspension, can end a lease long before its renewal is due.
         let has_lapsed_early = !self.is_held() && self.trouble.is_none();
-        if !self.is_looking && (env.now >= self.next_look || has_lapsed_early) {
-            self.is_looking = true;
+        if self.look_began.is_none() && (env.now >= self.next_look || has_lapsed_early) {
+            self.look_began = Some(env.now);
+            if has_lapsed_early {
+                // The fence usually answers before another node need be asked.
+                self.next_round = env.now + URGENT_INTERVAL;
+            }
             env.use_archive(ArchiveTask::LookAtFence { since: self.now, may_found: env.format < Format::V4 });
         }
         let renewal = wire::renewal_interval(self.lease.length);
@@ -105,13 +112,13 @@ impl Leaseholder {
         let pause = result
             .as_ref()
             .map_or(RETRY_INTERVAL, |&lease| wire::renewal_interval(lease.length).saturating_sub(self.age(lease)));
-        (self.is_looking, self.next_look) = (false, self.now.elapsed + pause);
+        (self.look_began, self.next_look) = (None, self.now.elapsed + pause);
         self.trouble = result.map(|lease| self.take(lease, hints)).err();
     }
 
     /// A node that can see the fence does not go by this lease, since its cluster may have been replaced while it was stopped.
     pub fn recall(&mut self, kept: Lease) {
-        self.kept = Some((kept, self.now.elapsed + FIRST_LOOK_TIMEOUT));
+        self.kept = Some(kept);
     }
 
     pub fn hear_question(&mut self, from: &Addr, question: u64) {

@@ -21,6 +21,9 @@ const OVERLOAD_DURATION: Duration = Duration::from_secs(2);
 const TRUST_NEEDS_SECRET: &str = "without the archive, nothing shows that the token has not been revoked; put the nodes' \
                                   secret, from `node/secret` in the credentials, in PENNYRAIL_TOKEN";
 
+const NO_LEASE: &str = "the node has no lease and cannot read the fence, so a restore may have replaced this cluster; see \
+                        docs/guides/backup.md";
+
 impl Node {
     pub fn is_overloaded(&self) -> bool {
         self.cx.env.now < self.overloaded_until || self.cx.delay.is_congested()
@@ -110,6 +113,7 @@ impl Node {
             }
             (_, &Op::Trust(prefix)) => Answer::Trusted(self.trust(prefix, false)),
             (_, &Op::TrustBrokenLogs(prefix)) => Answer::Trusted(self.trust(prefix, true)),
+            (_, Op::TrustWithoutArchive(_)) if self.cx.lease.is_denied() => Answer::Conflict(NO_LEASE.into()),
             (_, &Op::TrustWithoutArchive(prefix)) => Answer::Trusted(self.trust_without_archive(prefix)),
             (_, Op::Peer(PeerOp::Capacity)) => Answer::Capacity(Box::new(self.capacity())),
             _ if self.cx.env.cluster_config.is_none() => Answer::Retry(Unavailable::NoOwner),

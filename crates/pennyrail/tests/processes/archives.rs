@@ -61,7 +61,7 @@ fn a_member_that_is_given_another_clusters_archive_takes_no_replica() {
     eventually(|| bench.cluster.nodes[2].remote().status().ok()?.archive_trouble);
     bench.pay(1);
     let split = bench.runtime.block_on(bench.client.with_timeout(Duration::from_secs(3)).split(Prefix::ROOT));
-    assert_eq!(bench.cluster.nodes[2].remote().status().unwrap().replicas.len(), 1, "{split:?}");
+    assert!(bench.cluster.nodes.iter().all(|node| node.remote().status().unwrap().replicas.len() == 1), "{split:?}");
 
     let own = archive(&bench);
     restart(&mut bench, &own);
@@ -69,7 +69,7 @@ fn a_member_that_is_given_another_clusters_archive_takes_no_replica() {
 }
 
 #[test]
-fn while_no_archive_answers_only_the_members_with_the_usual_address_take_replicas() {
+fn members_that_start_while_no_archive_answers_take_replicas_only_once_they_have_found_their_own() {
     let mut bench = Bench::start(3);
     bench.pay(1);
     let (own, other) = (archive(&bench), bench.dir.path().join("unmounted"));
@@ -82,6 +82,7 @@ fn while_no_archive_answers_only_the_members_with_the_usual_address_take_replica
     let split = bench.runtime.block_on(bench.client.with_timeout(Duration::from_secs(2)).split(Prefix::ROOT));
     assert_eq!(bench.cluster.nodes[2].remote().status().unwrap().replicas.len(), 1, "{split:?}");
 
+    fs::rename(bench.dir.path().join("away"), &own).unwrap();
     bench.cluster.nodes[2].kill();
     set_folder(&mut bench.cluster.nodes[2], "--archive", &own);
     bench.cluster.nodes[2].start().unwrap();

@@ -44,10 +44,14 @@ impl Bench {
 
     /// A cluster that the last release has founded. Its nodes run this one, and still write the older format.
     pub fn start_before_the_upgrade(nodes: usize) -> Bench {
-        let (dir, format) = (tempfile::tempdir().unwrap(), wire::Formats::OF_THIS_BUILD.oldest);
+        Bench::start_founded_with(nodes, &format!("--formats={0}-{0}", wire::Formats::OF_THIS_BUILD.oldest))
+    }
+
+    /// Gives `init` these further options.
+    pub fn start_founded_with(nodes: usize, options: &str) -> Bench {
+        let dir = tempfile::tempdir().unwrap();
         let program = dir.path().join("program");
-        let script =
-            format!("#!/bin/sh\n[ $1 = init ] && set -- \"$@\" --formats={format}-{format}\nexec '{PROGRAM}' \"$@\"");
+        let script = format!("#!/bin/sh\n[ $1 = init ] && set -- \"$@\" {options}\nexec '{PROGRAM}' \"$@\"");
         // A file that this process had written might still be open in another test's child, and could not be run.
         let write = r#"printf '%s\n' "$1" > "$0" && chmod +x "$0""#;
         assert!(Command::new("sh").args(["-c", write]).arg(&program).arg(script).status().unwrap().success());

@@ -16,6 +16,7 @@ mod harness;
 mod isolation;
 mod keys;
 mod late_orders;
+mod leases;
 mod limits;
 mod links;
 mod logs;

@@ -136,6 +136,9 @@ impl Cluster {
         let mut nodes = layout.processes(plan, &dir, &own);
         if earlier.is_none() {
             layout.found(plan, &dir, &nodes)?;
+        } else {
+            // The nodes report whatever is wrong with their archive.
+            _ = thread::scope(|scope| scope.spawn(|| adopt_fence(&dir.join(ARCHIVE))).join());
         }
         nodes.iter_mut().try_for_each(Process::start)?;
         Ok(Cluster {
@@ -263,6 +266,19 @@ impl Cluster {
             }
         }
     }
+}
+
+/// A copy of a local cluster's whole folder is a cluster of its own, so its fence must not stay in the original's archive.
+fn adopt_fence(folder: &Path) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let location = archive::Location::Folder(folder.into());
+        let archive = archive::Archive::open(location.clone()).await?;
+        let place = archive.latest_link().await?.map(|link| PathBuf::from(link.address()));
+        if place.is_some_and(|place| place.is_absolute() && place.ends_with(ARCHIVE)) {
+            archive::Fence::recreate(&archive, &location).await?;
+        }
+        Ok(())
+    })
 }
 
 fn authority(dir: &Path) -> Authority {

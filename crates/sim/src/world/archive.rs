@@ -9,7 +9,7 @@ use bytes::Bytes;
 use client::{Commit, PayError};
 use ledger::{Contents, Day, Excerpt, FileId, Query, Rejection, Row, Rows, Terms, Transfer, Wanted};
 use node::{ArchiveResult, ArchiveTask, Event};
-use rand::Rng;
+use rand::{Rng, rngs::SmallRng};
 use wire::{BackupName, Manifest, PartId};
 
 use super::{Fault, Party, World, network::up_to};
@@ -100,7 +100,7 @@ impl World {
         if carried > deadline && matches!(request.task, ArchiveTask::Write { .. } | ArchiveTask::WritePart(..)) {
             (self.archive_pipe, carried, request.times_out) = (queued.busy_until(deadline), deadline, true);
         }
-        let due = carried + self.shape.network_latency + up_to(&mut self.rng, slowest);
+        let due = carried + self.shape.network_latency + up_to(self.rng_for(&request.task), slowest);
         self.hosts[node].process.as_mut().expect("it has just had its turn").start_archive_task(due, request);
     }
 
@@ -108,8 +108,11 @@ impl World {
         let ArchiveRequest { task, part, times_out } =
             self.hosts[node].process.as_mut().expect("it was due").finish_archive_task();
         let failing = self.archive_trouble(node, &task).map_or(0.0, |(_, failing)| failing);
-        let result =
-            if self.rng.random_bool(failing) || times_out { Err("the store is down".to_string()) } else { Ok(()) };
+        let result = if self.rng_for(&task).random_bool(failing) || times_out {
+            Err("the store is down".to_string())
+        } else {
+            Ok(())
+        };
         if result.is_ok() && matches!(&task, ArchiveTask::Read { parts, .. } if part + 1 < parts.len()) {
             return self.start_archive_request(node, ArchiveRequest { task, part: part + 1, times_out });
         }
@@ -202,6 +205,10 @@ impl World {
                 self.archive.get(&parts[*part].0).map_or(0, |contents| contents.rows().take(GROUP_ROWS).count())
             }
         }
+    }
+
+    fn rng_for(&mut self, task: &ArchiveTask) -> &mut SmallRng {
+        if matches!(task, ArchiveTask::LookAtFence { .. }) { &mut self.leases.rng } else { &mut self.rng }
     }
 
     fn archive_trouble(&self, node: usize, task: &ArchiveTask) -> Option<(Duration, f64)> {

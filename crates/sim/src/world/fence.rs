@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use disk::KeptLease;
 use node::{ArchiveResult, ArchiveTask, Effect, Event, Lease, Now};
-use rand::Rng;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use wire::{Packet, PeerMessage};
 
 use super::{Party, World};
@@ -26,11 +26,13 @@ pub struct Leases {
     length: Duration,
     /// Whether the fence is in a third place, which no fault of the archive touches.
     pub is_apart: bool,
+    /// Looks draw from a stream of their own, as the network does, so that they leave the course of other faults alone.
+    pub rng: SmallRng,
 }
 
-impl Default for Leases {
-    fn default() -> Leases {
-        Leases { length: wire::DEFAULT_LEASE, is_apart: false }
+impl Leases {
+    pub fn new(seed: u64) -> Leases {
+        Leases { length: wire::DEFAULT_LEASE, is_apart: false, rng: SmallRng::seed_from_u64(!seed) }
     }
 }
 

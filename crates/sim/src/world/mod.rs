@@ -181,7 +181,7 @@ impl World {
             backups: archive::Backups::default(),
             inheritance: None,
             fence: None,
-            leases: fence::Leases::default(),
+            leases: fence::Leases::new(seed),
             archive_pipe: Pipe::default(),
             traffic: None,
             look_ups: archive::LookUps::default(),

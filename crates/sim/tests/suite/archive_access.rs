@@ -14,7 +14,11 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// One shard, with a reserve and one account.
 fn cluster(shape: Shape) -> World {
-    let (mut world, currency) = (World::new(shape, 1, 0).unwrap(), "PNY".parse().unwrap());
+    open_account(World::new(shape, 1, 0).unwrap())
+}
+
+pub fn open_account(mut world: World) -> World {
+    let currency = "PNY".parse().unwrap();
     for ask in [Ask::Issue(currency, 1_000_000.try_into().unwrap()), Ask::Open(1.into(), currency)] {
         world.ask(0, ask).and_then(|_| world.settle()).unwrap();
     }
@@ -22,17 +26,17 @@ fn cluster(shape: Shape) -> World {
     world
 }
 
-fn pay(world: &mut World) {
+pub fn pay(world: &mut World) {
     let (id, from) = (TransferId::new(world.date(), world.calls().len() as _), "PNY".parse().unwrap());
     let transfer = Transfer { id, from: AccountId::reserve(from), to: 1.into(), amount: 1.try_into().unwrap() };
     world.ask(0, Ask::Pay(transfer, Wait::Committed)).unwrap();
 }
 
-fn leader(world: &World) -> usize {
+pub fn leader(world: &World) -> usize {
     world.nodes().find(|&node| world.replicas(node).iter().any(|replica| replica.role == Role::Leader)).unwrap()
 }
 
-fn cut(nodes: Parties) -> Fault {
+pub fn cut(nodes: Parties) -> Fault {
     Fault::Archive { nodes, delay: MS, failing: 1.0 }
 }
 

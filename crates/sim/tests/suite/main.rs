@@ -14,6 +14,7 @@ mod growth;
 mod hold_clocks;
 mod hold_lifetimes;
 mod isolation;
+mod leases;
 mod long_outage;
 mod long_pause;
 mod many_refunds;

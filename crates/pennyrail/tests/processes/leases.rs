@@ -1,0 +1,149 @@
+//! Leases on the fence, and restores that must wait for them.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::{Command, Output},
+    time::{Duration, Instant},
+};
+
+use server::local::{Cluster, Plan};
+use tempfile::tempdir;
+
+use crate::{
+    backups::{archive, back_up, cluster_of, replace_from, said},
+    harness::{Bench, PROGRAM, assert_fails, eventually, run},
+};
+
+const LEASE: Duration = Duration::from_secs(3);
+
+fn fence(archive: &Path, args: &[&str]) -> Output {
+    run(["fence", "--archive", archive.to_str().unwrap()].iter().chain(args))
+}
+
+/// The nodes are told of the place at their next start.
+pub fn move_fence_to_a_third_place(bench: &mut Bench) {
+    let place = bench.dir.path().join("fence").display().to_string();
+    said(fence(&archive(bench), &["--move-to", &place]));
+    bench.cluster.nodes.iter_mut().for_each(|node| node.command.extend(["--fence".into(), place.clone()]));
+}
+
+fn copy(folder: &Path) -> PathBuf {
+    let copy = folder.with_extension("copy");
+    assert!(Command::new("cp").arg("-a").args([folder, &copy]).status().unwrap().success());
+    copy
+}
+
+fn await_finding(bench: &Bench, code: &str) {
+    eventually(|| {
+        String::from_utf8(bench.run_as_nodes(["status", "--json"]).stdout).ok().filter(|it| it.contains(code))
+    });
+}
+
+fn pays(bench: &Bench) -> bool {
+    bench.pay_within(1, Duration::from_secs(1))[0].is_ok()
+}
+
+/// Runs this command in the place of the first node's, and returns the one that it had.
+fn switch(bench: &mut Bench, command: Vec<String>) -> Vec<String> {
+    bench.cluster.nodes[0].kill();
+    let previous = std::mem::replace(&mut bench.cluster.nodes[0].command, command);
+    bench.cluster.nodes[0].start().unwrap();
+    bench.client = bench.client_with(&bench.cluster.admin);
+    previous
+}
+
+#[test]
+fn a_replaced_cluster_that_cannot_reach_its_fence_has_stopped_paying_when_its_replacement_begins() {
+    let mut bench = Bench::start_founded_with(1, "--lease=3s");
+    let (name, id, new) = (back_up(&bench), cluster_of(&archive(&bench)), tempdir().unwrap());
+    let mut cut_off = bench.cluster.nodes[0].command.clone();
+    let at = cut_off.iter().position(|word| word == "--archive").unwrap();
+    cut_off[at + 1] += "-unmounted";
+    switch(&mut bench, cut_off);
+
+    let (output, command) = replace_from(&archive(&bench), &bench, &name, &id, &new, &[]);
+    assert!(said(output).contains("3s 300ms"));
+    let (fenced, cut_off) = (Instant::now(), switch(&mut bench, command.clone()));
+    await_finding(&bench, "the leases of the replaced cluster");
+    // A restart does not end the wait.
+    switch(&mut bench, command);
+    bench.pay(1);
+    assert!(fenced.elapsed() > LEASE);
+
+    switch(&mut bench, cut_off);
+    await_finding(&bench, "no_lease");
+    assert!(!pays(&bench), "a replaced cluster has confirmed a payment");
+}
+
+#[test]
+fn a_lease_outlasts_a_restart_but_not_a_reboot_and_the_log_warns_of_its_end() {
+    let mut bench = Bench::start(1);
+    bench.cluster.nodes[0].kill();
+    fs::rename(archive(&bench), bench.dir.path().join("away")).unwrap();
+    bench.cluster.nodes[0].start().unwrap();
+    bench.pay(1);
+    eventually(|| fs::read_to_string(&bench.cluster.nodes[0].log).ok().filter(|log| log.contains("payments stop in")));
+
+    bench.cluster.nodes[0].lose_power().and_then(|()| bench.cluster.nodes[0].start()).unwrap();
+    await_finding(&bench, "the fence cannot be read");
+    assert_fails(&bench.run_as_nodes(["trust", "--without-archive"]), "no lease");
+    assert!(!pays(&bench));
+}
+
+#[test]
+fn a_restore_from_a_copy_of_a_lost_archive_is_refused_unless_the_old_cluster_is_declared_destroyed() {
+    let mut old = Bench::start(1);
+    let (name, original, new) = (back_up(&old), archive(&old), tempdir().unwrap());
+    old.cluster.nodes[0].kill();
+    let (id, copy) = (cluster_of(&original), copy(&original));
+    fs::rename(&original, old.dir.path().join("away")).unwrap();
+    assert_fails(&replace_from(&copy, &old, &name, &id, &new, &["--stopped", &id]).0, "--destroyed");
+    fs::rename(&copy, &original).unwrap();
+    assert_fails(&replace_from(&original, &old, &name, &id, &new, &[]).0, "only a copy");
+
+    let (output, command) = replace_from(&original, &old, &name, &id, &new, &["--destroyed", &id]);
+    said(output);
+    switch(&mut old, command);
+    old.pay(1);
+}
+
+#[test]
+fn a_fence_in_a_third_place_stops_the_old_cluster_and_admits_one_restore_from_any_copy() {
+    let mut old = Bench::start(1);
+    move_fence_to_a_third_place(&mut old);
+    let (name, id) = (back_up(&old), cluster_of(&archive(&old)));
+    old.cluster.nodes[0].lose_power().unwrap();
+    let [second, third] = [(); 2].map(|()| tempdir().unwrap());
+    said(replace_from(&copy(&archive(&old)), &old, &name, &id, &second, &[]).0);
+    old.cluster.nodes[0].start().unwrap();
+    assert!(eventually(|| old.cluster.nodes[0].died()).contains("a restore has replaced this cluster"));
+
+    let second = cluster_of(&second.path().join("archive"));
+    assert_fails(&replace_from(&archive(&old), &old, &name, &id, &third, &[]).0, &format!("give --replace {second}"));
+    // The second cluster never ran, but the first one's leases must still be waited for.
+    let (output, command) = replace_from(&archive(&old), &old, &name, &second, &third, &["--stopped", &second]);
+    assert!(said(output).contains("16m 30s"));
+    switch(&mut old, command);
+    await_finding(&old, "no_lease");
+    said(fence(&third.path().join("archive"), &["--stopped", &id]));
+    old.pay(1);
+}
+
+#[test]
+fn a_backup_of_format_3_replaces_only_a_cluster_that_is_declared_stopped() {
+    let old = Bench::start_before_the_upgrade(1);
+    let (name, id, new) = (back_up(&old), cluster_of(&archive(&old)), tempdir().unwrap());
+    assert_fails(&replace_from(&archive(&old), &old, &name, &id, &new, &[]).0, &format!("--stopped {id}"));
+    said(replace_from(&archive(&old), &old, &name, &id, &new, &["--stopped", &id]).0);
+}
+
+#[test]
+fn a_local_cluster_serves_from_a_copy_of_its_whole_folder() {
+    let mut first = Bench::start(1);
+    first.cluster.nodes[0].kill();
+    let dir = tempdir().unwrap();
+    fs::rename(copy(first.dir.path()), dir.path()).unwrap();
+    fs::remove_dir_all(archive(&first)).unwrap();
+    Bench::around(Cluster::start(&Plan::new(PROGRAM, dir.path().into(), 1)).unwrap(), dir).pay(1);
+}

@@ -1,0 +1,123 @@
+//! Leases on the fence: a cluster serves for as long as one lasts, and no longer.
+
+use std::time::Duration;
+
+use client::{Ask, Reply};
+use ledger::Prefix;
+use sim::{Fault, Parties, Party, Shape, World};
+use wire::{Format, Formats};
+
+use crate::archive_access::{cut, leader, open_account, pay};
+
+const SECOND: Duration = Duration::from_secs(1);
+const LEASE: Duration = Duration::from_secs(10);
+
+fn cluster_of(formats: Formats) -> World {
+    let mut world = World::of_build(formats, Shape::plain(3), 1, 0).unwrap();
+    world.set_lease(LEASE);
+    open_account(world)
+}
+
+fn cluster() -> World {
+    cluster_of(Formats::OF_THIS_BUILD)
+}
+
+fn has_paid(world: &World) -> bool {
+    world.calls().last().unwrap().paid().is_some()
+}
+
+fn pays_within(limit: Duration, world: &mut World) -> bool {
+    pay(world);
+    world.run_for(limit).unwrap();
+    has_paid(world)
+}
+
+fn restart(world: &mut World, nodes: impl IntoIterator<Item = usize>, loses_power: bool) {
+    let crash = |node| world.inject(Fault::Crash { node, loses_power, damage: None }).unwrap();
+    Vec::from_iter(nodes.into_iter().map(crash)).into_iter().for_each(|crash| world.heal(crash).unwrap());
+}
+
+#[test]
+fn a_cluster_that_cannot_reach_its_fence_warns_then_stops_and_serves_again_once_it_can() {
+    let mut world = cluster();
+    let is_warned = |world: &World| world.status(0).unwrap().facts.lease.unwrap().is_running_out();
+    assert!(!is_warned(&world));
+    let outage = world.inject(cut(Parties::NODES)).unwrap();
+    world.run_for(7 * SECOND).unwrap();
+    assert!(is_warned(&world) && pays_within(3 * SECOND, &mut world));
+    let records = world.replicas(0)[0].records;
+    assert!(!pays_within(5 * SECOND, &mut world));
+    assert_eq!(world.replicas(0)[0].records, records, "a payment was applied without a lease");
+    world.heal(outage).unwrap();
+    assert!(pays_within(2 * SECOND, &mut world));
+}
+
+#[test]
+fn a_restart_keeps_a_lease_and_does_not_lengthen_it_though_the_clocks_go_back() {
+    let mut world = cluster();
+    world.inject(cut(Parties::NODES)).and_then(|_| world.run_for(5 * SECOND)).unwrap();
+    world.inject(Fault::TimeServer { skew_ms: -8_000, callers: true }).unwrap();
+    restart(&mut world, 0..3, false);
+    assert!(pays_within(6 * SECOND, &mut world));
+    assert!(!pays_within(2 * SECOND, &mut world));
+}
+
+#[test]
+fn a_leader_that_alone_cannot_reach_the_fence_serves_on_the_lease_of_another_node() {
+    let mut world = cluster();
+    let first = leader(&world);
+    world.inject(cut(Party::Node(first).into())).unwrap();
+    assert!((0..250).all(|_| pays_within(SECOND / 10, &mut world)));
+    assert_eq!(leader(&world), first);
+}
+
+#[test]
+fn a_leader_whose_peers_cannot_lend_a_lease_hands_its_shard_over() {
+    let mut world = cluster_of(Formats { oldest: Format::V3, newest: Format::V3 });
+    let first = leader(&world);
+    world.inject(cut(Party::Node(first).into())).and_then(|_| world.supervise(first)).unwrap();
+    world.run_for(LEASE).unwrap();
+    assert!(pays_within(2 * SECOND, &mut world));
+}
+
+#[test]
+fn a_lease_is_counted_from_the_question_however_late_another_nodes_answer_comes() {
+    let mut world = cluster();
+    let borrower = (leader(&world) + 1) % 3;
+    let stall = world.inject(Fault::Stall { from: Parties::NODES, to: Party::Node(borrower).into() }).unwrap();
+    world.inject(cut(Parties::NODES)).and_then(|_| world.run_for(LEASE)).unwrap();
+    world.heal(stall).and_then(|()| world.run_for(SECOND)).unwrap();
+    assert_eq!(world.status(borrower).unwrap().facts.lease.unwrap().left, Duration::ZERO);
+}
+
+#[test]
+fn a_leader_that_sleeps_through_the_end_of_its_lease_does_not_confirm_what_it_had_taken_in() {
+    for suspended in [false, true] {
+        let mut world = cluster();
+        world.inject(cut(Parties::NODES)).unwrap();
+        pay(&mut world);
+        // The payment has been proposed, and is not committed yet.
+        world.run_for(Duration::from_micros(1200)).unwrap();
+        let pauses = [0, 1, 2].map(|node| world.inject(Fault::Pause { node, suspended }).unwrap());
+        world.run_for(LEASE).unwrap();
+        pauses.into_iter().for_each(|pause| world.heal(pause).unwrap());
+        world.run_for(3 * SECOND).unwrap();
+        assert!(!has_paid(&world));
+    }
+}
+
+#[test]
+fn after_a_power_cut_an_operator_can_do_without_the_archive_but_not_without_the_fence() {
+    for is_apart in [false, true] {
+        let mut world = cluster();
+        if is_apart {
+            world.move_fence_to_a_third_place();
+        }
+        world.inject(cut(Parties::NODES)).unwrap();
+        restart(&mut world, 0..3, true);
+        world.run_for(3 * SECOND).unwrap();
+        let trust = world.ask(0, Ask::TrustWithoutArchive(Party::Node(leader(&world)).addr(), Prefix::ROOT)).unwrap();
+        assert_eq!(pays_within(2 * SECOND, &mut world), is_apart);
+        assert_eq!(matches!(world.calls()[trust].reply, Some((_, Reply::Trusted(Ok(1))))), is_apart);
+    }
+}
