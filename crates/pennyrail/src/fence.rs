@@ -10,7 +10,7 @@ use archive::{Archive, Error, Fence, Location};
 use humantime::format_duration;
 use wire::ClusterId;
 
-use crate::serve::cluster_id;
+use crate::{serve::cluster_id, typed};
 
 const ADVICE: &str = "the fence cannot be used. If its place is gone for good, and no restore has replaced this cluster, give \
                       --move-to PLACE --old-place-gone";
@@ -18,13 +18,13 @@ const ADVICE: &str = "the fence cannot be used. If its place is gone for good, a
 #[derive(clap::Args)]
 pub struct Args {
     /// The cluster's archive
-    #[arg(long, value_name = "PLACE", env = "PENNYRAIL_ARCHIVE")]
+    #[arg(long, value_name = "PLACE", env = "PENNYRAIL_ARCHIVE", value_parser = typed::archive)]
     archive: Location,
     /// How long the cluster serves without reaching the fence. A replacement waits this long, and a tenth more
     #[arg(long, value_name = "TIME", value_parser = lease)]
     lease: Option<Duration>,
     /// Keep the fence here: the archive, or an empty folder or prefix that every node reaches
-    #[arg(long, value_name = "PLACE")]
+    #[arg(long, value_name = "PLACE", value_parser = typed::archive)]
     move_to: Option<Location>,
     // This lets a cluster serve again whose fence has been lost. It is off because nothing can check the operator's word, and
     // a wrong one can leave two live ledgers. Give it only after a move of the archive, or the loss of the fence's place. See
@@ -87,7 +87,7 @@ fn describe(cluster: u64, fence: &Fence) -> String {
 }
 
 pub fn lease(text: &str) -> Result<Duration> {
-    let lease = humantime::parse_duration(text)?;
+    let lease = typed::duration(text)?;
     ensure!(wire::LEASES.contains(&lease), "a lease lasts from a second to a week, such as 15min");
     Ok(lease)
 }

@@ -102,7 +102,7 @@ pub struct Whereabouts {
     // its archive is lost. It is off because it needs a second store. Set it wherever a restore may start from a copy of the
     // archive. See journal/decisions/fence-lease.md.
     /// Where the cluster's fence is, in the same forms. `init` puts it there, and `pennyrail fence` moves it [default: the archive]
-    #[arg(long, value_name = "PLACE", env = "PENNYRAIL_FENCE")]
+    #[arg(long, value_name = "PLACE", env = "PENNYRAIL_FENCE", value_parser = typed::archive)]
     pub fence: Option<Location>,
     /// A folder that a power cut empties and a restart of the process does not. It must never be backed up or restored
     #[arg(long, value_name = "DIR", default_value = server::WITNESS_DIR)]

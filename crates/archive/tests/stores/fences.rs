@@ -29,7 +29,8 @@ async fn a_longer_lease_counts_at_once_and_a_shorter_one_only_after_the_wait() {
 
 #[tokio::test]
 async fn of_commands_that_have_read_the_same_link_only_one_changes_the_fence() {
-    let server = s3::Server::start();
+    let (root, port) = (tempfile::tempdir().unwrap(), s3::Port::reserve());
+    let server = s3::Server::start(root.path(), &port);
     let [old, new, rival] = [1, 2, 3].map(|cluster| on_s3(&server, &cluster.to_string(), cluster));
     let mut late = found(&old).await;
     Fence::find_original(&old).await.unwrap().close(&new).await.unwrap();

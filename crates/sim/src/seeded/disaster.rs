@@ -33,6 +33,7 @@ pub fn simulate(faults: Faults, rng: &mut SmallRng, verbosity: u8) -> Result<Rep
     let shape = Shape { policy: Policy { backup_every, ..shape.policy }, ..shape };
     let mut old = World::new(shape.clone(), rng.random(), verbosity)?;
     if matches!(faults, Faults::Fence) {
+        old.keep_fence_in_the_archive();
         old.set_lease(span(rng, 1000, 4000));
     }
     let mut load = Load::start(&mut old, SmallRng::from_rng(rng))?;

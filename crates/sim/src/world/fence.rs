@@ -24,7 +24,8 @@ pub struct Fence {
 /// What the fence gives to a node that reaches it.
 pub struct Leases {
     length: Duration,
-    /// Whether the fence is in a third place, which no fault of the archive touches.
+    /// Whether the fence is in a third place, which no fault of the archive touches. It is unless a test says otherwise, so
+    /// that the lack of a lease cannot hide a shard that fails to wait for the archive.
     pub is_apart: bool,
     /// Looks draw from a stream of their own, as the network does, so that they leave the course of other faults alone.
     pub rng: SmallRng,
@@ -32,7 +33,7 @@ pub struct Leases {
 
 impl Leases {
     pub fn new(seed: u64) -> Leases {
-        Leases { length: wire::DEFAULT_LEASE, is_apart: false, rng: SmallRng::seed_from_u64(!seed) }
+        Leases { length: wire::DEFAULT_LEASE, is_apart: true, rng: SmallRng::seed_from_u64(!seed) }
     }
 }
 
@@ -65,8 +66,8 @@ impl World {
         self.leases.length = length;
     }
 
-    pub fn move_fence_to_a_third_place(&mut self) {
-        self.leases.is_apart = true;
+    pub fn keep_fence_in_the_archive(&mut self) {
+        self.leases.is_apart = false;
     }
 
     pub(super) fn grant_lease(&mut self, node: usize, since: Now) -> Lease {

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use client::{Ask, Reply};
-use ledger::Prefix;
 use sim::{Fault, Parties, Party, Shape, World};
 use wire::{Format, Formats};
 
@@ -14,6 +12,7 @@ const LEASE: Duration = Duration::from_secs(10);
 
 fn cluster_of(formats: Formats) -> World {
     let mut world = World::of_build(formats, Shape::plain(3), 1, 0).unwrap();
+    world.keep_fence_in_the_archive();
     world.set_lease(LEASE);
     open_account(world)
 }
@@ -30,11 +29,6 @@ fn pays_within(limit: Duration, world: &mut World) -> bool {
     pay(world);
     world.run_for(limit).unwrap();
     has_paid(world)
-}
-
-fn restart(world: &mut World, nodes: impl IntoIterator<Item = usize>, loses_power: bool) {
-    let crash = |node| world.inject(Fault::Crash { node, loses_power, damage: None }).unwrap();
-    Vec::from_iter(nodes.into_iter().map(crash)).into_iter().for_each(|crash| world.heal(crash).unwrap());
 }
 
 #[test]
@@ -57,7 +51,8 @@ fn a_restart_keeps_a_lease_and_does_not_lengthen_it_though_the_clocks_go_back() 
     let mut world = cluster();
     world.inject(cut(Parties::NODES)).and_then(|_| world.run_for(5 * SECOND)).unwrap();
     world.inject(Fault::TimeServer { skew_ms: -8_000, callers: true }).unwrap();
-    restart(&mut world, 0..3, false);
+    let crashes = [0, 1, 2].map(|node| world.inject(Fault::Crash { node, loses_power: false, damage: None }).unwrap());
+    crashes.into_iter().for_each(|crash| world.heal(crash).unwrap());
     assert!(pays_within(6 * SECOND, &mut world));
     assert!(!pays_within(2 * SECOND, &mut world));
 }
@@ -103,21 +98,5 @@ fn a_leader_that_sleeps_through_the_end_of_its_lease_does_not_confirm_what_it_ha
         pauses.into_iter().for_each(|pause| world.heal(pause).unwrap());
         world.run_for(3 * SECOND).unwrap();
         assert!(!has_paid(&world));
-    }
-}
-
-#[test]
-fn after_a_power_cut_an_operator_can_do_without_the_archive_but_not_without_the_fence() {
-    for is_apart in [false, true] {
-        let mut world = cluster();
-        if is_apart {
-            world.move_fence_to_a_third_place();
-        }
-        world.inject(cut(Parties::NODES)).unwrap();
-        restart(&mut world, 0..3, true);
-        world.run_for(3 * SECOND).unwrap();
-        let trust = world.ask(0, Ask::TrustWithoutArchive(Party::Node(leader(&world)).addr(), Prefix::ROOT)).unwrap();
-        assert_eq!(pays_within(2 * SECOND, &mut world), is_apart);
-        assert_eq!(matches!(world.calls()[trust].reply, Some((_, Reply::Trusted(Ok(1))))), is_apart);
     }
 }

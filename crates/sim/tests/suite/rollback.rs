@@ -260,7 +260,6 @@ fn known_bug_05_old_copies_that_confirm_nothing_do_not_outdate_the_latest_folder
 #[test]
 fn old_copies_that_have_gone_their_own_way_are_outdated_by_an_idle_mark() {
     let (mut world, [lower, upper]) = two_shards(3, 0);
-    world.move_fence_to_a_third_place();
     back_up(&mut world);
     let newcomer =
         (1000..).map(AccountId::from).find(|id| Prefix::of(id.key(), 1) == Prefix::of(lower[0].key(), 1)).unwrap();

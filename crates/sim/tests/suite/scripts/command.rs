@@ -32,9 +32,6 @@ pub enum Command {
         /// Turns autoscaling on.
         #[arg(key)]
         split_above: Option<u32>,
-        /// Puts the fence in a third place, which no fault of the archive touches.
-        #[arg(key, optional)]
-        fence_apart: bool,
         /// What each node's memory holds.
         #[arg(key)]
         accounts: Option<u64>,

@@ -40,9 +40,6 @@ impl Theatre {
             seed,
             std::env::var("TRACE").map_or(0, |level| level.parse().unwrap_or(1)),
         )?;
-        if let Command::Cluster { fence_apart: true, .. } = command {
-            world.move_fence_to_a_third_place();
-        }
         world.back_up(0);
         let currency = "PNY".parse()?;
         world.ask(0, Ask::Issue(currency, 1_000_000_000.try_into()?))?;
