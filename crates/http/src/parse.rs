@@ -180,7 +180,8 @@ fn key(keys: &[&[u8]]) -> Result<TransferId, Problem> {
         // It may be a key that has paid, and was damaged on its way.
         Err(_) => problem.of_transfer(),
         Ok(_) => Problem::invalid(format!(
-            "{}. This UUID cannot pay. If the payment was ever sent with a UUIDv7, use that; only if not, store a new key for it",
+            "{}. This UUID cannot pay, so replace it: with the UUIDv7 that the payment was sent with before, or else with a new \
+             one. Store that, and from then on send every attempt with the same key",
             problem.detail
         )),
     })
@@ -427,15 +428,12 @@ mod tests {
     #[test]
     fn a_transfer_needs_exactly_one_dated_key() {
         let body = r#"{"from": "1", "to": "2", "amount": 5}"#;
-        for keys in [&[][..], &[KEY, KEY], &[b"\xff"]] {
+        for keys in [&[][..], &[KEY, KEY], &[b"\xff"], &[b"6f1d2c3e-7b10-4c3e-9d41-5be0a6f2c917"]] {
             let detail = refusal(keys, body);
             assert!(detail.contains("UUIDv7") && detail.ends_with("with the same key"), "{detail}");
         }
         let detail = refusal(&[b"6f1d2c3e-7b10-4c3e-9d41-5be0a6f2c917"], body);
-        assert!(
-            detail.contains("sent with a UUIDv7, use that; only if not") && !detail.contains("same key"),
-            "{detail}"
-        );
+        assert!(detail.contains("so replace it"), "{detail}");
     }
 
     #[test]
