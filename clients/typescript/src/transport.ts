@@ -72,10 +72,10 @@ export class Transport {
   readonly #attemptTimeoutMs: number;
 
   constructor(nodes: readonly string[], token: string, { timeoutMs = 10_000, attemptTimeoutMs = 2_000 }: Options) {
-    if (nodes.length === 0 || !nodes.every((node) => /^https?:\/\//.test(node))) {
+    if (nodes.length === 0 || !nodes.every((node) => /^https?:\/\/[^\s,?#]+$/.test(node.trim()))) {
       throw new TypeError("give a list of one or more nodes, each like http://127.0.0.1:7101");
     }
-    this.#nodes = nodes.map((node) => node.replace(/\/+$/, ""));
+    this.#nodes = nodes.map((node) => node.trim().replace(/\/+$/, ""));
     this.#token = token.trim();
     this.#timeoutMs = timeoutMs;
     this.#attemptTimeoutMs = attemptTimeoutMs;

@@ -54,7 +54,8 @@ class Transport:
     def __init__(
         self, nodes: Sequence[str], token: str, timeout: float, attempt_timeout: float, ca: str | None
     ) -> None:
-        if not nodes or not all(node.startswith(("http://", "https://")) for node in nodes):
+        nodes = [node.strip() for node in nodes]
+        if not nodes or not all(re.fullmatch(r"https?://[^\s,?#]+", node) for node in nodes):
             raise ValueError("give a list of one or more nodes, each like http://127.0.0.1:7101")
         # The node that last answered, and then the others in the order in which they are asked. It keeps its place when it is
         # silent, since the request may be what is slow. Threads share the list, so it is replaced, and never changed in place.
@@ -64,7 +65,8 @@ class Transport:
         self._doubts_first = False
         self._timeout = timeout
         self._attempt_timeout = attempt_timeout
-        self._headers = {"Authorization": f"Bearer {token.strip()}", "Content-Type": "application/json"}
+        token = token.removeprefix("\ufeff").strip()
+        self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         self._connections = Connections(ca)
 
     def close(self) -> None:

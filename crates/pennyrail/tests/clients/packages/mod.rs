@@ -79,6 +79,14 @@ fn a_python_client_may_wait_for_ever() {
 }
 
 #[test]
+#[ignore = "needs Python and Node.js"]
+fn a_python_client_connects_despite_slow_names_and_dead_addresses_and_keeps_its_connections() {
+    let up = Up::with_accounts(1, 1);
+    let mut connections = driver::python("clients/python/tests/connections.py");
+    assert!(connections.args([up.url(0), &up.token]).status().unwrap().success());
+}
+
+#[test]
 #[ignore = "needs Python, Node.js and jq"]
 fn the_generated_models_are_current() {
     // It shares its tools with the build, so it must not run at the same time.
