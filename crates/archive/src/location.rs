@@ -6,10 +6,12 @@ use std::{collections::BTreeMap, fmt, io::ErrorKind, path::PathBuf, str::FromStr
 
 use ledger::Invalid;
 use object_store::{
-    RetryConfig,
+    ClientOptions, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey as Setting},
+    client::{DnsFuture, DnsResolver},
     prefix::PrefixStore,
 };
+use rand::seq::SliceRandom;
 
 use crate::{Error, folder::Folder, gateway, store::Store};
 
@@ -63,7 +65,7 @@ fn s3_settings(
     bucket: &str,
     variables: impl IntoIterator<Item = (String, String)>,
 ) -> Result<AmazonS3Builder, Error> {
-    let mut s3 = AmazonS3Builder::new();
+    let mut s3 = AmazonS3Builder::new().with_client_options(ClientOptions::new().with_dns_resolver(Arc::new(Resolver)));
     // In sorted order `AWS_ENDPOINT_URL` overrides `AWS_ENDPOINT`, whichever was exported first.
     for (name, value) in BTreeMap::from_iter(variables) {
         if name.starts_with("AWS_")
@@ -77,6 +79,21 @@ fn s3_settings(
     match endpoint {
         Some(endpoint) => at_host(s3, endpoint),
         None => ensure_bucket_is_used(&s3, bucket).map(|()| s3),
+    }
+}
+
+/// The client's own resolver starts afresh for each attempt, so a look-up that outlasts the timeout would never be used.
+#[derive(Debug)]
+struct Resolver;
+
+impl DnsResolver for Resolver {
+    fn resolve(&self, host: &str) -> DnsFuture {
+        let name = format!("{host}:0");
+        Box::pin(async move {
+            let mut addresses = Vec::from_iter(dial::resolve(&name).await?.iter().map(|address| address.ip()));
+            addresses.shuffle(&mut rand::rng());
+            Ok(addresses)
+        })
     }
 }
 

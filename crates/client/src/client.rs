@@ -118,24 +118,21 @@ impl Client {
     /// Like [`Client::new`], but fetches the routes now, and says what is wrong if no seed answers.
     pub async fn connect(seeds: Vec<Addr>, credentials: Credentials) -> Result<Client, ConnectError> {
         let client = Client::new(seeds, credentials);
-        let mut failure = ConnectError::NoSeeds;
-        for node in client.seeds.iter().cloned() {
-            failure = match link::dial(&node, &client.credentials).await.map(drop) {
-                Err(reason) => ConnectError::Unreachable { node, reason },
-                Ok(()) => {
-                    return match client.routes(None).await {
-                        Ok(_) => Ok(client.clone()),
-                        Err(Error::Denied(denial)) => Err(ConnectError::Denied(denial)),
-                        Err(Error::Unknown(Unknown::Version(version))) => Err(ConnectError::Version { node, version }),
-                        Err(Error::Unknown(Unknown::Unavailable(Unavailable::NoOwner))) => {
-                            Err(ConnectError::Unenrolled)
-                        }
-                        Err(_) => Err(ConnectError::Mute(node)),
-                    };
-                }
-            };
+        let attempt = |node: Addr| async {
+            match link::dial(&node, &client.credentials).await {
+                Ok(_) => Ok(node),
+                Err(reason) => Err(ConnectError::Unreachable { node, reason }),
+            }
+        };
+        let attempts = client.seeds.iter().cloned().map(attempt).collect();
+        let node = dial::first_success(attempts).await.map_err(|last| last.unwrap_or(ConnectError::NoSeeds))?;
+        match client.routes(None).await {
+            Ok(_) => Ok(client),
+            Err(Error::Denied(denial)) => Err(ConnectError::Denied(denial)),
+            Err(Error::Unknown(Unknown::Version(version))) => Err(ConnectError::Version { node, version }),
+            Err(Error::Unknown(Unknown::Unavailable(Unavailable::NoOwner))) => Err(ConnectError::Unenrolled),
+            Err(_) => Err(ConnectError::Mute(node)),
         }
-        Err(failure)
     }
 
     /// Unlike a clone, it has a task and connections of its own. It never fails fast.

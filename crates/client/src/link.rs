@@ -14,7 +14,6 @@ use access::Credentials;
 use bytes::{Buf, BytesMut};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    net::TcpStream,
     sync::{Notify, mpsc},
     time::timeout,
 };
@@ -97,7 +96,7 @@ impl Link {
 }
 
 pub(crate) async fn dial(node: &Addr, credentials: &Credentials) -> io::Result<(Reader, Writer)> {
-    let stream = timeout(STALL_TIMEOUT, TcpStream::connect(node.as_str())).await??;
+    let stream = dial::connect(node.as_str(), STALL_TIMEOUT).await?;
     stream.set_nodelay(true)?;
     let Some(tls) = credentials.tls() else {
         let (reader, writer) = stream.into_split();

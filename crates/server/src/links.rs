@@ -8,9 +8,9 @@
 #![expect(clippy::disallowed_types, reason = "the keys are nodes' addresses, which no caller chooses")]
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io::{self, ErrorKind},
-    net::{SocketAddr, ToSocketAddrs},
+    net::SocketAddr,
     thread,
     time::{Duration, Instant},
 };
@@ -70,6 +70,7 @@ struct Link {
     /// Frames that wait for a connection.
     waiting: Vec<u8>,
     last_used: Instant,
+    /// The dials that have not reached the node. Each moves the link on to its name's next address.
     failures: usize,
     last_warning: Option<Instant>,
 }
@@ -224,11 +225,15 @@ impl Links {
     pub fn resolved(&mut self, now: Instant, addr: &Addr, found: &[SocketAddr]) {
         self.lookups -= 1;
         let Some(link) = self.links.get_mut(addr).filter(|link| link.state == State::Resolving) else { return };
-        // A name may have several addresses, of which the node listens on one.
-        match found.get(link.failures % found.len().max(1)) {
-            Some(&target) => self.dial(now, addr, target),
-            None => link.fail(now),
+        // A name may have several addresses, of which the node listens on one. They are sorted, since a name server may rotate them.
+        let found = BTreeSet::from_iter(found);
+        if let Some(&&target) = found.iter().nth(link.failures % found.len().max(1)) {
+            return self.dial(now, addr, target);
         }
+        if link.may_warn(now) {
+            tracing::warn!("cannot link to {addr}: its name does not resolve");
+        }
+        self.give_up_dial(now, addr);
     }
 
     fn link(&mut self, now: Instant, addr: &Addr) -> &mut Link {
@@ -253,7 +258,7 @@ impl Links {
         match addr.as_str().parse() {
             Ok(target) => self.dial(now, addr, target),
             Err(_) if self.lookups == MAX_LOOKUPS => {}
-            Err(_) if look_up(addr.clone(), self.to_loop.clone()).is_err() => link.fail(now),
+            Err(_) if look_up(addr.clone(), self.to_loop.clone()).is_err() => link.back_off(now),
             Err(_) => (link.state, self.lookups) = (State::Resolving, self.lookups + 1),
         }
     }
@@ -276,7 +281,7 @@ impl Links {
         match slot {
             Ok(slot) => self.switch(now, addr, slot),
             Err(_) => {
-                self.link(now, addr).fail(now);
+                self.give_up_dial(now, addr);
                 self.broken.push(addr.clone());
             }
         }
@@ -308,12 +313,22 @@ impl Links {
                 _ => tracing::warn!("cannot link to {to}: {error}; give every node the same --credentials"),
             }
         }
-        link.fail(now);
-        // The other node has no reason to dial again while its own connection is read.
-        if !has_reached && let Some(accepted) = self.accepted_from(&to) {
-            self.switch(now, &to, accepted);
+        if has_reached {
+            link.back_off(now);
+        } else {
+            self.give_up_dial(now, &to);
         }
         self.broken.push(to);
+    }
+
+    fn give_up_dial(&mut self, now: Instant, to: &Addr) {
+        let Some(link) = self.links.get_mut(to) else { return };
+        link.back_off(now);
+        link.failures += 1;
+        // The other node has no reason to dial again while its own connection is read.
+        if let Some(accepted) = self.accepted_from(to) {
+            self.switch(now, to, accepted);
+        }
     }
 
     /// Of the connections that a node has opened to this one, the one that was last in use.
@@ -352,15 +367,14 @@ impl Link {
         is_due
     }
 
-    fn fail(&mut self, now: Instant) {
+    fn back_off(&mut self, now: Instant) {
         (self.state, self.waiting) = (State::Down { retry_at: now + BACKOFF }, Vec::new());
-        self.failures += 1;
     }
 }
 
 fn look_up(addr: Addr, to_loop: InboxSender) -> io::Result<()> {
     let work = move || {
-        let found = addr.as_str().to_socket_addrs().map_or(Vec::new(), Iterator::collect);
+        let found = dial::resolve_blocking(addr.as_str()).unwrap_or_default();
         to_loop.post(Message::Resolved(addr, found));
     };
     thread::Builder::new().name("look-up".into()).spawn(work).map(drop)
@@ -506,6 +520,38 @@ mod tests {
         let first = pair.beat_until_dialled();
         drop_incoming((&first).into(), 100).unwrap();
         pair.beat_until_dialled();
+    }
+
+    #[test]
+    fn a_names_live_address_is_found_though_they_rotate_and_is_dialled_first_from_then_on() {
+        let (mut pair, name, now) = (Pair::new(), Addr::from("node.test:1"), Instant::now());
+        let (mut found, mut events) =
+            (["127.0.0.1:1".parse().unwrap(), pair.listener.local_addr().unwrap()], Events::with_capacity(8));
+        let reached = [(); 3].map(|()| {
+            pair.links.link(now, &name).state = State::Resolving;
+            pair.links.lookups += 1;
+            pair.links.resolved(now, &name, &found);
+            found.rotate_left(1);
+            let mut answered = None;
+            while !pair.links.connections.is_empty() {
+                assert!(now.elapsed() < Duration::from_secs(10), "the connection never ended");
+                if let Ok((mut socket, _)) = pair.listener.accept() {
+                    let mut frame = Vec::new();
+                    wire::encode(&name, &mut frame);
+                    socket.write_all(&frame).unwrap();
+                    answered = Some(socket);
+                }
+                pair.poll.poll(&mut events, Some(Duration::from_millis(5))).unwrap();
+                pair.links.wake(&events).unwrap();
+                pair.links.receive(now, drop);
+                pair.links.flush(now);
+                if pair.links.connections.iter().any(|(_, it)| it.has_reached_node()) {
+                    answered.iter().for_each(|socket| _ = socket.shutdown(std::net::Shutdown::Both));
+                }
+            }
+            answered.is_some()
+        });
+        assert_eq!(reached, [false, true, true]);
     }
 
     /// A leader may fail just then, and its followers have a second to elect another.

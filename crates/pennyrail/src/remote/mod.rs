@@ -14,13 +14,19 @@ mod status;
 mod tokens;
 mod upgrade;
 
-use std::{io::Write, time::Duration};
+use std::{
+    io::Write,
+    time::{Duration, Instant},
+};
 
 use clap::{Args, Subcommand};
 use client::{Client, ConnectError, Credentials};
 use http::Problem;
 use serde::Serialize;
 use wire::Addr;
+
+/// Outlasts any failover or handoff in which the shards keep their majorities.
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -153,9 +159,9 @@ pub struct Remote<A: Action> {
         default_value = "127.0.0.1:7100"
     )]
     node: Vec<Addr>,
-    /// How long to keep trying
-    #[arg(long, default_value = "5s", value_parser = crate::typed::duration)]
-    timeout: Duration,
+    /// How long to keep trying [default: 5s, and longer if it was slow to connect]
+    #[arg(long, value_parser = crate::typed::duration)]
+    timeout: Option<Duration>,
     // Turn this on in scripts, which can then parse the result. It is off because people read text more easily. It has
     // no gain to measure, and no entry in the journal.
     /// Print the result, or the problem, as JSON
@@ -168,6 +174,7 @@ impl<A: Action> Remote<A> {
         let Remote { action, node, timeout, json } = self;
         let credentials = Credentials::from_env()?;
         let result = tokio::runtime::Runtime::new()?.block_on(async {
+            let began = Instant::now();
             let client = Client::connect(node, credentials).await;
             let client = client.map_err(|error| match error {
                 ConnectError::Denied(denial) => denial.into(),
@@ -176,6 +183,8 @@ impl<A: Action> Remote<A> {
                     "{error}. Name a node with --node, or start a cluster with `pennyrail up`"
                 )),
             })?;
+            // The names of the other nodes will take as long to resolve as the first did.
+            let timeout = timeout.unwrap_or(DEFAULT_TIMEOUT + 2 * began.elapsed());
             action.act(&client.with_timeout(timeout)).await
         });
         let mut out = std::io::stdout();

@@ -4,6 +4,7 @@ mod api;
 mod audit;
 mod cashiers;
 mod commands;
+mod dialling;
 mod examples;
 mod frames;
 mod freezing;

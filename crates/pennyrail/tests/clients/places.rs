@@ -14,7 +14,7 @@ use server::local::{Cluster, Plan};
 use crate::up::PROGRAM;
 
 /// Refuses every request. Gives its URL, and the first line of each request.
-fn refusing_server() -> (String, Receiver<String>) {
+pub fn refusing_server() -> (String, Receiver<String>) {
     let (listener, (heard, requests)) = (TcpListener::bind("127.0.0.1:0").unwrap(), channel());
     let url = format!("http://{}", listener.local_addr().unwrap());
     thread::spawn(move || {

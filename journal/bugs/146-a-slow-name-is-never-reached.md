@@ -1,0 +1,23 @@
+# 146. A host whose name was slow to resolve, or had a silent address, was never reached
+
+**How it showed.** With the first of two name servers down, each look-up takes 5 s. The library gave the look-up and the connection 2 s together, so neither the command line nor a restarted node's HTTP server ever connected.
+
+**Cause.** Each attempt began from nothing, under one timeout, so whatever outlasted that timeout did so every time.
+
+| dialler | a slow name | a silent first address |
+| --- | --- | --- |
+| the library | never | never |
+| Python | never | never |
+| the archive | never, from 5 s | reached: it divides its timeout among the addresses |
+| links between nodes | reached | never, if the name server rotated the addresses in step with the dials; and tried first after every idle close |
+
+**Fix.** The crate `dial`, and `_dial.py`. A look-up has no timeout of ours, and is shared by all who want the name. Its answer is reused for twice as long as it took.
+Addresses, and the seeds of `Client::connect`, are raced 250 ms apart. A link sorts a name's addresses, and moves on only from one that did not reach the node.
+The command line's default timeout grows with the time that it took to connect, as the leaders' names are still to be looked up.
+
+**Not chosen.** A longer timeout would slow every failover, and search domains can multiply the 5 s. A fixed lifetime for answers, or dialling the last known address,
+would send calls to an address that has passed to another node, and delay finding a node that has moved even when the name server is well.
+
+**Left.** While names are slow, a library call that needs a new connection may end as unknown, and its retry succeeds. The drill's load generator dials only the lowest address of a name.
+
+**Tests.** `crates/pennyrail/tests/clients/dialling.rs`, `clients/python/tests/connections.py`, those in `crates/dial`, and `a_names_live_address_is_found_though_they_rotate_and_is_dialled_first_from_then_on`.
