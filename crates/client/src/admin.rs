@@ -169,31 +169,4 @@ impl Client {
         }
         ask!(self, Ask::Upgrade(newest), Reply::Done).map(|()| newest)
     }
-
-    /// Lets leaderless replicas of the shards under `prefix` vote although nothing vouches for their disks, and says
-    /// how many each node had. **A disk that was restored from an old copy may then undo committed transfers.**
-    pub async fn trust(&self, prefix: Prefix) -> Result<Vec<(Addr, Result<u32, Error>)>, Error> {
-        self.trust_at_every_node(|node| Ask::Trust(node, prefix)).await
-    }
-
-    /// Like [`trust`](Client::trust), which passes over the replicas whose log ended in a broken record, but for those too.
-    /// **If that record was damaged, and not torn by a power cut, the transfers in it may be undone.**
-    pub async fn trust_broken_logs(&self, prefix: Prefix) -> Result<Vec<(Addr, Result<u32, Error>)>, Error> {
-        self.trust_at_every_node(|node| Ask::TrustBrokenLogs(node, prefix)).await
-    }
-
-    /// Lets the shards under `prefix` that wait for the archive after a reboot serve without it, and says how many each
-    /// node led. **If their folders are old copies, they may then spend a balance again.**
-    pub async fn trust_without_archive(&self, prefix: Prefix) -> Result<Vec<(Addr, Result<u32, Error>)>, Error> {
-        self.trust_at_every_node(|node| Ask::TrustWithoutArchive(node, prefix)).await
-    }
-
-    async fn trust_at_every_node(&self, ask: impl Fn(Addr) -> Ask) -> Result<Vec<(Addr, Result<u32, Error>)>, Error> {
-        let mut nodes = self.addresses().await?;
-        nodes.extend_from_slice(self.seeds());
-        nodes.sort();
-        nodes.dedup();
-        let trusted = ask_all!(self, nodes.iter().cloned().map(ask), Reply::Trusted);
-        Ok(nodes.into_iter().zip(trusted).collect())
-    }
 }

@@ -39,6 +39,7 @@ mod nodes;
 mod reply;
 mod session;
 mod tokens;
+mod trust;
 mod versions;
 
 pub use access::Credentials;
@@ -52,6 +53,7 @@ pub use reply::{Commit, Error, Held, Opened, PayError, Reply, Unknown};
 pub use routing::Routes;
 pub use session::{Ask, Session, Wait};
 pub use tokens::Spread;
+pub use trust::{Revival, Trusted};
 pub use types::{
     Account, AccountId, Amount, Bookmark, Currency, Entry, Fact, Fee, Handoff, Hold, HoldTerm, Instruction, Invalid,
     Key, Lifetime, Page, Period, Prefix, Query, ReceiptId, Record, Reference, Rejection, SetFrozen, Terms, Timestamp,

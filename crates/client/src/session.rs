@@ -95,6 +95,10 @@ pub enum Ask {
     TrustWithoutArchive(Addr, Prefix),
     /// Ends in [`Reply::Trusted`].
     TrustBrokenLogs(Addr, Prefix),
+    /// Ends in [`Reply::Trusted`]. A node that supports format 4 takes this in place of `Trust` and `TrustBrokenLogs`.
+    TrustWithout(Addr, Box<wire::Trust>),
+    /// Ends in [`Reply::Trusted`]. It trusts nothing, but is refused to a caller who may not.
+    MayTrust,
     /// Ends in [`Reply::ReceiverRoster`]. That node must support [`Format::V3`].
     ReceiverRoster(Addr, Box<Handoff>),
     /// Ends in [`Reply::Reached`]. The first node calls the second, and must support [`Format::V3`].
@@ -148,6 +152,7 @@ impl Ask {
             Ask::NodeRecords | Ask::NodeRecordsAt(_) => Kind::NodeRecords,
             Ask::ReplacePolicy(_) | Ask::ConfirmRelease(_) | Ask::EditPolicyIf(..) | Ask::AssignIf(..) => Kind::Done,
             Ask::Trust(..) | Ask::TrustWithoutArchive(..) | Ask::TrustBrokenLogs(..) => Kind::Trusted,
+            Ask::TrustWithout(..) | Ask::MayTrust => Kind::Trusted,
             Ask::ReceiverRoster(..) => Kind::ReceiverRoster,
             Ask::Reach(..) => Kind::Reached,
             Ask::Audit | Ask::AuditAt(_) => Kind::Audited,
@@ -189,6 +194,9 @@ impl Ask {
             }
             Ask::ConfirmRelease(node) => (Op::Assign(node, Intent::Released), None),
             Ask::Trust(node, prefix) => (Op::Trust(prefix), Some(node)),
+            Ask::TrustWithout(node, trust) => (Op::TrustWithout(trust), Some(node)),
+            // No shard is so deep that the last key is its lowest.
+            Ask::MayTrust => (Op::Trust(Prefix::of(types::Key(u64::MAX), 64)), None),
             Ask::TrustBrokenLogs(node, prefix) => (Op::TrustBrokenLogs(prefix), Some(node)),
             Ask::TrustWithoutArchive(node, prefix) => (Op::TrustWithoutArchive(prefix), Some(node)),
             Ask::ReceiverRoster(node, split) => (Op::ReceiverRoster(split), Some(node)),

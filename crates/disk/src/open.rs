@@ -22,7 +22,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use wire::{Boot, DiskId};
 
 use crate::{
-    Error, Fault, File, Folder, Log, Sizes, Snapshots,
+    Error, Fault, Folder, Log, Sizes, Snapshots,
     format::Name,
     replay::replay,
     segments::{Head, Segments},

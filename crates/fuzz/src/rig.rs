@@ -18,6 +18,7 @@ pub fn config(index: usize) -> Config {
         memory_bytes: 1 << 30,
         entropy: index as u64,
         hash_secret: ledger::HashSecret::new(index as u128),
+        takes_back: None,
         formats: wire::Formats::OF_THIS_BUILD,
         limits: Limits { slice_records: 4, log_bytes: 1200, cached_payees: 16, ..Limits::default() },
     }

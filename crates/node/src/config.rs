@@ -22,6 +22,8 @@ pub struct Config {
     pub hash_secret: HashSecret,
     /// Those of this build, unless a test plays another.
     pub formats: Formats,
+    /// A disk that `trust` has given up, and on which the operator lets the node run all the same.
+    pub takes_back: Option<DiskId>,
     pub limits: Limits,
 }
 

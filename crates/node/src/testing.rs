@@ -36,6 +36,7 @@ pub fn config(name: &str) -> Config {
         memory_bytes: 0,
         entropy: 0,
         hash_secret: HashSecret::new(0),
+        takes_back: None,
         formats: wire::Formats::OF_THIS_BUILD,
         limits: Limits::default(),
     }

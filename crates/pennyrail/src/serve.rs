@@ -60,6 +60,12 @@ pub struct Args {
     /// Refuse a data folder of any other cluster than this, as `init` printed it
     #[arg(long, value_name = "ID", value_parser = cluster_id)]
     cluster: Option<ClusterId>,
+    // This gives a shard back its majority, if `trust` for another shard has given up a disk that it needs. It is off because
+    // that disk may have the only copy of a payment. Set it only once the folder has been copied. It has no gain to
+    // measure. See journal/decisions/lost-disks.md.
+    /// Run on this disk although `trust --lost` gave it up, and let the cluster overwrite it. The node names it as it stops
+    #[arg(long, value_name = "DISK", value_parser = |text: &str| u64::from_str_radix(text, 16).map(wire::DiskId))]
+    take_back: Option<wire::DiskId>,
     // This lets a drill land a fault at an exact step of a handoff. It is off because an admin's token could then stall
     // the ledger. Turn it on only in a cluster that is made for a drill. It has no gain to measure. See "Faults at a
     // moment" in journal/verification/drill.md.
@@ -135,6 +141,7 @@ impl Whereabouts {
             memory_bytes: server::memory_bytes(),
             entropy: rand::random(),
             hash_secret: ledger::HashSecret::new(rand::random()),
+            takes_back: None,
             formats: self.formats.unwrap_or(Formats::OF_THIS_BUILD),
             limits: Limits::default(),
         })
@@ -149,7 +156,7 @@ impl Args {
                 process::exit(0)
             });
         }
-        let mut config = Config { seeds: self.join, ..self.node.config()? };
+        let mut config = Config { seeds: self.join, takes_back: self.take_back, ..self.node.config()? };
         config.memory_bytes = self.memory.unwrap_or(config.memory_bytes);
         config.limits.max_accounts = node::max_accounts(config.memory_bytes);
         config.limits.max_unarchived = node::max_unarchived(config.memory_bytes);

@@ -21,8 +21,7 @@ impl World {
         for &(node, anchor) in &places {
             // The missing voter is gone for good, which is when status advises the stronger word for a torn log.
             let is_torn = self.replicas(node).iter().any(|it| it.anchor == anchor && it.has_broken_log());
-            let trust = if is_torn { Ask::TrustBrokenLogs } else { Ask::Trust };
-            let call = self.ask(0, trust(Party::Node(node).addr(), Prefix::of(anchor, 64)))?;
+            let call = self.ask(0, self.trust(node, Prefix::of(anchor, 64), is_torn))?;
             trusts.push(Trust { call, meant: places.iter().filter(|place| **place == (node, anchor)).count() });
         }
         for node in self.drains_to_undo() {

@@ -18,6 +18,7 @@ mod settings;
 mod share;
 mod status;
 mod token;
+mod trust;
 
 pub use backup::{BackupName, BackupProgress, BackupStatus, CopyProgress, Manifest, PartId, ShardCopy};
 pub use counters::{Counters, HandoffReport, Histogram};
@@ -39,3 +40,4 @@ pub use settings::{Basis, ClusterConfig, DEFAULT_RETRY_WINDOW, Origin, Policy, P
 pub use share::{Claim, Share, TokenId};
 pub use status::{Facts, HttpStatus, NodeStatus, ReplicaStatus, Role};
 pub use token::{Denial, Fingerprint, Grant, NodesDigest, Scope, Secret, Token, TokensVersion};
+pub use trust::{DiskFate, LostDisk, Trust};

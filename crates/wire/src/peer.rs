@@ -102,6 +102,8 @@ pub enum PeerMessage {
         left: Duration,
         length: Duration,
     },
+    /// Disks that `trust` has given up. It comes first in its packet. Since [`Format::V4`].
+    DiskFates(Vec<crate::DiskFate>),
 }
 
 /// The most that the sender's memory allows the shards in which both it and the receiver vote, all together.

@@ -112,6 +112,7 @@ pub enum Op {
     Assign(Addr, Intent),
     /// `Trusted`: this node's leaderless replicas may vote again, though nothing vouches for its disk.
     /// Only those of shards whose lowest key is under the prefix.
+    /// It names no lost disk, so a node that supports `TrustWithout` refuses it unless it would change nothing.
     Trust(Prefix),
     /// `Audited` or `Unaudited`. Any node gathers it.
     Audit,
@@ -169,6 +170,8 @@ pub enum Op {
     /// `Reached`, once the node that is asked has called this one. It calls only a node of which it has a record. It is sent
     /// like `ReceiverRoster`.
     Reach(Addr),
+    /// `Trusted`. It is sent only to a node that supports [`Format::V4`].
+    TrustWithout(Box<crate::Trust>),
 }
 
 // A payment is moved a dozen times, and no rarer operation may make it larger.
@@ -307,6 +310,7 @@ impl Op {
             }
             Op::SetPolicy(_) | Op::Assign(..) | Op::Trust(_) | Op::PutToken(..) | Op::Backup(_) => None,
             Op::TokensAfter(_) | Op::TokenAt(..) | Op::PutTokenAt(..) => None,
+            Op::TrustWithout(_) => None,
             Op::TrustWithoutArchive(_) | Op::TrustBrokenLogs(_) | Op::ReceiverRoster(_) | Op::Reach(_) => None,
             Op::Peer(PeerOp::Expect(_) | PeerOp::Import { .. } | PeerOp::CheckedImport { .. }) => None,
             Op::Peer(PeerOp::Capacity | PeerOp::Keep(_)) => None,

@@ -203,6 +203,7 @@ impl Grant {
             | Op::Upgrade(_)
             | Op::Trust(_)
             | Op::TrustBrokenLogs(_)
+            | Op::TrustWithout(_)
             | Op::TrustWithoutArchive(_) => self.has(Scope::Admin),
             Op::Assign(..) | Op::Backup(_) | Op::Tokens | Op::PutToken(..) => self.has(Scope::Admin),
             Op::TokensAfter(_) | Op::TokenAt(..) | Op::PutTokenAt(..) => self.has(Scope::Admin),
@@ -243,6 +244,7 @@ impl Op {
                 | Op::Reach(_)
                 | Op::Trust(_)
                 | Op::TrustBrokenLogs(_)
+                | Op::TrustWithout(_)
                 | Op::TrustWithoutArchive(_)
                 | Op::Assign(_, Intent::Released)
                 | Op::AssignIf(_, Intent::Released, _)

@@ -3,6 +3,7 @@
 pub(crate) mod clock;
 pub(crate) mod gossip;
 pub(crate) mod join;
+pub(crate) mod lost_disks;
 pub(crate) mod nodes;
 pub(crate) mod overlay;
 pub(crate) mod peers;

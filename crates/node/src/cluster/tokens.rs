@@ -212,11 +212,6 @@ impl Tokens {
         env.output.answer(caller, refusal);
     }
 
-    /// Whether this node has the revocations that had reached the archive when it started.
-    pub(crate) fn has_listed_archive(&self) -> bool {
-        self.has_listed_archive
-    }
-
     /// Lists the archive's revocations, and after that writes any new ones there. A restore from an earlier backup finds
     /// them, and so does a node on an old copy of its folder. The first task writes nothing, since the store may be full.
     pub(crate) fn archive(&mut self, may_write: bool, env: &mut Env) {

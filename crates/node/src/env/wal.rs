@@ -65,6 +65,8 @@ pub(crate) enum Record {
     },
     /// What that node last said of its memory. Since [`Format::V3`].
     Room(Addr, Room),
+    /// Since [`Format::V4`].
+    DiskFate(wire::DiskFate),
 }
 
 /// Why a group has yet to be compared with the archive, though its replicas are vouched for. The strictest comes last.

@@ -166,6 +166,7 @@ impl Leader {
             | Op::AssignIf(..)
             | Op::Trust(_)
             | Op::TrustBrokenLogs(_)
+            | Op::TrustWithout(_)
             | Op::TrustWithoutArchive(_)
             | Op::Peer(PeerOp::Capacity | PeerOp::Keep(_) | PeerOp::Release { .. } | PeerOp::CurrenciesOf(_)) => {
                 unreachable!("a leader was given a request that the node itself should have answered")

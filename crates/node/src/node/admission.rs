@@ -18,9 +18,6 @@ const NEEDS_VERSION: &str =
 /// A node counts as overloaded for this long after it has had to refuse a request.
 const OVERLOAD_DURATION: Duration = Duration::from_secs(2);
 
-const TRUST_NEEDS_SECRET: &str = "without the archive, nothing shows that the token has not been revoked; put the nodes' \
-                                  secret, from `node/secret` in the credentials, in PENNYRAIL_TOKEN";
-
 const NO_LEASE: &str = "the node has no lease and cannot read the fence, so a restore may have replaced this cluster; see \
                         docs/guides/backup.md";
 
@@ -102,18 +99,15 @@ impl Node {
             (_, Op::ReceiverRoster(split)) => Answer::ReceiverRoster(self.receiver_roster(**split).map(Box::new)),
             (_, Op::Cluster) => Answer::Cluster(self.cluster()),
             (_, Op::NodeRecords) => return self.cx.read_in_turn(token, LongRead::View(caller, View::NodeRecords)),
-            // Trust is given when the folders may be old, and then only the archive remembers a revocation.
-            (_, Op::Trust(_) | Op::TrustBrokenLogs(_) | Op::TrustWithoutArchive(_))
-                if self.has_credentials() && token != TokenId::NONE && !self.tokens.has_listed_archive() =>
+            // Trust is given when the folders may be old, and may then lack any revocation.
+            (_, Op::Trust(_) | Op::TrustBrokenLogs(_) | Op::TrustWithout(_) | Op::TrustWithoutArchive(_))
+                if self.has_credentials() && token != TokenId::NONE =>
             {
-                match self.cx.archive.trouble() {
-                    None => Answer::Retry(Unavailable::NoOwner),
-                    Some(_) => Answer::Conflict(TRUST_NEEDS_SECRET.into()),
-                }
+                Answer::Conflict(super::trust::NEEDS_SECRET.into())
             }
-            (_, &Op::Trust(prefix)) => Answer::Trusted(self.trust(prefix, false)),
-            (_, &Op::TrustBrokenLogs(prefix)) => Answer::Trusted(self.trust(prefix, true)),
             (_, Op::TrustWithoutArchive(_)) if self.cx.lease.is_denied() => Answer::Conflict(NO_LEASE.into()),
+            (_, &Op::Trust(prefix) | &Op::TrustBrokenLogs(prefix)) => self.refuse_trust_without_names(prefix),
+            (_, Op::TrustWithout(trust)) => Answer::Trusted(self.trust(trust)),
             (_, &Op::TrustWithoutArchive(prefix)) => Answer::Trusted(self.trust_without_archive(prefix)),
             (_, Op::Peer(PeerOp::Capacity)) => Answer::Capacity(Box::new(self.capacity())),
             _ if self.cx.env.cluster_config.is_none() => Answer::Retry(Unavailable::NoOwner),

@@ -76,9 +76,6 @@ impl Node {
     pub(super) fn quorum_to_ask(&self, token: TokenId, op: &Op) -> Option<Voters> {
         match op {
             _ if token == TokenId::NONE || !self.has_credentials() || self.cluster().is_none() => None,
-            Op::Trust(_) | Op::TrustBrokenLogs(_) | Op::TrustWithoutArchive(_) => {
-                (!self.is_enrolled()).then_some(Voters::Any)
-            }
             Op::Status | Op::Routes | Op::NodeRecords | Op::Reach(_) => {
                 (!self.is_enrolled() && self.replicas.is_empty()).then_some(Voters::Any)
             }

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 
 use ledger::Prefix;
 use routing::Target;
-use wire::{Answer, Op, Roster};
+use wire::{Answer, Op, ReplicaId, Roster, Trust};
 
 use crate::{
     Node,
@@ -23,9 +23,30 @@ use crate::{
     replica::Replica,
 };
 
+pub(super) const NEEDS_SECRET: &str = "no token can run `trust`, since old folders may lack its revocation; put the nodes' \
+                                       secret, from `node/secret` in the credentials, in PENNYRAIL_TOKEN";
+const NEEDS_NAMES: &str =
+    "`trust` must name the disks that it gives up; run this node's release of `pennyrail trust --lost`";
+
 impl Node {
-    /// Vouches for the stranded replicas under `prefix`, and says how many there were.
-    pub(crate) fn trust(&mut self, prefix: Prefix, broken_logs: bool) -> u32 {
+    /// Vouches for the stranded replicas that are meant, and says how many there were.
+    pub(crate) fn trust(&mut self, trust: &Trust) -> u32 {
+        let trusted = self.trustable(trust.prefix, trust.broken_logs);
+        if !trusted.is_empty() {
+            // Writes are synced in order, so this is durable before any vote that the replicas give.
+            trust.lost.iter().for_each(|disk| self.lost_disks.give_up(disk, &mut self.cx.env));
+        }
+        for id in &trusted {
+            self.replicas.get_mut(id).expect("a replica vanished while it was being looked at").group.consensus.vouch();
+        }
+        trusted.len() as u32
+    }
+
+    pub(crate) fn refuse_trust_without_names(&self, prefix: Prefix) -> Answer {
+        if self.trustable(prefix, true).is_empty() { Answer::Trusted(0) } else { Answer::Conflict(NEEDS_NAMES.into()) }
+    }
+
+    fn trustable(&self, prefix: Prefix, broken_logs: bool) -> Vec<ReplicaId> {
         let needs_trust = |it: &Replica| {
             prefix.contains(it.group.shard.anchor().0)
                 && it.group.consensus.is_stranded(&self.cx.env)
@@ -34,11 +55,7 @@ impl Node {
                 && it.group.consensus.roster().member(it.group.consensus.id()).is_some()
                 && !self.is_demoted(it)
         };
-        let trusted = Vec::from_iter(self.replicas.iter().filter(|(_, it)| needs_trust(it)).map(|(id, _)| *id));
-        for id in &trusted {
-            self.replicas.get_mut(id).expect("a replica vanished while it was being looked at").group.consensus.vouch();
-        }
-        trusted.len() as u32
+        self.replicas.iter().filter(|(_, it)| needs_trust(it)).map(|(id, _)| *id).collect()
     }
 
     /// Lets the leaders under `prefix` that wait for the archive serve without it, and says how many there were.
@@ -111,6 +128,8 @@ mod tests {
         testing,
     };
 
+    const EVERYTHING: Trust = Trust { prefix: Prefix::ROOT, broken_logs: true, lost: Vec::new() };
+
     /// In an earlier boot, so that it starts unvouched.
     fn member(replica: u64) -> Member {
         let name = format!("n{replica}");
@@ -149,7 +168,7 @@ mod tests {
         wal.synced(wal.latest());
         node.cx.env.now += Duration::from_secs(2);
         node.drop_ended_replicas();
-        node.trust(Prefix::ROOT, true);
+        node.trust(&EVERYTHING);
         node.replicas.iter().map(|(id, replica)| (id.0, replica.group.consensus.is_vouched())).collect()
     }
 
@@ -163,7 +182,7 @@ mod tests {
             assert_eq!(node.status().replicas, []);
             node.create(&"n2".into(), create);
             node.cx.env.now += Duration::from_secs(2);
-            assert_eq!(node.trust(Prefix::ROOT, true), 0);
+            assert_eq!(node.trust(&EVERYTHING), 0);
         }
     }
 
@@ -178,7 +197,7 @@ mod tests {
         let mut node =
             start([Record::Created(create), Record::Appended { replica: ReplicaId(1), hard_state, entries }]);
         node.cx.env.now += Duration::from_secs(2);
-        assert_eq!((node.trust(Prefix::ROOT, true), node.status().replicas.len()), (0, 1));
+        assert_eq!((node.trust(&EVERYTHING), node.status().replicas.len()), (0, 1));
     }
 
     #[test]

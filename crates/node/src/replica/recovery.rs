@@ -10,6 +10,7 @@ use wire::{Addr, Birth, Boot, ClusterConfig, Create, Format, Intent, NodeRecord,
 
 use crate::{
     Replay, SnapshotId, Tokens,
+    cluster::lost_disks::LostDisks,
     consensus::Boots,
     env::wal::{Caveat, HardState, Record, Saved},
 };
@@ -32,6 +33,7 @@ pub struct Recovery {
     pub(crate) tokens: Tokens,
     pub(crate) rooms: BTreeMap<Addr, Room>,
     pub(crate) replicas: BTreeMap<ReplicaId, Recovered>,
+    pub(crate) lost_disks: LostDisks,
     pub(crate) tombstones: BTreeSet<ReplicaId>,
     pub(crate) log_bytes: u64,
     /// Each sync of the log takes whole blocks of this size.
@@ -123,6 +125,7 @@ impl Recovery {
             Record::Archive(_) => {}
             Record::Room(node, room) => _ = self.rooms.insert(node, room),
             Record::Fenced => self.is_fenced = true,
+            Record::DiskFate(fate) => _ = self.lost_disks.merge(&fate),
             Record::Created(origin) => {
                 self.replicas.entry(origin.member.replica).or_insert_with(|| Recovered::new(origin));
             }

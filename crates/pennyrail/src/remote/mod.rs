@@ -12,6 +12,7 @@ mod policy;
 mod shards;
 mod status;
 mod tokens;
+mod trust;
 mod upgrade;
 
 use std::{
@@ -87,8 +88,8 @@ pub enum Command {
     ///
     /// Be sure that none of them has been restored from an older copy: such a disk may undo committed transfers.
     /// Stop any node that you doubt, or give a prefix that leaves out the shards that it held at that copy's date.
-    /// While the archive is down, a node takes this only with the nodes' secret in PENNYRAIL_TOKEN.
-    Trust(Remote<policy::Trust>),
+    /// It needs the nodes' secret in PENNYRAIL_TOKEN.
+    Trust(Remote<trust::Trust>),
 }
 
 impl Command {

@@ -42,7 +42,10 @@ fn a_person_can_do_the_whole_job() {
     up.says("policy --split-above 9000");
     eventually("the policy has spread", || (json("policy")["split_above"] == 9000).then_some(()));
     assert_eq!(json("policy --split-above auto")["split_above"], Value::Null);
-    assert_eq!(json("trust")["nodes"].as_array().unwrap().len(), 3);
+    assert_fails(up.run("trust"), "the nodes' secret");
+    let secret = std::fs::read_to_string(up.path("credentials/node/secret")).unwrap();
+    let trusted = up.command("trust --json").env("PENNYRAIL_TOKEN", secret).output().unwrap().stdout;
+    assert_eq!(serde_json::from_slice::<Value>(&trusted).unwrap()["nodes"].as_array().unwrap().len(), 3);
 
     assert_eq!(json("pay 1 2 11")["code"], "insufficient_funds");
     assert_fails(up.run("pay 1 2 11"), "top it up");

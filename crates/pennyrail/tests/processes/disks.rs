@@ -150,7 +150,13 @@ fn after_a_power_cut_that_a_voter_does_not_survive_it_waits_for_trust() {
     survivors.iter().for_each(|&node| bench.cluster.nodes[node].start().unwrap());
     assert!(!bench.is_readable());
 
-    let trust = bench.run(["trust", "--node", bench.cluster.nodes[survivors[0]].addr.as_str()]);
+    let trust = bench.run_as_nodes([
+        "trust",
+        "--lost",
+        &bench.cluster.nodes[lost].name,
+        "--node",
+        bench.cluster.nodes[survivors[0]].addr.as_str(),
+    ]);
     assert!(trust.status.success(), "{trust:?}");
     bench.pay(1);
     assert_eq!(bench.balance(), 6);

@@ -159,6 +159,12 @@ impl Bench {
         self.run_as(&std::fs::read_to_string(self.cluster.authority.node().join("secret")).unwrap(), args)
     }
 
+    /// Runs `trust` with the nodes' secret, through whichever nodes are up.
+    pub fn trust(&self, args: &[&str]) -> Output {
+        let nodes = Vec::from_iter(self.cluster.nodes.iter().map(|node| node.addr.as_str())).join(",");
+        self.run_as_nodes(["trust", "--timeout=1s", "--node", &nodes].iter().chain(args))
+    }
+
     pub fn run_as(&self, token: &str, args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Output {
         let ca = self.cluster.admin.tls().map(|_| ("PENNYRAIL_CA", self.cluster.authority.ca()));
         let mut command = Command::new(PROGRAM);

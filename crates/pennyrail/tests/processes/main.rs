@@ -35,6 +35,7 @@ mod sockets;
 mod starved;
 mod status;
 mod tokens;
+mod trust;
 mod up;
 mod upgrades;
 mod web;

@@ -178,7 +178,7 @@ fn a_revocation_takes_effect_but_is_not_confirmed_while_any_shard_lacks_its_majo
 }
 
 #[test]
-fn after_a_power_cut_a_token_shows_status_and_runs_trust_and_does_nothing_else_until_then() {
+fn after_a_power_cut_a_token_shows_status_and_does_nothing_else_until_trust() {
     let mut bench = Bench::start(3);
     bench.cluster.nodes.iter_mut().for_each(|node| node.lose_power().unwrap());
     bench.cluster.nodes[..2].iter_mut().for_each(|node| node.start().unwrap());
@@ -186,7 +186,7 @@ fn after_a_power_cut_a_token_shows_status_and_runs_trust_and_does_nothing_else_u
     assert_eq!(bench.http(0, &bench.cluster.admin, "GET /v1/status", "").0, 200);
     assert_refused(&bench, 0, &bench.cluster.admin);
 
-    eventually(|| (bench.run(["trust"]).status.success() && bench.is_readable()).then_some(()));
+    eventually(|| (bench.trust(&["--lost=n3"]).status.success() && bench.is_readable()).then_some(()));
     said(bench.run(["token", "list", "--timeout", "60s"]));
 }
 
@@ -213,7 +213,7 @@ fn while_a_minority_is_up_after_a_power_cut_the_operator_is_told_why_a_token_is_
     let status = await_words(&bench, &["status"], &format!("No status for this token from n{}.", idle[0] + 1));
     await_words(&bench, &["status"], &format!("No answer from n{} and n{}.", busy[1] + 1, busy[2] + 1));
     assert!(status.contains("No majority"), "{status}");
-    await_words(&bench, &["trust", "--timeout=2s"], "until a majority of some shard's nodes");
+    await_words(&bench, &["trust", "--timeout=2s"], "the nodes' secret");
 }
 
 fn start_and_wait(bench: &mut Bench) {
@@ -243,30 +243,24 @@ fn roll_back_a_revocation(is_archived: bool) -> (Bench, Credentials) {
 }
 
 #[test]
-fn a_revoked_token_cannot_trust_an_old_folder_and_without_the_archive_only_the_nodes_secret_can() {
-    let (mut bench, stolen) = roll_back_a_revocation(true);
-    let commands = [["trust", "--timeout=60s", "--json"], ["trust", "--timeout=60s", "--without-archive"]];
-    start_and_wait(&mut bench);
-    assert_fails(&bench.run_as(stolen.secret().reveal(), commands[1]), "revoked");
-    bench.cluster.nodes[0].kill();
+fn only_the_nodes_secret_trusts_an_old_folder_whether_or_not_the_archive_has_a_revocation() {
+    for is_archived in [false, true] {
+        let (mut bench, stolen) = roll_back_a_revocation(is_archived);
+        start_and_wait(&mut bench);
+        for kind in ["--json", "--broken-logs", "--without-archive"] {
+            let command = ["trust", "--timeout=60s", kind];
+            assert!(!bench.run_as(stolen.secret().reveal(), command).status.success(), "a revoked token ran trust");
+            assert_fails(&bench.run(command), "the nodes' secret");
+        }
+        bench.cluster.nodes[0].kill();
 
-    let (here, away) = (archive(&bench), bench.dir.path().join("away"));
-    fs::rename(&here, &away).unwrap();
-    start_and_wait(&mut bench);
-    for command in commands {
-        assert_fails(&bench.run(command), "the nodes' secret");
-        assert!(bench.run_as_nodes(command).status.success());
+        fs::rename(archive(&bench), bench.dir.path().join("away")).unwrap();
+        start_and_wait(&mut bench);
+        for command in [["trust", "--timeout=60s", "--json"], ["trust", "--timeout=60s", "--without-archive"]] {
+            assert_fails(&bench.run(command), "the nodes' secret");
+            assert!(bench.run_as_nodes(command).status.success());
+        }
     }
-}
-
-/// Nothing that the node can reach differs from a cluster in which the token is its operator's.
-#[test]
-#[should_panic(expected = "a revoked token ran trust")]
-fn known_bug_18_a_token_whose_revocation_never_reached_the_archive_cannot_trust_an_old_folder() {
-    let (mut bench, stolen) = roll_back_a_revocation(false);
-    start_and_wait(&mut bench);
-    let trust = bench.run_as(stolen.secret().reveal(), ["trust", "--timeout=60s"]);
-    assert!(!trust.status.success(), "a revoked token ran trust");
 }
 
 /// Makes a node deaf and mute to all others.

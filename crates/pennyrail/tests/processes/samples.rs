@@ -210,6 +210,7 @@ fn replay(folder: &Path) -> Node {
         memory_bytes: 1 << 30,
         entropy: 0,
         hash_secret: ledger::HashSecret::new(0),
+        takes_back: None,
         formats: Formats::OF_THIS_BUILD,
         limits: Limits::default(),
     };

@@ -142,7 +142,7 @@ fn it_asks_for_trust_after_a_power_cut_and_trust_helps() {
     let stranded = expect(&bench, &["needs_trust", "node_dead"]);
     assert!(stranded["findings"][0]["advice"].as_str().unwrap().contains("`pennyrail trust`"));
     eventually(|| {
-        bench.run(["trust", "--timeout", "1s", "--node", bench.cluster.nodes[2].addr.as_str()]);
+        bench.trust(&["--lost=n1"]);
         bench.is_readable().then_some(())
     });
     expect(&bench, &["node_dead", "short_of_replicas"]);
@@ -181,11 +181,10 @@ fn it_names_a_log_that_ended_in_a_broken_record_which_only_the_stronger_word_tru
     let advice = stranded["findings"][0]["advice"].as_str().unwrap();
     assert!(advice.contains("passes over n2,") && advice.contains("`pennyrail trust --broken-logs`"), "{advice}");
 
-    let trust = ["trust", "--timeout", "1s", "--node", bench.cluster.nodes[2].addr.as_str()];
-    eventually(|| String::from_utf8(bench.run(trust).stdout).ok().filter(|it| it.contains("1 replica may now vote")));
+    assert!(bench.trust(&["--lost=n1"]).status.success());
     assert!(!bench.is_readable());
     eventually(|| {
-        bench.run(trust.iter().chain(&["--broken-logs"]));
+        bench.trust(&["--lost=n1", "--broken-logs"]);
         bench.is_readable().then_some(())
     });
 }
@@ -241,7 +240,7 @@ fn it_says_that_trust_takes_a_replacement_alone_whose_node_lost_power_before_the
     }
     eventually(|| status(&bench, &["--json"]).1.contains("on n2 `trust` takes only the replacement").then_some(()));
     eventually(|| {
-        bench.run(["trust", "--broken-logs", "--timeout", "1s", "--node", bench.cluster.nodes[2].addr.as_str()]);
+        bench.trust(&["--lost=n1", "--broken-logs"]);
         bench.is_readable().then_some(())
     });
 }
@@ -275,7 +274,7 @@ fn it_asks_for_trust_when_a_folder_is_older_than_its_replica_which_is_not_made_a
     eventually(|| status(&bench, &[]).1.contains("`pennyrail trust`").then_some(()));
     assert!(bench.cluster.statuses().iter().all(|node| node.addr != addr || node.replicas.is_empty()));
     eventually(|| {
-        bench.run(["trust"]);
+        bench.trust(&[]);
         bench.is_readable().then_some(())
     });
 }

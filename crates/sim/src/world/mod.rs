@@ -18,6 +18,7 @@ mod process;
 mod restore;
 mod sockets;
 mod traffic;
+mod trust;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -17,6 +17,7 @@ mod isolation;
 mod leases;
 mod long_outage;
 mod long_pause;
+mod lost_disks;
 mod many_refunds;
 mod memory;
 mod one_wrong_clock;

@@ -178,7 +178,7 @@ fn the_latest_folders_serve_again_though_a_shard_has_been_idle_since_the_copy() 
 /// The lower shard has stored no mark since the copy, so to it the old folders are the latest, and it serves.
 #[test]
 #[should_panic(expected = "the latest folders are outdated too")]
-fn known_bug_05_the_latest_folders_serve_again_though_a_shard_has_not_reached_the_archive_since_the_copy() {
+fn beyond_the_fault_model_old_copies_of_a_shard_that_has_stored_no_mark_since_outdate_the_latest_folders() {
     let (world, accounts) = two_shards(6, 0);
     let nodes = nodes_of(&world, accounts[0][0]).into_iter().map(Party::Node).collect();
     assert_the_cure_loses_nothing(world, accounts, Some(Fault::Archive { nodes, delay: SECOND, failing: 1.0 }));
@@ -236,7 +236,7 @@ fn old_copies_that_are_let_serve_publish_no_route_that_deletes_the_latest_replic
 /// stayed up still has the last round, for which their new leader stores a mark.
 #[test]
 #[should_panic(expected = "the latest folders are outdated")]
-fn known_bug_05_old_copies_that_confirm_nothing_do_not_outdate_the_latest_folders() {
+fn beyond_the_fault_model_copies_that_are_a_moment_old_outdate_the_latest_folders() {
     let (mut world, [[from, to], _]) = two_shards(6, 0);
     let nodes = nodes_of(&world, from);
     let pay_at_once = |world: &mut World| {

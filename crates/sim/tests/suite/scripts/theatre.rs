@@ -100,16 +100,15 @@ impl Theatre {
             Command::Split { prefix, until, wait } => self.hand_off(Ask::Split(prefix.0), *until, patience(wait))?,
             Command::Merge { prefix, until } => self.hand_off(Ask::Merge(prefix.0), *until, SECOND)?,
             Command::Trust(name, without_archive, blindly, broken_logs) => {
-                let ask = match (without_archive, broken_logs) {
-                    (true, _) => Ask::TrustWithoutArchive,
-                    (_, true) => Ask::TrustBrokenLogs,
-                    _ => Ask::Trust,
-                };
                 for node in self.cast.nodes(name)? {
                     if *blindly {
                         self.world.allow_blind_trust(node);
                     }
-                    self.call(name.clone(), 0, ask(Party::Node(node).addr(), Prefix::ROOT), SECOND)?;
+                    let ask = match without_archive {
+                        true => Ask::TrustWithoutArchive(Party::Node(node).addr(), Prefix::ROOT),
+                        false => self.world.trust(node, Prefix::ROOT, *broken_logs),
+                    };
+                    self.call(name.clone(), 0, ask, SECOND)?;
                 }
             }
             Command::Drain(name, undo) => self.assign(name, if *undo { Intent::Serve } else { Intent::Drain })?,

@@ -1,0 +1,133 @@
+//! `trust`: finds the shards that an operator's word can revive, and the disks that they must then do without.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use types::Prefix;
+use wire::{Addr, Format, LostDisk, Member, NodeStatus, ReplicaStatus, Role, Trust};
+
+use crate::{
+    Ask, Client, Error, Reply,
+    client::{ask, ask_all},
+};
+
+/// A shard that has no leader, and could elect one if its running replicas were trusted.
+#[derive(Clone, Debug)]
+pub struct Revival {
+    /// What those replicas' nodes must be told.
+    pub trust: Trust,
+    /// The nodes that must be told.
+    pub nodes: BTreeSet<Addr>,
+    /// Its voters whose disks no running node has.
+    pub missing: Vec<Member>,
+}
+
+impl Revival {
+    /// All that the running `nodes` allow. A shard that could not elect is left alone, so that no disk is given up in vain.
+    pub fn all(nodes: &[NodeStatus], prefix: Prefix, broken_logs: bool) -> Vec<Revival> {
+        let disks = BTreeSet::from_iter(nodes.iter().map(|node| node.disk));
+        let mut groups = BTreeMap::<_, Vec<(&Addr, &ReplicaStatus)>>::new();
+        for node in nodes {
+            for replica in node.replicas.iter().filter(|replica| prefix.contains(replica.anchor)) {
+                groups.entry(replica.group).or_default().push((&node.addr, replica));
+            }
+        }
+        let may_vote =
+            |it: &ReplicaStatus| it.vouched || !it.cannot_be_trusted() && (broken_logs || !it.has_broken_log());
+        let revive = |group: Vec<(&Addr, &ReplicaStatus)>| {
+            let replicas = || group.iter().map(|(_, replica)| *replica);
+            let would_vote = |voter| replicas().any(|it| it.replica == voter && may_vote(it));
+            let could_elect = replicas().any(|it| it.roster.is_quorum(would_vote));
+            let nodes = BTreeSet::from_iter(group.iter().filter(|(_, it)| !it.vouched).map(|(at, _)| (*at).clone()));
+            if replicas().any(|it| it.role == Role::Leader) || !could_elect || nodes.is_empty() {
+                return None;
+            }
+            let newest = replicas().max_by_key(|it| it.roster.version)?;
+            let missing = Vec::from_iter(newest.roster.voters.iter().filter(|it| !disks.contains(&it.disk)).cloned());
+            let lost = missing.iter().map(|voter| LostDisk { addr: voter.addr.clone(), id: voter.disk }).collect();
+            Some(Revival { trust: Trust { prefix: Prefix::of(newest.anchor, 64), broken_logs, lost }, nodes, missing })
+        };
+        groups.into_values().filter_map(revive).collect()
+    }
+}
+
+/// What [`Client::trust`] has done.
+#[derive(Clone, Debug, Default)]
+pub struct Trusted {
+    /// How many replicas each node has trusted.
+    pub nodes: Vec<(Addr, Result<u32, Error>)>,
+    /// The names of the nodes whose disks have been given up.
+    pub lost: BTreeSet<String>,
+    /// Whether a node that returns on one of those disks will stop, and keep it. That takes format 4.
+    pub keeps_lost_disks: bool,
+}
+
+impl Client {
+    /// Lets leaderless replicas of the shards under `prefix` vote although nothing vouches for their disks. **A disk that was
+    /// restored from an old copy may then undo committed transfers.** So may one whose log ended in a broken record, which
+    /// is passed over without `broken_logs`.
+    ///
+    /// It needs the nodes' secret. Unless `lost` has the name or address of every voter whose disk is missing, it changes
+    /// nothing, and gives an [`Error::Conflict`] that names them.
+    pub async fn trust(&self, prefix: Prefix, lost: &[String], broken_logs: bool) -> Result<Trusted, Error> {
+        let addresses = self.addresses_for_trust().await?;
+        let statuses = ask_all!(self, addresses.iter().map(|node| Ask::Status(Some(node.clone()))), Reply::Status);
+        let (mut running, mut counts) = (Vec::new(), BTreeMap::new());
+        for (addr, status) in addresses.into_iter().zip(statuses) {
+            match status {
+                Ok(status) => running.push(*status),
+                Err(error) => _ = counts.insert(addr, Err(error)),
+            }
+        }
+        counts.extend(running.iter().map(|node| (node.addr.clone(), Ok(0))));
+        let revivals = Revival::all(&running, prefix, broken_logs);
+        check_named(&revivals, lost)?;
+
+        let earlier =
+            BTreeSet::from_iter(running.iter().filter(|it| it.formats.newest < Format::V4).map(|it| &it.addr));
+        let calls = Vec::from_iter(revivals.iter().flat_map(|it| it.nodes.iter().map(move |node| (node.clone(), it))));
+        let asks = Vec::from_iter(calls.iter().cloned().map(|(node, Revival { trust, .. })| {
+            match (earlier.contains(&node), broken_logs) {
+                (false, _) => Ask::TrustWithout(node, Box::new(trust.clone())),
+                (true, false) => Ask::Trust(node, trust.prefix),
+                (true, true) => Ask::TrustBrokenLogs(node, trust.prefix),
+            }
+        }));
+        let (answers, mut lost) = (ask_all!(self, asks, Reply::Trusted), BTreeSet::new());
+        for ((node, revival), answer) in calls.into_iter().zip(answers) {
+            if matches!(answer, Ok(1..)) {
+                lost.extend(revival.missing.iter().map(|voter| voter.name.to_string()));
+            }
+            let count = counts.entry(node).or_insert(Ok(0));
+            *count = count.clone().and_then(|count| Ok(count + answer?));
+        }
+        let keeps_lost_disks = running.iter().all(|node| node.format >= Format::V4 || node.replicas.is_empty());
+        Ok(Trusted { nodes: counts.into_iter().collect(), lost, keeps_lost_disks })
+    }
+
+    /// Lets the shards under `prefix` that wait for the archive after a reboot serve without it, and says how many each
+    /// node led. It needs the nodes' secret. **If their folders are old copies, they may then spend a balance again.**
+    pub async fn trust_without_archive(&self, prefix: Prefix) -> Result<Vec<(Addr, Result<u32, Error>)>, Error> {
+        let nodes = self.addresses_for_trust().await?;
+        let asks = Vec::from_iter(nodes.iter().map(|node| Ask::TrustWithoutArchive(node.clone(), prefix)));
+        let trusted = ask_all!(self, asks, Reply::Trusted);
+        Ok(nodes.into_iter().zip(trusted).collect())
+    }
+
+    /// A token is refused first, since without a quorum it would only wait in vain for the list of nodes.
+    async fn addresses_for_trust(&self) -> Result<BTreeSet<Addr>, Error> {
+        ask!(self, Ask::MayTrust, Reply::Trusted)?;
+        Ok(self.addresses().await?.into_iter().chain(self.seeds().iter().cloned()).collect())
+    }
+}
+
+fn check_named(revivals: &[Revival], lost: &[String]) -> Result<(), Error> {
+    let missing = || revivals.iter().flat_map(|revival| &revival.missing);
+    if missing().all(|voter| lost.iter().any(|name| **name == *voter.name || name == voter.addr.as_str())) {
+        return Ok(());
+    }
+    let names = Vec::from_iter(BTreeSet::from_iter(missing().map(|voter| &*voter.name))).join(",");
+    Err(Error::Conflict(format!(
+        "nothing has been trusted, because that would give up the disks of {names}. Start those nodes on their own folders if \
+         you can. If the disks are gone for good, say so with `--lost {names}`"
+    )))
+}

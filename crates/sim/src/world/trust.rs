@@ -1,0 +1,38 @@
+//! The operator's `trust`, and the return of a disk that it has given up.
+
+use client::{Ask, Revival};
+use ledger::Prefix;
+use wire::Trust;
+
+use super::{Party, World};
+use crate::Failure;
+
+impl World {
+    /// Tells one node to trust its replicas, even those that the command would leave alone. It gives up the disks that the
+    /// command would.
+    pub fn trust(&self, node: usize, prefix: Prefix, broken_logs: bool) -> Ask {
+        let running = Vec::from_iter(self.hosts.iter().flat_map(|host| &host.process).map(|it| it.node.status()));
+        let (addr, revivals) = (Party::Node(node).addr(), Revival::all(&running, prefix, broken_logs));
+        let lost = revivals.into_iter().filter(|it| it.nodes.contains(&addr)).flat_map(|it| it.trust.lost).collect();
+        Ask::TrustWithout(addr, Box::new(Trust { prefix, broken_logs, lost }))
+    }
+
+    /// From now on the node stays down once it has stopped on a disk that was given up. Otherwise its operator takes the disk
+    /// back at once, since the bound on harm does not count it, and another shard may need it.
+    pub fn keep_lost_disk(&mut self, node: usize) {
+        self.hosts[node].keeps_lost_disk = true;
+    }
+
+    pub(super) fn stop_on_lost_disk(&mut self, node: usize) -> Result<(), Failure> {
+        self.trace(|| format!("n{node} stops: its disk was given up"));
+        let disk = self.hosts[node].process.as_ref().map(|process| process.node.status().disk);
+        self.crash(node, false, None);
+        let host = &mut self.hosts[node];
+        if host.keeps_lost_disk {
+            host.has_failed = true;
+            return Ok(());
+        }
+        host.takes_back = disk;
+        self.start(node)
+    }
+}

@@ -1,0 +1,57 @@
+//! A disk that `trust` has given up comes back. It might have the only copy of a payment.
+
+use std::time::Duration;
+
+use client::{Ask, Reply, Wait};
+use ledger::{AccountId, Prefix, Transfer, TransferId};
+use node::Limits;
+use sim::{Fault, Shape, World};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// The others have replaced its replica if it is `away` for long. If they `restart`, only their logs remember the disk.
+fn assert_is_kept(away: Duration, is_rebooted: bool, restart: bool) {
+    let limits = Limits { log_bytes: 1, ..Limits::default() };
+    let mut world = World::new(Shape { limits, ..Shape::plain(6) }, 0, 0).unwrap();
+    let currency = "PNY".parse().unwrap();
+    for ask in [Ask::Issue(currency, 100.try_into().unwrap()), Ask::Open(1.into(), currency)] {
+        world.ask(0, ask).and_then(|_| world.settle()).unwrap();
+    }
+    let voters = Vec::from_iter(world.nodes().filter(|&node| !world.replicas(node).is_empty()));
+    let crash = |world: &mut World, node, loses_power| world.inject(Fault::Crash { node, loses_power, damage: None });
+    let start_again = |world: &mut World, nodes: &[usize], loses_power| {
+        let crashes = Vec::from_iter(nodes.iter().map(|&node| crash(world, node, loses_power).unwrap()));
+        crashes.into_iter().for_each(|crash| world.heal(crash).unwrap());
+    };
+    let lost = voters[0];
+    let held = |world: &World| Vec::from_iter(world.replicas(lost).iter().map(|it| (it.replica, it.term)));
+    let before = held(&world);
+    world.keep_lost_disk(lost);
+    let absence = crash(&mut world, lost, is_rebooted).unwrap();
+    start_again(&mut world, &voters[1..], true);
+    world.run_for(3 * SECOND).unwrap();
+    for &node in &voters[1..] {
+        world.ask(0, world.trust(node, Prefix::ROOT, true)).unwrap();
+    }
+    let (id, from, amount) = (TransferId::new(world.date(), 1), AccountId::reserve(currency), 1.try_into().unwrap());
+    let payment = world.ask(0, Ask::Pay(Transfer { id, from, to: 1.into(), amount }, Wait::Committed)).unwrap();
+    world.run_for(away).unwrap();
+    assert!(matches!(world.calls()[payment].reply, Some((_, Reply::Paid(Ok(_))))));
+    if restart {
+        let others = Vec::from_iter(world.nodes().filter(|&node| node != lost));
+        start_again(&mut world, &others, false);
+    }
+
+    world.heal(absence).unwrap();
+    world.run_for(15 * SECOND).unwrap();
+    assert_eq!(held(&world), before, "the disk was overwritten: {away:?}, {is_rebooted}, {restart}");
+}
+
+#[test]
+fn a_disk_that_was_given_up_keeps_its_replica_whenever_and_however_it_returns() {
+    for away in [3 * SECOND, 30 * SECOND] {
+        for (is_rebooted, restart) in [(false, false), (false, true), (true, false), (true, true)] {
+            assert_is_kept(away, is_rebooted, restart);
+        }
+    }
+}
