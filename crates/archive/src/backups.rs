@@ -1,7 +1,7 @@
 //! Backups, each in a folder `backups/NAME/`: the parts of the shards' copies, and a manifest.
 //!
 //! **Invariant:** the manifest is written last and deleted first, so a backup that has one has all of its parts. Each
-//! object's checksum covers its name too, so one that is damaged or misplaced is refused, and never read as another.
+//! object is [sealed].
 
 use std::collections::BTreeSet;
 
@@ -9,10 +9,15 @@ use bytes::Bytes;
 use futures_util::{TryStreamExt, stream};
 use ledger::Timestamp;
 use object_store::path::Path;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::de::DeserializeOwned;
 use wire::{BackupName, Format, Formats, Manifest, PartId};
 
-use crate::{Archive, Error, compute, folder::Pace, store::Object};
+use crate::{
+    Archive, Error, compute,
+    folder::Pace,
+    sealed::{self, seal},
+    store::Object,
+};
 
 const FOLDER: &str = "backups";
 /// The parts that are read at once to check a backup, at about 4 MB each.
@@ -95,12 +100,10 @@ impl Archive {
 
     /// Deletes nothing outside the backup's own folder.
     pub async fn delete_backup(&self, name: BackupName) -> Result<(), Error> {
-        let mut objects = self.objects(name).await?;
-        objects.sort_by_key(|object| object.path != manifest_path(name));
-        for object in objects {
-            self.store.delete(&object.path).await?;
-        }
-        Ok(())
+        let paths = self.objects(name).await?.into_iter().map(|object| object.path);
+        let (manifest, parts) = paths.partition(|path| *path == manifest_path(name));
+        self.store.delete_all(manifest).await?;
+        self.store.delete_all(parts).await
     }
 
     async fn objects(&self, name: BackupName) -> Result<Vec<Object>, Error> {
@@ -125,30 +128,14 @@ fn missing(part: PartId) -> Error {
     Error::BadBackup(part.backup, format!("is incomplete: {} is missing", part_path(part)))
 }
 
-/// A postcard body and a checksum. A manifest begins with its [`Format`], which is also that of the parts.
-fn seal(path: &Path, value: &impl Serialize) -> Bytes {
-    let mut bytes = postcard::to_stdvec(value).expect("a backup could not be encoded");
-    bytes.extend(checksum(path, &bytes));
-    bytes.into()
-}
-
 fn unseal<T: DeserializeOwned>(name: BackupName, path: &Path, contents: &[u8]) -> Result<T, Error> {
-    let damaged = |how| Error::BadBackup(name, format!("is damaged: {path} {how}"));
-    let sound = contents.split_last_chunk().filter(|(bytes, sum)| **sum == checksum(path, bytes));
-    let (body, _) = sound.ok_or_else(|| damaged("fails its checksum"))?;
-    postcard::from_bytes(body).map_err(|_| damaged("cannot be decoded"))
+    sealed::unseal(path, contents).map_err(|how| Error::BadBackup(name, format!("is damaged: {how}")))
 }
 
+/// A manifest begins with its [`Format`], which is also that of the parts.
 /// A backup of any earlier format can be restored, since the new cluster has no older node to write for.
 fn unseal_manifest(name: BackupName, path: &Path, contents: &[u8]) -> Result<Manifest, Error> {
     let readable = Formats { oldest: Format::V1, ..Formats::OF_THIS_BUILD };
     readable.check(unseal(name, path, contents)?).map_err(|why| Error::BadBackup(name, why.to_string()))?;
     unseal(name, path, contents)
-}
-
-fn checksum(path: &Path, bytes: &[u8]) -> [u8; 4] {
-    let mut hasher = crc32fast::Hasher::new();
-    hasher.update(path.as_ref().as_bytes());
-    hasher.update(bytes);
-    hasher.finalize().to_le_bytes()
 }

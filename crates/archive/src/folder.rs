@@ -21,7 +21,7 @@ use rustix::{
     io::Errno,
 };
 
-use crate::{Error, Location, OWNER, compute, owner_in, store::Object};
+use crate::{Error, HISTORY, Location, OWNER, compute, owner_in, store::Object};
 
 /// The most that is written between two syncs. A node's log may be on the same disk, and its syncs wait behind these.
 /// Every shard writes its part of a backup at the same time, so this is smaller than what a snapshot allows itself.
@@ -143,11 +143,22 @@ impl OpenFolder {
     /// The file appears whole or not at all. Returns whether it now has these contents: one that exists is never replaced.
     pub fn create(&self, path: &str, contents: &[u8], pace: Pace) -> io::Result<bool> {
         let (folder, name) = self.make_parent(path)?;
-        let staged = folder.stage(name, contents, pace)?;
-        let linked = linkat(&folder.0, &staged, &folder.0, name, AtFlags::empty());
-        _ = unlinkat(&folder.0, &staged, AtFlags::empty());
+        let link_from = |staging: &OpenFolder| -> io::Result<()> {
+            let staged = staging.stage(name, contents, pace)?;
+            let linked = linkat(&staging.0, &staged, &folder.0, name, AtFlags::empty());
+            _ = unlinkat(&staging.0, &staged, AtFlags::empty());
+            Ok(linked?)
+        };
+        // Readers of Parquet take every file under `history/` for theirs, so those are staged outside it where that is possible.
+        let linked =
+            link_from(if path.starts_with(HISTORY) { self } else { &folder }).or_else(|error| match error.kind() {
+                ErrorKind::CrossesDevices | ErrorKind::PermissionDenied => link_from(&folder),
+                _ => Err(error),
+            });
         let is_ours = match linked {
-            Err(Errno::EXIST) => folder.read(name)?.ok_or(ErrorKind::NotFound)? == contents,
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                folder.read(name)?.ok_or(ErrorKind::NotFound)? == contents
+            }
             linked => linked.map(|()| true)?,
         };
         folder.0.sync_all()?;
@@ -194,6 +205,17 @@ impl OpenFolder {
             }
         }
         Ok(objects)
+    }
+
+    /// The first path under `prefix` that begins with `start`, and that `parse` understands.
+    pub fn first<T>(&self, prefix: &str, start: &str, parse: fn(&str) -> Option<T>) -> io::Result<Option<T>> {
+        let mut names = self.names(&format!("{prefix}/{start}"))?;
+        names.sort_unstable();
+        let search = |name| match parse(&format!("{start}{name}")) {
+            None => self.first(prefix, &format!("{start}{name}/"), parse).transpose(),
+            found => found.map(Ok),
+        };
+        names.into_iter().find_map(search).transpose()
     }
 
     /// Makes the folder that is to hold `path`, and gives it and the name in it.

@@ -3,6 +3,11 @@
 //! **Invariant:** an answer is taken only from the address that was asked, and a success only in the form that S3 gives.
 //! The S3 client by itself follows redirects, and takes any page for a stored write, an empty list or an object.
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
 use async_trait::async_trait;
 use object_store::{
     ClientOptions,
@@ -14,23 +19,40 @@ use tower_http::follow_redirect::RequestUri;
 use url::Url;
 
 /// Makes clients for which a gateway's answer is a failure.
-#[derive(Debug)]
-pub(crate) struct Connector;
+#[derive(Debug, Default)]
+pub(crate) struct Connector {
+    /// Whether any of its clients has had an answer.
+    is_answered: Arc<AtomicBool>,
+}
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Checked(ReqwestConnector::default().connect(options)?)))
+        Ok(HttpClient::new(Checked(ReqwestConnector::default().connect(options)?, self.is_answered.clone())))
     }
 }
 
 #[derive(Debug)]
-struct Checked(HttpClient);
+struct Checked(HttpClient, Arc<AtomicBool>);
+
+impl Checked {
+    /// Tells the S3 client which failures to retry.
+    fn reclassify(&self, error: HttpError) -> HttpError {
+        match error.kind() {
+            // An address that has never answered is more likely wrong than briefly down, and no work is lost yet.
+            HttpErrorKind::Connect if !self.1.load(Relaxed) => HttpError::new(HttpErrorKind::Unknown, error),
+            // Every request of an archive's is safe to repeat.
+            HttpErrorKind::Interrupted | HttpErrorKind::Timeout => HttpError::new(HttpErrorKind::Request, error),
+            _ => error,
+        }
+    }
+}
 
 #[async_trait]
 impl HttpService for Checked {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let (method, asked) = (request.method().clone(), request.uri().clone());
-        let response = self.0.execute(request).await?;
+        let response = self.0.execute(request).await.map_err(|error| self.reclassify(error))?;
+        self.1.store(true, Relaxed);
         // The client has no setting that stops redirects, but it tells where they led.
         let answerer = response.extensions().get::<RequestUri>();
         if answerer.is_none_or(|it| Url::parse(&it.0.to_string()) != Url::parse(&asked.to_string())) {
@@ -68,9 +90,9 @@ fn object(response: HttpResponse) -> Result<HttpResponse, HttpError> {
     if is_page { Err(refusal(PAGE)) } else { Ok(response) }
 }
 
-/// The request may have taken effect.
+/// The request may have taken effect, and is retried.
 fn refusal(why: &'static str) -> HttpError {
-    HttpError::new(HttpErrorKind::Interrupted, std::io::Error::other(why))
+    HttpError::new(HttpErrorKind::Request, std::io::Error::other(why))
 }
 
 #[cfg(test)]
@@ -97,7 +119,7 @@ mod tests {
         let ask = async |body| {
             let mut request = HttpRequest::new(HttpRequestBody::empty());
             *request.uri_mut() = "https://ledger.example/?session".parse().unwrap();
-            Checked(HttpClient::new(Says(body))).call(request).await
+            Checked(HttpClient::new(Says(body)), Arc::default()).call(request).await
         };
         ask("<CreateSessionResult><Credentials></Credentials></CreateSessionResult>").await.unwrap();
         assert!(ask("Back soon").await.is_err());

@@ -6,6 +6,7 @@
 
 mod activity;
 mod backups;
+mod bucket;
 mod columns;
 mod completeness;
 mod error;
@@ -22,9 +23,14 @@ mod marks;
 mod reader;
 mod revocations;
 mod scan;
+mod sealed;
 mod store;
+mod timeouts;
 
-use std::ffi::OsString;
+use std::{
+    ffi::OsString,
+    sync::{Mutex, MutexGuard},
+};
 
 use bytes::Bytes;
 use chrono::DateTime;
@@ -32,9 +38,10 @@ use ledger::{Contents, Excerpt, FileId, Wanted};
 use object_store::path::Path;
 use tokio::sync::OnceCell;
 
-pub use crate::{completeness::Scrutiny, error::Error, folder::make_folder, location::Location};
+pub use crate::{completeness::Scrutiny, error::Error, folder::make_folder, location::Location, store::WRITE_TIMEOUT};
 use crate::{
     lineage::{Ancestors, REPLACED_BY},
+    marks::Marks,
     reader::Reader,
     store::Store,
 };
@@ -43,6 +50,8 @@ pub use index::VERSION;
 
 /// Holds the id of the cluster that the archive belongs to.
 const OWNER: &str = "cluster";
+/// Analysts read this folder as one Parquet dataset.
+const HISTORY: &str = "history/";
 /// More than a packet holds, so that a path which drops full packets (an MTU black hole) fails a probe as it does a file.
 const PROBE_BYTES: usize = 4 << 10;
 
@@ -54,13 +63,14 @@ pub struct Archive {
     cluster: u64,
     owner: Bytes,
     reader: Reader,
+    marks: Marks,
     inherited_days: OnceCell<String>,
     /// The archives whose fences [led here](Archive::current).
     predecessors: Vec<Location>,
 }
 
 impl Archive {
-    /// Sends nothing, so a node can start while the store is down.
+    /// Sends nothing, so a node can start while the store is down. Its requests soon fail, since a node tries again by itself.
     pub fn new(location: Location, cluster: u64) -> Result<Archive, Error> {
         Archive::with_variables(location, cluster, environment())
     }
@@ -74,14 +84,29 @@ impl Archive {
         if let Location::Folder(folder) = &location {
             make_folder(folder)?;
         }
-        Archive::connect(location, cluster, Vec::from_iter(variables))
+        Ok(Archive::connect(location, cluster, Vec::from_iter(variables))?.through(Store::prompt))
+    }
+
+    /// The same archive, for work that one failure would waste. Its requests outlast throttling and brief errors, as do those of
+    /// an archive that was [opened](Archive::open). In a folder that hangs they never end.
+    pub fn patient(&self) -> Archive {
+        self.through(Store::patient)
+    }
+
+    fn through(&self, change: fn(&Store) -> Store) -> Archive {
+        Archive::in_store(change(&self.store), self.location.clone(), self.cluster, self.variables.clone())
     }
 
     fn connect(location: Location, cluster: u64, variables: Vec<(String, String)>) -> Result<Archive, Error> {
-        let (store, owner) = (location.connect(Some(cluster), variables.clone())?, format!("{cluster:016x}\n").into());
+        Ok(Archive::in_store(location.connect(Some(cluster), variables.clone())?, location, cluster, variables))
+    }
+
+    fn in_store(store: Store, location: Location, cluster: u64, variables: Vec<(String, String)>) -> Archive {
+        let owner = format!("{cluster:016x}\n").into();
         let reader = Reader::new(store.clone(), Ancestors::new(variables.clone()));
-        Ok(Archive {
+        Archive {
             reader,
+            marks: Marks::default(),
             store,
             location,
             variables,
@@ -89,7 +114,7 @@ impl Archive {
             owner,
             inherited_days: OnceCell::new(),
             predecessors: Vec::new(),
-        })
+        }
     }
 
     /// The id of the cluster that it belongs to.
@@ -133,11 +158,25 @@ impl Archive {
     }
 
     /// Checks that a file could be written, as a store that is full, read-only or cannot be listed passes
-    /// [`Archive::verify`]. It leaves one small object, under `history/probes/`, which nothing reads.
+    /// [`Archive::verify`]. It leaves two small objects, which nothing reads. The one under `history/` is empty and has a name that
+    /// begins with an underscore, since each reader of Parquet passes over one such kind of file.
     pub async fn probe(&self, name: u64) -> Result<(), Error> {
-        self.marks().await?;
-        self.store.create(&probe_path(name), vec![0; PROBE_BYTES].into()).await?;
-        Ok(())
+        self.verify().await?;
+        let (marks, full, empty) =
+            ("marks/probe".into(), probe_path(name), format!("{HISTORY}probes/_{name:016x}").into());
+        let (listed, full, empty) = tokio::join!(
+            self.store.first(&marks, |_| Some(())),
+            self.store.probe(&full, vec![0; PROBE_BYTES].into()),
+            self.store.probe(&empty, Bytes::new()),
+        );
+        listed.and(full).and(empty).map(drop)
+    }
+
+    /// Deletes the probes of programs of formats 1 to 3, which readers of Parquet take for damaged files.
+    pub async fn tidy_history(&self) -> Result<(), Error> {
+        self.verify().await?;
+        let probes = self.store.objects(&format!("{HISTORY}probes").into()).await?;
+        self.store.delete_all(probes.into_iter().filter(|probe| probe.size > 0).map(|probe| probe.path).collect()).await
     }
 
     /// Writes a new file, and gives its size. It is safe to repeat with the same contents.
@@ -169,11 +208,15 @@ fn owner_in(object: &[u8]) -> Option<u64> {
 /// In a folder for each day, named as Hive names a partition, so that a query for one day opens no other.
 fn path(id: FileId) -> Path {
     let midnight = DateTime::from_timestamp_millis(id.day().start().0 as i64).expect("a file's day has no date");
-    format!("history/date={}/{id}.parquet", midnight.date_naive()).into()
+    format!("{HISTORY}date={}/{id}.parquet", midnight.date_naive()).into()
 }
 
 fn probe_path(name: u64) -> Path {
-    format!("history/probes/{name:016x}").into()
+    format!("probes/{name:016x}").into()
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a thread panicked while it held this lock")
 }
 
 fn environment() -> Vec<(String, String)> {

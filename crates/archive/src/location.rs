@@ -2,18 +2,17 @@
 //!
 //! **Invariant:** requests go to the host and the bucket that the location names, whatever the environment says.
 
-use std::{collections::BTreeMap, fmt, io::ErrorKind, path::PathBuf, str::FromStr, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, fmt, io::ErrorKind, path::PathBuf, str::FromStr, sync::Arc};
 
 use ledger::Invalid;
 use object_store::{
-    ClientOptions, RetryConfig,
+    ClientOptions,
     aws::{AmazonS3Builder, AmazonS3ConfigKey as Setting},
     client::{DnsFuture, DnsResolver},
-    prefix::PrefixStore,
 };
 use rand::seq::SliceRandom;
 
-use crate::{Error, folder::Folder, gateway, store::Store};
+use crate::{Error, folder::Folder, store::Store};
 
 /// A folder, `s3://BUCKET/PREFIX`, or `http(s)://HOST/BUCKET/PREFIX` for any other server that speaks S3.
 /// Credentials and the region come from the usual `AWS_*` variables.
@@ -42,18 +41,12 @@ impl Location {
         Ok(match self {
             // Links are resolved once, so that a node still finds its fence when one is pointed at the successor's archive.
             Location::Folder(folder) => match folder.canonicalize() {
-                Ok(folder) => Store::Folder(Folder::new(&folder, cluster)),
+                Ok(folder) => Store::folder(Folder::new(&folder, cluster)),
                 Err(error) if error.kind() == ErrorKind::NotFound => return Err(Error::NoArchive(self.clone())),
                 Err(error) => return Err(Error::Unreachable(format!("{self}: {error}"))),
             },
             Location::Bucket { endpoint, bucket, prefix } => {
-                // Callers try again by themselves, and must soon hear that the store is down.
-                let retry = RetryConfig { max_retries: 2, retry_timeout: Duration::from_secs(2), ..Default::default() };
-                let mut s3 = s3_settings(endpoint.as_deref(), bucket, variables)?.with_retry(retry);
-                // Credentials may come from services that do not speak S3, so they keep the usual client.
-                let credentials = s3.clone().build()?.credentials().clone();
-                s3 = s3.with_credentials(credentials).with_http_connector(gateway::Connector);
-                Store::Bucket(Arc::new(PrefixStore::new(s3.build()?, prefix.as_str())))
+                Store::bucket(s3_settings(endpoint.as_deref(), bucket, variables)?, prefix)?
             }
         })
     }

@@ -7,14 +7,14 @@
 //! Each part is fetched once, however many reads are waiting for it, and a read that the cache can answer never waits
 //! for the store. The cache is empty until something is read.
 
-use std::{any::Any, ops::Range, sync::Arc, time::Duration};
+use std::{any::Any, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger::{AccountId, Excerpt, FileId, Key, Link, Row, Rows, Wanted};
 use parquet::errors::ParquetError;
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter, sync::Cache};
-use tokio::{sync::Semaphore, time::timeout};
+use tokio::sync::Semaphore;
 
 use crate::{
     Error,
@@ -38,7 +38,6 @@ const TAIL_BYTES: u64 = 64 << 10;
 const MAX_REQUESTS: usize = 16;
 /// One search leaves half of those for others.
 const MAX_REQUESTS_PER_SEARCH: usize = MAX_REQUESTS / 2;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Reader {
     store: Store,
@@ -221,18 +220,15 @@ impl Reader {
     ) -> Result<T, Error> {
         // Its time starts with its turn, or under a long queue every request would be given up half done.
         let _turn = self.requests.acquire().await;
-        let search = async {
-            if let Some(found) = send(self.store.clone()).await? {
+        if let Some(found) = send(self.store.clone()).await? {
+            return Ok(found);
+        }
+        for location in Ancestors::list(&self.store).await? {
+            if let Some(found) = send(self.ancestors.store(&location)?.like(&self.store, &location)).await? {
                 return Ok(found);
             }
-            for location in Ancestors::list(&self.store).await? {
-                if let Some(found) = send(self.ancestors.store(&location)?).await? {
-                    return Ok(found);
-                }
-            }
-            Err(Error::Missing(file))
-        };
-        timeout(REQUEST_TIMEOUT, search).await.unwrap_or(Err(Error::TimedOut(REQUEST_TIMEOUT)))
+        }
+        Err(Error::Missing(file))
     }
 }
 

@@ -1,27 +1,44 @@
 //! The requests that an archive makes of its folder or bucket.
 //!
 //! **Invariant:** every answer is the archive's own. "No such object" and an empty list never come from what lies beneath a
-//! mount point, and nothing is written there: see [`Folder`]. Nor do they come from a [gateway](crate::gateway) in front of a bucket.
+//! mount point, and nothing is written there: see [`Folder`]. Nor do they come from a gateway in front of a [`Bucket`].
+//!
+//! A store is *patient* or *prompt*. A patient one retries throttling and brief errors, for work that one failure would waste. A
+//! prompt one soon fails, for a node, which tries again by itself. Time is limited for each request, and not for a task of many.
 
-use std::{future::ready, ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures_util::{TryStreamExt, stream::BoxStream};
+use futures_util::{FutureExt, future::try_join_all};
 use ledger::Timestamp;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, path::Path};
+use object_store::{aws::AmazonS3Builder, path::Path};
+use tokio::time::timeout;
 
 use crate::{
-    Error, OWNER,
-    folder::{Folder, Pace},
+    Error, Location, OWNER,
+    bucket::Bucket,
+    folder::{Folder, OpenFolder, Pace},
+    timeouts::Timeouts,
 };
 
+/// However well a prompt store's write progresses. A node sizes its files and parts to take half of this at most.
+pub const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The deletions that are sent at once.
+const MAX_DELETIONS: usize = 16;
+
 #[derive(Clone)]
-pub(crate) enum Store {
-    Folder(Folder),
-    Bucket(Bucket),
+pub(crate) struct Store {
+    place: Place,
+    /// None if it is patient.
+    timeouts: Option<Arc<Timeouts>>,
 }
 
-type Bucket = Arc<dyn ObjectStore>;
+#[derive(Clone)]
+enum Place {
+    Folder(Folder),
+    /// The prompt client, and the patient one.
+    Bucket(Arc<[Bucket; 2]>),
+}
 
 pub(crate) struct Object {
     pub path: Path,
@@ -30,49 +47,71 @@ pub(crate) struct Object {
     pub written: Timestamp,
 }
 
+/// How a prompt store limits a request's time.
+#[derive(Clone, Copy)]
+enum Limit {
+    /// By the [`Timeouts`] of the requests with this method.
+    Learnt(&'static str),
+    /// By [`WRITE_TIMEOUT`]. An upload that went on in the background would take the link from the next.
+    Write,
+}
+
 impl Store {
+    pub fn folder(folder: Folder) -> Store {
+        Store { place: Place::Folder(folder), timeouts: None }
+    }
+
+    pub fn bucket(s3: AmazonS3Builder, root: &str) -> Result<Store, Error> {
+        Bucket::connect(s3, root).map(Store::with_clients)
+    }
+
+    pub fn with_clients(clients: [Bucket; 2]) -> Store {
+        Store { place: Place::Bucket(clients.into()), timeouts: None }
+    }
+
+    pub fn prompt(&self) -> Store {
+        Store { place: self.place.clone(), timeouts: Some(Arc::default()) }
+    }
+
+    pub fn patient(&self) -> Store {
+        Store { place: self.place.clone(), timeouts: None }
+    }
+
+    /// This store, which is at `location`, made as prompt or as patient as the one that led to it.
+    pub fn like(self, other: &Store, location: &Location) -> Store {
+        Store { timeouts: other.timeouts.as_ref().map(|timeouts| timeouts.of_another(location.to_string())), ..self }
+    }
+
     /// The object that says whose archive this is. It can be read in anybody's.
     pub async fn owner(&self) -> Result<Option<Bytes>, Error> {
-        match self {
-            Store::Folder(folder) => folder.owner().await,
-            Store::Bucket(_) => self.get(&OWNER.into()).await,
+        match self.place.clone() {
+            Place::Folder(folder) => {
+                self.timed(Limit::Learnt("get"), &OWNER.into(), async move { folder.owner().await }).await
+            }
+            Place::Bucket(_) => self.get(&OWNER.into()).await,
         }
     }
 
     /// Creates that object, unless there is one. Returns whether it now has these contents.
     pub async fn claim(&self, owner: Bytes) -> Result<bool, Error> {
-        match self {
-            Store::Folder(folder) => folder.claim(owner).await,
-            Store::Bucket(_) => self.create(&OWNER.into(), owner).await,
+        match &self.place {
+            Place::Folder(folder) => folder.claim(owner).await,
+            Place::Bucket(_) => self.create(&OWNER.into(), owner).await,
         }
     }
 
     pub async fn get(&self, path: &Path) -> Result<Option<Bytes>, Error> {
-        match self {
-            Store::Folder(folder) => folder.with(path, |root, path| root.read(path)).await,
-            Store::Bucket(bucket) => read(bucket, path).await,
-        }
+        self.send(Limit::Learnt("get"), path, OpenFolder::read, async |bucket, path| bucket.get(&path).await).await
     }
 
     /// It gives fewer bytes if the object ends within the range.
-    pub async fn get_range(&self, path: &Path, range: Range<u64>) -> Result<Option<Bytes>, Error> {
-        match self {
-            Store::Folder(folder) => folder.with(path, |root, path| root.read_range(path, range)).await,
-            Store::Bucket(bucket) => found(bucket, path, bucket.get_range(path, range).await).await,
-        }
+    pub async fn get_range(&self, path: &Path, Range { start, end }: Range<u64>) -> Result<Option<Bytes>, Error> {
+        let of_bucket = async move |bucket: Bucket, path| bucket.get_range(&path, start..end).await;
+        self.send(Limit::Learnt("get"), path, move |root, path| root.read_range(path, start..end), of_bucket).await
     }
 
     pub async fn size(&self, path: &Path) -> Result<Option<u64>, Error> {
-        match self {
-            Store::Folder(folder) => folder.with(path, |root, path| root.size(path)).await,
-            Store::Bucket(bucket) => match bucket.head(path).await {
-                // The answer to a HEAD has no body to show whose it is.
-                Err(object_store::Error::NotFound { .. }) => {
-                    found(bucket, path, bucket.get(path).await.map(|it| it.meta.size)).await
-                }
-                result => Ok(Some(result?.size)),
-            },
-        }
+        self.send(Limit::Learnt("size"), path, OpenFolder::size, async |bucket, path| bucket.size(&path).await).await
     }
 
     /// Whether the object now has these contents. One that exists is never replaced.
@@ -81,85 +120,92 @@ impl Store {
     }
 
     pub async fn create_at(&self, pace: Pace, path: &Path, contents: Bytes) -> Result<bool, Error> {
-        match self {
-            Store::Folder(folder) => folder.with(path, move |root, path| root.create(path, &contents, pace)).await,
-            Store::Bucket(bucket) => match bucket.put_opts(path, contents.clone().into(), PutMode::Create.into()).await
-            {
-                Err(object_store::Error::AlreadyExists { .. }) => {
-                    Ok(bucket.get(path).await?.bytes().await? == contents)
-                }
-                result => Ok(result.map(|_| true)?),
-            },
-        }
+        self.create_within(Limit::Write, pace, path, contents).await
+    }
+
+    /// Creates a small object, and is given up as soon as a read would be.
+    pub async fn probe(&self, path: &Path, contents: Bytes) -> Result<bool, Error> {
+        self.create_within(Limit::Learnt("create"), Pace::AtOnce, path, contents).await
+    }
+
+    async fn create_within(&self, limit: Limit, pace: Pace, path: &Path, contents: Bytes) -> Result<bool, Error> {
+        let copy = contents.clone();
+        let of_bucket = |bucket: Bucket, path| async move { bucket.create(&path, copy).await };
+        self.send(limit, path, move |root, path| root.create(path, &contents, pace), of_bucket).await
     }
 
     pub async fn replace(&self, path: &Path, contents: Bytes) -> Result<(), Error> {
-        match self {
-            Store::Folder(folder) => folder.with(path, move |root, path| root.replace(path, &contents)).await,
-            Store::Bucket(bucket) => Ok(bucket.put(path, contents.into()).await.map(drop)?),
-        }
+        let copy = contents.clone();
+        let of_bucket = |bucket: Bucket, path| async move { bucket.replace(&path, copy).await };
+        self.send(Limit::Write, path, move |root, path| root.replace(path, &contents), of_bucket).await
     }
 
     pub async fn delete(&self, path: &Path) -> Result<(), Error> {
-        match self {
-            Store::Folder(folder) => folder.with(path, |root, path| root.delete(path)).await,
-            Store::Bucket(bucket) => Ok(bucket.delete(path).await?),
+        self.send(Limit::Write, path, OpenFolder::delete, async |bucket, path| bucket.delete(&path).await).await
+    }
+
+    /// Deletes several at once, in any order.
+    pub async fn delete_all(&self, paths: Vec<Path>) -> Result<(), Error> {
+        for paths in paths.chunks(MAX_DELETIONS) {
+            try_join_all(paths.iter().map(|path| self.delete(path))).await?;
         }
+        Ok(())
     }
 
     /// The names of the objects and folders that are directly under a prefix.
     pub async fn names(&self, prefix: &Path) -> Result<Vec<String>, Error> {
-        match self {
-            Store::Folder(folder) => folder.with(prefix, |root, prefix| root.names(prefix)).await,
-            Store::Bucket(bucket) => {
-                let listed = bucket.list_with_delimiter(Some(prefix)).await?;
-                let paths = listed.objects.iter().map(|object| &object.location).chain(&listed.common_prefixes);
-                Ok(paths.filter_map(Path::filename).map(String::from).collect())
-            }
-        }
+        self.send(Limit::Learnt("names"), prefix, OpenFolder::names, async |bucket, path| bucket.names(&path).await)
+            .await
     }
 
     /// The objects under a prefix, at any depth.
     pub async fn objects(&self, prefix: &Path) -> Result<Vec<Object>, Error> {
-        match self {
-            Store::Folder(folder) => folder.with(prefix, |root, prefix| root.objects(prefix)).await,
-            Store::Bucket(bucket) => {
-                let objects = bucket.list(Some(prefix)).map_ok(|object| {
-                    let written = Timestamp(object.last_modified.timestamp_millis().max(0) as u64);
-                    Object { path: object.location, size: object.size, written }
-                });
-                Ok(objects.try_collect().await?)
+        self.send(Limit::Learnt("list"), prefix, OpenFolder::objects, async |bucket, path| bucket.list(&path).await)
+            .await
+    }
+
+    /// The first object under a prefix, in the order of their paths, of which `parse` understands the rest of the path.
+    pub async fn first<T: Send + 'static>(
+        &self,
+        prefix: &Path,
+        parse: fn(&str) -> Option<T>,
+    ) -> Result<Option<T>, Error> {
+        let of_bucket = move |bucket: Bucket, path| async move { bucket.first(&path, parse).await };
+        self.send(Limit::Learnt("first"), prefix, move |root, path| root.first(path, "", parse), of_bucket).await
+    }
+
+    async fn send<T: Send + 'static, F: Future<Output = Result<T, Error>> + Send + 'static>(
+        &self,
+        limit: Limit,
+        path: &Path,
+        of_folder: impl FnOnce(&OpenFolder, &str) -> std::io::Result<T> + Send + 'static,
+        of_bucket: impl FnOnce(Bucket, Path) -> F,
+    ) -> Result<T, Error> {
+        let request = match (self.place.clone(), path.clone()) {
+            (Place::Folder(folder), path) => async move { folder.with(path, of_folder).await }.boxed(),
+            (Place::Bucket(clients), path) => {
+                let [prompt, patient] = &*clients;
+                of_bucket(if self.timeouts.is_some() { prompt } else { patient }.clone(), path).boxed()
+            }
+        };
+        self.timed(limit, path, request).await
+    }
+
+    async fn timed<T: 'static>(
+        &self,
+        limit: Limit,
+        path: &Path,
+        request: impl Future<Output = Result<T, Error>> + Send + 'static,
+    ) -> Result<T, Error> {
+        match (&self.timeouts, limit) {
+            (None, _) => request.await,
+            (Some(_), Limit::Write) => {
+                timeout(WRITE_TIMEOUT, request).await.unwrap_or(Err(Error::TimedOut(WRITE_TIMEOUT)))
+            }
+            (Some(timeouts), Limit::Learnt(method)) => {
+                let area = path.as_ref().split('/').next().unwrap_or_default();
+                timeouts.limit((method, area.into()), request).await
             }
         }
     }
-}
-
-/// S3's own 404 has the code `NoSuchKey` or `NoSuchBucket` in its body. Any other may be a gateway's, so it counts only
-/// if a listing agrees, which a gateway cannot give by itself.
-async fn found<T>(bucket: &Bucket, path: &Path, result: object_store::Result<T>) -> Result<Option<T>, Error> {
-    let Err(object_store::Error::NotFound { source, .. }) = &result else { return Ok(Some(result?)) };
-    if source.to_string().contains("<Code>NoSuch") {
-        return Ok(None);
-    }
-    let next = listed_from(bucket, path).try_filter(|it| ready(it.location >= *path)).try_next().await?;
-    if next.is_some_and(|it| it.location == *path) { Ok(Some(result?)) } else { Ok(None) }
-}
-
-/// A blank page has nothing that shows whose it is, so it too counts only if a listing agrees.
-async fn read(bucket: &Bucket, path: &Path) -> Result<Option<Bytes>, Error> {
-    let contents = found(bucket, path, async { bucket.get(path).await?.bytes().await }.await).await?;
-    if contents.as_ref().is_some_and(Bytes::is_empty) {
-        let listed = listed_from(bucket, path).try_filter(|it| ready(it.location == *path)).try_next().await?;
-        if listed.is_none_or(|it| it.size > 0) {
-            return Err(Error::Unreachable(format!("a blank page came in place of `{path}`")));
-        }
-    }
-    Ok(contents)
-}
-
-/// The objects of its folder in order, from just before it on. A day's folder has too many to list them all.
-fn listed_from(bucket: &Bucket, path: &Path) -> BoxStream<'static, object_store::Result<ObjectMeta>> {
-    let mut before = path.to_string();
-    before.pop();
-    bucket.list_with_offset(path.parent().as_ref(), &before.into())
 }

@@ -25,8 +25,8 @@ pub use command::{Applied, Command, Findings, Payee, Refusal, Step, Timing};
 pub use cut::{Cut, InFlight};
 pub use handoff::{Giving, Taking};
 pub use history::{
-    Absence, ArchiveMark, Collected, Collecting, Contents, Excerpt, Fold, Forgetting, Link, MARKS, Progress, Row, Rows,
-    Search, Span, Wanted,
+    Absence, ArchiveMark, Collected, Collecting, Contents, Excerpt, Fold, Forgetting, Link, MARKS, MarkQuery, Progress,
+    Row, Rows, Search, Span, Wanted,
 };
 pub use holds::TimedHold;
 pub use outbox::Outbox;

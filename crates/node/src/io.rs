@@ -3,10 +3,12 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
-use ledger::{ArchiveMark, Contents, Excerpt, FileId, GroupId, Query, Timestamp, Wanted};
+use ledger::{ArchiveMark, Contents, Excerpt, FileId, GroupId, MarkQuery, Query, Timestamp, Wanted};
 use placement::HealthSample;
 use serde::{Deserialize, Serialize};
-use wire::{Addr, BackupName, ClusterId, Failpoint, Fingerprint, Manifest, Note, Packet, PartId, Request, Response};
+use wire::{
+    Addr, BackupName, ClusterId, Failpoint, Fingerprint, Format, Manifest, Note, Packet, PartId, Request, Response,
+};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Now {
@@ -127,20 +129,21 @@ pub enum ArchiveTask {
         since: Now,
         may_found: bool,
     },
-    /// Stores the mark, and only then the file. Once the mark is durable, the `redundant` ones may be deleted.
+    /// Stores the mark, and only then the file. The cluster's format decides which programs must be able to read the mark.
     Write {
         file: FileId,
         contents: Contents,
         mark: ArchiveMark,
-        redundant: Vec<ArchiveMark>,
+        format: Format,
     },
-    /// Stores an idle shard's mark.
+    /// Stores an idle shard's mark, for the leader of this Raft term.
     WriteMark {
         mark: ArchiveMark,
-        redundant: Vec<ArchiveMark>,
+        format: Format,
+        term: u64,
     },
-    /// Every mark in the archive, for this group's leader.
-    ReadMarks(GroupId),
+    /// The marks that this group's leader must compare its shard with.
+    ReadMarks(GroupId, MarkQuery),
     /// Slices of a shard's copy for a backup.
     WritePart(PartId, Vec<Bytes>),
     WriteManifest(Box<Manifest>),

@@ -1,17 +1,19 @@
 //! What reads cost at the store. Time is simulated, and each request takes one second of it.
 
-use std::num::NonZeroU64;
+use std::{num::NonZeroU64, time::Duration};
 
 use futures_util::future::join_all;
 use ledger::{Amount, Contents, Fact, Record, Rejection, Timestamp, Transfer, TransferId};
 use object_store::{
     ObjectStoreExt,
+    list::{PaginatedListOptions, PaginatedListResult, PaginatedListStore},
     memory::InMemory,
     throttle::{ThrottleConfig, ThrottledStore},
 };
 use tokio::time::Instant;
 
 use super::*;
+use crate::{bucket::Bucket, timeouts::REQUEST_TIMEOUT};
 
 const NOW: u64 = 1_800_000_000_000;
 const HOUR: u64 = 3_600_000;
@@ -32,6 +34,25 @@ fn rows() -> Vec<Row> {
     Vec::from_iter((0..2000).flat_map(|payer| [row(payer, NOW), row(payer, NOW - HOUR)]))
 }
 
+/// A reader lists nothing.
+struct Unlisted;
+
+#[async_trait::async_trait]
+impl PaginatedListStore for Unlisted {
+    async fn list_paginated(
+        &self,
+        _: Option<&str>,
+        _: PaginatedListOptions,
+    ) -> object_store::Result<PaginatedListResult> {
+        unreachable!("a reader asked for a listing")
+    }
+}
+
+fn prompt(objects: Arc<dyn object_store::ObjectStore>) -> Store {
+    let client = Bucket { objects, pages: Arc::new(Unlisted), root: "".into() };
+    Store::with_clients([client.clone(), client]).prompt()
+}
+
 async fn store_with(rows: Vec<Row>) -> Arc<ThrottledStore<InMemory>> {
     let store = ThrottledStore::new(InMemory::new(), ThrottleConfig::default());
     let file = file::encode(FILE, Contents { pieces: vec![rows], ..Contents::default() });
@@ -42,7 +63,7 @@ async fn store_with(rows: Vec<Row>) -> Arc<ThrottledStore<InMemory>> {
 
 #[tokio::test(start_paused = true)]
 async fn reads_of_one_group_share_their_requests() {
-    let (reader, began) = (Reader::new(Store::Bucket(store_with(rows()).await), Ancestors::default()), Instant::now());
+    let (reader, began) = (Reader::new(prompt(store_with(rows()).await), Ancestors::default()), Instant::now());
     let rows = Vec::from_iter(rows().into_iter().take(200));
     let excerpts = join_all(rows.iter().map(|row| reader.read(FILE, outcome(row)))).await;
     assert!(excerpts.into_iter().zip(rows).all(|(excerpt, row)| excerpt.unwrap() == Excerpt::Rows(vec![row])));
@@ -52,7 +73,7 @@ async fn reads_of_one_group_share_their_requests() {
 
 #[tokio::test(start_paused = true)]
 async fn unused_ids_need_no_rows() {
-    let (reader, began) = (Reader::new(Store::Bucket(store_with(rows()).await), Ancestors::default()), Instant::now());
+    let (reader, began) = (Reader::new(prompt(store_with(rows()).await), Ancestors::default()), Instant::now());
     for (date, requests) in [(NOW - HOUR, 2), (NOW, 3)] {
         for payer in 2000..2010 {
             assert_eq!(reader.read(FILE, outcome(&row(payer, date))).await.unwrap(), Excerpt::Rows(Vec::new()));
@@ -64,7 +85,7 @@ async fn unused_ids_need_no_rows() {
 #[tokio::test(start_paused = true)]
 async fn when_the_store_hangs_only_reads_that_need_it_wait() {
     let store = store_with(rows()).await;
-    let (reader, used) = (Reader::new(Store::Bucket(store.clone()), Ancestors::default()), rows().remove(0));
+    let (reader, used) = (Reader::new(prompt(store.clone()), Ancestors::default()), rows().remove(0));
     reader.read(FILE, outcome(&used)).await.unwrap();
 
     store.config_mut(|config| config.wait_get_per_call = Duration::from_secs(3600));
@@ -81,7 +102,7 @@ async fn when_the_store_hangs_only_reads_that_need_it_wait() {
 #[tokio::test(start_paused = true)]
 async fn a_failure_is_not_cached() {
     let store = store_with(rows()).await;
-    let (reader, used) = (Reader::new(Store::Bucket(store.clone()), Ancestors::default()), rows().remove(0));
+    let (reader, used) = (Reader::new(prompt(store.clone()), Ancestors::default()), rows().remove(0));
     reader.read(FILE, Wanted::Fork(Key(0))).await.unwrap();
     store.config_mut(|config| config.wait_get_per_call = 2 * REQUEST_TIMEOUT);
     assert!(reader.read(FILE, outcome(&used)).await.is_err());
@@ -92,6 +113,6 @@ async fn a_failure_is_not_cached() {
 #[tokio::test(start_paused = true)]
 async fn an_index_that_is_longer_than_the_first_guess_is_fetched_whole() {
     let rows = Vec::from_iter((0..TAIL_BYTES).map(|payer| row(payer.into(), NOW - HOUR)));
-    let reader = Reader::new(Store::Bucket(store_with(rows.clone()).await), Ancestors::default());
+    let reader = Reader::new(prompt(store_with(rows.clone()).await), Ancestors::default());
     assert_eq!(reader.read(FILE, outcome(&rows[7])).await.unwrap(), Excerpt::Rows(vec![rows[7].clone()]));
 }

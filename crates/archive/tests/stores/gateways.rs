@@ -105,7 +105,7 @@ async fn a_page_is_not_an_empty_list_of_marks() {
     let empty = "<ListBucketResult></ListBucketResult>";
     let marks = async |status, page| {
         let choose = move |line: &str| (if line.contains(" /page ") { 200 } else { status }, page);
-        after_the_check("ETag: \"1\"\r\nLocation: /page", choose).marks().await
+        after_the_check("ETag: \"1\"\r\nLocation: /page", choose).marks(ledger::MarkQuery::ALL).await
     };
     assert!(marks(200, empty).await.unwrap().is_empty());
     for (status, page) in [(200, PAGE), (302, PAGE), (302, empty)] {

@@ -1,9 +1,14 @@
 //! The archive in a folder, and on a real S3 server.
 
+mod dataset;
 mod disasters;
 mod fences;
 mod gateways;
+mod marks;
+mod memory;
+mod minio;
 mod s3;
+mod throttling;
 mod unconditional;
 mod unmounts;
 

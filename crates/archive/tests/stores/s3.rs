@@ -16,7 +16,7 @@ pub const CREDENTIALS: [(&str, &str); 2] = [("AWS_ACCESS_KEY_ID", "test"), ("AWS
 /// A port that the system has chosen, so it is none that a local cluster reserves. On Linux it stays bound, without
 /// listening, so that nothing else is given it while the server is down.
 pub struct Port {
-    number: u16,
+    pub number: u16,
     _socket: Option<Socket>,
 }
 

@@ -105,16 +105,16 @@ fn a_file_never_takes_the_name_of_one_in_an_ancestor_that_is_away() {
 fn a_mark_that_was_stored_is_on_the_share() {
     under_every_unmount(
         async |_, _| {},
-        async |archive, _| archive.put_mark(MARK, &[]).await,
-        async |archive, _, ()| assert_eq!(archive.marks().await.unwrap(), [MARK]),
+        async |archive, _| archive.put_mark(MARK, wire::Format::V3).await,
+        async |archive, _, ()| assert_eq!(archive.marks(ledger::MarkQuery::ALL).await.unwrap(), [MARK]),
     );
 }
 
 #[test]
 fn a_list_of_marks_is_the_shares() {
     under_every_unmount(
-        async |archive, _| archive.put_mark(MARK, &[]).await.unwrap(),
-        async |archive, _| archive.marks().await,
+        async |archive, _| archive.put_mark(MARK, wire::Format::V3).await.unwrap(),
+        async |archive, _| archive.marks(ledger::MarkQuery::ALL).await,
         async |_, _, marks| assert_eq!(marks, [MARK]),
     );
 }

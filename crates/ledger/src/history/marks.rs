@@ -13,7 +13,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Applied, Key, Prefix, Refusal, Shard, Stream};
+use crate::{Applied, Epoch, Key, Prefix, Refusal, Shard, Stream};
 
 /// The numbers are kept as this stream's cursor. No shard has this as its lowest key, so it carries no receipts.
 pub const MARKS: Stream = Stream(Key(u64::MAX));
@@ -29,7 +29,37 @@ pub struct ArchiveMark {
     pub number: u64,
 }
 
+impl ArchiveMark {
+    /// The epoch of the shard that made it.
+    pub fn epoch(self) -> Epoch {
+        Epoch(self.number >> EPOCH_SHIFT)
+    }
+}
+
+/// Which marks a shard must be compared with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MarkQuery {
+    /// Those of any of these keys.
+    pub keys: Prefix,
+    /// One of them with this number, or a higher, fails the comparison whatever the others say.
+    pub decisive: u64,
+}
+
+impl MarkQuery {
+    pub const ALL: MarkQuery = MarkQuery { keys: Prefix::ROOT, decisive: u64::MAX };
+}
+
 impl Shard {
+    /// A split's new group asks about the keys that it waits for.
+    pub fn mark_query(&self) -> MarkQuery {
+        let own = self.marker().map(|marker| (marker.prefix, marker.epoch));
+        let awaited = self.taking().map(|taking| taking.handoff()).map(|it| (it.moving(), it.giver.epoch));
+        own.or(awaited).map_or(MarkQuery::ALL, |(keys, epoch)| MarkQuery {
+            keys,
+            decisive: ((epoch.0 + 1) << EPOCH_SHIFT).max(self.cursors.highest(MARKS, keys) + 1),
+        })
+    }
+
     /// The mark that the leader of a Raft term commits before its next file. None unless the shard serves.
     pub fn next_mark(&self, term: u64) -> Option<ArchiveMark> {
         let (prefix, epoch) = (self.served()?, self.marker()?.epoch);
@@ -52,12 +82,12 @@ impl Shard {
     }
 
     /// Whether it is a split's new group that waits for its keys, and one of them has reached the mark after that split ended.
-    /// It is then an old copy, or the split was aborted. The last release's marks name no epoch, and so never show this.
+    /// It is then an old copy, or the split was aborted. Marks of formats 1 and 2 may name no epoch, and so never show this.
     pub fn has_missed_its_split(&self, mark: ArchiveMark) -> bool {
         self.taking().map(|taking| taking.handoff()).is_some_and(|handoff| {
             handoff.is_split()
                 && handoff.moving().intersection(mark.prefix).is_some()
-                && mark.number >> EPOCH_SHIFT > handoff.giver.epoch.0
+                && mark.epoch() > handoff.giver.epoch
         })
     }
 

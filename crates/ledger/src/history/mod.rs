@@ -25,7 +25,7 @@ pub use self::{
     catalogue::{Fold, Link},
     file::{Contents, Excerpt, Row, Rows, Wanted},
     look_up::Absence,
-    marks::{ArchiveMark, MARKS},
+    marks::{ArchiveMark, MARKS, MarkQuery},
     search::{Progress, Search},
     walks::{Collecting, Forgetting},
 };

@@ -68,7 +68,10 @@ enum State {
     /// The file is durable, and the `Archived` commands that name it are going through the log.
     Committing(FileId, VecDeque<Collected>),
     /// The shard is idle, and this mark has no file. It waits to be committed, and then to be stored.
-    AwaitingBareMark(ArchiveMark),
+    AwaitingBareMark {
+        mark: ArchiveMark,
+        term: u64,
+    },
     WritingBareMark(ArchiveMark),
 }
 
@@ -106,6 +109,7 @@ impl Archiving {
         if group.shard.served() != Some(Prefix::ROOT) {
             self.rounds.review(cx.env.config.limits.retry_window / FILES_PER_RETRY_WINDOW, cx);
         }
+        self.rounds.note_keys(group.shard.served());
         let appended = group.shard.appended() - std::mem::replace(&mut self.appended, group.shard.appended());
         self.inflow = appended.max(self.inflow - self.inflow.div_ceil(INFLOW_DECAY_STEPS));
         let has_worked =
@@ -128,15 +132,15 @@ impl Archiving {
     }
 
     /// Writes the file whose mark has just been applied. If a seal came first, its records are collected again.
-    pub fn write_marked_file(&mut self, rollback: &mut RollbackCheck, shard: &Shard, env: &mut Env) {
+    pub fn write_marked_file(&mut self, shard: &Shard, env: &mut Env) {
         match std::mem::replace(&mut self.state, State::Resting) {
             State::AwaitingMark(mark, file, contents, steps) if shard.has_committed(mark) => {
-                env.use_archive(ArchiveTask::Write { file, contents, mark, redundant: rollback.supersede(mark) });
+                env.use_archive(ArchiveTask::Write { file, contents, mark, format: env.format });
                 self.state = State::Writing(file, steps, env.now);
                 self.rounds.note_mark(true);
             }
-            State::AwaitingBareMark(mark) if shard.has_committed(mark) => {
-                env.use_archive(ArchiveTask::WriteMark { mark, redundant: rollback.supersede(mark) });
+            State::AwaitingBareMark { mark, term } if shard.has_committed(mark) => {
+                env.use_archive(ArchiveTask::WriteMark { mark, format: env.format, term });
                 self.state = State::WritingBareMark(mark);
                 self.rounds.note_mark(false);
             }
@@ -186,7 +190,7 @@ impl Archiving {
                     return false;
                 };
                 proposals.push(Command::Mark(mark), Waiter::Mark);
-                self.state = State::AwaitingBareMark(mark);
+                self.state = State::AwaitingBareMark { mark, term: group.consensus.term() };
             }
             State::Resting => {
                 let is_due = cx.env.now >= self.next_file
@@ -205,7 +209,10 @@ impl Archiving {
                     self.close_file(proposals, group, &mut cx.env);
                 }
             }
-            State::AwaitingMark(..) | State::Writing(..) | State::AwaitingBareMark(_) | State::WritingBareMark(_) => {
+            State::AwaitingMark(..)
+            | State::Writing(..)
+            | State::AwaitingBareMark { .. }
+            | State::WritingBareMark(_) => {
                 return false;
             }
             State::Committing(..) if self.archived_in_flight >= WINDOW => return false,

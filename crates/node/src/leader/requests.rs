@@ -210,7 +210,7 @@ impl Leader {
         assert_eq!(proposal.waiters.len(), results.len());
         for (waiter, result) in proposal.waiters.into_iter().zip(results) {
             match waiter {
-                Waiter::Mark => self.archiving.write_marked_file(&mut self.rollback, &group.shard, &mut cx.env),
+                Waiter::Mark => self.archiving.write_marked_file(&group.shard, &mut cx.env),
                 Waiter::Expiry => self.expiry.applied(),
                 Waiter::Timers => self.timers.applied(),
                 Waiter::Compare => self.rollback.compared(),

@@ -14,7 +14,7 @@
 use std::time::Duration;
 
 use ledger::{ArchiveMark, Command, Marker, Shard};
-use wire::{Format, Unavailable};
+use wire::Unavailable;
 
 use super::proposals::{Proposals, Waiter};
 use crate::{ArchiveTask, env::Env, group::Group};
@@ -41,8 +41,8 @@ enum State {
     /// It is the sealed giver of a merge, and its keys have moved on. So a sound receiver needs nothing more from it, and an
     /// old copy of the receiver must not get them: it may have passed for its own keys already.
     Overtaken,
-    /// The shard was behind none while it had this marker. The archive may still hold these marks of its keys.
-    Passed(Marker, Vec<ArchiveMark>),
+    /// The shard was behind none while it had this marker.
+    Passed(Marker),
 }
 
 impl Default for State {
@@ -56,17 +56,17 @@ impl RollbackCheck {
     pub fn tick(&mut self, group: &Group, env: &mut Env) {
         let (marker, consensus) = (group.shard.marker(), &group.consensus);
         let is_kept_from_repair = consensus.is_in_doubt() && !consensus.is_doubt_deferred() || consensus.is_overruled();
-        if marker.is_none() && !(is_kept_from_repair && env.format >= Format::V3) {
+        if marker.is_none() && !is_kept_from_repair {
             return;
         }
         let is_due = match self.state {
             State::Due(at) => env.now >= at,
-            State::Passed(passed, _) => Some(passed) != marker,
+            State::Passed(passed) => Some(passed) != marker,
             State::Early { .. } => marker.is_some(),
             State::Reading(_) | State::Suspect | State::Overtaken => false,
         };
         if is_due {
-            env.use_archive(ArchiveTask::ReadMarks(group.id));
+            env.use_archive(ArchiveTask::ReadMarks(group.id, group.shard.mark_query()));
             self.state = State::Reading(marker);
         }
     }
@@ -85,9 +85,7 @@ impl RollbackCheck {
                 State::Suspect
             }
             (Some(marks), _) if marks.iter().any(|&mark| shard.is_overtaken(mark)) => State::Overtaken,
-            (Some(marks), Some(marker)) => {
-                State::Passed(marker, marks.iter().copied().filter(|mark| marker.prefix.covers(mark.prefix)).collect())
-            }
+            (Some(_), Some(marker)) => State::Passed(marker),
         };
     }
 
@@ -112,7 +110,7 @@ impl RollbackCheck {
     }
 
     pub fn has_passed(&self, shard: &Shard) -> bool {
-        matches!(self.state, State::Passed(marker, _) if shard.marker() == Some(marker))
+        matches!(self.state, State::Passed(marker) if shard.marker() == Some(marker))
     }
 
     pub fn has_passed_early(&self) -> bool {
@@ -128,14 +126,5 @@ impl RollbackCheck {
         } else {
             !consensus.is_overruled() || is_new && self.has_passed_early()
         }
-    }
-
-    /// Notes a mark that is about to be stored, and returns the earlier ones that it makes redundant.
-    pub fn supersede(&mut self, mark: ArchiveMark) -> Vec<ArchiveMark> {
-        let State::Passed(_, stored) = &mut self.state else { return Vec::new() };
-        let redundant =
-            stored.extract_if(.., |old| mark.prefix.covers(old.prefix) && old.number < mark.number).collect();
-        stored.push(mark);
-        redundant
     }
 }

@@ -2,9 +2,11 @@
 //! Otherwise it would serve beside them, and neither set of folders would then have every payment.
 //!
 //! **Invariant:** only a file begins a *round*, and a leader stores one mark at most for each. So the archive of an idle
-//! cluster changes only when a shard gets a new leader, which cannot tell whether the last round has been marked.
+//! cluster changes only when a shard gets a new leader, which cannot tell whether the last round has been marked, or when two merge.
 
 use std::time::Duration;
+
+use ledger::Prefix;
 
 use crate::{context::Context, env::Env};
 
@@ -21,6 +23,7 @@ pub(super) struct Rounds {
     /// The latest round for which it has stored a mark, or is storing one.
     marked: u64,
     next_attempt: Duration,
+    keys: Option<Prefix>,
 }
 
 impl Rounds {
@@ -33,6 +36,13 @@ impl Rounds {
         if cx.hints.archive_round() != self.latest {
             (self.latest, self.owes_round) = (cx.hints.archive_round(), false);
             self.next = cx.env.now + file_interval.max(MIN_INTERVAL);
+        }
+    }
+
+    /// A merged shard marks the last round again. That mark supersedes those of both halves, which its leaders then need not read.
+    pub fn note_keys(&mut self, keys: Option<Prefix>) {
+        if std::mem::replace(&mut self.keys, keys).is_some_and(|half| half.parent() == keys) {
+            self.marked = 0;
         }
     }
 

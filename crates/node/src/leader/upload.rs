@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use ledger::{BACKUP_CUT_STRIDE, BackupCut, BackupSlice, CopyId, Shard};
 use rand::Rng;
-use wire::{BackupName, CopyProgress, Format, PartId, ShardCopy};
+use wire::{BackupName, CopyProgress, PartId, ShardCopy};
 
 use crate::{
     ArchiveTask,
@@ -116,10 +116,8 @@ impl Uploads {
 
 impl Upload {
     fn new(backup: BackupName, group: &mut Group, env: &mut Env) -> Upload {
-        // A node of an earlier release draws any number for a backup's cut.
-        let stride = if env.format >= Format::V3 { BACKUP_CUT_STRIDE } else { 1 };
         Upload {
-            copy: group.shard.start_backup(stride),
+            copy: group.shard.start_backup(BACKUP_CUT_STRIDE),
             job: CopyJob::new(group.inflow()),
             next: PartId { backup, copy: env.rng.random(), number: 0 },
             waiting: VecDeque::new(),

@@ -113,6 +113,30 @@ async fn an_analyst_reads_one_day_and_opens_no_other() {
     assert_eq!(run_query(1, folder.path()), expected);
 }
 
+#[tokio::test]
+#[ignore = "needs Python and pip, with which it installs pyarrow, Polars and DuckDB into the target folder"]
+async fn an_analyst_reads_the_folder_of_history_as_one_dataset_though_it_has_been_probed() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = Archive::new(Location::Folder(folder.path().into()), 1).unwrap();
+    archive.claim().await.unwrap();
+    let (mut shard, mut collecting) = (Shard::root(GroupId(1), 4, HashSecret::new(1)), Collecting::default());
+    shard.apply(Timestamp(1), Command::Issue { currency: "PNY".parse().unwrap(), supply: Amount::MAX }).unwrap();
+    while collecting.step(&shard, 100) {}
+    archive.write(FileId::new(collecting.day.unwrap(), rand::random()), collecting.contents).await.unwrap();
+    archive.probe(1).await.unwrap();
+    fs::write(folder.path().join("history/probes/0000000000000002"), "a probe of format 3").unwrap();
+    archive.tidy_history().await.unwrap();
+
+    for (package, version, script) in [
+        ("pyarrow", "27.0.0", "import pyarrow.parquet; assert len(pyarrow.parquet.read_table('history')) == 1"),
+        ("polars", "2.2.0", "import polars; assert len(polars.read_parquet('history')) == 1"),
+        ("duckdb", DUCKDB, "import duckdb; assert len(duckdb.read_parquet('history')) == 1"),
+    ] {
+        let output = python_with(package, version).args(["-c", script]).current_dir(folder.path()).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    }
+}
+
 /// What the document's query with this number prints, a row to a line.
 pub fn run_query(number: usize, archive: &Path) -> String {
     let sql = DOCUMENT.split("```sql").nth(1 + number).and_then(|rest| rest.split_once("```")).unwrap().0;

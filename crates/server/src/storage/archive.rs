@@ -13,7 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use archive::{Archive, Location};
+use archive::{Archive, Location, WRITE_TIMEOUT};
 use ledger::{Excerpt, FileId, Query, Wanted};
 use node::{ArchiveResult, ArchiveTask, Event};
 use tokio::{
@@ -24,13 +24,14 @@ use wire::ClusterId;
 
 use crate::inbox::{InboxSender, Message};
 
-const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
+/// A write that has taken this long is overdue, and checks then write too.
+const OVERDUE_AFTER: Duration = Duration::from_secs(5);
 /// Between checks that nobody asked for. Without them, a node with nothing to write would never notice an outage.
 pub(crate) const WATCH_INTERVAL: Duration = Duration::from_secs(3);
 /// The longest pause before the archives of this ledger's other clusters are asked again. One may be gone for good.
 const MAX_LINEAGE_PAUSE: Duration = Duration::from_secs(60);
-/// However well a write progresses. The node sizes its files and parts to take half of this at most.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The archive limits the time of most requests. This ends a task whose others hang, and leaves a slow store time for dozens.
+const TASK_TIMEOUT: Duration = Duration::from_secs(300);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// More would not tell an operator more, and each is read again at every check.
 const MAX_LOST_FILES: usize = 16;
@@ -48,7 +49,12 @@ pub enum ArchivePlace {
 }
 
 impl ArchivePlace {
+    /// For founding and restoring, which outlast brief errors.
     pub(crate) fn connect(&self, cluster: ClusterId) -> Result<Archive, archive::Error> {
+        Ok(self.connect_promptly(cluster)?.patient())
+    }
+
+    pub(crate) fn connect_promptly(&self, cluster: ClusterId) -> Result<Archive, archive::Error> {
         let location = match self {
             ArchivePlace::At(location) => location.clone(),
             ArchivePlace::Beside(data) => {
@@ -76,6 +82,10 @@ struct WorkerPool {
 struct Store {
     place: ArchivePlace,
     archive: OnceLock<Archive>,
+    /// The same archive, for backups.
+    patient: OnceLock<Archive>,
+    /// The archive of the cluster that last welcomed this node, which may yet join another. It remembers how slow the store is.
+    welcoming: Mutex<Option<Arc<Archive>>>,
     to_loop: InboxSender,
     /// When it last logged a failure, unless it has written a file since.
     last_warning: Mutex<Option<Instant>>,
@@ -105,6 +115,7 @@ impl Archiver {
             self.watching.call_once(|| {
                 self.writing.runtime.spawn(self.writing.store.clone().watch(cluster));
                 self.writing.runtime.spawn(self.writing.store.clone().gather_revocations(cluster));
+                self.writing.runtime.spawn(self.writing.store.clone().tidy_history(cluster));
                 self.searching.runtime.spawn(self.searching.store.clone().watch_lost_files(cluster));
             });
         }
@@ -119,6 +130,8 @@ impl WorkerPool {
         let store = Arc::new(Store {
             place,
             archive: OnceLock::new(),
+            patient: OnceLock::new(),
+            welcoming: Mutex::default(),
             to_loop,
             last_warning: Mutex::default(),
             probe_from: Mutex::default(),
@@ -163,6 +176,16 @@ impl Store {
             }
             sleep(pause).await;
             pause = MAX_LINEAGE_PAUSE.min(2 * pause);
+        }
+    }
+
+    /// Runs at each start, so the last node of a rolling upgrade clears up after all the others.
+    async fn tidy_history(self: Arc<Store>, cluster: ClusterId) {
+        while let Err(error) = async { self.patient(cluster)?.tidy_history().await }.await {
+            if matches!(error, archive::Error::Denied(_)) {
+                return;
+            }
+            sleep(MAX_LINEAGE_PAUSE).await;
         }
     }
 
@@ -211,48 +234,47 @@ impl Store {
             ArchiveTask::Check => self.check(cluster).await,
             ArchiveTask::LookAtFence { .. } => unreachable!("a look at the fence was given to the archive's threads"),
             ArchiveTask::FindOwner => {
-                // The connection is not kept, since the node may join another cluster than this one.
-                let find = async { self.place.connect(cluster)?.owner().await };
-                ArchiveResult::Owner(self.within(CHECK_TIMEOUT, find).await.ok().map(ClusterId))
+                let find = async { self.welcoming(cluster)?.owner().await };
+                ArchiveResult::Owner(self.report(find.await).ok().map(ClusterId))
             }
-            ArchiveTask::Write { file, contents, mark, redundant } => {
-                self.probe_from().get_or_insert(Instant::now() + CHECK_TIMEOUT);
+            ArchiveTask::Write { file, contents, mark, format } => {
+                self.probe_from().get_or_insert(Instant::now() + OVERDUE_AFTER);
                 let write = async {
                     let archive = self.archive(cluster)?;
-                    archive.put_mark(mark, &redundant).await?;
+                    archive.put_mark(mark, format).await?;
                     archive.write(file, contents).await.map(drop)
                 };
-                ArchiveResult::Written(file, self.note_write(self.within(WRITE_TIMEOUT, write).await))
+                ArchiveResult::Written(file, self.note_write(self.within(TASK_TIMEOUT, write).await))
             }
-            ArchiveTask::WriteMark { mark, redundant } => {
-                self.probe_from().get_or_insert(Instant::now() + CHECK_TIMEOUT);
-                let write = async { self.archive(cluster)?.put_mark(mark, &redundant).await };
-                ArchiveResult::MarkWritten(mark, self.note_write(self.within(WRITE_TIMEOUT, write).await))
+            ArchiveTask::WriteMark { mark, format, term } => {
+                self.probe_from().get_or_insert(Instant::now() + OVERDUE_AFTER);
+                let write = async { self.archive(cluster)?.put_idle_mark(mark, format, term).await };
+                ArchiveResult::MarkWritten(mark, self.note_write(self.report(write.await)))
             }
-            ArchiveTask::ReadMarks(group) => {
-                let marks = async { self.archive(cluster)?.marks().await };
-                ArchiveResult::Marks(group, self.probe_if_failed(self.within(CHECK_TIMEOUT, marks).await))
+            ArchiveTask::ReadMarks(group, query) => {
+                let marks = async { self.archive(cluster)?.marks(query).await };
+                ArchiveResult::Marks(group, self.probe_if_failed(self.report(marks.await)))
             }
             ArchiveTask::WritePart(part, slices) => {
-                let write = async { self.archive(cluster)?.write_part(part, slices).await };
+                let write = async { self.patient(cluster)?.write_part(part, slices).await };
                 ArchiveResult::PartWritten(part, self.probe_if_failed(self.within(WRITE_TIMEOUT, write).await))
             }
             ArchiveTask::WriteManifest(manifest) => {
                 let write = async {
-                    match self.archive(cluster)?.write_manifest(&manifest).await {
+                    match self.patient(cluster)?.write_manifest(&manifest).await {
                         Err(archive::Error::NameTaken(_)) => Ok(false),
                         written => written.map(|()| true),
                     }
                 };
-                ArchiveResult::ManifestWritten(self.probe_if_failed(self.within(WRITE_TIMEOUT, write).await))
+                ArchiveResult::ManifestWritten(self.probe_if_failed(self.within(TASK_TIMEOUT, write).await))
             }
             ArchiveTask::WriteRevocations(revoked) => {
                 let write = async { self.archive(cluster)?.write_revocations(&revoked).await };
-                ArchiveResult::RevocationsWritten(self.within(WRITE_TIMEOUT, write).await)
+                ArchiveResult::RevocationsWritten(self.report(write.await))
             }
             ArchiveTask::FindBackup(until) => {
                 let find = async { self.archive(cluster)?.newest_backup(until).await };
-                ArchiveResult::BackupFound(self.within(CHECK_TIMEOUT, find).await)
+                ArchiveResult::BackupFound(self.report(find.await))
             }
             ArchiveTask::Read { query, parts } => {
                 // The reader limits and times its own requests, so that what it has cached waits for none of them.
@@ -267,7 +289,7 @@ impl Store {
             let archive = self.archive(cluster)?;
             if must_write { archive.probe(rand::random()).await } else { archive.verify().await }
         };
-        match timeout(CHECK_TIMEOUT, check).await.unwrap_or(Err(archive::Error::TimedOut(CHECK_TIMEOUT))) {
+        match check.await {
             Err(archive::Error::Fenced(_)) => ArchiveResult::Fenced,
             Err(error @ archive::Error::Foreign(_)) => {
                 let reason = error.summary().into();
@@ -283,8 +305,21 @@ impl Store {
         if let Some(archive) = self.archive.get() {
             return Ok(archive);
         }
-        let archive = self.place.connect(cluster)?;
+        let archive = self.place.connect_promptly(cluster)?;
         Ok(self.archive.get_or_init(|| archive))
+    }
+
+    fn patient(&self, cluster: ClusterId) -> Result<&Archive, archive::Error> {
+        self.archive(cluster).map(|archive| self.patient.get_or_init(|| archive.patient()))
+    }
+
+    fn welcoming(&self, cluster: ClusterId) -> Result<Arc<Archive>, archive::Error> {
+        let mut kept = self.welcoming.lock().expect("a thread panicked while it held this lock");
+        let archive = match kept.take().filter(|archive| archive.cluster() == cluster.0) {
+            Some(archive) => archive,
+            None => Arc::new(self.place.connect_promptly(cluster)?),
+        };
+        Ok(kept.insert(archive).clone())
     }
 
     async fn within<T>(

@@ -7,7 +7,9 @@ use std::{
 
 use bytes::Bytes;
 use client::{Commit, PayError};
-use ledger::{Contents, Day, Excerpt, FileId, Query, Rejection, Row, Rows, Terms, Transfer, Wanted};
+use ledger::{
+    ArchiveMark, Contents, Day, Excerpt, FileId, MarkQuery, Query, Rejection, Row, Rows, Terms, Transfer, Wanted,
+};
 use node::{ArchiveResult, ArchiveTask, Event};
 use rand::{Rng, rngs::SmallRng};
 use wire::{BackupName, Manifest, PartId};
@@ -125,7 +127,7 @@ impl World {
                 ArchiveResult::Lease(result.map(|()| self.grant_lease(node, since)))
             }
             ArchiveTask::FindOwner => ArchiveResult::Owner(result.is_ok().then_some(self.cluster)),
-            ArchiveTask::Write { file, contents, mark, redundant } => {
+            ArchiveTask::Write { file, contents, mark, .. } => {
                 self.coverage.count(if result.is_ok() { Path::FileWritten } else { Path::FileNotWritten });
                 let stray = contents.rows().find(|row| Day::of(row.record.at) != file.day());
                 assert!(stray.is_none(), "file {file} is of another day than its {stray:?}");
@@ -135,21 +137,17 @@ impl World {
                 }
                 // The mark is stored first, so it may be there without its file.
                 if self.archive.contains_key(&file) || self.rng.random() {
-                    self.marks.insert(mark);
-                    self.marks.retain(|stored| !redundant.contains(stored));
+                    self.store_mark(mark);
                 }
                 ArchiveResult::Written(file, result)
             }
-            ArchiveTask::WriteMark { mark, redundant } => {
+            ArchiveTask::WriteMark { mark, .. } => {
                 if result.is_ok() || self.rng.random() {
-                    self.marks.insert(mark);
-                    self.marks.retain(|stored| !redundant.contains(stored));
+                    self.store_mark(mark);
                 }
                 ArchiveResult::MarkWritten(mark, result)
             }
-            ArchiveTask::ReadMarks(group) => {
-                ArchiveResult::Marks(group, result.map(|()| self.marks.iter().copied().collect()))
-            }
+            ArchiveTask::ReadMarks(group, query) => ArchiveResult::Marks(group, result.map(|()| self.marks_for(query))),
             ArchiveTask::WritePart(part, slices) => {
                 if result.is_ok() || self.rng.random() {
                     assert!(self.backups.parts.insert(part, slices).is_none(), "{part:?} was written twice");
@@ -189,13 +187,24 @@ impl World {
         self.hosts[node].tell(self.now, Event::Archive(result));
     }
 
+    fn store_mark(&mut self, mark: ArchiveMark) {
+        self.marks.retain(|old| !mark.prefix.covers(old.prefix) || old.number > mark.number);
+        self.marks.insert(mark);
+    }
+
+    /// As few as the archive may give.
+    fn marks_for(&self, MarkQuery { keys, decisive }: MarkQuery) -> Vec<ArchiveMark> {
+        let marks = self.marks.iter().copied().filter(|mark| mark.prefix.overlaps(keys));
+        marks.clone().find(|mark| mark.number >= decisive).map_or_else(|| marks.collect(), |mark| vec![mark])
+    }
+
     fn rows_moved(&self, ArchiveRequest { task, part, .. }: &ArchiveRequest) -> usize {
         match task {
             ArchiveTask::Check
             | ArchiveTask::FindOwner
             | ArchiveTask::LookAtFence { .. }
             | ArchiveTask::WriteMark { .. }
-            | ArchiveTask::ReadMarks(_)
+            | ArchiveTask::ReadMarks(..)
             | ArchiveTask::WriteManifest(_)
             | ArchiveTask::WriteRevocations(_)
             | ArchiveTask::FindBackup(_) => 0,
@@ -234,6 +243,6 @@ fn refusal(task: &ArchiveTask) -> Option<ArchiveResult> {
         ArchiveTask::WriteManifest(_) => ArchiveResult::ManifestWritten(Err(fenced())),
         ArchiveTask::WriteRevocations(_) => ArchiveResult::RevocationsWritten(Err(fenced())),
         ArchiveTask::FindBackup(_) => ArchiveResult::BackupFound(Err(fenced())),
-        ArchiveTask::FindOwner | ArchiveTask::ReadMarks(_) | ArchiveTask::Read { .. } => return None,
+        ArchiveTask::FindOwner | ArchiveTask::ReadMarks(..) | ArchiveTask::Read { .. } => return None,
     })
 }

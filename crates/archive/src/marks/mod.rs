@@ -1,0 +1,116 @@
+//! The shards' [`ArchiveMark`]s.
+//!
+//! | under `marks/` | holds |
+//! | --- | --- |
+//! | [`tree`] | every mark, filed by its prefix, with the newest first |
+//! | [`sheets`] | the later marks of idle shards, in one object for all that a node leads |
+//! | [`flat`] | the marks of formats 1 to 3, which must all be listed to find any |
+//!
+//! **Invariant:** a shard that is behind any stored mark is behind one that [`Archive::marks`] gives for its keys. A mark is left
+//! out only for a higher one that covers the same keys, and a key's number never falls.
+
+mod flat;
+mod sheets;
+mod tree;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, Mutex},
+};
+
+use futures_util::future::{OptionFuture, try_join_all};
+use ledger::{ArchiveMark, MarkQuery, Prefix};
+use wire::Format;
+
+use self::{
+    sheets::Sheet,
+    tree::{Filed, Sequel},
+};
+use crate::{Archive, Error, lock};
+
+/// What this process knows of the marks that it writes. To forget it would only cost requests.
+#[derive(Default)]
+pub(crate) struct Marks {
+    shards: Mutex<BTreeMap<Prefix, Known>>,
+    sheet: Mutex<Arc<Sheet>>,
+}
+
+/// What has been learnt of a shard since its marks were last read.
+#[derive(Clone, Default)]
+struct Known {
+    /// Its newest mark in the tree, and the Raft term of the leader that stored it, if that was an idle one in this process.
+    newest: Option<Filed>,
+    idle_term: Option<u64>,
+    /// The flat marks of its keys, while they count.
+    flat: Option<Vec<ArchiveMark>>,
+}
+
+impl Archive {
+    /// The marks that decide whether a shard is behind the archive.
+    pub async fn marks(&self, query: MarkQuery) -> Result<Vec<ArchiveMark>, Error> {
+        let (verified, reading) = tokio::join!(self.verify(), tree::read(&self.store, query));
+        let tree::Reading { mut marks, own, sequels } = verified.and(reading)?;
+        let sheets = BTreeSet::from_iter(sequels.iter().filter_map(|sequel| sequel.sheet()));
+        let (sheets, flat) = tokio::join!(
+            try_join_all(sheets.into_iter().map(|id| sheets::read(&self.store, id))),
+            OptionFuture::from(sequels.contains(&Sequel::Flat).then(|| flat::read(&self.store, query.keys))),
+        );
+        let flat = flat.transpose()?;
+        marks.extend(sheets?.iter().chain(&flat).flatten().filter(|mark| mark.prefix.overlaps(query.keys)));
+        lock(&self.marks.shards).insert(query.keys, Known { newest: own, idle_term: None, flat });
+        Ok(marks.into_iter().collect())
+    }
+
+    /// Stores the mark that comes before a file.
+    pub async fn put_mark(&self, mark: ArchiveMark, format: Format) -> Result<(), Error> {
+        self.file_mark(Filed { mark, sequel: if format >= Format::V4 { Sequel::Tree } else { Sequel::Flat } }, None)
+            .await
+    }
+
+    /// Stores a mark that has no file, for the leader of this Raft term. Only the first of a run of them costs a request of its own.
+    pub async fn put_idle_mark(&self, mark: ArchiveMark, format: Format, term: u64) -> Result<(), Error> {
+        if format < Format::V4 {
+            return self.put_mark(mark, format).await;
+        }
+        loop {
+            let (sheet, known) = (lock(&self.marks.sheet).clone(), self.known(mark));
+            let sequel = Sequel::Sheet(sheet.id);
+            // In another term, another leader may have stored a newer mark, which leads no reader to this sheet.
+            if known.idle_term != Some(term) || known.newest.is_none_or(|newest| newest.sequel != sequel) {
+                return self.file_mark(Filed { mark, sequel }, Some(term)).await;
+            }
+            if sheet.put(self, mark).await? {
+                return Ok(());
+            }
+            let mut current = lock(&self.marks.sheet);
+            if current.id == sheet.id {
+                *current = Arc::default();
+            }
+        }
+    }
+
+    /// A shard's first mark in format 4 is a flat one too. That outdates the folders from before the upgrade, even if they come back
+    /// with a program that reads no others.
+    async fn file_mark(&self, filed: Filed, idle_term: Option<u64>) -> Result<(), Error> {
+        let (mark, known, stays_flat) = (filed.mark, self.known(filed.mark), filed.sequel == Sequel::Flat);
+        // A write that fails may take effect, and then hides the mark that leads to a sheet.
+        lock(&self.marks.shards).entry(mark.prefix).or_default().idle_term = None;
+        self.verify().await?;
+        if stays_flat || known.flat.is_some() {
+            flat::put(&self.store, mark, &known.flat.unwrap_or_default()).await?;
+        }
+        if known.newest.is_none() {
+            tree::announce(&self.store, filed).await?;
+        }
+        tree::put(&self.store, filed).await?;
+        let known = Known { newest: Some(filed), idle_term, flat: stays_flat.then(|| vec![mark]) };
+        lock(&self.marks.shards).insert(mark.prefix, known);
+        Ok(())
+    }
+
+    /// A mark of an earlier epoch was another shard's, which had the same prefix.
+    fn known(&self, mark: ArchiveMark) -> Known {
+        let known = lock(&self.marks.shards).get(&mark.prefix).cloned().unwrap_or_default();
+        Known { newest: known.newest.filter(|newest| newest.mark.epoch() == mark.epoch()), ..known }
+    }
+}

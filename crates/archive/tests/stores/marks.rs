@@ -1,0 +1,161 @@
+//! A leader reads only some of the marks. They must tell it as much as all would, in few requests.
+
+use std::{collections::BTreeMap, iter::successors};
+
+use archive::Archive;
+use futures_util::future::try_join_all;
+use ledger::{ArchiveMark, Key, MarkQuery, Prefix};
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
+use wire::Format;
+
+use crate::{CLUSTER, in_folder, memory::Memory};
+
+pub fn mark(prefix: Prefix, epoch: u64, count: u64) -> ArchiveMark {
+    ArchiveMark { prefix, number: (epoch << 40) + count }
+}
+
+pub async fn read(archive: &Archive, keys: Prefix) -> Vec<ArchiveMark> {
+    archive.marks(MarkQuery { keys, ..MarkQuery::ALL }).await.unwrap()
+}
+
+pub fn shards(depth: u8) -> Vec<Prefix> {
+    Vec::from_iter((0..1u64 << depth).map(|number| Prefix::of(Key(number.rotate_right(depth.into())), depth)))
+}
+
+/// What the marks say of each of the narrowest prefixes under `keys`.
+fn numbers(marks: &[ArchiveMark], keys: Prefix) -> Vec<Option<u64>> {
+    let highest = |part| marks.iter().filter(|mark| mark.prefix.covers(part)).map(|mark| mark.number).max();
+    shards(3).into_iter().filter(|&part| keys.covers(part)).map(highest).collect()
+}
+
+#[derive(Clone, Copy, Default)]
+struct Shard {
+    epoch: u64,
+    count: u64,
+    term: u64,
+    leader: Option<usize>,
+}
+
+/// Shards split, merge and change their leaders among three nodes, through an upgrade. Before it, the first node writes only flat
+/// marks, and for a while after it the second has not heard of it.
+#[tokio::test(start_paused = true)]
+async fn the_marks_that_are_read_say_as_much_of_each_key_as_all_that_were_stored() {
+    for seed in 0..8 {
+        let (folder, mut rng) = (tempfile::tempdir().unwrap(), SmallRng::seed_from_u64(seed));
+        let [auditor, nodes @ ..] = [(); 4].map(|()| in_folder(folder.path(), CLUSTER).patient());
+        auditor.claim().await.unwrap();
+        let (mut live, mut stored) = (BTreeMap::from([(Prefix::ROOT, Shard::default())]), Vec::new());
+        for step in 0..200 {
+            let (prefix, mut shard) = live.clone().into_iter().choose(&mut rng).unwrap();
+            let after = |epoch: u64| Shard { epoch: epoch + 1, ..Shard::default() };
+            match rng.random_range(0..10) {
+                0 if prefix.depth() < 3 => {
+                    live.remove(&prefix);
+                    live.extend(prefix.halves().unwrap().map(|half| (half, after(shard.epoch))));
+                }
+                1 | 2 if let Some(sibling) = prefix.sibling().and_then(|sibling| live.remove(&sibling)) => {
+                    live.remove(&prefix);
+                    live.insert(prefix.parent().unwrap(), after(shard.epoch.max(sibling.epoch)));
+                }
+                choice => {
+                    if shard.leader.is_none() || rng.random_bool(0.3) {
+                        shard = Shard { leader: Some(rng.random_range(0..3)), term: shard.term + 1, ..shard };
+                        read(&nodes[shard.leader.unwrap()], prefix).await;
+                    }
+                    shard.count += shard.term;
+                    let (leader, mark) = (shard.leader.unwrap(), mark(prefix, shard.epoch, shard.count));
+                    let format = if step < [40, 60, 40][leader] { Format::V3 } else { Format::V4 };
+                    if (leader, format) == (0, Format::V3) {
+                        std::fs::create_dir_all(folder.path().join("marks")).unwrap();
+                        std::fs::write(folder.path().join(format!("marks/keys{prefix}-{}", mark.number)), "").unwrap();
+                    } else if choice < 4 {
+                        nodes[leader].put_mark(mark, format).await.unwrap();
+                    } else {
+                        nodes[leader].put_idle_mark(mark, format, shard.term).await.unwrap();
+                    }
+                    live.insert(prefix, shard);
+                    stored.push(mark);
+                    for keys in successors(Some(Prefix::of(prefix.last(), 3)), |keys| keys.parent()) {
+                        let marks = read(&auditor, keys).await;
+                        assert_eq!(numbers(&marks, keys), numbers(&stored, keys), "seed {seed}, step {step}");
+                    }
+                }
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn reading_a_shards_marks_costs_the_same_however_many_there_have_been_and_nothing_is_deleted() {
+    let memory = Memory::start().await;
+    let (archive, shards) = (memory.archive(), shards(4));
+    for (count, marking) in [(1, &shards[..1]), (2, &shards[..]), (100, &shards[..1])] {
+        for &prefix in marking {
+            let marks = (count / 2 + 1..=count).map(|count| archive.put_mark(mark(prefix, 5, count), Format::V4));
+            let requests = memory.requests_of(async { try_join_all(marks).await.unwrap() }).await;
+            assert!(requests.iter().all(|method| ["GET", "PUT"].contains(&method.as_str())), "{requests:?}");
+        }
+        let reading = async { assert_eq!(read(&archive, shards[0]).await, [mark(shards[0], 5, count)]) };
+        // The owner, the series of the prefix and of the four that are wider, and the series below it.
+        assert_eq!(memory.requests_of(reading).await.len(), 7);
+    }
+
+    let old_copy = MarkQuery { keys: Prefix::ROOT, decisive: 2 << 40 };
+    let reading = async { assert_eq!(archive.marks(old_copy).await.unwrap().len(), 1) };
+    assert_eq!(memory.requests_of(reading).await.len(), 3);
+    archive.put_mark(mark(Prefix::ROOT, 9, 1), Format::V4).await.unwrap();
+    assert_eq!(memory.requests_of(read(&archive, Prefix::ROOT)).await.len(), 3);
+}
+
+#[tokio::test]
+async fn all_the_idle_shards_that_a_node_leads_share_one_write() {
+    let memory = Memory::start().await;
+    let (archive, shards) = (memory.archive(), shards(4));
+    let round = async |count| {
+        let marks = shards.iter().map(|&prefix| archive.put_idle_mark(mark(prefix, 5, count), Format::V4, 1));
+        try_join_all(marks).await.unwrap()
+    };
+    round(1).await;
+    assert_eq!(memory.requests_of(round(2)).await, ["GET", "PUT"]);
+    assert!(read(&memory.archive(), shards[3]).await.contains(&mark(shards[3], 5, 2)));
+
+    let damage = |(key, sheet): (&String, &mut Vec<u8>)| _ = key.contains("/sheets/").then(|| sheet[3] ^= 1);
+    memory.state().objects.iter_mut().for_each(damage);
+    assert!(archive.marks(MarkQuery { keys: shards[3], ..MarkQuery::ALL }).await.is_err());
+}
+
+#[tokio::test]
+async fn a_sheet_is_not_written_again_after_a_write_that_may_yet_land() {
+    let memory = Memory::start().await;
+    let archive = memory.archive();
+    for count in 1..=5 {
+        memory.state().attempts.clear();
+        memory.state().failures = if count == 3 { vec![400] } else { Vec::new() };
+        assert_eq!(archive.put_idle_mark(mark(Prefix::ROOT, 1, count), Format::V4, 1).await.is_ok(), count != 3);
+    }
+    assert_eq!(memory.state().objects.keys().filter(|key| key.contains("/sheets/")).count(), 2);
+    assert!(read(&archive, Prefix::ROOT).await.contains(&mark(Prefix::ROOT, 1, 5)));
+}
+
+#[tokio::test]
+async fn programs_of_format_3_see_every_mark_of_that_format_and_the_first_of_the_next() {
+    let memory = Memory::start().await;
+    let archive = memory.archive();
+    for (count, format, seen) in [(1, Format::V3, 1), (2, Format::V3, 2), (3, Format::V4, 3), (4, Format::V4, 3)] {
+        read(&archive, Prefix::ROOT).await;
+        archive.put_mark(mark(Prefix::ROOT, 0, count), format).await.unwrap();
+        let flat = Vec::from_iter(memory.state().objects.keys().filter(|key| key.contains("marks/keys")).cloned());
+        assert_eq!(flat, [format!("ledger/marks/keys-{seen}")]);
+    }
+}
+
+#[tokio::test]
+async fn the_newest_mark_is_found_in_a_bucket_that_lists_in_no_order() {
+    let memory = Memory::start().await;
+    let archive = memory.archive();
+    memory.state().is_unordered = true;
+    for mark in (1..60).map(|count| mark(Prefix::ROOT, 1, count * 1000)) {
+        archive.put_mark(mark, Format::V4).await.unwrap();
+        assert_eq!(read(&archive, Prefix::ROOT).await, [mark]);
+    }
+}
