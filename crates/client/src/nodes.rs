@@ -271,12 +271,15 @@ impl Client {
         preferred.filter(is_heard).into_iter().chain(others).min_by_key(lacks_archive).map(|node| node.addr.clone())
     }
 
-    /// Those of the nodes that answer in time.
+    /// Those of the nodes that answer in time, here or through another.
     pub(crate) async fn prompt_statuses(&self, nodes: Vec<Addr>) -> BTreeMap<Addr, NodeStatus> {
         let hasty = self.with_timeout(STATUS_TIMEOUT);
         let answers = ask_all!(hasty, nodes.iter().map(|node| Ask::Status(Some(node.clone()))), Reply::Status);
         // The address may lead to another node by now, such as one that was installed in its place under a host name.
-        let own = nodes.into_iter().zip(answers).filter_map(|(node, status)| status.ok().filter(|it| it.addr == node));
-        own.map(|status| (status.addr.clone(), *status)).collect()
+        let own = nodes.iter().zip(answers).filter_map(|(node, status)| status.ok().filter(|it| it.addr == *node));
+        let mut statuses = BTreeMap::from_iter(own.map(|status| (status.addr.clone(), *status)));
+        let silent = Vec::from_iter(nodes.into_iter().filter(|node| !statuses.contains_key(node)));
+        statuses.extend(self.statuses_through_others(&silent, &statuses).await);
+        statuses
     }
 }

@@ -36,6 +36,8 @@ pub enum Reply {
     ReceiverRoster(Result<Option<Box<Roster>>, Error>),
     /// Whether one node has had an answer from another.
     Reached(Result<bool, Error>),
+    /// Whether every group has shown that it has all of its voters.
+    Whole(Result<bool, Error>),
     /// A change with no result has been made.
     Done(Result<(), Error>),
     /// How many replicas may now vote.
@@ -228,6 +230,7 @@ pub(crate) enum Kind {
     NodeRecords,
     ReceiverRoster,
     Reached,
+    Whole,
     Done,
     Trusted,
     Audited,
@@ -272,6 +275,7 @@ impl Kind {
             }
             (Kind::NodeRecords, Answer::NodeRecords(node_records)) => Reply::NodeRecords(Ok(node_records)),
             (Kind::ReceiverRoster, Answer::ReceiverRoster(roster)) => Reply::ReceiverRoster(Ok(roster)),
+            (Kind::Whole, Answer::Whole(is_whole)) => Reply::Whole(Ok(is_whole)),
             (Kind::Reached, Answer::Reached(is_reached)) => Reply::Reached(Ok(is_reached)),
             (Kind::Done, Answer::Done) => Reply::Done(Ok(())),
             (Kind::Trusted, Answer::Trusted(replicas)) => Reply::Trusted(Ok(replicas)),
@@ -302,6 +306,7 @@ impl Kind {
             Kind::Status => Reply::Status(Err(error)),
             Kind::NodeRecords => Reply::NodeRecords(Err(error)),
             Kind::ReceiverRoster => Reply::ReceiverRoster(Err(error)),
+            Kind::Whole => Reply::Whole(Err(error)),
             Kind::Reached => Reply::Reached(Err(error)),
             Kind::Done => Reply::Done(Err(error)),
             Kind::Trusted => Reply::Trusted(Err(error)),

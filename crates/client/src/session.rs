@@ -103,6 +103,10 @@ pub enum Ask {
     ReceiverRoster(Addr, Box<Handoff>),
     /// Ends in [`Reply::Reached`]. The first node calls the second, and must support [`Format::V3`].
     Reach(Addr, Addr),
+    /// Ends in [`Reply::Status`] of the second node. The first passes it on, and must support [`Format::V4`].
+    StatusThrough(Addr, Addr),
+    /// Ends in [`Reply::Whole`], from that node or from any. It must support [`Format::V4`].
+    Census(Option<Addr>),
     /// Ends in [`Reply::Audited`].
     Audit,
     /// `Audit` by this node.
@@ -147,7 +151,8 @@ impl Ask {
             Ask::Open(..) | Ask::EnsureOpen(..) | Ask::Issue(..) => Kind::Opened,
             Ask::Split(_) | Ask::Merge(_) => Kind::Begun,
             Ask::Routes(_) => Kind::Routes,
-            Ask::Status(_) => Kind::Status,
+            Ask::Status(_) | Ask::StatusThrough(..) => Kind::Status,
+            Ask::Census(_) => Kind::Whole,
             Ask::EditPolicy(_) | Ask::Upgrade(_) | Ask::Assign(..) => Kind::Done,
             Ask::NodeRecords | Ask::NodeRecordsAt(_) => Kind::NodeRecords,
             Ask::ReplacePolicy(_) | Ask::ConfirmRelease(_) | Ask::EditPolicyIf(..) | Ask::AssignIf(..) => Kind::Done,
@@ -201,6 +206,8 @@ impl Ask {
             Ask::TrustWithoutArchive(node, prefix) => (Op::TrustWithoutArchive(prefix), Some(node)),
             Ask::ReceiverRoster(node, split) => (Op::ReceiverRoster(split), Some(node)),
             Ask::Reach(node, other) => (Op::Reach(other), Some(node)),
+            Ask::StatusThrough(relay, node) => (Op::StatusOf(node), Some(relay)),
+            Ask::Census(node) => (Op::Census, node),
             Ask::Audit => (Op::Audit, None),
             Ask::AuditAt(node) => (Op::Audit, Some(node)),
             Ask::Backup(node, request) => (Op::Backup(request), Some(node)),

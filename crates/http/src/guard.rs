@@ -61,7 +61,7 @@ enum Need {
 
 fn need(method: &Method, path: &str) -> Need {
     match (if method == Method::HEAD { "GET" } else { method.as_str() }, path) {
-        ("GET", "/" | "/dashboard/{file}" | "/healthz" | "/readyz" | "/openapi.json") => Need::Nothing,
+        ("GET", "/" | "/dashboard/{file}" | "/healthz" | "/readyz" | "/servez" | "/openapi.json") => Need::Nothing,
         ("GET", "/v1/accounts/{id}" | "/v1/accounts/{id}/entries") => Need::Scope(Scope::Read),
         ("GET", "/v1/shards" | "/v1/audit" | "/v1/status" | "/metrics") => Need::Scope(Scope::Read),
         ("GET", "/v1/nodes" | "/v1/fleet" | "/v1/policy") => Need::Scope(Scope::Read),

@@ -11,7 +11,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use client::Client;
-use monitor::{Fleet, METRICS_MEDIA_TYPE, Monitor, Readiness, Status};
+use monitor::{Fleet, METRICS_MEDIA_TYPE, Monitor, Probe, Status};
 use wire::Unavailable;
 
 use crate::{ConnectionAuth, Problem, guard::CallersClient, problem::MEDIA_TYPE, view};
@@ -33,14 +33,15 @@ const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
 pub async fn status(
     State(client): State<Client>,
     CallersClient(callers): CallersClient,
-    connection: Extension<Arc<ConnectionAuth>>,
     monitor: Extension<Monitor>,
 ) -> Result<Response, Problem> {
-    // A survey uses the nodes' secret, so a node that has not enrolled is first asked whether it would show this token its own.
-    if !connection.takes_tokens() {
-        callers.status(callers.seeds().first().cloned()).await?;
-    }
-    Ok(Json(monitor.status(&client).await?).into_response())
+    Ok(Json(survey(&client, &callers, &monitor).await?).into_response())
+}
+
+/// A survey uses the nodes' secret, so this node is first asked whether it would show the caller's token its own status.
+async fn survey(client: &Client, callers: &Client, monitor: &Monitor) -> Result<Arc<Status>, Problem> {
+    callers.status(callers.seeds().first().cloned()).await?;
+    Ok(monitor.status(client).await?)
 }
 
 /// Say how many machines are wanted
@@ -53,13 +54,17 @@ pub async fn status(
         (status = "default", description = "An error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub async fn fleet(State(client): State<Client>, monitor: Extension<Monitor>) -> Result<Json<Fleet>, Problem> {
-    Ok(Json(monitor.status(&client).await?.fleet.clone()))
+pub async fn fleet(
+    State(client): State<Client>,
+    CallersClient(callers): CallersClient,
+    monitor: Extension<Monitor>,
+) -> Result<Json<Fleet>, Problem> {
+    Ok(Json(survey(&client, &callers, &monitor).await?.fleet.clone()))
 }
 
 /// Whether this node is alive
 ///
-/// It is 200 once the node has joined a cluster, whatever becomes of the other nodes. See also `/readyz`.
+/// It is 200 once the node has joined a cluster, whatever becomes of the other nodes. See also `/servez` and `/readyz`.
 #[utoipa::path(
     get, path = "/healthz",
     responses(
@@ -82,10 +87,29 @@ pub async fn health(State(client): State<Client>) -> Result<Json<view::Health>, 
     }
 }
 
-/// Whether this node is ready
+/// Whether this node can serve callers
 ///
-/// It is while every shard that counts on it has a leader with a majority, and its own replica of that shard votes.
-/// In a rolling restart, wait for it before restarting the next node.
+/// It can once it has joined, takes tokens and reaches some shard that serves, until it is drained or stops. The failure of
+/// other shards does not count, so this is the probe for a load balancer.
+#[utoipa::path(
+    get, path = "/servez",
+    responses(
+        (status = 200, description = "Serving", body = view::Ready),
+        (status = 503, description = "Not serving, and why", body = Problem, content_type = MEDIA_TYPE),
+    )
+)]
+pub async fn serving(
+    State(client): State<Client>,
+    probe: Extension<Probe>,
+    connection: Extension<Arc<ConnectionAuth>>,
+) -> Result<Json<view::Ready>, Problem> {
+    pass(&probe, &client, &connection).await.map(|()| Json(view::Ready { status: "serving" }))
+}
+
+/// Whether the next machine may be taken away
+///
+/// It may if this node can serve callers, and every shard has shown since this request that it has all of its copies. So it
+/// fails on every node while any copy is missing. Gate restarts and replacements on it, and give load balancers `/servez`.
 #[utoipa::path(
     get, path = "/readyz",
     responses(
@@ -95,12 +119,15 @@ pub async fn health(State(client): State<Client>) -> Result<Json<view::Health>, 
 )]
 pub async fn ready(
     State(client): State<Client>,
-    readiness: Extension<Readiness>,
+    probe: Extension<Probe>,
     connection: Extension<Arc<ConnectionAuth>>,
 ) -> Result<Json<view::Ready>, Problem> {
-    readiness.get(&client).await.map_err(Problem::unavailable)?;
-    connection.takes_tokens().then_some(()).ok_or_else(Problem::not_enrolled)?;
-    Ok(Json(view::Ready { status: "ready" }))
+    pass(&probe, &client, &connection).await.map(|()| Json(view::Ready { status: "ready" }))
+}
+
+async fn pass(probe: &Probe, client: &Client, connection: &ConnectionAuth) -> Result<(), Problem> {
+    probe.get(client).await.map_err(Problem::unavailable)?;
+    connection.takes_tokens().then_some(()).ok_or_else(Problem::not_enrolled)
 }
 
 /// This node's metrics, for Prometheus

@@ -5,10 +5,11 @@ use std::{
     collections::{BTreeSet, HashMap, HashSet},
 };
 
+use client::Contact;
 use ledger::GroupId;
 use serde::Serialize;
 use utoipa::ToSchema;
-use wire::{ClusterConfig, Format, Intent, LeaseStatus, Member, NodeStatus, Stage};
+use wire::{Addr, ClusterConfig, Intent, LeaseStatus, Member, NodeStatus, Stage};
 
 use crate::{Node, NodeState, Shard, ShardState, Status, Survey};
 
@@ -46,6 +47,12 @@ pub enum Severity {
 }
 
 pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
+    if survey.statuses.is_empty() && survey.asked() > 0 {
+        return [no_status(survey), withheld(status, survey), other_versions(status, survey)]
+            .into_iter()
+            .flatten()
+            .collect();
+    }
     let Some(cluster_config) = survey.cluster_config() else {
         let summary = "The node that answered has not joined a cluster yet.";
         let advice = "Ask another. If this lasts, check that its --join names a node that is up, and that both have \
@@ -65,6 +72,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         other_versions(status, survey),
         left_behind(status),
         dead(status, survey),
+        out_of_reach(status, survey),
         withheld(status, survey),
         cut_off(status, survey),
         parted(status, survey),
@@ -264,8 +272,38 @@ fn dead(status: &Status, survey: &Survey) -> Option<Finding> {
     let dead = nodes(status, |node| {
         node.state == NodeState::Dead && other_version(node, survey).is_none() && !is_withheld(node, survey)
     })?;
-    let advice = "Check the machine and the end of its log, and start it again. Any way of stopping a node is safe.";
+    let is_unasked = |node: &Node| {
+        let contact = survey.contacts.get(&node.address.as_str().into());
+        contact.filter(|it| node.state == NodeState::Dead && matches!(it, Contact::Unresolved | Contact::Untrusted))
+    };
+    let caveat = status
+        .nodes
+        .iter()
+        .find_map(|node| Some(format!("{} may be running, since {}. ", node.name, is_unasked(node)?)));
+    let advice = caveat.unwrap_or_default()
+        + "Check the machine and the end of its log, and start it again. Any way of stopping a node is safe.";
     finding(Severity::Warning, "node_dead", format!("No answer from {dead}."), advice)
+}
+
+/// A sentence about the first of these nodes to which a new connection was tried, or nothing.
+fn cause_of_silence(survey: &Survey, is_such: impl Fn(&Addr) -> bool) -> String {
+    let first = survey.contacts.iter().find(|(addr, _)| is_such(addr));
+    first.map_or(String::new(), |(addr, contact)| format!("As for {addr}, {contact}. "))
+}
+
+fn no_status(survey: &Survey) -> Option<Finding> {
+    let summary = "A node has listed the others, but none gives its status here, so nothing is known of the shards.";
+    let advice =
+        cause_of_silence(survey, |_| true) + "Ask from a machine that reaches each node's --advertise address.";
+    finding(Severity::Critical, "no_status", summary, advice)
+}
+
+fn out_of_reach(status: &Status, survey: &Survey) -> Option<Finding> {
+    let running = nodes(status, |node| survey.out_of_reach.contains(&node.address.as_str().into()))?;
+    let summary = format!("Running, but giving no answer here within a second at the advertised address: {running}.");
+    let advice = cause_of_silence(survey, |addr| survey.out_of_reach.contains(addr))
+        + "Check --advertise, and this machine's name servers and firewall. Callers here need every node's address.";
+    finding(Severity::Warning, "node_out_of_reach", summary, advice)
 }
 
 fn is_withheld(node: &Node, survey: &Survey) -> bool {
@@ -283,15 +321,15 @@ fn cut_off(status: &Status, survey: &Survey) -> Option<Finding> {
     let cut_off = nodes(status, |node| survey.cut_off.contains(&node.address.as_str().into()))?;
     let summary = format!("Running, but cut off from the nodes that serve: {cut_off}.");
     let advice = "Check the network and the firewall between them, in both directions. Until then no repair or split can \
-                  use such a node. Send HTTP callers only to nodes whose /readyz passes.";
+                  use such a node. Send HTTP callers only to nodes whose /servez passes.";
     finding(Severity::Warning, "node_cut_off", summary, advice)
 }
 
-/// Only one pair is named, since a cut shows from both of its sides.
+/// Only the largest pair is named, since a cut shows from both of its sides, and to single nodes too.
 fn parted(status: &Status, survey: &Survey) -> Option<Finding> {
-    let pair = survey.parted.iter().min()?.each_ref();
+    let pair = survey.parted.iter().min_by_key(|pair| (Reverse(pair[0].len()), *pair))?.each_ref();
     let [callers, others] = pair.map(|set| nodes(status, |node| set.contains(&node.address.as_str().into())));
-    let summary = format!("The network parts the shards on {} from those on {}.", callers?, others?);
+    let summary = format!("The network parts {} from the shards on {}.", callers?, others?);
     let advice = "Check the network and the firewall between them, in both directions. Other nodes may be on either side. \
                   No money is lost, but payments and reads that must cross are refused until then.";
     finding(Severity::Critical, "shards_parted", summary, advice)
@@ -496,8 +534,7 @@ fn awaited_by_receivers(survey: &Survey) -> Option<String> {
 
 /// A sentence for the end of some advice, or nothing. Such a group's latest members may be known only to nodes that are silent.
 fn if_receivers_have_moved(status: &Status, survey: &Survey) -> String {
-    let is_repaired = status.format >= Some(Format::V3.0);
-    let unled = Vec::from_iter(survey.receivers.iter().filter(|(group, _)| is_repaired && !survey.is_led(**group)));
+    let unled = Vec::from_iter(survey.receivers.iter().filter(|(group, _)| !survey.is_led(**group)));
     let may_have_joined = |node: &Node| {
         !node.is_up()
             && node.state != NodeState::Released

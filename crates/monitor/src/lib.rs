@@ -3,6 +3,7 @@
 //! **Invariant:** it only reads, as any client may. A `survey` asks each node about itself, and all the rest is a
 //! pure function of the answers. They come from slightly different moments, so a finding is advice, never a verdict.
 
+mod cuts;
 mod findings;
 mod fleet;
 mod handoffs;
@@ -20,7 +21,7 @@ pub use fleet::Fleet;
 pub use handoffs::Handoff;
 pub use metrics::{METRICS_MEDIA_TYPE, metrics};
 pub use nodes::{Node, NodeState};
-pub use readiness::{NotReady, Readiness};
+pub use readiness::{NotReady, Probe};
 pub use shards::{Shard, ShardState};
 pub use shared::Monitor;
 pub use status::{Backup, Status};

@@ -6,22 +6,18 @@ use std::{
     time::Duration,
 };
 
-use client::{Client, Error, Routes, Unknown};
+use client::{Client, Contact, Error, Routes, Unknown};
 use ledger::{GroupId, Handoff, Marker};
 use tokio::task::JoinSet;
 use wire::{
-    Addr, BackupName, ClusterConfig, Format, Member, NodeRecord, NodeStatus, ReplicaId, ReplicaStatus, Role, Roster,
-    Route, Stage, Unavailable,
+    Addr, BackupName, ClusterConfig, Member, NodeRecord, NodeStatus, ReplicaId, ReplicaStatus, Role, Roster, Route,
+    Stage, Unavailable,
 };
 
-use crate::shards;
-
-/// A node that takes longer than this to speak of itself is taken to be dead.
+/// A node that takes longer than this to speak of itself is asked through others, and is taken to be dead if they get no answer either.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
-/// A node gives another a second to answer, and needs some time to say that it has not.
-const REACH_TIMEOUT: Duration = Duration::from_millis(1_500);
-/// The nodes that one calls before it is taken to be cut off. One or two of them may have failed since the survey.
-const NODES_CALLED: usize = 3;
+/// For each step of a new connection to a silent node.
+const CONTACT_TIMEOUT: Duration = Duration::from_millis(400);
 /// Nodes asked at once. Each may need a new connection.
 const AT_ONCE: usize = 128;
 
@@ -33,6 +29,10 @@ pub struct Survey {
     pub other_versions: BTreeMap<Addr, u8>,
     /// The nodes that count as silent because they cannot tell whether the token has been revoked.
     pub withheld: BTreeSet<Addr>,
+    /// The nodes that gave no answer here, and whose statuses another node has passed on.
+    pub out_of_reach: BTreeSet<Addr>,
+    /// How far a new connection got, for some of the nodes that gave no answer here.
+    pub contacts: BTreeMap<Addr, Contact>,
     /// One node's hints. They place the shards of which no replica answered.
     pub routes: Vec<Arc<Route>>,
     /// The voters of leaderless shards whose nodes have the disk and lack the replica, as an old copy of a folder does.
@@ -41,7 +41,7 @@ pub struct Survey {
     pub receivers: BTreeMap<GroupId, Roster>,
     /// The nodes that answered, and that [`Survey::probe_links`] has found to get no answer from those that serve.
     pub cut_off: BTreeSet<Addr>,
-    /// Pairs of sets of nodes that each hold a working shard, where it has found that the first gets no answer from the second.
+    /// Pairs of sets of nodes, where it has found that the first gets no answer from the second, which holds a working shard.
     pub parted: Vec<[Vec<Addr>; 2]>,
 }
 
@@ -51,18 +51,43 @@ impl Survey {
         let (node_records, routes) = tokio::try_join!(client.node_records(), client.routes(None))?;
         let on = node_records.iter().filter(|node_record| node_record.intent.is_on()).map(|it| it.addr.clone());
         let (mut statuses, mut other_versions, mut withheld) = (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
+        let mut silent = Vec::new();
         let ask = |client: Client, addr| async move { client.status(Some(addr)).await };
         for (addr, answer) in ask_each(client, on.collect(), ask).await {
             match answer {
-                Ok(status) => _ = statuses.insert(status.addr.clone(), status),
+                Ok(status) => {
+                    // From here an address such as a loopback one may lead to another node than its own.
+                    silent.extend((status.addr != addr).then_some(addr));
+                    statuses.insert(status.addr.clone(), status);
+                }
                 Err(Error::Unknown(Unknown::Version(version))) => _ = other_versions.insert(addr, version),
                 Err(Error::Unknown(Unknown::Unavailable(Unavailable::NoOwner))) => _ = withheld.insert(addr),
-                Err(_dead) => {}
+                Err(_) => silent.push(addr),
             }
         }
+        silent.retain(|addr| !statuses.contains_key(addr));
+        silent.sort();
+        let contact = |client: Client, addr| async move { client.with_timeout(CONTACT_TIMEOUT).contact(&addr).await };
+        let (relayed, contacts) = tokio::join!(
+            client.statuses_through_others(&silent, &statuses),
+            ask_each(client, silent.iter().take(AT_ONCE).cloned().collect(), contact),
+        );
+        let (out_of_reach, contacts) = (relayed.keys().cloned().collect(), contacts.into_iter().collect());
+        statuses.extend(relayed);
         let (forgotten, receivers, cut_off, parted) = Default::default();
-        let survey =
-            Survey { node_records, statuses, other_versions, withheld, routes, forgotten, receivers, cut_off, parted };
+        let survey = Survey {
+            node_records,
+            statuses,
+            other_versions,
+            withheld,
+            out_of_reach,
+            contacts,
+            routes,
+            forgotten,
+            receivers,
+            cut_off,
+            parted,
+        };
         let survey = Survey { receivers: survey.find_receivers(client).await, ..survey };
         Ok(Survey { forgotten: survey.find_forgotten(client).await, ..survey })
     }
@@ -76,7 +101,7 @@ impl Survey {
         let mut rosters = Vec::from_iter(replicas.map(|it| (it.group, it.roster.clone())));
 
         let mut asking = JoinSet::new();
-        for node in self.up().filter(|node| node.formats.newest >= Format::V3) {
+        for node in self.up() {
             for split in node.replicas.iter().filter_map(sealed_split).filter(|it| !self.is_led(it.receiving_group())) {
                 let (client, node) = (client.with_timeout(STATUS_TIMEOUT), node.addr.clone());
                 asking.spawn(async move {
@@ -100,57 +125,6 @@ impl Survey {
 
     pub(crate) fn is_led(&self, group: GroupId) -> bool {
         self.replicas().any(|it| it.group == group && it.role == Role::Leader)
-    }
-
-    /// A leader misses a voter that is cut off, but nobody misses a node that votes nowhere, or the nodes of another shard.
-    /// So some nodes are asked to call others, which have just answered. That takes two seconds if there is a cut.
-    pub async fn probe_links(self, client: &Client) -> Survey {
-        let leaders = self.replicas().filter(|it| it.role == Role::Leader);
-        let working = leaders.filter(|it| it.roster.is_quorum(|voter| !it.missing.contains(&voter)));
-        let sets = working.map(|leader| {
-            let heard = leader.roster.voters.iter().filter(|voter| !leader.missing.contains(&voter.replica));
-            BTreeSet::from_iter(heard.map(|it| &it.addr).filter(|addr| self.statuses.contains_key(addr)))
-        });
-        let sets = BTreeSet::from_iter(sets.filter(|set| !set.is_empty()));
-        let (cut_off, parted) = tokio::join!(self.probe_spares(client, &sets), self.probe_sets(client, &sets));
-        Survey { cut_off, parted, ..self }
-    }
-
-    /// Each set calls the next, in a ring, which any cut between the sets must cross. While all is well only the last node of
-    /// one calls the first of the next, so a node gains one peer for each set that it is in, however large the cluster.
-    async fn probe_sets(&self, client: &Client, sets: &BTreeSet<BTreeSet<&Addr>>) -> Vec<[Vec<Addr>; 2]> {
-        let mut asking = JoinSet::new();
-        for (set, next) in sets.iter().zip(sets.iter().cycle().skip(1)).filter(|(set, next)| set.is_disjoint(next)) {
-            let callers =
-                Vec::from_iter(set.iter().rev().filter(|it| can_call(&self.statuses[**it])).copied().cloned());
-            let (client, others) = (client.clone(), Vec::from_iter(next.iter().copied().cloned()));
-            if !callers.is_empty() {
-                asking.spawn(async move {
-                    are_cut_off(client, callers.clone(), others.clone()).await.then_some([callers, others])
-                });
-            }
-        }
-        asking.join_all().await.into_iter().flatten().collect()
-    }
-
-    async fn probe_spares(&self, client: &Client, sets: &BTreeSet<BTreeSet<&Addr>>) -> BTreeSet<Addr> {
-        let serving = BTreeSet::from_iter(sets.iter().flatten().copied());
-        if serving.is_empty() {
-            return BTreeSet::new();
-        }
-        let serving = Vec::from_iter(serving);
-        let shards = shards::shards(self);
-        let voters = BTreeSet::from_iter(shards.iter().flat_map(|shard| &shard.addresses));
-        let spares =
-            self.up().filter(|it| can_call(it)).map(|node| node.addr.clone()).filter(|addr| !voters.contains(addr));
-        let ask = |client: Client, spare: Addr| {
-            // Spares share the work among the serving nodes, and each keeps to its own, to which it then has a link.
-            let first = ledger::digest(&spare) as usize % serving.len();
-            let others = serving[first..].iter().chain(&serving[..first]).take(NODES_CALLED);
-            are_cut_off(client, vec![spare], others.copied().cloned().collect())
-        };
-        let verdicts = ask_each(client, spares.collect(), ask).await;
-        verdicts.into_iter().filter_map(|(spare, is_cut_off)| is_cut_off.then_some(spare)).collect()
     }
 
     /// The routes were read before the statuses, so a voter that they name had been made by then. If its node lacks it, it was
@@ -221,30 +195,11 @@ pub(crate) fn sealed_split(giver: &ReplicaStatus) -> Option<Handoff> {
     giver.handoff.filter(|(handoff, stage)| handoff.is_split() && *stage == Stage::Sealed).map(|(split, _)| split)
 }
 
-fn can_call(node: &NodeStatus) -> bool {
-    node.cluster_config.is_some() && node.formats.newest >= Format::V3
-}
-
-/// It takes two failures in a row, so that no single stall of a machine passes for a cut. A node that does not say is given
-/// the benefit of the doubt. One that has no record of the other says to try again.
-async fn are_cut_off(client: Client, nodes: Vec<Addr>, others: Vec<Addr>) -> bool {
-    let client = client.with_timeout(REACH_TIMEOUT);
-    let has_failed = |answer: &Result<bool, Error>| {
-        matches!(answer, Ok(false) | Err(Error::Unknown(Unknown::Unavailable(Unavailable::NoOwner))))
-    };
-    let call_all = |client: Client, node| {
-        let others = others.clone();
-        async move { client.with_timeout(REACH_TIMEOUT).reach(&node, &others).await }
-    };
-    client.reach(&nodes[0], &others[..1]).await.iter().all(has_failed)
-        && ask_each(&client, nodes, call_all).await.iter().flat_map(|(_, answers)| answers).all(has_failed)
-}
-
-async fn ask_each<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+pub(crate) async fn ask_each<N: Clone + Send + 'static, T: Send + 'static, F: Future<Output = T> + Send + 'static>(
     client: &Client,
-    nodes: Vec<Addr>,
-    ask: impl Fn(Client, Addr) -> F,
-) -> Vec<(Addr, T)> {
+    nodes: Vec<N>,
+    ask: impl Fn(Client, N) -> F,
+) -> Vec<(N, T)> {
     let (mut unasked, mut asking, mut answers) = (nodes.into_iter(), JoinSet::new(), Vec::new());
     loop {
         for addr in unasked.by_ref().take(AT_ONCE - asking.len()) {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use client::{Client, Credentials};
-use ledger::{Epoch, GroupId, Handoff, Marker, Prefix, Receiver};
+use ledger::{Epoch, GroupId, Handoff, Key, Marker, Prefix, Receiver};
 use monitor::{Finding, Monitor, NodeState, ShardState, Status, Survey};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -326,27 +326,34 @@ async fn a_sealed_half_that_no_route_names_lacks_a_majority_only_if_its_new_grou
     assert_eq!(without_majority, [ShardState::Serving, ShardState::NoMajority]);
 }
 
-/// Whether status sees the cut, with a shard on each three nodes.
-async fn sees_the_cut_among(shards: usize) -> bool {
+/// Whether status sees the cut, with a shard on each three nodes. The first node may have failed to reach the third shard.
+async fn sees_the_cut_among(shards: usize, is_reported: bool) -> bool {
     let (client, _) = cluster(3 * shards, 0, |_, _, _| Vec::new()).await;
     let mut survey = Survey::take(&client).await.unwrap();
     let mut records = survey.node_records.clone();
     records.sort_by(|a, b| a.addr.cmp(&b.addr));
+    let prefix = |group: u64| Prefix::of(Key(group.reverse_bits()), 8);
+    survey.statuses.get_mut(&records[0].addr).unwrap().facts.unreached.extend(is_reported.then(|| prefix(3)));
     for (group, set) in (1..).zip(records.chunks(3)) {
         let Route { marker, roster, leader, .. } = (*route(1, 1, 1, 1, &[&set[..1], set].concat())[0]).clone();
         survey.statuses.get_mut(&set[0].addr).unwrap().replicas.push(ReplicaStatus {
             group: GroupId(group),
             role: Role::Leader,
             vouched: true,
-            ..stranded(leader, marker, roster)
+            ..stranded(leader, Marker { prefix: prefix(group), ..marker }, roster)
         });
     }
     !survey.probe_links(&client).await.parted.is_empty()
 }
 
 #[tokio::test]
-#[should_panic(expected = "a cut between two shards of four was not seen")]
-async fn known_bug_137_a_cut_between_two_shards_that_both_reach_the_others_is_seen() {
-    assert!(sees_the_cut_among(3).await, "the cut was not staged");
-    assert!(sees_the_cut_among(4).await, "a cut between two shards of four was not seen");
+async fn a_cut_between_two_shards_that_both_reach_the_others_is_seen() {
+    for shards in [3, 4, 16] {
+        assert!(sees_the_cut_among(shards, false).await, "a cut between two shards of {shards} was not seen");
+    }
+}
+
+#[tokio::test]
+async fn among_many_shards_a_cut_between_two_is_seen_once_a_call_has_met_it() {
+    assert!(sees_the_cut_among(66, true).await);
 }

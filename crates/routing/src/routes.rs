@@ -51,7 +51,7 @@ impl Routes {
     }
 
     /// The span that has this key, or else the widest prefix around it for which no route is known.
-    pub(crate) fn span_of(&self, key: Key) -> Prefix {
+    pub fn span_of(&self, key: Key) -> Prefix {
         let place = self.spans.partition_point(|(span, _)| span.last() < key);
         let neighbours = self.spans[place.saturating_sub(1)..].iter().take(2).map(|(span, _)| *span);
         neighbours.clone().find(|span| span.contains(key)).unwrap_or_else(|| {

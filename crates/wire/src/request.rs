@@ -172,6 +172,10 @@ pub enum Op {
     Reach(Addr),
     /// `Trusted`. It is sent only to a node that supports [`Format::V4`].
     TrustWithout(Box<crate::Trust>),
+    /// `Whole`, from a census that begins after this request has arrived. It is sent only to a node that supports [`Format::V4`].
+    Census,
+    /// What this other node answers to a tagged `Status`, passed on by the node that is asked. It is sent like `Census`.
+    StatusOf(Addr),
 }
 
 // A payment is moved a dozen times, and no rarer operation may make it larger.
@@ -216,6 +220,8 @@ pub enum PeerOp {
     /// It goes to the leader of the first key, from [`Format::V3`] on. `NodeRecords` has a confirmed record of that node,
     /// which says whether it is released. If it is not, no offer that it has made so far can release it.
     Release { record: Box<NodeRecord>, is_withdrawn: bool },
+    /// `Whole`, about the shards under this prefix. It is sent only to a node that supports [`Format::V4`].
+    Census(Prefix),
 }
 
 impl PeerOp {
@@ -313,6 +319,7 @@ impl Op {
             Op::TrustWithout(_) => None,
             Op::TrustWithoutArchive(_) | Op::TrustBrokenLogs(_) | Op::ReceiverRoster(_) | Op::Reach(_) => None,
             Op::Peer(PeerOp::Expect(_) | PeerOp::Import { .. } | PeerOp::CheckedImport { .. }) => None,
+            Op::Census | Op::Peer(PeerOp::Census(_)) | Op::StatusOf(_) => None,
             Op::Peer(PeerOp::Capacity | PeerOp::Keep(_)) => None,
         }
     }
@@ -436,6 +443,8 @@ pub enum Answer {
     Reached(bool),
     /// `Status`, for a [tagged](Request::tag_id) request.
     StatusAndFacts(Box<NodeStatus>, Box<crate::Facts>),
+    /// Whether every group has shown that it has all of its voters.
+    Whole(bool),
 }
 
 // Likewise, no rarer answer may make a payment's larger.

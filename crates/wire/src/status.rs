@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use types::{FileId, GroupId, Handoff, Key, Marker};
+use types::{FileId, GroupId, Handoff, Key, Marker, Prefix};
 
 use crate::{
     Addr, BackupStatus, ClusterConfig, Condition, Counters, DiskId, Format, Formats, Histogram, Policy, ReplicaId,
@@ -52,6 +52,15 @@ pub struct NodeStatus {
 pub struct Facts {
     /// None if it has not joined a cluster.
     pub lease: Option<crate::LeaseStatus>,
+    /// Some of the shards to which its checks of payees or its deliveries have lately timed out.
+    pub unreached: Vec<Prefix>,
+}
+
+impl Facts {
+    /// Whether the node may answer nothing about money.
+    pub fn lacks_lease(&self) -> bool {
+        self.lease.as_ref().is_some_and(|lease| lease.left.is_zero())
+    }
 }
 
 /// A node's HTTP server, as it was up to a second ago.

@@ -194,7 +194,13 @@ impl Grant {
             Op::AwaitCredit { .. } => self.has(Scope::Pay) || self.has(Scope::Reserve) || self.has(Scope::Read),
             Op::Search(Query::Outcome { payer, .. }) => self.has(Scope::Read) || self.may_pay_from(*payer),
             Op::Read(_) | Op::Search(Query::Statement { .. }) => self.has(Scope::Read),
-            Op::Status | Op::NodeRecords | Op::ReceiverRoster(_) | Op::Reach(_) | Op::Audit => self.has(Scope::Read),
+            Op::Status
+            | Op::NodeRecords
+            | Op::ReceiverRoster(_)
+            | Op::Reach(_)
+            | Op::StatusOf(_)
+            | Op::Census
+            | Op::Audit => self.has(Scope::Read),
             Op::Issue { .. }
             | Op::IssueAs { .. }
             | Op::Split(_)
@@ -242,6 +248,8 @@ impl Op {
                 | Op::NodeRecords
                 | Op::Status
                 | Op::Reach(_)
+                | Op::StatusOf(_)
+                | Op::Census
                 | Op::Trust(_)
                 | Op::TrustBrokenLogs(_)
                 | Op::TrustWithout(_)
@@ -259,8 +267,16 @@ impl Op {
 
     /// How many requests it counts as. Each fee is a payee to check, a credit and an entry, as a payment is.
     pub fn weight(&self) -> u32 {
-        let is_heavy =
-            matches!(self, Op::Routes | Op::NodeRecords | Op::Status | Op::Audit | Op::Search(Query::Statement { .. }));
+        let is_heavy = matches!(
+            self,
+            Op::Routes
+                | Op::NodeRecords
+                | Op::Status
+                | Op::StatusOf(_)
+                | Op::Census
+                | Op::Audit
+                | Op::Search(Query::Statement { .. })
+        );
         if is_heavy { Op::HEAVY } else { 1 + self.payment().map_or(0, |(_, terms)| terms.fees.len() as u32) }
     }
 }

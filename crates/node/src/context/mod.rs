@@ -13,7 +13,9 @@ use routing::{Calls, Target};
 use wire::{Note, Op, PeerOp, TokenId};
 
 use self::archive::Archive;
-pub(crate) use self::pending::{Check, HOLD_TIMEOUT, LeaderRpc, LongRead, PendingRequest, RPC_TIMEOUT, RpcTag, View};
+pub(crate) use self::pending::{
+    CensusRpc, Check, HOLD_TIMEOUT, LeaderRpc, LongRead, PendingRequest, RPC_TIMEOUT, RpcTag, View,
+};
 use crate::{
     cluster::{clock::ClusterClock, gossip::Hints, overlay::Overlay, peers::Peers, rooms::Rooms},
     env::Env,

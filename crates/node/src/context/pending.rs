@@ -99,6 +99,8 @@ pub(crate) enum RpcTag {
         caller: Caller,
         _claim: Option<Claim>,
     },
+    /// A question of the round of a census that has this number.
+    Census(u64, CensusRpc),
     Audit,
     Backup,
     /// The answer does not matter.
@@ -127,6 +129,16 @@ pub(crate) enum RpcTag {
         term: u64,
         rpc: LeaderRpc,
     },
+}
+
+/// Says what a census has asked.
+pub(crate) enum CensusRpc {
+    /// A voter's node, about itself.
+    Status,
+    /// The giver of the split that makes this group, about its members.
+    Receiver(GroupId),
+    /// The taker of another prefix's census.
+    Part,
 }
 
 /// Says which part of a leader made a call.

@@ -162,6 +162,9 @@ impl Leader {
             | Op::NodeRecords
             | Op::ReceiverRoster(_)
             | Op::Reach(_)
+            | Op::StatusOf(_)
+            | Op::Census
+            | Op::Peer(PeerOp::Census(_))
             | Op::Assign(..)
             | Op::AssignIf(..)
             | Op::Trust(_)

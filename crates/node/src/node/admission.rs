@@ -112,7 +112,7 @@ impl Node {
             (_, Op::Peer(PeerOp::Capacity)) => Answer::Capacity(Box::new(self.capacity())),
             _ if self.cx.env.cluster_config.is_none() => Answer::Retry(Unavailable::NoOwner),
             // A node greets whatever it dials with the nodes' secret.
-            (_, Op::Reach(node)) if !self.cx.hints.node_records().contains_key(node) => {
+            (_, Op::Reach(node) | Op::StatusOf(node)) if !self.cx.hints.node_records().contains_key(node) => {
                 Answer::Retry(Unavailable::NoOwner)
             }
             (_, &Op::WhoLeads { key, known }) => return self.take_inquiry(caller, key, known),

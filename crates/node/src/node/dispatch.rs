@@ -6,10 +6,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use ledger::{Absence, AccountId, GroupId, Handoff, Key, Query, Shard, Transfer, TransferId};
+use ledger::{Absence, AccountId, GroupId, Handoff, Key, Prefix, Query, Shard, Transfer, TransferId};
 use routing::{Target, Work};
 use wire::{Addr, Answer, Claim, Op, PeerOp, Relay, TokenId, Unavailable};
 
+use super::census;
 use crate::{
     Node,
     context::{HOLD_TIMEOUT, PendingRequest, RPC_TIMEOUT, RpcTag},
@@ -85,6 +86,11 @@ impl Node {
         match request.op {
             Op::Peer(PeerOp::Expect(ref handoff) | PeerOp::Import { ref handoff, .. }) => {
                 self.dispatch_to_receiver(**handoff, request)
+            }
+            Op::StatusOf(node) => self.fetch_status(node, request.caller, request.claim),
+            Op::Census => self.ask_for_census(request.caller, request.claim),
+            Op::Peer(PeerOp::Census(prefix)) => {
+                self.census.request(prefix, request.caller, request.claim, &mut self.cx)
             }
             Op::Reach(node) => self.reach(node, request.caller, request.claim),
             _ => self.dispatch_to_owner(request.op.key().expect("a request with no key was dispatched"), request),
@@ -217,6 +223,23 @@ impl Node {
         self.waiting.relayed += 1;
         let (cx, op, tag) = (&mut self.cx, Op::Peer(PeerOp::Capacity), RpcTag::Reach { caller, _claim: claim });
         cx.calls.start_direct(cx.env.now, cx.hints.routes(), op, Target::Node(node), cx.env.now + RPC_TIMEOUT, tag);
+    }
+
+    fn fetch_status(&mut self, node: Addr, caller: Caller, claim: Option<Claim>) {
+        self.waiting.relayed += 1;
+        let (cx, tag) = (&mut self.cx, RpcTag::Relay { caller, is_gathered: false, _claim: claim, _wait: None });
+        let (target, deadline) = (Target::Node(node), cx.env.now + RPC_TIMEOUT);
+        cx.calls.start_direct_tagged(cx.env.now, cx.hints.routes(), Op::Status.into(), target, deadline, tag);
+    }
+
+    /// All nodes ask the same one, so that they share its rounds.
+    fn ask_for_census(&mut self, caller: Caller, claim: Option<Claim>) {
+        self.waiting.relayed += 1;
+        census::ask(
+            Prefix::ROOT,
+            RpcTag::Relay { caller, is_gathered: false, _claim: claim, _wait: None },
+            &mut self.cx,
+        );
     }
 
     pub(crate) fn end_relay(&mut self, caller: Caller, is_gathered: bool, answer: Answer) {

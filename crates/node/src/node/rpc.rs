@@ -19,6 +19,7 @@ impl Node {
 
     pub(crate) fn expire_calls(&mut self) {
         for (tag, reason) in self.cx.calls.tick(self.cx.env.now, self.cx.hints.routes()) {
+            self.unreached.note_timeout(&tag, &self.cx);
             self.conclude(tag, Answer::Retry(reason.unwrap_or(Unavailable::NoOwner)));
         }
     }
@@ -34,6 +35,7 @@ impl Node {
             RpcTag::Enrolment(voter) => self.heard_from_voter(voter, answer),
             RpcTag::TokenCheck(voter) => self.heard_for_token_check(voter, answer),
             RpcTag::Twins => self.heard_about_twins(answer),
+            RpcTag::Census(round, rpc) => self.census.answered(round, rpc, answer, &mut self.cx),
             RpcTag::Audit => self.auditor.answered(answer, &mut self.cx),
             RpcTag::Backup => self.backups.answered(answer, &self.tokens, &mut self.cx),
             RpcTag::Nobody => {}

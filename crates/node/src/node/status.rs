@@ -35,7 +35,10 @@ impl Node {
             known_nodes: cx.hints.current_node_records().count() as u32,
             replicas: self.replicas.values().map(|replica| replica.status(self.is_demoted(replica), &cx.env)).collect(),
             counters: cx.env.metrics.counters(cx.env.now),
-            facts: Facts { lease: self.cluster().map(|_| self.cx.lease.status()) },
+            facts: Facts {
+                lease: self.cluster().map(|_| self.cx.lease.status()),
+                unreached: self.unreached.shards(cx.env.now),
+            },
         }
     }
 

@@ -70,7 +70,7 @@ fn every_path_is_as_shut_as_its_description_says() {
             assert_eq!(bench.http(0, &reader, &request, "").0 == 403, needs_another_scope, "{request}");
         }
     }
-    assert_eq!(open, ["GET /healthz", "GET /readyz"]);
+    assert_eq!(open, ["GET /healthz", "GET /readyz", "GET /servez"]);
     assert_eq!(bench.http(0, &reader, "PUT /drill/holds", "[]").0, 403);
 }
 

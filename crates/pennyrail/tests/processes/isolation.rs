@@ -79,9 +79,9 @@ impl Pair {
         self.bench.http(self.healthy[0], &self.bench.cluster.admin, &format!("GET {path}"), "")
     }
 
-    fn wait_until_ready(&self) {
+    fn wait_for_the_healthy_nodes(&self) {
         for &node in &self.healthy {
-            eventually(|| (self.bench.http(node, &Credentials::default(), "GET /readyz", "").0 == 200).then_some(()));
+            eventually(|| can_serve(&self.bench, node).then_some(()));
         }
     }
 
@@ -158,7 +158,7 @@ fn after_every_node_has_restarted_a_shard_without_a_majority_is_found_and_paid()
     pair.kill(0..6);
     pair.start_again(pair.healthy.clone().into_iter().chain([survivor]));
 
-    pair.wait_until_ready();
+    pair.wait_for_the_healthy_nodes();
     let shards = eventually(|| Some(pair.get("/v1/shards")).filter(|(status, _)| *status == 200)).1;
     assert_eq!(shards["shards"].as_array().map(Vec::len), Some(2), "{shards}");
     pair.pay(pair.stranger);
@@ -169,7 +169,7 @@ fn after_every_node_has_restarted_the_absent_nodes_of_a_lost_shard_are_not_disow
     let mut pair = Pair::start();
     pair.kill(0..6);
     pair.start_again(pair.healthy.clone());
-    pair.wait_until_ready();
+    pair.wait_for_the_healthy_nodes();
     pair.pay(pair.neighbour);
 
     let status = eventually(|| Some(pair.get("/v1/status")).filter(|(status, _)| *status == 200)).1;
@@ -191,7 +191,7 @@ fn an_absent_node_of_a_lost_shard_is_not_called_empty() {
     }
     pair.kill(0..6);
     pair.start_again(pair.healthy.clone());
-    pair.wait_until_ready();
+    pair.wait_for_the_healthy_nodes();
     let name = &pair.bench.cluster.nodes[pair.doomed[0]].name;
     assert_fails(&pair.run(&["drain", name]), "may hold a shard whose nodes are not known");
 }
@@ -282,7 +282,7 @@ fn a_node_whose_volume_is_not_mounted_is_not_called_empty() {
     }
     pair.kill(0..6);
     pair.start_again(pair.healthy.clone());
-    pair.wait_until_ready();
+    pair.wait_for_the_healthy_nodes();
     let late = pair.doomed[0];
     let node = &pair.bench.cluster.nodes[late];
     std::fs::rename(&node.data, node.data.with_extension("volume")).unwrap();
@@ -474,7 +474,7 @@ fn status_names_the_nodes_of_a_sealed_splits_new_group_that_are_on_copies_from_b
 }
 
 #[test]
-fn the_last_node_of_a_sealed_splits_new_group_is_not_ready_until_that_has_a_majority() {
+fn the_last_node_of_a_sealed_splits_new_group_is_not_ready_until_that_group_is_whole() {
     // The giver must keep its own majority, so that the node reaches some shard.
     let (mut bench, chosen) = loop {
         let (bench, chosen) = with_a_split_held_at(Stage::Sealed);
@@ -485,15 +485,19 @@ fn the_last_node_of_a_sealed_splits_new_group_is_not_ready_until_that_has_a_majo
     eventually(|| is_ready(&bench, chosen).then_some(()));
     let others = Vec::from_iter(nodes_of_the_new_group(&bench).into_iter().filter(|&node| node != chosen));
     others.iter().for_each(|&node| bench.cluster.nodes[node].kill());
-    let refusal = || bench.http(chosen, &Credentials::default(), "GET /readyz", "").1.to_string();
-    eventually(|| refusal().contains("no leader with a majority").then_some(()));
-    assert!(!is_ready(&bench, chosen));
+    assert_is_counted_on(&bench, chosen);
     bring_back(&mut bench, others[0]);
+    assert_is_counted_on(&bench, chosen);
+    bring_back(&mut bench, others[1]);
     eventually(|| is_ready(&bench, chosen).then_some(()));
 }
 
 fn is_ready(bench: &Bench, node: usize) -> bool {
     bench.http(node, &Credentials::default(), "GET /readyz", "").0 == 200
+}
+
+fn can_serve(bench: &Bench, node: usize) -> bool {
+    bench.http(node, &Credentials::default(), "GET /servez", "").0 == 200
 }
 
 /// Starts a node that has been stopped.
@@ -502,14 +506,14 @@ fn bring_back(bench: &mut Bench, node: usize) {
     eventually(|| bench.cluster.nodes[node].remote().status().ok());
 }
 
-/// Asks until the node has three times given the reason that a shard counts on it.
+/// Asks until the node has three times given the reason that a shard lacks a copy.
 fn assert_is_counted_on(bench: &Bench, node: usize) {
     for _ in 0..3 {
         eventually(|| {
             thread::sleep(Duration::from_millis(100));
             let (status, problem) = bench.http(node, &Credentials::default(), "GET /readyz", "");
             assert_ne!(status, 200, "a node that has lost its replica was ready");
-            problem.to_string().contains("does not vote yet").then_some(())
+            problem.to_string().contains("not known to have all its copies").then_some(())
         });
     }
 }
@@ -551,8 +555,7 @@ fn restart_a_sealed_split_that_waits_for_a_link() -> (Bench, usize) {
 }
 
 #[test]
-#[should_panic(expected = "the shards were not listed")]
-fn known_bug_138_the_shards_are_listed_after_a_restart_during_a_sealed_split() {
+fn the_shards_are_listed_after_a_restart_during_a_sealed_split() {
     let (bench, giver) = restart_a_sealed_split_that_waits_for_a_link();
     let get = |request| bench.http(giver, &bench.cluster.admin, request, "");
     eventually(|| (get("GET /v1/status").1["shards"][1]["state"] == "sealed").then_some(()));
@@ -618,9 +621,8 @@ fn a_rebooted_node_of_a_sealed_splits_new_group_is_ready_once_that_group_is_whol
     assert!(bench.cluster.statuses().iter().flat_map(|node| &node.replicas).filter(|it| votes(it)).count() >= 3);
 }
 
-/// The giver names the group's members. So a node that is none of them does not wait for that split (promise 9).
 #[test]
-fn a_sealed_split_whose_new_group_is_silent_keeps_only_its_own_nodes_from_being_ready() {
+fn a_sealed_split_whose_new_group_is_silent_keeps_every_node_from_being_ready_and_none_from_serving() {
     // A node that is slow to answer may be passed over for one of the giver's.
     let (mut bench, chosen, members) = loop {
         let (bench, chosen) = with_a_split_held_at(Stage::Sealed);
@@ -631,7 +633,8 @@ fn a_sealed_split_whose_new_group_is_silent_keeps_only_its_own_nodes_from_being_
     };
     members.iter().for_each(|&node| bench.cluster.nodes[node].kill());
     let outsider = (0..6).find(|node| !members.contains(node)).unwrap();
-    eventually(|| is_ready(&bench, outsider).then_some(()));
+    eventually(|| can_serve(&bench, outsider).then_some(()));
+    assert!(!is_ready(&bench, outsider));
     bench.cluster.nodes[chosen].wipe().unwrap();
     bring_back(&mut bench, chosen);
     assert_is_counted_on(&bench, chosen);
@@ -649,13 +652,14 @@ fn a_givers_nodes_are_ready_after_its_leader_has_changed_during_a_sealed_split()
     let old = leader(&bench);
     bench.cluster.nodes[old].stop().unwrap();
     let new = leader(&bench);
+    eventually(|| can_serve(&bench, new).then_some(()));
+    bring_back(&mut bench, old);
     eventually(|| is_ready(&bench, new).then_some(()));
 }
 
-/// To that node it is only a dead shard, which must not keep it from being ready (promise 9).
+/// To that node it is only a dead shard, which may never have chosen it.
 #[test]
-#[should_panic(expected = "a node that has lost its replica was ready")]
-fn known_bug_91_a_node_is_not_ready_while_every_other_node_of_its_split_is_silent() {
+fn a_node_is_not_ready_while_every_other_node_of_its_split_is_silent() {
     let (mut pair, members) = loop {
         let pair = Pair::among(9);
         let Bench { cluster, runtime, client, .. } = &pair.bench;
@@ -792,6 +796,22 @@ fn status_says_when_the_network_parts_two_shards() {
 
     pair.doomed.iter().for_each(|&node| nodes[node].remote().set_faults(&Faults::default()).unwrap());
     eventually(|| (summaries() == [None, None]).then_some(()));
+}
+
+#[test]
+fn a_node_reports_the_shard_that_its_payments_cannot_reach() {
+    let pair = Pair::start();
+    let nodes = &pair.bench.cluster.nodes;
+    let mute_to = Nodes::These(pair.healthy.iter().map(|&node| nodes[node].addr.clone()).collect());
+    let mute = Faults { mute_to, ..Faults::default() };
+    pair.doomed.iter().for_each(|&node| nodes[node].remote().set_faults(&mute).unwrap());
+    let (runtime, client) = (&pair.bench.runtime, pair.bench.client.with_timeout(Duration::from_secs(1)));
+    _ = runtime.block_on(client.transfer(Transfer { to: pair.stranger, ..top_up() }, Wait::Committed));
+    let reports = |&node: &usize| {
+        let status = runtime.block_on(client.status(Some(nodes[node].addr.clone())));
+        status.is_ok_and(|it| it.facts.unreached.iter().any(|shard| shard.contains(pair.stranger.key())))
+    };
+    eventually(|| pair.healthy.iter().any(reports).then_some(()));
 }
 
 /// It would show the nodes' secret to whoever listens there.

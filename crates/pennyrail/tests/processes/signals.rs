@@ -11,7 +11,7 @@ use std::{
 
 use access::Credentials;
 use serde_json::Value;
-use server::local::ask;
+use server::{drill::Faults, local::ask};
 use wire::{Addr, Op};
 
 use crate::{
@@ -93,17 +93,61 @@ fn opening_an_account_shows_its_balance_only_to_a_token_that_may_read() {
 }
 
 #[test]
-fn a_node_is_ready_only_while_its_replicas_vote_in_a_majority() {
+fn a_node_serves_only_with_a_majority_and_is_ready_only_with_every_voter() {
     let mut bench = Bench::start(3);
     assert_ne!(probe(&bench, 0, "/readyz").0, 404);
     (0..3).for_each(|node| wait_for_readiness(&bench, node, 200));
 
     bench.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
     wait_for_readiness(&bench, 0, 503);
+    eventually(|| (probe(&bench, 0, "/servez").0 == 503).then_some(()));
     assert_eq!(probe(&bench, 0, "/healthz").0, 200, "it is still alive");
 
     bench.cluster.nodes[1].start().unwrap();
-    (0..2).for_each(|node| wait_for_readiness(&bench, node, 200));
+    for node in 0..2 {
+        wait_for_readiness(&bench, node, 503);
+        eventually(|| (probe(&bench, node, "/servez").0 == 200).then_some(()));
+        assert_eq!(probe(&bench, node, "/readyz").0, 503);
+    }
+    bench.cluster.nodes[2].start().unwrap();
+    (0..3).for_each(|node| wait_for_readiness(&bench, node, 200));
+}
+
+/// Each newcomer has a new name, address and disk, so no shard has ever counted on it.
+#[test]
+fn machines_that_are_replaced_as_soon_as_the_last_newcomer_is_ready_lose_nothing() {
+    let mut bench = Bench::start(3);
+    bench.pay(10);
+    for index in [1, 2] {
+        let node = &mut bench.cluster.nodes[index];
+        node.wipe().unwrap();
+        let name = node.command.iter().position(|word| word == "--name").unwrap() + 1;
+        node.command[name].push_str("-new");
+        node.command.extend(["--advertise".into(), node.addr.as_str().replace("127.0.0.1", "localhost")]);
+        node.start().unwrap();
+        if index == 1 {
+            wait_for_readiness(&bench, index, 200);
+        }
+    }
+    bench.pay(10);
+    assert_eq!(bench.balance(), 20);
+}
+
+fn printed_json(bench: &Bench, command: &str) -> Option<Value> {
+    serde_json::from_slice(&bench.run([command, "--json", "--node", bench.cluster.nodes[0].addr.as_str()]).stdout).ok()
+}
+
+#[test]
+fn a_node_that_only_the_viewer_cannot_reach_is_not_called_dead() {
+    let bench = Bench::start(3);
+    let hidden = Faults { mute_to_clients: true, deaf_to_clients: true, ..Faults::default() };
+    bench.cluster.nodes[1..].iter().for_each(|node| node.remote().set_faults(&hidden).unwrap());
+    eventually(|| {
+        let status = printed_json(&bench, "status")?;
+        status["findings"].as_array()?.iter().map(|it| &it["code"]).eq(["node_out_of_reach"]).then_some(())
+    });
+    let are_serving = |list: Value| list["nodes"].as_array().unwrap().iter().all(|it| it["state"] == "serving");
+    eventually(|| are_serving(printed_json(&bench, "nodes")?).then_some(()));
 }
 
 /// A node that comes back without its disk, or without its witness, runs for a while before it can vote.

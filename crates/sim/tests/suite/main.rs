@@ -5,6 +5,7 @@ mod audit_in_a_flood;
 mod backups;
 mod capacity;
 mod catching_up;
+mod census;
 mod crowd;
 mod days;
 mod dead_shards;

@@ -1,0 +1,180 @@
+//! Finds out whether every key's group is whole, so that any one machine may be taken away.
+//!
+//! **Invariant:** a caller is told yes only if every voter of every group has spoken since that caller asked. Anything else,
+//! silence included, is a no. Routes say only whom to ask.
+//!
+//! The census of a prefix first judges the shard of its lowest key, by the [`evidence`] of that shard's voters. The rest of the
+//! prefix is tiled by the siblings of that shard and of its ancestors, and each of those is left to its own first leader. So the
+//! calls form a binomial tree, and a node makes no more for a shard than that shard's prefix has bits. Callers who ask during
+//! one round share the next.
+
+mod evidence;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use ledger::{Handoff, Prefix};
+use routing::Target;
+use wire::{Addr, Answer, Claim, Format, NodeStatus, Op, PeerOp, Unavailable};
+
+use self::evidence::{Evidence, Verdict};
+use crate::{
+    context::{CensusRpc, Context, RpcTag},
+    env::output::Caller,
+};
+
+/// From the start of one round for a prefix to the start of the next. It bounds what any number of probes can cost.
+const MIN_INTERVAL: Duration = Duration::from_millis(250);
+/// A voter that takes longer to give its status is not counted.
+const VOTER_TIMEOUT: Duration = Duration::from_millis(500);
+/// Enough for the round that is under way, and for the next.
+const CENSUS_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// The callers that may wait for one round. Each node of a cluster may be among them.
+const MAX_WAITING: usize = 4096;
+
+type Waiter = (Caller, Option<Claim>);
+
+#[derive(Default)]
+pub(crate) struct Census {
+    prefixes: BTreeMap<Prefix, Rounds>,
+    last_round: u64,
+}
+
+#[derive(Default)]
+struct Rounds {
+    current: Option<Round>,
+    waiting: Vec<Waiter>,
+    next_start: Duration,
+}
+
+struct Round {
+    id: u64,
+    prefix: Prefix,
+    callers: Vec<Waiter>,
+    step: Step,
+}
+
+enum Step {
+    /// The first shard is being judged, and so many calls about it are open.
+    FirstShard { evidence: Evidence, calls: usize },
+    /// That shard is whole, and so many other parts of the prefix have yet to be found whole.
+    Rest { parts: usize },
+}
+
+impl Census {
+    pub fn request(&mut self, prefix: Prefix, caller: Caller, claim: Option<Claim>, cx: &mut Context) {
+        let rounds = self.prefixes.entry(prefix).or_default();
+        if rounds.waiting.len() >= MAX_WAITING {
+            return cx.env.output.answer(caller, Answer::Retry(Unavailable::Crowded));
+        }
+        rounds.waiting.push((caller, claim));
+        self.tick(cx);
+    }
+
+    /// Starts the rounds that are due.
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.prefixes.retain(|&prefix, rounds| {
+            if rounds.current.is_some() || cx.env.now < rounds.next_start {
+                return true;
+            }
+            if rounds.waiting.is_empty() {
+                return false;
+            }
+            self.last_round += 1;
+            // The rounds of any other prefix are paced by those that ask for them.
+            if prefix == Prefix::ROOT {
+                rounds.next_start = cx.env.now + MIN_INTERVAL;
+            }
+            let (callers, step) =
+                (std::mem::take(&mut rounds.waiting), Step::FirstShard { evidence: Evidence::default(), calls: 0 });
+            rounds.current = Round { id: self.last_round, prefix, callers, step }.advance(cx);
+            true
+        });
+    }
+
+    pub fn answered(&mut self, id: u64, rpc: CensusRpc, answer: Answer, cx: &mut Context) {
+        let is_asker = |rounds: &&mut Rounds| rounds.current.as_ref().is_some_and(|round| round.id == id);
+        if let Some(rounds) = self.prefixes.values_mut().find(is_asker) {
+            rounds.current = rounds.current.take().and_then(|round| round.answered(rpc, answer, cx));
+            self.tick(cx);
+        }
+    }
+}
+
+/// Each method returns the round, unless it has ended.
+impl Round {
+    fn answered(mut self, rpc: CensusRpc, answer: Answer, cx: &mut Context) -> Option<Round> {
+        match (&mut self.step, rpc) {
+            (Step::Rest { parts }, CensusRpc::Part) if answer == Answer::Whole(true) => *parts -= 1,
+            (_, CensusRpc::Part) => return self.end(false, cx),
+            (Step::Rest { .. }, _) => {}
+            (Step::FirstShard { evidence, calls }, rpc) => {
+                *calls -= 1;
+                match (rpc, answer) {
+                    (CensusRpc::Status, Answer::Status(status)) => evidence.add_status(*status),
+                    (CensusRpc::Status, Answer::StatusAndFacts(status, facts)) => {
+                        evidence.add_status(NodeStatus { facts: *facts, ..*status })
+                    }
+                    (CensusRpc::Receiver(group), Answer::ReceiverRoster(Some(roster))) => {
+                        evidence.add_receiver(group, *roster)
+                    }
+                    _ => {}
+                }
+            }
+        }
+        self.advance(cx)
+    }
+
+    fn advance(mut self, cx: &mut Context) -> Option<Round> {
+        if let Step::FirstShard { evidence, calls } = &mut self.step {
+            match evidence.judge(self.prefix, cx.hints.routes(), cx.env.cluster_config().replicas.into()) {
+                Verdict::Short => return self.end(false, cx),
+                Verdict::Open { voters, giver } => {
+                    *calls += voters.len() + usize::from(giver.is_some());
+                    voters.into_iter().for_each(|node| call(self.id, node, Op::Status, CensusRpc::Status, cx));
+                    giver.into_iter().for_each(|(node, split)| ask_for_receiver(self.id, node, split, cx));
+                }
+                Verdict::Whole { rest } => {
+                    self.step = Step::Rest { parts: rest.len() };
+                    rest.into_iter().for_each(|part| ask(part, RpcTag::Census(self.id, CensusRpc::Part), cx));
+                }
+            }
+        }
+        match self.step {
+            Step::FirstShard { calls: 0, .. } => self.end(false, cx),
+            Step::Rest { parts: 0 } => self.end(true, cx),
+            _ => Some(self),
+        }
+    }
+
+    fn end(self, is_whole: bool, cx: &mut Context) -> Option<Round> {
+        self.callers.into_iter().for_each(|(caller, _claim)| cx.env.output.answer(caller, Answer::Whole(is_whole)));
+        None
+    }
+}
+
+/// Asks for the census of a prefix. The overlay keeps its taker from gaining every other node as a peer, once all that might
+/// forward the call can read it.
+pub(super) fn ask(prefix: Prefix, tag: RpcTag, cx: &mut Context) {
+    let (op, target) = (Op::Peer(PeerOp::Census(prefix)), Target::Node(taker(prefix, cx)));
+    let call = cx.calls.start_direct(cx.env.now, cx.hints.routes(), op, target, cx.env.now + CENSUS_TIMEOUT, tag);
+    if cx.env.format >= Format::V4 {
+        cx.overlay.carry(call);
+    }
+}
+
+/// The node that takes the census of a prefix: the leader of its lowest key, or else this one. Any node would find the same.
+fn taker(prefix: Prefix, cx: &Context) -> Addr {
+    let leader = cx.hints.routes().get(prefix.first()).and_then(|route| route.leader());
+    let record = leader.and_then(|leader| cx.hints.node_records().get(&leader.addr));
+    record.filter(|record| record.formats.newest >= Format::V4).map_or(&cx.env.config.addr, |it| &it.addr).clone()
+}
+
+fn ask_for_receiver(round: u64, giver: Addr, split: Handoff, cx: &mut Context) {
+    call(round, giver, Op::ReceiverRoster(Box::new(split)), CensusRpc::Receiver(split.receiving_group()), cx);
+}
+
+fn call(round: u64, node: Addr, op: Op, rpc: CensusRpc, cx: &mut Context) {
+    let deadline = cx.env.now + VOTER_TIMEOUT;
+    let (target, tag) = (Target::Node(node), RpcTag::Census(round, rpc));
+    cx.calls.start_direct_tagged(cx.env.now, cx.hints.routes(), op.into(), target, deadline, tag);
+}

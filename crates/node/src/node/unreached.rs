@@ -1,0 +1,42 @@
+//! The shards that have lately left this node's calls unanswered. Status looks there for a cut in the network.
+
+use std::{collections::VecDeque, time::Duration};
+
+use ledger::{Key, Prefix};
+
+use crate::context::{Context, LeaderRpc, RpcTag};
+
+/// One is enough to show a cut. The rest keep some dead shards from hiding it.
+const MAX_SHARDS: usize = 64;
+/// Longer than the time between two surveys of 1,000 nodes.
+const FORGET_AFTER: Duration = Duration::from_secs(15);
+
+/// Each with the time of its last failure. The oldest comes first.
+#[derive(Default)]
+pub(crate) struct Unreached(VecDeque<(Prefix, Duration)>);
+
+impl Unreached {
+    pub fn note_timeout(&mut self, call: &RpcTag, cx: &Context) {
+        let Some(shard) = key(call).map(|key| cx.hints.routes().span_of(key)) else { return };
+        self.0.retain(|(other, _)| *other != shard);
+        if self.0.len() == MAX_SHARDS {
+            self.0.pop_front();
+        }
+        self.0.push_back((shard, cx.env.now));
+    }
+
+    pub fn shards(&self, now: Duration) -> Vec<Prefix> {
+        self.0.iter().filter(|(_, failed)| now < *failed + FORGET_AFTER).map(|(shard, _)| *shard).collect()
+    }
+}
+
+/// The key whose owner was called on a payment's behalf.
+fn key(call: &RpcTag) -> Option<Key> {
+    match call {
+        RpcTag::Check(check, _) => Some(check.0.key()),
+        RpcTag::Checks(checks, _) => checks.first().map(|(account, _)| account.key()),
+        RpcTag::Original(refund, _) => Some(refund.0.to.key()),
+        RpcTag::Leader { rpc: LeaderRpc::Deliver(delivery), .. } => Some(delivery.prefix.first()),
+        _ => None,
+    }
+}

@@ -1,0 +1,104 @@
+//! A census says that the cluster is whole only when the next machine may be taken away, and costs no node much.
+
+use std::time::Duration;
+
+use client::{Ask, Reply};
+use ledger::{AccountId, Key, Prefix};
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
+use sim::{Damage, Fault, Party, Shape, World};
+
+const MS: Duration = Duration::from_millis(1);
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Stops at the very step at which the reply arrives.
+fn reply_to(world: &mut World, call: usize) -> Option<Reply> {
+    let deadline = world.now() + 5 * SECOND;
+    while world.calls()[call].is_open() && world.step(deadline).unwrap() {}
+    world.calls()[call].reply.clone().map(|(_, reply)| reply)
+}
+
+fn ask_for_census(world: &mut World, node: usize) -> usize {
+    world.ask(0, Ask::Census(Some(Party::Node(node).addr()))).unwrap()
+}
+
+fn is_whole(world: &mut World, node: usize) -> bool {
+    let call = ask_for_census(world, node);
+    matches!(reply_to(world, call), Some(Reply::Whole(Ok(true))))
+}
+
+fn cluster(nodes: usize, depth: u8, seed: u64) -> World {
+    let mut world = World::new(Shape { max_depth: depth + 1, ..Shape::plain(nodes) }, seed, 0).unwrap();
+    world.run_for(4 * SECOND).unwrap();
+    for depth in 0..depth {
+        for shard in 0..1u64 << depth {
+            world.ask(0, Ask::Split(Prefix::of(Key(shard.reverse_bits()), depth))).unwrap();
+        }
+        world.run_for(2 * SECOND).unwrap();
+    }
+    world
+}
+
+/// Takes five machines in turn, each at the moment when a census has passed, while shards split and merge.
+fn roll(seed: u64, loses_power: bool, damage: Option<Damage>, comes_back: bool) {
+    let (mut world, mut rng) = (cluster(9, 2, seed), SmallRng::seed_from_u64(seed));
+    for _ in 0..5 {
+        let shards = world.nodes().flat_map(|node| world.replicas(node)).filter_map(|it| it.marker);
+        let prefix = shards.choose(&mut rng).unwrap().prefix;
+        world.ask(0, if rng.random() { Ask::Split(prefix) } else { Ask::Merge(prefix) }).unwrap();
+        world.run_for(rng.random_range(0..60) * MS).unwrap();
+
+        let in_use = world.nodes().filter(|&node| world.is_running(node) && !world.replicas(node).is_empty());
+        let node = in_use.choose(&mut rng).unwrap();
+        let crash = world.inject(Fault::Crash { node, loses_power, damage }).unwrap();
+        if comes_back {
+            world.heal(crash).unwrap();
+        }
+        let asked =
+            if comes_back { node } else { world.nodes().filter(|&it| world.is_running(it)).choose(&mut rng).unwrap() };
+        let deadline = world.now() + 40 * SECOND;
+        while !is_whole(&mut world, asked) {
+            assert!(world.now() < deadline, "seed {seed}: the cluster was never whole again");
+        }
+        let running = world.nodes().filter(|&node| world.is_running(node));
+        let replicas = Vec::from_iter(running.flat_map(|node| world.replicas(node)));
+        for leader in replicas.iter().filter(|it| it.role == wire::Role::Leader && it.marker.is_some()) {
+            let is_sound = |voter: &wire::Member| replicas.iter().any(|it| it.replica == voter.replica && it.vouched);
+            assert!(leader.roster.voters.iter().all(is_sound), "seed {seed}: a census passed {leader:?}");
+        }
+    }
+    for account in (1..=32).map(AccountId::from) {
+        let call = world.ask(0, Ask::Read(account)).unwrap();
+        assert!(matches!(reply_to(&mut world, call), Some(Reply::Read(Ok(_)))), "seed {seed}: a shard was lost");
+    }
+}
+
+#[test]
+fn machines_that_are_destroyed_as_soon_as_a_census_passes_cost_no_shard() {
+    (0..6).for_each(|seed| roll(seed, true, Some(Damage::Wipe), false));
+}
+
+#[test]
+fn machines_that_are_restarted_rebooted_or_wiped_as_soon_as_a_census_passes_cost_no_shard() {
+    for (loses_power, damage) in [(false, None), (true, None), (true, Some(Damage::Wipe))] {
+        (0..6).for_each(|seed| roll(seed, loses_power, damage, true));
+    }
+}
+
+/// `NODES=120 cargo test -p sim --test suite census_at_once -- --nocapture` prints the counts at another size.
+#[test]
+fn nodes_that_all_ask_for_a_census_at_once_share_its_calls() {
+    let nodes: usize = std::env::var("NODES").map_or(32, |text| text.parse().unwrap());
+    let mut world = cluster(nodes, nodes.ilog2() as u8, 0);
+    while !is_whole(&mut world, 0) {}
+    world.run_for(SECOND).unwrap();
+    world.count_traffic();
+    let (calls, began) = (Vec::from_iter((0..nodes).map(|node| ask_for_census(&mut world, node))), world.now());
+    assert!(calls.into_iter().all(|call| matches!(reply_to(&mut world, call), Some(Reply::Whole(Ok(true))))));
+
+    let asked = |node| world.traffic(node).unwrap().get("request.status").map_or(0, |sent| sent.messages);
+    let leads = |node| world.replicas(node).iter().filter(|it| it.role == wire::Role::Leader).count() as u64;
+    let [statuses, shards] = [&asked as &dyn Fn(usize) -> u64, &leads].map(|count| (0..nodes).map(count).sum::<u64>());
+    println!("{nodes} nodes, {shards} shards: {statuses} statuses, in {:?}", world.now() - began);
+    // The first caller has a round of its own, and each round asks a shard's two followers.
+    assert!(statuses >= 2 * shards && (0..nodes).all(|node| asked(node) <= 4 * leads(node)));
+}
