@@ -1,6 +1,6 @@
-# Installs the tools that `generate` and `build` use, and enters this folder. Both scripts source it.
+# Installs the tools that `generate`, `build` and the lints use, and enters this folder. Each sources it.
 set -euo pipefail
-cd "$(dirname "$0")"
+cd "$(dirname "${BASH_SOURCE[0]}")"
 mkdir -p ../target/clients
 out=$(realpath ../target/clients)
 export PIP_DISABLE_PIP_VERSION_CHECK=1
