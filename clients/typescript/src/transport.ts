@@ -9,6 +9,7 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { exchange, type HttpRequest, type HttpResponse } from "./connections.js";
 import { NoAnswer, Refused } from "./errors.js";
 import { type Problem, STATUSES } from "./models.js";
 
@@ -86,8 +87,7 @@ export class Transport {
     const { isNamed = true, nodeWaitMs = 0, mayEndToken = false } = expected;
     const headers = new Headers({ Authorization: `Bearer ${this.#token}`, "Content-Type": "application/json" });
     if (key !== undefined) headers.set("Idempotency-Key", key);
-    // With `redirect: "error"`, Node.js 20 may collect what joins the signal to the answer's body, which then has no timeout.
-    const request: RequestInit = { method, headers, body: JSON.stringify(body), redirect: "manual" };
+    const request = { method, headers, body: JSON.stringify(body) };
 
     const deadline = performance.now() + this.#timeoutMs;
     let attemptTimeoutMs = this.#attemptTimeoutMs + nodeWaitMs;
@@ -145,31 +145,32 @@ export class Transport {
   }
 }
 
-async function attempt<T>(url: string, request: RequestInit, form: Form, key?: string): Promise<Answer<T> | Refused | Failure> {
-  let response: Response;
+async function attempt<T>(url: string, request: HttpRequest, form: Form, key?: string): Promise<Answer<T> | Refused | Failure> {
+  let response: HttpResponse;
   let body: unknown;
   try {
-    response = await fetch(url, request);
-    body = response.status === 204 ? {} : await response.json();
+    response = await exchange(url, request);
+    body = response.status === 204 ? {} : JSON.parse(response.text);
   } catch (error) {
-    // The message of a network error is only "fetch failed", and its cause says why.
-    const cause = (error as Error).cause;
-    return { reason: String(cause ?? error), retryAfterMs: 0, wasNotSent: isObject(cause) && cause.code === "ECONNREFUSED" };
+    // The error of a name with several addresses has no message of its own.
+    const cause = error instanceof AggregateError ? error.errors : error;
+    const wasNotSent = isObject(error) && error.code === "ECONNREFUSED";
+    return { reason: String(request.signal.reason ?? cause), retryAfterMs: 0, wasNotSent };
   }
 
-  const replayed = response.headers.get("Idempotent-Replayed") === "true";
+  const replayed = response.headers["idempotent-replayed"] === "true";
   if (isObject(body) && isSuccess(body, response.status, form) && isAbout(key, body.id)) {
     return { body: body as T, replayed };
   }
   // The nodes of earlier releases name no key in a rejection.
-  const named = response.headers.get("Idempotency-Key") ?? key;
+  const named = response.headers["idempotency-key"] ?? key;
   if (!isProblem(body, response.status) || !isAbout(key, named)) {
     return { reason: `a ${response.status} that is not the ledger's`, retryAfterMs: 0 };
   }
   const isKnown = STATUSES[body.code] === response.status;
   const reason = isKnown ? body.detail : `a ${response.status} with the unknown code ${body.code}: ${body.detail}`;
   if (TRANSIENT.includes(response.status)) {
-    return { reason, retryAfterMs: 1_000 * (Number(response.headers.get("Retry-After")) || 0), isFromNode: isKnown };
+    return { reason, retryAfterMs: 1_000 * (Number(response.headers["retry-after"]) || 0), isFromNode: isKnown };
   }
   return isKnown ? new Refused(body, replayed) : { reason, retryAfterMs: 0 };
 }

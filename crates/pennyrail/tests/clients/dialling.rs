@@ -8,7 +8,10 @@ use std::{
 
 use socket2::{Domain, Socket, Type};
 
-use crate::up::{PROGRAM, Up};
+use crate::{
+    places::refusing_server,
+    up::{PROGRAM, Up},
+};
 
 /// While this is kept, the address ignores connections, as a listener does whose queue is full.
 fn silence(address: &str) -> (Socket, TcpStream) {
@@ -19,7 +22,7 @@ fn silence(address: &str) -> (Socket, TcpStream) {
     (listener, TcpStream::connect(address).unwrap())
 }
 
-fn with_slow_names(command: &mut Command) -> Output {
+pub fn with_slow_names(command: &mut Command) -> Output {
     let dir = tempfile::tempdir().unwrap();
     let (source, library) =
         (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/clients/slow_names.c"), dir.path().join("names.so"));
@@ -47,4 +50,15 @@ fn silent_nodes_in_a_list_are_not_waited_for_in_turn() {
     let output = up.command("balance 1").env("PENNYRAIL_NODE", nodes.join(",")).output().unwrap();
     // Each is given 2 s.
     assert!(output.status.success() && began.elapsed().as_secs() < 16, "{output:?}");
+}
+
+#[test]
+fn an_archive_is_reached_by_a_slow_name_with_a_silent_address() {
+    let (url, requests) = refusing_server();
+    let _silent = silence(&url.replace("http://127.0.0.1", "127.0.0.2"));
+    let from = url.replace("127.0.0.1", "store.test") + "/bucket/ledger";
+    let mut list = Command::new(PROGRAM);
+    let output =
+        with_slow_names(list.env_clear().envs(crate::s3::CREDENTIALS).args(["backups", "list", "--from", &from]));
+    assert!(requests.try_recv().is_ok(), "{output:?}");
 }

@@ -34,6 +34,13 @@ pub fn python(script: &str) -> Command {
     python
 }
 
+/// Node.js, with the tarball installed, about to run this code.
+pub fn node(code: &str) -> Command {
+    let mut node = Command::new("node");
+    node.args(["--input-type=module", "--eval", code]).current_dir(format!("{}/node", *INSTALLED));
+    node
+}
+
 pub struct Driver {
     child: Child,
     results: Lines<BufReader<ChildStdout>>,

@@ -87,6 +87,16 @@ fn a_python_client_connects_despite_slow_names_and_dead_addresses_and_keeps_its_
 }
 
 #[test]
+#[ignore = "needs Python and Node.js"]
+fn a_typescript_client_connects_despite_a_slow_name_and_a_dead_address() {
+    let up = Up::with_accounts(1, 1);
+    let code = "import { Client } from 'pennyrail'; await new Client([process.argv[1]], process.argv[2]).account('1')";
+    let url = format!(" {}\r", up.url(0).replace("127.0.0.1", "node.test"));
+    let output = crate::dialling::with_slow_names(driver::node(code).args([&url, &up.token]));
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
 #[ignore = "needs Python, Node.js and jq"]
 fn the_generated_models_are_current() {
     // It shares its tools with the build, so it must not run at the same time.
