@@ -12,6 +12,8 @@
 | the archive | never, from 5 s | reached: it divides its timeout among the addresses |
 | links between nodes | reached | never, if the name server rotated the addresses in step with the dials; and tried first after every idle close |
 
+The right column of the library and of the archive comes from reading the code.
+
 **Fix.** The crate `dial`, `_dial.py` and `connections.ts`. A look-up has no timeout of ours, and is shared by all who want the name. Its answer is reused for twice as long as it took.
 Addresses, and the seeds of `Client::connect`, are raced 250 ms apart. A link sorts a name's addresses, and moves on only from one that did not reach the node.
 The command line's default timeout grows with the time that it took to connect, as the leaders' names are still to be looked up.
