@@ -22,13 +22,9 @@ only the spares that have joined already. Machines that share no archive no long
 **What was tried to break it.** A member that restarted with another cluster's archive took replicas until its first check had ended. It now takes none until then, which is 5 s at most if the store hangs.
 The test is `a_member_takes_no_replica_before_its_archive_has_been_checked`, in `crates/node/src/cluster/join.rs`, which fails without that. A node that was wiped while the archive was away waited, said so, and joined when the archive was back.
 
-**A silent archive.** While that other archive did not answer, the member still took replicas, as it must through an outage of its own. From format 3 it logs the address at which it last found its own archive, from the write with which it founds or joins, and under any other
-it takes no replica until that has answered. A folder that names no address, as one of format 2, goes by the other nodes: if any of them reaches the archive, there is no outage, and it waits. Either way it stays ready, and keeps what it holds.
-The tests are `a_member_takes_no_replica_while_another_clusters_archive_is_silent` and the two after it in `join.rs`, and `archives::while_no_archive_answers_only_the_members_with_the_usual_address_take_replicas`.
-It costs a record of format 3. A node whose `--archive` is changed during an outage takes no replica until that ends, and nor does a node of format 2 that restarts while it alone is cut off from the archive.
+**A silent archive.** While that other archive did not answer, the member still took replicas, as through an outage of its own. Format 3 logged the address at which it had last found its archive, and took replicas under that
+address alone. A folder without one went by whether its peers reached the archive. But the usual address may itself lead elsewhere, through a mount, a name or the `AWS_*` variables.
 
-A second reader restarted three nodes without their archive. On folders of the last release a shard split. After the upgrade and under a new address it was refused, with "0 answered", and a currency was still created.
-Once the archive was at that address shards split, and did so again after restarts in the next outage.
-
-**What is left.** The usual address may itself lead elsewhere, through a mount, a name or the `AWS_*` variables, and a folder of format 2 may meet both archives silent. The node then has the same files and hears the same as in an outage of its own archive, in which
-it must take replicas. Such a node has the live cluster's own folder, which no step of a rehearsal gives it. The test is `known_bug_08_*`, in `join.rs`.
+Both rules were replaced by one: a node takes no new replica until this run has found its own cluster's id in the archive. It keeps what it holds, and serves.
+The price is that a node which starts during an outage takes part in no split or repair until that ends, not even the replacement of its own replicas after a reboot.
+The tests are `a_member_takes_no_replica_on_the_word_of_an_earlier_run_or_of_other_nodes` in `join.rs`, and `archives::members_that_start_while_no_archive_answers_take_replicas_only_once_they_have_found_their_own`.

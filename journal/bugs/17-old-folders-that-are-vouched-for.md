@@ -95,24 +95,16 @@ cut off from it, all went on. Either way the old cluster and the new one could e
 - A node that sees the fence sends `PeerMessage::Fenced` to every node that it knows before it stops, and each of those does the same. So one node that reaches the archive stops all that it can reach, directly or not.
   That takes format 3. Test: `backups::one_node_that_sees_the_fence_stops_those_that_cannot`.
 - The message was first sent once, so a lost packet, or a node that was restarting, missed it. It is now repeated for 3 s, in which the node does nothing else, and again at every later start. Under the guide's `Restart=always`
-  that never ends. Waiting for acknowledgements was not chosen: after a disaster most nodes never give one, so the survivors would never exit. Without a supervisor, a node that is away for all of those 3 s still misses it, which is the open case below.
+  that never ends. Waiting for acknowledgements was not chosen: after a disaster most nodes never give one, so the survivors would never exit. Without a supervisor, a node that is away for all of those 3 s still misses it, which is the case below.
   Tests: the two in `crates/node/src/node/fence.rs`, and `backups::nodes_that_were_down_when_another_saw_the_fence_are_stopped_by_its_next_start`. It costs 3 s before a fenced node exits.
   A second reader fenced three nodes under calls to six HTTP paths. No read or transfer that was sent after a node's last write was answered. Readiness and status were, for 0.15 s more. At a later start nothing was answered,
   and an empty node at a fellow's address was not stopped.
 - Since [bug 3](03-doubt-runs-out.md), an old cluster whose machines are switched on again serves nothing until it has read the archive, and so has seen the fence.
 
-### What stays open, and why no fix is possible
+### Nodes that hear from nobody
 
-Take old nodes that have a shard's majority and some callers, and hear nothing from the archive, from the machine that restores, or from any node that does. Compare two runs. In one the archive is down, and nobody restores.
-In the other it is up beyond the cut, and somebody replaces the cluster. These nodes receive the very same messages in both, so they do the same in both. Promise 16 says that they serve in the first, with no limit in time. So they serve in the second.
+Old nodes that hear nothing from the archive, or from any node that does, receive the very same messages in an outage as in a replacement. We first took that to mean that no fix was possible, since they had to serve through any outage.
+That promise was given up instead: they hold [a lease](../decisions/fence-lease.md), and the replacement waits it out.
 
-That leaves only the restore to hold back, and each way to do so was ruled out on paper:
-
-| the restore waits | why not |
-| --- | --- |
-| until a majority of each old shard has acknowledged the fence | A restore is for when a majority is destroyed, so it would wait for ever. A silent node cannot be told from a destroyed one. |
-| until a lease on the archive has run out | Every shard would stop once an outage outlasts the lease, which gives up promise 16. And safety would rest on the rates of clocks, which the fault model lets be wrong by any amount. |
-
-For the same reason an old node that does reach the archive serves until its next check, 3 seconds later at most. Only the operator can know more than the nodes do, so the guide's first step is to stop them.
-
-The expected failure is `backups::known_bug_17_a_replaced_cluster_spends_nothing_though_no_node_reaches_the_archive`.
+The tests are `leases::a_replaced_cluster_that_cannot_reach_its_fence_has_stopped_paying_when_its_replacement_begins` on real processes, `crates/sim/tests/suite/leases.rs`, and the seeds of `--faults fence`,
+which fail if the old cluster answers a payment that was made after the wait.

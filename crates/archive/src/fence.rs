@@ -58,8 +58,7 @@ impl FenceState {
     /// What a replacement of `cluster`, whose link this is, must wait for.
     pub fn leases(&self, cluster: u64) -> BTreeMap<u64, Duration> {
         let mut leases = self.awaited.clone();
-        // A cluster that still waits has never had a lease.
-        leases.extend(self.awaited.is_empty().then_some((cluster, self.longest)));
+        leases.insert(cluster, self.longest);
         leases
     }
 }
@@ -133,7 +132,7 @@ impl Fence {
     }
 
     pub async fn set_lease(&mut self, lease: Duration) -> Result<(), Error> {
-        let longest = if self.state.awaited.is_empty() { self.state.longest.max(lease) } else { lease };
+        let longest = self.state.longest.max(lease);
         self.append(FenceState { lease, longest, ..self.state.clone() }).await
     }
 
@@ -248,7 +247,9 @@ impl Archive {
                     .map_err(|why: io::Error| Error::Unreachable(format!("{}: {why}", self.location)))
             }
             Location::Bucket { endpoint, bucket, prefix } => {
-                let variable = |name| self.variables.iter().find(|it| it.0 == name).map(|it| it.1.clone());
+                let variables = variables_at(&self.location, &self.variables);
+                let variable =
+                    |name: &str| variables.get(name).map(|it| it.trim().to_owned()).filter(|it| !it.is_empty());
                 let names = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"];
                 let server = endpoint.or_else(|| names.into_iter().find_map(variable)).unwrap_or_default();
                 let identity = format!("{}/{bucket}/{}", server.trim_end_matches('/'), prefix.trim_matches('/'));
@@ -256,6 +257,19 @@ impl Archive {
             }
         }
     }
+}
+
+/// A third place may be in another region, or with another provider. So in the bucket that `PENNYRAIL_FENCE` names, each
+/// `PENNYRAIL_FENCE_AWS_*` takes the place of its `AWS_*`.
+pub(crate) fn variables_at(location: &Location, variables: &[(String, String)]) -> BTreeMap<String, String> {
+    let mut all = BTreeMap::from_iter(variables.iter().cloned());
+    if let Some(Ok(Location::Bucket { endpoint, bucket, .. })) = all.get("PENNYRAIL_FENCE").map(|it| it.trim().parse())
+        && matches!(location, Location::Bucket { endpoint: at, bucket: name, .. } if (at, name) == (&endpoint, &bucket))
+    {
+        let own = variables.iter().filter_map(|(name, value)| Some((name.strip_prefix("PENNYRAIL_FENCE_")?, value)));
+        all.extend(own.map(|(name, value)| (name.into(), value.clone())));
+    }
+    all
 }
 
 fn path(number: u64) -> Path {

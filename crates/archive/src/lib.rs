@@ -98,7 +98,8 @@ impl Archive {
     }
 
     fn connect(location: Location, cluster: u64, variables: Vec<(String, String)>) -> Result<Archive, Error> {
-        Ok(Archive::in_store(location.connect(Some(cluster), variables.clone())?, location, cluster, variables))
+        let store = location.connect(Some(cluster), fence::variables_at(&location, &variables))?;
+        Ok(Archive::in_store(store, location, cluster, variables))
     }
 
     fn in_store(store: Store, location: Location, cluster: u64, variables: Vec<(String, String)>) -> Archive {

@@ -6,6 +6,8 @@
 //! | `inherited-days` | the restored cluster | the days of which those archives have files, one folder's name on each line |
 //! | `fence` | a cluster that has been replaced | the id of the cluster that replaced it, and where that one's archive is |
 //!
+//! The object `fence` only leads to the successor. What ends the old nodes' leases is in [`crate::Fence`].
+//!
 //! **Invariant:** of a cluster and all that have replaced it, one at most is not fenced. A fence is created only once, and is
 //! changed only to lead further along, so the fences form one chain, and a replacement is founded only after it has
 //! fenced the end of that chain. And a file's name means one file: an archive's own files are read first, so none takes

@@ -101,8 +101,11 @@ impl Args {
         bar.finish_and_clear();
         let wait = founded?;
         match self.replace {
+            Some(old) if self.destroyed.contains(&old) => {
+                println!("No node of cluster {:016x} may ever run again.", old.0)
+            }
             Some(old) if wait.is_zero() => {
-                println!("Cluster {:016x} is replaced. None of its nodes may run again.", old.0)
+                println!("Cluster {:016x} is fenced. Make sure that none of its nodes still runs.", old.0)
             }
             Some(old) => println!(
                 "Cluster {:016x} is fenced. The new one serves {} after its first node has started, when the old nodes' leases \

@@ -176,7 +176,7 @@ impl Successor<'_> {
         );
         match fence {
             Ok(fence) => Ok(Replaced { archive, state: Some(fence.state().clone()), fence: Some(fence) }),
-            Err(_) if self.destroyed.contains(&cluster) || !holds_leases => {
+            Err(why) if self.destroyed.contains(&cluster) || !holds_leases && matches!(why, Error::NoFence(_)) => {
                 Ok(Replaced { state: archive.latest_link().await?, archive, fence: None })
             }
             Err(error) => Err(error).context(format!(

@@ -67,3 +67,16 @@ async fn a_damaged_link_gives_no_lease() {
     std::fs::write(&link, std::fs::read_to_string(&link).unwrap().replacen(":10,", ":90,", 1)).unwrap();
     assert!(matches!(Fence::find(&archive).await, Err(Error::BadLineage(..))));
 }
+
+#[tokio::test]
+async fn a_fence_in_another_bucket_may_have_credentials_of_its_own() {
+    let (root, dir, port) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap(), s3::Port::reserve());
+    let server = s3::Server::start(root.path(), &port);
+    let place = server.url("third");
+    let wrong = s3::CREDENTIALS.map(|(name, _)| (name.into(), "wrong".into()));
+    let own = s3::CREDENTIALS.map(|(name, value)| (format!("PENNYRAIL_FENCE_{name}"), value.into()));
+    let variables = wrong.into_iter().chain(own).chain([("PENNYRAIL_FENCE".into(), place.clone())]);
+    let archive = Archive::with_variables(Location::Folder(dir.path().into()), CLUSTER, variables).unwrap();
+    found(&archive).await.move_to(&place.parse().unwrap()).await.unwrap();
+    assert_eq!(Fence::find_original(&archive).await.unwrap().state().address(), place);
+}

@@ -4,8 +4,8 @@
 //! in its log. So it does not serve after a restart either, though the archive may be out of its reach by then.
 //!
 //! The other nodes may not reach the archive themselves. So it tells them again and again before it stops, and does so at
-//! every later start. It awaits no answer, since after a disaster most will never give one. Nothing can stop a majority
-//! that hears from neither: that is no different from an outage, through which it must serve.
+//! every later start. It awaits no answer, since after a disaster most will never give one. A node that hears from neither
+//! is stopped by the end of its [lease](crate::context::lease).
 
 use std::time::Duration;
 

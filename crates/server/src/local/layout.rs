@@ -124,7 +124,9 @@ impl Layout {
             .args(["--listen", first.addr.as_str(), "--replicas", &self.replicas.to_string()])
             .args(["--archive", &self.archive(dir)])
             .args(["--cluster", &format!("{:016x}", self.cluster), "--data"])
-            .arg(&first.data);
+            .arg(&first.data)
+            // A rehearsal may be started in the live ledger's environment.
+            .env_remove("PENNYRAIL_FENCE");
         if let Some((backup, from)) = &plan.restore {
             // It shows its own progress, and its own errors.
             init.args(plan.skips_history_check.then_some("--skip-history-check"));

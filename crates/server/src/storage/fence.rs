@@ -20,8 +20,10 @@ use crate::{
     inbox::{InboxSender, Message},
 };
 
-/// For one way to the fence. A look needs two requests, or four if it starts afresh.
-const LOOK_TIMEOUT: Duration = Duration::from_secs(20);
+/// For one way to the fence. A look needs two requests, or four if it starts afresh. The timeout doubles whenever
+/// it passes, so that a slow store gives a lease too.
+const FIRST_LOOK_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_LOOK_TIMEOUT: Duration = Duration::from_secs(80);
 /// Between warnings in the log while looks fail.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -37,6 +39,7 @@ struct Lookout {
     hint: Option<Location>,
     archive: ArchivePlace,
     fence: Option<Fence>,
+    timeout: Duration,
     /// The number of the fence's last link, and when this run first saw it.
     seen: (u64, Instant),
     /// With the id of the machine's boot.
@@ -59,7 +62,8 @@ pub fn spawn(
         witness.as_ref().zip(cluster).and_then(|((file, boot), cluster)| KeptLease::new(cluster, *boot).read(file));
     kept.into_iter().for_each(|lease| tell(ArchiveResult::KeptLease(lease)));
     let (seen, lease) = ((0, Instant::now()), kept.unwrap_or_default());
-    let mut lookout = Lookout { hint, archive, fence: None, seen, witness, lease, last_warning: None };
+    let mut lookout =
+        Lookout { hint, archive, fence: None, timeout: FIRST_LOOK_TIMEOUT, seen, witness, lease, last_warning: None };
     let ((sender, looks), runtime) = (channel(), Builder::new_current_thread().enable_all().build()?);
     thread::Builder::new().name("fence".into()).spawn(move || {
         looks.into_iter().for_each(|look| tell(runtime.block_on(lookout.look(look))));
@@ -129,7 +133,8 @@ impl Lookout {
             self.seen = (fence.state().number, Instant::now());
         }
         let wait = fence.state().wait().map(|wait| wait.saturating_sub(self.seen.1.elapsed()));
-        let ended = if wait == Some(Duration::ZERO) { within(fence.end_wait()).await } else { Ok(()) };
+        let ended =
+            if wait == Some(Duration::ZERO) { within(&mut self.timeout, fence.end_wait()).await } else { Ok(()) };
         if fence.state().awaited.is_empty() {
             return Ok(Ok(fence.state().lease));
         }
@@ -140,7 +145,7 @@ impl Lookout {
     async fn follow(&mut self, look: &Look) -> Result<(), Error> {
         let mut failure = None;
         if let Some(fence) = &mut self.fence {
-            match within(fence.refresh()).await {
+            match within(&mut self.timeout, fence.refresh()).await {
                 Err(error) if !matches!(error, Error::Fenced(_)) => failure = Some(error),
                 followed => return followed,
             }
@@ -148,7 +153,7 @@ impl Lookout {
         // A node that has been told of another place must not begin a second chain in the archive.
         let may_found = look.may_found && self.hint.is_none() && self.fence.is_none();
         for start in self.hint.clone().map(ArchivePlace::At).into_iter().chain([self.archive.clone()]) {
-            match within(find(start, look.cluster, may_found)).await {
+            match within(&mut self.timeout, find(start, look.cluster, may_found)).await {
                 Err(error) if !matches!(error, Error::Fenced(_)) => _ = failure.get_or_insert(error),
                 found => return found.map(|fence| self.fence = Some(fence)),
             }
@@ -166,6 +171,7 @@ async fn find(start: ArchivePlace, cluster: ClusterId, may_found: bool) -> Resul
     Fence::find(&start).await
 }
 
-async fn within<T>(work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
-    timeout(LOOK_TIMEOUT, work).await.unwrap_or(Err(Error::TimedOut(LOOK_TIMEOUT)))
+async fn within<T>(limit: &mut Duration, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+    let result = timeout(*limit, work).await;
+    result.unwrap_or_else(|_| Err(Error::TimedOut(std::mem::replace(limit, MAX_LOOK_TIMEOUT.min(2 * *limit)))))
 }
