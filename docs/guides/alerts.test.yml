@@ -17,6 +17,8 @@ tests:
       - { series: 'pennyrail_shard_unarchived_records{instance="n1", shard="*"}', values: 500x10 }
       - { series: 'pennyrail_archive_budget_records{instance="n1"}', values: 1000x10 }
       - { series: 'pennyrail_archive_up{instance="n1"}', values: 1x10 }
+      - { series: 'pennyrail_lease_seconds{instance="n1"}', values: 900x10 }
+      - { series: 'pennyrail_lease_left_seconds{instance="n1"}', values: 870x10 }
       - { series: 'pennyrail_shard_missing_voters{instance="n1", shard="*"}', values: 0x8 1 1 }
       - { series: 'pennyrail_unvouched_replicas{instance="n1"}', values: 0x8 1 1 }
       - { series: 'pennyrail_shard_handoff_age_seconds{instance="n1", shard="*"}', values: 0x8 60 120 }
@@ -44,6 +46,8 @@ tests:
       - { series: 'pennyrail_shard_unarchived_records{instance="n1", shard="*"}', values: 501x10 }
       - { series: 'pennyrail_archive_budget_records{instance="n1"}', values: 1000x10 }
       - { series: 'pennyrail_archive_up{instance="n1"}', values: 0x10 }
+      - { series: 'pennyrail_lease_seconds{instance="n1"}', values: 900x10 }
+      - { series: 'pennyrail_lease_left_seconds{instance="n1"}', values: 600x10 }
       - { series: 'pennyrail_shard_missing_voters{instance="n1", shard="*"}', values: 1x10 }
       - { series: 'pennyrail_unvouched_replicas{instance="n1"}', values: 1x10 }
       - { series: 'pennyrail_shard_handoff_age_seconds{instance="n1", shard="*"}', values: 0+60x10 }
@@ -64,6 +68,7 @@ tests:
           - { labels: '{alertname="PaymentsSlow"}', value: 1 }
           - { labels: '{alertname="ArchiveBudgetHalfSpent"}', value: 1 }
           - { labels: '{alertname="ArchiveDown"}', value: 1 }
+          - { labels: '{alertname="LeaseEnding"}', value: 1 }
           - { labels: '{alertname="NodeDead"}', value: 1 }
           - { labels: '{alertname="ShortOfReplicas"}', value: 1 }
           - { labels: '{alertname="DisksAwaitTrust"}', value: 1 }

@@ -38,6 +38,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot use the archive. Its log says why."
 
+      - alert: LeaseEnding
+        expr: pennyrail_lease_left_seconds <= 0.75 * pennyrail_lease_seconds
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} cannot renew its lease on the fence, and serves nothing once that ends."
+
       - alert: NodeDead
         # A node that held nothing when it was last seen may have been switched off on purpose.
         expr: up{job="pennyrail"} == 0 and on (instance) last_over_time(pennyrail_replicas[1h]) > 0

@@ -127,6 +127,9 @@ fn a_killed_cluster_of_this_build_starts_whole() {
 fn revive(format: Format, sample: &Path) {
     let (mut site, raised) = (Site::new(PROGRAM.into(), format), format.max(Formats::OF_THIS_BUILD.oldest));
     site.tar("-xzof", sample, &[]);
+    if format >= Format::V4 {
+        said(site.run("fence --archive archive --move-to archive --old-place-gone"));
+    }
     // The first node is killed as soon as it has raised its folder.
     site.start(1);
     site.running.clear();
