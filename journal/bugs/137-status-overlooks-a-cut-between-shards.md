@@ -6,7 +6,7 @@
 
 **Cause.** A voter's cut shows only within its own shard, and bug 121's probe checked only nodes that vote nowhere.
 
-**The fix** is `Survey::probe_sets`, in `crates/monitor/src/survey.rs`. It puts the distinct sets of nodes that hold a working shard in a ring, which any cut into two sides must cross. One node of each set calls one of the next, unless the two sets share a node.
+**The first fix** puts the distinct sets of nodes that hold a working shard in a ring, which any cut into two sides must cross. One node of each set calls one of the next, unless the two sets share a node.
 If that gets no answer in a second, every node of the one calls every node of the other. Only if all of those fail too does status give the critical finding `shards_parted`.
 
 | what lost, on paper | why |
@@ -18,7 +18,17 @@ If that gets no answer in a second, every node of the one calls every node of th
 
 **What it cost.** Each status makes one more call, and one between nodes, for each set. Two nodes of each set gain a peer. Status takes two seconds longer during such a cut.
 
-**What it does not cover.** A cut between two sets alone, which both reach a third, is seen only if they are neighbours in the ring. That stays open: `known_bug_137_a_cut_between_two_shards_that_both_reach_the_others_is_seen`. Nodes of the last release call nobody.
-`/readyz` still passes on both sides, since each serves its own shard.
+**What it did not cover.** A cut between two sets alone, which both reach a third, is seen only if they are neighbours in the ring. Nodes of the last release call nobody.
+`/readyz` still passed on both sides, since each serves its own shard.
 
 **What was tried to break it.** A tester made 2,807 calls of status on 9 and 18 nodes, among splits, merges and a rolling upgrade, some on one starved core. None gave a false `shards_parted`, `node_cut_off` or `no_majority`. By reading, one call could if all of a shard's nodes died in the middle of it.
+
+## A cut between any two
+
+Each node now reports the shards to which its checks of payees or its deliveries have timed out in the last 15 s. If such a shard works, status has that node call the shard's nodes, and gives `shards_parted` if none answers.
+So a failover causes no finding, and the finding ends with the cut. The code is in `crates/monitor/src/cuts.rs`.
+
+Reports alone would call an idle, parted cluster well, so the ring stays. It grows chords up to 128 calls, which is every pair of up to 16 sets. Beyond that, a cut between two sets that both reach the rest shows only once a payment has met it.
+
+The tests are `a_cut_between_two_shards_that_both_reach_the_others_is_seen`, `among_many_shards_a_cut_between_two_is_seen_once_a_call_has_met_it` and `a_node_reports_the_shard_that_its_payments_cannot_reach`.
+With a firewall among 12 real nodes, status failed for each of the six pairs of four shards.

@@ -1,6 +1,6 @@
 # 138. After a power cut during a sealed split, status advised a restore with every node up
 
-**Found by** a tester of the fix of bug 122, on real processes. **Part of it is open.**
+**Found by** a tester of the fix of bug 122, on real processes.
 
 **How it showed.** A split was sealed, its two groups were cut from each other, and all six nodes lost power and came back. In 5 runs of 7 status said "No majority" of the sealed half, and spoke of a restore (D24).
 In 3 of those the list of shards was refused too (D1). Nothing was lost, and the half served once the link was mended.
@@ -11,9 +11,9 @@ In 3 of those the list of shards was refused too (D1). Nothing was lost, and the
 
 **The test** is `a_sealed_half_that_no_route_names_lacks_a_majority_only_if_its_new_group_does`, in `crates/monitor/tests/surveys.rs`.
 
-## What stays open
+## The list of shards
 
-`pennyrail shards` and `GET /v1/shards` read the nodes' routes, so they can be refused until the split has ended. The test is `known_bug_138_the_shards_are_listed_after_a_restart_during_a_sealed_split`.
-The likely fix is for a sealed giver to publish its old marker too, in `publish_whereabouts`. It has not been tried. It would change the routes of every node and caller.
+`pennyrail shards` and `GET /v1/shards` read the nodes' routes, so they were refused until the split had ended. A giver that starts now publishes its marker from before the seal too, in `publish_whereabouts`.
+That is the route which every node would have had without the restart. The test is `the_shards_are_listed_after_a_restart_during_a_sealed_split`.
 
-**What was tried to break the fix.** The tester of [bug 137's](137-status-overlooks-a-cut-between-shards.md) reran the first case, and saw no false `no_majority` in those runs.
+**What was tried to break the first fix.** The tester of [bug 137's](137-status-overlooks-a-cut-between-shards.md) reran the first case, and saw no false `no_majority` in those runs.

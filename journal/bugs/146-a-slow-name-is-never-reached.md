@@ -24,3 +24,12 @@ would send calls to an address that has passed to another node, and delay findin
 **Left.** While names are slow, a library call that needs a new connection may end as unknown, and its retry succeeds. The drill's load generator dials only the lowest address of a name.
 
 **Tests.** `crates/pennyrail/tests/clients/dialling.rs`, `clients/python/tests/connections.py`, those in `crates/dial`, and `a_names_live_address_is_found_though_they_rotate_and_is_dialled_first_from_then_on`.
+
+## What status said
+
+Status took its own failure to reach a node for that node's death, and no answer at all for "not joined". The probes called every silence "too busy".
+
+Status and the list of nodes now ask two other nodes to pass a silent node's status on, preferring those that share a shard with it and so have a connection. Such a node gets the warning `node_out_of_reach`, and its shards are judged as they are.
+A new connection shows whether the name, the address or the certificate is at fault, and the probes say that too. The code is in `crates/client/src/contact.rs`. A node that really is dead makes status take 0.4 s longer.
+
+The tests are `a_node_that_only_the_viewer_cannot_reach_is_not_called_dead` and `a_new_connection_tells_a_foreign_certificate_from_a_stopped_node`.

@@ -30,7 +30,7 @@ On real processes, the aimed runs were repeated against the second fix, with 24 
 **Cause.** A node on a new disk knows nothing of the split. No rule at the giver can mend that: however fresh its news of the voters is, a node can lose its disk and come back before the seal commits, or after it and before the activation.
 So the node must hear of the split before it is ready.
 
-**The fix** is in `crates/monitor/src/readiness.rs`. Before its first 200, a node asks every other for its status, and notes each voter that any replica's roster has at its address. It is not ready while one of those is missing or unvouched,
+**The second fix,** since replaced, was this. Before its first 200, a node asks every other for its status, and notes each voter that any replica's roster has at its address. It is not ready while one of those is missing or unvouched,
 until its routes have reached the epoch that ends that split. From there the routes take over, so a node whose routes trail an activation is covered too.
 
 Once is enough. A replica is lost only while its process is down, and a new group agrees to its split only when all of its members exist. So the other members were there before the node came back, and a later split names its present disk and boot.
@@ -42,10 +42,15 @@ and `a_sealed_split_whose_new_group_is_silent_keeps_only_its_own_nodes_from_bein
 **What it cost.** Each start of a node whose `/readyz` is asked costs one survey, as `pennyrail status` does, on connections that are then closed. After a restart of all n nodes that is n² connections, which was not measured in a large cluster.
 The first 200 takes a second longer while any node is down. There is one new request, `ReceiverRoster`, which is sent only to nodes that support format 3.
 
-**What stays open.** The node passes if the new group's other nodes are all silent, and the giver's are silent too or have the last release, which has no request that names a split's nodes:
+**What stayed open.** The node passes if the new group's other nodes are all silent, and the giver's are silent too or have the last release, which has no request that names a split's nodes:
 `known_bug_91_a_node_is_not_ready_while_every_other_node_of_its_split_is_silent`. No node that it reaches can then tell it of its part, and it sees just what a node sees beside a dead shard that never chose it.
 That node must be ready, by promise 9, so no rule at this node can tell the two apart. To gossip each split's nodes would only move the limit, since a seal cannot wait for every node to have heard.
 
 **On real processes** another tester made about 300 restarts, reboots and wipes that waited only for `/readyz`, beside about 790 splits, some in a mixed cluster. Nodes were ready within 1.6 s, and the audits balanced.
 
 The same holds for a node that a repair has added to the group, if the giver has changed its leader since. [Bug 132](132-readiness-goes-by-a-new-groups-first-members.md) tells of that, which has no test of its own.
+
+## The end of it
+
+The argument that no rule could help assumed that a node beside a dead shard must be ready. Load balancers now have `/servez`, and `/readyz` needs a [census](../decisions/readiness.md), in which silence is a no.
+The test is `a_node_is_not_ready_while_every_other_node_of_its_split_is_silent`.

@@ -10,6 +10,7 @@ use std::{
 };
 
 use access::Credentials;
+use client::Contact;
 use serde_json::Value;
 use server::{drill::Faults, local::ask};
 use wire::{Addr, Op};
@@ -131,6 +132,16 @@ fn machines_that_are_replaced_as_soon_as_the_last_newcomer_is_ready_lose_nothing
     }
     bench.pay(10);
     assert_eq!(bench.balance(), 20);
+}
+
+#[test]
+fn a_new_connection_tells_a_foreign_certificate_from_a_stopped_node() {
+    let (mut bench, other) = (Bench::start_with(1, true), Bench::start_with(1, true));
+    let node = bench.cluster.nodes[0].addr.clone();
+    let contact = |from: &Bench| from.runtime.block_on(from.client.contact(&node));
+    assert_eq!([contact(&bench), contact(&other)], [Contact::Connected, Contact::Untrusted]);
+    bench.cluster.nodes[0].kill();
+    assert_eq!(contact(&bench), Contact::Refused);
 }
 
 fn printed_json(bench: &Bench, command: &str) -> Option<Value> {

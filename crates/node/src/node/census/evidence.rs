@@ -1,9 +1,10 @@
 //! What the voters of one shard have said in a round of a census, and what follows from it.
 //!
 //! A group is *whole* if it has a leader that serves and misses nobody, and each of that leader's voters says for itself that it
-//! is vouched for, is in the leader's term and knows the same voters, on a machine of its own that has a lease and is not
-//! leaving. Learners count for nothing, so a move changes no verdict. A shard that is splitting is whole only if its
-//! new group is too, even before the seal, which may come at any moment.
+//! is vouched for, is in the leader's term and knows the same voters, on a machine of its own that has a lease and is not leaving.
+//!
+//! A promotion or a seal may be in the log already. So a learner must be there too, however far behind, and a shard that is
+//! splitting is whole only if its new group is.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -25,9 +26,9 @@ pub(super) enum Verdict {
         rest: Vec<Prefix>,
     },
     Short,
-    /// More must be heard. These voters, and this giver of a split, have not been asked yet.
+    /// More must be heard. These nodes, and this giver of a split, have not been asked yet.
     Open {
-        voters: Vec<Addr>,
+        nodes: Vec<Addr>,
         giver: Option<(Addr, Handoff)>,
     },
 }
@@ -44,8 +45,8 @@ impl Evidence {
     /// Judges the shard of the prefix's lowest key. It names each question only once.
     pub fn judge(&mut self, prefix: Prefix, routes: &Routes, replicas: usize) -> Verdict {
         let verdict = self.rest_of(prefix, routes, replicas).map_or_else(|it| it, |rest| Verdict::Whole { rest });
-        if let Verdict::Open { voters, giver } = &verdict {
-            self.asked.extend(voters.iter().cloned());
+        if let Verdict::Open { nodes, giver } = &verdict {
+            self.asked.extend(nodes.iter().cloned());
             self.receivers.extend(giver.iter().map(|(_, split)| (split.receiving_group(), None)));
         }
         verdict
@@ -67,7 +68,7 @@ impl Evidence {
                 Some(Some(roster)) => self.whole_group(group, roster, replicas)?,
                 told => {
                     return Err(Verdict::Open {
-                        voters: Vec::new(),
+                        nodes: Vec::new(),
                         giver: told.is_none().then(|| (node.clone(), split)),
                     });
                 }
@@ -92,10 +93,14 @@ impl Evidence {
             return Err(Verdict::Short);
         }
         let mut machines = BTreeSet::new();
-        for voter in &leader.roster.voters {
-            let node = self.statuses.get(&voter.addr).ok_or_else(|| self.ask(&leader.roster))?;
-            let votes = node.replicas.iter().any(|it| it.replica == voter.replica && stands_with(it, leader));
-            if !votes || node.condition == Condition::Leaving || node.facts.lacks_lease() {
+        for member in leader.roster.members() {
+            let node = self.statuses.get(&member.addr).ok_or_else(|| self.ask(&leader.roster))?;
+            let replica =
+                node.replicas.iter().find(|it| it.replica == member.replica && it.vouched).ok_or(Verdict::Short)?;
+            if leader.roster.learners.contains(member) {
+                continue;
+            }
+            if !stands_with(replica, leader) || node.condition == Condition::Leaving || node.facts.lacks_lease() {
                 return Err(Verdict::Short);
             }
             machines.insert(&node.machine);
@@ -104,12 +109,69 @@ impl Evidence {
     }
 
     fn ask(&self, roster: &Roster) -> Verdict {
-        let voters = BTreeSet::from_iter(roster.voters.iter().map(|voter| voter.addr.clone()));
-        Verdict::Open { voters: voters.difference(&self.asked).cloned().collect(), giver: None }
+        let members = BTreeSet::from_iter(roster.members().map(|member| member.addr.clone()));
+        Verdict::Open { nodes: members.difference(&self.asked).cloned().collect(), giver: None }
     }
 }
 
 /// A voter that has yet to hear of the end of a repair would, without its leader, wait for the vote of the one that was replaced.
 fn stands_with(voter: &ReplicaStatus, leader: &ReplicaStatus) -> bool {
-    voter.vouched && !voter.outdated && voter.term == leader.term && voter.roster.voters == leader.roster.voters
+    !voter.outdated && voter.term == leader.term && voter.roster.voters == leader.roster.voters
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use wire::{Member, Policy, ReplicaId, Route};
+
+    use super::*;
+    use crate::{Recovery, found, testing};
+
+    /// Judges a leader, two followers and a learner, in that order, once their statuses have been edited.
+    fn is_whole(edit: impl FnOnce(&mut Vec<NodeStatus>)) -> bool {
+        let (config, mut recovery) = (testing::config("n"), Recovery::default());
+        recovery.replay(&found(&config, testing::IDENTITY, testing::CLUSTER, Policy::default())).unwrap();
+        let founder = NodeStatus { facts: Default::default(), ..testing::start(config, recovery).unwrap().status() };
+        let first = &founder.replicas[0];
+        let mut voters = Vec::from_iter((1..).zip(["a", "b", "c", "d"]).map(|(id, name)| Member {
+            replica: ReplicaId(id),
+            addr: name.into(),
+            machine: name.into(),
+            ..first.roster.voters[0].clone()
+        }));
+        let roster = Roster { learners: voters.split_off(3), ..Roster::of(voters) };
+        let roles = [Role::Leader, Role::Follower, Role::Follower, Role::Learner];
+        let mut statuses = Vec::from_iter(roster.members().cloned().zip(roles).map(|(member, role)| {
+            let Member { replica, addr, machine, .. } = member;
+            let replicas =
+                vec![ReplicaStatus { replica, role, roster: roster.clone(), vouched: true, ..first.clone() }];
+            NodeStatus { addr, machine, replicas, ..founder.clone() }
+        }));
+        edit(&mut statuses);
+
+        let (mut evidence, mut routes) = (Evidence::default(), Routes::default());
+        routes.learn(Arc::new(Route::leaderless(first.marker.unwrap(), &roster)));
+        statuses.into_iter().for_each(|status| evidence.add_status(status));
+        matches!(evidence.judge(Prefix::ROOT, &routes, 3), Verdict::Whole { .. })
+    }
+
+    #[test]
+    fn a_group_is_not_whole_while_any_voter_falls_short_though_its_leader_misses_nobody() {
+        assert!(is_whole(|_| {}));
+        assert!(!is_whole(|nodes| _ = nodes.remove(1)));
+        assert!(!is_whole(|nodes| nodes[1].replicas.clear()));
+        assert!(!is_whole(|nodes| nodes[1].replicas[0].vouched = false));
+        assert!(!is_whole(|nodes| nodes[1].replicas[0].term += 1));
+        assert!(!is_whole(|nodes| nodes[1].replicas[0].roster.voters[2].replica = ReplicaId(9)));
+        assert!(!is_whole(|nodes| nodes[1].condition = Condition::Leaving));
+        assert!(!is_whole(|nodes| nodes[1].machine = "a".into()));
+    }
+
+    #[test]
+    fn a_group_is_whole_with_a_learner_that_is_behind_but_not_with_one_that_is_gone() {
+        assert!(is_whole(|nodes| nodes[3].replicas[0].marker = None));
+        assert!(!is_whole(|nodes| _ = nodes.pop()));
+        assert!(!is_whole(|nodes| nodes[3].replicas.clear()));
+    }
 }

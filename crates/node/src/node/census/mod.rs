@@ -128,9 +128,9 @@ impl Round {
         if let Step::FirstShard { evidence, calls } = &mut self.step {
             match evidence.judge(self.prefix, cx.hints.routes(), cx.env.cluster_config().replicas.into()) {
                 Verdict::Short => return self.end(false, cx),
-                Verdict::Open { voters, giver } => {
-                    *calls += voters.len() + usize::from(giver.is_some());
-                    voters.into_iter().for_each(|node| call(self.id, node, Op::Status, CensusRpc::Status, cx));
+                Verdict::Open { nodes, giver } => {
+                    *calls += nodes.len() + usize::from(giver.is_some());
+                    nodes.into_iter().for_each(|node| call(self.id, node, Op::Status, CensusRpc::Status, cx));
                     giver.into_iter().for_each(|(node, split)| ask_for_receiver(self.id, node, split, cx));
                 }
                 Verdict::Whole { rest } => {
