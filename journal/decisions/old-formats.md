@@ -33,9 +33,16 @@ The first version (65848d5f) had neither guard.
 An upgrade over more than one format needs a stop. A node that is started while it is cut off from a running old cluster stops that cluster when the cut heals, with nothing lost.
 A load no longer [recovers](../bugs/135-an-older-loads-money-is-stranded.md) what an interrupted one of `c61c1d0` left in its own distributors. That money stays in the audit.
 
+Whatever a build does only while in the older of its formats, a later migration skips. The one such step is the founding of the fence in format 3, which must move to the migration when that format is dropped.
+The killed clusters below have no fence, so their test would show it.
+
 Tagged request ids were to go too, but `7ef9068b`'s callers send them for probes and versions.
 
 ## How it was checked
 
 The samples of single nodes had no archive of their own, so the real program could open them and not serve. Each earlier format now also has a cluster of four nodes, written by `37f5d8bb`, `c61c1d0` and `7ef9068b`.
 It was killed with one split copying and one sealed, a drained node, a frozen account and a revoked token.
+
+In nine more runs, six real nodes of format 1 or 2 were killed under payments, splits and merges, with open holds and a drain under way. They were started one by one in a random order, some were killed again at about the moment of the migration,
+and in five runs all had lost their witnesses. Every balance matched the callers' own sums, and the holds, the policy and the drain were kept. Each run began with a mistaken rolling step, which was refused with the folder unchanged.
+`bench/rolling-upgrade` from `7ef9068b` left none of 401,098 transfers unanswered.
