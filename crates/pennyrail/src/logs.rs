@@ -3,6 +3,7 @@
 use std::io::{IsTerminal, stderr};
 
 use tracing::Level;
+use tracing_subscriber::{filter::Targets, prelude::*};
 
 #[derive(Clone, Copy, clap::Args)]
 #[command(next_help_heading = "Logging")]
@@ -28,9 +29,12 @@ impl Logs {
         // Stderr may be on the very disk that is full, and a complaint about that would panic.
         let logs = tracing_subscriber::fmt().with_writer(stderr).log_internal_errors(false);
         let logs = logs.with_max_level(self.log_level).with_target(false);
+        // The S3 client reports each retry, and a store that throttles causes hundreds.
+        let s3 = if self.log_level == Level::INFO { Level::WARN } else { self.log_level };
+        let targets = Targets::new().with_default(self.log_level).with_target("object_store", s3);
         match self.log_format {
-            Format::Text => logs.with_ansi(stderr().is_terminal()).init(),
-            Format::Json => logs.json().flatten_event(true).init(),
+            Format::Text => logs.with_ansi(stderr().is_terminal()).finish().with(targets).init(),
+            Format::Json => logs.json().flatten_event(true).finish().with(targets).init(),
         }
     }
 }
