@@ -31,7 +31,7 @@ outlasts a restart without the archive.
 
 ## What it costs
 
-One commit, one empty object and one deletion for each file, and one listing for each new leader or marker. After an unvouched start, requests wait for that listing. At first they waited for a second at most, which was [bug 3](../bugs/03-doubt-runs-out.md).
+One commit and one empty object for each file, and [a round of listings](marks-layout.md) for each new leader or marker. After an unvouched start, requests wait for those. At first they waited for a second at most, which was [bug 3](../bugs/03-doubt-runs-out.md).
 
 ## What it does not cover
 

@@ -31,6 +31,7 @@ mod rollback;
 mod samples;
 mod schema;
 mod signals;
+mod slow_archive;
 mod sockets;
 mod starved;
 mod status;

@@ -1,0 +1,76 @@
+//! An archive that is slow costs time, and not service.
+
+use std::{
+    fs,
+    io::{self, BufRead, BufReader, Read, Write},
+    net::{TcpListener, TcpStream},
+    path::Path,
+    thread,
+    time::Duration,
+};
+
+use crate::{
+    backups::{archive, contents, forgetful},
+    rollback::wait_until_archived,
+};
+
+/// A node first gives a listing 5 seconds.
+const LISTING_TIME: Duration = Duration::from_millis(5_500);
+
+/// Serves a folder as a bucket, in which every listing of marks is slow.
+fn answer(mut stream: TcpStream, folder: &Path) -> io::Result<()> {
+    let mut reader = BufReader::new(&stream);
+    let head = Vec::from_iter(reader.by_ref().lines().map_while(|line| line.ok().filter(|it| !it.is_empty())));
+    let mut body =
+        vec![0; head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok()).unwrap_or(0)];
+    reader.read_exact(&mut body)?;
+    let Some(target) = head.first().and_then(|line| line.split(' ').nth(1)) else { return Ok(()) };
+    let target = target.replace("%2F", "/").replace("%3D", "=");
+    let path = folder.join(target.trim_start_matches("/bucket/"));
+    let (status, body) = match target.split(['?', '&']).find_map(|pair| pair.strip_prefix("prefix=")) {
+        Some(prefix) => (200, list(folder, prefix).into()),
+        None if head[0].starts_with("PUT") => {
+            fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, body))?;
+            (200, Vec::new())
+        }
+        None => fs::read(path).map_or((404, "<Code>NoSuchKey</Code>".into()), |object| (200, object)),
+    };
+    write!(stream, "HTTP/1.1 {status} \r\nETag: \"1\"\r\nContent-Length: {}\r\nConnection: close\r\n\r\n", body.len())?;
+    stream.write_all(&body)
+}
+
+fn list(folder: &Path, prefix: &str) -> String {
+    if prefix.starts_with("marks/") {
+        thread::sleep(LISTING_TIME);
+    }
+    let files = if folder.join(prefix).exists() { contents(&folder.join(prefix)) } else { Vec::new() };
+    let rows = files.iter().map(|(path, bytes)| {
+        let (key, size) = (path.strip_prefix(folder).unwrap().display(), bytes.len());
+        format!(
+            "<Contents><Key>{key}</Key><Size>{size}</Size><LastModified>2027-01-01T00:00:00Z</LastModified></Contents>"
+        )
+    });
+    format!("<ListBucketResult>{}</ListBucketResult>", String::from_iter(rows))
+}
+
+#[test]
+fn a_shard_serves_after_a_power_cut_though_its_archive_is_slower_than_a_nodes_first_timeout() {
+    let mut bench = forgetful(1);
+    bench.pay(1);
+    wait_until_archived(&bench);
+    let (listener, folder) = (TcpListener::bind("127.0.0.1:0").unwrap(), archive(&bench));
+    let node = &mut bench.cluster.nodes[0];
+    node.lose_power().unwrap();
+    let flag = node.command.iter().position(|word| word == "--archive").unwrap();
+    node.command[flag + 1] = format!("http://{}/bucket", listener.local_addr().unwrap());
+    node.command.splice(..0, ["env", "AWS_ACCESS_KEY_ID=id", "AWS_SECRET_ACCESS_KEY=key"].map(String::from));
+    thread::spawn(move || {
+        thread::scope(|scope| {
+            listener.incoming().flatten().for_each(|stream| _ = scope.spawn(|| answer(stream, &folder)))
+        })
+    });
+    node.start().unwrap();
+
+    bench.pay(1);
+    wait_until_archived(&bench);
+}
