@@ -1,11 +1,10 @@
 //! A start that drops what may have been acknowledged says so, and so does every start until that no longer matters.
 
-use disk::{File, Folder, MemoryFile, Standing};
+use disk::{File, Folder, Standing};
 use node::{SnapshotId, SnapshotWrite};
 
 use crate::machine::{Machine, Run, VOUCHING, commit, write};
 
-const BLOCK: usize = MemoryFile::BLOCK_BYTES;
 const FIRST: &str = "log-00000001";
 
 /// Commits with checkpoints, so that segments come to be used again.
