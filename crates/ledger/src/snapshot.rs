@@ -134,6 +134,11 @@ impl Restore {
         Restore { store: Store::new(max_depth, secret), cut }
     }
 
+    /// The [size](Shard::size) of what it has taken so far.
+    pub fn size(&self) -> u64 {
+        self.store.counts().accounts + self.store.counts().restrictions
+    }
+
     pub fn into_garbage(self) -> Garbage {
         self.store.into_garbage()
     }

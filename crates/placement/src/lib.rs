@@ -14,12 +14,11 @@
 //! | [`scaler`], with `split` and `merge` | Should the shard split or merge? | [`ReshardPlan`] |
 //! | [`rebalance`], with `consolidate` | Should one of its replicas move? | [`MoveProposal`] |
 //! | [`leaders`] | Should another replica lead it? | [`Handover`] |
-//! | [`targets`], with `copysets` and `claims` | Which nodes should hold new replicas? | [`wire::NodeCapacity`] |
+//! | [`targets`], with `copysets` | Which nodes should hold new replicas? | [`wire::NodeCapacity`] |
 //! | [`fleet`] | How many machines should be switched on, and which? | [`fleet::FleetPlan`] |
 //!
 //! Every threshold is in [`params`]. `docs/internals/placement.md` describes the whole.
 
-mod claims;
 mod consolidate;
 mod copysets;
 pub mod fleet;
@@ -38,7 +37,6 @@ mod testing;
 mod view;
 
 pub use crate::{
-    claims::Claims,
     health::HealthSample,
     leaders::{GroupView, Handover, VoterView},
     node_load::{NodeLoad, ReplicaLoad},

@@ -15,11 +15,10 @@ use wire::{Addr, Condition, Intent, Member, NodeCapacity, ReplicaId};
 use crate::{
     View,
     copysets::Copysets,
-    node_load::{leader_load, max_accounts},
+    node_load::leader_load,
     params::{
-        BYTES_PER_ACCOUNT, LEADER_LOAD_PER_REPLICA, LEADER_LOAD_PER_REPLICA_TO_LEAD, REPLICAS_PER_COPY,
-        REPLICAS_PER_HEAT, REPLICAS_PER_OUTSIDER, SAMPLED_COPYSETS, SURVEY_SIZE, SURVEYED_COPYSETS, SURVEYED_SPARES,
-        UNEVEN_LOAD,
+        LEADER_LOAD_PER_REPLICA, LEADER_LOAD_PER_REPLICA_TO_LEAD, REPLICAS_PER_COPY, REPLICAS_PER_HEAT,
+        REPLICAS_PER_OUTSIDER, SAMPLED_COPYSETS, SURVEY_SIZE, SURVEYED_COPYSETS, SURVEYED_SPARES, UNEVEN_LOAD,
     },
 };
 
@@ -210,17 +209,6 @@ impl Need {
         })
     }
 
-    /// The same for a repair, which must take a node even if none has the memory. Rather than take a preferred node beyond
-    /// its limit on accounts, it takes the one that is left least beyond its own.
-    pub fn choose_for_repair(&self, answers: &[NodeCapacity]) -> Option<NodeCapacity> {
-        let excess = |node: &NodeCapacity| {
-            let limit = max_accounts(node.accounts_that_fit.saturating_mul(BYTES_PER_ACCOUNT));
-            node.accounts.saturating_add(self.accounts).saturating_sub(limit)
-        };
-        let least = answers.iter().filter(|node| self.allows(node)).map(excess).min()?;
-        self.choose(&Vec::from_iter(answers.iter().filter(|node| excess(node) == least).cloned())).cloned()
-    }
-
     pub fn allows(&self, node: &NodeCapacity) -> bool {
         node.condition != Condition::Leaving && !self.avoid.contains(&node.machine)
     }
@@ -303,20 +291,6 @@ mod tests {
     fn replicas_never_share_a_machine_or_go_to_a_leaving_node() {
         assert_eq!(split("abcd", only("c", |node| node.machine = "b".into())).unwrap(), "abd");
         assert_eq!(split("abcd", only("a", |node| node.condition = Condition::Leaving)).unwrap(), "bcd");
-    }
-
-    #[test]
-    fn a_repair_that_fits_nowhere_keeps_to_its_spare_only_up_to_that_nodes_limit() {
-        let it = Fixture::new();
-        let voters = &it.world.shard().roster.voters;
-        let need = Need::replacement(&[&voters[0], &voters[1]], 100, &it.view());
-        let choose = |d, e| {
-            let answers = [("d", d), ("e", e)].map(|(name, accounts)| NodeCapacity { accounts, ..capacity(name) });
-            need.choose_for_repair(&answers).unwrap().name.to_string()
-        };
-        assert_eq!(choose(1_300_000, 1_100_000), "d");
-        assert_eq!(choose(1_400_000, 1_100_000), "e");
-        assert_eq!(choose(3_000_000, 2_000_000), "e");
     }
 
     #[test]

@@ -104,6 +104,9 @@ pub enum PeerMessage {
     },
     /// Disks that `trust` has given up. It comes first in its packet. Since [`Format::V4`].
     DiskFates(Vec<crate::DiskFate>),
+    /// `Create`, for a replica that needs room for so many accounts. Since [`Format::V4`].
+    #[strum(serialize = "create")]
+    CreateSized(Box<Create>, u64),
 }
 
 /// The most that the sender's memory allows the shards in which both it and the receiver vote, all together.

@@ -8,7 +8,7 @@ mod placement_view;
 use std::{collections::BTreeMap, time::Duration};
 
 use ledger::{Absence, AccountId, Currency, GroupId, Key, Mark, Query, Shard};
-use placement::{Claims, NodeLoad};
+use placement::NodeLoad;
 use routing::{Calls, Target};
 use wire::{Note, Op, PeerOp, TokenId};
 
@@ -42,7 +42,6 @@ pub(crate) struct Context {
     pub archive: Archive,
     pub lease: lease::Leaseholder,
     pub load: NodeLoad,
-    pub claims: Claims,
     pub rooms: Rooms,
     pub batch_timer: BatchTimer,
     pub delay: QueueingDelay,

@@ -13,7 +13,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use ledger::{Giving, Handoff, Parcel, Receiver, Step};
 use rand::seq::IteratorRandom;
 use routing::{Routes, Target};
-use wire::{Addr, Answer, Birth, Create, Intent, Note, Op, PeerMessage, PeerOp, ReplicaId, Roster, Stage};
+use wire::{Addr, Answer, Birth, Create, Intent, Note, Op, PeerOp, ReplicaId, Roster, Stage};
 
 use super::proposals::Proposals;
 use crate::{
@@ -204,7 +204,7 @@ impl Giver {
             return;
         }
         if matches!(self.receiver, ReceiverState::Unasked) && self.calls == 0 {
-            create_receiver(giving, &mut cx.env);
+            create_receiver(giving, group.shard.size() / 2, &mut cx.env);
             self.call(PeerOp::Expect(self.handoff.into()), giving, group, cx);
         }
         // Whatever was sent and is neither imported nor on its way was lost or overtaken.
@@ -421,13 +421,13 @@ pub(crate) fn first_roster(giving: &Giving) -> Roster {
     postcard::from_bytes(giving.address()).expect("a split's Begin does not hold a readable roster")
 }
 
-fn create_receiver(giving: &Giving, env: &mut Env) {
+fn create_receiver(giving: &Giving, accounts: u64, env: &mut Env) {
     let handoff = giving.handoff();
     let Receiver::New(group) = handoff.receiver else { return };
     let roster = first_roster(giving);
     for member in &roster.voters {
         let create = Create { member: member.clone(), group, roster: roster.clone(), birth: Birth::Split(handoff) };
-        env.output.send(&member.addr, PeerMessage::Create(Box::new(create)));
+        super::repair::send_invitation(create, accounts, env);
     }
 }
 

@@ -17,18 +17,14 @@
 //! A copy that goes on is never begun again for being slow. Once the shard has outgrown it, it gives way only to another
 //! node that has answered, and could take its place. In a repair the same holds for a learner that stays behind.
 //!
-//! A repair takes a node that lacks the memory rather than wait for another. After a restore that is whichever node joins
-//! first, so the copy of a group that has yet to serve gives way to a node that has the memory, as soon as one answers.
+//! A repair waits for a node that has the memory. A node whose room other groups have taken since it answered refuses its learner.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use placement::{Need, targets::new_member};
+use placement::{Need, node_load::accounts_that_fit, targets::new_member};
 use wire::{Addr, Birth, Create, Format, Intent, Member, NodeCapacity, PeerMessage, ReplicaId, Roster};
 
-use super::{
-    placement_driver::{abdicate, shard_view},
-    survey::Survey,
-};
+use super::{placement_driver::abdicate, survey::Survey};
 use crate::{context::Context, env::Env, group::Group};
 
 /// The pause between `Create` messages to silent members, and between attempts to place a replacement.
@@ -96,9 +92,6 @@ pub(super) struct Repair {
     /// When each member last said that it will not follow.
     refusals: BTreeMap<ReplicaId, Duration>,
     survey: Option<(Survey, Need)>,
-    /// The learner that was placed on a node without the memory for it, and the node that it has given way to.
-    misfit: Option<ReplicaId>,
-    roomier: Option<NodeCapacity>,
     moving: Option<Move>,
     next_attempt: Duration,
     roster_version: u64,
@@ -171,7 +164,7 @@ impl Repair {
             self.next_attempt = cx.env.now + RETRY_INTERVAL;
             invite(group, &mut cx.env);
         }
-        if !group.consensus.can_change_roster() || must_keep_first_members(group, &cx.env) {
+        if !group.consensus.can_change_roster() || must_keep_first_members(group) {
             return;
         }
         let has_ended = |it: &mut Move| !group.consensus.roster().learners.contains(&it.to);
@@ -244,30 +237,10 @@ impl Repair {
         let moved = self.moving.as_ref().and_then(|it| group.consensus.roster().member(it.from));
         let is_other = |node: &Addr| *node != learner.addr && moved.is_none_or(|voter| voter.addr != *node);
         let is_rival = |node: &&NodeCapacity| is_other(&node.addr) && self.should_yield(learner, &node.addr);
-        let rivals = Vec::from_iter(survey.answers(&mut cx.env)?.iter().filter(is_rival).cloned());
+        let rivals = Vec::from_iter(spares(survey, group, cx)?.iter().filter(is_rival).cloned());
         let rival = survey.conclude(need.choose(&rivals).map(|node| node.addr.clone()).ok_or(()))?;
         self.survey = None;
         Some(rival)
-    }
-
-    /// Looks for a node with the memory that the learner's lacks. One that has been given up is not tried, so this ends.
-    fn find_room(
-        &mut self,
-        learner: &Member,
-        staying: &[&Member],
-        may_ask: bool,
-        group: &Group,
-        cx: &mut Context,
-    ) -> Option<NodeCapacity> {
-        if self.survey.is_none() && may_ask {
-            self.survey = Some(survey_spares(staying, group, cx));
-        }
-        let (survey, need) = self.survey.as_ref()?;
-        let mut spares = spares(survey, need, group, cx)?;
-        spares.retain(|node| need.fits(node) && node.addr != learner.addr && !self.given_up.contains_key(&node.addr));
-        let roomier = survey.conclude(need.choose(&spares).cloned().ok_or(()))?;
-        self.survey = None;
-        roomier.ok()
     }
 
     fn give_up(&mut self, learner: &Member) {
@@ -334,16 +307,7 @@ impl Repair {
                 let reason = format!("remove the learner on {}: it is lost, or makes no progress", learner.name);
                 return Some((without(roster, learner), reason));
             }
-            let is_first_copy = roster.voters.len() < wanted && !consensus.progress(learner.replica).has_started;
-            if is_first_copy && self.misfit == Some(learner.replica) {
-                if let Some(node) = self.find_room(learner, &staying, may_place, group, cx) {
-                    // The next roster removes this learner, and the one after it adds the other.
-                    cx.claims.add(group.id, node.addr.clone(), roster.version + 2, cx.hints.routes());
-                    let reason = format!("remove the learner on {}: {} has more memory left", learner.name, node.name);
-                    self.roomier = Some(node);
-                    return Some((without(roster, learner), reason));
-                }
-            } else if self.should_yield(learner, &learner.addr) {
+            if self.should_yield(learner, &learner.addr) {
                 match self.find_rival(learner, &staying, may_place, group, cx) {
                     Some(Ok(rival)) => {
                         self.give_up(learner);
@@ -375,29 +339,18 @@ impl Repair {
         }
 
         let staying: Vec<&Member> = kept().collect();
-        if let Some(node) = self.roomier.take() {
-            return Some(self.add_learner(new_member(node, &mut cx.env.rng), group, cx));
-        }
         if !is_short {
             self.survey = None;
         } else if self.survey.is_none() && may_place {
             self.survey = Some(survey_spares(&staying, group, cx));
         }
         let (survey, need) = self.survey.as_ref()?;
-        let chosen = self.shunned.choose(&spares(survey, need, group, cx)?, |spares| need.choose_for_repair(spares));
-        let chosen = survey.conclude(chosen.map(|node| (need.fits(&node), node)).ok_or(()))?;
+        let chosen = self.shunned.choose(&spares(survey, group, cx)?, |spares| need.choose(spares).cloned());
+        let chosen = survey.conclude(chosen.ok_or(()))?;
         self.survey = None;
-        let (fits, node) = chosen.ok()?;
-        let learner = new_member(node, &mut cx.env.rng);
-        self.misfit = (!fits).then_some(learner.replica);
-        Some(self.add_learner(learner, group, cx))
-    }
-
-    fn add_learner(&self, learner: Member, group: &Group, cx: &mut Context) -> (Roster, String) {
-        let roster = group.consensus.roster();
-        cx.claims.add(group.id, learner.addr.clone(), roster.version + 1, cx.hints.routes());
+        let learner = new_member(chosen.ok()?, &mut cx.env.rng);
         let reason = format!("add a learner on {}: {}", learner.name, self.shortfall(group, &cx.env));
-        (Roster { learners: vec![learner], ..roster.clone() }, reason)
+        Some((Roster { learners: vec![learner], ..roster.clone() }, reason))
     }
 
     /// Why the group is short of sound voters.
@@ -415,11 +368,10 @@ impl Repair {
     }
 }
 
-/// Until a split's new group has imported a parcel, the split cannot be sealed, and is aborted if it lacks a member. And a giver
-/// of the last release looks for the group only at its first members.
-fn must_keep_first_members(group: &Group, env: &Env) -> bool {
+/// Until a split's new group has imported a parcel, the split cannot be sealed, and is aborted if it lacks a member.
+fn must_keep_first_members(group: &Group) -> bool {
     let has_imported = group.shard.taking().is_some_and(|taking| taking.next() > 0);
-    group.shard.marker().is_none() && !(has_imported && env.format >= Format::V3)
+    group.shard.marker().is_none() && !has_imported
 }
 
 fn survey_spares(staying: &[&Member], group: &Group, cx: &mut Context) -> (Survey, Need) {
@@ -428,11 +380,16 @@ fn survey_spares(staying: &[&Member], group: &Group, cx: &mut Context) -> (Surve
     (Survey::of(need.candidates(&view, rng), group, cx), need)
 }
 
-/// The answers of the nodes that could take the replica, with the accounts that are on their way to each.
-fn spares(survey: &Survey, need: &Need, group: &Group, cx: &mut Context) -> Option<Vec<NodeCapacity>> {
-    let mut spares = Vec::from_iter(survey.answers(&mut cx.env)?.iter().filter(|node| need.allows(node)).cloned());
-    cx.claims.count_in(&mut spares, &shard_view(group), cx.hints.routes());
-    Some(spares)
+/// The answers of the nodes that seem to have room for the replica. One that has a voter's disk counts the shard already.
+fn spares(survey: &Survey, group: &Group, cx: &mut Context) -> Option<Vec<NodeCapacity>> {
+    let (own_limit, own_fit) = (cx.env.config.limits.max_accounts, accounts_that_fit(cx.env.config.memory_bytes));
+    let has_room = |node: &&NodeCapacity| {
+        // Every node's limit is in the same proportion to its memory.
+        let limit = u128::from(own_limit) * u128::from(node.accounts_that_fit) / u128::from(own_fit.max(1));
+        u128::from(node.accounts) + u128::from(group.shard.size()) <= limit
+            || group.consensus.roster().voters.iter().any(|voter| voter.disk == node.disk)
+    };
+    Some(survey.answers(&mut cx.env)?.iter().filter(has_room).cloned().collect())
 }
 
 fn shares_machine(one: &Member, other: &Member, cx: &Context) -> bool {
@@ -449,7 +406,7 @@ fn without(roster: &Roster, member: &Member) -> Roster {
 }
 
 /// Sends `Create` to the members that do not answer, in case they do not exist yet. A node that cannot hold the
-/// replica, because it has another disk, another boot or a tombstone, answers `Unvouched`.
+/// replica, because it has another disk, another boot, a tombstone or no room, answers `Unvouched`.
 pub(crate) fn invite(group: &Group, env: &mut Env) {
     let (roster, (anchor, epoch)) = (group.consensus.roster(), group.shard.anchor());
     for member in roster.members() {
@@ -461,7 +418,14 @@ pub(crate) fn invite(group: &Group, env: &mut Env) {
                 roster: roster.clone(),
                 birth: Birth::Blank { anchor, epoch },
             };
-            env.output.send(&member.addr, PeerMessage::Create(Box::new(create)));
+            send_invitation(create, group.shard.size(), env);
         }
     }
+}
+
+pub(super) fn send_invitation(create: Create, accounts: u64, env: &mut Env) {
+    let (to, create) = (create.member.addr.clone(), Box::new(create));
+    let has_size = env.format >= Format::V4;
+    env.output
+        .send(&to, if has_size { PeerMessage::CreateSized(create, accounts) } else { PeerMessage::Create(create) });
 }

@@ -32,7 +32,7 @@ impl Node {
             copies: load.copies,
             ops: load.ops,
             leader_load: load.leader_load,
-            accounts: load.accounts,
+            accounts: self.promised_accounts(),
             accounts_that_fit: accounts_that_fit(config.memory_bytes),
         }
     }

@@ -1,8 +1,9 @@
 //! Garbage collection of replicas: when a node may delete one.
 //!
 //! **Invariant:** a replica is deleted only when a committed fact shows that it will never be needed again: another
-//! group owns its anchor in a later epoch, or a roster of its own group no longer lists it. The only other is one that
-//! remembers nothing, and so may never vote. A tombstone keeps it from being created again.
+//! group owns its anchor in a later epoch, or a roster of its own group no longer lists it. The only others are one that
+//! remembers nothing, and so may never vote, and a learner whose first copy does not fit.
+//! A tombstone keeps it from being created again.
 
 use wire::{Note, ReplicaId, Roster, Stage};
 
@@ -31,7 +32,7 @@ impl Node {
         self.drop_replicas(empty.map(|(id, _)| *id).collect());
     }
 
-    fn drop_replicas(&mut self, ids: Vec<ReplicaId>) {
+    pub(super) fn drop_replicas(&mut self, ids: Vec<ReplicaId>) {
         for id in ids {
             let replica = self.replicas.remove(id).expect("a replica vanished while it was being looked at");
             self.cx.env.wal.append(&Record::Dropped(id));

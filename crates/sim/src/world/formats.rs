@@ -8,7 +8,7 @@ use crate::Failure;
 /// The format that introduced a message, or the latest command that it carries.
 fn since(message: &PeerMessage) -> Format {
     let own = match message {
-        PeerMessage::DiskFates(_) => Format::V4,
+        PeerMessage::DiskFates(_) | PeerMessage::CreateSized(..) => Format::V4,
         PeerMessage::Absent { .. } | PeerMessage::Fenced | PeerMessage::RaftWithBoots(..) => Format::V3,
         PeerMessage::WhatTime(_) | PeerMessage::ThisTime(_) => Format::V3,
         PeerMessage::Room(_) | PeerMessage::SnapshotFragment(_) | PeerMessage::ReceiverMoved(..) => Format::V3,

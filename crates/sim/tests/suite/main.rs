@@ -28,6 +28,7 @@ mod readers;
 mod reboot;
 mod rehearsal;
 mod release;
+mod reservations;
 mod restores;
 mod rollback;
 mod scripts;

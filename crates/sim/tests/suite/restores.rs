@@ -35,7 +35,7 @@ fn backed_up() -> World {
 /// first may ever hold more than its limit.
 fn restore(old: &World, late: Duration, capacity: Capacity, seed: u64) {
     // A copy takes many slices, as a real shard's does.
-    let limits = Limits { slice_records: 4, ..Limits::default() };
+    let limits = Limits { slice_records: 4, max_accounts: max_accounts(MEMORY), ..Limits::default() };
     let shape = Shape { memory_bytes: MEMORY, limits, capacity, ..Shape::plain(NODES) };
     let backup = old.backups().next().unwrap();
     let mut world = World::restore(old, backup, shape, &mut SmallRng::seed_from_u64(seed)).unwrap();
@@ -65,13 +65,12 @@ fn shards_that_are_restored_together_do_not_all_find_room_on_one_spare() {
 }
 
 #[test]
-fn copies_that_the_first_node_to_join_cannot_hold_give_way_to_later_nodes() {
+fn copies_that_the_first_node_to_join_cannot_hold_go_to_later_nodes() {
     let old = backed_up();
     (0..3).for_each(|seed| restore(&old, SECOND, narrow_links(), seed));
 }
 
 #[test]
-#[should_panic(expected = "a node was given")]
-fn known_bug_134_nor_is_a_node_overfilled_if_it_stays_the_only_one_until_its_copies_end() {
+fn a_node_is_not_overfilled_though_it_stays_the_only_spare_for_seconds() {
     restore(&backed_up(), 5 * SECOND, Capacity::default(), 0);
 }

@@ -17,9 +17,6 @@ use crate::{
     replica::Replica,
 };
 
-/// The copies that one node receives at once. They share one queue to its disk, and the others wait for their turn.
-const MAX_COPIES: usize = 32;
-
 pub(crate) struct Receiving {
     sender: (ReplicaId, Addr),
     term: u64,
@@ -41,6 +38,14 @@ enum State {
 }
 
 impl Receiving {
+    /// What has arrived so far, counted as in [`Shard::size`].
+    pub(crate) fn size(&self) -> u64 {
+        match &self.state {
+            State::Copying(restore) => restore.size(),
+            State::Syncing(shard, _) => shard.size(),
+        }
+    }
+
     pub(super) fn appended(&mut self, file: SnapshotId, env: &mut Env) {
         if self.file.id == file {
             self.unwritten.pop_front();
@@ -71,14 +76,14 @@ impl Replica {
         self.receiving.as_ref().is_some_and(awaits)
     }
 
-    /// The node is receiving so many copies already. One that must wait is told that no slice is written yet.
+    /// A copy that may not begin yet is told that no slice is written yet.
     /// A slice that `goes_on` is only a fragment.
     pub(crate) fn receive_slice(
         &mut self,
         from: &Addr,
         mut slice: SnapshotSlice,
         goes_on: bool,
-        under_way: usize,
+        may_begin: bool,
         env: &mut Env,
     ) {
         let consensus = &self.group.consensus;
@@ -86,7 +91,7 @@ impl Replica {
         if !consensus.has_followed(slice.from, slice.term) {
             return;
         }
-        if slice.number == 0 && self.receiving.as_ref().map_or(under_way < MAX_COPIES, |it| it.nonce != slice.copy) {
+        if slice.number == 0 && self.receiving.as_ref().map_or(may_begin, |it| it.nonce != slice.copy) {
             let state = State::Copying(Box::new(Restore::new(env.cluster_config().max_depth, env.config.hash_secret)));
             let sender = (slice.from, from.clone());
             let fresh = Receiving {

@@ -1,0 +1,90 @@
+//! Keeps the copies that a node takes within its memory.
+//!
+//! **Invariant:** no new replica takes a node beyond its limit on accounts. The node itself judges that, since any number
+//! of leaders may have found the same room in their surveys. An invitation says how large the shard is, and the new replica
+//! reserves that much. A copy that outgrows its reservation goes on only while it fits. In format 3 an invitation has no
+//! size, and that rule alone applies.
+//!
+//! A replica takes no more room for good if it replaces one on the same node, or is split from one. Its copy does for a
+//! while, so beyond the limit such copies run one at a time.
+
+use std::collections::BTreeMap;
+
+use ledger::GroupId;
+use wire::{Addr, Birth, Create, SnapshotSlice};
+
+use crate::{Node, replica::Replica};
+
+/// The copies that one node receives at once. They share one queue to its disk, and the others wait for their turn.
+const MAX_COPIES: usize = 32;
+/// A replacement may be larger than the replica beside it by one part in this many, even on a full node. The shard may have
+/// grown a little during that node's reboot, which must not cost it a voter.
+const MIN_PARTS_PER_GROWTH: u64 = 8;
+
+impl Node {
+    /// The accounts that this node will hold once its copies have ended, and what they replace has gone.
+    pub(super) fn promised_accounts(&self) -> u64 {
+        sizes_by_shard(self.replicas.values()).into_values().fold(0, u64::saturating_add)
+    }
+
+    /// Whether that replica may hold so many accounts, beside all the others.
+    pub(super) fn has_room_for(&self, origin: &Create, accounts: u64) -> bool {
+        let others = self.replicas.values().filter(|it| it.group.consensus.id() != origin.member.replica);
+        let mut sizes = sizes_by_shard(others);
+        let replaced = sizes.remove(&source(origin)).unwrap_or(0);
+        accounts.saturating_sub(replaced) <= replaced / MIN_PARTS_PER_GROWTH
+            || sizes.into_values().fold(accounts, u64::saturating_add) <= self.cx.env.config.limits.max_accounts
+    }
+
+    pub(super) fn receive_slice(&mut self, from: &Addr, slice: SnapshotSlice, goes_on: bool) {
+        let (id, may_begin) = (slice.to, slice.number == 0 && self.may_begin_copy(&slice));
+        let Some(replica) = self.replicas.get_mut(&id) else { return };
+        replica.receive_slice(from, slice, goes_on, may_begin, &mut self.cx.env);
+        // Its tombstone then refuses the leader's next invitation.
+        let replica = &self.replicas[&id];
+        if replica.has_outgrown_reservation() && !self.has_room_for(&replica.origin, replica.expected_size()) {
+            self.drop_replicas(vec![id]);
+        }
+    }
+
+    fn may_begin_copy(&self, slice: &SnapshotSlice) -> bool {
+        let under_way = || self.replicas.values().filter(|replica| replica.receiving.is_some());
+        let copies = under_way().chain(self.replicas.get(&slice.to)).map(Replica::expected_size);
+        let peak = self.replicas.values().map(|it| it.group.shard.size()).chain(copies).fold(0, u64::saturating_add);
+        under_way().count() < if peak <= self.cx.env.config.limits.max_accounts { MAX_COPIES } else { 1 }
+    }
+}
+
+impl Replica {
+    fn received_size(&self) -> u64 {
+        self.receiving.as_ref().map_or(0, |receiving| receiving.size())
+    }
+
+    fn expected_size(&self) -> u64 {
+        let shard = &self.group.shard;
+        shard.size().max(self.received_size()).max(if shard.marker().is_none() { self.reserved } else { 0 })
+    }
+
+    /// Only a learner that has no state yet counts, since no quorum can rest on it.
+    fn has_outgrown_reservation(&self) -> bool {
+        let is_blank_learner =
+            self.group.applied.index == 0 && self.origin.roster.learners.contains(&self.origin.member);
+        is_blank_learner && self.received_size() > self.reserved
+    }
+}
+
+/// The group whose accounts a new replica is to get.
+fn source(origin: &Create) -> GroupId {
+    if let Birth::Split(handoff) = origin.birth { handoff.giver.group } else { origin.group }
+}
+
+/// Of several replicas with the same accounts, only the largest counts.
+fn sizes_by_shard<'a>(replicas: impl Iterator<Item = &'a Replica>) -> BTreeMap<GroupId, u64> {
+    let mut sizes = BTreeMap::new();
+    for replica in replicas {
+        let group = if replica.group.shard.marker().is_some() { replica.group.id } else { source(&replica.origin) };
+        let size = sizes.entry(group).or_insert(0);
+        *size = replica.expected_size().max(*size);
+    }
+    sizes
+}
