@@ -68,13 +68,13 @@ But a giver that was copying stopped taking payments for as long as the archive 
 ## What stays open
 
 A shard that has stored no mark since the copy still serves: it had no majority or no archive all that time, or the copy is younger than the 10 seconds between rounds. The expected failure is
-`known_bug_05_the_latest_folders_serve_again_though_a_shard_has_not_reached_the_archive_since_the_copy`.
+`beyond_the_fault_model_old_copies_of_a_shard_that_has_stored_no_mark_since_outdate_the_latest_folders`.
 
 Its nodes and the archive then hold just what they would after a plain power cut with the other shard's nodes away, when promise 10 says that it serves. Only if no shard wrote a file until every other had stored a mark
 would that be closed, and one dead shard would then stop all the others, against promise 9.
 
 The rounds make that case worse in one way. A node that stayed up prompts such old copies to store a mark, so the latest folders are outdated though the copies have confirmed nothing:
-`known_bug_05_old_copies_that_confirm_nothing_do_not_outdate_the_latest_folders`. If a leader passed over the round that it finds after a power cut, a sound idle shard would miss its mark instead, and in a busy cluster
+`beyond_the_fault_model_copies_that_are_a_moment_old_outdate_the_latest_folders`. If a leader passed over the round that it finds after a power cut, a sound idle shard would miss its mark instead, and in a busy cluster
 the next round would do the same harm. That was weighed on paper and not built. The rounds stay, since without them a copy of any age let an idle shard serve.
 
 **An attempt at that failed** (`d7b620de`). An idle mark counted its shard's records, and outdated no state that had more. That test then passed. But a tester of the change showed on real processes that an old copy can have more records too,

@@ -11,15 +11,31 @@ Each passed its audit in the end, and no answer was wrong.
 - The first node leads every restored group, and all of them survey at once and prefer the same spare. A spare's answer counts a learner's accounts only once its snapshot has arrived, so each group found room there.
 - A repair takes a node without the memory if no other answers, and after a restore the first node to join is for a while the only one.
 
-**Fix.**
+## The fix: the receiver reserves
 
-- A repair adds to each answer the accounts of the learners that are on their way to that node (`crates/placement/src/claims.rs`). It knows of its own node's from the moment when they are chosen,
+Only the receiver sees every copy, so it decides (`crates/node/src/node/reservations.rs`). An invitation carries the shard's size, and a node refuses one that would take it over its limit. It also weighs a copy as it arrives,
+which covers format 3, a restart of the receiver and a shard that grows. A repair that finds no room waits.
+
+A plain limit would never let a full node get its replicas back after a reboot, since each new one lies beside the old. So such a pair counts once, and beyond the limit those copies run one at a time.
+At first the next began as soon as one had arrived, and a node with a limit of 800 held 1,304 accounts. It must wait until the old replica has gone.
+
+**Cost.** A shard stays short of a voter until some node has room. A restored shard does not serve until then.
+
+**What remains.** During such a copy, or a laggard's snapshot, a full node holds that shard twice. A merge is checked only by its planner, and so is a split in format 3.
+
+**Tests.** `crates/sim/tests/suite/reservations.rs` and `restores.rs`. The planted bug is `full-node-takes-a-replica`. The tester's case has not been run again on real processes.
+
+## The first fix, which that replaced
+
+It is in `023d86b1`.
+
+- A repair adds to each answer the accounts of the learners that are on their way to that node. It knows of its own node's from the moment when they are chosen,
   and of others from the routes. Their sizes are estimated from its own shard's, since keys are hashed. This holds for every repair.
 - If no node has the memory, a repair keeps to its preferred node only up to that node's limit on accounts, and then takes the one that is left least beyond its own. It never waits.
 - A group that has never had all its voters, and has had to take a node without the memory, goes on surveying until that copy ends. The copy gives way to a node that has the memory.
   A group that has lost a voter keeps its copy, since a fresh start would leave it exposed for longer.
 
-**Tests.** The first two are in `crates/sim/tests/restores.rs`, where a node's limit is 853 accounts.
+**Tests.** The first two are in `crates/sim/tests/suite/restores.rs`, where a node's limit is 853 accounts.
 
 | test | without the fix |
 | --- | --- |
@@ -40,10 +56,10 @@ No test shows the counting after an ordinary node's loss.
 **Cost.** No format changes. A copy that gives way begins again. Where the preferred spare is full, the groups of a copyset go to several nodes, which then have more partners.
 A learner counts twice between the arrival of its snapshot and its promotion, and a shard with far more than its share of holds overestimates the others' learners. Either may pass over a node that had room.
 
-## What stays open
+### What it left open
 
 - A node that is the only one to have joined is sent every shard, and those copies give way only as fast as nodes with room join. That caused the two kills above. To prevent it a group would have to wait for a node
-  that may never come, while it has one copy and does not serve. The guide now says to start the first machine last. The expected failure is `known_bug_134_nor_is_a_node_overfilled_if_it_stays_the_only_one_until_its_copies_end`.
+  that may never come, while it has one copy and does not serve.
 - A learner that is promoted while another shard's survey is under way can be counted by neither. A tester saw a node a shard or two over its limit in 2 of 48 restores, and in 2 of 16 on saturated cores, and `open` was then refused.
   To count the learners that were known when the survey began has not been tried. It has no test of its own.
 - Leaders on different nodes that choose before they hear each other's routes can each fill the same spare. That is from reading. A spare as large as the lost node has room for all that the lost one held.

@@ -11,9 +11,9 @@ those two goes back to before it, the other is cut off, and the old folder and t
 | --- | --- | --- |
 | A disk or its clone runs elsewhere, and the original returns to a witness that cannot see that (NFS, ZFS, Btrfs, Linux before 5.15) | `disks/clone-ran-elsewhere`, `disks/clone-is-known-to-a-later-member` | fixed |
 | `trust` for a copy from two or more boots ago | `disks/trust-refuses-a-copy-from-an-earlier-boot` | fixed, if a replica that is up has heard of a boot that the copy lacks |
-| A machine is restored with its memory | `known-bugs/machine-restored-with-its-memory` | open |
-| `trust` for a copy from the last boot | `known-bugs/trust-in-a-copy-from-the-last-boot` | open |
-| A clone is given `trust` while a replica is away, and then the original returns | `known-bugs/clone-trusted-elsewhere` | open |
+| A machine is restored with its memory | `beyond-the-fault-model/machine-restored-with-its-memory` | beyond the fault model |
+| `trust` for a copy from the last boot | `beyond-the-fault-model/trust-in-a-copy-from-the-last-boot` | beyond the fault model |
+| A clone is given `trust` while a replica is away, and then the original returns | `beyond-the-fault-model/clone-trusted-elsewhere` | beyond the fault model |
 
 **Cause.** Only the machine's own witness and the operator judged a folder. Its fellows knew more, and were not asked.
 
@@ -44,7 +44,9 @@ through a reboot and is still there. A replica that is known to be an old copy c
 
 ### What no rule can see
 
-In each open case, take the two replicas that can reach each other, with their disks, witnesses and memory. There is a second history in which they hold the very same bytes, and hear the same things from then on.
+Each of the last three scripts must end in `replicas differ` or `two leaders`. Since `trust` [names the disk that it gives up](../decisions/lost-disks.md), a trusted copy takes two harmed disks of three, and the disk with the payment is kept.
+
+In each of those cases, take the two replicas that can reach each other, with their disks, witnesses and memory. There is a second history in which they hold the very same bytes, and hear the same things from then on.
 
 | case | the harmless history | what the ledger owes in it |
 | --- | --- | --- |

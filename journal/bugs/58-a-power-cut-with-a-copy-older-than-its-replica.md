@@ -9,7 +9,7 @@ three minutes later the node of the copy. Status then said rightly that too few 
 **Cause.** This is a price of [the fix of bug 1](01-retired-shard-comes-back.md). The node no longer makes the replica again, so the unanimous election that follows a power cut lacks its vote. `c61c1d0` made it again,
 blank, and went on. Such blank votes are what elected a retired shard.
 
-**Open.** The expected failure is `known_bug_58_a_shard_serves_after_a_power_cut_though_one_folder_is_older_than_its_replica`. Status says `needs_trust`, and `pennyrail trust` ends the wait:
+**Part of the fault model.** The script `disks/power-cut-with-a-copy-older-than-its-replica` shows the wait and its end. Status says `needs_trust`, and `pennyrail trust` ends the wait:
 see `status::it_asks_for_trust_when_a_folder_is_older_than_its_replica_which_is_not_made_again`. A node that comes back empty leaves its shard waiting in the same way, as it did on `c61c1d0`.
 
 **The attempt that failed: a roll call** (`8821ee4f` to `b1216dc7`). Every node was listed in the archive before it joined. A candidate asked them all whether anything had taken its roster's place, and if none knew of

@@ -8,7 +8,24 @@ mentions damage. Status advises `trust`, which takes both, and the same balance 
 **Cause.** Only a later record or the witness can say that a record had been synced. After a reboot the last sync has neither, so a start dropped its broken record as a torn write, and kept no trace of that.
 A unanimous election does not mind, but `trust` took the operator's word for something that no operator could know.
 
-## The fix
+## The fix: filler
+
+The first fix, below, took zeros for "never written". Damage can leave zeros too, and on real processes a plain `trust` then lost the payment. This file once argued that no fix was possible, since such a disk
+is just what it was before the payment. That held only because segments were filled with zeros.
+
+- **Segments get filler that derives from the salt and the offset**, with no zero byte. The unused rest of each sync's block gets it too, or zeros over a sync's second record would pass for padding.
+  The same bytes are written and synced as before. One word is repeated through each 512 bytes: a different word every 8 bytes was written first, and would not compress.
+- **A log that an earlier release wrote last counts as broken** for every replica that is not vouched for in that boot, even if a witness agrees. That covers whatever such a release has dropped.
+  It replaced the four signs, the search for dropped records and the file `broken-DISK-N`, and closed the two gaps that they left.
+- **0.1.0 still opens these logs.** The top bit of the label's count marks filler, which it reads as a file cut short. If it starts on one with no witness, its `trust` needs `--broken-logs`.
+
+An ordinary power cut needs nobody, since a broken log still votes in a unanimous election. What remains is a write that the disk acknowledged and never made, which is
+[an old copy](17-old-folders-that-are-vouched-for.md#what-no-rule-can-see), and a node that is running 0.1.0 when it is trusted.
+
+**Tests.** `no_write_is_lost_unnoticed_wherever_a_segment_is_cut_short_or_turns_to_zeros`, the script `disks/trust-passes-over-a-log-whose-last-sync-is-zeroed`, and on real processes
+`trust::trust_passes_over_a_log_whose_last_sync_reads_as_zeros`. The planted bug is `zeros-pass-for-filler`.
+
+## The first fix
 
 A torn write and such damage look alike, but both differ from a log that ends cleanly.
 
@@ -48,7 +65,7 @@ There is one new request. A node that goes back to the last release does not hee
 **Found by** a tester of that fix, on real processes. In each, status named no broken log, and a plain `trust` lost a confirmed payment.
 
 - A slow follower's segment grew beyond its zeros while the spare was being filled, and was then cut short between two syncs. Its length was compared only with the label's. The block of zeros mends that.
-- In a segment of the last release only a whole salt counted, so a flipped bit in the salt went unseen, as did a cut before the record. The other three signs mend that, but for the cases [below](#what-stays-open-with-the-last-release).
+- In a segment of the last release only a whole salt counted, so a flipped bit in the salt went unseen, as did a cut before the record. The other three signs mend that, unless the record began a block.
 - A start of the last release wrote the head anew without the note, so the note was gone when this release came back. An empty file, `broken-DISK-N`, now repeats it, and counts when the head has none.
 
 **Tests**, in `broken_logs.rs`: `a_broken_record_is_remembered_through_a_start_of_an_earlier_release_until_the_disk_is_vouched_for`,
@@ -57,24 +74,6 @@ Two more hold that clean ends of both kinds get no note, even if a start is cut 
 The tester's cases now keep the payment. Without their damage, status names no log and a plain `trust` serves, on a grown segment and on the last release's folders.
 
 **Cost.** A write that outgrows its segment is one block longer. If the power goes when its data is on the disk and the file's new length is not, it counts as torn, where it used to vanish. The last release reads all of this as before.
-
-## What stays open, and why no fix is possible
-
-Damage may turn the whole of the last syncs back into zeros, or the disk may have acknowledged them and never written them. A's disk is then, byte for byte, what it would be had the power gone just before the payment came.
-B's is so already. In that harmless history C may never return, and promise 10 owes service after `trust`. The pair holds the same bytes and hears the same things in both histories, so it does the same in both.
-To ask for the stronger word every time would only rename `trust`. A second write somewhere else would shrink the case and not end it, since the fault model lets all of a disk go back. This is
-[the copy from the last boot](17-old-folders-that-are-vouched-for.md#what-no-rule-can-see), made by the disk and not by a person.
-
-The expected failure is `known_bug_94_a_log_whose_last_sync_is_erased_is_not_trusted`.
-
-## What stays open with the last release
-
-- **A last record that the last release wrote at the very start of a block or a segment** has no padding before it to give it away. Garbage over its salt and more looks like what an earlier use left there, and a cut at that block's start
-  like a file that grew. Clean logs of that release end in the same bytes. To count them all as broken would take plain `trust` away after an ordinary power cut. The first start of this release ends the exposure, since each run begins a segment of its own.
-  The expected failure is `known_bug_94_the_loss_of_an_earlier_releases_record_that_starts_a_block_is_noted`.
-- **If the last release is the first to start after the damage, and leaves no trace of it.** It deletes the segments beyond the last whole record, so a broken record that began a segment goes with that. Any other goes at that release's next checkpoint.
-  The folder then holds just what a clean end would have left, so no rule can tell them apart. The expected failure is `known_bug_94_a_broken_record_whose_segment_an_earlier_release_has_deleted_is_noted`.
-- A node that runs the last release takes a plain `trust`, whatever its folder notes.
 
 ## A broken record that the last release has dropped
 
