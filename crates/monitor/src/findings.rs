@@ -212,8 +212,10 @@ fn stranded(status: &Status) -> Option<Finding> {
     let replaced = list(replaced.collect()).map_or(String::new(), |replaced| {
         format!(" For {replaced} `trust` takes only the replacement, and not the older replica beside it.")
     });
-    let advice =
-        format!("{first} stop any node whose folder may be an old copy, and run `pennyrail trust`.{broken}{replaced}");
+    let advice = format!(
+        "{first} stop any node whose folder may be an old copy, and run `pennyrail trust` with the nodes' secret as its \
+         token. It says which disks you must give up with `--lost`.{broken}{replaced}"
+    );
     finding(Severity::Critical, "needs_trust", summary, advice)
 }
 
