@@ -17,7 +17,7 @@ Only the receiver sees every copy, so it decides (`crates/node/src/node/reservat
 which covers format 3, a restart of the receiver and a shard that grows. A repair that finds no room waits.
 
 A plain limit would never let a full node get its replicas back after a reboot, since each new one lies beside the old. So such a pair counts once, and beyond the limit those copies run one at a time.
-At first the next began as soon as one had arrived, and a node with a limit of 800 held 1,304 accounts. It must wait until the old replica has gone.
+Each also waits until the replica that the last one replaces has gone. That rule came of a wrong guess: a test saw 1,304 accounts at a limit of 800, but the node had started with most of that excess, and the test now counts from there.
 
 **Cost.** A shard stays short of a voter until some node has room. A restored shard does not serve until then.
 

@@ -11,9 +11,9 @@ use wire::Formats;
 const ACCOUNTS: u64 = 800;
 
 /// Three nodes hold eight shards, and share the leading of them. One loses power, and returns with this limit. Gives the most
-/// accounts that it holds at any time, and in how many shards it votes at the end.
-fn reboot(formats: Formats, max_accounts: u64, damage: Option<Damage>) -> (u64, usize) {
-    let limits = Limits { slice_records: 4, ..Limits::default() };
+/// accounts that it holds at any time beyond those that it starts with, and in how many shards it votes at the end.
+fn reboot(formats: Formats, slice_records: u32, max_accounts: u64, damage: Option<Damage>) -> (u64, usize) {
+    let limits = Limits { slice_records, ..Limits::default() };
     let mut world = World::of_build(formats, Shape { limits: limits.clone(), ..Shape::plain(3) }, 1, 0).unwrap();
     let currency = "PNY".parse().unwrap();
     world.ask(0, Ask::Issue(currency, 1.try_into().unwrap())).and_then(|_| world.settle()).unwrap();
@@ -28,26 +28,32 @@ fn reboot(formats: Formats, max_accounts: u64, damage: Option<Damage>) -> (u64, 
     world.set_limits(Limits { max_accounts, ..limits });
     let crash = world.inject(Fault::Crash { node: 2, loses_power: true, damage }).unwrap();
     world.heal(crash).unwrap();
-    let mut most = 0;
+    let held = |world: &World| world.replicas(2).iter().map(|replica| replica.accounts).sum::<u64>();
+    // A giver starts with the half that it gave, if its log does not say that the split's last entry was committed.
+    let first = held(&world);
+    let mut most = first;
     for _ in 0..1500 {
         world.run_for(Duration::from_millis(4)).unwrap();
-        most = most.max(world.replicas(2).iter().map(|replica| replica.accounts).sum());
+        most = most.max(held(&world));
     }
     let votes =
         |it: &&wire::ReplicaStatus| it.vouched && it.roster.voters.iter().any(|voter| voter.replica == it.replica);
-    (most, world.replicas(2).iter().filter(votes).count())
+    (most - first, world.replicas(2).iter().filter(votes).count())
 }
 
 #[test]
 fn an_empty_node_takes_what_fits_of_the_shards_that_two_leaders_send_at_once() {
     for formats in ["3".parse().unwrap(), Formats::OF_THIS_BUILD] {
-        let (most, shards) = reboot(formats, 360, Some(Damage::Wipe));
+        let (most, shards) = reboot(formats, 4, 360, Some(Damage::Wipe));
         assert!(most <= 360 && shards == 3, "it was given {most} accounts, and votes in {shards} shards");
     }
 }
 
 #[test]
 fn a_full_node_gets_all_its_replicas_back_after_a_reboot_without_holding_them_all_twice() {
-    let (most, shards) = reboot(Formats::OF_THIS_BUILD, ACCOUNTS, None);
-    assert!(most <= ACCOUNTS * 4 / 3 && shards == 8, "it held {most} accounts, and votes in {shards} shards");
+    // A copy of one slice ends long before the replica that it replaces has gone.
+    for slice_records in [4, 4096] {
+        let (most, shards) = reboot(Formats::OF_THIS_BUILD, slice_records, ACCOUNTS, None);
+        assert!(most <= ACCOUNTS / 6 && shards == 8, "it held {most} more accounts, and votes in {shards} shards");
+    }
 }
