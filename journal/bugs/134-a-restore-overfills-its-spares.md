@@ -17,11 +17,13 @@ Only the receiver sees every copy, so it decides (`crates/node/src/node/reservat
 which covers format 3, a restart of the receiver and a shard that grows. A repair that finds no room waits.
 
 A plain limit would never let a full node get its replicas back after a reboot, since each new one lies beside the old. So such a pair counts once, and beyond the limit those copies run one at a time.
-Each also waits until the replica that the last one replaces has gone. That rule came of a wrong guess: a test saw 1,304 accounts at a limit of 800, but the node had started with most of that excess, and the test now counts from there.
+
+**A wrong guess.** A new test saw 1,304 accounts at a limit of 800, so each copy was also made to wait until the last one's older twin had gone. That changed nothing, and was taken out:
+the node had started with most of that excess. The test counts from what it starts with.
 
 **Cost.** A shard stays short of a voter until some node has room. A restored shard does not serve until then.
 
-**What remains.** During such a copy, or a laggard's snapshot, a full node holds that shard twice. A merge is checked only by its planner, and so is a split in format 3.
+**What remains.** During such a copy, or a laggard's snapshot, a full node holds that shard twice, and so it does for each replacement that stalls. A merge is checked only by its planner, and so is a split in format 3.
 
 **Tests.** `crates/sim/tests/suite/reservations.rs` and `restores.rs`. The planted bug is `full-node-takes-a-replica`. The tester's case has not been run again on real processes.
 

@@ -352,7 +352,9 @@ fn short(status: &Status, survey: &Survey) -> Option<Finding> {
             None => format!("No machine is left to take a new copy. Bring back {missing}, or add a machine."),
         }
     } else {
-        format!("New copies are made by themselves. If this lasts, check the network to {missing}, or add a machine.")
+        format!(
+            "New copies are made by themselves, on nodes that have the memory. If this lasts, check the network to {missing}, or add a machine."
+        )
     };
     finding(Severity::Warning, "short_of_replicas", format!("Too few copies of {short}."), advice)
 }

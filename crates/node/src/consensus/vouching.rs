@@ -49,7 +49,7 @@ use super::Raft;
 use crate::env::Env;
 
 /// The start of the context of a provisional replica's vote, and of the appends and heartbeats of a leader in doubt. Raft makes nothing
-/// of it in those messages, and neither does the release before this rule.
+/// of it in those messages.
 pub(super) const IN_DOUBT: Bytes = Bytes::from_static(b"?");
 
 pub(super) struct Vouching {

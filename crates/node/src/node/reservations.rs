@@ -6,7 +6,7 @@
 //! size, and that rule alone applies.
 //!
 //! A replica takes no more room for good if it replaces one on the same node, or is split from one. Its copy does for a
-//! while, so beyond the limit such copies run one at a time, each after the last has lost its older twin.
+//! while, so beyond the limit such copies run one at a time.
 
 use std::collections::BTreeMap;
 
@@ -51,14 +51,7 @@ impl Node {
         let under_way = || self.replicas.values().filter(|replica| replica.receiving.is_some());
         let copies = under_way().chain(self.replicas.get(&slice.to)).map(Replica::expected_size);
         let peak = self.replicas.values().map(|it| it.group.shard.size()).chain(copies).fold(0, u64::saturating_add);
-        if peak <= self.cx.env.config.limits.max_accounts {
-            return under_way().count() < MAX_COPIES;
-        }
-        // A replica that has its shard does not wait for a replacement to end, since it may be that replacement.
-        let has_shard = |replica: &&Replica| replica.group.applied.index > 0;
-        let is_held_twice = |replica: &Replica| self.replicas.all_of(replica.group.id).filter(has_shard).count() > 1;
-        under_way().next().is_none()
-            && (self.replicas.get(&slice.to).filter(has_shard).is_some() || !self.replicas.values().any(is_held_twice))
+        under_way().count() < if peak <= self.cx.env.config.limits.max_accounts { MAX_COPIES } else { 1 }
     }
 }
 

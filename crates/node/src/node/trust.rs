@@ -180,7 +180,7 @@ mod tests {
             let create = Create { birth, ..born.clone() };
             let mut node = start([Record::Created(create.clone())]);
             assert_eq!(node.status().replicas, []);
-            node.create(&"n2".into(), create);
+            node.create(&"n2".into(), create, 0);
             node.cx.env.now += Duration::from_secs(2);
             assert_eq!(node.trust(&EVERYTHING), 0);
         }

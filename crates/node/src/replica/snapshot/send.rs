@@ -9,7 +9,7 @@ use std::{collections::VecDeque, time::Duration};
 use bytes::Bytes;
 use ledger::{CopyId, Slice};
 use rand::Rng;
-use wire::{Format, Member, PeerMessage, ReplicaId, SnapshotSlice};
+use wire::{Member, PeerMessage, ReplicaId, SnapshotSlice};
 
 use super::WINDOW;
 use crate::{
@@ -189,7 +189,7 @@ impl Sending {
         let Slice { mut contents, last } = group.shard.next_slice(self.copy, records);
         self.index = last.then_some(group.applied.index);
 
-        let max_bytes = if cx.env.format >= Format::V3 { link.max_message_bytes(added == 0) } else { usize::MAX };
+        let max_bytes = link.max_message_bytes(added == 0);
         for (left, number) in (1..=contents.len().div_ceil(max_bytes)).rev().zip(self.sent..) {
             let slice = SnapshotSlice {
                 from: group.consensus.id(),
