@@ -5,7 +5,7 @@
 //! restores come in one order, and a copy of any link, wherever it is found, leads to the last.
 //!
 //! **Invariant:** the last link accounts for every lease that may still run, in this cluster and in those that it replaces.
-//! And a link counts as the last only if its place, after showing no later one, has shown that it is this cluster's. An
+//! And a link counts as the last only if its place shows no later one, and also shows that it is this cluster's. An
 //! unmounted folder or an emptied bucket cannot.
 
 use std::{collections::BTreeMap, fs, io, os::unix::fs::MetadataExt, time::Duration};
@@ -117,7 +117,9 @@ impl Fence {
     /// If it succeeds, the [state](Fence::state) was the last link at some moment during the call.
     pub async fn refresh(&mut self) -> Result<(), Error> {
         while self.state.successor.is_none() {
-            let Some(next) = self.place.link(self.state.number + 1).await? else { return self.place.verify().await };
+            let (next, is_own) =
+                futures_util::future::join(self.place.link(self.state.number + 1), self.place.verify()).await;
+            let Some(next) = next? else { return is_own };
             if next.place != self.state.place {
                 self.place = self.place.other(self.place.parse(&next.place.address)?).await?;
             }

@@ -20,10 +20,10 @@ use crate::{
     inbox::{InboxSender, Message},
 };
 
-/// For one way to the fence. A look needs two requests, or four if it starts afresh. The timeout doubles whenever
+/// For one way to the fence. A look needs one round trip, or three if it starts afresh. The timeout doubles whenever
 /// it passes, so that a slow store gives a lease too.
 const FIRST_LOOK_TIMEOUT: Duration = Duration::from_secs(20);
-const MAX_LOOK_TIMEOUT: Duration = Duration::from_secs(80);
+const MAX_LOOK_TIMEOUT: Duration = Duration::from_secs(160);
 /// Between warnings in the log while looks fail.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 

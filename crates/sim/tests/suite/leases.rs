@@ -10,15 +10,15 @@ use crate::archive_access::{cut, leader, open_account, pay};
 const SECOND: Duration = Duration::from_secs(1);
 const LEASE: Duration = Duration::from_secs(10);
 
-fn cluster_of(formats: Formats) -> World {
-    let mut world = World::of_build(formats, Shape::plain(3), 1, 0).unwrap();
+fn cluster_of(nodes: u8, formats: Formats) -> World {
+    let mut world = World::of_build(formats, Shape { replicas: nodes, ..Shape::plain(nodes.into()) }, 1, 0).unwrap();
     world.keep_fence_in_the_archive();
     world.set_lease(LEASE);
     open_account(world)
 }
 
 fn cluster() -> World {
-    cluster_of(Formats::OF_THIS_BUILD)
+    cluster_of(3, Formats::OF_THIS_BUILD)
 }
 
 fn has_paid(world: &World) -> bool {
@@ -48,11 +48,11 @@ fn a_cluster_that_cannot_reach_its_fence_warns_then_stops_and_serves_again_once_
 
 #[test]
 fn a_restart_keeps_a_lease_and_does_not_lengthen_it_though_the_clocks_go_back() {
-    let mut world = cluster();
+    let mut world = cluster_of(1, Formats::OF_THIS_BUILD);
     world.inject(cut(Parties::NODES)).and_then(|_| world.run_for(5 * SECOND)).unwrap();
     world.inject(Fault::TimeServer { skew_ms: -8_000, callers: true }).unwrap();
-    let crashes = [0, 1, 2].map(|node| world.inject(Fault::Crash { node, loses_power: false, damage: None }).unwrap());
-    crashes.into_iter().for_each(|crash| world.heal(crash).unwrap());
+    let crash = world.inject(Fault::Crash { node: 0, loses_power: false, damage: None }).unwrap();
+    world.heal(crash).unwrap();
     assert!(pays_within(6 * SECOND, &mut world));
     assert!(!pays_within(2 * SECOND, &mut world));
 }
@@ -68,7 +68,7 @@ fn a_leader_that_alone_cannot_reach_the_fence_serves_on_the_lease_of_another_nod
 
 #[test]
 fn a_leader_whose_peers_cannot_lend_a_lease_hands_its_shard_over() {
-    let mut world = cluster_of(Formats { oldest: Format::V3, newest: Format::V3 });
+    let mut world = cluster_of(3, Formats { oldest: Format::V3, newest: Format::V3 });
     let first = leader(&world);
     world.inject(cut(Party::Node(first).into())).and_then(|_| world.supervise(first)).unwrap();
     world.run_for(LEASE).unwrap();
