@@ -138,6 +138,7 @@ impl World {
         let tells =
             |effect: &Effect| matches!(effect, Effect::Send(_, packet) if packet.messages == [PeerMessage::Fenced]);
         if has_stopped && !effects.iter().take_while(|effect| !matches!(effect, Effect::Stop(_))).all(tells) {
+            self.trace(|| format!("n{node} does {effects:?}"));
             return Err(Failure::ForgottenFence(node));
         }
         Ok(())
