@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use wire::{Format, PeerMessage};
+use wire::PeerMessage;
 
 use crate::{
     Effect, Node,
@@ -46,7 +46,7 @@ impl Node {
 
     fn begin_telling(&mut self) {
         let env = &self.cx.env;
-        let can_tell = env.format >= Format::V3 && self.cx.hints.nodes().iter().any(|it| *it != env.config.addr);
+        let can_tell = self.cx.hints.nodes().iter().any(|it| *it != env.config.addr);
         let stops_at = env.now + if can_tell { TELLING_TIMEOUT } else { Duration::ZERO };
         self.fence = Some(Fence { next_turn: env.now, stops_at });
     }
@@ -60,9 +60,7 @@ impl Node {
             fence.stops_at = Duration::MAX;
             env.wal.after_sync(Effect::Stop(STOP_REASON.into()));
         }
-        if env.format >= Format::V3 {
-            nodes.iter().filter(|it| **it != env.config.addr).for_each(|it| env.output.send(it, PeerMessage::Fenced));
-        }
+        nodes.iter().filter(|it| **it != env.config.addr).for_each(|it| env.output.send(it, PeerMessage::Fenced));
     }
 }
 
@@ -73,7 +71,7 @@ mod tests {
 
     fn start(is_fenced: bool) -> Node {
         let mut recovery = Recovery::default();
-        let log = [Record::Format(Format::V3), Record::Joined(testing::CLUSTER), Record::Met(vec!["n2".into()])];
+        let log = [Record::Format(wire::Format::V3), Record::Joined(testing::CLUSTER), Record::Met(vec!["n2".into()])];
         log.iter().chain(is_fenced.then_some(&Record::Fenced)).for_each(|it| recovery.replay(&encode(it)).unwrap());
         testing::start(testing::config("n1"), recovery).unwrap()
     }
