@@ -3,6 +3,7 @@
 import re
 import uuid
 from datetime import datetime
+from urllib.parse import unquote
 
 import schemathesis
 from schemathesis.openapi.checks import RejectedPositiveData
@@ -36,7 +37,7 @@ def breaks_a_rule(case):
         or ("admin" in body.get("scopes", []) and bool(accounts or body.get("max_amount")))
         or ("from" in body and any(number(body["from"]) == number(leg["to"]) for leg in [body, *fees]))
         or sum(leg.get("amount", 0) for leg in [body, *fees]) >> 53
-        or (case.operation.label == "PUT /v1/accounts/{id}" and number(case.path_parameters["id"]) >> 64 == RESERVES)
+        or (case.operation.label == "PUT /v1/accounts/{id}" and number(unquote(case.path_parameters["id"])) >> 64 == RESERVES)
     )
 
 
