@@ -9,7 +9,7 @@ By reading, a shard that died with a learner in its roster kept moves away from 
 
 **Fix.** A replica in a handoff, or one that has no marker yet, counts as a copy only for 5 s after its last parcel or slice. A leader disregards a roster that it has seen changing for 20 s; if that copy is alive, its node still says so.
 
-**Tests.** The script `nodes/drain-beside-a-merge-that-waits`, and `the_learner_of_a_dead_shard_keeps_a_drain_from_its_node_only_for_a_while` in `crates/placement`. Each fails without its part of the fix. In the first case the shard now moves in a second.
+**Tests.** The script `many-seeds/drain-beside-a-merge-that-waits`, and `the_learner_of_a_dead_shard_keeps_a_drain_from_its_node_only_for_a_while` in `crates/placement`. Each fails without its part of the fix. In the first case the shard now moves in a second.
 
 **Cost.** A copy that pauses for over 5 s may find another beside it when it goes on. A strained node may lose a second replica while its first is still being copied, after 20 s.
 

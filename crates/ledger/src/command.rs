@@ -52,7 +52,7 @@ pub enum Command {
     ExpireHolds(Vec<AccountId>),
     /// `Acknowledge`, with each number given as its distance from the one before, or from 0. Since format 2.
     AcknowledgeGaps { stream: Stream, gaps: Vec<u64> },
-    /// `PayWith`, for a hold that is opened while the time is in doubt. It gets a timer. Since format 3.
+    /// `PayWith`, for a hold whose date has not been confirmed. It gets a timer. Since format 3.
     OpenTimedHold { instruction: Box<Instruction>, absence: Absence },
     /// Says how much time has passed for each of these holds, if it is open. Since format 3.
     TimeHolds(Vec<(AccountId, TransferId, Timing)>),
@@ -70,6 +70,8 @@ pub enum Timing {
     /// Its lifetime is over by this date, so it needs no timer. It keeps its own date if that is later.
     Dated(Timestamp),
     Expired,
+    /// It must stay open for this much longer, and gets a timer for that unless it has one with a lifetime. Since format 4.
+    Left(Duration),
 }
 
 impl Command {

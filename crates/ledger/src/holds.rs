@@ -25,7 +25,7 @@ pub struct TimedHold {
     pub account: AccountId,
     pub id: TransferId,
     pub expires: Timestamp,
-    /// None if it got its timer later, and so `expires` is known to cover its lifetime.
+    /// The age that it must reach. None if `expires` is known to cover its lifetime.
     pub lifetime: Option<Lifetime>,
     pub age: Duration,
 }
@@ -97,6 +97,11 @@ impl Books<'_> {
                         timers.push(Timer { age: timer.age.max(age), ..timer });
                     }
                     Timing::Dated(end) => holds[place].expires = holds[place].expires.max(end),
+                    Timing::Left(left) => {
+                        let (lifetime, age) = Lifetime::covering(left);
+                        let new = Timer { id, lifetime: Some(lifetime), age };
+                        timers.push(timer.filter(|timer| timer.lifetime.is_some()).unwrap_or(new));
+                    }
                     Timing::Expired => _ = holds.remove(place),
                 }
             });

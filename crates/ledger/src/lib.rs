@@ -34,7 +34,7 @@ pub use refund::{Mark, Original};
 pub use secret::HashSecret;
 pub use shard::Shard;
 pub use snapshot::{CopyId, Restore, Slice};
-pub use store::{Garbage, MAX_OPENERS, max_records_of};
+pub use store::{Garbage, MAX_OPENERS, OpenHold, max_records_of};
 pub use types::*;
 
 /// The most that a shard's `max_depth` can be. It keeps a slot for each prefix of that depth.

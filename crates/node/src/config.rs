@@ -69,7 +69,7 @@ pub struct Limits {
     /// The same on all of a node's replicas together, at which the shards that it votes in refuse new transfers, unless they
     /// hold less than an even part of it. See [`max_unarchived`].
     pub max_unarchived: u64,
-    /// The most nodes that one poll of the clocks asks. If they are no majority, every hold gets a timer.
+    /// The most nodes on the panel of a check of the clocks, as far as the limit on open files goes.
     pub max_polled: usize,
     /// Rows in one file of the archive, roughly.
     pub file_rows: u64,

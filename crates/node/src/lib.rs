@@ -14,7 +14,7 @@
 //! | a leader | `leader` | requests, batching, handoffs, receipts, repair and archiving |
 //! | a group | `group` | one replica's Raft state and shard |
 //! | shared state | `context` | `Context`: the `Env`, routes, load, and calls to other nodes |
-//! | protocols | `consensus`, `cluster`, `flow` | Raft; gossip and tokens; flow control |
+//! | protocols | `consensus`, `cluster`, `flow`, `time` | Raft; gossip and tokens; flow control; the clocks |
 //! | environment | `env` | `Env`: the time, randomness, the write-ahead log and the output |
 //! | interface | `io`, `config` | what passes between a node and its driver |
 //!
@@ -34,6 +34,7 @@ mod node;
 mod replica;
 #[cfg(test)]
 mod testing;
+mod time;
 
 pub use cluster::tokens::{KeyedHash, Tokens};
 pub use config::{Config, Identity, Limits, max_unarchived};

@@ -71,6 +71,12 @@ impl Lifetime {
         self.0.into()
     }
 
+    /// The shortest that is no shorter than `span`, or else the longest, and by how much it exceeds `span`.
+    pub fn covering(span: Duration) -> (Lifetime, Duration) {
+        let seconds = span.as_nanos().div_ceil(1_000_000_000).clamp(1, Lifetime::MAX.0.into()) as u32;
+        (Lifetime(seconds), Duration::from_secs(seconds.into()).saturating_sub(span))
+    }
+
     pub fn end(self, opened: Timestamp) -> Timestamp {
         opened.plus(Duration::from_secs(self.seconds()))
     }

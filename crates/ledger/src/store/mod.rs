@@ -35,10 +35,10 @@ pub(crate) use self::{
     copier::{Batch, Copier},
     prefetch::PREFETCHED,
     record::StoredRecord,
-    restrictions::{OpenHold, Restrictions, Timer},
+    restrictions::{Restrictions, Timer},
 };
 use self::{bucket::Part, change::Change, openers::Openers};
-pub use self::{garbage::Garbage, openers::MAX_OPENERS, terms::max_records_of};
+pub use self::{garbage::Garbage, openers::MAX_OPENERS, restrictions::OpenHold, terms::max_records_of};
 use crate::{
     Absence, AccountId, Currency, HashSecret, Key, Link, Outbox, Prefix, Record, Stream, Timestamp, TransferId,
 };

@@ -38,8 +38,9 @@ pub(crate) struct Timer {
     pub age: Duration,
 }
 
+/// A hold as its account stores it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct OpenHold {
+pub struct OpenHold {
     pub id: TransferId,
     pub amount: Amount,
     pub expires: Timestamp,
@@ -157,6 +158,12 @@ impl Store {
     #[inline]
     pub fn restrictions(&self, account: &Found) -> &Restrictions {
         self.bucket(account.key).and_then(|bucket| bucket.restricted.get(account)).unwrap_or(&NONE)
+    }
+
+    #[inline]
+    pub fn restrictions_of(&self, account: AccountId) -> &Restrictions {
+        let bucket = (self.counts.restrictions > 0).then(|| self.bucket(account.key())).flatten();
+        bucket.and_then(|bucket| bucket.restricted.accounts.get(&account)).map_or(&NONE, |restrictions| restrictions)
     }
 
     /// The account as its owner sees it.

@@ -230,7 +230,10 @@ fn timers_move_with_their_accounts_at_any_moment_of_a_handoff() {
         time(&mut giver, riders[0], 1, Timing::Expired);
         assert_eq!((giver.digest(), ages(&giver)), (sealed, vec![]));
         assert_eq!((ages(&receiver).len(), ages(&receiver).iter().sum()), (4, 7));
-        assert_eq!(Vec::from_iter(receiver.expired_holds(after(60_000))), [(riders[1], key(1))]);
+        assert_eq!(
+            Vec::from_iter(receiver.expired_holds(after(60_000)).map(|it| (it.0, it.1.id))),
+            [(riders[1], key(1))]
+        );
     }
 }
 

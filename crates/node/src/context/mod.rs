@@ -17,7 +17,7 @@ pub(crate) use self::pending::{
     CensusRpc, Check, HOLD_TIMEOUT, LeaderRpc, LongRead, PendingRequest, RPC_TIMEOUT, RpcTag, View,
 };
 use crate::{
-    cluster::{clock::ClusterClock, gossip::Hints, overlay::Overlay, peers::Peers, rooms::Rooms},
+    cluster::{gossip::Hints, overlay::Overlay, peers::Peers, rooms::Rooms},
     env::Env,
     flow::{
         batching::BatchTimer,
@@ -29,13 +29,14 @@ use crate::{
         readers::Readers,
         waits::{Wait, Waits},
     },
+    time::Clock,
 };
 
 pub(crate) struct Context {
     pub env: Env,
     pub hints: Hints,
     pub peers: Peers,
-    pub clock: ClusterClock,
+    pub clock: Clock,
     /// This node's open calls to other nodes.
     pub calls: Calls<RpcTag>,
     pub overlay: Overlay,

@@ -1,13 +1,13 @@
-//! Proposes the expiry of holds whose time has come.
+//! Proposes the expiry of holds whose date has come, and keeps a hold that may be overdue from deciding any outcome.
 //!
-//! **Invariant:** the leader's clock only prompts a command. A hold stays open, and can be captured, until that command is
-//! applied, so every replica agrees on which came first. The command closes what is due by its entry's date, so it has an
-//! entry of its own, which is dated by the earliest that the time might be, or by what its [timers](super::timers) have shown.
+//! **Invariant:** the leader's clock only prompts a command, so every replica agrees on whether a capture or the expiry came
+//! first. The command closes what is due by its entry's date, so it has an entry of its own. That is dated by a time which
+//! has passed both by the wall clocks and by the count of the nodes.
 
-use ledger::Shard;
+use ledger::{Hold, Shard, Terms, Timestamp, Transfer};
 
-use super::{proposals::Proposals, timers::UnloggedTimers};
-use crate::context::Context;
+use super::{openings::Openings, proposals::Proposals};
+use crate::{context::Context, time::MAX_SKEW};
 
 /// Accounts in one command: about a millisecond's work, so that many holds which expire together delay no payment.
 const MAX_ACCOUNTS: usize = 1024;
@@ -15,17 +15,18 @@ const MAX_ACCOUNTS: usize = 1024;
 #[derive(Default)]
 pub(super) struct Expiry {
     is_outstanding: bool,
-    timers: UnloggedTimers,
 }
 
 impl Expiry {
-    pub fn tick(&mut self, proposals: &mut Proposals, shard: &Shard, cx: &Context) {
-        if self.is_outstanding {
+    pub fn tick(&mut self, openings: &Openings, proposals: &mut Proposals, shard: &Shard, cx: &mut Context) {
+        let Some(kept) = cx.clock.kept() else { return };
+        if self.is_outstanding || shard.with_expired_holds(kept.plus(MAX_SKEW)).next().is_none() {
             return;
         }
-        let due_by = |passed| (Vec::from_iter(shard.with_expired_holds(passed).take(MAX_ACCOUNTS)), passed);
-        let due = cx.clock.earliest_time(cx.env.now).map(due_by).filter(|(accounts, _)| !accounts.is_empty());
-        if let Some((accounts, passed)) = due.or_else(|| self.timers.run(shard, cx)) {
+        cx.clock.want_check();
+        let Some(passed) = cx.clock.earliest().map(|time| openings.restrain(time.min(kept))) else { return };
+        let accounts = Vec::from_iter(shard.with_expired_holds(passed).take(MAX_ACCOUNTS));
+        if !accounts.is_empty() {
             self.is_outstanding = true;
             proposals.expire_holds(accounts, passed);
         }
@@ -34,4 +35,38 @@ impl Expiry {
     pub fn applied(&mut self) {
         self.is_outstanding = false;
     }
+}
+
+/// Whether the transfer might be rejected, or paid, only because a hold is still open that may be overdue.
+pub(super) fn awaits_expiry(
+    transfer: Transfer,
+    terms: &Terms,
+    proposals: &Proposals,
+    shard: &Shard,
+    cx: &Context,
+) -> bool {
+    let holds = shard.open_holds(transfer.from);
+    let Some(first) = holds.iter().map(|hold| hold.expires).min() else { return false };
+    let latest = cx.clock.latest_possible();
+    if latest.is_some_and(|time| time < first) {
+        return false;
+    }
+    let Ok(Some(payer)) = shard.account(transfer.from) else { return false };
+    let mut needed = terms.total(transfer.amount);
+    if let Some(id) = terms.captures_hold() {
+        let Some(hold) = holds.iter().find(|hold| hold.id == id) else { return false };
+        if hold.expires <= latest.map_or(Timestamp(u64::MAX), |_| cx.clock.kept_at_most()) {
+            return true;
+        } else if needed <= hold.amount.get() {
+            return false;
+        }
+        needed -= hold.amount.get();
+    }
+    // The payer's requests that are ahead of this one may all succeed.
+    let mut open = holds.len();
+    for (earlier, terms) in proposals.payments().filter(|(it, _)| it.from == transfer.from && it.id != transfer.id) {
+        needed = needed.saturating_add(terms.total(earlier.amount));
+        open += usize::from(terms.opens_hold().is_some());
+    }
+    needed > payer.balance - payer.held || terms.opens_hold().is_some() && open >= Hold::MAX_OPEN
 }

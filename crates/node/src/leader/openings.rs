@@ -1,66 +1,84 @@
-//! Proposes the opening of holds.
+//! Decides whether a new hold may expire by its date, or needs a [timer](super::timers). No opening waits for that.
 //!
-//! **Invariant:** a hold expires by its date only if a [poll](crate::cluster::poll) has shown that date to be no earlier
-//! than the request. Any other hold gets a [timer](super::timers). So clocks that are behind shorten no hold, even if they
-//! are all that the leader hears. Format 2 has no timers, so there such a hold expires by its date all the same.
+//! **Invariant:** a hold goes without a timer only while its date is known to be no earlier than its request. A machine that has
+//! been frozen with both of its clocks cannot tell that by itself. So a hold is opened without a timer only if its caller's
+//! clock, which dated its key, bears the date out. The node's next check of the clocks then has the last word, either way.
 
 use std::{collections::VecDeque, time::Duration};
 
-use ledger::{Command, Payee, Shard, Timestamp};
-use wire::{Format, Op};
+use ledger::{AccountId, Lifetime, Shard, Timestamp, Timing, TransferId};
+use wire::Format;
 
-use super::proposals::{Proposals, Waiter};
-use crate::context::{Context, PendingRequest};
-
-/// A hold waits no longer for its poll, which may be slow in a large cluster, and may come on top of a failover.
-const MAX_WAIT: Duration = Duration::from_millis(250);
+use crate::{
+    context::{Context, PendingRequest},
+    time::{MAX_JITTER, MAX_SKEW, Standing},
+};
 
 #[derive(Default)]
 pub(super) struct Openings {
-    /// Each with the number of the poll that it waits for, and until when.
-    waiting: VecDeque<(u64, Duration, PendingRequest)>,
+    /// The holds that this leader has opened since the node's last check began.
+    unchecked: VecDeque<Opening>,
+    /// The first date of those that the last review has given timers.
+    first_refuted: Option<Timestamp>,
+}
+
+struct Opening {
+    account: AccountId,
+    id: TransferId,
+    lifetime: Lifetime,
+    expires: Timestamp,
+    /// The monotonic time at which its request arrived.
+    arrival: Duration,
+    /// The node's count of time when it was opened.
+    counted: Duration,
+    has_timer: bool,
+}
+
+/// Whether a hold with this key must be opened with a timer. Format 3 could not give it one later.
+pub(super) fn needs_timer(id: TransferId, cx: &Context) -> bool {
+    let is_fresh = |date: Timestamp| (date.minus(MAX_SKEW)..=date.plus(MAX_JITTER)).contains(&id.date());
+    let is_confirmed = cx.clock.standing() == Standing::Confirmed;
+    cx.env.format < Format::V4 || !is_confirmed || !cx.clock.latest_time(cx.env.now).is_some_and(is_fresh)
 }
 
 impl Openings {
-    pub fn push(&mut self, request: PendingRequest, shard: &Shard, proposals: &mut Proposals, cx: &mut Context) {
-        let is_new = request.op.payment().is_some_and(|(it, _)| shard.is_new(it.from, it.id, request.absence));
-        let poll = cx.clock.polls.next();
-        // It is asked even while polls fail, so that holds wait again as soon as they succeed.
-        if is_new {
-            cx.clock.polls.want(poll);
+    pub fn opened(&mut self, request: &PendingRequest, expires: Timestamp, shard: &Shard, cx: &Context) {
+        let Some((transfer, terms)) = request.op.payment() else { return };
+        let (account, id, arrival, counted) = (transfer.from, transfer.id, request.arrival(), cx.clock.counted());
+        let has_timer = shard.has_timer(account, id);
+        let opening = |lifetime| Opening { account, id, lifetime, expires, arrival, counted, has_timer };
+        self.unchecked.extend(terms.opens_hold().map(opening));
+    }
+
+    /// Lowers a time that has passed, so that no hold expires by it whose date may yet prove to be early.
+    pub fn restrain(&self, passed: Timestamp) -> Timestamp {
+        let dates = self.unchecked.iter().filter(|hold| !hold.has_timer).map(|hold| hold.expires);
+        dates.chain(self.first_refuted).fold(passed, |time, date| time.min(date.minus(Duration::from_millis(1))))
+    }
+
+    /// Judges up to `limit` of the holds that a check has followed, and gives the changes that they need.
+    /// Those of the last review must have been applied.
+    pub fn review(&mut self, limit: usize, cx: &mut Context) -> Vec<(AccountId, TransferId, Timing)> {
+        let (clock, now, mut timings) = (&mut cx.clock, cx.env.now, Vec::new());
+        self.first_refuted = None;
+        while timings.len() < limit
+            && let Some(time) = clock.latest_time(now)
+            && let Some(hold) = self.unchecked.pop_front_if(|hold| hold.arrival < clock.checked_at())
+        {
+            let end = hold.lifetime.end(time.minus(now - hold.arrival));
+            let is_right = clock.standing() == Standing::Confirmed && end <= hold.expires.plus(MAX_JITTER);
+            if is_right && hold.has_timer {
+                timings.push((hold.account, hold.id, Timing::Dated(end)));
+            } else if !is_right && !hold.has_timer && cx.env.format >= Format::V4 {
+                let age = clock.counted().saturating_sub(hold.counted);
+                let left = Duration::from_secs(hold.lifetime.seconds()).saturating_sub(age);
+                timings.push((hold.account, hold.id, Timing::Left(left)));
+                self.first_refuted = self.first_refuted.into_iter().chain([hold.expires]).min();
+            }
         }
-        if !is_new || cx.clock.polls.are_failing() || cx.clock.is_in_doubt() {
-            return propose(request, None, cx.env.format, proposals);
+        if !self.unchecked.is_empty() {
+            clock.want_check();
         }
-        self.waiting.push_back((poll, cx.env.now + MAX_WAIT, request));
+        timings
     }
-
-    pub fn advance(&mut self, proposals: &mut Proposals, cx: &Context) {
-        let polls = &cx.clock.polls;
-        let has_waited = |poll, until| polls.has_ended(poll) || polls.are_failing() || cx.env.now >= until;
-        while let Some((poll, _, request)) = self.waiting.pop_front_if(|it| has_waited(it.0, it.1)) {
-            let verdict = polls.verdict_since(poll).filter(|_| !cx.clock.is_in_doubt());
-            propose(request, verdict.map(|verdict| verdict.time), cx.env.format, proposals);
-        }
-    }
-
-    pub fn len(&self) -> usize {
-        self.waiting.len()
-    }
-
-    pub fn into_requests(self) -> impl Iterator<Item = PendingRequest> {
-        self.waiting.into_iter().map(|(.., request)| request)
-    }
-}
-
-fn propose(request: PendingRequest, polled: Option<Timestamp>, format: Format, proposals: &mut Proposals) {
-    let Op::PayWith(instruction) = &request.op else { unreachable!("a request that opens no hold was kept as one") };
-    let (instruction, absence) = (instruction.clone(), request.absence);
-    proposals.date_no_earlier_than(polled.unwrap_or_default());
-    let command = if polled.is_none() && format >= Format::V3 {
-        Command::OpenTimedHold { instruction, absence }
-    } else {
-        Command::PayWith { instruction, payee: Payee::Unchecked, absence, findings: Box::default() }
-    };
-    proposals.push(command, Waiter::Caller(request));
 }

@@ -6,7 +6,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use ledger::{AccountId, Collected, Command, Timestamp};
+use ledger::{AccountId, Collected, Command, Terms, Timestamp, Transfer};
 
 use crate::{
     context::{Context, PendingRequest},
@@ -56,8 +56,6 @@ pub(super) struct Proposals {
     reads: Vec<(AccountId, PendingRequest)>,
     /// Accounts with holds that were due by that time.
     expired: Option<(Vec<AccountId>, Timestamp)>,
-    /// The queued commands must be dated no earlier than this.
-    not_before: Timestamp,
     /// The earliest deadline of any queued command or read. None if nothing is queued.
     due: Option<Duration>,
     in_flight: VecDeque<Proposal>,
@@ -102,8 +100,11 @@ impl Proposals {
         self.len += 1;
     }
 
-    pub fn date_no_earlier_than(&mut self, time: Timestamp) {
-        self.not_before = self.not_before.max(time);
+    /// The callers' transfers that are not applied yet.
+    pub fn payments(&self) -> impl Iterator<Item = (Transfer, &Terms)> {
+        let proposed = self.in_flight.iter().flat_map(|proposal| &proposal.waiters);
+        let waiters = proposed.chain(self.commands.iter().map(|(_, waiter)| waiter));
+        waiters.filter_map(|waiter| if let Waiter::Caller(request) = waiter { request.op.payment() } else { None })
     }
 
     /// This leader's own steps that are not applied yet.
@@ -135,9 +136,6 @@ impl Proposals {
             self.in_flight.push_back(Proposal { index, proposed, waiters, reads: Vec::new() });
         }
         let (Some(due), Some(at)) = (self.due, cx.clock.latest_time(cx.env.now)) else { return };
-        if cx.clock.awaits_poll(cx.env.now) {
-            return;
-        }
         let is_held_back = limit == 0 && self.steps.is_empty() && self.reads.is_empty();
         if is_held_back || self.in_flight.len() >= MAX_IN_FLIGHT || !group.consensus.can_propose() {
             return;
@@ -176,7 +174,7 @@ impl Proposals {
             commands.push(command);
             waiters.push(waiter);
         }
-        let index = group.consensus.propose(&encode(&Batch { at: at.max(self.not_before), commands }));
+        let index = group.consensus.propose(&encode(&Batch { at, commands }));
         self.in_flight.push_back(Proposal {
             index,
             proposed: cx.env.now,
@@ -186,7 +184,7 @@ impl Proposals {
         self.copy.spend(work as u64 * CHANGES_PER_COMMAND);
         cx.batch_timer.record_proposal(cx.env.now);
         if self.commands.is_empty() && self.steps.is_empty() {
-            (self.due, self.not_before) = (None, Timestamp::default());
+            self.due = None;
         } else {
             cx.env.wake_by(cx.env.now);
         }

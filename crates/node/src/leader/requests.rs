@@ -7,11 +7,12 @@
 use std::time::Duration;
 
 use ledger::{
-    Absence, AccountId, Applied, Command, Cut, Giving, Payee, Prefix, Query, Refusal, Shard, Step, Terms, Transfer,
+    Absence, AccountId, Applied, Command, Cut, Giving, Outcome, Payee, Prefix, Query, Refusal, Shard, Step, Terms,
+    Transfer,
 };
 use wire::{Answer, Note, Op, PeerOp, Stage, Unavailable};
 
-use super::{Leader, proposals::Waiter};
+use super::{Leader, expiry::awaits_expiry, openings::needs_timer, proposals::Waiter};
 use crate::{
     context::{Context, LongRead, PendingRequest},
     env::Env,
@@ -59,8 +60,8 @@ impl Leader {
             Op::PayWith(instruction) => {
                 match self.reason_to_defer(instruction.transfer, &instruction.terms, request.absence, group, cx) {
                     Some(reason) => Err(Answer::Retry(reason)),
-                    None if instruction.terms.opens_hold().is_some() => {
-                        return self.openings.push(request, shard, &mut self.proposals, cx);
+                    None if instruction.terms.opens_hold().is_some() && needs_timer(instruction.transfer.id, cx) => {
+                        Ok(Command::OpenTimedHold { instruction: instruction.clone(), absence: request.absence })
                     }
                     None => Ok(Command::PayWith {
                         instruction: instruction.clone(),
@@ -192,8 +193,13 @@ impl Leader {
     ) -> Option<Unavailable> {
         let (shard, env) = (&group.shard, &cx.env);
         let mut others = terms.legs(transfer).map(|leg| leg.to.key()).filter(|&payee| !shard.serves(payee));
-        let reason = if cx.clock.is_in_the_future(transfer.id.date().minus(FUTURE_TOLERANCE), env.now) {
+        let (date, latest) = (transfer.id.date().minus(FUTURE_TOLERANCE), cx.clock.latest_possible());
+        let reason = if latest.is_some_and(|latest| date > latest) {
             Unavailable::FutureId
+        } else if latest.is_none() && Some(date) > cx.clock.kept() {
+            Unavailable::NoOwner
+        } else if awaits_expiry(transfer, terms, &self.proposals, shard, cx) {
+            Unavailable::Crowded
         } else if terms.opens_hold().is_some() && !has_memory(group, cx) {
             Unavailable::OutOfMemory
         } else if let Some(reason) = others.find_map(|payee| self.receipts.admit(payee, shard.receipts(), env).err()) {
@@ -225,6 +231,9 @@ impl Leader {
                     (request.op.payment(), &result)
                 {
                     self.placement.load.count_transfer(transfer.from.key(), request.arrival());
+                }
+                if let Ok(Applied::Paid { outcome: Outcome::Held { expires }, replayed: false }) = result {
+                    self.timers.openings.opened(&request, expires, &group.shard, cx);
                 }
                 match request.op {
                     Op::Peer(PeerOp::Copy { key, backup, cut })

@@ -1,6 +1,6 @@
 //! Checks that nothing is sent that an earlier release could not read. Every simulated release is this code, and could.
 
-use ledger::{Command, Timestamp};
+use ledger::{Command, Timestamp, Timing};
 use wire::{Answer, Format, Formats, Op, Packet, PeerMessage, PeerOp, Request, Response};
 
 use crate::Failure;
@@ -28,6 +28,7 @@ fn since(message: &PeerMessage) -> Format {
     let since = |command| match command {
         Command::AcknowledgeGaps { .. } => Format::V2,
         Command::OpenAs { .. } | Command::IssueAs { .. } => Format::V3,
+        Command::TimeHolds(timings) if timings.iter().any(|it| matches!(it.2, Timing::Left(_))) => Format::V4,
         Command::OpenTimedHold { .. } | Command::TimeHolds(_) => Format::V3,
         _ => Format::V1,
     };

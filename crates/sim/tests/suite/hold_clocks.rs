@@ -4,7 +4,9 @@ use std::{ops::RangeInclusive, time::Duration};
 
 use client::{Ask, Reply, Wait};
 use disk::Sizes;
-use ledger::{AccountId, Hold, HoldTerm, Instruction, Outcome, Prefix, Terms, Timestamp, Transfer, TransferId};
+use ledger::{
+    AccountId, Hold, HoldTerm, Instruction, Outcome, Prefix, Rejection, Terms, Timestamp, Transfer, TransferId,
+};
 use node::Limits;
 use sim::{Capacity, Damage, Fault, FaultId, Parties, Party, Shape, World};
 use wire::{Addr, Format, Formats, Intent, Policy, Role};
@@ -23,8 +25,8 @@ fn cluster(seed: u64, nodes: usize) -> World {
 }
 
 /// The same, before its upgrade.
-fn cluster_of_format_2(nodes: usize) -> World {
-    let mut world = young_cluster(Formats { oldest: Format::V2, newest: Format::V2 }, 0, nodes);
+fn cluster_of_format_3(nodes: usize) -> World {
+    let mut world = young_cluster(Formats { oldest: Format::V3, newest: Format::V3 }, 0, nodes);
     world.run_for(5 * SECOND).unwrap();
     world
 }
@@ -278,7 +280,8 @@ fn a_hold_is_whole_though_every_node_that_is_up_has_restarted_with_its_clock_beh
 /// The hold lasts its time, but the date in its answer is by the only clocks that there are.
 #[test]
 #[should_panic(expected = "the date is early")]
-fn known_bug_06_a_hold_has_its_whole_date_though_every_node_that_is_up_has_restarted_with_its_clock_behind() {
+fn outside_the_fault_model_a_hold_has_its_whole_date_though_every_node_that_is_up_has_restarted_with_its_clock_behind()
+{
     let mut world = cluster(0, 7);
     let holders = holders(&world);
     restart_a_minute_behind(&mut world, |node| holders.contains(&node));
@@ -288,11 +291,9 @@ fn known_bug_06_a_hold_has_its_whole_date_though_every_node_that_is_up_has_resta
     assert!(expires >= expires_in.end(date), "the date is early");
 }
 
-/// Format 2 has no timers.
 #[test]
-#[should_panic(expected = "the hold is short")]
-fn known_bug_06_such_a_hold_is_whole_before_the_upgrade() {
-    let mut world = cluster_of_format_2(7);
+fn a_hold_from_clocks_that_are_behind_is_whole_in_format_3_too() {
+    let mut world = cluster_of_format_3(7);
     let holders = holders(&world);
     let outages = restart_a_minute_behind(&mut world, |node| holders.contains(&node));
     assert_lasted(time_a_hold(&mut world, 60 * SECOND, |world| put_right(world, outages)), 60..=65);
@@ -337,7 +338,7 @@ fn split(world: &mut World) {
 /// To the nodes this looks just like an outage of one minute, and a key that is a minute early.
 #[test]
 #[should_panic(expected = "there is no answer")]
-fn known_bug_33_a_right_key_is_paid_though_the_clocks_are_behind_by_less_than_the_outage() {
+fn outside_the_fault_model_a_right_key_is_paid_though_the_clocks_are_behind_by_less_than_the_outage() {
     let mut world = cluster(0, 3);
     restart_a_minute_behind(&mut world, |_| true);
     let (id, amount) = (TransferId::new(world.date(), 1), 1.try_into().unwrap());
@@ -349,10 +350,8 @@ fn an_early_key_is_refused_though_every_node_has_restarted_with_its_clock_behind
     refuse_a_key_after_such_a_restart(86_400 * SECOND);
 }
 
-/// To the nodes this looks just like an outage of an hour, and a key with the right date.
 #[test]
-#[should_panic(expected = "the key was paid")]
-fn known_bug_71_so_is_one_that_is_early_by_less_than_a_day() {
+fn a_key_an_hour_early_is_refused_though_every_node_has_restarted_with_its_clock_behind_its_log() {
     refuse_a_key_after_such_a_restart(3600 * SECOND);
 }
 
@@ -485,7 +484,7 @@ fn a_hold_is_whole_though_its_shard_was_frozen_and_has_heard_no_other_node_since
 
 #[test]
 #[should_panic(expected = "the hold is short")]
-fn known_bug_06_a_hold_has_its_whole_date_though_its_shard_was_frozen_and_has_heard_no_other_node_since() {
+fn outside_the_fault_model_a_hold_has_its_whole_date_though_its_shard_was_frozen_and_has_heard_no_other_node_since() {
     let mut world = cluster(0, 7);
     freeze_and_cut_off_the_holders(&mut world);
     assert_holds_are_exact(&mut world, 1, 0);
@@ -500,14 +499,17 @@ fn a_hold_that_is_asked_for_at_the_moment_of_a_thaw_has_its_whole_date() {
     }
 }
 
+/// No packet has told the shard of its freeze yet, so the hold's date is early. Its clocks are then set right.
 #[test]
-fn so_has_one_before_the_upgrade() {
+fn a_hold_that_is_asked_for_as_a_frozen_shard_is_reconnected_is_whole() {
     for (phase, nodes) in (0..6).zip([7, 12].into_iter().cycle()) {
-        let mut world = cluster_of_format_2(nodes);
-        world.run_for(phase * 30 * MS).unwrap();
-        let cut = freeze_and_cut_off_the_holders(&mut world);
-        world.heal(cut).unwrap();
-        assert_holds_are_exact(&mut world, 1, 0);
+        for mut world in [cluster(0, nodes), cluster_of_format_3(nodes)] {
+            world.run_for(phase * 30 * MS).unwrap();
+            let cut = freeze_and_cut_off_the_holders(&mut world);
+            world.heal(cut).unwrap();
+            let set_right = |world: &mut World| set_clocks(world, &holders(world), 0);
+            assert_lasted(time_a_hold(&mut world, 60 * SECOND, set_right), 60..=62);
+        }
     }
 }
 
@@ -559,17 +561,16 @@ fn a_follower_whose_two_clocks_leap_ahead_together_lengthens_no_hold() {
 }
 
 #[test]
-fn nor_does_it_before_the_upgrade() {
-    let mut world = cluster_of_format_2(3);
+fn a_follower_that_leaps_ahead_lengthens_no_hold_in_format_3() {
+    let mut world = cluster_of_format_3(3);
     let [_, node, _] = roles(&world);
     leap_an_hour_ahead(&mut world, node);
     assert_holds_are_exact(&mut world, 1, 0);
 }
 
-/// Only its own clock and its follower's are left, and the leader must not date an entry before it was sent.
+/// The follower does not count its leap, so the time that it keeps bears the leader out.
 #[test]
-#[should_panic(expected = "the hold is long")]
-fn known_bug_54_nor_does_it_while_the_third_node_is_down() {
+fn a_follower_that_leaps_ahead_lengthens_no_hold_while_the_third_node_is_down() {
     let mut world = cluster(0, 3);
     let [_, node, third] = roles(&world);
     world.inject(kill(third)).and_then(|_| world.run_for(5 * SECOND)).unwrap();
@@ -703,7 +704,7 @@ fn an_older_hold_is_not_closed_early_by_such_clocks() {
 #[test]
 fn a_hold_expires_before_the_upgrade_too_and_no_earlier_for_clocks_that_are_ahead() {
     for (skew_ms, seconds) in [(0, 60..=135), (HOUR_MS, 60..=80)] {
-        let mut world = cluster_of_format_2(7);
+        let mut world = cluster_of_format_3(7);
         let story = |world: &mut World| {
             destroy_most_nodes(world);
             let holders = holders(world);
@@ -714,10 +715,10 @@ fn a_hold_expires_before_the_upgrade_too_and_no_earlier_for_clocks_that_are_ahea
     }
 }
 
-/// Format 2 closes all of an account's holds that are due by one date, and here both seem so.
+/// Both holds seem due. The long one may be, for all that the nodes know, so its capture waits until the clocks are right.
 #[test]
-fn before_the_upgrade_one_holds_timer_closes_no_other() {
-    let mut world = cluster_of_format_2(7);
+fn the_timer_of_one_hold_closes_no_other() {
+    let mut world = cluster_of_format_3(7);
     let long = tap_in(&mut world);
     let (id, amount) = (TransferId::new(world.date(), 3), 1.try_into().unwrap());
     outcome(&mut world, Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in: 10.try_into().unwrap() }));
@@ -727,6 +728,7 @@ fn before_the_upgrade_one_holds_timer_closes_no_other() {
     bounce(&mut world);
     world.run_for(40 * SECOND).unwrap();
     assert_eq!(held(&mut world), 900);
+    set_clocks(&mut world, &holders, 0);
     assert!(matches!(tap_out(&mut world, long), Outcome::Committed { .. }));
 }
 
@@ -744,7 +746,7 @@ fn a_hold_expires_though_no_node_that_is_left_has_a_time_in_its_log() {
 /// To those three this looks just like a moment's outage, after which their clocks are ahead and the right ones cut off.
 #[test]
 #[should_panic(expected = "the hold is long")]
-fn known_bug_55_a_hold_from_before_a_restart_expires_on_time_though_most_nodes_are_gone() {
+fn outside_the_fault_model_a_hold_from_before_a_restart_expires_on_time_though_most_nodes_are_gone() {
     let mut world = cluster(0, 7);
     let story = |world: &mut World| {
         destroy_most_nodes(world);
@@ -778,9 +780,9 @@ fn open_briefly(world: &mut World, serial: u128) -> (Timestamp, Duration) {
     (expires, world.now() - asked)
 }
 
-/// Every poll fails, and neither the old leader nor the new one has proposed anything since its start.
+/// No check of the clocks finds a majority, and neither the old leader nor the new one has proposed anything since its start.
 #[test]
-fn polls_that_fail_make_no_failover_take_a_second() {
+fn checks_that_fail_make_no_failover_take_a_second() {
     for seed in 0..4 {
         let mut world = cluster(seed, 7);
         destroy_most_nodes(&mut world);
@@ -793,37 +795,38 @@ fn polls_that_fail_make_no_failover_take_a_second() {
 }
 
 #[test]
-fn a_hold_waits_only_briefly_for_a_poll_that_fails() {
+fn a_hold_is_opened_at_once_though_most_nodes_are_gone() {
     let mut world = cluster(0, 7);
     destroy_most_nodes(&mut world);
     let (_, took) = open_briefly(&mut world, 10);
-    assert!(took < 300 * MS, "it took {took:?}");
+    assert!(took < 10 * MS, "it took {took:?}");
 }
 
-/// To ask them all at once would take the place of the leader's links to its followers, if it may have few.
-#[test]
-fn a_poll_asks_a_few_dozen_nodes_at_a_time_and_no_more_than_it_needs() {
-    let mut world = cluster(0, 80);
-    let leader = leader(&world);
-    world.count_traffic();
-    let (id, amount) = (TransferId::new(world.date(), 1), 1.try_into().unwrap());
-    world.ask(0, Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in: 60.try_into().unwrap() })).unwrap();
-    let asked = [20 * MS, SECOND].map(|span| {
-        world.run_for(span).unwrap();
-        world.traffic(leader).unwrap()["what_time"].messages
-    });
-    assert_eq!((asked, held(&mut world)), ([32, 64], 1));
+/// The questions about the time that the leader has sent since traffic was first counted.
+fn questions(world: &World) -> u64 {
+    world.traffic(leader(world)).unwrap().get("what_time").map_or(0, |sent| sent.messages)
 }
 
 #[test]
-fn a_node_with_few_links_asks_no_more_nodes_than_it_may_and_times_its_holds() {
-    let mut world = cluster(0, 12);
+fn a_leader_asks_six_nodes_a_second_however_many_holds_it_opens_and_nodes_there_are() {
+    for nodes in [12, 80] {
+        let mut world = cluster(0, nodes);
+        world.count_traffic();
+        assert_holds_are_exact(&mut world, 3, 0);
+        assert!(questions(&world) <= 4 * 6, "it asked {} times among {nodes} nodes", questions(&world));
+    }
+}
+
+/// Beside its panel of seven, it asks only nodes that have written to it, and so have a link to it already.
+#[test]
+fn a_node_with_few_links_confirms_the_time_by_a_small_panel() {
+    let mut world = cluster(0, 24);
     world.set_limits(Limits { max_polled: 3, ..Limits::default() });
-    bounce(&mut world);
+    assert_lasted(time_a_hold(&mut world, Duration::ZERO, |world| restart_all(world, |_| ())), 60..=64);
     world.run_for(5 * SECOND).unwrap();
     world.count_traffic();
     assert_lasted(time_a_hold(&mut world, Duration::ZERO, |_| ()), 60..=61);
-    assert_eq!(world.traffic(leader(&world)).unwrap()["what_time"].peers.len(), 3);
+    assert!(questions(&world) <= 3 * 60, "it asked {} times", questions(&world));
 }
 
 /// By that clock, the peers' last readings seem older than they are, and so their clocks further on.
@@ -870,7 +873,7 @@ fn a_leader_whose_monotonic_clock_runs_ten_times_too_fast_lengthens_no_hold() {
 /// With the third node down, the leader's own clock confirms no time, and so its kept time is never replaced.
 #[test]
 fn nor_does_one_that_hears_no_majority_of_right_clocks() {
-    for mut world in [cluster(0, 3), cluster_of_format_2(3)] {
+    for mut world in [cluster(0, 3), cluster_of_format_3(3)] {
         let [node, _, third] = roles(&world);
         world.inject(kill(third)).and_then(|_| world.run_for(5 * SECOND)).unwrap();
         world.inject(Fault::Clock { node, skew_ms: -HOUR_MS, rate: 300 }).unwrap();
@@ -902,7 +905,7 @@ fn a_leader_whose_two_clocks_leap_ahead_expires_no_hold() {
 #[test]
 fn a_leader_whose_two_clocks_run_fast_expires_no_hold_by_a_follower_that_has_just_died() {
     for dies in [1, 2] {
-        for mut world in [cluster(0, 3), cluster_of_format_2(3)] {
+        for mut world in [cluster(0, 3), cluster_of_format_3(3)] {
             let nodes = roles(&world);
             let (expires, _) = open_briefly(&mut world, 10);
             world.run_for(300 * MS).and_then(|()| world.inject(kill(nodes[dies]))).unwrap();
@@ -946,8 +949,7 @@ fn but_one_wall_clock_that_steps_back_delays_no_expiry_while_the_third_node_is_d
 
 /// To those three this looks just like a pause of three hours, with every clock right.
 #[test]
-#[should_panic(expected = "the hold is short")]
-fn known_bug_79_no_hold_expires_though_both_clocks_of_every_node_that_is_up_leap_ahead() {
+fn no_hold_expires_though_both_clocks_of_every_node_that_is_up_leap_ahead() {
     let mut world = cluster(0, 7);
     tap_in(&mut world);
     destroy_most_nodes(&mut world);
@@ -967,7 +969,7 @@ fn keep_paying(world: &mut World, count: usize, gap: Duration) {
 
 /// Plays the story in both formats, with the leader and all other nodes. No outcome may be dated before its call.
 fn assert_no_date_is_early(nodes: usize, story: impl Fn(&mut World, usize, Parties)) {
-    for mut world in [cluster(0, nodes), cluster_of_format_2(nodes)] {
+    for mut world in [cluster(0, nodes), cluster_of_format_3(nodes)] {
         let node = leader(&world);
         story(&mut world, node, Parties::NODES.without(Parties::node(node)));
         world.finish(Vec::new()).and_then(|_| world.check_records(30 * SECOND)).unwrap();
@@ -1016,9 +1018,9 @@ fn nor_does_it_go_by_the_first_peer_that_answers() {
     });
 }
 
-/// With the third node down, a hold is opened, so a poll succeeds. Then the leader's machine is frozen with both of its
+/// With the third node down, a hold is opened, so the clocks are checked. Then the leader's machine is frozen with both of its
 /// clocks. The packets that have waited for it are each a little later than the one before, so none shows a step.
-fn freeze_after_a_poll(world: &mut World, span: Duration) {
+fn freeze_after_a_check(world: &mut World, span: Duration) {
     let [node, _, third] = roles(world);
     world.inject(kill(third)).and_then(|_| world.run_for(5 * SECOND)).unwrap();
     surplus_ms(world, 10);
@@ -1030,10 +1032,10 @@ fn freeze_after_a_poll(world: &mut World, span: Duration) {
 }
 
 #[test]
-fn a_poll_from_before_a_freeze_dates_nothing_early() {
+fn a_check_from_before_a_freeze_dates_nothing_early() {
     for span in [1100 * MS, 4 * SECOND] {
         assert_no_date_is_early(3, |world, _, _| {
-            freeze_after_a_poll(world, span);
+            freeze_after_a_check(world, span);
             keep_paying(world, 100, 20 * MS);
         });
     }
@@ -1041,8 +1043,8 @@ fn a_poll_from_before_a_freeze_dates_nothing_early() {
 
 #[test]
 fn nor_does_it_shorten_a_hold() {
-    for mut world in [cluster_of_format_2(3), cluster(0, 3)] {
-        freeze_after_a_poll(&mut world, 4 * SECOND);
+    for mut world in [cluster_of_format_3(3), cluster(0, 3)] {
+        freeze_after_a_check(&mut world, 4 * SECOND);
         let set_right = |world: &mut World| set_clocks(world, &[leader(world)], 0);
         assert_lasted(time_a_hold(&mut world, 4 * SECOND, set_right), 60..=66);
     }
@@ -1093,7 +1095,7 @@ fn a_clock_that_was_a_little_wrong_and_is_set_right_dates_nothing_ahead() {
 /// To those three this looks just like right clocks and a right key.
 #[test]
 #[should_panic(expected = "before its date")]
-fn known_bug_55_a_hold_keeps_its_date_though_its_key_and_the_clocks_that_are_left_are_ahead() {
+fn outside_the_fault_model_a_hold_keeps_its_date_though_its_key_and_the_clocks_that_are_left_are_ahead() {
     let mut world = cluster(0, 7);
     destroy_most_nodes(&mut world);
     let holders = holders(&world);
@@ -1103,4 +1105,78 @@ fn known_bug_55_a_hold_keeps_its_date_though_its_key_and_the_clocks_that_are_lef
     let Outcome::Held { expires } = outcome(&mut world, Ask::Hold(hold)) else { panic!("no hold was opened") };
     world.run_for(12 * SECOND).unwrap();
     assert!(held(&mut world) > 0 || world.date() >= expires, "the hold was closed before its date");
+}
+
+fn leap_all(world: &mut World, skew_ms: i64) {
+    let nodes = Vec::from_iter(world.nodes());
+    let pauses =
+        Vec::from_iter(nodes.iter().map(|&node| world.inject(Fault::Pause { node, suspended: false }).unwrap()));
+    nodes.into_iter().for_each(|node| leap_ahead(world, node, skew_ms));
+    pauses.into_iter().for_each(|pause| world.heal(pause).unwrap());
+}
+
+/// The nodes follow a jump of 20 seconds after as long again, and the restart would make them follow any.
+#[test]
+fn a_hold_is_whole_though_every_clock_jumps_ahead_for_good() {
+    let step_all = |world: &mut World, skew_ms| set_clocks(world, &[0, 1, 2], skew_ms);
+    for jump in [leap_all, step_all] {
+        for (skew_ms, restarts) in [(600, false), (20_000, false), (HOUR_MS, true)] {
+            let story = |world: &mut World| {
+                jump(world, skew_ms);
+                split(world);
+                if restarts {
+                    bounce(world);
+                }
+            };
+            assert_lasted(time_a_hold(&mut cluster(0, 3), Duration::ZERO, story), 60..=63);
+        }
+    }
+}
+
+#[test]
+fn a_hold_is_on_time_after_an_outage_of_every_node() {
+    for nodes in [3, 40] {
+        let story = |world: &mut World| restart_all(world, |_| ());
+        assert_lasted(time_a_hold(&mut cluster(0, nodes), Duration::ZERO, story), 62..=64);
+    }
+}
+
+#[test]
+fn a_hold_is_on_time_after_a_pause_that_one_other_node_has_counted() {
+    let story = |world: &mut World| {
+        let pause = |node| Fault::Pause { node, suspended: false };
+        let pauses = Vec::from_iter(holders(world).into_iter().map(|node| world.inject(pause(node)).unwrap()));
+        world.run_for(30 * SECOND).unwrap();
+        pauses.into_iter().for_each(|pause| world.heal(pause).unwrap());
+    };
+    assert_lasted(time_a_hold(&mut cluster(0, 4), Duration::ZERO, story), 60..=61);
+}
+
+/// With most nodes gone, nothing confirms the outage, so the hold stays open for a while after its date.
+#[test]
+fn a_hold_that_fell_due_in_an_outage_is_not_captured_and_gets_no_payment_rejected() {
+    for are_most_gone in [false, true] {
+        for mut world in [cluster(0, 7), cluster_of_format_3(7)] {
+            let (id, amount) = (TransferId::new(world.date(), 1), 900.try_into().unwrap());
+            let expires_in = 10.try_into().unwrap();
+            outcome(&mut world, Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in }));
+            if are_most_gone {
+                destroy_most_nodes(&mut world);
+            }
+            restart_all(&mut world, |_| ());
+            let calls = [(2, Some(HoldTerm::Capture(id))), (3, None)].map(|(serial, hold)| {
+                let id = TransferId::new(world.date(), serial);
+                let transfer = Transfer { id, from: RIDER.into(), to: GATE.into(), amount };
+                let instruction = Instruction { transfer, terms: Terms { hold, ..Terms::default() } };
+                world.ask(0, Ask::pay(instruction, Wait::Committed)).unwrap()
+            });
+            world.run_for(30 * SECOND).unwrap();
+            let [capture, payment] = calls.map(|call| {
+                let again = world.calls()[call].ask.clone();
+                outcome(&mut world, again)
+            });
+            assert_eq!(capture, Outcome::Rejected(Rejection::HoldNotOpen));
+            assert!(matches!(payment, Outcome::Committed { .. }), "{payment:?}");
+        }
+    }
 }

@@ -187,3 +187,48 @@ fn known_bug_122_a_sleeper_whose_vote_is_needed_does_not_renew_a_deferred_doubt(
     let script = SLEEPER.replace("kill second\nheal kill\n", "unplug second\nheal kill\n");
     assert_eq!(goldenscript::generate(&mut Runner::new(0), &script).unwrap(), script);
 }
+
+/// Plays a script under thirty seeds. Every line must be as written, but for those that are left to chance, which it gives.
+fn lines_of_chance(script: &str, is_chance: fn(&&str) -> bool) -> Vec<String> {
+    let play = |seed| {
+        let output = goldenscript::generate(&mut Runner::new(seed), script).unwrap();
+        let (chance, rest): (Vec<_>, Vec<_>) = output.lines().partition(is_chance);
+        assert_eq!(rest, Vec::from_iter(script.lines().filter(|line| !is_chance(line))), "with seed {seed}");
+        chance.join("\n")
+    };
+    (0..30).into_par_iter().map(play).collect()
+}
+
+/// A stall may outlast a follower's patience at any moment, so some runs have an election more than the script allows.
+fn assert_few_elections(script: &str, least_runs: usize) {
+    let runs = lines_of_chance(script, |line| line.starts_with("at most"));
+    let calm = runs.iter().filter(|run| run.lines().all(|line| script.contains(line))).count();
+    assert!(calm >= least_runs, "only {calm} runs of 30 had as few elections as the script: {runs:?}");
+}
+
+#[test]
+fn a_flapping_node_gives_up_its_lead_until_it_has_been_well_for_a_while() {
+    assert_few_elections(include_str!("../../../scripts/many-seeds/flapping"), 20);
+}
+
+#[test]
+fn with_two_voters_slow_the_lead_goes_to_the_third() {
+    assert_few_elections(include_str!("../../../scripts/many-seeds/two-slow-of-three"), 16);
+}
+
+/// Which other shards the node holds, and which it leads, is chance.
+#[test]
+fn other_shards_leave_a_drained_node_beside_a_merge_that_waits() {
+    let script = include_str!("../../../scripts/many-seeds/drain-beside-a-merge-that-waits");
+    let runs = lines_of_chance(script, |line| line.starts_with("old: 000 in epoch 4, copying; "));
+    assert!(runs.iter().all(|run| run.lines().count() == 1), "{runs:?}");
+}
+
+/// Which nodes lead the two halves is chance.
+#[test]
+fn overruled_shards_finish_a_sealed_merge() {
+    let script = include_str!("../../../scripts/many-seeds/overruled-shards-finish-a-sealed-merge");
+    for run in lines_of_chance(script, |line| line.ends_with(" trusted")) {
+        assert_eq!(run.split_whitespace().filter_map(|word| word.parse::<u32>().ok()).sum::<u32>(), 2, "{run}");
+    }
+}

@@ -1,0 +1,192 @@
+//! One *check* of the clocks: a question to a few nodes, and what their answers prove.
+//!
+//! **Invariant:** an answer bounds its sender's clocks on both sides. It repeats the question, which says when it was asked,
+//! so its delay is known. Any other packet may have waited for any time.
+//!
+//! The nodes that are asked are the check's *panel*. A *narrow* panel is a few nodes that this one hears anyway, and can only
+//! bear out what it believes already. A *wide* panel stands for the cluster: it is every node, or an even sample of them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use ledger::Timestamp;
+use wire::{Addr, NodeRecord, PeerMessage};
+
+use super::{
+    limits::{MAX_JITTER, MAX_PANEL, URGENT_INTERVAL},
+    origin::{Bounds, Running, lead},
+};
+use crate::env::Env;
+
+/// Whose clocks there are to ask.
+pub(crate) struct Members<'a> {
+    /// All that are meant to be on.
+    pub nodes: &'a BTreeSet<Addr>,
+    pub records: &'a BTreeMap<Addr, NodeRecord>,
+}
+
+impl Members<'_> {
+    /// The others of a panel of this size. They are evenly spread in order of address, so each rack or zone has its share,
+    /// and each node is on equally many panels.
+    fn sample(&self, size: usize, own: &Addr) -> impl Iterator<Item = &Addr> {
+        let count = self.nodes.len();
+        let ring = self.nodes.range::<Addr, _>(own..).chain(self.nodes.range::<Addr, _>(..own));
+        ring.enumerate().skip(1).filter(move |(place, _)| place * size % count < size).map(|(_, node)| node)
+    }
+
+    fn machine_of(&self, node: &Addr) -> Option<Arc<str>> {
+        Some(self.records.get(node)?.machine.clone())
+    }
+}
+
+pub(super) struct Check {
+    pub began: Duration,
+    pub is_wide: bool,
+    /// Each node's machine, if that is known. This node is among them.
+    panel: BTreeMap<Addr, Option<Arc<str>>>,
+    /// When each node was last asked. One that is not on the panel counts only where the panel has no majority.
+    asked: BTreeMap<Addr, Duration>,
+    pub answers: BTreeMap<Addr, Answer>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Answer {
+    pub wall: Running,
+    pub kept: Option<Running>,
+    pub round_trip: Duration,
+}
+
+/// One node's wall clock, and the time that it keeps, if it keeps one.
+#[derive(Clone, Copy)]
+pub(super) struct Reading {
+    pub wall: Bounds,
+    pub kept: Option<Bounds>,
+}
+
+/// What is true of the time if most of a panel's wall clocks are right.
+#[derive(Clone, Copy)]
+pub(super) struct Majority {
+    pub time: Bounds,
+    /// How far apart the clocks are that it rests on, beyond what their delays explain.
+    pub spread: Duration,
+}
+
+impl Check {
+    pub fn wide(members: &Members, env: &mut Env) -> Check {
+        let size = MAX_PANEL.min(env.config.limits.max_polled.max(narrow_size(env)));
+        Check::begin(members.sample(size, &env.config.addr).cloned().collect(), true, members, env)
+    }
+
+    /// It prefers the nodes that have been `heard`, since it has links to those.
+    pub fn narrow<'a>(heard: impl Iterator<Item = &'a Addr>, members: &Members, env: &mut Env) -> Check {
+        let (size, mut others) = (narrow_size(env), BTreeSet::new());
+        let heard = heard.filter(|node| members.nodes.contains(*node)).cloned();
+        for node in heard.chain(members.sample(size, &env.config.addr).cloned()) {
+            if others.len() + 1 < size {
+                others.insert(node);
+            }
+        }
+        Check::begin(others, members.nodes.len() <= size, members, env)
+    }
+
+    fn begin(others: BTreeSet<Addr>, is_wide: bool, members: &Members, env: &mut Env) -> Check {
+        let mut panel = BTreeMap::from_iter(others.iter().map(|node| (node.clone(), members.machine_of(node))));
+        panel.insert(env.config.addr.clone(), Some(env.config.machine.clone()));
+        let mut check = Check { began: env.now, is_wide, panel, asked: BTreeMap::new(), answers: BTreeMap::new() };
+        others.iter().for_each(|node| check.ask(node, env));
+        check
+    }
+
+    /// Asks a node that has just been heard, unless it has answered. A question may be lost, and most of a wide panel may be
+    /// down while the nodes that share a shard with this one are not.
+    pub fn remind(&mut self, node: &Addr, env: &mut Env) {
+        let is_due = match self.asked.get(node) {
+            Some(&asked) => env.now >= asked + URGENT_INTERVAL && !self.answers.contains_key(node),
+            None => self.is_wide && self.asked.len() < 2 * MAX_PANEL,
+        };
+        if is_due {
+            self.ask(node, env);
+        }
+    }
+
+    fn ask(&mut self, node: &Addr, env: &mut Env) {
+        self.asked.insert(node.clone(), env.now);
+        env.output.send(node, PeerMessage::WhatTime(salt(env).wrapping_add(env.now.as_micros() as u64)));
+    }
+
+    /// How long ago this question was asked, if it is one of this check's.
+    pub fn round_trip(&self, question: u64, env: &Env) -> Option<Duration> {
+        let asked = question.wrapping_sub(salt(env));
+        env.now.checked_sub(Duration::from_micros(asked)).filter(|_| u128::from(asked) >= self.began.as_micros())
+    }
+
+    pub fn unanswered(&self) -> impl Iterator<Item = &Addr> {
+        self.asked.keys().filter(|node| !self.answers.contains_key(*node))
+    }
+
+    /// The answers, and the node's own reading. Where the nodes of one machine say the same, only one of them counts.
+    pub fn readings(&self, own: Reading, members: &Members, env: &Env) -> Vec<Reading> {
+        let mut distinct = vec![(own, Some(env.config.machine.clone()))];
+        for (node, answer) in &self.answers {
+            let (new, machine) = (answer.at(own.wall.low), members.machine_of(node));
+            let says_it = |other: &Reading| {
+                let has_kept = |kept| other.kept.is_some_and(|it| it.is_near(kept, MAX_JITTER));
+                other.wall.is_near(new.wall, MAX_JITTER) && new.kept.is_none_or(has_kept)
+            };
+            if machine.is_none() || !distinct.iter().any(|other| other.1 == machine && says_it(&other.0)) {
+                distinct.push((new, machine));
+            }
+        }
+        distinct.into_iter().map(|(reading, _)| reading).collect()
+    }
+
+    /// None until most of the panel has answered. The nodes of one machine share its clock, so most machines must have too.
+    pub fn majority(&self, own: Timestamp, env: &Env) -> Option<Majority> {
+        let wall_of = |node| match self.answers.get(node) {
+            None => (*node == env.config.addr).then_some(Bounds::exactly(own)),
+            Some(answer) => Some(answer.at(own).wall),
+        };
+        let mut votes = Vec::from_iter(self.panel.iter().filter_map(|(node, machine)| Some((wall_of(node)?, machine))));
+        let most_nodes = quorum(env).max(self.panel.len() / 2 + 1);
+        let most_machines = BTreeSet::from_iter(self.panel.values().flatten()).len() / 2 + 1;
+        // The time of the vote that completes a majority, counting from the earliest or from the latest.
+        let mut deciding = |end: fn(Bounds) -> Timestamp, from_latest: bool| {
+            votes.sort_by_key(|vote| end(vote.0));
+            if from_latest {
+                votes.reverse();
+            }
+            let mut machines = BTreeSet::new();
+            (1..).zip(&votes).find_map(|(count, &(wall, machine))| {
+                machines.extend(machine);
+                (count >= most_nodes && machines.len() >= most_machines).then(|| end(wall))
+            })
+        };
+        let time = Bounds { low: deciding(|it| it.low, true)?, high: deciding(|it| it.high, false)? };
+        Some(Majority { time, spread: lead(deciding(|it| it.low, false)?, deciding(|it| it.high, true)?) })
+    }
+}
+
+impl Answer {
+    fn at(self, own: Timestamp) -> Reading {
+        let bounds = |time: Running| Bounds { low: time.at(own).low, high: time.at(own).high.plus(self.round_trip) };
+        Reading { wall: bounds(self.wall), kept: self.kept.map(bounds) }
+    }
+}
+
+/// As many nodes as a shard needs for a commit. A node never waits for more clocks than that to date an entry.
+pub(super) fn quorum(env: &Env) -> usize {
+    usize::from(env.cluster_config().replicas) / 2 + 1
+}
+
+/// The nodes of one shard are no majority of so many.
+fn narrow_size(env: &Env) -> usize {
+    2 * usize::from(env.cluster_config().replicas) + 1
+}
+
+/// A question is this number plus the microsecond at which it was asked. The number differs from run to run.
+fn salt(env: &Env) -> u64 {
+    ledger::digest(&env.config.entropy)
+}

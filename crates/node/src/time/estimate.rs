@@ -1,0 +1,178 @@
+//! What a node concludes from a [check](super::check) of the clocks.
+//!
+//! **Invariant:** the *kept time* runs on only while the node sees time pass, by the slower of its two clocks. It crosses a
+//! gap or a step forward in three ways alone. Another node has kept the time meanwhile, and so *vouches* for it. Or no node has,
+//! because all have just started, and most clocks agree. Or the step has lasted, and so every hold has been given a timer.
+
+use std::time::Duration;
+
+use ledger::Timestamp;
+use wire::Format;
+
+use super::{
+    check::{Majority, Reading},
+    limits::{MAX_JITTER, MAX_OUTAGE, MAX_SKEW, MAX_TIE_LEAD, MIN_STEP_TIMEOUT, ROUNDING, STEP_TIMEOUT},
+    origin::{Bounds, Running, lead},
+};
+
+/// How well a node knows the time.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Standing {
+    /// It has not heard enough clocks since it started, or since some clock jumped. It dates nothing.
+    Unknown,
+    /// No majority of the cluster's clocks agrees, so it goes by those in reach.
+    Unconfirmed,
+    /// Most clocks agree on a later time than any node has counted up to.
+    SteppedForward,
+    /// Most clocks agree on an earlier time than the nodes have kept.
+    SteppedBack,
+    /// Most clocks agree with the kept time.
+    Confirmed,
+}
+
+pub(super) struct Estimate {
+    pub standing: Standing,
+    /// Until `is_keeper`, it is only a time that has passed, such as the last one in the log.
+    pub kept: Option<Running>,
+    /// Whether the kept time has been carried over the node's own outage, so that it may vouch for it.
+    pub is_keeper: bool,
+    /// The sum of the gaps that the kept time has not been carried over.
+    pub missed: Duration,
+    /// The earliest and the latest that the wall clocks allow.
+    pub earliest: Running,
+    pub latest: Running,
+    /// By how much the time may be later still: a clock that has lost a tie may be right, or every clock behind the log.
+    pub leeway: Duration,
+    /// The step that most clocks have made, and the node's count of time when it found that.
+    step: Option<(Standing, Duration)>,
+}
+
+impl Estimate {
+    pub fn new(own: Timestamp, logged: Option<Timestamp>) -> Estimate {
+        let wall = Running { origin: own, own };
+        Estimate {
+            standing: Standing::Unknown,
+            kept: logged.map(|origin| Running { origin, own }),
+            is_keeper: false,
+            missed: Duration::from_millis(u64::MAX),
+            earliest: wall,
+            latest: wall,
+            leeway: Duration::ZERO,
+            step: None,
+        }
+    }
+
+    pub fn own_reading(&self, own: Timestamp) -> Reading {
+        Reading { wall: Bounds::exactly(own), kept: self.kept.filter(|_| self.is_keeper).map(|kept| kept.at(own)) }
+    }
+
+    pub fn kept(&self, own: Timestamp) -> Option<Timestamp> {
+        self.kept.map(|kept| kept.at(own).low)
+    }
+
+    /// Goes by a majority that agrees. `counted` is the node's count of time.
+    pub fn follow(&mut self, most: Majority, readings: &[Reading], own: Timestamp, counted: Duration, format: Format) {
+        let Bounds { low, high } = most.time;
+        let latest = if most.spread <= MAX_JITTER {
+            self.closest(most.time, own)
+        } else {
+            self.guess(readings, own).max(low).min(high.plus(ROUNDING))
+        };
+        self.earliest = Running { origin: low, own };
+
+        // A node whose two times are both ahead of most clocks has witnessed no step. Its clocks are fast.
+        let witnesses = readings.iter().filter(|it| it.wall.low <= high.plus(MAX_SKEW) || !is_borne_out(it, readings));
+        let inherited = lower_median(witnesses.filter_map(|it| Some(it.kept?.low)));
+        let logged = self.kept(own).filter(|&kept| kept > high.plus(MAX_SKEW));
+        let kept = if self.is_keeper { self.kept(own).max(inherited) } else { inherited.or(logged) };
+        let disputed = kept.filter(|_| !is_vouched(most.time, readings)).filter(|&kept| {
+            let step = if kept < low { Standing::SteppedForward } else { Standing::SteppedBack };
+            let since = self.step.filter(|it| it.0 == step).map_or(counted, |it| it.1);
+            (self.standing, self.step) = (step, Some((step, since)));
+            // Format 3 cannot give an open hold a timer for the rest of its lifetime.
+            let is_harmless = step == Standing::SteppedForward && format >= Format::V4;
+            let timeout =
+                if is_harmless { lead(low, kept).clamp(MIN_STEP_TIMEOUT, STEP_TIMEOUT) } else { STEP_TIMEOUT };
+            counted < since + timeout
+        });
+        if disputed.is_none() {
+            (self.standing, self.step, self.missed) = (Standing::Confirmed, None, Duration::ZERO);
+        }
+        self.is_keeper |= disputed.is_none() || inherited.is_some();
+        let counts = readings.iter().filter_map(|it| it.kept).map(|it| it.low).filter(|&it| it <= latest);
+        let origin = disputed.unwrap_or_else(|| counts.fold(low, Timestamp::max));
+        self.kept = Some(Running { origin, own });
+        self.latest = Running { origin: latest.max(disputed.unwrap_or_default()), own };
+        self.leeway = if self.is_keeper { Duration::ZERO } else { MAX_OUTAGE };
+    }
+
+    /// Goes by the clocks in reach, which may all be wrong.
+    pub fn make_do(&mut self, readings: &[Reading], own: Timestamp) {
+        let guess = self.guess(readings, own);
+        let borne_out = lower_median(readings.iter().filter(|it| is_borne_out(it, readings)).map(|it| it.wall.low));
+        if let Some(time) = borne_out {
+            // One peer may be wrong, so it carries the kept time no further than this node's wall clock has gone too.
+            let reached = self.kept(own).map_or(own, |kept| kept.max(own)).min(time);
+            let origin = self.kept(own).filter(|_| self.is_keeper).map_or(reached, |kept| kept.max(reached));
+            self.kept = Some(Running { origin, own });
+            if time <= origin.plus(MAX_JITTER) {
+                (self.is_keeper, self.missed) = (true, Duration::ZERO);
+            }
+        }
+        let kept = self.kept(own).unwrap_or_default();
+        // Either of a node's two times may be the right one. One that keeps none is held against this node's log.
+        let logged = if self.is_keeper { Timestamp::default() } else { kept };
+        let earliest = readings.iter().map(|it| it.wall.low.max(it.kept.map_or(logged, |kept| kept.low))).min();
+        let rival = readings.iter().map(|it| it.wall.high).max().filter(|_| borne_out.is_none());
+        self.earliest = Running { origin: earliest.unwrap_or(own), own };
+        self.latest = Running { origin: guess.max(kept), own };
+        let leeway = |rival: Timestamp| if rival.plus(MAX_SKEW) < logged { MAX_OUTAGE } else { lead(rival, guess) };
+        (self.standing, self.leeway) = (Standing::Unconfirmed, rival.map_or(Duration::ZERO, leeway));
+    }
+
+    /// The likeliest time, where no majority decides it. A wall clock that a kept time bears out is better than one that
+    /// none does, and one that is behind a kept time is wrong. A later clock wins if it is near enough to be right too.
+    fn guess(&self, readings: &[Reading], own: Timestamp) -> Timestamp {
+        let kept = readings.iter().filter_map(|it| it.kept).chain(self.kept.map(|kept| kept.at(own)));
+        let kept = kept.max_by_key(|kept| kept.low).unwrap_or(Bounds::exactly(Timestamp::default()));
+        let mut best = Vec::from_iter(readings.iter().filter(|it| is_borne_out(it, readings)).map(|it| it.wall));
+        // Of two nodes that have each counted their way to a time, the earlier may have been frozen.
+        let mut middle = best.len() / 2;
+        if best.is_empty() {
+            best.extend(readings.iter().map(|it| it.wall).filter(|wall| wall.high.plus(MAX_JITTER) >= kept.low));
+            middle = best.len().saturating_sub(1) / 2;
+        }
+        best.sort_by_key(|wall| wall.low);
+        let Some(&median) = best.get(middle) else { return kept.high };
+        let near = |margin| readings.iter().map(|it| it.wall).filter(move |wall| wall.is_near(median, margin));
+        let is_counted =
+            self.step.is_none() && self.own_reading(own).kept.is_some_and(|it| it.is_near(median, MAX_JITTER));
+        let is_decided = is_counted || 2 * near(MAX_JITTER).count() > readings.len();
+        let walls = near(if is_decided { MAX_SKEW } else { MAX_TIE_LEAD });
+        walls.map(|wall| self.closest(wall, own)).max().unwrap_or(median.high)
+    }
+
+    /// A date by these bounds. Their width is the delay of some answer, so the node's own times are better if they fit.
+    fn closest(&self, bounds: Bounds, own: Timestamp) -> Timestamp {
+        let fits = |time: &Timestamp| Bounds::exactly(*time).is_near(bounds, ROUNDING);
+        let before =
+            Some(self.latest.at(own).high).filter(|&it| !Bounds::exactly(it).is_near(Bounds::exactly(own), MAX_JITTER));
+        [own].into_iter().chain(before).filter(fits).max().unwrap_or(bounds.high)
+    }
+}
+
+/// Whether some node has counted its way to this time.
+pub(super) fn is_vouched(time: Bounds, readings: &[Reading]) -> bool {
+    let mut kept = readings.iter().filter_map(|it| it.kept);
+    kept.any(|kept| time.low <= kept.high.plus(MAX_JITTER) && kept.low <= time.high.plus(MAX_SKEW))
+}
+
+fn is_borne_out(reading: &Reading, readings: &[Reading]) -> bool {
+    readings.iter().filter_map(|it| it.kept).any(|kept| kept.is_near(reading.wall, MAX_JITTER))
+}
+
+fn lower_median(times: impl Iterator<Item = Timestamp>) -> Option<Timestamp> {
+    let mut times = Vec::from_iter(times);
+    times.sort_unstable();
+    times.get(times.len().checked_sub(1)? / 2).copied()
+}

@@ -1,0 +1,37 @@
+//! Every limit and timeout of a node's timekeeping.
+
+use std::time::Duration;
+
+/// Dates are whole milliseconds, so two readings of one moment may differ by this much.
+pub(super) const ROUNDING: Duration = Duration::from_millis(2);
+/// Clocks that differ by no more than this *match*. A wall clock that moves further against the monotonic one has stepped.
+pub(crate) const MAX_JITTER: Duration = Duration::from_millis(50);
+/// Clocks that differ by no more than this *agree*.
+pub(crate) const MAX_SKEW: Duration = Duration::from_secs(1);
+/// A node has a turn at every tick. A longer span between two is a *gap*: either a pause, or a leap of its clocks.
+pub(super) const MAX_GAP: Duration = Duration::from_millis(250);
+/// Of two clocks that nothing decides between, the later dates entries only if it leads by no more than this.
+pub(super) const MAX_TIE_LEAD: Duration = Duration::from_secs(60);
+/// Clocks that are behind the log after a restart are wrong, and nothing says for how long the nodes were off. They take keys
+/// as if it had been for this long, so that a reboot which resets every clock stops no payment.
+pub(super) const MAX_OUTAGE: Duration = Duration::from_mins(15);
+
+/// The most clocks that one check compares, with the node's own.
+pub(super) const MAX_PANEL: usize = 31;
+/// A check waits no longer for the nodes that have not answered. A shard cannot work with a longer round trip.
+pub(super) const CHECK_TIMEOUT: Duration = Duration::from_millis(500);
+/// The least time between two checks, and between two questions to one node.
+pub(super) const URGENT_INTERVAL: Duration = Duration::from_millis(100);
+/// The time between the checks of a node whose leaders are opening or closing holds.
+pub(super) const BUSY_INTERVAL: Duration = Duration::from_secs(1);
+/// The time between the checks of any other node.
+pub(super) const IDLE_INTERVAL: Duration = Duration::from_secs(3);
+/// A clock that is known to be ahead is remembered for this long, so that its next packet calls for no check.
+pub(super) const OUTLIER_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The kept time follows a step of most clocks once that has lasted so long. A bad time server is often mended sooner.
+pub(super) const STEP_TIMEOUT: Duration = Duration::from_secs(600);
+/// A shorter step forward need last only for its own length, but for at least this, in which every hold gets a timer.
+pub(super) const MIN_STEP_TIMEOUT: Duration = Duration::from_secs(10);
+/// The longest between two records of the kept time. It is as much as a key may be ahead anyway.
+pub(super) const RECORD_INTERVAL: Duration = Duration::from_secs(10);

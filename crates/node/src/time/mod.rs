@@ -1,0 +1,337 @@
+//! The cluster's time, as far as one node can know it.
+//!
+//! **Invariant:** no jump of any clock passes for time that has elapsed. The node *counts* only the time that it sees pass,
+//! and the time that it [keeps](estimate) follows that count. Holds expire by those two. Entries are dated by the wall clocks.
+//!
+//! The node [checks](check) its clocks against a bounded number of others: every few seconds, and at once if one of its own has
+//! jumped or a packet shows a later time than it knew of. One check serves all of its shards, and no hold waits for one.
+
+mod check;
+mod estimate;
+mod limits;
+mod origin;
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use ledger::Timestamp;
+use wire::Addr;
+
+pub(crate) use self::{
+    check::Members,
+    estimate::Standing,
+    limits::{MAX_JITTER, MAX_SKEW},
+    origin::lead,
+};
+use self::{
+    check::{Answer, Check, quorum},
+    estimate::{Estimate, is_vouched},
+    limits::{
+        BUSY_INTERVAL, CHECK_TIMEOUT, IDLE_INTERVAL, MAX_GAP, OUTLIER_TIMEOUT, RECORD_INTERVAL, ROUNDING,
+        URGENT_INTERVAL,
+    },
+    origin::{Bounds, Running},
+};
+use crate::{
+    Now,
+    env::{Env, wal::Record},
+};
+
+pub(crate) struct Clock {
+    /// The [origin] of the node's wall clock, and when that was read.
+    own: Timestamp,
+    read_at: Duration,
+    uptime: Duration,
+    /// The count of time. Nothing ever corrects it, so only its differences mean anything.
+    count: Running,
+    estimate: Estimate,
+    /// These wait for the next turn. By an earlier reading of the node's clocks, a pause would make their senders look ahead.
+    arrived: Vec<Arrival>,
+    peers: BTreeMap<Addr, Peer>,
+    check: Option<Check>,
+    /// When the last check that has ended began, and the nodes that did not answer it.
+    checked_at: Duration,
+    silent: BTreeSet<Addr>,
+    /// How long after that the next is due.
+    interval: Duration,
+    next_record: Duration,
+}
+
+/// The times in a packet, and the question that it answers, if any.
+struct Arrival {
+    from: Addr,
+    wall: Timestamp,
+    kept: Option<Timestamp>,
+    question: Option<u64>,
+}
+
+#[derive(Default)]
+struct Peer {
+    heard: Duration,
+    /// The later of the two times in its last packet.
+    shown: Timestamp,
+    /// The highest origin of those that a check has taken into account.
+    known: Timestamp,
+}
+
+impl Clock {
+    pub fn new(now: Now, logged: Option<Timestamp>) -> Clock {
+        let own = now.wall.minus(now.elapsed);
+        Clock {
+            own,
+            read_at: now.elapsed,
+            uptime: now.uptime,
+            // Gaps lower an origin, so this one leaves room below it.
+            count: Running { origin: Timestamp(1 << 48), own },
+            estimate: Estimate::new(own, logged.map(|time| time.minus(now.elapsed))),
+            arrived: Vec::new(),
+            peers: BTreeMap::new(),
+            check: None,
+            checked_at: now.elapsed,
+            silent: BTreeSet::new(),
+            interval: Duration::ZERO,
+            next_record: now.elapsed + RECORD_INTERVAL,
+        }
+    }
+
+    /// Reads the node's own clocks. It must come before any other use in an event or a turn.
+    #[inline]
+    pub fn read(&mut self, now: Now) {
+        let (own, span) = (now.wall.minus(now.elapsed), now.elapsed.saturating_sub(self.read_at));
+        if own != self.own || span > MAX_GAP {
+            // The monotonic clock stands still while the machine is suspended, so that gap looks like a step.
+            if now.uptime > self.uptime + span + MAX_GAP {
+                self.estimate.missed += lead(own, self.own);
+            }
+            self.follow_own_clocks(own, span);
+        }
+        (self.own, self.read_at, self.uptime) = (own, now.elapsed, now.uptime);
+    }
+
+    fn follow_own_clocks(&mut self, own: Timestamp, span: Duration) {
+        let has_moved = |from| !Bounds::exactly(from).is_near(Bounds::exactly(own), MAX_JITTER);
+        let Estimate { kept, earliest, latest, missed, .. } = &mut self.estimate;
+        if has_moved(self.own) {
+            let times = [&mut self.count, earliest, latest].into_iter().chain(kept.as_mut());
+            times.for_each(|time| time.skip_step(self.own, own));
+        }
+        if span > MAX_GAP {
+            [&mut self.count].into_iter().chain(kept).for_each(|time| time.origin = time.origin.minus(span));
+            *missed += span;
+            self.check.iter_mut().for_each(|check| check.answers.clear());
+        }
+        if span > MAX_GAP || has_moved(self.count.own) {
+            self.count = Running { origin: self.count.at(own).low, own };
+            self.interval = self.interval.min(URGENT_INTERVAL);
+        }
+        if span > MAX_SKEW || has_moved(self.own) {
+            self.begin_afresh();
+        }
+    }
+
+    fn begin_afresh(&mut self) {
+        (self.estimate.standing, self.check, self.interval) = (Standing::Unknown, None, Duration::ZERO);
+    }
+
+    /// Takes the times in a packet from a node of this cluster.
+    pub fn hear(&mut self, from: &Addr, wall: Timestamp, kept: Option<Timestamp>) {
+        self.arrived.push(Arrival { from: from.clone(), wall, kept, question: None });
+    }
+
+    /// Notes that the packet which was heard last answers this question.
+    pub fn hear_answer(&mut self, question: u64) {
+        self.arrived.last_mut().into_iter().for_each(|arrival| arrival.question = Some(question));
+    }
+
+    /// Runs early in each turn, once the node has joined a cluster.
+    pub fn advance(&mut self, members: &Members, env: &mut Env) {
+        let has_answers = self.take_arrivals(env);
+        if self.check.as_ref().is_some_and(|check| has_answers || env.now >= check.began + CHECK_TIMEOUT) {
+            self.conclude(members, env);
+        }
+        if self.check.is_none() && env.now >= self.checked_at + self.interval {
+            self.begin_check(members, env);
+            // The node may be the only one.
+            self.conclude(members, env);
+        }
+    }
+
+    /// Says whether the open check has had an answer.
+    fn take_arrivals(&mut self, env: &mut Env) -> bool {
+        let (own, now, latest) = (self.own, env.now, self.estimate.latest.at(self.own).high);
+        let (mut has_answers, mut surprise) = (false, Duration::ZERO);
+        for Arrival { from, wall, kept, question } in self.arrived.drain(..) {
+            let peer = self.peers.entry(from.clone()).or_default();
+            (peer.heard, peer.shown) = (now, wall.max(kept.unwrap_or_default()));
+            if let Some(check) = &mut self.check {
+                if let Some(round_trip) = question.and_then(|question| check.round_trip(question, env)) {
+                    let running = |time: Timestamp| Running { origin: time.minus(now), own };
+                    check.answers.insert(from, Answer { wall: running(wall), kept: kept.map(running), round_trip });
+                    (peer.known, has_answers) = (peer.shown.minus(now).plus(round_trip), true);
+                } else {
+                    check.remind(&from, env);
+                }
+            }
+            surprise = surprise.max(lead(peer.shown.minus(now), latest.max(peer.known)));
+        }
+        // Either that peer's clock has jumped, or this machine has been frozen with both of its own.
+        if surprise > MAX_GAP {
+            self.begin_afresh();
+        } else if surprise > MAX_JITTER {
+            self.interval = self.interval.min(URGENT_INTERVAL);
+        }
+        has_answers
+    }
+
+    fn begin_check(&mut self, members: &Members, env: &mut Env) {
+        let latest = self.estimate.latest.at(self.own).high;
+        self.peers.retain(|_, peer| {
+            peer.known = peer.known.max(peer.shown.minus(peer.heard));
+            env.now < peer.heard + if peer.known > latest.plus(MAX_JITTER) { OUTLIER_TIMEOUT } else { IDLE_INTERVAL }
+        });
+        self.interval = if self.estimate.kept.is_some() { IDLE_INTERVAL } else { URGENT_INTERVAL };
+        self.check = Some(if self.estimate.standing == Standing::Confirmed {
+            let mut heard = Vec::from_iter(&self.peers);
+            heard.sort_by_key(|(_, peer)| Reverse(peer.heard));
+            Check::narrow(heard.into_iter().map(|(node, _)| node), members, env)
+        } else {
+            Check::wide(members, env)
+        });
+    }
+
+    /// Ends the open check, if it has learnt all that it will.
+    fn conclude(&mut self, members: &Members, env: &mut Env) {
+        let (Some(check), own) = (&self.check, self.own) else { return };
+        let is_late = env.now >= check.began + CHECK_TIMEOUT;
+        if check.is_wide && 1 + check.answers.len() < quorum(env) {
+            if env.now >= check.began + IDLE_INTERVAL {
+                self.begin_afresh();
+            } else if is_late {
+                self.estimate.standing = Standing::Unknown;
+            }
+            return;
+        }
+        let readings = check.readings(self.estimate.own_reading(own), members, env);
+        let majority = check.majority(own, env).filter(|it| it.spread <= MAX_SKEW);
+        let is_over = is_late || check.unanswered().next().is_none();
+        let is_expected = |time: Bounds| time.is_near(self.estimate.latest.at(own), MAX_JITTER);
+        let is_confirmed = majority.is_some_and(|it| {
+            (is_over || it.spread <= MAX_JITTER)
+                && is_vouched(it.time, &readings)
+                && (check.is_wide || is_expected(it.time))
+        });
+        if !is_confirmed && !check.is_wide {
+            if is_over {
+                self.check = Some(Check::wide(members, env));
+            }
+            return;
+        }
+        if is_confirmed || is_over {
+            let counted = self.counted();
+            match majority {
+                Some(majority) => self.estimate.follow(majority, &readings, own, counted, env.format),
+                None => self.estimate.make_do(&readings, own),
+            }
+            if is_over {
+                self.silent = check.unanswered().cloned().collect();
+            }
+            (self.checked_at, self.check) = (check.began, None);
+        } else if self.estimate.standing == Standing::Unknown {
+            // Entries wait neither for the nodes that the last check waited for in vain, nor after a power cut for a keeper.
+            let is_down =
+                |node| self.silent.contains(node) && self.peers.get(node).is_none_or(|it| it.heard < self.checked_at);
+            let have_all_started = readings.iter().all(|it| it.kept.is_none());
+            if check.unanswered().all(is_down) || have_all_started && majority.is_some_and(|it| it.spread <= MAX_JITTER)
+            {
+                self.estimate.make_do(&readings, own);
+            }
+        }
+    }
+
+    /// Runs last in a turn. The record goes early if it can share a write, so that only an idle node syncs for it.
+    pub fn log(&mut self, env: &mut Env) {
+        let early = if env.wal.has_open_write() { RECORD_INTERVAL * 9 / 10 } else { Duration::ZERO };
+        // A node whose disk hangs must not pile up writes.
+        if env.now + early >= self.next_record
+            && !env.disk_stall.is_suspected()
+            && let Some(record) = self.record()
+        {
+            self.next_record = env.now + RECORD_INTERVAL;
+            env.wal.append(&record);
+        }
+    }
+
+    /// What the node's next run must know.
+    pub fn record(&self) -> Option<Record> {
+        self.kept().map(Record::Time)
+    }
+
+    /// Has the next check come soon, because holds depend on it.
+    pub fn want_check(&mut self) {
+        self.interval = self.interval.min(BUSY_INTERVAL);
+    }
+
+    /// When the last check that has ended began.
+    pub fn checked_at(&self) -> Duration {
+        self.checked_at
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.estimate.standing
+    }
+
+    /// The time that this run has seen pass, plus a constant.
+    pub fn counted(&self) -> Duration {
+        Duration::from_millis(self.count.at(self.own).low.0) + self.read_at
+    }
+
+    /// A time that has passed, whatever the wall clocks have done since the nodes started.
+    pub fn kept(&self) -> Option<Timestamp> {
+        self.estimate.kept(self.own).map(|origin| origin.plus(self.read_at))
+    }
+
+    /// The kept time, if this node can vouch for it to others.
+    pub fn vouched(&self) -> Option<Timestamp> {
+        self.kept().filter(|_| self.estimate.is_keeper)
+    }
+
+    /// The best guess, for what does no harm if it is early or late.
+    pub fn time(&self, elapsed: Duration) -> Timestamp {
+        self.estimate.earliest.at(self.own).high.plus(elapsed)
+    }
+
+    /// The date for an entry. None while the node waits for a check.
+    pub fn latest_time(&self, elapsed: Duration) -> Option<Timestamp> {
+        (self.standing() != Standing::Unknown).then(|| self.estimate.latest.at(self.own).high.plus(elapsed))
+    }
+
+    /// A time that has passed by the wall clocks. None unless they have been checked lately.
+    pub fn earliest(&self) -> Option<Timestamp> {
+        let is_fresh = self.standing() != Standing::Unknown && self.read_at < self.checked_at + IDLE_INTERVAL;
+        let time = self.estimate.earliest.at(self.own).low.plus(self.read_at).minus(ROUNDING);
+        // Both of this machine's clocks may be fast, so another's must have shown that time too.
+        is_fresh.then(|| self.peers.values().map(|peer| peer.shown).max().map_or(time, |shown| shown.min(time)))
+    }
+
+    /// What the kept time would be if every gap that it has left out was a pause.
+    pub fn kept_at_most(&self) -> Timestamp {
+        let latest = self.estimate.latest.at(self.own).high;
+        let with_gaps = self.estimate.kept.map(|kept| kept.at(self.own).high.plus(self.estimate.missed));
+        with_gaps.map_or(latest, |time| time.min(latest)).plus(self.read_at)
+    }
+
+    /// The latest date that a right clock may show. None while the node waits for a check.
+    pub fn latest_possible(&self) -> Option<Timestamp> {
+        self.latest_time(self.read_at).map(|time| time.plus(self.estimate.leeway))
+    }
+
+    /// How far this node's wall clock is ahead of any time that its count allows.
+    pub fn error_ms(&self) -> i64 {
+        let wall = self.own.plus(self.read_at);
+        let least = self.kept().unwrap_or_default().max(self.time(self.read_at).min(self.kept_at_most()));
+        wall.0.wrapping_sub(wall.min(self.kept_at_most()).max(least).0) as i64
+    }
+}
