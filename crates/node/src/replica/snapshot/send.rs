@@ -26,6 +26,8 @@ use crate::{
 
 /// A slice is sent this many times before the copy counts as stalled.
 const ATTEMPTS: u32 = 10;
+/// So many answers that all ask for the same fragment have it sent again at once: a fast retransmit.
+const MAX_REPEATS: u32 = 3;
 /// How often an overdue copy looks whether the link has carried its slices. That leaves most members time to write them.
 const LINK_POLL_TICKS: u32 = 10;
 /// However small its link's window, a slice covers about twice what has been added to the shard since the last. A busy
@@ -66,6 +68,8 @@ pub(crate) struct Sending {
     unsent: VecDeque<Fragment>,
     job: CopyJob,
     resend_at: Duration,
+    /// How many answers in a row have acknowledged nothing new.
+    repeats: u32,
     /// When it may next ask for a sign of life, while it waits for the link.
     ask_at: Duration,
     /// When the member last answered, or last had nothing to answer.
@@ -130,6 +134,7 @@ impl Sending {
             ask_at: env.now,
             heard_at: env.now,
             is_lost: false,
+            repeats: 0,
             marker: 0,
             inflow: group.inflow(),
             first_inflow: group.inflow(),
@@ -240,8 +245,15 @@ impl Sending {
             self.heard_at = env.now;
         }
         self.is_lost |= next == 0 && self.has_begun();
+        // The member answers a fragment that goes on as soon as it has it, so only its loss explains these answers.
+        if self.unacknowledged.front().is_some_and(|it| it.goes_on && it.slice.number == next) {
+            self.repeats += 1;
+            if self.repeats == MAX_REPEATS {
+                self.resend_at = env.now;
+            }
+        }
         while self.unacknowledged.pop_front_if(|fragment| fragment.slice.number < next).is_some() {
-            self.resend_at = resend_time(env);
+            (self.resend_at, self.repeats) = (resend_time(env), 0);
         }
     }
 
@@ -307,6 +319,7 @@ mod tests {
             ask_at: Duration::ZERO,
             heard_at: Duration::ZERO,
             is_lost: false,
+            repeats: 0,
             marker: 0,
             inflow: 0,
             first_inflow: 0,
