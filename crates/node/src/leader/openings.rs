@@ -11,8 +11,11 @@ use wire::Format;
 
 use crate::{
     context::{Context, PendingRequest},
-    time::{MAX_JITTER, MAX_SKEW, Standing},
+    time::{MAX_JITTER, Standing},
 };
+
+/// An older key says nothing of its caller's clock. One that has been retried through a power cut is about this old.
+const MAX_KEY_AGE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Openings {
@@ -36,7 +39,7 @@ struct Opening {
 
 /// Whether a hold with this key must be opened with a timer. Format 3 could not give it one later.
 pub(super) fn needs_timer(id: TransferId, cx: &Context) -> bool {
-    let is_fresh = |date: Timestamp| (date.minus(MAX_SKEW)..=date.plus(MAX_JITTER)).contains(&id.date());
+    let is_fresh = |date: Timestamp| (date.minus(MAX_KEY_AGE)..=date.plus(MAX_JITTER)).contains(&id.date());
     let is_confirmed = cx.clock.standing() == Standing::Confirmed;
     cx.env.format < Format::V4 || !is_confirmed || !cx.clock.latest_time(cx.env.now).is_some_and(is_fresh)
 }

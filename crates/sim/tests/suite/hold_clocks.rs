@@ -1180,3 +1180,25 @@ fn a_hold_that_fell_due_in_an_outage_is_not_captured_and_gets_no_payment_rejecte
         }
     }
 }
+
+/// Every node could write format 4, in which the step would give the hold a timer, but the cluster has not been upgraded.
+#[test]
+fn in_format_3_a_hold_outlasts_a_step_of_every_clock_by_the_kept_time() {
+    let mut world = cluster_of_format_3(3);
+    (0..3).for_each(|node| world.install(node, Formats::OF_THIS_BUILD));
+    bounce(&mut world);
+    let step = |world: &mut World| set_clocks(world, &[0, 1, 2], 20_000);
+    assert_lasted(time_a_hold(&mut world, Duration::ZERO, step), 60..=62);
+}
+
+/// No node has counted the suspension, so the hold stays open after its date.
+#[test]
+fn a_hold_that_fell_due_while_every_machine_was_suspended_is_not_captured() {
+    let mut world = cluster(0, 3);
+    let (id, amount) = (TransferId::new(world.date(), 1), 900.try_into().unwrap());
+    outcome(&mut world, Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in: 3.try_into().unwrap() }));
+    let pauses = [0, 1, 2].map(|node| world.inject(Fault::Pause { node, suspended: true }).unwrap());
+    world.run_for(20 * SECOND).unwrap();
+    pauses.into_iter().for_each(|pause| world.heal(pause).unwrap());
+    assert_eq!(tap_out(&mut world, id), Outcome::Rejected(Rejection::HoldNotOpen));
+}
