@@ -6,7 +6,7 @@ import { star, time, whole } from "./format.js";
 const STAGES = ["begun", "copying", "sealed", "activated", "released"];
 /** A cluster of more nodes than this gets a square for each, and rows for the few that matter most. */
 const NODE_ROWS = 8;
-const URGENCY = ["dead", "draining", "serving", "idle", "off", "released"];
+const URGENCY = ["dead", "withheld", "draining", "serving", "idle", "off", "released"];
 
 export function handoffs({ status }) {
   const row = ({ kind, prefix, stage, gap_ms, age_ms, reason }) => {
@@ -46,7 +46,7 @@ export function nodes({ status, isAdmin, pinned }) {
     });
   const meter = (share) => [h("span.meter", { style: `--share: ${share.toFixed(2)}` }), `${Math.round(100 * share)}%`];
   const row = (node) => {
-    const isUp = !["dead", "off", "released"].includes(node.state);
+    const isUp = !["dead", "withheld", "off", "released"].includes(node.state);
     return h(
       "tr",
       { "data-key": node.address },

@@ -48,10 +48,7 @@ pub enum Severity {
 
 pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
     if survey.statuses.is_empty() && survey.asked() > 0 {
-        return [no_status(survey), withheld(status, survey), other_versions(status, survey)]
-            .into_iter()
-            .flatten()
-            .collect();
+        return [no_status(survey), withheld(status), other_versions(status, survey)].into_iter().flatten().collect();
     }
     let Some(cluster_config) = survey.cluster_config() else {
         let summary = "The node that answered has not joined a cluster yet.";
@@ -73,7 +70,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         left_behind(status),
         dead(status, survey),
         out_of_reach(status, survey),
-        withheld(status, survey),
+        withheld(status),
         cut_off(status, survey),
         parted(status, survey),
         short(status, survey).or_else(|| short_receivers(survey)),
@@ -271,9 +268,7 @@ fn upgrading(status: &Status) -> Option<Finding> {
 }
 
 fn dead(status: &Status, survey: &Survey) -> Option<Finding> {
-    let dead = nodes(status, |node| {
-        node.state == NodeState::Dead && other_version(node, survey).is_none() && !is_withheld(node, survey)
-    })?;
+    let dead = nodes(status, |node| node.state == NodeState::Dead && other_version(node, survey).is_none())?;
     let is_unasked = |node: &Node| {
         let contact = survey.contacts.get(&node.address.as_str().into());
         contact.filter(|it| node.state == NodeState::Dead && matches!(it, Contact::Unresolved | Contact::Untrusted))
@@ -308,12 +303,8 @@ fn out_of_reach(status: &Status, survey: &Survey) -> Option<Finding> {
     finding(Severity::Warning, "node_out_of_reach", summary, advice)
 }
 
-fn is_withheld(node: &Node, survey: &Survey) -> bool {
-    survey.withheld.contains(&node.address.as_str().into())
-}
-
-fn withheld(status: &Status, survey: &Survey) -> Option<Finding> {
-    let running = nodes(status, |node| is_withheld(node, survey))?;
+fn withheld(status: &Status) -> Option<Finding> {
+    let running = nodes(status, |node| node.state == NodeState::Withheld)?;
     let advice = "Such a node is running, but has not heard from a majority of any shard, and cannot tell which tokens are valid. \
                   To see it meanwhile, run this with the nodes' secret as the token.";
     finding(Severity::Warning, "status_withheld", format!("No status for this token from {running}."), advice)
@@ -571,7 +562,7 @@ fn short_receivers(survey: &Survey) -> Option<Finding> {
 }
 
 fn off(status: &Status, survey: &Survey) -> Option<Finding> {
-    let off = nodes(status, |node| node.state == NodeState::Off && !is_withheld(node, survey))?;
+    let off = nodes(status, |node| node.state == NodeState::Off)?;
     let advice = if !survey.replicas().any(|it| it.handoff.is_some_and(|(handoff, _)| handoff.is_split())) {
         "No shard counts on such a node. If you did not switch it off, it has failed and been replaced."
     } else {

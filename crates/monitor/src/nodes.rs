@@ -52,6 +52,8 @@ pub enum NodeState {
     Dead,
     /// It does not answer, and no shard counts on it.
     Off,
+    /// It runs, but cannot tell whether the token has been revoked, and so shows it nothing.
+    Withheld,
 }
 
 /// By name, with n2 before n10.
@@ -61,7 +63,8 @@ pub(crate) fn nodes(survey: &Survey, shards: &[Shard]) -> Vec<Node> {
     let are_all_placed = shards.iter().all(|shard| shard.is_placed);
     let node = |node_record: &NodeRecord| {
         let votes = *votes.get(&node_record.addr).unwrap_or(&0);
-        Node::new(node_record, survey.statuses.get(&node_record.addr), votes, are_all_placed)
+        let node = Node::new(node_record, survey.statuses.get(&node_record.addr), votes, are_all_placed);
+        if survey.withheld.contains(&node_record.addr) { Node { state: NodeState::Withheld, ..node } } else { node }
     };
     let mut nodes: Vec<_> = survey.node_records.iter().map(node).collect();
     nodes.sort_by(|one, other| (one.name.len(), &one.name).cmp(&(other.name.len(), &other.name)));
@@ -99,6 +102,6 @@ impl Node {
     }
 
     pub fn is_up(&self) -> bool {
-        !matches!(self.state, NodeState::Released | NodeState::Dead | NodeState::Off)
+        !matches!(self.state, NodeState::Released | NodeState::Dead | NodeState::Off | NodeState::Withheld)
     }
 }

@@ -357,3 +357,13 @@ async fn a_cut_between_two_shards_that_both_reach_the_others_is_seen() {
 async fn among_many_shards_a_cut_between_two_is_seen_once_a_call_has_met_it() {
     assert!(sees_the_cut_among(66, true).await);
 }
+
+#[tokio::test]
+async fn a_node_that_withholds_its_status_is_not_called_dead() {
+    let (client, _) = cluster(2, 1, |_, _, _| Vec::new()).await;
+    let mut survey = Survey::take(&client).await.unwrap();
+    survey.withheld.insert(survey.node_records[1].addr.clone());
+    let status = Status::of(&survey);
+    assert_eq!(status.nodes[1].state, NodeState::Withheld);
+    assert!(status.findings.iter().map(|finding| finding.code).eq(["no_majority", "status_withheld"]));
+}
