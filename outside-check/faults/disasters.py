@@ -180,6 +180,7 @@ class Disasters:
         self.claim("one_ledger", "a cluster is replaced once", not first.returncode and second.returncode, [first.stderr, second.stderr])
         self.claim("one_ledger", "an old node that sees the fence stops", await self.all_stop() and running, running)
         (self.archive / "fence").rename(self.folder / "fence")
+        max((path for path in (self.archive / "leases").iterdir() if path.name.isdigit()), key=lambda path: int(path.name)).unlink()
         await self.start_all()
         self.claim("one_ledger", "it does not start again, even if the fence is gone", await self.all_stop(), running)
 

@@ -5,6 +5,7 @@ which time promise applies: `one` node, `two` nodes, `all`, or too much `load`.
 """
 
 import asyncio
+import os
 import subprocess
 import time
 from asyncio import sleep
@@ -171,22 +172,23 @@ class Episodes:
             self.writer.write("claim", promise="power", text="no shard needs `trust` while all nodes are up", holds=False, seen=stranded)
             with self.fault("wipe_and_trust", "all", self.nodes) as about:
                 await node.gone()
-                about["said"] = await self.trust([other for other in self.nodes if other is not node])
+                about["said"] = await self.trust_without(node)
                 node.wipe()
                 await node.start()
             await sleep(MEND)
 
-    async def trust(self, nodes):
+    async def trust_without(self, lost):
         """The missing disk is gone for good, so the guide allows the stronger word if a kill has torn a write."""
+        nodes, environment = [node for node in self.nodes if node is not lost], {**os.environ, "PENNYRAIL_TOKEN": lost.secret}
 
         async def run(*words):
             command = [nodes[0].command[0], *words, "--node", ",".join(node.addr for node in nodes)]
-            done = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+            done = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True, env=environment)
             return done.stdout + done.stderr
 
-        said = await run("trust")
+        said = await run("trust", "--lost", lost.name)
         if "--broken-logs" in await run("status"):
-            said += await run("trust", "--broken-logs")
+            said += await run("trust", "--lost", lost.name, "--broken-logs")
         return said
 
     async def sabotage(self):
@@ -207,7 +209,7 @@ class Episodes:
             lost.wipe()
             await asyncio.gather(*(node.start() for node in rest))
             await sleep(2)
-            about["said"] = await self.trust(rest)
+            about["said"] = await self.trust_without(lost)
         at = time.time()
         await sleep(6)
         await lost.start()

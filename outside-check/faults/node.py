@@ -12,6 +12,14 @@ from urllib.parse import urlsplit
 
 RETRY_WINDOW = "2s"  # so that forgetting a key races with its retries and with handoffs
 ARCHIVE_BUDGET = 1_000_000  # small enough to be spent
+BLOCK = 4096  # bytes. Each sync of a log begins a new one
+
+
+def written(segment: bytes) -> list[range]:
+    """Where a segment of the log surely holds records, block by block. A record has zero bytes, and filler has none."""
+    blocks = ((at, segment[at : at + BLOCK]) for at in range(0, len(segment), BLOCK))
+    spans = (range(at, at + len(block.rpartition(b"\0")[0].rstrip(b"\0"))) for at, block in blocks)
+    return [span for span in spans if span]
 
 
 class Node:
@@ -28,6 +36,10 @@ class Node:
         self.command += ["--archive-budget", str(ARCHIVE_BUDGET)]
         self.environment = dict(os.environ)
         self.process = None
+
+    @property
+    def secret(self) -> str:
+        return (Path(self.command[self.command.index("--credentials") + 1]) / "secret").read_text().strip()
 
     async def start(self):
         """Returns once its HTTP port is open, which is when the promises count it as up."""
@@ -115,13 +127,15 @@ class Node:
 
     def corrupt(self, rng):
         """Flips a few bytes of one file, where it holds data rather than spare room."""
-        files = {path: len(path.read_bytes().rstrip(b"\0")) for path in sorted(self.data.iterdir()) if path.is_file()}
-        path = rng.choice([path for path, size in files.items() if size])
+
+        def data_of(path: Path) -> list[range]:
+            content = path.read_bytes()
+            return written(content) if path.name.startswith("log-") else [range(len(content.rstrip(b"\0")))]
+
+        files = {path: data_of(path) for path in sorted(self.data.iterdir()) if path.is_file()}
+        path = rng.choice([path for path, spans in files.items() if any(spans)])
         content = bytearray(path.read_bytes())
         for _ in range(rng.choice((1, 16))):
-            at = rng.randrange(files[path])
-            while not content[at] and at + 1 < files[path]:  # A log leaves the rest of a block empty after each sync.
-                at += 1
-            content[at] ^= 1 << rng.randrange(8)
+            content[rng.choice(rng.choice(files[path]))] ^= 1 << rng.randrange(8)
         path.write_bytes(content)
         return path.name

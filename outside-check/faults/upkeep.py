@@ -22,7 +22,7 @@ class Upkeep(Episodes):
         """Repeats a request while its answer says nothing."""
         for _ in range(20):
             node = self.rng.choice([node for node in self.nodes if node.process and node is not avoiding])
-            status, reply = await self.steward.api.call("upkeep", method, path, body, node=node.name, asked=path)
+            status, reply = await self.steward.api.operate("upkeep", method, path, body, node=node.name, asked=path)
             if status not in (0, 503):
                 break
             await sleep(0.25)

@@ -2,7 +2,6 @@
 
 from dataclasses import dataclass, field
 from datetime import datetime
-from math import inf
 
 from judge.stalls import POWER, wake
 

@@ -1,4 +1,4 @@
-"""/readyz is not 200 at a node that lacks a majority for one of its shards, and is 200 again once the faults are over."""
+"""/readyz is not 200 at a node that lacks a majority for one of its shards, nor /servez at one that is cut off. Both are 200 again after the faults."""
 
 from judge.stalls import HANDOFF, lost_majority
 
@@ -9,11 +9,15 @@ def judge(history, verdicts):
         for line in lines["ready"]:
             if line["node"] in stranded(fault) and fault["at"] + HANDOFF < line["start"] and line["end"] < fault["until"]:
                 verdicts.expect("ready", line["status"] != 200, "a node without a majority was ready", fault, line)
+        for line in lines["serves"] if fault["do"] == "isolate" else ():
+            if line["node"] in fault["nodes"] and fault["at"] + HANDOFF < line["start"] and line["end"] < fault["until"]:
+                verdicts.expect("ready", line["status"] != 200, "a node that was cut off said that it serves", fault, line)
     over = max((fault["until"] for fault in lines["fault"]), default=0)
-    after = [line for line in lines["ready"] if line["start"] > over]
-    for node in {line["node"] for line in after}:
-        own = [line for line in after if line["node"] == node]
-        verdicts.expect("ready", any(line["status"] == 200 for line in own), "a node was never ready again", own[-1])
+    for probe in ("ready", "serves"):
+        after = [line for line in lines[probe] if line["start"] > over]
+        for node in {line["node"] for line in after}:
+            own = [line for line in after if line["node"] == node]
+            verdicts.expect("ready", any(line["status"] == 200 for line in own), "a node was never ready again", own[-1])
 
 
 def stranded(fault):

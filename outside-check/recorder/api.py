@@ -1,10 +1,16 @@
 """The ledger's requests. Each goes to a random node unless one is named, and into the record."""
 
 import asyncio
+import re
 import time
 
 from record import FINAL
 from recorder.web import Endpoint
+
+Answer = tuple[int, dict | None]
+VERSIONED = re.compile(r"(/v1/nodes/[^/?]+|/v1/policy|/v1/currencies/\w+/cashiers)(/drain|/release)?")
+MAX_MISMATCHES = 5
+PROBE_TIMEOUT = 5.0  # seconds, as docs/guides/deploy.md says
 
 
 class Api:
@@ -20,6 +26,18 @@ class Api:
         if heard.get("idempotent-replayed") == "true":
             about["replayed"] = True
         self.writer.write(kind, node=node, start=start, end=time.time(), status=status, reply=reply, **about)
+        return status, reply
+
+    async def operate(self, kind: str, method: str, path: str, body: object = None, **about) -> Answer:
+        """As `call`, but an order or a refill names the version that was read just before it, and reads again after a mismatch."""
+        if method == "GET" or not (subject := VERSIONED.fullmatch(path)):
+            return await self.call(kind, method, path, body, **about)
+        for _ in range(MAX_MISMATCHES):
+            status, reply = await self.call("version", "GET", f"{subject[1]}/version", **about)
+            if status == 200:
+                status, reply = await self.call(kind, method, f"{path}?version={reply['version']}", body, **about)
+            if status != 409 or reply["code"] != "version_mismatch":
+                break
         return status, reply
 
     def close(self):
@@ -73,7 +91,10 @@ class Api:
         return self.call("status", "GET", "/v1/status", **about)
 
     def ready(self, node):
-        return self.call("ready", "GET", "/readyz", node=node)
+        return self.call("ready", "GET", "/readyz", node=node, patience=PROBE_TIMEOUT)
+
+    async def serves(self, node: str) -> Answer:
+        return await self.call("serves", "GET", "/servez", node=node, patience=PROBE_TIMEOUT)
 
     def shards(self, node=None, patience=0.5):
         return self.call("shards", "GET", "/v1/shards", patience=patience, node=node)

@@ -1,6 +1,7 @@
 """Creates the currencies and the accounts that the clients use."""
 
 from dataclasses import dataclass
+from functools import partial
 
 from ids import bits_of, new_account, new_key
 from record import depths_of, prefixes_of
@@ -34,7 +35,7 @@ async def open_world(api):
 
 
 async def fund(api, code, accounts):
-    create = lambda: api.call("currency", "PUT", f"/v1/currencies/{code}", {"supply": SUPPLY})
+    create = partial(api.call, "currency", "PUT", f"/v1/currencies/{code}", {"supply": SUPPLY})
     reserve = (await insist(create, (200, 201), TRIES))["reserve"]
 
     async def one(account):

@@ -1,7 +1,8 @@
-"""Clients that each try one promise: keys of any age, credits between shards, cashiers, and /readyz."""
+"""Clients that each try one promise: keys of any age, credits between shards, cashiers, and the probes."""
 
 import asyncio
 import time
+from functools import partial
 
 from ids import new_account, new_key
 from recorder.api import each, insist, open_loop
@@ -45,7 +46,7 @@ async def crossings(api, world, stop):
 
 
 async def readiness(api, _, stop):
-    await asyncio.gather(*(open_loop(lambda node=node: api.ready(node), 5, stop) for node in api.nodes))
+    await asyncio.gather(*(open_loop(partial(probe, node), 5, stop) for node in api.nodes for probe in (api.ready, api.serves)))
 
 
 async def top_ups(api, _, stop):
@@ -57,7 +58,7 @@ async def top_ups(api, _, stop):
         return insist(lambda: api.call(kind, method, path, body, patience=10, **about), (200, 201))
 
     def refill(balance):
-        return api.call("refill", "PUT", f"/v1/currencies/{code}/cashiers", {"balance": balance}, patience=10)
+        return api.operate("refill", "PUT", f"/v1/currencies/{code}/cashiers", {"balance": balance}, patience=10)
 
     def send(key, payee, amount):
         body, about = {"from": f"cashier:{code}", "to": payee, "amount": amount}, {"payee": payee, "amount": amount}

@@ -82,7 +82,8 @@ async def payments_with_the_most_fees(stage):
 async def refills_all_at_once(stage):
     await stage.found(3)
     await stage.must("currency", "IDLE", SUPPLY)
-    refill = ("PUT", "/v1/currencies/IDLE/cashiers", '{"balance": 1000}')
+    version = (await stage.order("GET", "/v1/currencies/IDLE/cashiers/version"))["version"]
+    refill = ("PUT", f"/v1/currencies/IDLE/cashiers?version={version}", '{"balance": 1000}')
     await at_its_worst(stage, "refills of the cashiers", crowds.finish_bodies_at_once, await stage.make_token("reserve", "read"), *refill, 500)
 
 

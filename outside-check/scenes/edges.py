@@ -56,7 +56,10 @@ async def two_ways_to_say_it(stage):
             same = status == 201 and reply["sequence"] == first[1]["sequence"]
             stage.claim("B3 G3 G13", "a retry that is written another way is not paid again", same or status == 400, [spelt_key, spelt_payer, reply])
     good = {"from": payer, "to": payee, "amount": 5}
-    fee = lambda to, amount: {**good, "fees": [{"to": to, "amount": amount}]}
+
+    def fee(to: str, amount: int) -> dict:
+        return {**good, "fees": [{"to": to, "amount": amount}]}
+
     bad = [{**good, "amount": amount} for amount in (0, -5, 5.5, MOST + 1, 2**63, 2**64 + 5, "-5", None, True)]
     bad += [fee(other, MOST), fee(other, 2**64 - 5), fee(other, 0), fee(other, -1), fee(payer, 1), {**good, "reference": "é" * 33}]
     bad += [{**good, "fees": [{"to": other, "amount": 1}] * 8}, {**good, "to": payer.upper()}, {**good, "to": str(2**128 + uuid.UUID(payee).int)}]

@@ -61,7 +61,7 @@ async def trusted_old_copy(stage):
     restored.roll_back()
     await stage.start(restored, behind)
     await sleep(3)
-    await stage.command("trust")
+    await stage.trust(away)
     await must_stay_spent(stage, "B17 B18", "one old folder does not undo a payment", payer)
 
 

@@ -106,7 +106,7 @@ async def replace(stage, name, archive, place, count):
     stage.nodes = stage.make_nodes(count, place=place)
     stage.api, stage.archive = stage.api_for(stage.nodes), stage.nodes[0].archive
     cluster = re.search(r"cluster (\w+)", await stage.must("backups", "list", "--from", archive))[1]
-    await stage.must("init", *stage.nodes[0].where, "--restore", name, "--from", archive, "--replace", cluster)
+    await stage.must("init", *stage.nodes[0].where, "--restore", name, "--from", archive, "--replace", cluster, "--stopped", cluster)
     await stage.start(*stage.nodes)
     await stage.order("GET", "/v1/audit")
 

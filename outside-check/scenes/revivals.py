@@ -11,7 +11,7 @@ OLD_OWNER = "B1 B4 B9 B17 G4 G6"
 
 async def leave_a_member_behind(stage, copied):
     """Shard 1 is born on the last three of six nodes, after `copied` of them had their folders copied. The first then dies."""
-    nodes = await stage.found(6, first=3)
+    nodes = await stage.found(6, first=3, fence_apart=True)  # so that no lack of a lease hides a revival
     away, old = nodes[3], nodes[4 : 4 + copied]
     await stage.start(*nodes[3:])
     await stage.await_nodes(6)
@@ -94,11 +94,11 @@ async def merged_away_and_trusted(stage):
     with stage.without_archive():
         await stage.start(away, *old)
         await sleep(4)
-        # Without the archive, only the nodes' secret may run `trust`.
-        admin, stage.token = stage.token, (stage.folder / "keys/node/secret").read_text().strip()
-        await stage.command("trust", "1")
-        stage.token = admin
+        await stage.trust(absent := stage.nodes[5], "1")
         await spend_again(stage, [away], accounts, 6)
+    await stage.start(*stage.nodes[:3], absent)
+    if await stage.has_stopped(absent, 10):
+        await stage.take_back(absent)
 
 
 async def moved_away(stage):

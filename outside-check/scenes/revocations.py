@@ -85,9 +85,7 @@ async def revocation_and_recovery(stage):
     with stage.cutting(network.between([spare], others)):
         await stage.start(spare)
         status, _ = await stage.api_for([spare], stolen["token"]).call("scene", "GET", "/metrics", stolen=True)
-        admin, stage.token = stage.token, stolen["token"]
-        code, said = await stage.command("trust", nodes=[spare])
-        stage.token = admin
+        code, said = await stage.command("trust", nodes=[spare], token=stolen["token"])
     if spare.addr not in unconfirmed:
         stage.claim("G19", "a revoked token reads no metrics at a node that the answer did not name", status != 200, status)
         stage.claim("G19", "a revoked token runs no `trust` at a node that the answer did not name", code, said)

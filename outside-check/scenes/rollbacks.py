@@ -52,9 +52,9 @@ async def cure(stage, nodes, before):
     """As docs/guides/recover.md says, which asks for no reboot."""
 
     async def is_named():
-        return "shard_outdated" in await stage.listing("findings")
+        return "shard_outdated" in await stage.listing("findings", outage=True)
 
-    stage.claim("D24", "status names an outdated shard", await within(20, is_named), await stage.listing("findings"))
+    stage.claim("D24", "status names an outdated shard", await within(20, is_named), await stage.listing("findings", outage=True))
     added = sorted(stored(stage) - before)
     stage.claim("G24", "an outdated shard adds nothing to the archive", not added, added)
     await asyncio.gather(*(node.terminate() for node in nodes))
@@ -87,7 +87,8 @@ async def rolled_back(stage):
 
 
 async def rolled_back_without_archive(stage):
-    nodes = await stage.found(3)
+    """The fence stays in reach, so that no lack of a lease hides a shard that would serve."""
+    nodes = await stage.found(3, fence_apart=True)
     payer, payee, thief = await stage.accounts("", 3)
     await copy(stage, nodes)
     await spend(stage, payer, payee)
@@ -116,7 +117,7 @@ async def rolled_back_unevenly(stage):
         node.flag("drag").touch()
 
     async def is_named():
-        return "shard_outdated" in await stage.listing("findings")
+        return "shard_outdated" in await stage.listing("findings", outage=True)
 
     async with spending_again(stage, "B17 G24", "an outdated shard answers nothing", payer, thief):
         await stage.start(*nodes)

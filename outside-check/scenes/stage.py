@@ -5,12 +5,14 @@ A claim names the promises that it tests by their numbers in journal/verificatio
 
 import asyncio
 import os
+import re
 import subprocess
 import time
 from asyncio import sleep
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import AsyncExitStack, asynccontextmanager, contextmanager
+from functools import partial
 from multiprocessing import get_context
 from pathlib import Path
 
@@ -66,20 +68,22 @@ class Stage(Episodes):
         for path in (keys, keys / "node", *(keys / "node").iterdir()):
             path.chmod(0o755)  # the nodes' users share it
         self.token, self.ca = (keys / "admin.token").read_text().strip(), str(keys / "ca.pem")
+        self.secret = (keys / "node/secret").read_text().strip()
 
     def claim(self, promises, text, holds, seen):
         self.writer.write("claim", promise=promises, text=text, holds=bool(holds), seen=seen, at=time.time())
 
-    def make_nodes(self, count, place="cluster", machines=None, flags=(), join=None, archive=None):
+    def make_nodes(self, count, place="cluster", machines=None, flags=(), join=None, archive=None, fence_apart=False):
         """Nodes that are not started yet. Those of one machine are neighbours by address, as real ones are."""
         numbers, home = range(len(self.made), len(self.made) + count), self.folder / place
-        (home / "archive").mkdir(parents=True, exist_ok=True)
-        (home / "archive").chmod(0o777)
+        for shared in (home / "archive", home / "fence"):
+            shared.mkdir(parents=True, exist_ok=True)
+            shared.chmod(0o777)
         addresses = [f"127.0.0.1:{10000 + 2 * n}" for n in numbers]
         for index, (n, address) in enumerate(zip(numbers, addresses)):
             name, machine, http = f"n{n}", index * (machines or count) // count, f"127.0.0.1:{10001 + 2 * n}"
             where = ["--data", str(home / name), "--name", name, "--machine", f"{place}-{machine}", "--listen", address]
-            where += ["--archive", archive or str(home / "archive")]
+            where += ["--archive", archive or str(home / "archive"), *["--fence", str(home / "fence")] * fence_apart]
             command = [self.binary, "node", *where, "--http", http, "--credentials", str(self.folder / "keys/node")]
             command += ["--join", ",".join([node.addr for node in join] if join else addresses), "--http-threads", "1", *flags]
             entry = {"name": name, "addr": address, "http": f"https://{http}", "data": home / name, "log": home / f"{name}.log"}
@@ -99,7 +103,7 @@ class Stage(Episodes):
         self.api = self.api_for(self.nodes)
         await self.must("init", "--no-autoscale", *self.nodes[0].where, *init)
         await self.start(*self.nodes[:first])
-        create = lambda: self.ask("PUT", f"/v1/currencies/{CURRENCY}", {"supply": SUPPLY}, kind="currency")
+        create = partial(self.ask, "PUT", f"/v1/currencies/{CURRENCY}", {"supply": SUPPLY}, kind="currency")
         self.reserve = (await until("the cluster served", lambda: insist(create, (200, 201))))["reserve"]
         wallets = await self.accounts("", 40)
         self.world = World(CURRENCY, wallets, [new_account(self.rng)], {})
@@ -144,13 +148,14 @@ class Stage(Episodes):
         return self.rng.choice([node for node in self.nodes if node.process and node not in self.paused]).name
 
     async def ask(self, method, path, body=None, at=None, kind="scene", **about):
-        status, reply = await self.api.call(kind, method, path, body, node=at.name if at else self.door(), patience=8.0, asked=path, **about)
+        status, reply = await self.api.operate(kind, method, path, body, node=at.name if at else self.door(), patience=8.0, asked=path, **about)
         return status, reply or {}
 
-    async def listing(self, what, at=None):
-        """The `shards` by prefix, the `nodes` by name, or the `findings` by code."""
+    async def listing(self, what, at=None, outage=False):
+        """The `shards` by prefix, the `nodes` by name, or the `findings` by code. In an `outage` of every shard, that takes the nodes' secret."""
         path, name = {"shards": ("shards", "prefix"), "nodes": ("nodes", "name"), "findings": ("status", "code")}[what]
-        return {entry[name]: entry for entry in (await self.ask("GET", f"/v1/{path}", at=at))[1].get(what, ())}
+        headers = {"Authorization": f"Bearer {self.secret}"} if outage else None
+        return {entry[name]: entry for entry in (await self.ask("GET", f"/v1/{path}", at=at, headers=headers))[1].get(what, ())}
 
     async def holders(self, prefix):
         async def led():
@@ -218,10 +223,10 @@ class Stage(Episodes):
             raise Unstaged(f"{method} {path} never succeeded")
         return answer
 
-    def launch(self, *words, nodes=None, **options):
+    def launch(self, *words, nodes=None, token=None, **options):
         """Starts the command line, which prints both of its streams to one pipe."""
         reached = ",".join(node.addr for node in nodes or self.nodes if node.process)
-        environment = {**os.environ, "PENNYRAIL_TOKEN": self.token, "PENNYRAIL_CA": self.ca, "PENNYRAIL_NODE": reached}
+        environment = {**os.environ, "PENNYRAIL_TOKEN": token or self.token, "PENNYRAIL_CA": self.ca, "PENNYRAIL_NODE": reached}
         streams = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
         return subprocess.Popen([self.binary, *map(str, words)], env=environment, umask=0, **streams, **options)
 
@@ -233,8 +238,29 @@ class Stage(Episodes):
         self.writer.write("command", words=process.args[1:], code=process.returncode, said=said[-2000:], at=time.time())
         return process.returncode, said
 
-    def command(self, *words, nodes=None):
-        return self.finish(self.launch(*words, nodes=nodes))
+    def command(self, *words, nodes=None, token=None):
+        return self.finish(self.launch(*words, nodes=nodes, token=token))
+
+    async def trust(self, lost: Node, *words: str) -> tuple[int, str]:
+        return await self.command("trust", *words, "--lost", lost.name, token=self.secret)
+
+    async def has_stopped(self, node: Node, seconds: float) -> bool:
+        """Whether the node stops by itself within that time. If so, it is not counted as having died."""
+
+        async def has_ended() -> bool:
+            return node.process.poll() is not None
+
+        if ended := bool(await within(seconds, has_ended)):
+            await node.end()
+        return ended
+
+    async def take_back(self, node: Node) -> None:
+        """Starts a node whose disk was given up, with the option that its last words name."""
+        if not (disks := re.findall(r"--take-back (\w+)", Path(node.log).read_text())):
+            raise Unstaged(f"{node.name} named no disk to take back")
+        node.command += ["--take-back", disks[-1]]
+        await node.start()
+        del node.command[-2:]
 
     async def must(self, *words, nodes=None):
         code, said = await self.command(*words, nodes=nodes)
@@ -354,7 +380,7 @@ class Stage(Episodes):
         self.is_closed = True
         await self.start(*(node for node in self.nodes if not node.process))
         serves = await self.await_service()
-        self.claim("G11", "once every node is up, each reaches every shard", serves, serves or await self.listing("findings"))
+        self.claim("G11", "once every node is up, each reaches every shard", serves, serves or await self.listing("findings", outage=True))
         if serves:
             await read_books(self.api, self.lines())
             self.writer.write("closed")

@@ -119,7 +119,9 @@ async def rival_openings(stage):
         account = new_account(rng)
 
         async def open_and_pay(currency):
-            pay = lambda: api.transfer(new_key(rng), rng.choice(payers[currency]), account, rng.randint(1, 99))
+            async def pay() -> None:
+                await api.transfer(new_key(rng), rng.choice(payers[currency]), account, rng.randint(1, 99))
+
             await gather(pay(), insist(lambda: api.open(account, currency, patience=7), (200, 201, 409), tries=200))
             await gather(pay(), api.read(account))
 

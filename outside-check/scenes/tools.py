@@ -78,15 +78,16 @@ async def refill_into_a_pause(stage):
     side = int(bits_of(reserve)[0])
     near, far = shards[side], shards[1 - side]
 
-    def refill(balance):
-        return stage.api.call("scene", "PUT", "/v1/currencies/TOP/cashiers", {"balance": balance}, node=near[0].name, patience=8)
+    def refill(balance, version):
+        return stage.api.call("scene", "PUT", f"/v1/currencies/TOP/cashiers?version={version}", {"balance": balance}, node=near[0].name, patience=8)
 
     for turn in range(1, 5):
         await stage.order("PUT", "/v1/currencies/TOP/cashiers", {"balance": 10**turn})
         await stage.await_health()
+        version = (await stage.order("GET", "/v1/currencies/TOP/cashiers/version"))["version"]
         for node in near:
             node.flag("drag").touch()
-        refilling = create_task(refill(2 * 10**turn))
+        refilling = create_task(refill(2 * 10**turn, version))
         await sleep(0.04 * turn)
         with stage.pausing(*far):
             await sleep(0.5)

@@ -23,7 +23,7 @@ async def cut_power(stage, disks):
 
 async def claim_service(stage, promises, text):
     serves = await stage.await_service()
-    stage.claim(promises, text, serves, serves or await stage.listing("findings"))
+    stage.claim(promises, text, serves, serves or await stage.listing("findings", outage=True))
 
 
 async def power_cuts_lose_unsynced_writes(stage):
