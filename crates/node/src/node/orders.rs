@@ -7,6 +7,7 @@
 //! The *keepers* are the voters of the first key's shard. A majority of them must sync each order, so any two orders meet
 //! at one. A keeper that has a later order says so, and the caller then tries again, with a higher version. Gossip spreads
 //! an order to the other nodes, whether or not it is ever confirmed. A voter whose folder may be empty or old does not count.
+//! Later voters [inherit](super::succession) every order.
 //!
 //! An edit of the policy must also keep the fields that it does not name. So only that shard's leader makes one: it first
 //! has the present policy kept, which brings any later one to light, and then the edited one. Keepers take a policy only
@@ -36,6 +37,7 @@ use crate::{
     cluster::gossip::Hints,
     context::{RPC_TIMEOUT, RpcTag},
     env::output::Caller,
+    group::Group,
 };
 
 /// The version of a leader's order has its leader's term above this many bits.
@@ -83,10 +85,14 @@ impl Node {
         self.ask_keepers(caller, Order::Policy(hints.policy_version(), hints.policy()), Round::BeforeEdit(edit), known);
     }
 
-    /// Where the versions of this leader's term begin. None unless this node leads the first key's shard.
+    /// The first key's group, if this node leads it.
+    fn first_led(&self) -> Option<&Group> {
+        self.replicas.values().find(|it| it.leader.is_some() && it.group.shard.serves(Key(0))).map(|it| &it.group)
+    }
+
+    /// Where the versions of this leader's term begin.
     fn least_version(&self) -> Option<u64> {
-        let first = self.replicas.values().find(|it| it.leader.is_some() && it.group.shard.serves(Key(0)))?;
-        Some(first.group.consensus.term() << TERM_SHIFT)
+        Some(self.first_led()?.consensus.term() << TERM_SHIFT)
     }
 
     fn make_edit(&mut self, caller: Caller, edit: PolicyEdit, known: Vec<PolicyDigest>) {
@@ -140,8 +146,8 @@ impl Node {
     }
 
     fn ask_keepers(&mut self, caller: Caller, order: Order, round: Round, known: Vec<PolicyDigest>) {
-        let (remembers, cx) = (!self.may_have_lost_orders(), &mut self.cx);
-        let Some((keepers, needed)) = cx.hints.keepers(&cx.env.config.addr, remembers) else {
+        let (roster, cx) = (self.first_led().map(|group| group.consensus.roster().clone()), &mut self.cx);
+        let Some((keepers, needed)) = roster.map(|roster| cx.hints.keepers(&cx.env.config.addr, &roster)) else {
             return cx.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
         };
         let (id, unanswered) = (self.orders.next_id, keepers.len());
@@ -150,56 +156,32 @@ impl Node {
             let work = Work { op: Op::Peer(PeerOp::Keep(Box::new(order.clone()))), token: TokenId::NONE };
             let (target, deadline) = (Target::Node(keeper), cx.env.now + RPC_TIMEOUT);
             let (now, routes, tag) = (cx.env.now, cx.hints.routes(), RpcTag::Order(id));
-            match round {
-                Round::Upgraded => _ = cx.calls.start_direct(now, routes, work, target, deadline, tag),
-                // Before the upgrade, only the tag tells a keeper that an edit must come from its leader.
-                Round::BeforeEdit(_)
-                | Round::Edited
-                | Round::BeforeAssigning(_)
-                | Round::Assigned
-                | Round::BeforeSettling(_)
-                | Round::Settled => cx.calls.start_direct_tagged(now, routes, work, target, deadline, tag),
-            }
+            cx.calls.start_direct_tagged(now, routes, work, target, deadline, tag);
         }
         self.advance_order(id, Copying { caller, order, round, known, needed, unanswered });
     }
 
-    /// Logs an order that another node took.
+    /// Logs an order of the first shard's leader, whose request is tagged, or the record of a node that enrols.
     pub(crate) fn keep_order(&mut self, caller: Caller, order: Order) {
-        let is_for_leader = caller.is_tagged();
+        if caller.is_tagged() && !self.keeps_for(&caller) {
+            return self.cx.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
+        }
         match order.clone() {
-            _ if is_for_leader && self.follows_another_than(&caller) => {
-                return self.cx.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
-            }
             Order::Node(node_record) => self.cx.hints.adopt_node_record(node_record, &mut self.cx.env),
             Order::Policy(version, policy) => self.cx.hints.adopt_policy((version, policy), &mut self.cx.env),
             // It was logged when the packet arrived.
             Order::Format => {}
         }
-        let answer = if self.may_have_lost_orders() {
-            Answer::Conflict("this node may have lost earlier orders".into())
-        } else {
-            Answer::Done
-        };
-        self.orders.syncing.push((self.cx.env.wal.latest(), caller, order, answer));
+        self.orders.syncing.push((self.cx.env.wal.latest(), caller, order, Answer::Done));
     }
 
-    /// Whether this node is named as a voter of the first key's shard, but has no replica of it that is vouched for.
-    fn may_have_lost_orders(&self) -> bool {
-        self.cx.hints.routes().get(Key(0)).is_some_and(|route| {
-            route.roster.voters.iter().any(|voter| voter.addr == self.cx.env.config.addr)
-                && self.replicas.of(route.marker.group).is_none_or(|replica| !replica.group.consensus.is_vouched())
-        })
-    }
-
-    /// Whether this node has a replica of the first key's shard that does not take the caller for its leader.
-    fn follows_another_than(&self, caller: &Caller) -> bool {
-        let first = self.cx.hints.routes().get(Key(0)).and_then(|route| self.replicas.of(route.marker.group));
-        first.is_some_and(|replica| {
-            let consensus = &replica.group.consensus;
-            let leader = consensus.leader().and_then(|leader| consensus.addr_of(leader));
-            !matches!(caller, Caller::Node(from, _) if leader == Some(from))
-        })
+    /// Whether a vouched replica here follows the caller in the first key's shard, or the caller is that shard's only voter.
+    /// A node whose replica has been moved or lost must not count, since it cannot tell that the caller has been deposed.
+    fn keeps_for(&self, caller: &Caller) -> bool {
+        let (Caller::Node(from, _), Some(route)) = (caller, self.cx.hints.routes().get(Key(0))) else { return false };
+        let mut own = self.replicas.all_of(route.marker.group).map(|replica| &replica.group.consensus);
+        own.any(|it| it.is_vouched() && it.leader().and_then(|leader| it.addr_of(leader)) == Some(from))
+            || route.roster.voters.iter().all(|voter| voter.addr == *from)
     }
 
     pub(crate) fn heard_from_keeper(&mut self, id: u64, answer: Answer) {

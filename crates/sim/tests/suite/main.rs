@@ -35,6 +35,7 @@ mod scripts;
 mod seeds;
 mod sleepers;
 mod slow_disks;
+mod succession;
 mod upkeep;
 mod wide_area;
 mod work;

@@ -1,0 +1,45 @@
+//! How [orders](super::orders) pass to the later leaders and voters of the first key's shard, and into backups.
+//!
+//! **Invariant:** every quorum of that shard has a voter with each confirmed order, or a later one, on its disk.
+//!
+//! It is Raft's own argument, with the orders sent beside the log. They go at the head of any packet that has one of these
+//! messages of that shard, so the receiver syncs them no later than the message.
+//!
+//! - **A vote.** A keeper takes an order only while it follows the leader that made it, so before it votes for another.
+//!   Every later leader therefore has the order.
+//! - **A new roster.** The quorums of two successive rosters meet, and a roster is proposed only once the one before is
+//!   committed. So before an order's keepers can become too few, a quorum has synced it again.
+//! - **A leader's first entry.** After a power cut that entry vouches for a voter, whose folder may be an old copy.
+//!
+//! No handoff moves the first key, since a split's giver keeps the lower half, and a merge's receiver has it already.
+//! A restored cluster has new nodes, and the policy that the backup's node knew. So that node is sent the policy with each
+//! answer about the first shard's copy.
+
+use ledger::Key;
+use raft::eraftpb::MessageType;
+use wire::{Answer, Gossip, PeerMessage, RaftMessage, Response};
+
+use crate::{cluster::gossip::Hints, replica::set::Replicas};
+
+/// One packet's messages, after the orders that they must not arrive without.
+pub(super) fn with_orders(mut messages: Vec<PeerMessage>, replicas: &Replicas, hints: &Hints) -> Vec<PeerMessage> {
+    let is_of_first_shard =
+        |raft: &RaftMessage| replicas.get(&raft.from).is_some_and(|it| it.group.shard.anchor().0 == Key(0));
+    let needs_all = messages.iter().filter_map(PeerMessage::raft).any(|it| changes_hands(it) && is_of_first_shard(it));
+    if needs_all || messages.iter().any(tells_of_first_copy) {
+        let node_records = if needs_all { hints.node_records().values().cloned().collect() } else { Vec::new() };
+        let policy = Some((hints.policy_version(), hints.policy()));
+        messages.insert(0, PeerMessage::Gossip(Box::new(Gossip { node_records, policy, ..Gossip::default() })));
+    }
+    messages
+}
+
+/// Whether it is a vote, or has a roster or a leader's first entry, which is empty.
+fn changes_hands(raft: &RaftMessage) -> bool {
+    raft.kind == MessageType::MsgRequestVoteResponse as u8 && !raft.reject
+        || raft.entries.iter().any(|entry| entry.changes_roster || entry.data.is_empty())
+}
+
+fn tells_of_first_copy(message: &PeerMessage) -> bool {
+    matches!(message, PeerMessage::Response(Response { answer: Answer::Copy { serves, .. }, .. }) if serves.contains(Key(0)))
+}
