@@ -129,16 +129,30 @@ impl Hints {
             Intent::Serve => None,
             Intent::Drain => self.why_still_needed(&node_record, env),
         };
-        objection.map_or_else(
-            || {
-                self.adopt_node_record(
-                    NodeRecord { version: ordered_version(&node_record).max(least_version), intent, ..node_record },
-                    env,
-                );
-                Answer::Done
-            },
-            Answer::Conflict,
-        )
+        if let Some(why) = objection {
+            return Answer::Conflict(why);
+        }
+        let version = ordered_version(&node_record).max(least_version);
+        self.adopt_node_record(NodeRecord { version, intent, ..node_record }, env);
+        if intent == Intent::Drain {
+            self.retain_spares(least_version, env);
+        }
+        Answer::Done
+    }
+
+    /// Gives this leader's version to the records of the spare nodes that a drain cannot do without. That outbids a release
+    /// which only a deposed leader has accepted.
+    fn retain_spares(&mut self, least_version: u64, env: &mut Env) {
+        let members =
+            BTreeSet::from_iter(self.routes().spans().flat_map(|(_, it)| it.roster.members()).map(|it| &it.addr));
+        let serving = self.node_records().values().filter(|record| record.intent == Intent::Serve).cloned();
+        let (busy, spares): (Vec<_>, Vec<_>) = serving.partition(|record| members.contains(&record.addr));
+        let mut machines = BTreeSet::from_iter(busy.into_iter().map(|record| record.machine));
+        for spare in spares {
+            if machines.len() < env.cluster_config().replicas.into() && machines.insert(spare.machine.clone()) {
+                self.adopt_node_record(NodeRecord { version: spare.version.max(least_version), ..spare }, env);
+            }
+        }
     }
 
     /// Why a drain that has been made must not be confirmed, if so. To take it back could undo the same order, which

@@ -17,7 +17,7 @@
 
 use ledger::Key;
 use raft::eraftpb::MessageType;
-use wire::{Answer, Gossip, PeerMessage, RaftMessage, Response};
+use wire::{Answer, Gossip, Intent, Op, Order, PeerMessage, PeerOp, RaftMessage, Request, Response};
 
 use crate::{cluster::gossip::Hints, replica::set::Replicas};
 
@@ -25,7 +25,8 @@ use crate::{cluster::gossip::Hints, replica::set::Replicas};
 pub(super) fn with_orders(mut messages: Vec<PeerMessage>, replicas: &Replicas, hints: &Hints) -> Vec<PeerMessage> {
     let is_of_first_shard =
         |raft: &RaftMessage| replicas.get(&raft.from).is_some_and(|it| it.group.shard.anchor().0 == Key(0));
-    let needs_all = messages.iter().filter_map(PeerMessage::raft).any(|it| changes_hands(it) && is_of_first_shard(it));
+    let needs_all = messages.iter().filter_map(PeerMessage::raft).any(|it| changes_hands(it) && is_of_first_shard(it))
+        || messages.iter().any(orders_a_drain);
     if needs_all || messages.iter().any(tells_of_first_copy) {
         let node_records = if needs_all { hints.node_records().values().cloned().collect() } else { Vec::new() };
         let policy = Some((hints.policy_version(), hints.policy()));
@@ -38,6 +39,12 @@ pub(super) fn with_orders(mut messages: Vec<PeerMessage>, replicas: &Replicas, h
 fn changes_hands(raft: &RaftMessage) -> bool {
     raft.kind == MessageType::MsgRequestVoteResponse as u8 && !raft.reject
         || raft.entries.iter().any(|entry| entry.changes_roster || entry.data.is_empty())
+}
+
+/// A drain also changes the records of the spare nodes that it needs.
+fn orders_a_drain(message: &PeerMessage) -> bool {
+    let PeerMessage::Request(Request { op: Op::Peer(PeerOp::Keep(order)), .. }) = message else { return false };
+    matches!(&**order, Order::Node(record) if record.intent == Intent::Drain)
 }
 
 fn tells_of_first_copy(message: &PeerMessage) -> bool {

@@ -713,8 +713,7 @@ fn a_release_that_only_a_deposed_leader_accepted_stalls_no_later_drain() {
 }
 
 #[test]
-#[should_panic(expected = "a confirmed drain cannot finish")]
-fn known_bug_90_nor_does_it_if_it_is_repeated_while_its_node_is_cut_off() {
+fn a_deposed_leaders_release_stalls_no_drain_though_it_is_repeated_while_its_node_is_cut_off() {
     assert_a_deposed_leaders_release_stalls_no_drain(true);
 }
 
@@ -732,9 +731,13 @@ fn assert_a_deposed_leaders_release_stalls_no_drain(is_repeated: bool) {
         world.run_for(2 * SECOND).unwrap();
         let drain = world.ask(1, Ask::Assign(Party::Node(voter).addr(), Intent::Drain)).unwrap();
         let [leaders, spares] = cuts;
+        let deposed = world.ask(2, Ask::NodeRecordsAt(Party::Node(leader).addr())).unwrap();
         world.run_for(2 * SECOND).and_then(|()| world.heal(leaders)).and_then(|()| world.run_for(2 * SECOND)).unwrap();
         if is_confirmed(&world, drain) {
-            crossings += usize::from(intent_told_to_the_second_client(&mut world, spare) == Intent::Released);
+            let Some((_, Reply::NodeRecords(Ok(records)))) = &world.calls()[deposed].reply else {
+                panic!("no records")
+            };
+            crossings += usize::from(records.iter().any(|record| record.intent == Intent::Released));
             if is_repeated {
                 world.ask(1, Ask::ConfirmRelease(Party::Node(spare).addr())).unwrap();
                 world.run_for(2 * SECOND).unwrap();
