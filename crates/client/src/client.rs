@@ -130,7 +130,7 @@ impl Client {
             Ok(_) => Ok(client),
             Err(Error::Denied(denial)) => Err(ConnectError::Denied(denial)),
             Err(Error::Unknown(Unknown::Version(version))) => Err(ConnectError::Version { node, version }),
-            Err(Error::Unknown(Unknown::Unavailable(Unavailable::NoOwner))) => Err(ConnectError::Unenrolled),
+            Err(Error::Unknown(Unknown::TokenUnchecked)) => Err(ConnectError::Unenrolled),
             Err(_) => Err(ConnectError::Mute(node)),
         }
     }

@@ -208,6 +208,12 @@ pub enum Unknown {
     /// The account or currency now exists as requested, but its shard cannot tell whether this call created it.
     #[error("it exists now, but the ledger cannot tell whether this request created it or another")]
     Opener,
+    /// The nodes that were asked for status reach no majority, so they cannot tell whether the token has been revoked.
+    #[error(
+        "the token cannot be checked, since the node reaches no majority of any shard; ask another node, or put the nodes' \
+         secret, from `node/secret` in the credentials, in the token's place"
+    )]
+    TokenUnchecked,
     /// The client's background task has ended, as it does when the runtime shuts down.
     #[error("the client has stopped")]
     Stopped,

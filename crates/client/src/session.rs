@@ -12,7 +12,7 @@ use types::{
 };
 use wire::{
     Addr, Answer, Denial, Fingerprint, Format, Intent, NodesDigest, Op, Policy, PolicyEdit, Request, Response, Token,
-    TokenId,
+    TokenId, Unavailable,
 };
 
 use crate::{Commit, Error, Reply, Unknown, reply::Kind};
@@ -428,7 +428,12 @@ impl<T: Clone> Session<T> {
             let incompatibility = self.incompatible.iter().find_map(|(addr, &(why, at))| {
                 (at >= started && node.as_ref().is_none_or(|node| node == addr)).then_some(why)
             });
-            let why = reason.map(Unknown::Unavailable).or(incompatibility).unwrap_or(Unknown::Silence);
+            let why = match (kind, reason) {
+                (Kind::Status | Kind::NodeRecords | Kind::Routes, Some(Unavailable::NoOwner)) => {
+                    Unknown::TokenUnchecked
+                }
+                _ => reason.map(Unknown::Unavailable).or(incompatibility).unwrap_or(Unknown::Silence),
+            };
             self.replies.push((tag, kind.failed(why.into())));
         }
     }

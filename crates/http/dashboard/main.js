@@ -66,7 +66,8 @@ async function watch() {
         update({ status, trouble: null });
         if (polls++ % POLLS_AN_AUDIT === 0) audit();
       } catch (error) {
-        update(isRefusal(error) ? { asksForToken: true, trouble: null } : { trouble: "This node does not answer" });
+        const trouble = error.status === 503 ? error.message : "This node does not answer";
+        update(isRefusal(error) ? { asksForToken: true, trouble: null } : { trouble });
       }
     }
     await pause(Math.max(POLL_MS, state.status?.fresh_for_ms ?? 0) - (performance.now() - began));

@@ -115,7 +115,8 @@ impl Problem {
     pub(crate) fn not_enrolled() -> Problem {
         Problem::unavailable(
             "this node has not heard from the others, and cannot tell which tokens are valid. It needs a majority of some \
-             shard, and must not be released; ask another, check its --join, or see `pennyrail status`",
+             shard, and must not be released; ask another, check its --join, or see its status with the nodes' secret, \
+             from `node/secret` in the credentials",
         )
     }
 

@@ -61,7 +61,7 @@ impl Survey {
                     statuses.insert(status.addr.clone(), status);
                 }
                 Err(Error::Unknown(Unknown::Version(version))) => _ = other_versions.insert(addr, version),
-                Err(Error::Unknown(Unknown::Unavailable(Unavailable::NoOwner))) => _ = withheld.insert(addr),
+                Err(Error::Unknown(Unknown::TokenUnchecked)) => _ = withheld.insert(addr),
                 Err(_) => silent.push(addr),
             }
         }

@@ -39,9 +39,9 @@ impl Node {
     }
 
     pub(crate) fn admit(&mut self, caller: Caller, request: Request) {
-        match self.quorum_to_ask(request.token, &request.op) {
-            Some(voters) if !self.tokens.is_revoked(request.token) => self.await_token_check(caller, request, voters),
-            _ => self.admit_checked(caller, request),
+        match self.needs_token_check(request.token, &request.op) {
+            true => self.await_token_check(caller, request),
+            false => self.admit_checked(caller, request),
         }
     }
 
@@ -66,6 +66,9 @@ impl Node {
                     return self.cx.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
                 }
                 Op::Peer(PeerOp::Import { handoff, parcel, is_sealed })
+            }
+            Op::Peer(PeerOp::Import { .. }) => {
+                return self.cx.env.output.answer(caller, Answer::Invalid("the parcel has no checksum".into()));
             }
             op => op,
         };

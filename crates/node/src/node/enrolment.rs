@@ -14,6 +14,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use ledger::Key;
 use rand::{Rng, seq::IteratorRandom};
 use routing::Target;
 use wire::{Addr, Answer, NodeRecord, NodeStatus, Op, Order, PeerOp, ReplicaStatus, Roster, TokensVersion};
@@ -94,7 +95,8 @@ impl Node {
             cx.hints.introduce(&mut cx.env);
             let record = cx.hints.node_records()[&cx.env.config.addr].clone();
 
-            for addr in draw_rosters(&self.replicas, cx).into_iter().flat_map(|it| it.voters).map(|voter| voter.addr) {
+            let rosters = draw_rosters(&self.replicas, Key(cx.env.rng.random()), cx);
+            for addr in rosters.into_iter().flat_map(|it| it.voters).map(|voter| voter.addr) {
                 let voter = asking.voters.entry(addr.clone()).or_default();
                 if voter.offered.is_none() {
                     voter.offered = Some(record.clone());
@@ -133,13 +135,13 @@ fn ask(voter: Addr, op: Op, cx: &mut Context) {
     cx.calls.start_direct(now, cx.hints.routes(), op, Target::Node(voter), now + RPC_TIMEOUT, tag);
 }
 
-/// The rosters whose voters are asked in one round: that of one of this node's own shards, and that of any.
-pub(super) fn draw_rosters(replicas: &Replicas, cx: &mut Context) -> Vec<Roster> {
+/// The rosters whose voters are asked in one round: that of one of this node's own shards, and that of this key's.
+pub(super) fn draw_rosters(replicas: &Replicas, other: Key, cx: &mut Context) -> Vec<Roster> {
     // A shard that this node leads has a quorum, and must not wait for a lucky draw among those that have none.
     let leads = replicas.values().any(|replica| replica.leader.is_some());
     let own = replicas.values().filter(|replica| replica.leader.is_some() == leads);
     let own = own.choose(&mut cx.env.rng).map(|replica| replica.group.consensus.roster());
-    let any = cx.hints.routes().get(ledger::Key(cx.env.rng.random())).map(|route| &route.roster);
+    let any = cx.hints.routes().get(other).map(|route| &route.roster);
     own.into_iter().chain(any).cloned().collect()
 }
 

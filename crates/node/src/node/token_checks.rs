@@ -1,19 +1,19 @@
 //! Asks a quorum whether a token has been revoked, before the node does anything on that token's word alone.
 //!
-//! **Invariant:** a token makes, revokes or lists tokens, or gives an order, only after a quorum of one shard's vouched
+//! **Invariant:** a node answers a token by itself, even with its status, only after a quorum of one shard's vouched
 //! voters has shown all its tokens, in answer to a question that was sent after the request arrived. A confirmed revocation
-//! is on a quorum of every shard. So a revoked token does none of that at any node, even one that has been removed and
+//! is on a quorum of every shard. So a revoked token gets nothing from any node, even one that has been removed and
 //! does not know it. It is the read of a quorum register, and uses no clock.
 //!
-//! Payments and reads need no such check, since their leader must hear from its own quorum.
-//!
-//! After a power cut no voter is vouched for, and no node can enrol. For `trust`, and for status at a node that holds nothing,
-//! a quorum of voters is then enough whatever their folders. That misses a revocation only if all of them do.
+//! Payments and reads need no such check, since their leader must hear from its own quorum. Nor do the routes by which
+//! a caller finds that leader. While no quorum answers, only the nodes' secret sees status.
 
 use std::{collections::BTreeMap, time::Duration};
 
+use ledger::Key;
+use rand::Rng;
 use routing::Target;
-use wire::{Addr, Answer, Claim, Intent, Op, ReplicaStatus, Request, Roster, TokenId, TokensVersion, Unavailable};
+use wire::{Addr, Answer, Claim, Op, ReplicaStatus, Request, TokenId, TokensVersion, Unavailable};
 
 use super::enrolment::{draw_rosters, has_quorum, vouched_replicas};
 use crate::{
@@ -30,13 +30,6 @@ const CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 /// The most requests of one token that wait. The longest takes 4 KiB.
 const MAX_WAITING: usize = 1024;
 
-/// Which voters count towards a quorum.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Voters {
-    Vouched,
-    Any,
-}
-
 #[derive(Default)]
 pub(crate) struct TokenChecks {
     waiting: Vec<Waiting>,
@@ -44,8 +37,8 @@ pub(crate) struct TokenChecks {
     /// The number of the latest round.
     round: u64,
     next_round: Duration,
-    /// Those that have been asked since the last time that no request waited.
-    rosters: Vec<Roster>,
+    /// A key of the shard that is asked beside one of the node's own. It changes only while a request waits long.
+    other_shard: Option<Key>,
     /// The voters to which a call is open, each with that call's round and the version in its latest packet.
     asked: BTreeMap<Addr, (u64, TokensVersion)>,
     /// Each voter's latest answer: its round, its tokens and its vouched replicas.
@@ -55,7 +48,6 @@ pub(crate) struct TokenChecks {
 struct Waiting {
     caller: Caller,
     request: Request,
-    voters: Voters,
     /// The first round that began after it arrived.
     round: u64,
     deadline: Duration,
@@ -72,41 +64,40 @@ impl TokenChecks {
 }
 
 impl Node {
-    /// The quorum that must be asked about this request's token, if any must.
-    pub(super) fn quorum_to_ask(&self, token: TokenId, op: &Op) -> Option<Voters> {
+    /// Whether a quorum must be asked about this request's token. Any operation that has no key must, unless it is named here.
+    pub(super) fn needs_token_check(&self, token: TokenId, op: &Op) -> bool {
         match op {
-            _ if token == TokenId::NONE || !self.has_credentials() || self.cluster().is_none() => None,
-            Op::Status | Op::Routes | Op::NodeRecords | Op::Reach(_) => {
-                (!self.is_enrolled() && self.replicas.is_empty()).then_some(Voters::Any)
+            _ if op.is_routine() || token == TokenId::NONE || !self.has_credentials() || self.cluster().is_none() => {
+                false
             }
-            // It is refused the rest, except the repeat of its own release, which changes nothing.
-            _ if !self.is_enrolled() => None,
+            // These are refused at once.
+            _ if self.tokens.is_revoked(token) => false,
+            Op::Trust(_) | Op::TrustBrokenLogs(_) | Op::TrustWithoutArchive(_) => false,
+            Op::Cluster | Op::WhoLeads { .. } => false,
+            Op::Routes => !self.is_enrolled(),
             // A token that revokes itself would be refused by each node that heard of that from its quorum.
-            _ if op.own_revocation(token).is_some_and(|(put, _)| self.tokens.get(put).is_some()) => None,
-            Op::Assign(_, Intent::Released) | Op::AssignIf(_, Intent::Released, _) if self.cx.hints.is_released => None,
-            Op::PutToken(..) | Op::PutTokenAt(..) | Op::Tokens | Op::TokensAfter(_) | Op::TokenAt(..) => {
-                Some(Voters::Vouched)
-            }
-            Op::Assign(..) | Op::AssignIf(..) | Op::SetPolicy(_) => Some(Voters::Vouched),
-            _ => None,
+            _ if op.own_revocation(token).is_some_and(|(put, _)| self.tokens.get(put).is_some()) => false,
+            // A leader acts on these, or tells a version, before it hears from its quorum.
+            Op::AssignIf(..) | Op::EditPolicyIf(..) | Op::Upgrade(_) => true,
+            _ => op.key().is_none(),
         }
     }
 
-    pub(super) fn await_token_check(&mut self, caller: Caller, request: Request, voters: Voters) {
+    pub(super) fn await_token_check(&mut self, caller: Caller, request: Request) {
         let (checks, env) = (&mut self.token_checks, &mut self.cx.env);
         let Some(_place) = checks.shares.claim(request.token, checks.waiting.len(), MAX_WAITING) else {
             return env.output.answer(caller, Answer::Retry(Unavailable::Overloaded));
         };
         let (round, deadline) = (checks.round + 1, env.now + CHECK_TIMEOUT);
-        checks.waiting.push(Waiting { caller, request, voters, round, deadline, _place });
+        checks.waiting.push(Waiting { caller, request, round, deadline, _place });
     }
 
     /// Admits the requests that a quorum has answered for, gives up on those that are late, and asks for the rest.
     pub(super) fn check_tokens(&mut self) {
         let mut verdicts = BTreeMap::new();
         for waiting in std::mem::take(&mut self.token_checks.waiting) {
-            let Waiting { round, voters, deadline, .. } = waiting;
-            if *verdicts.entry((round, voters)).or_insert_with(|| self.has_heard_quorum(round, voters)) {
+            let Waiting { round, deadline, .. } = waiting;
+            if *verdicts.entry(round).or_insert_with(|| self.has_heard_quorum(round)) {
                 self.admit_checked(waiting.caller, waiting.request);
             } else if self.cx.env.is_due(deadline) {
                 self.cx.env.output.answer(waiting.caller, Answer::Retry(Unavailable::NoOwner));
@@ -117,12 +108,16 @@ impl Node {
 
         let (checks, cx) = (&mut self.token_checks, &mut self.cx);
         if checks.waiting.is_empty() {
-            checks.rosters.clear();
             checks.shown.clear();
         } else if cx.env.is_due(checks.next_round) {
             (checks.round, checks.next_round) = (checks.round + 1, cx.env.now + ROUND_INTERVAL);
             cx.env.wake_by(checks.next_round);
-            for roster in draw_rosters(&self.replicas, cx) {
+            // A request that comes every few seconds must not make the node dial ever more nodes.
+            if checks.waiting[0].deadline < cx.env.now + CHECK_TIMEOUT / 2 {
+                checks.other_shard = None;
+            }
+            let other_shard = *checks.other_shard.get_or_insert_with(|| Key(cx.env.rng.random()));
+            for roster in draw_rosters(&self.replicas, other_shard, cx) {
                 for voter in &roster.voters {
                     if !checks.asked.contains_key(&voter.addr) {
                         checks.asked.insert(voter.addr.clone(), (checks.round, TokensVersion::default()));
@@ -131,24 +126,14 @@ impl Node {
                         cx.calls.start_direct(now, cx.hints.routes(), Op::Status, target, now + RPC_TIMEOUT, tag);
                     }
                 }
-                if !checks.rosters.contains(&roster) {
-                    checks.rosters.push(roster);
-                }
             }
         }
     }
 
     /// Whether this node has all the tokens that some quorum had in this round, or a later one.
-    fn has_heard_quorum(&self, since: u64, voters: Voters) -> bool {
-        let TokenChecks { shown, rosters, .. } = &self.token_checks;
+    fn has_heard_quorum(&self, since: u64) -> bool {
         let counts = |(round, version, _): &&(u64, TokensVersion, _)| *round >= since && self.tokens.includes(*version);
-        match voters {
-            Voters::Vouched => has_quorum(shown.values().filter(counts).flat_map(|(.., replicas)| replicas)),
-            Voters::Any => rosters.iter().any(|roster| {
-                let answer_of = |voter| shown.get(&roster.member(voter)?.addr);
-                roster.is_quorum(|voter| answer_of(voter).filter(counts).is_some())
-            }),
-        }
+        has_quorum(self.token_checks.shown.values().filter(counts).flat_map(|(.., replicas)| replicas))
     }
 
     pub(super) fn heard_for_token_check(&mut self, voter: Addr, answer: Answer) {

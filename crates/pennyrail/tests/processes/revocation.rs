@@ -349,14 +349,46 @@ fn a_node_that_has_not_enrolled_shows_a_revoked_token_no_status() {
     assert_ne!(bench.http(idle[0], &stolen, "GET /v1/status", "").0, 200);
 }
 
-/// The node cannot tell this token from its operator's, who needs status exactly when there is no majority to ask.
+/// The node cannot tell this token from its operator's. So it shows it nothing, and says what would do.
+fn assert_only_the_secret_sees_status(bench: &Bench, node: usize, stolen: &Credentials) {
+    let addr = &bench.cluster.nodes[node].addr;
+    let secret = &stolen.with_token(&fs::read_to_string(bench.cluster.authority.node().join("secret")).unwrap());
+    thread::scope(|scope| {
+        for op in [Op::Status, Op::NodeRecords, Op::Reach(addr.clone()), Op::Audit, Op::Backup(1)] {
+            scope.spawn(move || {
+                let answer = eventually(|| ask(addr, stolen, op.clone()).ok());
+                assert!(matches!(answer, Answer::Retry(_)), "a revoked token's {op:?} got {answer:?}");
+            });
+        }
+        for path in ["/metrics", "/v1/status", "/v1/fleet", "/v1/nodes", "/v1/shards", "/v1/policy"] {
+            scope.spawn(move || {
+                let (status, problem) = bench.http(node, stolen, &format!("GET {path}"), "");
+                assert!(status == 503 || status == 401, "a revoked token was shown {path}");
+                assert!(
+                    status == 401 || problem["detail"].as_str().unwrap().contains("node/secret"),
+                    "{path}: {problem}"
+                );
+                eventually(|| (bench.http(node, secret, &format!("GET {path}"), "").0 == 200).then_some(()));
+            });
+        }
+    });
+}
+
 #[test]
-#[should_panic(expected = "a revoked token was shown the status")]
-fn known_bug_18_a_voter_on_an_old_folder_shows_no_status_to_a_token_whose_revocation_never_reached_the_archive() {
+fn a_voter_on_an_old_folder_shows_no_status_to_a_token_whose_revocation_never_reached_the_archive() {
     let (mut bench, stolen) = roll_back_a_revocation(false);
     start_and_wait(&mut bench);
-    let answer = eventually(|| ask(&bench.cluster.nodes[0].addr, &stolen, Op::Status).ok());
-    assert!(!matches!(answer, Answer::Status(_)), "a revoked token was shown the status");
+    assert_only_the_secret_sees_status(&bench, 0, &stolen);
+}
+
+#[test]
+fn a_node_that_outlives_the_others_tells_its_operator_to_use_the_nodes_secret() {
+    let mut bench = Bench::start(3);
+    expect(&bench, &[(&bench.cluster.admin, 200)]);
+    bench.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
+    assert_fails(&bench.run(["status", "--timeout=2s"]), "node/secret");
+    assert!(String::from_utf8(bench.run_as_nodes(["status"]).stdout).unwrap().contains("1 of 3 up"));
+    assert_only_the_secret_sees_status(&bench, 0, &bench.cluster.admin);
 }
 
 /// A voter whose folder is old could otherwise be made to vote, and undo a payment.
@@ -413,13 +445,10 @@ fn a_revoked_token_makes_and_revokes_no_token_at_a_removed_node_that_then_comes_
     expect(&bench, &[(admin, 200), (&heir, 401)]);
 }
 
-/// To the node it is an outage of all the others, in which its operator needs status.
 #[test]
-#[should_panic(expected = "a revoked token was shown the status")]
-fn known_bug_18_a_node_that_is_removed_while_it_runs_cut_off_shows_a_revoked_token_no_status() {
+fn a_node_that_is_removed_while_it_runs_cut_off_shows_a_revoked_token_no_status() {
     let (bench, removed, stolen) = revoke_behind_a_removed_node();
-    let status = bench.http(removed, &stolen, "GET /metrics", "").0;
-    assert!(status != 200, "a revoked token was shown the status");
+    assert_only_the_secret_sees_status(&bench, removed, &stolen);
 }
 
 /// Neither side can tell a node that is cut off from one that has stopped.
