@@ -5,7 +5,7 @@ use std::{io, sync::Arc, time::Duration};
 use access::{Credentials, TokenState};
 use tokio::time::Instant;
 use types::{Account, AccountId, Amount, Currency, Instruction, SetFrozen};
-use wire::{Addr, Denial, Scope, TokenId, Unavailable};
+use wire::{Addr, Denial, Scope, TokenId};
 
 use crate::{Ask, Commit, Error, Opened, PayError, Reply, Unknown, Wait, driver, link, new_transfer_id};
 

@@ -20,6 +20,11 @@ const KINDS: [MessageType; 9] = [
     MessageType::MsgTimeoutNow,
 ];
 
+/// Whether the message grants a vote.
+pub(crate) fn is_vote(message: &RaftMessage) -> bool {
+    KINDS.get(usize::from(message.kind)) == Some(&MessageType::MsgRequestVoteResponse) && !message.reject
+}
+
 /// The fields for vouching and flow control are left at their defaults, for the caller to fill in.
 pub(super) fn encode(message: &Message) -> RaftMessage {
     let kind = KINDS

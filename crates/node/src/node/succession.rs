@@ -16,10 +16,9 @@
 //! answer about the first shard's copy.
 
 use ledger::Key;
-use raft::eraftpb::MessageType;
 use wire::{Answer, Gossip, Intent, Op, Order, PeerMessage, PeerOp, RaftMessage, Request, Response};
 
-use crate::{cluster::gossip::Hints, replica::set::Replicas};
+use crate::{cluster::gossip::Hints, consensus::codec::is_vote, replica::set::Replicas};
 
 /// One packet's messages, after the orders that they must not arrive without.
 pub(super) fn with_orders(mut messages: Vec<PeerMessage>, replicas: &Replicas, hints: &Hints) -> Vec<PeerMessage> {
@@ -37,8 +36,7 @@ pub(super) fn with_orders(mut messages: Vec<PeerMessage>, replicas: &Replicas, h
 
 /// Whether it is a vote, or has a roster or a leader's first entry, which is empty.
 fn changes_hands(raft: &RaftMessage) -> bool {
-    raft.kind == MessageType::MsgRequestVoteResponse as u8 && !raft.reject
-        || raft.entries.iter().any(|entry| entry.changes_roster || entry.data.is_empty())
+    is_vote(raft) || raft.entries.iter().any(|entry| entry.changes_roster || entry.data.is_empty())
 }
 
 /// A drain also changes the records of the spare nodes that it needs.
