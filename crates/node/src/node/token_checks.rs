@@ -72,7 +72,7 @@ impl Node {
             }
             // These are refused at once.
             _ if self.tokens.is_revoked(token) => false,
-            Op::Trust(_) | Op::TrustBrokenLogs(_) | Op::TrustWithoutArchive(_) => false,
+            Op::Trust(_) | Op::TrustBrokenLogs(_) | Op::TrustWithoutArchive(_) | Op::TrustWithout(_) => false,
             Op::Cluster | Op::WhoLeads { .. } => false,
             Op::Routes => !self.is_enrolled(),
             // A token that revokes itself would be refused by each node that heard of that from its quorum.
