@@ -50,6 +50,14 @@ impl Client {
         }
     }
 
+    /// A seed that is cut off cannot check a token, so a call that any node may answer must know of others.
+    async fn look_beyond_seeds(&self) -> Result<(), Error> {
+        if self.driver.map(self.timeout).await?.spans().next().is_none() {
+            self.routes(None).await?;
+        }
+        Ok(())
+    }
+
     /// The status of one node, or of any.
     pub async fn status(&self, node: Option<Addr>) -> Result<NodeStatus, Error> {
         ask!(self, Ask::Status(node), Reply::Status).map(|status| *status)
@@ -86,6 +94,7 @@ impl Client {
 
     /// Each currency's totals, in a consistent cut across all shards that is taken during the call.
     pub async fn audit(&self) -> Result<Vec<Total>, Error> {
+        self.look_beyond_seeds().await?;
         let audited = ask!(self, Ask::Audit, Reply::Audited);
         // A node that reaches no shard at all may be the one that is cut off.
         if let Err(Error::Unaudited(shards)) = &audited
@@ -121,6 +130,7 @@ impl Client {
 
     /// Any node, unless that one may be cut off from the shards or the archive, and would take a minute to say so.
     async fn node_for_backup(&self) -> Result<Addr, Error> {
+        self.look_beyond_seeds().await?;
         let any = self.status(None).await?;
         Ok(self.connected_node(Some(&any)).await.unwrap_or(any.addr))
     }

@@ -82,7 +82,9 @@ impl Survey {
             are_cut_off(client, vec![spare], others.copied().cloned().collect())
         };
         let verdicts = ask_each(client, spares.collect(), ask).await;
-        verdicts.into_iter().filter_map(|(spare, is_cut_off)| is_cut_off.then_some(spare)).collect()
+        let cut_off = verdicts.into_iter().filter_map(|(spare, is_cut_off)| is_cut_off.then_some(spare));
+        // A spare that cannot check the token has failed to reach a majority, though one is up.
+        cut_off.chain(self.withheld.iter().filter(|addr| !voters.contains(addr)).cloned()).collect()
     }
 }
 

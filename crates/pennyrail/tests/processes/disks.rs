@@ -182,7 +182,7 @@ fn two_nodes_that_started_before_their_volumes_were_mounted_serve_once_restarted
     }
     bench.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
     eventually(|| {
-        String::from_utf8(bench.run(["status", "--json"]).stdout).ok().filter(|it| it.contains("disks_lost"))
+        String::from_utf8(bench.run_as_nodes(["status", "--json"]).stdout).ok().filter(|it| it.contains("disks_lost"))
     });
 
     for node in &mut bench.cluster.nodes[..2] {

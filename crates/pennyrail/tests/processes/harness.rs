@@ -125,6 +125,11 @@ impl Bench {
         (self.cluster.admin.with_token(secret.reveal()), id)
     }
 
+    /// The nodes' secret in a token's place, as an operator uses it where no majority can check a token.
+    pub fn nodes_secret(&self) -> Credentials {
+        self.cluster.admin.with_token(&std::fs::read_to_string(self.cluster.authority.node().join("secret")).unwrap())
+    }
+
     pub fn client_with(&self, credentials: &Credentials) -> Client {
         let _inside = self.runtime.enter();
         Client::new(self.client.seeds().to_vec(), credentials.clone()).with_timeout(TEST_TIMEOUT)

@@ -387,7 +387,7 @@ fn status_asks_for_the_nodes_of_a_sealed_splits_new_group_beside_those_of_its_gi
     (0..6).filter(|&node| node != chosen).for_each(|node| bench.cluster.nodes[node].kill());
     let [one, other] = [others[0], others[1]].map(|node| &bench.cluster.nodes[node].name);
     let advice = format!("The shard that a split is making needs {one} and {other}");
-    let status = || bench.run(["status", "--node", bench.cluster.nodes[chosen].addr.as_str()]).stdout;
+    let status = || bench.run_as_nodes(["status", "--node", bench.cluster.nodes[chosen].addr.as_str()]).stdout;
     eventually(|| String::from_utf8(status()).unwrap().contains(&advice).then_some(()));
 }
 

@@ -272,7 +272,7 @@ fn isolate(bench: &Bench, node: usize, deaf_to_clients: bool) {
 /// The last busy node gives its place to the second idle one, while the first is cut off. Gives a client of the first.
 fn replace_a_voter_unseen(bench: &Bench, busy: &[usize], idle: &[usize]) -> Client {
     let (stale, spare) = (bench.cluster.nodes[idle[0]].addr.clone(), bench.cluster.nodes[idle[1]].addr.clone());
-    let seeded = || bench.runtime.block_on(async { Client::new(vec![stale.clone()], bench.cluster.admin.clone()) });
+    let seeded = || bench.runtime.block_on(async { Client::new(vec![stale.clone()], bench.nodes_secret()) });
     eventually(|| {
         let routes = bench.runtime.block_on(seeded().routes(Some(stale.clone()))).ok()?;
         (routes.first()?.roster.voters.len() == 3 && !routes[0].roster.is_changing()).then_some(())
@@ -311,7 +311,7 @@ fn a_roster_that_has_since_changed_shows_no_silent_node_to_be_empty() {
     let found = eventually(|| bench.runtime.block_on(client.node(&bench.cluster.nodes[idle[1]].name)).ok()?);
     assert!(found.replicas > 0 || found.may_hold_more, "a voter was called empty");
     let (_, status) =
-        eventually(|| Some(bench.http(idle[0], &bench.cluster.admin, "GET /v1/status", "")).filter(|it| it.0 == 200));
+        eventually(|| Some(bench.http(idle[0], &bench.nodes_secret(), "GET /v1/status", "")).filter(|it| it.0 == 200));
     assert!(!status["findings"].to_string().contains("node_off"), "{status}");
 }
 
@@ -352,7 +352,7 @@ fn a_node_that_has_not_enrolled_shows_a_revoked_token_no_status() {
 /// The node cannot tell this token from its operator's. So it shows it nothing, and says what would do.
 fn assert_only_the_secret_sees_status(bench: &Bench, node: usize, stolen: &Credentials) {
     let addr = &bench.cluster.nodes[node].addr;
-    let secret = &stolen.with_token(&fs::read_to_string(bench.cluster.authority.node().join("secret")).unwrap());
+    let secret = &bench.nodes_secret();
     thread::scope(|scope| {
         for op in [Op::Status, Op::NodeRecords, Op::Reach(addr.clone()), Op::Audit, Op::Backup(1)] {
             scope.spawn(move || {
