@@ -178,12 +178,14 @@ fn a_revocation_takes_effect_but_is_not_confirmed_while_any_shard_lacks_its_majo
 }
 
 #[test]
-fn after_a_power_cut_a_token_shows_status_and_does_nothing_else_until_trust() {
+fn after_a_power_cut_the_nodes_secret_shows_status_and_a_token_does_nothing_until_trust() {
     let mut bench = Bench::start(3);
     bench.cluster.nodes.iter_mut().for_each(|node| node.lose_power().unwrap());
     bench.cluster.nodes[..2].iter_mut().for_each(|node| node.start().unwrap());
-    eventually(|| String::from_utf8(bench.run(["status"]).stdout).ok().filter(|said| said.contains("pennyrail trust")));
-    assert_eq!(bench.http(0, &bench.cluster.admin, "GET /v1/status", "").0, 200);
+    eventually(|| {
+        String::from_utf8(bench.run_as_nodes(["status"]).stdout).ok().filter(|said| said.contains("pennyrail trust"))
+    });
+    assert_only_the_secret_sees_status(&bench, 0, &bench.cluster.admin);
     assert_refused(&bench, 0, &bench.cluster.admin);
 
     eventually(|| (bench.trust(&["--lost=n3"]).status.success() && bench.is_readable()).then_some(()));
@@ -210,8 +212,9 @@ fn while_a_minority_is_up_after_a_power_cut_the_operator_is_told_why_a_token_is_
     eventually(|| as_nodes().contains("1 of 4 up").then_some(()));
 
     bench.cluster.nodes[busy[0]].start().unwrap();
-    let status = await_words(&bench, &["status"], &format!("No status for this token from n{}.", idle[0] + 1));
-    await_words(&bench, &["status"], &format!("No answer from n{} and n{}.", busy[1] + 1, busy[2] + 1));
+    let silent = format!("No answer from n{} and n{}.", busy[1] + 1, busy[2] + 1);
+    let status = eventually(|| Some(as_nodes()).filter(|status| status.contains(&silent)));
+    await_words(&bench, &["status"], "put the nodes' secret");
     assert!(status.contains("No majority"), "{status}");
     await_words(&bench, &["trust", "--timeout=2s"], "the nodes' secret");
 }
@@ -376,7 +379,16 @@ fn assert_only_the_secret_sees_status(bench: &Bench, node: usize, stolen: &Crede
 
 #[test]
 fn a_voter_on_an_old_folder_shows_no_status_to_a_token_whose_revocation_never_reached_the_archive() {
-    let (mut bench, stolen) = roll_back_a_revocation(false);
+    let mut bench = Bench::start(3);
+    block_the_archives_list(&bench);
+    let (stolen, id) = stolen_token(&bench);
+    let (data, old) = (bench.cluster.nodes[0].data.clone(), bench.dir.path().join("old"));
+    bench.cluster.nodes[0].kill();
+    assert!(Command::new("cp").arg("-a").args([&data, &old]).status().unwrap().success());
+    bench.cluster.nodes[0].start().unwrap();
+    revoke_without(&bench, 1, id, &[]);
+    bench.cluster.nodes.iter_mut().for_each(|node| node.lose_power().unwrap());
+    fs::remove_dir_all(&data).and_then(|()| fs::rename(&old, &data)).unwrap();
     start_and_wait(&mut bench);
     assert_only_the_secret_sees_status(&bench, 0, &stolen);
 }

@@ -19,10 +19,10 @@ use crate::harness::{Bench, PROGRAM, Running, TEST_TIMEOUT, currency, eventually
 
 const ALERTS: &str = include_str!("../../../../docs/guides/alerts.yml");
 
-/// The last node is the one that these tests keep up.
+/// The last node is the one that these tests keep up. In most of them no majority is left that could check a token.
 fn status(bench: &Bench, flags: &[&str]) -> (bool, String) {
     let node = bench.cluster.nodes.last().unwrap().addr.as_str();
-    let output = bench.run(["status", "--node", node].iter().chain(flags));
+    let output = bench.run_as_nodes(["status", "--node", node].iter().chain(flags));
     (output.status.success(), String::from_utf8(output.stdout).unwrap())
 }
 
@@ -43,7 +43,7 @@ fn expect(bench: &Bench, codes: &[&str]) -> Value {
 fn get(bench: &Bench, node: usize, path: &str) -> String {
     let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
     let url = format!("{}{path}", bench.cluster.nodes[node].http);
-    let bearer = format!("Bearer {}", bench.cluster.admin.secret().reveal());
+    let bearer = format!("Bearer {}", bench.nodes_secret().secret().reveal());
     agent.get(url).header("Authorization", bearer).call().unwrap().body_mut().read_to_string().unwrap()
 }
 

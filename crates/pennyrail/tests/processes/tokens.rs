@@ -241,6 +241,11 @@ fn tokens_and_revocations_outlive_a_power_cut_and_a_lost_disk_and_are_written_no
     bench.cluster.nodes.iter_mut().for_each(|node| node.lose_power().unwrap());
     bench.cluster.nodes[0].wipe().unwrap();
     bench.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    expect(&bench, &[(&doomed, 401), (&first, 401)]);
+    eventually(|| {
+        (bench.trust(&["--lost=n1"]).status.success() && bench.http(1, &heir, "GET /v1/tokens", "").0 == 200)
+            .then_some(())
+    });
     expect(&bench, &[(&heir, 200), (&doomed, 401), (&first, 401)]);
 
     let nodes_secret = fs::read_to_string(bench.cluster.authority.node().join("secret")).unwrap();
@@ -257,5 +262,6 @@ fn tokens_and_revocations_outlive_a_power_cut_and_a_lost_disk_and_are_written_no
 fn no_token_is_made_without_a_majority() {
     let mut bench = Bench::start(3);
     bench.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
-    assert!(matches!(bench.runtime.block_on(bench.client.make_token(grant(&["read"], None))), Err(Error::Unknown(_))));
+    let client = bench.client.with_timeout(Duration::from_secs(5));
+    assert!(matches!(bench.runtime.block_on(client.make_token(grant(&["read"], None))), Err(Error::Unknown(_))));
 }
