@@ -28,10 +28,10 @@ It costs a status before each write, and a caller must read again before it chan
 **A change of leader before the upgrade.** Keepers could not turn a deposed leader away, since in format 2 any node may bring them a whole policy. An editor's requests now have a tagged id, which the last release ignores, and keepers
 take those by the rules of format 3: `the_late_edit_of_a_deposed_leader_neither_undoes_nor_is_undone_before_the_upgrade` fails without that. So such an edit also waits for keepers that are vouched for.
 
-**What is left** needs the last release, and no change of this one can close it.
+**What that left** needed the last release, and no change of this one can close it.
 
 - Its library's write has no basis. When two tasks share a connection, a node sees a read, a write, perhaps more reads, and another write. One caller that reads and then replaces its own change sends the very same bytes, and promise 27 says that it keeps working.
-  Likewise a write on a connection that has read nothing is the same as that of a caller who means to set the whole policy. See `known_bug_13_...` in `upkeep.rs`. Only refusing all of that library's writes would close it.
+  Likewise a write on a connection that has read nothing is the same as that of a caller who means to set the whole policy. Only refusing all of that library's writes would close it.
 - Until the upgrade, one of its nodes confirms any write by itself and one other disk. A node of this release takes that library's write too, since it may not pass it on in a form that the leader might not read.
 
 A new voter learns earlier orders only by gossip, so two orders could miss each other if most voters were replaced between them and no gossip reached the newcomers.
@@ -54,3 +54,11 @@ that fail without each: `a_new_leader_that_missed_an_edit_does_not_undo_it` and 
 On real processes, three tasks counted fields up with `set_policy` through one client while leaders were killed, paused and cut off, before and after the upgrade, and none of about 3,000 confirmed writes was lost; nor was any in 300 rounds of overlapping changes by both releases' commands and HTTP.
 But an attempt that a cut link had held up undid a later confirmed change, in 4 tries of 4 for an edit, and in 3 of 3 for a whole policy that had come back to its basis.
 Neither showed again with [bug 96's fix](96-an-order-that-timed-out-undoes-a-later-one.md).
+
+## The end of the class
+
+Writes that name no version are refused, and the memory of what each connection had read is deleted: `late_orders::a_binary_order_without_a_version_is_refused`.
+
+The new voter was a real hole. Under a fault that drops gossip of orders, the simulator lost a confirmed edit after one repair, and after a power cut that put one folder back.
+Two more showed beside it: a node that had lost its replica counted as a keeper, and a backup took the policy of whichever node gathered it.
+[Orders travel with votes and rosters](../decisions/orders.md). The tests are in `crates/sim/tests/suite/succession.rs`.

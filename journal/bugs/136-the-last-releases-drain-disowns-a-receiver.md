@@ -1,6 +1,6 @@
 # 136. The last release's `drain` disowned the nodes of a split's receiver
 
-**Found by** a tester of the operator's tools, on real processes. It is partly fixed.
+**Found by** a tester of the operator's tools, on real processes.
 
 **How it showed.** Six upgraded nodes were in format 3. A split was sealed, and two of its receiver's three nodes died. The `drain` of `c61c1d0` said of each that it "is empty, and may be stopped".
 With their folders deleted, as the guide says, the split stayed stuck and 9 of 20 funded accounts could not be read (D20, B18, G27). It showed in 4 runs of 4.
@@ -22,7 +22,7 @@ Among 18 splits, and merges between them, in formats 2 and 3, all 24 of its ordi
 **Cost.** The last release's command line can drain or remove no node while a split is stuck at its seal, or a shard has had no leader since its nodes restarted. Its order about a node that no route names fails if it meets
 the moment of any seal, or a split that has chosen that node, and must be given again. This release's command line, library and HTTP callers are not affected, and no format changes.
 
-## What stays open
+## What that left
 
 The old `drain` counts first and then sends the order. If it counted nothing, it says "empty" as soon as the order is confirmed. Otherwise it waits until neither the routes nor the node show a replica.
 
@@ -39,3 +39,8 @@ So [the guide](../../docs/guides/upgrade.md#before-you-start) now says to upgrad
 
 **What was tried to break it.** A tester sent about 70 of the last release's drains and removals during sealed splits, in both formats, and none was confirmed. During an unsealed split all 10 were refused in format 3, but 9 of 10 were confirmed in format 2,
 which fits the second case above. About 150 ordinary drains still succeeded. By reading, a node that a repair adds to the new group before the seal is overlooked too.
+
+## The end
+
+That command line is unsupported, and every order of it is refused: `late_orders::a_binary_order_without_a_version_is_refused`. The partial check above and its two tests are deleted.
+Its `status` sends what any caller sends, so no node can refuse that.

@@ -60,8 +60,12 @@ Changes of roster and a shard that is merged away were only reasoned about.
 But while no majority was up the tools misled. Status said that running spare nodes gave no answer and should be started. With only those up it blamed the port or the certificates, and `trust` said only to try again.
 Each now gives the reason, and status names the nodes' secret, which shows every node. The test is `while_a_minority_is_up_after_a_power_cut_*`.
 
-**What is left.** Each part has a `known_bug_18_*` test. In each, all that the node can reach is the same as in a cluster where the token is its operator's, who must be able to see status and run `trust` in an outage.
+**The third fix.** Status was still shown by a removed node that ran on cut off, and by a voter on an old folder, because an operator needs it in an outage. But the operator has the nodes' secret.
+So every request that a node answers by itself takes the check by vouched voters, unless `needs_token_check` exempts it. That also closed audits and backups, which a revoked token could begin at such a node.
+`trust` takes only the nodes' secret. The tests call `assert_only_the_secret_sees_status`.
 
-- A removed node that runs on cut off shows status to a revoked token. So does a voter on an old folder, until a peer or the archive has told it. A lease would blind every dashboard in a long outage, and to name every removed node would leave no revocation confirmed again.
-- If the revocation never reached the archive, and most of a shard's folders are from before it, a revoked admin's token can run `trust`. No disk that can be reached then has the revocation, and a payment would be lost in the same way.
-  Always asking for the nodes' secret would put a secret that cannot be revoked into each routine recovery. To confirm a revocation only once it is archived would leave none confirmed in an outage of the archive.
+It costs each status and scrape a round trip to six voters at most. A node keeps to the same ones while they answer, so scrapes open no more connections in a larger cluster.
+A node without a majority gives Prometheus a 503. The first attempt broke audits and backups through a seed that is cut off, and the tests in `isolation.rs` caught it: the library learns the routes first.
+
+**What no check can reach.** A node that is cut off still tells any token that it knows the routes, as each redirect does. To check those would put a round trip before payments.
+And if most of a shard's folders are put back and the archive never had the revocation, nothing in reach has it. A payment is lost in the same way.

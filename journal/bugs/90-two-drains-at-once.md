@@ -21,9 +21,10 @@ A drain that cannot reach the keepers no longer begins, and one that would be re
 
 **A release that crossed a drain** was judged only by the node that agreed to it, so both were confirmed, and the drain waited until that node was started again. From format 3 on the first shard's leader counts for releases too:
 [bug 96](96-an-order-that-timed-out-undoes-a-later-one.md#a-drain-undoes-a-later-release) has the fix and its cost. The tests are `a_release_that_crosses_a_drain_does_not_stall_it` and
-`a_release_that_is_held_up_stalls_no_drain_that_is_confirmed_meanwhile`, in `crates/sim/tests/upkeep.rs`. It stays open before the upgrade, since a leader of the last release cannot read an offer:
-`known_bug_90_a_release_that_crosses_a_drain_does_not_stall_it_before_the_upgrade`.
-It also stays open for a release that only a deposed leader accepted, if that is repeated while its node is away: `known_bug_90_nor_does_it_if_it_is_repeated_while_its_node_is_cut_off`. Its record looks like that of a confirmed release.
+`a_release_that_is_held_up_stalls_no_drain_that_is_confirmed_meanwhile`, in `crates/sim/tests/upkeep.rs`.
+A release that only a deposed leader had accepted could still be confirmed by a repeat while its node was away, since its record looks like that of a confirmed one.
+So a drain gives its leader's version to the spares that it cannot do without, which outbids such a record: `a_deposed_leaders_release_stalls_no_drain_though_it_is_repeated_while_its_node_is_cut_off`.
+An order about such a spare may get one 409 for that. A third round for every release was weighed, and not built: all its rounds must fit in a second.
 To refuse every repeat while too few machines remain was tried, and was worse: a scheduler then never started the node, which `/v1/fleet` asks it to do.
 
 **What was tried to break it.** On real processes with no fault, drains, undoings, releases and removals by the commands of both releases succeeded in a mixed cluster, in format 2, after going back and in format 3, as did 30 drains of one node at once.

@@ -1,6 +1,6 @@
 # 95. An HTTP request to refill that arrives late is carried out, and undoes a later refill to another balance
 
-**Found by** the developer of the fix for [bug 92](92-a-failed-refill-lands-late.md). **It is fixed for a request that names a version, and open for one that names none.**
+**Found by** the developer of the fix for [bug 92](92-a-failed-refill-lands-late.md).
 
 **How it showed.** A request to refill to 1,000 was sent to a paused node, and its caller gave up. A refill to 0 then succeeded at another node. When the first node woke, it read the request, and every cashier got 1,000.
 A repeat with the same balance is safe: the late request brings the cashiers to that balance again, and they are never left with another.
@@ -16,7 +16,7 @@ Every refill that succeeds has raised it. So the late request pays nothing, wher
 
 **What it cost.** The API has one more path and a query, and a refill takes one more request. A repeat after an interrupted refill gets 409, and must read the version again.
 
-**What stays open.** A request that names no version is served as before, since callers of the last release must go on working, and a node of that release ignores the version. No node can mend that: a request that a proxy has held back is,
-byte for byte, one that its caller has just sent, and that one must be carried out. The expected failure is `known_bug_95_a_request_to_refill_that_arrives_late_does_not_undo_a_later_refill`, in `crates/pennyrail/tests/processes/fairness.rs`.
+**A request that names no version** is, byte for byte, one that its caller has just sent. So it gets 428, and the check for callers that have hung up is deleted.
+The test is `late_orders::an_http_order_or_refill_without_a_version_changes_nothing_and_is_told_where_to_read_one`.
 
 **On real processes** another tester ran 40 races of three refills that named one version. Exactly one won each, and every replay got 409.

@@ -20,7 +20,7 @@ A request that was held up on its way was taken as new when it arrived, and that
 
 **What it cost.** Each such order takes one more round trip, and more if others overtake it. An undoing or a removal takes two rounds of syncs, and needs the first shard's leader. Two operations of format 3 have one more field.
 
-**What is left** has three parts, of which two have sections below. The first needs the last release: `known_bug_96_a_late_undoing_of_a_drain_is_refused_among_nodes_of_the_last_release`. Its requests name no version, so a late one has the very bytes of a new one, and its nodes take no request that does.
+**What that left** had three parts, of which two have sections below. The first needs the last release: `known_bug_96_a_late_undoing_of_a_drain_is_refused_among_nodes_of_the_last_release`. Its requests name no version, so a late one has the very bytes of a new one, and its nodes take no request that does.
 Until the upgrade, keepers cannot tell a deposed leader's record from one that another node made for such a caller, so they turn none away. A later leader's order still has the higher version.
 
 **What was tried to break it.** On real processes, about 3,700 orders met cuts, pauses, kills and hung disks in formats 2 and 3 and across the upgrade, and nine undoings were held at a deposed leader, and none undid a later order.
@@ -28,7 +28,7 @@ Two cases did: an HTTP request that a paused node first read after its caller ha
 
 ## Over HTTP
 
-**Found by** a tester of this fix, on real processes. **It is fixed for a request that names a version, and open for one that names none.**
+**Found by** a tester of this fix, on real processes.
 
 **How it showed.** Two undoings of drains were sent to a paused node, and their caller timed out and hung up. Both drains were confirmed again at another node. The first node woke and carried out the undoings, 5 times of 5.
 A split then put a shard on those nodes, and deleting their folders destroyed 9 of 20 accounts. A late change of policy switched backups off in the same way.
@@ -64,7 +64,7 @@ It now goes to that node with its version. `a_release_that_names_its_version_doe
 **What it cost.** The API has three more paths and a query. An order takes one more request, and one more round trip inside the cluster. It gets 409 if another order, or a start of its node, has come between, and 503 if the node's own retry finds it made.
 A release that names a version needs the first shard's leader. No format has changed.
 
-**What stays open.** A request that names no version is served as before, since callers of the last release must go on working. No node can mend that: one that was held up is, byte for byte, one that has just been sent, and that one must be
+**What that left.** A request that names no version is served as before, since callers of the last release must go on working. No node can mend that: one that was held up is, byte for byte, one that has just been sent, and that one must be
 carried out. The expected failure is `known_bug_96_an_order_that_a_proxy_holds_up_does_not_undo_a_later_one`.
 
 ## A drain undoes a later release
@@ -104,7 +104,7 @@ A second reader found that the request itself still named no version, so one tha
 **That fix caused a bug**, which a tester of it found on real processes. It refused the repeat of a release while too few machines remained. A scheduler that has restarted repeats a release before it starts that node, so it never started the
 very machine that the ledger lacked. A repeat is now confirmed, as in the last release: `a_release_may_be_repeated_though_the_node_is_needed_again` fails without that. It leaves [a corner of bug 90](90-two-drains-at-once.md) open.
 
-**What stays open.** Before the upgrade a node still agrees by itself, and the bug remains: `known_bug_96_a_drain_that_timed_out_does_not_undo_a_later_release_before_the_upgrade`. A leader of the last release cannot read an offer.
+**What that left.** Before the upgrade a node still agrees by itself, and the bug remains: `known_bug_96_a_drain_that_timed_out_does_not_undo_a_later_release_before_the_upgrade`. A leader of the last release cannot read an offer.
 And until then keepers do not turn a deposed leader away, so its drain could be confirmed between a release's two rounds, and the release would undo it. That would be worse than this bug, so it was not built.
 
 **What was tried to break it.** In 6,000 simulated runs of random releases, their confirmations and drains, among cuts, stalls and repeated packets, 40,000 releases and 14,000 drains were confirmed. None was undone, no released node held a replica,
@@ -113,3 +113,9 @@ On real processes, nodes of both releases were released, released again, removed
 With the first shard dead, and with it absent after a restart of all, a release ended as unknown and the other shard's nodes were ready. The asked node was ready again two seconds after that shard's return.
 
 **On real processes** another tester met 343 confirmed orders about nodes and 661 edits of the policy with 69 pauses or kills, in format 3, in format 2 and in a mixed cluster. None was undone, and all 653 replays of old versions were refused.
+
+## The end of the class
+
+Every part that was left needed an order without a version, or format 2. A node serves in neither way: HTTP answers 428, and the binary port says that the program is too old.
+The check for callers that have hung up, orders in one round and the expected failures named above are deleted. The two tests with `without_a_version` in `late_orders.rs` replace them.
+It costs every HTTP caller one more request. In a rolling upgrade, a node of release 0.1.0 still takes an HTTP order without a version.

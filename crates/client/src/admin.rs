@@ -75,14 +75,12 @@ impl Client {
         ask!(self, Ask::Split(prefix), Reply::Begun)
     }
 
-    /// The latest members of a split's new group that this node knows, or `None` if this node is not giving in it. The node must
-    /// support [`Format::V3`].
+    /// The latest members of a split's new group that this node knows, or `None` if this node is not giving in it.
     pub async fn receiver_roster(&self, node: Addr, split: Handoff) -> Result<Option<Roster>, Error> {
         Ok(ask!(self, Ask::ReceiverRoster(node, Box::new(split)), Reply::ReceiverRoster)?.map(|roster| *roster))
     }
 
-    /// Has a node call each of these others, and says for each whether it answered within a second. The node must support
-    /// [`Format::V3`].
+    /// Has a node call each of these others, and says for each whether it answered within a second.
     pub async fn reach(&self, node: &Addr, others: &[Addr]) -> Vec<Result<bool, Error>> {
         ask_all!(self, others.iter().map(|other| Ask::Reach(node.clone(), other.clone())), Reply::Reached).collect()
     }

@@ -99,9 +99,9 @@ pub enum Ask {
     TrustWithout(Addr, Box<wire::Trust>),
     /// Ends in [`Reply::Trusted`]. It trusts nothing, but is refused to a caller who may not.
     MayTrust,
-    /// Ends in [`Reply::ReceiverRoster`]. That node must support [`Format::V3`].
+    /// Ends in [`Reply::ReceiverRoster`].
     ReceiverRoster(Addr, Box<Handoff>),
-    /// Ends in [`Reply::Reached`]. The first node calls the second, and must support [`Format::V3`].
+    /// Ends in [`Reply::Reached`]. The first node calls the second.
     Reach(Addr, Addr),
     /// Ends in [`Reply::Status`] of the second node. The first passes it on, and must support [`Format::V4`].
     StatusThrough(Addr, Addr),

@@ -165,10 +165,9 @@ pub enum Op {
     AssignIf(Addr, Intent, Option<u64>),
     /// `Trust`, also for the replicas whose log ended in a broken record, which that passes over.
     TrustBrokenLogs(Prefix),
-    /// `ReceiverRoster` of the group that this split makes. It is sent only to a node that supports [`Format::V3`].
+    /// `ReceiverRoster` of the group that this split makes.
     ReceiverRoster(Box<Handoff>),
-    /// `Reached`, once the node that is asked has called this one. It calls only a node of which it has a record. It is sent
-    /// like `ReceiverRoster`.
+    /// `Reached`, once the node that is asked has called this one. It calls only a node of which it has a record.
     Reach(Addr),
     /// `Trusted`. It is sent only to a node that supports [`Format::V4`].
     TrustWithout(Box<crate::Trust>),
@@ -205,7 +204,7 @@ pub enum PeerOp {
     /// Asks for this node's [`NodeCapacity`].
     Capacity,
     /// `Done`, once it is on this node's disk. If the node has a later order about the same thing, gossip of that comes first.
-    /// From [`Format::V3`] it is `Conflict` instead, if the node has it but may have lost earlier orders.
+    /// A [tagged](Request::tag_id) one gets `Retry` from a node that does not count as its caller's keeper.
     Keep(Box<Order>),
     /// `Copy`, from the shard that owns this key. It copies itself for the backup for as long as it is asked.
     /// Nobody has cut 0.
@@ -214,10 +213,10 @@ pub enum PeerOp {
     EndCopy { key: Key, backup: BackupName },
     /// `InFlight` by these cursors, from the shard that owns this key, which has answered `Backlog` for that cut.
     InFlight { key: Key, number: u64, cursors: Cursors },
-    /// `Import` from [`Format::V3`] on, with the parcel's `digest`. One that does not match is answered with `Retry`.
+    /// `Import`, with the parcel's `digest`. One that does not match is answered with `Retry`.
     CheckedImport { handoff: Box<Handoff>, parcel: Box<Parcel>, is_sealed: bool, checksum: u64 },
     /// The node that has this record takes no replica until it is answered, and offers to be released, or withdraws that offer.
-    /// It goes to the leader of the first key, from [`Format::V3`] on. `NodeRecords` has a confirmed record of that node,
+    /// It goes to the leader of the first key. `NodeRecords` has a confirmed record of that node,
     /// which says whether it is released. If it is not, no offer that it has made so far can release it.
     Release { record: Box<NodeRecord>, is_withdrawn: bool },
     /// `Whole`, about the shards under this prefix. It is sent only to a node that supports [`Format::V4`].

@@ -208,12 +208,12 @@ fn while_a_minority_is_up_after_a_power_cut_the_operator_is_told_why_a_token_is_
 
     bench.cluster.nodes[idle[0]].start().unwrap();
     await_words(&bench, &["status"], "put the nodes' secret");
-    let as_nodes = || String::from_utf8(bench.run_as_nodes(["status", &all]).stdout).unwrap();
-    eventually(|| as_nodes().contains("1 of 4 up").then_some(()));
+    let as_nodes = |bench: &Bench| String::from_utf8(bench.run_as_nodes(["status", &all]).stdout).unwrap();
+    eventually(|| as_nodes(&bench).contains("1 of 4 up").then_some(()));
 
     bench.cluster.nodes[busy[0]].start().unwrap();
     let silent = format!("No answer from n{} and n{}.", busy[1] + 1, busy[2] + 1);
-    let status = eventually(|| Some(as_nodes()).filter(|status| status.contains(&silent)));
+    let status = eventually(|| Some(as_nodes(&bench)).filter(|status| status.contains(&silent)));
     await_words(&bench, &["status"], "put the nodes' secret");
     assert!(status.contains("No majority"), "{status}");
     await_words(&bench, &["trust", "--timeout=2s"], "the nodes' secret");
