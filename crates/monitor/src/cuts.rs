@@ -74,17 +74,19 @@ impl Survey {
         let shards = shards::shards(self);
         let voters = BTreeSet::from_iter(shards.iter().flat_map(|shard| &shard.addresses));
         let joined = self.up().filter(|node| node.cluster_config.is_some());
-        let spares = joined.map(|node| node.addr.clone()).filter(|addr| !voters.contains(addr));
+        let spares = joined.map(|node| &node.addr).chain(&self.withheld).filter(|addr| !voters.contains(addr));
         let ask = |client: Client, spare: Addr| {
             // Spares share the work among the serving nodes, and each keeps to its own, to which it then has a link.
             let first = ledger::digest(&spare) as usize % serving.len();
             let others = serving[first..].iter().chain(&serving[..first]).take(NODES_CALLED);
-            are_cut_off(client, vec![spare], others.copied().cloned().collect())
+            let others = others.copied().cloned().collect();
+            // A spare that cannot check the token makes no call for it, so the others call that spare.
+            let [callers, called] =
+                if self.withheld.contains(&spare) { [others, vec![spare]] } else { [vec![spare], others] };
+            are_cut_off(client, callers, called)
         };
-        let verdicts = ask_each(client, spares.collect(), ask).await;
-        let cut_off = verdicts.into_iter().filter_map(|(spare, is_cut_off)| is_cut_off.then_some(spare));
-        // A spare that cannot check the token has failed to reach a majority, though one is up.
-        cut_off.chain(self.withheld.iter().filter(|addr| !voters.contains(addr)).cloned()).collect()
+        let verdicts = ask_each(client, spares.cloned().collect(), ask).await;
+        verdicts.into_iter().filter_map(|(spare, is_cut_off)| is_cut_off.then_some(spare)).collect()
     }
 }
 

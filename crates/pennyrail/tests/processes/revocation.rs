@@ -356,6 +356,7 @@ fn a_node_that_has_not_enrolled_shows_a_revoked_token_no_status() {
 fn assert_only_the_secret_sees_status(bench: &Bench, node: usize, stolen: &Credentials) {
     let addr = &bench.cluster.nodes[node].addr;
     let secret = &bench.nodes_secret();
+    eventually(|| bench.cluster.nodes[node].remote().status().ok());
     thread::scope(|scope| {
         for op in [Op::Status, Op::NodeRecords, Op::Reach(addr.clone()), Op::Audit, Op::Backup(1)] {
             scope.spawn(move || {

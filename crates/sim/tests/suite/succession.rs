@@ -160,7 +160,7 @@ fn a_node_without_its_replica_confirms_no_order() {
 }
 
 #[test]
-fn a_restore_has_the_policy_that_was_made_before_its_backup() {
+fn a_restore_has_the_policy_that_was_confirmed_before_its_backup() {
     for seed in 0..2 {
         let mut world = cluster(seed);
         let voters = confirm_at_two(&mut world);
