@@ -1,6 +1,6 @@
 //! An archive in an S3 bucket.
 //!
-//! **Invariant:** "no such object" and an empty object never come from a [gateway](crate::gateway) in front of the bucket.
+//! **Invariant:** "no such object" and an empty object never come from a [gateway] in front of the bucket.
 
 use std::{future::ready, ops::Range, sync::Arc, time::Duration};
 
