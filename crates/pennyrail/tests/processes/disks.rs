@@ -81,6 +81,27 @@ fn the_wiped_founder_waits_for_the_others_and_joins_them() {
 }
 
 #[test]
+fn a_repair_waits_until_the_empty_node_has_the_memory_for_the_shard() {
+    let mut bench = Bench::start(3);
+    let old = bench.cluster.nodes[1].remote().status().unwrap().disk;
+    let start_empty = |bench: &mut Bench, memory: &str| {
+        let node = &mut bench.cluster.nodes[1];
+        node.wipe().unwrap();
+        let flag = node.command.iter().position(|word| word == "--memory").unwrap();
+        node.command[flag + 1] = memory.into();
+        node.start().unwrap();
+    };
+    // That is enough for one account.
+    start_empty(&mut bench, "128B");
+    eventually(|| bench.cluster.nodes[1].remote().status().ok()?.cluster_config);
+    std::thread::sleep(Duration::from_secs(2));
+    bench.pay(5);
+    assert_eq!(bench.cluster.nodes[1].remote().status().unwrap().replicas, []);
+    start_empty(&mut bench, "1GiB");
+    wait_for_new_voter(&bench, 1, old);
+}
+
+#[test]
 fn a_damaged_folder_is_set_aside_and_its_node_joins_anew() {
     let mut bench = Bench::start(3);
     bench.pay(5);
