@@ -49,9 +49,9 @@ impl LostDisks {
         env.wal.append(&Record::DiskFate(fate));
     }
 
-    /// Puts the fates that a packet must carry before its other messages. A fenced node tells of nothing but the fence.
+    /// Puts the fates that a packet must carry before its other messages.
     pub fn preface(&self, to: &Addr, mut messages: Vec<PeerMessage>) -> Vec<PeerMessage> {
-        if !self.0.is_empty() && messages != [PeerMessage::Fenced] {
+        if !self.0.is_empty() {
             let fates = match messages.iter().any(|message| matches!(message, PeerMessage::Gossip(_))) {
                 true => Vec::from_iter(self.0.iter().flat_map(fates)),
                 false => Vec::from_iter(self.0.get_key_value(to).into_iter().flat_map(fates)),
