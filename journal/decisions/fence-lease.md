@@ -30,6 +30,15 @@ Nodes that are cut off cannot tell an outage from a replacement. So either they 
 - A look is two reads. By calculation, 1,000 nodes make 67 a second, beside the 333 with which they check the archive. While looks fail, each node tries once a second. Nothing is written regularly.
 - A payment costs two more comparisons.
 
+## Measured
+
+One run of each, with three nodes on one machine and a debug build.
+
+| run | result |
+| --- | --- |
+| A lease of 4 s at a fence on MinIO. The old nodes are cut off and pay without pause. Two restores begin at once, from the archive and from a copy. | One restore was refused. The old cluster last paid 3.7 s after the fence, and the new one first at 5.2 s. |
+| A rolling upgrade from `7ef9068b`, with one step back. Then, in format 3, two nodes lose the fence for 5 s under a lease of 2 s. | 817 payments, with no gap over 50 ms. |
+
 ## What went wrong on the way
 
 Looks first drew from the simulator's shared random streams, which changed the course of every run. Nine tests that have nothing to do with leases then failed, and passed again once looks had a stream of their own, and a
