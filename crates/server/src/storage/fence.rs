@@ -27,6 +27,15 @@ const MAX_LOOK_TIMEOUT: Duration = Duration::from_secs(160);
 /// Between warnings in the log while looks fail.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
+/// What the operator has said of a new cluster's fence.
+#[derive(Default)]
+pub struct FencePlan {
+    /// With none, it is in the archive.
+    pub place: Option<Location>,
+    /// With none, the length of a lease is that of the replaced cluster, or else the default.
+    pub lease: Option<Duration>,
+}
+
 /// See [`node::ArchiveTask::LookAtFence`].
 pub struct Look {
     pub cluster: ClusterId,
