@@ -9,7 +9,7 @@ a leader woke from a pause. Entries were also dated before they were sent.
 **The cause.** One estimate, the median of the few clocks that a node had heard in 3 seconds, both dated holds and expired them. It errs both ways, and either error shortens a hold:
 behind at the opening, or ahead afterwards. A packet that has waited makes it behind, and a minority of the cluster is often most of one node's peers.
 
-**The fix** is one rule, in `crates/node/src/cluster/clock.rs`. A node knows the time only as an interval. It dates by the latest end, and expires by the earliest.
+**The fix** is one rule, in `cluster/clock.rs`. A node knows the time only as an interval. It dates by the latest end, and expires by the earliest.
 
 - The interval spans the median, every clock that agrees with it, and the trusted time. Only a majority of *all* nodes sets or steps the trusted time. While any clock
   disagrees, a node asks five more a second.
@@ -86,3 +86,5 @@ Timers came whole through handoffs, and through a backup, which now has a test. 
 | A poll opened a link to every node at once. Among 80 real nodes that may keep 70 links, 30 holds a second displaced Raft's: leaders changed 27 times in 15 s, and payments took up to 2 s. | A poll asks 32 at a time, stops once it is decided, and takes a quarter of the links at most. No leader then changed, and payments took up to 72 ms. | `a_poll_asks_a_few_dozen_...`, `a_node_with_few_links_...` |
 
 With enough links, those 30 holds a second added a sixth to the CPU of the 80 nodes, and took 49 ms at the median. After the fixes no hold of the stories was short, or closed before its date.
+
+**Since [holds count time](../decisions/counting-time.md).** Polls are gone. A hold goes without a timer only if its caller's key bears its date out, and the next check of the clocks can still give it one. Early dates under clocks that are all wrong alike are outside the fault model.

@@ -30,3 +30,5 @@ The test is `known_bug_33_...` in `crates/sim/tests/hold_clocks.rs`.
   `a_node_that_held_nothing_also_knows_that_the_clocks_are_behind`.
 - A wrong time in one log stayed for ten minutes after each start. A node that was down while the clocks were put right then dated entries and holds an hour ahead, among peers that all knew better.
   Now it gives way to a time that most nodes trust: `a_wrong_time_in_one_log_gives_way_to_the_time_that_most_nodes_trust`.
+
+**Since [holds count time](../decisions/counting-time.md).** The allowance for an outage is 15 minutes. The refusal that is left is not final, and is outside the fault model.

@@ -9,7 +9,7 @@ on their median crossed. Its own clock also counted twice towards a quorum. No r
 
 **The fix.** A node drops a packet that comes from its own address. Its messages to itself never leave it, so no honest packet does.
 
-**The test.** `a_node_that_is_sent_its_own_packet_does_not_count_its_clock_twice`, in `crates/node/src/node/timekeeping.rs`.
+**The test.** `a_node_that_is_sent_its_own_packet_does_not_count_its_clock_twice`, in `crates/node/src/time/mod.rs`.
 
 **What it cost.** Nothing.
 

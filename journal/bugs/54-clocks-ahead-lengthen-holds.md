@@ -34,3 +34,5 @@ The test is `known_bug_54_...`.
 
 **On real processes.** A minority of clocks was set ahead by up to an hour, in formats 2 and 3, beside nodes of the last release, across the upgrade, and through 114 splits and as many merges.
 At leaders of this release, dates were over a second ahead only while the right clocks that answered were no majority. A monotonic clock that alone runs fast was checked only by reading.
+
+**Since [holds count time](../decisions/counting-time.md).** A node does not count its own leap, so its kept time tells a leap from a freeze of the leader. The proof above missed that the follower knows of its gap. The test is `a_follower_that_leaps_ahead_lengthens_no_hold_while_the_third_node_is_down`. A tie of two clocks is left, if neither node has counted through it, or both of one node's clocks run fast.

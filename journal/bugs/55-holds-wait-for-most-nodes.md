@@ -26,3 +26,5 @@ For the same reason a hold with a timer does not count an outage. In format 2 a 
 
 **What was tried to break it.** The stories of [bug 6](06-holds-expire-early.md#polls-and-timers) found one early expiry, which is fixed. Two limits of the rule are left, and neither shortens a lifetime.
 A timer is slow if its leader's monotonic clock is. And if the clocks that are left are ahead, a hold closes before its `expires_at` by as much as its key was early. To the nodes that is just like a right key and right clocks. It has its own `known_bug_55_...`.
+
+**Since [holds count time](../decisions/counting-time.md).** Such a late hold is not captured, and gets no payment rejected: see [bug 144](144-an-overdue-hold-decides-payments.md). The lateness itself is outside the fault model.

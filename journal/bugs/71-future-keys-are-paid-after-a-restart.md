@@ -9,7 +9,7 @@ The other four nodes still trusted the right time, and refused such keys. Each p
 
 **Test.** The scene `future_keys_after_a_restart`. On `b542a5d6`, 11 of 120 such keys were paid after one node had restarted, and 120 of 120 after a power cut. It holds on `c61c1d0`.
 
-**The fix**, of the first part. If the node's peers trust a time that is not behind its log, that bounds keys at once. It cost nothing. The test is `but_a_time_that_the_peers_have_kept_...`, in `crates/node/src/cluster/clock.rs`.
+**The fix**, of the first part. If the node's peers trust a time that is not behind its log, that bounds keys at once. It cost nothing. The test is `but_a_time_that_the_peers_have_kept_...`, in `cluster/clock.rs`.
 On `1b2a7902` the scene had none of 120 paid after a restart.
 
 **What was tried to break it.** With that fix the scene's first part held, and after the power cut 120 of 120 keys were still paid.
@@ -19,3 +19,5 @@ It costs this: if the clocks are behind the log after an outage of over a day, r
 
 **What is left, and why.** A key that is under a day ahead is still paid. If every node has restarted with its clock behind its log, a key that is an hour ahead looks just like a right key after an outage of an hour:
 the logs, the clocks and the request are the same in both. One must be refused and the other paid, so any bound only trades this bug for bug 33. The test is `known_bug_71_...`.
+
+**Since [holds count time](../decisions/counting-time.md).** The allowance is 15 minutes in place of a day, so `a_key_an_hour_early_is_refused_...` passes. With none, a reboot that resets every clock would stop all payments, which `clocks/long-power-cut-with-clocks-reset` forbids.

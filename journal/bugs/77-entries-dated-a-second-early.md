@@ -13,7 +13,7 @@ the rule of [bug 6](06-holds-expire-early.md) forbids. A new kind of run, `--fau
 | 7019048 | The leader's wall clock was 0.6 s behind. Old packets came a second time, were most of the clocks, and replaced its trusted time. |
 | 7029068 | The leader's wall clock slipped back, and its monotonic clock slowed to a quarter. The slip hid how far the first then outran the second, and newer packets waited for the next review. |
 
-**The fix** is one rule, in `crates/node/src/cluster/watermark.rs`: **a packet that comes unasked can show that a time has come, but never that one has not.** A node keeps a watermark, which runs on by the faster of its two clocks and
+**The fix** is one rule, in `cluster/watermark.rs`: **a packet that comes unasked can show that a time has come, but never that one has not.** A node keeps a watermark, which runs on by the faster of its two clocks and
 rises with the latest end. A packet that overtakes it brings a review at once. Only the answers to a challenge take it back, and no further than their measured delay allows. While it is over a second ahead, and after a step
 of the node's own clock, entries wait for those answers. A challenge is no poll: it goes to the peers that the node hears, and at worst needs only as many answers as a commit does, so it stops no shard that has its majority.
 
@@ -37,7 +37,7 @@ and the packets that had waited climbed in steps of 0.1 s. So the old poll overr
 
 Now **a poll overrules only the clocks that were far ahead of it when it began.** One that gets there later, in any number of steps, calls for a new poll. That costs entries a round trip, or half a second if the poll fails.
 To measure each peer's rise against a second was considered, but a peer that was 0.9 s ahead is overruled after a rise of 0.2 s. The tests are `a_poll_from_before_a_freeze_dates_nothing_early` and the one after it,
-in both formats, and `a_poll_overrules_only_...` in `crates/node/src/cluster/clock.rs`. The tester's script then showed no early date and no short hold in nine freezes, and 3,000 ordinary seeds and 3,000 of `--faults clocks` passed.
+in both formats, and `a_poll_overrules_only_...` in `cluster/clock.rs`. The tester's script then showed no early date and no short hold in nine freezes, and 3,000 ordinary seeds and 3,000 of `--faults clocks` passed.
 
 A node cannot notice that both of its clocks have stood still until a fresh packet comes. That is what is left of bug 6.
 
@@ -45,3 +45,5 @@ A node cannot notice that both of its clocks have stood still until a fresh pack
 The one hole that was found is the poll from before a freeze, which is described above.
 That mend was attacked on real processes, with 3 and 7 nodes: a peer's clock hovered around a second ahead, crept or ran fast, and no hold was short, nor did a payment wait for more than half a second or so.
 Beside a dead follower, freezes of the leader and both its clocks for 2 and 4 s dated nothing early, where before the mend they did by their whole length. Six of eight freezes of 0.2 to 1.1 s still dated payments up to 0.4 s early, but only those sent before the leader woke or within 0.02 s after.
+
+**Since [holds count time](../decisions/counting-time.md).** The watermark is gone, and its rule is general: only answers to a question move a node's time, either way. Any other packet can only call for a check.

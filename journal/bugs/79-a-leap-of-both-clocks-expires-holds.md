@@ -29,3 +29,5 @@ Each node reads the same clocks and gets the same packets in both. A hold of two
 The one hole that was found is the follower that had just died, which is described above.
 That mend was attacked on real processes, with 3 and 7 nodes: a peer's clock hovered around a second behind or was an hour behind, with another node up or dead. No hold was short, and none was late by more than 0.2 s beyond what it had been before the mend.
 The case that had shown the hole closed no hold early in five tries.
+
+**Since [holds count time](../decisions/counting-time.md).** The two runs above do look alike, so the hold stays open in both: no node counts a gap between its turns. A restart differs from both, and is counted once most clocks agree. The tests are `no_hold_expires_though_both_clocks_of_every_node_that_is_up_leap_ahead` and `a_hold_is_whole_though_every_clock_jumps_ahead_for_good`.

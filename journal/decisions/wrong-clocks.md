@@ -47,6 +47,8 @@ Bounded memory cannot tell such a fresh key from a forgotten one. A caller that 
 
 ## The cluster's time
 
+[Counting time](counting-time.md) has replaced the mechanism of this section. Its scripts still hold.
+
 A node went by the median of the clocks that it heard, and admitted keys up to the *latest* median of the last ten minutes, in case most clocks
 had been set back. That had three faults, each now a script in `crates/sim/scripts/clocks` that failed first.
 

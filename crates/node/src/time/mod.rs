@@ -335,3 +335,27 @@ impl Clock {
         wall.0.wrapping_sub(wall.min(self.kept_at_most()).max(least).0) as i64
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use wire::PeerMessage;
+
+    use crate::{Effect, Event, Now, Recovery, testing};
+
+    #[test]
+    fn a_node_that_is_sent_its_own_packet_does_not_count_its_clock_twice() {
+        let joined = Recovery { cluster_config: Some(testing::CLUSTER), ..Recovery::default() };
+        let (mut node, now) = (testing::start(testing::config("n1"), joined).unwrap(), Now::default());
+        node.turn(now).for_each(drop);
+        node.handle(now, Event::Packet("n2".into(), testing::packet(Vec::new())));
+        let sent = |effect| if let Effect::Send(_, packet) = effect { packet.messages } else { Vec::new() };
+        let asked = |message| if let PeerMessage::WhatTime(question) = message { Some(question) } else { None };
+        let question = node.turn(now).flat_map(sent).find_map(asked).unwrap();
+        for (from, has_quorum) in [("n1", false), ("n2", true)] {
+            node.handle(now, Event::Packet(from.into(), testing::packet(vec![PeerMessage::ThisTime(question)])));
+            node.turn(now).for_each(drop);
+            assert_eq!(node.cx.clock.check.as_ref().is_none_or(|check| !check.answers.is_empty()), has_quorum);
+            assert_eq!(node.cx.clock.latest_time(now.elapsed).is_some(), has_quorum);
+        }
+    }
+}

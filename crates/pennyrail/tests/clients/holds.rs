@@ -121,3 +121,25 @@ fn a_bad_hold_gets_a_clear_error_and_holds_nothing() {
     (0..8).for_each(|_| assert_eq!(hold(&up, &new_key(), 1, 60).status, 201));
     hold(&up, &new_key(), 1, 60).assert_problem(422, "too_many_holds");
 }
+
+/// No node counts the pause, so the hold is still open when they wake.
+#[test]
+fn a_hold_that_fell_due_while_every_node_was_paused_is_not_captured_and_gets_no_payment_rejected() {
+    let (up, key) = (Up::with_accounts(1, 2), new_key());
+    assert_eq!(hold(&up, &key, 100, 2).status, 201);
+    (0..NODES).for_each(|node| up.signal(node, Signal::STOP));
+    thread::sleep(std::time::Duration::from_secs(3));
+    (0..NODES).for_each(|node| up.signal(node, Signal::CONT));
+
+    let settle = |body: Value| {
+        let key = new_key();
+        eventually("it is answered", || {
+            Some(post(&up, "/v1/transfers", &key, body.clone())).filter(|it| it.status < 429)
+        })
+    };
+    thread::scope(|scope| {
+        let captured = scope.spawn(|| settle(json!({"from": "1", "to": "2", "amount": 5, "hold": key})));
+        assert_eq!(settle(json!({"from": "1", "to": "2", "amount": 5})).status, 201);
+        assert_eq!(captured.join().unwrap().body["code"], "hold_not_open");
+    });
+}
