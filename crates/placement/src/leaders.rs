@@ -6,11 +6,11 @@
 use std::time::Duration;
 
 use rand::Rng;
-use wire::{Condition, Member, ReplicaId, Roster};
+use wire::{Condition, Health, Member, ReplicaId, Roster};
 
 use crate::{
     PeerReport, View,
-    params::{HANDOVER_INTERVAL, MAX_SUCCESSOR_LAG},
+    params::{HANDOVER_INTERVAL, MAX_SUCCESSOR_LAG, MIN_STALLED, SLOW_FACTOR},
 };
 
 /// A group's replication, as its leader sees it.
@@ -126,7 +126,8 @@ pub fn balance(
         return None;
     }
     let (unfitness, load, successor) = group.best_successor(archive, view)?;
-    if unfitness > Unfitness::of_this_node(archive, view) {
+    let own_stalls = stalled_share(view.load.health.published());
+    if unfitness > Unfitness::of_this_node(archive, view) || stalls_beyond(own_stalls * SLOW_FACTOR, successor, view) {
         return None;
     }
     // With a smaller gap, the move would only swap which node is the busier. A strained node's throughput wavers and
@@ -145,6 +146,15 @@ pub fn abdicate(reason: &str, group: &GroupView, view: &View) -> Option<Handover
     Some(Handover { to: successor.member.clone(), reason: reason.into(), next_handover: None })
 }
 
+/// A node admits to its stalls some samples before it calls itself slow. A lead that it got meanwhile would have to leave again.
+fn stalls_beyond(share: f32, member: &Member, view: &View) -> bool {
+    view.peers.report(&member.addr).is_some_and(|peer| stalled_share(peer.health) >= share.max(MIN_STALLED))
+}
+
+fn stalled_share(health: Health) -> f32 {
+    f32::from(health.stalled_percent.unwrap_or(0)) / 100.0
+}
+
 fn paced(to: &Member, reason: String, view: &View) -> Handover {
     Handover { to: to.clone(), reason, next_handover: Some(view.now + HANDOVER_INTERVAL) }
 }
@@ -156,7 +166,7 @@ impl GroupView<'_> {
         self.voters.iter().filter(move |it| stays(it.member.replica) && it.is_responsive && !self.is_handing_over)
     }
 
-    /// Of those that could take it without a pause and are not leaving, the fittest, and then the one that leads least.
+    /// Of those that could take it without a pause and are not leaving, the fittest, then one that does not stall, and then the one that leads least.
     /// It comes with its node's unfitness and leader load.
     fn best_successor(&self, archive: ArchiveView, view: &View) -> Option<(Unfitness, u32, &Member)> {
         let caught_up = self.successors().filter(|voter| voter.entries_behind < MAX_SUCCESSOR_LAG);
@@ -164,7 +174,9 @@ impl GroupView<'_> {
             let peer = view.peers.report(&voter.member.addr)?;
             Some((Unfitness::of_peer(peer, archive, view), peer.leader_load, voter.member))
         });
-        ranked.filter(|(unfitness, ..)| !unfitness.is_leaving).min_by_key(|&(unfitness, load, _)| (unfitness, load))
+        ranked
+            .filter(|(unfitness, ..)| !unfitness.is_leaving)
+            .min_by_key(|&(unfitness, load, member)| (unfitness, stalls_beyond(0.0, member, view), load))
     }
 }
 

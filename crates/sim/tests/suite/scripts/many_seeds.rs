@@ -201,12 +201,12 @@ fn lines_of_chance(script: &str, is_chance: fn(&&str) -> bool) -> Vec<String> {
 
 #[test]
 fn a_flapping_node_gives_up_its_lead_until_it_has_been_well_for_a_while() {
-    lines_of_chance(include_str!("../../../scripts/many-seeds/flapping"), |_| false);
+    lines_of_chance(include_str!("../../../scripts/slow/flapping"), |_| false);
 }
 
 #[test]
 fn with_two_voters_slow_the_lead_goes_to_the_third() {
-    lines_of_chance(include_str!("../../../scripts/many-seeds/two-slow-of-three"), |_| false);
+    lines_of_chance(include_str!("../../../scripts/slow/two-slow-of-three"), |_| false);
 }
 
 /// Which other shards the node holds, and which it leads, is chance.
