@@ -26,7 +26,6 @@ With a third they are 3%. Even then a node that has kept the time is not overrul
 
 | | polls | counting |
 | --- | --- | --- |
-NUMBERS
 | questions for 30 holds in 3 s, among 80 simulated nodes | 64 for each poll | 24 at most in all |
 
 Those times are from builds with debug assertions, on four shared cores. 1,200 seeds of `--faults clocks` passed.
