@@ -128,6 +128,7 @@ fn an_order_outlasts_a_power_cut_that_puts_a_keepers_folder_back() {
         world.run_for(50 * MS).unwrap();
         let cuts = [(leader, None), (keeper, Some(Damage::Rollback)), (other, None)]
             .map(|(node, damage)| world.inject(Fault::Crash { node, loses_power: true, damage }).unwrap());
+        world.inject(Fault::NoGossip(Parties::node(keeper))).unwrap();
         lags.into_iter().chain(cuts).for_each(|fault| world.heal(fault).unwrap());
         world.run_for(5 * SECOND).unwrap();
         assert_outlasts(&mut world, leader);
