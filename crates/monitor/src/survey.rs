@@ -11,7 +11,7 @@ use ledger::{GroupId, Handoff, Marker};
 use tokio::task::JoinSet;
 use wire::{
     Addr, BackupName, ClusterConfig, Member, NodeRecord, NodeStatus, ReplicaId, ReplicaStatus, Role, Roster, Route,
-    Stage, Unavailable,
+    Stage,
 };
 
 /// A node that takes longer than this to speak of itself is asked through others, and is taken to be dead if they get no answer either.
