@@ -10,7 +10,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use ledger::Key;
+use ledger::{Key, Prefix};
 use rand::Rng;
 use routing::Target;
 use wire::{Addr, Answer, Claim, Op, ReplicaStatus, Request, TokenId, TokensVersion, Unavailable};
@@ -88,7 +88,9 @@ impl Node {
         let Some(_place) = checks.shares.claim(request.token, checks.waiting.len(), MAX_WAITING) else {
             return env.output.answer(caller, Answer::Retry(Unavailable::Overloaded));
         };
-        let (round, deadline) = (checks.round + 1, env.now + CHECK_TIMEOUT);
+        // An audit is not tried again, so it waits as long as it would for a shard.
+        let timeout = if request.op == Op::Audit { RPC_TIMEOUT } else { CHECK_TIMEOUT };
+        let (round, deadline) = (checks.round + 1, env.now + timeout);
         checks.waiting.push(Waiting { caller, request, round, deadline, _place });
     }
 
@@ -100,7 +102,12 @@ impl Node {
             if *verdicts.entry(round).or_insert_with(|| self.has_heard_quorum(round)) {
                 self.admit_checked(waiting.caller, waiting.request);
             } else if self.cx.env.is_due(deadline) {
-                self.cx.env.output.answer(waiting.caller, Answer::Retry(Unavailable::NoOwner));
+                // The failure of an audit names the shards, which tells no more than the routes do.
+                let answer = match waiting.request.op {
+                    Op::Audit => super::audit::unaudited(vec![Prefix::ROOT], &self.cx),
+                    _ => Answer::Retry(Unavailable::NoOwner),
+                };
+                self.cx.env.output.answer(waiting.caller, answer);
             } else {
                 self.token_checks.waiting.push(waiting);
             }
