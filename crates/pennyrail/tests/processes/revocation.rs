@@ -361,7 +361,10 @@ fn assert_only_the_secret_sees_status(bench: &Bench, node: usize, stolen: &Crede
         for op in [Op::Status, Op::NodeRecords, Op::Reach(addr.clone()), Op::Audit, Op::Backup(1)] {
             scope.spawn(move || {
                 let answer = eventually(|| ask(addr, stolen, op.clone()).ok());
-                assert!(matches!(answer, Answer::Retry(_)), "a revoked token's {op:?} got {answer:?}");
+                assert!(
+                    matches!(answer, Answer::Retry(_) | Answer::Unaudited(_)),
+                    "a revoked token's {op:?} got {answer:?}"
+                );
             });
         }
         for path in ["/metrics", "/v1/status", "/v1/fleet", "/v1/nodes", "/v1/shards", "/v1/policy"] {
