@@ -27,7 +27,16 @@ RUNS = {  # cores, and arguments. The longest come first
 UPGRADE = (4, "--seed 2709 --wallet --rate 400 --faults upgrade")
 SCENE_CORES = defaultdict(lambda: 1, one_machines_clock=2, pauses_under_holds=2, rolled_back_unevenly=2)
 SCENE_CORES.update({scene.__name__: 3 for scene in scenes.costs.SCENES + scenes.outages.UNDER_RETRIES})
-SCENE_CORES.update(lagging_merge=3, unreliable_s3=2, terms_in_batches=2, rival_openings=2)
+SCENE_CORES.update(lagging_merge=3, unreliable_s3=2, terms_in_batches=2, rival_openings=2, slow_s3=2, throttled_s3=2)
+# These try a promise in stronger words than the documents keep, and count as broken. Each names its row in promises.md.
+WEAKENED = {
+    "power_cut_without_archive": "W10",
+    "old_copy_and_an_absent_node": "W10",
+    "old_folders_that_nothing_outdates": "W11",
+    "trusted_old_copy": "W11",
+    "clocks_behind_by_less_than_the_outage": "W12",
+    "holds_while_half_the_nodes_are_down": "W12",
+}
 
 
 class Job(NamedTuple):
@@ -96,7 +105,8 @@ def check(args):
         word = {0: "held", 1: "BROKEN"}.get(code, "NO VERDICT") if saved.exists() else "NO VERDICT"
         codes[word] += 1
         broken = promises.broken_in(results[name]["promises"]) if name in results else []
-        print(f"{word:10} {name}, in {seconds:.0f} s", *broken, flush=True)
+        note = [f"(see {WEAKENED[name]})"] if broken and name in WEAKENED else []
+        print(f"{word:10} {name}, in {seconds:.0f} s", *broken, *note, flush=True)
         if word == "held" and not args.keep:
             shutil.rmtree(args.folder / name)
     requests, faults = (sum(result[count] for result in results.values()) for count in ("requests", "faults"))

@@ -90,11 +90,12 @@ class Node:
     def preload(self, library):
         """Puts the shims between the node and its disk or its clock, from its next start."""
         self.environment.update(LD_PRELOAD=str(library), SYNC_FAULT=str(self.flag("hit").with_suffix("")))
-        self.flag("clock").write_bytes(bytes(8))
+        self.flag("clock").write_bytes(bytes(16))
 
-    def set_clock(self, error):
+    def set_clock(self, error, leap=0):
+        """The seconds by which its wall clock is wrong, and by which its monotonic clocks have leapt in all."""
         with open(self.flag("clock"), "r+b") as file:  # not truncated, since the node has it mapped
-            file.write(struct.pack("q", round(error * 10**9)))
+            file.write(struct.pack("qq", round(error * 10**9), round(leap * 10**9)))
 
     def flag(self, fault):
         return self.witnesses.with_suffix(f".{fault}")

@@ -1,4 +1,4 @@
-"""An S3 server, `moto_server`, behind a proxy that loses answers and delivers writes late, as a real one may."""
+"""An S3 server, `moto_server`, behind a proxy that is slow, throttles, loses answers and delivers writes late, as a real one may."""
 
 import asyncio
 import re
@@ -21,9 +21,17 @@ async def forward(request):
     return answer
 
 
+async def keep_versions() -> None:
+    body = b'<VersioningConfiguration xmlns="http://s3.amazonaws.com/doc/2006-03-01/"><Status>Enabled</Status></VersioningConfiguration>'
+    answer = await forward(b"PUT /bucket?versioning HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: %d\r\n\r\n" % len(body) + body)
+    if not answer.startswith(b"HTTP/1.1 200"):
+        raise RuntimeError(f"the bucket could not be versioned: {answer!r}")
+
+
 class Proxy:
     def __init__(self, rng):
         self.rng, self.share = rng, 0  # of the requests that meet a mishap
+        self.kinds, self.delay = ("refused", "unanswered", "cut", "late"), 0  # the mishaps, and the seconds that every request takes
         self.mishaps, self.contents = Counter(), defaultdict(set)
 
     async def serve(self, reader, writer):
@@ -31,8 +39,9 @@ class Proxy:
             head = await reader.readuntil(b"\r\n\r\n")
             length = re.search(rb"content-length: *(\d+)", head, re.I)
             body = await reader.readexactly(int(length[1]) if length else 0)
-            mishap = self.rng.choice(("refused", "unanswered", "cut", "late")) if self.rng.random() < self.share else None
+            mishap = self.rng.choice(self.kinds) if self.rng.random() < self.share else None
             self.mishaps[mishap] += 1
+            await asyncio.sleep(self.delay)
             if mishap == "refused":
                 writer.write(SLOW_DOWN)
             else:

@@ -10,11 +10,12 @@ from pathlib import Path
 
 import record
 from faults.cluster import search_for_tokens
-from scenes import archives, costs, edges, handoffs, holds, members, operators, outages, packages
-from scenes import remains, restores, revivals, revocations, rollbacks, storms, tools, volumes
+from scenes import archives, costs, edges, handoffs, holds, leases, lifetimes, members, operators, orders, outages, packages
+from scenes import probes, remains, restores, revivals, revocations, rollbacks, storms, tools, trusts, volumes
 from scenes.stage import Stage, Unstaged
 
-KINDS = (revivals, rollbacks, holds, tools, restores, packages, revocations, costs, outages, operators, volumes, archives, members, handoffs, edges, storms, remains)
+KINDS = (revivals, rollbacks, holds, tools, restores, packages, revocations, costs, outages, operators, volumes, archives, members, handoffs, edges, storms)
+KINDS += (leases, orders, probes, trusts, lifetimes, remains)
 SCENES = {scene.__name__: scene for kind in KINDS for scene in kind.SCENES}
 INSTALLS = {  # what must come from a registry, before the network is left
     "python_package": packages.install_python,

@@ -3,10 +3,11 @@
 import os
 import shutil
 from asyncio import sleep
+from contextlib import AbstractAsyncContextManager
 
 from faults import s3
 from recorder.api import each
-from scenes.stage import Unstaged
+from scenes.stage import Stage, Unstaged, within
 
 
 def flipped(content, _, rng):
@@ -67,12 +68,16 @@ async def damaged_archive(stage):
                 path.write_bytes(whole[path])
 
 
-async def unreliable_s3(stage):
-    """A fifth of the requests to the store go wrong, while nodes are killed and all lose power."""
+def store_for(stage: Stage) -> AbstractAsyncContextManager[s3.Proxy]:
     if not shutil.which("moto_server"):
         raise Unstaged("it needs `pip install 'moto[server]'`")
     os.environ.update(s3.CREDENTIALS)
-    async with s3.unreliable_store(stage.rng) as store:
+    return s3.unreliable_store(stage.rng)
+
+
+async def unreliable_s3(stage):
+    """A fifth of the requests to the store go wrong, while nodes are killed and all lose power."""
+    async with store_for(stage) as store:
         nodes = await stage.found(4, archive=s3.URL)
         async with stage.rush(await stage.callers(), rate=20):
             with stage.fault("unreliable_store", "all", []) as about:
@@ -96,4 +101,41 @@ async def unreliable_s3(stage):
             stage.claim("D18", "a file never changes", len(store.contents[path]) == 1, path)
 
 
-SCENES = [damaged_archive, unreliable_s3]
+async def costs_only_time(stage: Stage, delay: float, throttled: float) -> None:
+    """The bucket is versioned. While it is so slow or so throttled, the ledger is paid, backed up and archived, and loses power."""
+
+    async def is_archived() -> bool:
+        shards = (await stage.ask("GET", "/v1/status"))[1].get("shards")
+        return shards and all(shard.get("unarchived") == 0 for shard in shards)
+
+    async with store_for(stage) as store:
+        await s3.keep_versions()
+        nodes = await stage.found(3, archive=s3.URL)
+        await stage.split_to(1)
+        accounts = await stage.accounts("", 10)
+        with stage.fault("slow_store", "all", []):
+            store.delay, store.share, store.kinds = delay, throttled, ("refused",)
+            async with stage.load(), stage.served("G16 N12", "a fresh key does not wait for the store", accounts, nodes, 2):
+                await sleep(10)
+                code, said = await stage.finish(stage.launch("backup"), 150)
+                stage.claim("D26 N12", "a backup succeeds", not code, said)
+            stage.claim("D18 N12", "all history reaches the store", await within(150, is_archived), await stage.listing("findings"))
+            await restart(stage, reboot=True)
+            stage.claim("G10 N12", "the shards serve after a power cut", await within(90, stage.await_service), await stage.listing("findings", outage=True))
+            store.delay = 0
+            if not code:
+                code, said = await stage.command("backups", "check", said.split()[-1], "--from", s3.URL)
+                stage.claim("G22 N12", "that backup is sound", not code, said)
+            store.share = 0
+        await stage.close_books()
+
+
+async def slow_s3(stage: Stage) -> None:
+    await costs_only_time(stage, delay=10, throttled=0)
+
+
+async def throttled_s3(stage: Stage) -> None:
+    await costs_only_time(stage, delay=0.05, throttled=0.3)
+
+
+SCENES = [damaged_archive, unreliable_s3, slow_s3, throttled_s3]

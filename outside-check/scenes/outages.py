@@ -65,9 +65,9 @@ async def what_a_dead_shard_leaves(stage):
         answer = await stage.api.open(account, CURRENCY, node=node.name, patience=7)
         stage.claim(OTHERS_SERVE, "a healthy shard opens accounts while the reserve's is away", answer[0] == 201, answer)
         answer = await stage.api.serves(node.name)
-        stage.claim("B8 D25", "a node whose shards all serve stays in the load balancer", answer[0] == 200, answer)
+        stage.claim("B8 N6", "a node whose shards all serve stays in the load balancer", answer[0] == 200, answer)
         answer = await stage.api.ready(node.name)
-        stage.claim("D25", "no node is ready beside a dead shard", answer[0] == 503, answer)
+        stage.claim("N5", "no node is ready beside a dead shard", answer[0] == 503, answer)
         findings = await stage.listing("findings", at=node)
         stage.claim("D24", "status says that a shard waits for its nodes", "no_majority" in findings and "node_off" not in findings, findings)
 

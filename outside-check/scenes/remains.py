@@ -1,4 +1,4 @@
-"""What the README's known issues say is left of a bug. Each scene asserts the promise, so it fails for as long as its bug is open."""
+"""The edges of the fault model, each once a known issue. A scene asserts the whole promise, so one that lies beyond the model fails."""
 
 from asyncio import sleep
 

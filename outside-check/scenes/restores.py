@@ -8,9 +8,10 @@ import subprocess
 import sys
 import time
 from asyncio import sleep
+from pathlib import Path
 
 from recorder.restored import read_restored
-from scenes.stage import within
+from scenes.stage import Stage, within
 
 ENTRIES = """SELECT DISTINCT ON (account, sequence) account, amount, transfer FROM read_parquet('history/*/*.parquet')
 WHERE kind IN ('issue', 'debit', 'credit')"""  # the view in docs/guides/analytics.md
@@ -30,6 +31,10 @@ async def back_up(stage):
     start = time.time()
     name = (await stage.must("backup", "--timeout", "60s")).split()[-1]
     return {"name": name, "calm": True, "start": start, "end": time.time()}
+
+
+async def cluster_of(stage: Stage, archive: Path) -> str:
+    return re.search(r"cluster (\w+)", await stage.must("backups", "list", "--from", archive))[1]
 
 
 async def rehearsal_beside_the_live_ledger(stage):
@@ -105,7 +110,7 @@ async def replace(stage, name, archive, place, count):
     """Steps 2 to 6 of the guide."""
     stage.nodes = stage.make_nodes(count, place=place)
     stage.api, stage.archive = stage.api_for(stage.nodes), stage.nodes[0].archive
-    cluster = re.search(r"cluster (\w+)", await stage.must("backups", "list", "--from", archive))[1]
+    cluster = await cluster_of(stage, archive)
     await stage.must("init", *stage.nodes[0].where, "--restore", name, "--from", archive, "--replace", cluster, "--stopped", cluster)
     await stage.start(*stage.nodes)
     await stage.order("GET", "/v1/audit")
@@ -151,4 +156,42 @@ async def pruning_beside_backups(stage):
             stage.claim("D26", "`prune` deletes no history", not gone, gone)
 
 
-SCENES = [rehearsal_beside_the_live_ledger, disaster_under_load, restores_of_restores, pruning_beside_backups]
+async def backup_that_lacks_history(stage: Stage) -> None:
+    """A restored ledger's backup needs files in two archives. No fault or handoff meets a write, so no file is a spare one."""
+
+    async def make_history(*prefixes: str) -> list[Path]:
+        for prefix in prefixes:
+            await stage.split(prefix)
+            async with stage.load():
+                await sleep(4)
+            await stage.await_archive()
+        return sorted(stage.archive.glob("history/*/*.parquet"))
+
+    await stage.found(3)
+    inherited = await make_history("", "0")
+    name = (await back_up(stage))["name"]
+    await stage.kill(*stage.nodes)
+    await replace(stage, name, stage.archive, "successor", 3)
+    own = await make_history("1")
+    name = (await back_up(stage))["name"]
+    async with stage.load():
+        for path in stage.rng.sample(inherited, min(6, len(inherited))) + stage.rng.sample(own, min(6, len(own))):
+            whole = path.read_bytes()
+            half = len(whole) // 2
+            for harm, content in (("missing", None), ("cut short", whole[:half]), ("damaged", whole[:8] + bytes(half - 8) + whole[half:])):
+                with stage.fault("harm_history", "all", []):
+                    path.unlink()
+                    if content:
+                        path.write_bytes(content)
+                    code, said = await stage.command("backups", "check", name, "--from", stage.archive)
+                    stage.claim("G22 N13", f"`backups check` names a file that is {harm}", code and path.stem in said, [str(path), said])
+                    if harm != "damaged":
+                        [node] = stage.make_nodes(1, place=f"rehearsal-{len(stage.made)}")
+                        code, said = await stage.command("init", *node.where, "--restore", name, "--from", stage.archive)
+                        stage.claim("G22 N13", f"a restore is refused if a file is {harm}", code and path.stem in said, [str(path), said])
+                    path.write_bytes(whole)
+    code, said = await stage.command("backups", "check", name, "--from", stage.archive)
+    stage.claim("N13", "the backup is sound once every file is back", not code, said)
+
+
+SCENES = [rehearsal_beside_the_live_ledger, disaster_under_load, restores_of_restores, pruning_beside_backups, backup_that_lacks_history]

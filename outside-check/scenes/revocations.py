@@ -1,10 +1,12 @@
-"""A revoked admin's token is tried at nodes that the revocation's answer did not name: released, rolled back, and joining."""
+"""A revoked admin's token is tried at nodes that the revocation's answer did not name: released, rolled back, and joining; and at some that are cut off."""
 
-from asyncio import sleep
+from asyncio import create_task, gather, sleep
 from contextlib import closing
 
 from faults import network
-from scenes.stage import until, within
+from faults.node import Node
+from ids import new_account, new_key
+from scenes.stage import CURRENCY, Stage, until, within
 
 
 async def revoke(stage, token, at):
@@ -128,7 +130,49 @@ async def revocation_and_a_newcomers_crash(stage):
     newcomer.flag("drag").unlink()
 
 
+async def try_everything(stage: Stage, token: str, node: Node) -> None:
+    """Nothing here is sent again, so any money that it moved shows in the balances."""
+    (payer, payee), thief = stage.rng.sample(stage.world.wallets, 2), stage.api_for([node], token)
+    shown = ("status", "nodes", "fleet", "policy", "policy/version", "tokens", "audit", f"accounts/{payer}", f"accounts/{payer}/entries")
+    requests = [("GET", path, None) for path in ("/metrics", *(f"/v1/{path}" for path in shown))] + [
+        ("POST", "/v1/transfers", {"from": payer, "to": payee, "amount": 1}),
+        ("POST", "/v1/holds", {"account": payer, "amount": 1, "expires_in_s": 3600}),
+        ("PUT", f"/v1/accounts/{new_account(stage.rng)}", {"currency": CURRENCY}),
+        ("POST", "/v1/tokens", {"name": "thief", "scopes": ["admin"]}),
+        ("POST", "/v1/shards/split", {"prefix": ""}),
+    ]
+
+    async def ask(method: str, path: str, body: dict | None) -> None:
+        status, reply = await thief.call("scene", method, path, body, {"Idempotency-Key": new_key(stage.rng)}, patience=7, asked=path, stolen=True)
+        stage.claim("N9", "a revoked token gets nothing from a node that is cut off", status in (0, 401, 503), [node.name, path, status, reply])
+
+    async def run(command: str) -> None:
+        code, said = await stage.finish(stage.launch(command, nodes=[node], token=token), 7)
+        stage.claim("N9", "nor does it at that node's own port", code, [node.name, command, said])
+
+    with closing(thief):
+        await gather(*(ask(*request) for request in requests), *map(run, ("status", "nodes", "policy", "audit", "backup")))
+
+
+async def revocation_and_cut_off_nodes(stage: Stage) -> None:
+    """A spare, a follower and the leader are each cut off before the revocation. The thief tries then, and again just before the cut heals."""
+    *_, spare = nodes = await found_with_a_spare(stage)
+    async with stage.load():
+        for role in (None, -1, 0):
+            await stage.order("GET", "/readyz")
+            node = spare if role is None else (await stage.holders(""))[role]
+            stolen, others = await stage.make_token("admin"), [other for other in nodes if other is not node]
+            await stage.api_for([node], stolen["token"]).health()
+            with stage.cutting(network.between([node], others)):
+                await revoke(stage, stolen, others[0])
+                await try_everything(stage, stolen["token"], node)
+                trying = create_task(try_everything(stage, stolen["token"], node))
+                await sleep(0.3)
+            await trying
+
+
 SCENES = [
+    revocation_and_cut_off_nodes,
     revocation_and_a_released_node,
     revocation_and_an_old_folder,
     revocation_and_recovery,

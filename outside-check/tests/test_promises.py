@@ -16,7 +16,7 @@ HERE = Path(__file__).resolve().parents[1]
 class Listed(unittest.TestCase):
     def test_the_numbers_are_those_of_the_saved_list(self):
         saved = (HERE.parent / "journal/verification/promises.md").read_text()
-        self.assertEqual(re.findall(r"^- ([BGD]\d+)\.", saved, re.M), promises.LISTED)
+        self.assertEqual(re.findall(r"^- ([BGDN]\d+)\.", saved, re.M), promises.LISTED)
 
     def test_every_verdict_of_the_judge_bears_on_listed_promises(self):
         for verdict in PROMISES:

@@ -1,0 +1,102 @@
+"""A hold never closes early. Once it is overdue it is not captured, and gets no payment rejected."""
+
+import time
+from asyncio import sleep
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+
+from faults import network
+from ids import new_key
+from judge.lifetimes import ROUNDING, seconds
+from recorder.api import insist
+from recorder.opening import WALLET
+from scenes.stage import Stage
+
+RIDES = 15  # a second
+MAX_RIDING = 70  # seconds
+
+
+@asynccontextmanager
+async def watching_holds(stage: Stage) -> AsyncIterator[None]:
+    """Each rider holds all that it has, and tries to pay just before the end. Just after it, half pay and half capture. Shards split and merge."""
+    api, rng = stage.api, stage.rng
+    shop, *riders = await stage.accounts("", RIDES * MAX_RIDING)
+
+    async def ride() -> None:
+        if not riders:
+            return
+        rider, key, lifetime, asked = riders.pop(), new_key(rng), rng.choice((2, 4, 8)), time.time()
+        opened = await insist(lambda: api.hold(key, rider, WALLET, lifetime), tries=80)
+        if "expires_at" not in (opened or {}):
+            return
+        due = min(seconds(opened["expires_at"]), time.time() + lifetime)  # the second is for clocks that are ahead
+        await sleep(asked + lifetime - rng.uniform(0.1, 0.5) - time.time())
+        status, reply = await api.transfer(new_key(rng), rider, shop, 1, "committed")
+        if (left := asked + lifetime - time.time()) > ROUNDING and status in (201, 422):
+            stage.claim("G25 N10", "a hold lasts as long as was asked", status == 422, [opened, left, reply])
+        await sleep(due + ROUNDING - time.time())
+        last, terms = new_key(rng), rng.choice(({}, {"hold": key}))
+        reply = await insist(lambda: api.transfer(last, rider, shop, 1, "committed", terms=terms), tries=120) or {}
+        if terms:
+            stage.claim("N11", "an overdue hold is not captured", reply.get("code") == "hold_not_open", [opened, last, reply])
+        else:
+            stage.claim("N11", "an overdue hold gets no payment rejected", reply and "code" not in reply, [opened, last, reply])
+
+    async with stage.rush(await stage.callers(), rate=20), stage.repeating(ride, RIDES):
+        await sleep(4)
+        yield
+
+
+async def holds_through_failovers(stage: Stage) -> None:
+    """Every clock is right."""
+    nodes = await stage.found(4)
+    async with watching_holds(stage):
+        for node in nodes:
+            await stage.kill(node)
+            await sleep(1)
+            await stage.start(node)
+            await sleep(2)
+            for fault in (stage.pausing(node), stage.cutting(network.between([node], nodes))):
+                with fault:
+                    await sleep(2.5)
+                await sleep(2)
+
+
+async def holds_through_restarts(stage: Stage) -> None:
+    """Every clock is right, and holds fall due while all nodes are killed, without power, or paused."""
+    nodes = await stage.found(3)
+    async with watching_holds(stage):
+        for reboot, outage in ((False, 0), (False, 3), (True, 0), (True, 5)):
+            with stage.fault("power_cut" if reboot else "kill", "all", nodes):
+                await stage.kill(*nodes, reboot=reboot)
+                await sleep(outage)
+                await stage.start(*nodes)
+            await sleep(7)
+        with stage.pausing(*nodes):
+            await sleep(3)
+        await sleep(4)
+
+
+async def holds_through_leaps(stage: Stage) -> None:
+    """Both clocks of one node leap ahead, then the others', and then all at once, with failovers between. At last the wall clocks step."""
+    nodes, leap = await stage.found(3), 30
+    with stage.fault("clocks_leap", "all", [], skewed=[node.name for node in nodes], by=5 * leap):
+        async with watching_holds(stage), stage.repeating(stage.api.health, 2):
+            for node in nodes:
+                node.set_clock(leap, leap)
+                await sleep(5)
+            for turn, victim in enumerate(nodes, 2):
+                for node in nodes:
+                    node.set_clock(turn * leap, turn * leap)
+                await sleep(turn - 1.5)
+                await stage.kill(victim)
+                await stage.start(victim)
+                await sleep(7)
+            await sleep(5)
+            for node in nodes:
+                node.set_clock(5 * leap, 4 * leap)
+            await sleep(5)
+        await stage.close_books()
+
+
+SCENES = [holds_through_failovers, holds_through_restarts, holds_through_leaps]
