@@ -1,9 +1,6 @@
 //! A node on a crowded host, which gets a small share of the time. It is stopped, not crowded, so other tests lose nothing.
-//!
-//! Whether it misses a limit depends on the machine, so a run that keeps the promise passes too.
 
 use std::{
-    panic::catch_unwind,
     thread,
     time::{Duration, Instant},
 };
@@ -45,12 +42,13 @@ fn longest_wait(bench: &Bench, node: usize, callers: usize, request: &str, body:
     })
 }
 
-fn expect_to_miss(wait: Duration, limit: Duration) {
-    let _expected = catch_unwind(|| assert!(wait <= limit, "an answer took {wait:?}"));
+fn assert_within(wait: Duration, limit: Duration) {
+    assert!(wait <= limit, "an answer took {wait:?}");
 }
 
 /// Promise 12 has a batch refused at once, or answered after 5 s. The check from outside allows it 10.
 #[test]
+#[should_panic(expected = "an answer took")]
 fn known_bug_43_a_starved_node_answers_every_batch_within_ten_seconds() {
     let (bench, limit) = (Bench::start(1), Duration::from_secs(10));
     let transfer = |_| {
@@ -58,14 +56,15 @@ fn known_bug_43_a_starved_node_answers_every_batch_within_ten_seconds() {
         json!({ "id": id.to_string(), "from": from.to_string(), "to": to.to_string(), "amount": 1 })
     };
     let body = json!({ "transfers": Vec::from_iter((0..1000).map(transfer)) }).to_string();
-    expect_to_miss(longest_wait(&bench, 0, 128, "POST /v1/transfers/batch", &body, limit), limit);
+    assert_within(longest_wait(&bench, 0, 128, "POST /v1/transfers/batch", &body, limit), limit);
 }
 
 /// The shard's leader and its other follower are sound, and not even a failover may keep a caller waiting over a second (promise 8).
 #[test]
+#[should_panic(expected = "an answer took")]
 fn known_bug_47_payments_at_one_starved_node_are_answered_within_a_second() {
     let (mut bench, limit) = (Bench::start(3), Duration::from_secs(1));
     let (follower, Transfer { from, to, .. }) = ((bench.leader() + 1) % 3, top_up());
     let body = json!({ "from": from.to_string(), "to": to.to_string(), "amount": 1 }).to_string();
-    expect_to_miss(longest_wait(&bench, follower, 128, "POST /v1/transfers", &body, limit), limit);
+    assert_within(longest_wait(&bench, follower, 128, "POST /v1/transfers", &body, limit), limit);
 }

@@ -135,8 +135,8 @@ fn the_busiest_node_catches_up_and_so_do_half_of_them_under_a_thin_crowd() {
 }
 
 /// Of 2,000 callers, after 3 s in which so many nodes were slow. Load shedding (promise 12) allows 10 s.
-fn thin_crowds_recovery(slowed: usize) -> u64 {
-    let mut crowd = Crowd::new(5 * CALLERS, 1);
+fn thin_crowds_recovery(slowed: usize, seed: u64) -> u64 {
+    let mut crowd = Crowd::new(5 * CALLERS, seed);
     crowd.run(2000, 0, 1.0);
     crowd.run(3000, slowed, 0.4);
     let relief = crowd.now;
@@ -146,13 +146,16 @@ fn thin_crowds_recovery(slowed: usize) -> u64 {
 
 #[test]
 fn one_slow_node_catches_up_within_ten_seconds_under_a_thin_crowd() {
-    let recovery = thin_crowds_recovery(1);
+    let recovery = thin_crowds_recovery(1, 1);
     assert!(recovery < 10_000, "it needed {recovery} ms or more");
 }
 
-/// It misses narrowly, and not under every seed, so a run that keeps the promise passes too.
+/// It misses narrowly, and not under every seed, so seeds are tried until one shows it.
 #[test]
+#[should_panic(expected = "they needed")]
 fn known_bug_37_half_of_the_nodes_catch_up_within_ten_seconds_under_a_thin_crowd() {
-    let recovery = thin_crowds_recovery(NODES / 2);
-    let _expected = std::panic::catch_unwind(|| assert!(recovery < 10_000, "they needed {recovery} ms or more"));
+    for seed in 1..=20 {
+        let recovery = thin_crowds_recovery(NODES / 2, seed);
+        assert!(recovery < 10_000, "they needed {recovery} ms or more");
+    }
 }

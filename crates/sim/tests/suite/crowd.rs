@@ -295,8 +295,8 @@ fn assert_normal(second: Second) {
 }
 
 /// One shard on six nodes that are a third as fast and stopped 80% of the time, which is offered over four times what it can take.
-fn saturated() -> Crowd {
-    let mut crowd = Crowd::new(6, CLIENTS / 5, false, &[]);
+fn saturated(seed: u64) -> Crowd {
+    let mut crowd = Crowd::with_depth(seed, 4, 6, CLIENTS / 5, false, &[]);
     for node in 0..6 {
         crowd.world.inject(Fault::SlowCpu { node, factor: 3 }).unwrap();
         crowd.world.inject(Fault::Stutter { node, stopped_ms: 80 }).unwrap();
@@ -305,25 +305,25 @@ fn saturated() -> Crowd {
     crowd
 }
 
-/// An election may be lucky, so a run that keeps the promise passes too.
+/// An election may be lucky, so seeds are tried until one shows the bug.
 #[test]
+#[should_panic(expected = "no payment was answered")]
 fn known_bug_37_saturated_machines_replace_a_leader_within_a_second() {
-    let mut crowd = saturated();
-    crowd.kill_a_leader(true);
-    // Answers that were on their way do not count.
-    let since = crowd.world.now() + 10 * MS;
-    crowd.offer(BEST_RATE / 3, 1);
-    let mut ends = crowd.world.calls().iter().filter_map(|call| Some(call.reply.as_ref()?.0));
-    let is_served = ends.any(|end| end > since);
-    let _expected = std::panic::catch_unwind(|| {
-        assert!(is_served, "no payment was answered in the second after the leader failed")
-    });
+    for seed in 1..=20 {
+        let mut crowd = saturated(seed);
+        crowd.kill_a_leader(true);
+        // Answers that were on their way do not count.
+        let since = crowd.world.now() + 10 * MS;
+        crowd.offer(BEST_RATE / 3, 1);
+        let mut ends = crowd.world.calls().iter().filter_map(|call| Some(call.reply.as_ref()?.0));
+        assert!(ends.any(|end| end > since), "no payment was answered in the second after the leader failed");
+    }
 }
 
 #[test]
 #[should_panic(expected = "still sealed")]
 fn known_bug_43_a_range_is_sealed_for_two_seconds_at_most_though_its_machines_are_starved() {
-    let mut crowd = saturated();
+    let mut crowd = saturated(1);
     let reaches = |crowd: &mut Crowd, wanted: Stage, within: u32| {
         (0..within / 10).any(|_| {
             crowd.offer_for(BEST_RATE / 3, 10 * MS);

@@ -16,7 +16,7 @@ const CLIENTS: usize = 10_000;
 const ACCOUNTS: u128 = 256;
 
 /// A cluster that has been split evenly in these steps, and whose shards every client has read from.
-fn cluster(nodes: usize, splits: &[&str]) -> World {
+fn cluster(seed: u64, nodes: usize, splits: &[&str]) -> World {
     let shape = Shape {
         nodes,
         machines: nodes,
@@ -32,7 +32,7 @@ fn cluster(nodes: usize, splits: &[&str]) -> World {
         event_cost: 8 * MICROS,
         capacity: Capacity { frame_cost: 50 * MICROS, packet_cost: 50 * MICROS, ..Capacity::default() },
     };
-    let (mut world, currency) = (World::new(shape, 1, 0).unwrap(), "PNY".parse().unwrap());
+    let (mut world, currency) = (World::new(shape, seed, 0).unwrap(), "PNY".parse().unwrap());
     let mut ask_all = |asks: Vec<Ask>| {
         for (client, ask) in asks.into_iter().enumerate() {
             world.ask(client, ask).and_then(|_| world.run_for(500 * MICROS)).unwrap();
@@ -91,8 +91,8 @@ fn assert_prompt<'a>(world: &World, calls: impl Iterator<Item = &'a Call>, limit
 
 /// Two of the four nodes lose their power. Half of the shards keep their majority, and have ample room for their own load.
 /// The others' callers try for so many seconds. Five is the library's timeout.
-fn serve_beside_dead_shards(are_called: bool, seconds: u32, limit: Duration) {
-    let mut world = cluster(4, &["", "0", "1", "00", "01", "10", "11"]);
+fn serve_beside_dead_shards(seed: u64, are_called: bool, seconds: u32, limit: Duration) {
+    let mut world = cluster(seed, 4, &["", "0", "1", "00", "01", "10", "11"]);
     let lost_with = |pair: [usize; 2]| {
         let lost = shards(&world).into_iter().filter(|(_, nodes)| pair.iter().all(|node| nodes.contains(node)));
         Vec::from_iter(lost.map(|(prefix, _)| prefix))
@@ -113,27 +113,26 @@ fn serve_beside_dead_shards(are_called: bool, seconds: u32, limit: Duration) {
 
 #[test]
 fn the_other_shards_serve_while_nobody_calls_the_dead_ones() {
-    serve_beside_dead_shards(false, 5, SECOND);
+    serve_beside_dead_shards(1, false, 5, SECOND);
 }
 
 #[test]
 fn the_other_shards_serve_while_the_dead_ones_are_called_too() {
-    serve_beside_dead_shards(true, 5, 2 * SECOND);
+    serve_beside_dead_shards(1, true, 5, 2 * SECOND);
 }
 
 /// The survivors have little time to spare, and each of the crowd must find out that each shard is lost. Whether that is too
-/// much depends on which of them lead the other shards, so a run that keeps the promise passes too.
+/// much depends on which of them lead the other shards, so seeds are tried until one shows it.
 #[test]
+#[should_panic(expected = "payments waited over 1s")]
 fn known_bug_24_saturated_survivors_answer_within_a_second_while_a_crowd_calls_the_dead_shards() {
-    if let Err(panic) = std::panic::catch_unwind(|| serve_beside_dead_shards(true, 10, SECOND)) {
-        assert!(panic.downcast_ref::<String>().is_some_and(|text| text.contains("payments waited over 1s")));
-    }
+    (1..=10).for_each(|seed| serve_beside_dead_shards(seed, true, 10, SECOND));
 }
 
 /// Every node is up, and tells the crowd that the shard is lost. Then they can reach each other again.
 #[test]
 fn a_crowd_soon_finds_a_shard_whose_nodes_had_all_called_it_lost() {
-    let mut world = cluster(3, &[]);
+    let mut world = cluster(1, 3, &[]);
     let cut = world.inject(Fault::Cut { from: Parties::NODES, to: Parties::NODES, both_ways: true }).unwrap();
     offer(&mut world, 100, 4, |_| true);
     world.heal(cut).unwrap();
@@ -147,7 +146,7 @@ fn a_crowd_soon_finds_a_shard_whose_nodes_had_all_called_it_lost() {
 #[test]
 fn a_crowd_that_reaches_only_the_last_node_soon_hears_that_the_shard_is_back() {
     for last in 0..3 {
-        let mut world = cluster(3, &[]);
+        let mut world = cluster(1, 3, &[]);
         let away = Vec::from_iter((0..3).filter(|&node| node != last).map(|node| {
             world.inject(Fault::Cut { from: Parties::CLIENTS, to: Parties::node(node), both_ways: true }).unwrap();
             world.inject(Fault::Pause { node, suspended: false }).unwrap()
@@ -162,7 +161,7 @@ fn a_crowd_that_reaches_only_the_last_node_soon_hears_that_the_shard_is_back() {
 /// The dead nodes led two shards that outlive them. A caller that had to ask who leads the second would wait 120 ms first.
 #[test]
 fn a_crowd_that_asks_about_one_shard_in_an_outage_learns_the_new_leaders_of_others() {
-    let mut world = cluster(4, &["", "0", "1", "00", "01", "10", "11"]);
+    let mut world = cluster(1, 4, &["", "0", "1", "00", "01", "10", "11"]);
     let shards = shards(&world);
     let is_lost = |nodes: &[usize], dead: [usize; 2]| dead.iter().all(|node| nodes.contains(node));
     let moved = |dead: [usize; 2]| {

@@ -9,6 +9,7 @@ use disk::Sizes;
 use ledger::{AccountId, Key, Prefix, Transfer, TransferId};
 use node::Limits;
 use rand::{SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use rayon::prelude::*;
 use sim::{Capacity, Damage, Fault, Shape, World};
 use wire::{Condition, Note, Policy, Role};
 
@@ -179,21 +180,31 @@ fn a_slow_leader_hands_over_though_its_successor_cannot_confirm_in_time() {
     assert_eq!(cluster.leads(node), 0, "it still leads");
 }
 
-/// Losses are random, and under about one seed in 1,500 they hide for over 3 s. So a run that keeps that limit passes too.
-/// The node must be named and gone within 10 s in any case.
+/// Whether it took longer than promised. The node must be named and gone within 10 s in any case.
+fn a_stalled_leader_is_late(seed: u64) -> bool {
+    let mut cluster = Cluster::new(3, 1, seed).with_accounts();
+    cluster.p99(SECOND);
+    let node = cluster.world.nodes().max_by_key(|node| cluster.leads(*node)).unwrap();
+    let (fault, limit) = slow_faults(node)[2];
+    cluster.world.inject(fault).unwrap();
+    let is_gone = |it: &Cluster| it.world.condition(node).is_some_and(Condition::is_slow) && it.leads(node) == 0;
+    let took = cluster.flood_until(1_000, 10 * SECOND, is_gone);
+    assert!(is_gone(&cluster), "it still leads, with seed {seed}");
+    took > limit
+}
+
 #[test]
+fn a_leader_whose_links_stall_gives_up_its_only_shard_within_ten_seconds() {
+    (0..40).for_each(|seed| _ = a_stalled_leader_is_late(seed));
+}
+
+/// Losses are random, and under about one seed in 1,500 they hide for over 3 s. Seeds are tried until one shows that.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "late under this seed")]
 fn known_bug_57_a_leader_whose_links_stall_gives_up_its_only_shard_in_time_under_every_seed() {
-    for seed in 0..40 {
-        let mut cluster = Cluster::new(3, 1, seed).with_accounts();
-        cluster.p99(SECOND);
-        let node = cluster.world.nodes().max_by_key(|node| cluster.leads(*node)).unwrap();
-        let (fault, limit) = slow_faults(node)[2];
-        cluster.world.inject(fault).unwrap();
-        let is_gone = |it: &Cluster| it.world.condition(node).is_some_and(Condition::is_slow) && it.leads(node) == 0;
-        let took = cluster.flood_until(1_000, 10 * SECOND, is_gone);
-        assert!(is_gone(&cluster), "it still leads, with seed {seed}");
-        let _expected = std::panic::catch_unwind(|| assert!(took <= limit, "it took {took:?}, with seed {seed}"));
-    }
+    let late = (0..20_000).into_par_iter().find_any(|seed| a_stalled_leader_is_late(*seed));
+    assert_eq!(late, None, "it was late under this seed");
 }
 
 #[test]
