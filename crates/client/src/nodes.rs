@@ -27,6 +27,8 @@ pub struct Node {
     pub record: NodeRecord,
     /// Its own report, or `None` if it did not answer. A released node is not asked.
     pub status: Option<NodeStatus>,
+    /// It runs, but gave no report, since it cannot tell whether the caller's token has been revoked.
+    pub withholds_status: bool,
     /// The replicas that it holds, or that shards still expect it to hold.
     pub replicas: usize,
     /// None are counted, but some shard has not shown that it does without this node. Its folder must be kept.
@@ -46,14 +48,22 @@ pub enum NodeState {
     Released,
     /// It does not answer.
     Dead,
+    /// It runs, but cannot check the caller's token, and so shows it nothing.
+    Withheld,
 }
 
 impl Node {
-    fn new(record: NodeRecord, status: Option<NodeStatus>, routes: &Routes) -> Node {
+    fn new(record: NodeRecord, status: Option<NodeStatus>, withholds_status: bool, routes: &Routes) -> Node {
         let members = routes.spans().flat_map(|(_, route)| route.roster.members());
         let counted_on = members.filter(|member| member.addr == record.addr).count();
         let replicas = status.as_ref().map_or(0, |status| status.replicas.len()).max(counted_on);
-        Node { may_hold_more: replicas == 0 && !routes.names_every_member(), record, status, replicas }
+        Node {
+            may_hold_more: replicas == 0 && !routes.names_every_member(),
+            record,
+            status,
+            withholds_status,
+            replicas,
+        }
     }
 
     /// Whether an operator may be about to delete its folder, because nothing so far says that it is needed.
@@ -66,6 +76,7 @@ impl Node {
     pub fn state(&self) -> NodeState {
         match (&self.status, self.replicas, self.record.intent) {
             (_, 0, Intent::Released) => NodeState::Released,
+            (None, ..) if self.withholds_status => NodeState::Withheld,
             (None, ..) => NodeState::Dead,
             (_, 0, Intent::Drain) if self.may_hold_more => NodeState::Draining,
             (_, 0, _) => NodeState::Idle,
@@ -140,11 +151,12 @@ impl Client {
         }
         if intent == Intent::Removed && node.record.intent == Intent::Released {
             // It was not asked for its status when it was found.
-            if !self.prompt_statuses(vec![node.record.addr.clone()]).await.is_empty() {
+            let (statuses, withholding) = self.prompt_answers(vec![node.record.addr.clone()]).await;
+            if !statuses.is_empty() || !withholding.is_empty() {
                 return Err(Error::Conflict(format!("{} is running; stop it first", node.record.name)));
             }
         }
-        if intent == Intent::Removed && node.status.is_some() {
+        if intent == Intent::Removed && (node.status.is_some() || node.withholds_status) {
             return Err(Error::Conflict(format!("{} is running; drain it and stop it first", node.record.name)));
         }
         if intent == Intent::Removed && !self.known_shards(self.timeout).await?.names_every_member() {
@@ -215,11 +227,11 @@ impl Client {
 
     async fn visit(&self, node_records: Vec<NodeRecord>) -> Result<Vec<Node>, Error> {
         let on = node_records.iter().filter(|it| it.intent.is_on()).map(|it| it.addr.clone());
-        let mut statuses = self.prompt_statuses(on.collect()).await;
+        let (mut statuses, withholding) = self.prompt_answers(on.collect()).await;
         let routes = self.known_shards(STATUS_TIMEOUT.min(self.timeout)).await?;
         let node = |record: NodeRecord| {
-            let status = statuses.remove(&record.addr);
-            Node::new(record, status, &routes)
+            let (status, withholds_status) = (statuses.remove(&record.addr), withholding.contains(&record.addr));
+            Node::new(record, status, withholds_status, &routes)
         };
         let mut nodes = Vec::from_iter(node_records.into_iter().map(node));
         self.confirm_empty(nodes.iter_mut().filter(|it| it.seems_disposable()).collect(), &routes).await;
@@ -273,13 +285,23 @@ impl Client {
 
     /// Those of the nodes that answer in time, here or through another.
     pub(crate) async fn prompt_statuses(&self, nodes: Vec<Addr>) -> BTreeMap<Addr, NodeStatus> {
+        self.prompt_answers(nodes).await.0
+    }
+
+    /// The same, and the nodes that answer only that they cannot check the token.
+    async fn prompt_answers(&self, nodes: Vec<Addr>) -> (BTreeMap<Addr, NodeStatus>, BTreeSet<Addr>) {
         let hasty = self.with_timeout(STATUS_TIMEOUT);
         let answers = ask_all!(hasty, nodes.iter().map(|node| Ask::Status(Some(node.clone()))), Reply::Status);
-        // The address may lead to another node by now, such as one that was installed in its place under a host name.
-        let own = nodes.iter().zip(answers).filter_map(|(node, status)| status.ok().filter(|it| it.addr == *node));
-        let mut statuses = BTreeMap::from_iter(own.map(|status| (status.addr.clone(), *status)));
-        let silent = Vec::from_iter(nodes.into_iter().filter(|node| !statuses.contains_key(node)));
+        let (mut statuses, mut withholding, mut silent) = (BTreeMap::new(), BTreeSet::new(), Vec::new());
+        for (node, answer) in nodes.iter().cloned().zip(answers) {
+            match answer {
+                // The address may lead to another node by now, such as one that was installed in its place under a host name.
+                Ok(status) if status.addr == node => _ = statuses.insert(node, *status),
+                Err(Error::Unknown(Unknown::TokenUnchecked)) => _ = withholding.insert(node),
+                _ => silent.push(node),
+            }
+        }
         statuses.extend(self.statuses_through_others(&silent, &statuses).await);
-        statuses
+        (statuses, withholding)
     }
 }

@@ -66,7 +66,13 @@ impl<'a> Scheduler<'a> {
         while self.lately_wanted.pop_front_if(|(at, _)| *at + self.settings.linger.0 < now).is_some() {}
         let keep = self.lately_wanted.iter().map(|(_, wanted)| *wanted).fold(0, Ord::max);
         for &record in plan.release.iter().take(plan.on.saturating_sub(keep)) {
-            let node = client::Node { record: record.clone(), status: None, replicas: 0, may_hold_more: false };
+            let node = client::Node {
+                record: record.clone(),
+                status: None,
+                withholds_status: false,
+                replicas: 0,
+                may_hold_more: false,
+            };
             if self.operator.block_on(self.operator.client.assign(node, Intent::Released)).is_ok() {
                 self.watch.tell(&record.addr, Fact::Ails(OFF));
                 let mut process = self.site.node(&record.addr);

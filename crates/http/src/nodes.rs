@@ -25,7 +25,8 @@ pub struct Node {
     pub machine: String,
     /// `idle`: it holds nothing, and may be released. `draining`: it is drained, and not empty yet. `released`: it may be
     /// switched off, and serves again when it is next started. `dead`: it does not answer, which does no harm if it has no replicas.
-    #[schema(pattern = "^(serving|idle|draining|released|dead)$")]
+    /// `withheld`: it runs, but cannot check your token, and so shows it nothing.
+    #[schema(pattern = "^(serving|idle|draining|released|dead|withheld)$")]
     pub state: &'static str,
     /// Whether an operator has asked that it hold nothing.
     pub drained: bool,
@@ -49,6 +50,7 @@ impl From<client::Node> for Node {
                 NodeState::Draining => "draining",
                 NodeState::Released => "released",
                 NodeState::Dead => "dead",
+                NodeState::Withheld => "withheld",
             },
             drained: node.record.intent == Intent::Drain,
             replicas: node.replicas,

@@ -735,6 +735,18 @@ fn a_backup_passes_over_a_node_that_is_cut_off() {
     bench.runtime.block_on(client_of(&bench, idle).backup(|_, _| {})).unwrap();
 }
 
+#[test]
+fn a_running_node_that_cannot_check_the_token_is_not_listed_as_dead_nor_removed() {
+    let (bench, idle) = cut_off_the_idle_node();
+    let (name, asked) = (&bench.cluster.nodes[idle].name, (idle + 1) % 4);
+    let printed = serde_json::from_slice(&bench.run(["nodes", "--json"]).stdout).unwrap();
+    for list in [printed, bench.http(asked, &bench.cluster.admin, "GET /v1/nodes", "").1] {
+        let listed = list["nodes"].as_array().unwrap().iter().find(|node| node["name"] == **name).unwrap();
+        assert_eq!(listed["state"], "withheld");
+    }
+    assert_fails(&bench.run(["remove", name]), "is running");
+}
+
 /// What status says of nodes that are cut off, on the command line and over HTTP.
 fn warnings_of_cuts(bench: &Bench, asked: usize) -> [Option<String>; 2] {
     let printed = bench.run(["status", "--json", "--node", bench.cluster.nodes[asked].addr.as_str()]).stdout;
