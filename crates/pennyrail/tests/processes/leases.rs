@@ -91,6 +91,38 @@ fn a_lease_outlasts_a_restart_but_not_a_reboot_and_the_log_warns_of_its_end() {
     assert!(!pays(&bench));
 }
 
+fn probes(bench: &Bench, node: usize) -> [u16; 2] {
+    ["GET /servez", "GET /readyz"].map(|probe| bench.http(node, &bench.cluster.admin, probe, "").0)
+}
+
+#[test]
+fn voters_and_spares_fail_both_probes_while_no_node_has_a_lease() {
+    let bench = Bench::start_founded_with(4, "--lease=3s");
+    let await_probes = |code| (0..4).for_each(|node| eventually(|| (probes(&bench, node) == [code; 2]).then_some(())));
+    await_probes(200);
+    let (place, away) = (archive(&bench), bench.dir.path().join("away"));
+    fs::rename(&place, &away).unwrap();
+    std::thread::sleep(LEASE);
+    (0..4).for_each(|node| assert_eq!(probes(&bench, node), [503; 2]));
+    fs::rename(&away, &place).unwrap();
+    await_probes(200);
+    bench.pay(1);
+}
+
+/// Its lease has most of 15 minutes left, and it runs for three seconds to tell the others.
+#[test]
+fn a_fenced_node_fails_the_load_balancers_probe_until_it_stops() {
+    let mut bench = Bench::start(3);
+    let (name, id, new) = (back_up(&bench), cluster_of(&archive(&bench)), tempdir().unwrap());
+    eventually(|| (probes(&bench, 0) == [200; 2]).then_some(()));
+    said(replace_from(&archive(&bench), &bench, &name, &id, &new, &[]).0);
+    let (hasty, node) = (bench.client.with_timeout(Duration::from_millis(500)), &bench.cluster.nodes[0].addr);
+    eventually(|| bench.runtime.block_on(hasty.status(Some(node.clone()))).err());
+    let (code, problem) = bench.http(0, &bench.cluster.admin, "GET /servez", "");
+    assert!(code == 503 && problem["detail"].as_str().unwrap().contains("fenced"), "{code}: {problem}");
+    assert!(eventually(|| bench.cluster.nodes[0].died()).contains("a restore has replaced this cluster"));
+}
+
 #[test]
 fn a_restore_from_a_copy_of_a_lost_archive_is_refused_unless_the_old_cluster_is_declared_destroyed() {
     let mut old = Bench::start(1);
