@@ -9,6 +9,10 @@ import { audit, handoffs, nodes } from "./tables.js";
 
 const HEALTH = { ok: "All is well", warning: "Needs attention", critical: "Payments are failing" };
 
+function verdict({ health, findings }) {
+  return health === "ok" && findings.some(({ code }) => code === "links_untried") ? "No fault found" : HEALTH[health];
+}
+
 export function page(state) {
   const { status, asksForToken, trouble, notice } = state;
   return h(
@@ -28,7 +32,7 @@ function masthead({ status, asksForToken, token, trouble }) {
   return h(
     "header.masthead",
     h("h1", h("img", { src: "dashboard/penny.svg", alt: "" }), "Pennyrail"),
-    trouble ? h("span.health.critical", trouble) : isLive && h(`span.health.${status.health}`, HEALTH[status.health]),
+    trouble ? h("span.health.critical", trouble) : isLive && h(`span.health.${status.health}`, verdict(status)),
     h(
       "div.figures",
       isLive && [

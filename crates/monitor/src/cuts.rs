@@ -2,7 +2,10 @@
 //!
 //! A leader misses a voter that is cut off, but nobody misses a node that votes nowhere, or the nodes of another shard. So some
 //! nodes are asked to call others: wherever a node says that its calls have lately failed, and some at all times, so that a
-//! cut shows before a payment meets it. That takes two seconds if there is a cut.
+//! cut shows before a payment meets it. That takes two seconds if there is a cut. It needs two failures in a row, so that no single
+//! stall of a machine passes for one.
+//!
+//! **Invariant:** unless a survey finds a cut or counts an untried link, every two working shards have been shown to be joined.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,26 +22,62 @@ use crate::{Survey, shards, survey::ask_each};
 const REACH_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// The nodes that a spare calls before it is taken to be cut off. One or two of them may have failed since the survey.
 const NODES_CALLED: usize = 3;
-/// The reported failures that are checked, and also the pairs of sets that are tried unprompted, unless the ring alone is
-/// longer. That is every pair of up to 16 sets.
+/// The most pairs that each step of an ordinary survey tries, unless the ring alone is longer. That is every pair of up to 16
+/// delegates. Each pair may cost its nodes a new peer.
 const MAX_PAIRS: usize = 128;
 
 /// The nodes of a working shard that its leader hears. Many shards may have the same.
 type Set = Vec<Addr>;
 
 impl Survey {
-    /// Fills in `cut_off` and `parted`.
+    /// Fills in `cut_off`, `parted` and `untried_links`.
     pub async fn probe_links(self, client: &Client) -> Survey {
+        self.probe_links_up_to(MAX_PAIRS, client).await
+    }
+
+    /// The same, with calls that grow with the square of the cluster.
+    pub async fn probe_all_links(self, client: &Client) -> Survey {
+        self.probe_links_up_to(usize::MAX, client).await
+    }
+
+    async fn probe_links_up_to(self, max_pairs: usize, client: &Client) -> Survey {
         let sets = self.working_sets();
-        let pairs = BTreeSet::from_iter(neighbours(&sets).into_iter().chain(self.suspects(&sets)));
-        let probe = |client, [callers, others]: [Set; 2]| are_cut_off(client, callers, others);
-        let pairs = ask_each(client, pairs.into_iter().collect(), probe);
-        let (cut_off, pairs) = tokio::join!(self.probe_spares(client, &sets), pairs);
-        Survey {
-            cut_off,
-            parted: pairs.into_iter().filter_map(|(pair, is_cut)| is_cut.then_some(pair)).collect(),
-            ..self
+        let (cut_off, (parted, untried_links)) =
+            tokio::join!(self.probe_spares(client, &sets), self.probe_sets(client, &sets, max_pairs));
+        Survey { cut_off, parted, untried_links, ..self }
+    }
+
+    /// The parted pairs, and the number of links about which nothing was learned. One call between two delegates shows that all
+    /// of their sets are joined. Only where that fails does each node of one set call every node of the other.
+    async fn probe_sets(
+        &self,
+        client: &Client,
+        sets: &BTreeMap<Set, Vec<Prefix>>,
+        max_pairs: usize,
+    ) -> (Vec<[Set; 2]>, usize) {
+        let delegates = delegates(sets.keys().collect());
+        let ring = ring(delegates.len(), max_pairs);
+        let mut untried = delegates.len() * delegates.len().saturating_sub(1) / 2 - ring.len();
+
+        let mut links = BTreeMap::<[Addr; 2], Vec<[&Set; 2]>>::new();
+        for [(caller, near), (called, far)] in ring.into_iter().map(|places| places.map(|place| &delegates[place])) {
+            let pairs = near.iter().flat_map(|&one| far.iter().map(move |&other| [one, other]));
+            // Sets that share a node are joined by it.
+            let apart = pairs.filter(|[one, other]| one.iter().all(|node| !other.contains(node)));
+            links.insert([(*caller).clone(), (*called).clone()], apart.collect());
         }
+        links.retain(|_, pairs| !pairs.is_empty());
+        let suspects = sample(self.suspects(sets), max_pairs, &mut untried);
+        for [callers, others] in &suspects {
+            links.entry([callers[0].clone(), others[0].clone()]).or_default().push([callers, others]);
+        }
+
+        let call = |client, [caller, called]: [Addr; 2]| get_through(client, vec![caller], vec![called]);
+        let broken = failures(ask_each(client, links.keys().cloned().collect(), call).await, &mut untried);
+        let pairs = broken.iter().flat_map(|link| &links[link]).map(|pair| pair.map(Set::clone));
+        let pairs = sample(pairs.collect(), max_pairs, &mut untried);
+        let call_all = |client, [callers, others]: [Set; 2]| get_through(client, callers, others);
+        (failures(ask_each(client, pairs, call_all).await, &mut untried), untried)
     }
 
     /// Each with the keys that it serves.
@@ -62,8 +101,7 @@ impl Survey {
             let failed = sets.iter().filter(|(set, shards)| !set.contains(&node.addr) && shards.iter().any(has_failed));
             pairs.extend(failed.map(|(set, _)| [vec![node.addr.clone()], set.clone()]));
         }
-        let stride = pairs.len().div_ceil(MAX_PAIRS).max(1);
-        pairs.into_iter().step_by(stride).collect()
+        pairs
     }
 
     async fn probe_spares(&self, client: &Client, sets: &BTreeMap<Set, Vec<Prefix>>) -> BTreeSet<Addr> {
@@ -79,39 +117,66 @@ impl Survey {
             // Spares share the work among the serving nodes, and each keeps to its own, to which it then has a link.
             let first = ledger::digest(&spare) as usize % serving.len();
             let others = serving[first..].iter().chain(&serving[..first]).take(NODES_CALLED);
-            let others = others.copied().cloned().collect();
+            let others: Set = others.copied().cloned().collect();
             // A spare that cannot check the token makes no call for it, so the others call that spare.
             let [callers, called] =
                 if self.withheld.contains(&spare) { [others, vec![spare]] } else { [vec![spare], others] };
-            are_cut_off(client, callers, called)
+            async move {
+                get_through(client.clone(), callers[..1].to_vec(), called[..1].to_vec()).await == Some(false)
+                    && get_through(client, callers, called).await == Some(false)
+            }
         };
         let verdicts = ask_each(client, spares.cloned().collect(), ask).await;
         verdicts.into_iter().filter_map(|(spare, is_cut_off)| is_cut_off.then_some(spare)).collect()
     }
 }
 
-/// The pairs of sets that are near each other in a ring, which any cut into two sides must cross. Sets that share a node are
-/// joined by it.
-fn neighbours(sets: &BTreeMap<Set, Vec<Prefix>>) -> Vec<[Set; 2]> {
-    let sets = Vec::from_iter(sets.keys());
-    let steps = (1..=sets.len() / 2).take_while(|step| *step == 1 || step * sets.len() <= MAX_PAIRS);
-    let places = steps.flat_map(|step| (0..sets.len()).map(move |place| [place, place + step]));
-    let pairs = places.map(|pair| pair.map(|place| sets[place % sets.len()].clone()));
-    pairs.filter(|[one, other]| one.iter().all(|node| !other.contains(node))).collect()
+/// A few nodes that between them are in every set, each with the sets that it stands for. It is a greedy hitting set.
+fn delegates(sets: Vec<&Set>) -> Vec<(&Addr, Vec<&Set>)> {
+    let mut unserved = BTreeMap::<&Addr, Vec<&Set>>::new();
+    sets.iter().for_each(|set| set.iter().for_each(|node| unserved.entry(node).or_default().push(set)));
+    let mut delegates = BTreeMap::new();
+    while let Some((&node, own)) = unserved.iter().filter(|(_, own)| !own.is_empty()).max_by_key(|(_, own)| own.len()) {
+        let own = own.clone();
+        for member in own.iter().copied().flatten() {
+            unserved.entry(member).and_modify(|sets| sets.retain(|set| !set.contains(node)));
+        }
+        delegates.insert(node, own);
+    }
+    delegates.into_iter().collect()
 }
 
-/// While all is well this makes one call, always between the same two nodes. Only if that fails does each node call every other.
-/// So it takes two failures in a row, and no single stall of a machine passes for a cut. A node that does not say is taken to
-/// have got through. One that has no record of the other says to try again.
-async fn are_cut_off(client: Client, nodes: Set, others: Set) -> bool {
-    let client = client.with_timeout(REACH_TIMEOUT);
-    let has_failed = |answer: &Result<bool, Error>| {
-        matches!(answer, Ok(false) | Err(Error::Unknown(Unknown::Unavailable(Unavailable::NoOwner))))
-    };
+/// The pairs of places that are near each other in a ring, which any cut into two sides must cross.
+fn ring(places: usize, max_pairs: usize) -> BTreeSet<[usize; 2]> {
+    let steps = (1..=places / 2).take_while(|step| *step == 1 || step * places <= max_pairs);
+    let pairs = steps.flat_map(|step| (0..places).map(move |place| (place, (place + step) % places)));
+    pairs.map(|(one, other)| [one.min(other), one.max(other)]).collect()
+}
+
+/// At most `max` of the pairs, evenly spread. The rest are counted as untried.
+fn sample(pairs: Vec<[Set; 2]>, max: usize, untried: &mut usize) -> Vec<[Set; 2]> {
+    let all = pairs.len();
+    let sample = Vec::from_iter(pairs.into_iter().step_by(all.div_ceil(max).max(1)));
+    *untried += all - sample.len();
+    sample
+}
+
+/// Those whose calls did not get through. Those of which no node would say are counted as untried.
+fn failures<T>(outcomes: Vec<(T, Option<bool>)>, untried: &mut usize) -> Vec<T> {
+    *untried += outcomes.iter().filter(|(_, outcome)| outcome.is_none()).count();
+    outcomes.into_iter().filter(|(_, outcome)| *outcome == Some(false)).map(|(tried, _)| tried).collect()
+}
+
+/// Whether any of the nodes gets an answer from any of the others. None if that rests on a node that does not say. One that has no
+/// record of the other says to try again.
+async fn get_through(client: Client, nodes: Set, others: Set) -> Option<bool> {
     let call_all = |client: Client, node| {
         let others = others.clone();
         async move { client.with_timeout(REACH_TIMEOUT).reach(&node, &others).await }
     };
-    client.reach(&nodes[nodes.len() - 1], &others[..1]).await.iter().all(has_failed)
-        && ask_each(&client, nodes, call_all).await.iter().flat_map(|(_, answers)| answers).all(has_failed)
+    let answers = Vec::from_iter(ask_each(&client, nodes, call_all).await.into_iter().flat_map(|(_, answers)| answers));
+    let has_failed = |answer: &Result<bool, Error>| {
+        matches!(answer, Ok(false) | Err(Error::Unknown(Unknown::Unavailable(Unavailable::NoOwner))))
+    };
+    if answers.contains(&Ok(true)) { Some(true) } else { answers.iter().all(has_failed).then_some(false) }
 }

@@ -84,6 +84,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         slow(status),
         out_of_memory(status),
         http_saturated(status),
+        untried(survey),
         upgrading(status),
         rehearsal(status),
         strained(status),
@@ -326,6 +327,18 @@ fn parted(status: &Status, survey: &Survey) -> Option<Finding> {
     let advice = "Check the network and the firewall between them, in both directions. Other nodes may be on either side. \
                   No money is lost, but payments and reads that must cross are refused until then.";
     finding(Severity::Critical, "shards_parted", summary, advice)
+}
+
+fn untried(survey: &Survey) -> Option<Finding> {
+    let links = Some(survey.untried_links).filter(|&links| links > 0)?;
+    let summary =
+        format!("Of the links between shards, {links} went untried. A cut there shows once a payment meets it.");
+    finding(
+        Severity::Ok,
+        "links_untried",
+        summary,
+        "After a change to the network, run `pennyrail status --all-links`.",
+    )
 }
 
 fn short(status: &Status, survey: &Survey) -> Option<Finding> {

@@ -43,6 +43,8 @@ pub struct Survey {
     pub cut_off: BTreeSet<Addr>,
     /// Pairs of sets of nodes, where it has found that the first gets no answer from the second, which holds a working shard.
     pub parted: Vec<[Vec<Addr>; 2]>,
+    /// The links between working shards that it has not tried, or of which it was told nothing.
+    pub untried_links: usize,
 }
 
 impl Survey {
@@ -74,7 +76,7 @@ impl Survey {
         );
         let (out_of_reach, contacts) = (relayed.keys().cloned().collect(), contacts.into_iter().collect());
         statuses.extend(relayed);
-        let (forgotten, receivers, cut_off, parted) = Default::default();
+        let (forgotten, receivers, cut_off, parted, untried_links) = Default::default();
         let survey = Survey {
             node_records,
             statuses,
@@ -87,6 +89,7 @@ impl Survey {
             receivers,
             cut_off,
             parted,
+            untried_links,
         };
         let survey = Survey { receivers: survey.find_receivers(client).await, ..survey };
         Ok(Survey { forgotten: survey.find_forgotten(client).await, ..survey })

@@ -328,14 +328,24 @@ async fn a_sealed_half_that_no_route_names_lacks_a_majority_only_if_its_new_grou
 
 /// Whether status sees the cut, with a shard on each three nodes. The first node may have failed to reach the third shard.
 async fn sees_the_cut_among(shards: usize, is_reported: bool) -> bool {
-    let (client, _) = cluster(3 * shards, 0, |_, _, _| Vec::new()).await;
+    let (client, survey) = survey_of_shards_on(threes(shards), is_reported).await;
+    !survey.probe_links(&client).await.parted.is_empty()
+}
+
+fn threes(shards: usize) -> Vec<[usize; 3]> {
+    (0..shards).map(|shard| [0, 1, 2].map(|node| 3 * shard + node)).collect()
+}
+
+/// The nodes are numbered in the order of their addresses.
+async fn survey_of_shards_on(sets: Vec<[usize; 3]>, is_reported: bool) -> (Client, Survey) {
+    let (client, _) = cluster(sets.iter().flatten().max().unwrap() + 1, 0, |_, _, _| Vec::new()).await;
     let mut survey = Survey::take(&client).await.unwrap();
     let mut records = survey.node_records.clone();
     records.sort_by(|a, b| a.addr.cmp(&b.addr));
     let prefix = |group: u64| Prefix::of(Key(group.reverse_bits()), 8);
     survey.statuses.get_mut(&records[0].addr).unwrap().facts.unreached.extend(is_reported.then(|| prefix(3)));
-    for (group, set) in (1..).zip(records.chunks(3)) {
-        let Route { marker, roster, leader, .. } = (*route(1, 1, 1, 1, &[&set[..1], set].concat())[0]).clone();
+    for (group, set) in (1..).zip(sets.iter().map(|set| set.map(|node| records[node].clone()))) {
+        let Route { marker, roster, leader, .. } = (*route(1, 1, 1, 1, &[&set[..1], &set].concat())[0]).clone();
         survey.statuses.get_mut(&set[0].addr).unwrap().replicas.push(ReplicaStatus {
             group: GroupId(group),
             role: Role::Leader,
@@ -343,7 +353,27 @@ async fn sees_the_cut_among(shards: usize, is_reported: bool) -> bool {
             ..stranded(leader, Marker { prefix: prefix(group), ..marker }, roster)
         });
     }
-    !survey.probe_links(&client).await.parted.is_empty()
+    (client, survey)
+}
+
+#[tokio::test]
+async fn status_says_that_it_has_left_links_untried_and_finds_a_cut_there_when_asked_to_try_all() {
+    let (client, survey) = survey_of_shards_on(threes(66), false).await;
+    let has = |survey: &Survey, code| Status::of(survey).findings.iter().any(|finding| finding.code == code);
+    let survey = survey.probe_links(&client).await;
+    assert!(has(&survey, "links_untried") && !has(&survey, "shards_parted"));
+    let survey = survey.probe_all_links(&client).await;
+    assert!(!has(&survey, "links_untried") && has(&survey, "shards_parted"));
+}
+
+#[tokio::test]
+async fn on_eighteen_nodes_every_pair_of_over_two_hundred_sets_is_tried() {
+    let others = Vec::from_iter((3..6).chain(9..18));
+    let triples = (0..12).flat_map(|a| (0..a).flat_map(move |b| (0..b).map(move |c| [a, b, c])));
+    let sets = threes(3).into_iter().chain(triples.map(|set| set.map(|place| others[place])));
+    let (client, survey) = survey_of_shards_on(sets.collect(), false).await;
+    let survey = survey.probe_links(&client).await;
+    assert_eq!((survey.parted.len(), survey.untried_links), (1, 0));
 }
 
 #[tokio::test]

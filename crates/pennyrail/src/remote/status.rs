@@ -8,15 +8,26 @@ use monitor::{Finding, Severity, Status, Survey};
 use super::{Action, Report};
 
 #[derive(Args)]
-pub struct Diagnose {}
+pub struct Diagnose {
+    // This finds a cut between any two shards of a large cluster before a payment meets it. It is off because its calls, and the
+    // connections that they open, grow with the square of the cluster. Turn it on after a change to the network.
+    // journal/bugs/137-status-overlooks-a-cut-between-shards.md has the counts.
+    /// Try the links between all shards, however many. On hundreds of nodes this opens many connections
+    #[arg(long)]
+    all_links: bool,
+}
 
 impl Action for Diagnose {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
-        let status = Status::of(&Survey::take(client).await?.probe_links(client).await);
+        let survey = Survey::take(client).await?;
+        let survey =
+            if self.all_links { survey.probe_all_links(client).await } else { survey.probe_links(client).await };
+        let status = Status::of(&survey);
         let mut paragraphs = vec![overview(&status)];
         paragraphs.extend(status.findings.iter().map(advice));
         let failure = (status.health > Severity::Ok).then_some("the cluster needs attention");
-        paragraphs.extend(failure.is_none().then(|| "All is well.".into()));
+        let verdict = if survey.untried_links == 0 { "All is well." } else { "No fault was found." };
+        paragraphs.extend(failure.is_none().then(|| verdict.into()));
         Ok(Report { failure, ..Report::new(paragraphs.join("\n\n"), status) })
     }
 }
