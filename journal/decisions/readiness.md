@@ -19,10 +19,20 @@ Any node can take any part of a census, since it needs only statuses. So where a
 **Numbers.** In the simulator, 32 nodes with 32 shards all asked at once. That took two rounds, 128 requests for a status and 284 ms, of which 250 were the pause between the rounds. A survey by each would have made 1,024.
 Six real nodes under load were replaced in turn, by the probe alone. Each newcomer was ready after 9.4 to 9.5 s, and no shard was lost.
 
-**What it costs.** Every node is unready while any voter is down, so whoever routed by `/readyz` must change to `/servez`. An election or the start of a split fails a round.
+**What it costs.** Every node is unready while any voter is down, so whoever routed by `/readyz` must change to `/servez`. A "no" takes 0.4 s.
 The first key's leader gets one small request for each probe of any node, through the overlay.
 
 **Wrong guesses.** The first version passed over learners. By reading, a learner whose machine has just gone can still be promoted, so it must answer too.
 Asking for statuses by tagged ids would have switched off the overlay's first attempts, which it told by the highest id so far. It now passes over tagged ids.
 
-**Not measured.** How often a round fails in a large cluster that keeps splitting, and the CPU that constant probing takes on small machines.
+**A cluster that never rests.** At first any shard that fell short failed the whole round, so a pass needed every shard to be quiet just when it was asked. A round now judges such a shard afresh every 50 ms, for up to 400 ms.
+These are the shares of censuses that passed in the simulator, with syncs of 10 ms and no fault, of 10 to 22 in each run.
+
+| nodes | splits and merges a second | with one attempt | with retries |
+| --- | --- | --- | --- |
+| 32 | 10 | 73% | 100% |
+| 32 | 50 | 50% | 100% |
+| 64 | 100 | 36% | 100% |
+| 128 | 200 | 30% | 100% |
+
+**Not measured.** Clusters of over 128 nodes, and the CPU that constant probing takes on small machines.

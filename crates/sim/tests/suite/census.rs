@@ -27,7 +27,11 @@ fn is_whole(world: &mut World, node: usize) -> bool {
 }
 
 fn cluster(nodes: usize, depth: u8, seed: u64) -> World {
-    let mut world = World::new(Shape { max_depth: depth + 1, ..Shape::plain(nodes) }, seed, 0).unwrap();
+    cluster_of(Shape::plain(nodes), depth, seed)
+}
+
+fn cluster_of(shape: Shape, depth: u8, seed: u64) -> World {
+    let mut world = World::new(Shape { max_depth: depth + 1, ..shape }, seed, 0).unwrap();
     world.run_for(4 * SECOND).unwrap();
     for depth in 0..depth {
         for shard in 0..1u64 << depth {
@@ -101,4 +105,23 @@ fn nodes_that_all_ask_for_a_census_at_once_share_its_calls() {
     println!("{nodes} nodes, {shards} shards: {statuses} statuses, in {:?}", world.now() - began);
     // The first caller has a round of its own, and each round asks a shard's two followers.
     assert!(statuses >= 2 * shards && (0..nodes).all(|node| asked(node) <= 4 * leads(node)));
+}
+
+/// A sync takes 10 ms, and a split or a merge begins every 20 ms, so there is hardly a moment without one.
+#[test]
+fn every_census_passes_while_shards_keep_splitting_and_merging() {
+    let (nodes, depth, handoffs) = (32, 5, 192);
+    let mut world = cluster_of(Shape { disk_latency: 10 * MS, ..Shape::plain(nodes) }, depth, 0);
+    while !is_whole(&mut world, 0) {}
+    let (first_call, mut censuses) = (world.calls().len(), Vec::new());
+    for step in 0..handoffs {
+        let prefix = Prefix::of(Key((step as u64).reverse_bits()), depth);
+        let splits = (step >> depth) % 2 == 0;
+        world.ask(0, if splits { Ask::Split(prefix) } else { Ask::Merge(prefix.halves().unwrap()[0]) }).unwrap();
+        world.run_for(20 * MS).unwrap();
+        censuses.extend((step % 13 == 0).then(|| ask_for_census(&mut world, step % nodes)));
+    }
+    assert!(censuses.into_iter().all(|call| matches!(reply_to(&mut world, call), Some(Reply::Whole(Ok(true))))));
+    let begun = world.calls()[first_call..].iter().filter(|it| matches!(it.reply, Some((_, Reply::Begun(Ok(_))))));
+    assert!(begun.count() > handoffs * 9 / 10);
 }

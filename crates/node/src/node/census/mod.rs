@@ -7,6 +7,9 @@
 //! prefix is tiled by the siblings of that shard and of its ancestors, and each of those is left to its own first leader. So the
 //! calls form a binomial tree, and a node makes no more for a shard than that shard's prefix has bits. Callers who ask during
 //! one round share the next.
+//!
+//! In a large cluster some shard is always in an election, a seal or a change of roster. So a shard that falls short is judged
+//! afresh for a while, and the others are not asked again.
 
 mod evidence;
 
@@ -26,6 +29,9 @@ use crate::{
 const MIN_INTERVAL: Duration = Duration::from_millis(250);
 /// A voter that takes longer to give its status is not counted.
 const VOTER_TIMEOUT: Duration = Duration::from_millis(500);
+/// A round judges its first shard again until it is this old. A seal, or a transfer of the lead, takes a few commits.
+const SETTLE_TIMEOUT: Duration = Duration::from_millis(400);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// Enough for the round that is under way, and for the next.
 const CENSUS_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// The callers that may wait for one round. Each node of a cluster may be among them.
@@ -47,13 +53,17 @@ struct Rounds {
 }
 
 struct Round {
+    /// Each attempt at the first shard has its own, so that the answers to an earlier one are dropped.
     id: u64,
+    began: Duration,
     prefix: Prefix,
     callers: Vec<Waiter>,
     step: Step,
 }
 
 enum Step {
+    /// The first shard is to be judged at this time.
+    Due(Duration),
     /// The first shard is being judged, and so many calls about it are open.
     FirstShard { evidence: Evidence, calls: usize },
     /// That shard is whole, and so many other parts of the prefix have yet to be found whole.
@@ -70,23 +80,26 @@ impl Census {
         self.tick(cx);
     }
 
-    /// Starts the rounds that are due.
+    /// Starts the rounds and the attempts that are due.
     pub fn tick(&mut self, cx: &mut Context) {
+        let now = cx.env.now;
         self.prefixes.retain(|&prefix, rounds| {
-            if rounds.current.is_some() || cx.env.now < rounds.next_start {
-                return true;
+            if rounds.current.is_none() && now >= rounds.next_start {
+                if rounds.waiting.is_empty() {
+                    return false;
+                }
+                // The rounds of any other prefix are paced by those that ask for them.
+                if prefix == Prefix::ROOT {
+                    rounds.next_start = now + MIN_INTERVAL;
+                }
+                let callers = std::mem::take(&mut rounds.waiting);
+                rounds.current = Some(Round { id: 0, began: now, prefix, callers, step: Step::Due(now) });
             }
-            if rounds.waiting.is_empty() {
-                return false;
+            if let Some(round) = rounds.current.take_if(|round| matches!(round.step, Step::Due(time) if time <= now)) {
+                self.last_round += 1;
+                let step = Step::FirstShard { evidence: Evidence::default(), calls: 0 };
+                rounds.current = Round { id: self.last_round, step, ..round }.advance(cx);
             }
-            self.last_round += 1;
-            // The rounds of any other prefix are paced by those that ask for them.
-            if prefix == Prefix::ROOT {
-                rounds.next_start = cx.env.now + MIN_INTERVAL;
-            }
-            let (callers, step) =
-                (std::mem::take(&mut rounds.waiting), Step::FirstShard { evidence: Evidence::default(), calls: 0 });
-            rounds.current = Round { id: self.last_round, prefix, callers, step }.advance(cx);
             true
         });
     }
@@ -106,7 +119,7 @@ impl Round {
         match (&mut self.step, rpc) {
             (Step::Rest { parts }, CensusRpc::Part) if answer == Answer::Whole(true) => *parts -= 1,
             (_, CensusRpc::Part) => return self.end(false, cx),
-            (Step::Rest { .. }, _) => {}
+            (Step::Due(_) | Step::Rest { .. }, _) => {}
             (Step::FirstShard { evidence, calls }, rpc) => {
                 *calls -= 1;
                 match (rpc, answer) {
@@ -127,7 +140,7 @@ impl Round {
     fn advance(mut self, cx: &mut Context) -> Option<Round> {
         if let Step::FirstShard { evidence, calls } = &mut self.step {
             match evidence.judge(self.prefix, cx.hints.routes(), cx.env.cluster_config().replicas.into()) {
-                Verdict::Short => return self.end(false, cx),
+                Verdict::Short => return self.fall_short(cx),
                 Verdict::Open { nodes, giver } => {
                     *calls += nodes.len() + usize::from(giver.is_some());
                     nodes.into_iter().for_each(|node| call(self.id, node, Op::Status, CensusRpc::Status, cx));
@@ -140,9 +153,18 @@ impl Round {
             }
         }
         match self.step {
-            Step::FirstShard { calls: 0, .. } => self.end(false, cx),
+            Step::FirstShard { calls: 0, .. } => self.fall_short(cx),
             Step::Rest { parts: 0 } => self.end(true, cx),
             _ => Some(self),
+        }
+    }
+
+    fn fall_short(self, cx: &mut Context) -> Option<Round> {
+        let retry = cx.env.now + RETRY_INTERVAL;
+        if retry > self.began + SETTLE_TIMEOUT {
+            self.end(false, cx)
+        } else {
+            Some(Round { step: Step::Due(retry), ..self })
         }
     }
 
