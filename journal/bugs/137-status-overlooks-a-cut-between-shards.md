@@ -32,3 +32,12 @@ Reports alone would call an idle, parted cluster well, so the ring stays. It gro
 
 The tests are `a_cut_between_two_shards_that_both_reach_the_others_is_seen`, `among_many_shards_a_cut_between_two_is_seen_once_a_call_has_met_it` and `a_node_reports_the_shard_that_its_payments_cannot_reach`.
 With a firewall among 12 real nodes, status failed for each of the six pairs of four shards.
+
+## Saying only what was tried
+
+Status still said "All is well" of pairs that it had not tried, and six nodes can already make 20 sets. It also took a node that did not say to have got through.
+It now picks *delegates*, a few nodes that between them are in every set, and puts those in the ring. One call between two delegates joins all of their sets, so the same 128 calls cover every pair of shards on any 18 nodes with three replicas.
+Links that are left, or of which a node did not say, are counted in the note `links_untried`, and the last line is then "No fault was found".
+
+`status --all-links` tries them all: 2,145 calls for 66 shards on 198 nodes, against 66. To rotate the chords from survey to survey lost on paper, since an open dashboard would in time connect every node to every other.
+The tests are `status_says_that_it_has_left_links_untried_*` and `on_eighteen_nodes_every_pair_*`, on scripted nodes.
