@@ -31,6 +31,7 @@ mod group;
 mod io;
 mod leader;
 mod node;
+mod payments;
 mod replica;
 #[cfg(test)]
 mod testing;

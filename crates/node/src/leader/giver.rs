@@ -15,7 +15,7 @@ use rand::seq::IteratorRandom;
 use routing::{Routes, Target};
 use wire::{Addr, Answer, Birth, Create, Intent, Note, Op, PeerOp, ReplicaId, Roster, Stage};
 
-use super::proposals::Proposals;
+use super::{proposals::Proposals, repair::send_invitation};
 use crate::{
     cluster::overlay::Overlay,
     context::{Context, LeaderRpc},
@@ -427,7 +427,7 @@ fn create_receiver(giving: &Giving, accounts: u64, env: &mut Env) {
     let roster = first_roster(giving);
     for member in &roster.voters {
         let create = Create { member: member.clone(), group, roster: roster.clone(), birth: Birth::Split(handoff) };
-        super::repair::send_invitation(create, accounts, env);
+        send_invitation(create, accounts, env);
     }
 }
 

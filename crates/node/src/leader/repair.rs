@@ -24,7 +24,7 @@ use std::{collections::BTreeMap, time::Duration};
 use placement::{Need, node_load::accounts_that_fit, targets::new_member};
 use wire::{Addr, Birth, Create, Format, Intent, Member, NodeCapacity, PeerMessage, ReplicaId, Roster};
 
-use super::{placement_driver::abdicate, survey::Survey};
+use super::{leadership::abdicate, survey::Survey};
 use crate::{context::Context, env::Env, group::Group};
 
 /// The pause between `Create` messages to silent members, and between attempts to place a replacement.

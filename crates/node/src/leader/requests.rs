@@ -4,8 +4,6 @@
 //! moment that it is applied. A leader that has been deposed without knowing it can commit nothing, so it can answer
 //! nothing. What is said without an entry is "try again", "go on", or a fact that stays true once it is.
 
-use std::time::Duration;
-
 use ledger::{
     Absence, AccountId, Applied, Command, Cut, Giving, Outcome, Payee, Prefix, Query, Refusal, Shard, Step, Terms,
     Transfer,
@@ -17,10 +15,8 @@ use crate::{
     context::{Context, LongRead, PendingRequest},
     env::Env,
     group::Group,
+    payments::limits::FUTURE_TOLERANCE,
 };
-
-/// A new id that is dated further ahead is refused. Once it was forgotten, fresh ids of its date would need the archive.
-pub(super) const FUTURE_TOLERANCE: Duration = Duration::from_secs(10);
 
 /// An audit is sent a list of a cut's receipts up to the outbox's limit divided by this, which is about a megabyte.
 const LISTED_SHARE: u64 = 60;

@@ -16,10 +16,10 @@ use wire::Format;
 use super::{
     openings::Openings,
     proposals::{Proposals, Waiter},
-    requests::FUTURE_TOLERANCE,
 };
 use crate::{
     context::Context,
+    payments::limits::FUTURE_TOLERANCE,
     time::{MAX_SKEW, Standing, lead},
 };
 

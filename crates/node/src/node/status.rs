@@ -7,7 +7,7 @@ use crate::{
     Node,
     env::Env,
     group::Group,
-    leader::{self, Leader},
+    leader::{Leader, giver},
     replica::Replica,
 };
 
@@ -47,7 +47,7 @@ impl Node {
         self.replicas.all_of(split.giver.group).find_map(|replica| {
             let giving = replica.group.shard.giving().filter(|giving| giving.handoff() == split && split.is_split())?;
             let present = replica.leader.as_ref().and_then(|leader| leader.present_roster(split));
-            Some(present.cloned().unwrap_or_else(|| leader::first_roster(giving)))
+            Some(present.cloned().unwrap_or_else(|| giver::first_roster(giving)))
         })
     }
 
@@ -77,7 +77,7 @@ impl Node {
 impl Replica {
     fn status(&self, is_demoted: bool, env: &Env) -> ReplicaStatus {
         let Group { id, consensus, shard, applied, commands, .. } = &self.group;
-        let giving = shard.giving().map(|giving| (giving.handoff(), leader::stage(giving)));
+        let giving = shard.giving().map(|giving| (giving.handoff(), giver::stage(giving)));
         let voters = consensus.roster().voters.iter().map(|voter| voter.replica);
         let bars_trust = |voter| match consensus.is_old_copy() || is_demoted {
             _ if consensus.is_vouched() || consensus.leads() => false,

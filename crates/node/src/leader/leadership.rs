@@ -1,0 +1,69 @@
+//! Hands a group's lead to another voter, and shows the group to the `placement` crate, which chooses that voter.
+
+use placement::{
+    GroupView, Handover, ShardView, VoterView,
+    leaders::{self, ArchiveView},
+};
+
+use crate::{context::Context, env::Env, group::Group};
+
+/// Hands the lead to a follower whose node is fitter for it, if there is one.
+pub(super) fn evacuate(group: &mut Group, cx: &mut Context) {
+    let archive = archive_view(group, cx);
+    if let Some(handover) = leaders::evacuate(&group_view(group, &cx.env), archive, &cx.placement_view().0) {
+        hand_over(handover, group, cx);
+    }
+}
+
+/// Hands the lead to the follower that is furthest on, if this replica leads and any answers.
+pub(crate) fn abdicate(reason: &str, group: &mut Group, cx: &mut Context) {
+    if !group.consensus.leads() {
+        return;
+    }
+    if let Some(handover) = leaders::abdicate(reason, &group_view(group, &cx.env), &cx.placement_view().0) {
+        hand_over(handover, group, cx);
+    }
+}
+
+pub(super) fn hand_over(Handover { to, reason, next_handover }: Handover, group: &mut Group, cx: &mut Context) {
+    cx.load.next_handover = next_handover.unwrap_or(cx.load.next_handover);
+    cx.decided(group.id, format!("hand the lead to {}: {reason}", to.name));
+    group.consensus.hand_over(to.replica);
+}
+
+pub(super) fn shard_view(Group { shard, consensus, .. }: &Group) -> ShardView<'_> {
+    ShardView {
+        marker: shard.marker(),
+        served: shard.served(),
+        epoch: shard.anchor().1,
+        accounts: shard.size(),
+        roster: consensus.roster(),
+    }
+}
+
+/// The replica must lead.
+pub(super) fn group_view<'a>(group: &'a Group, env: &Env) -> GroupView<'a> {
+    let consensus = &group.consensus;
+    let voters = consensus.roster().voters.iter().map(|member| VoterView {
+        member,
+        silence: consensus.silence(member.replica, env),
+        is_responsive: group.is_responsive(member, env),
+        entries_behind: consensus.progress(member.replica).entries_behind,
+    });
+    GroupView {
+        leader: consensus.id(),
+        roster: consensus.roster(),
+        voters: voters.collect(),
+        is_handing_over: !consensus.can_propose(),
+        has_pending_change: !consensus.can_change_roster(),
+    }
+}
+
+pub(super) fn archive_view(group: &Group, cx: &Context) -> ArchiveView {
+    ArchiveView {
+        is_reached: cx.archive.is_reached(),
+        is_missed: cx.archive.is_missed(cx.env.now) || group.consensus.is_in_doubt(),
+        is_cut_off: cx.archive.is_cut_off(cx.env.now),
+        unarchived: group.shard.served_unarchived(),
+    }
+}

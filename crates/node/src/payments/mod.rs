@@ -1,0 +1,3 @@
+//! A payment's way into its shard's log.
+
+pub(crate) mod limits;
