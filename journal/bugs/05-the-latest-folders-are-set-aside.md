@@ -41,7 +41,7 @@ The witness has 64 bytes, and had 56. A copy that holds a write which a power cu
 
 A shard that had archived nothing since the copy passed its comparison. Each set of folders then had payments that the other lacked, and neither cured the cluster.
 
-Now a file begins a *round*, which gossip spreads, and every idle shard stores a mark for it (`crates/node/src/leader/rounds.rs`). So its old copies are outdated when the others are, wherever its nodes are.
+Now a file begins a *round*, which gossip spreads, and every idle shard stores a mark for it (`crates/node/src/history/rounds.rs`). So its old copies are outdated when the others are, wherever its nodes are.
 The test is `the_latest_folders_serve_again_though_a_shard_has_been_idle_since_the_copy`, in `crates/sim/tests/rollback.rs`, which fails without that.
 
 | what lost, on paper | why |

@@ -140,7 +140,7 @@ A shard listed 10 or 50 receipts at most, so that one cut had shards of both kin
 Those seeds took no backup. A backup's cut is made apart from the audit's, and its check lists every receipt.
 
 **But its sum held up the leader: fixed.** In an optimised build on a busy machine, 2 million receipts took 83 to 136 ms in one step, and followers give up on a leader after 110 ms. A leader now looks at 16,384 in a turn
-(`crates/node/src/leader/backlog_sums.rs`). `audit_of` adds up one receipt at a time, and counts the steps, also in the new `a_shard_with_two_streams_counts_each_receipt_once`. Taking such a cut took 7 ms, and freeing it 8.
+(`crates/node/src/audit/backlog_sums.rs`). `audit_of` adds up one receipt at a time, and counts the steps, also in the new `a_shard_with_two_streams_counts_each_receipt_once`. Taking such a cut took 7 ms, and freeing it 8.
 
 **Giving way could keep a shard without a leader: fixed.** We ran 100 failovers each with three and five replicas, with none or one more dead, and with a link cut one way or both, at round trips of 2 to 250 ms.
 With two of five dead and a cut between two others, only the third can win. It gave way each time that a rival asked again, which the rival did for ever.

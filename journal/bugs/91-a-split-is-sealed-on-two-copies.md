@@ -19,7 +19,7 @@ and warns of a voter that is on another disk or unvouched: `status_warns_of_a_co
 
 **What was tried to break it.** The aimed runs above. With no such fault, 2,857 splits were begun under load and drains, and only one was refused.
 By reading, a refusal that arrived after the seal could have kept a giver from packing a spoiled parcel again. A sealed giver now passes over any refusal.
-Its test is `a_sealed_giver_packs_a_spoiled_copy_again_after_a_late_refusal`, in `crates/node/src/leader/giver.rs`, which fails without that guard.
+Its test is `a_sealed_giver_packs_a_spoiled_copy_again_after_a_late_refusal`, in `crates/node/src/handoff/giver.rs`, which fails without that guard.
 
 On real processes, the aimed runs were repeated against the second fix, with 24 wipes and 25 reboots, and the gate never passed before a seal on two copies.
 

@@ -5,7 +5,7 @@
 It passed over silent nodes, because load balancers used it too, and a dead shard must not empty those. One probe had two jobs.
 
 **The decision.** `/servez` is for load balancers. `/readyz` needs a *census*: every member of every group, and of every split's new group, has answered since the probe was asked.
-The rule is in `crates/node/src/node/census/evidence.rs`.
+The rule is in `crates/node/src/membership/census/evidence.rs`.
 
 | option | verdict |
 | --- | --- |

@@ -652,7 +652,7 @@ wrote none of them. It was by reading the diffs and by planting bugs. **Three sc
 | Not listed: `disks/election-that-straddles-a-rollback` was not changed, but elections were | **No.** It passed with `election-straddles-rollback` planted. The other follower now campaigned first, so the election that it stages never happened. **Mended:** it names its candidate as the `successor`, and catches the bug again. Its expected output is the same. |
 | Not listed: `disks/hung-new-leader`, likewise | **No.** It passed with `only-a-serving-leader-hands-over` planted, since the node whose disk hangs no longer won. **Mended** in the same way. |
 | Not listed: `disks/restart-during-a-snapshot` was not changed, but a snapshot's steps doubled | **No.** It passed with `lost-snapshot-is-waited-for` planted, since the restart no longer came in the middle of a copy. **Mended:** it has 4,000 riders for 2,000, and catches the bug again. Its timing and expected output are the same. |
-| The new planted bug `forwarder-drops-the-cut` was left to the seeds | **No.** It passed the first 1,500, and some thousands more. **Mended:** a unit test in `node/src/node/audit.rs` catches it. |
+| The new planted bug `forwarder-drops-the-cut` was left to the seeds | **No.** It passed the first 1,500, and some thousands more. **Mended:** a unit test in `node/src/audit/auditor.rs` catches it. |
 | The seeds draw other runs, and `witness-ignores-run` relied on them | **No.** It passed the first few thousand; the search was stopped after four minutes. A test of `disk` catches it, and the list now names that. `own-watermark-passes-an-open-receipt` takes until seed 3617, and a test of `ledger` catches it too. |
 | `splits_for_load_give_even_leads_and_few_partners` bounds only the busiest node | **No**, against its draft, which failed. **It stands.** The bound on the busiest node is the best possible, and no document promises that every node leads after splits for load. |
 | `nodes/drain` and `nodes/slow-rise` | Yes. The first still shows that the node is used again. The second still shows that nothing merges or gathers while the load rises. |

@@ -1,8 +1,8 @@
 //! One node's logic. It does no I/O and reads no clock: [`Event`]s go in, and [`Effect`]s come out.
 //!
-//! A payment enters at `node::admission`, and `node::dispatch` finds its leader. It is batched by `leader::proposals`,
+//! A payment enters at `node::admission`, and `node::dispatch` finds its leader. It is batched by `payments::proposals`,
 //! committed by `consensus`, applied by `replica`, and answered by `leader::requests`. Its receipt leaves by
-//! `leader::receipts`. The `placement` crate decides on a split, `leader::planner` begins it, and `leader::giver`
+//! `receipts::sender`. The `placement` crate decides on a split, `handoff::planner` begins it, and `handoff::giver`
 //! drives it to its end.
 //!
 //! Each module imports only from the rows below its own. A test in `server/tests/layers.rs` reads this table.
@@ -11,7 +11,10 @@
 //! | --- | --- | --- |
 //! | the node | `node` | the event handlers, and whatever spans replicas |
 //! | a replica | `replica` | applying the log, snapshots, and recovery |
-//! | a leader | `leader` | requests, batching, handoffs, receipts, repair and archiving |
+//! | a leader | `leader` | one leadership's part of each feature, and the order in which they run |
+//! | features that use others | `handoff`, `backup` | splits and merges; backups |
+//! | features | `receipts`, `holds`, `history`, `audit`, `membership` | what each is named for |
+//! | payments | `payments` | a payment's way into the log, which other features' commands share |
 //! | a group | `group` | one replica's Raft state and shard |
 //! | shared state | `context` | `Context`: the `Env`, routes, load, and calls to other nodes |
 //! | protocols | `consensus`, `cluster`, `flow`, `time` | Raft; gossip and tokens; flow control; the clocks |
@@ -21,6 +24,8 @@
 //! So a signature shows what a function can touch: `&mut Env` is the log and the output, `&mut Context` adds what all
 //! replicas share, and only the methods of [`Node`] see more than one replica.
 
+mod audit;
+mod backup;
 mod cluster;
 mod config;
 mod consensus;
@@ -28,10 +33,15 @@ mod context;
 mod env;
 mod flow;
 mod group;
+mod handoff;
+mod history;
+mod holds;
 mod io;
 mod leader;
+mod membership;
 mod node;
 mod payments;
+mod receipts;
 mod replica;
 #[cfg(test)]
 mod testing;

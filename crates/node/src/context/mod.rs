@@ -52,7 +52,7 @@ pub(crate) struct Context {
     pub pacing: Pacing,
     pub readers: Readers<LongRead>,
     pub waits: Waits,
-    /// The highest audit cut that this node has heard of. It spreads like a Lamport clock: see `node::audit`.
+    /// The highest audit cut that this node has heard of. It spreads like a Lamport clock: see `audit::auditor`.
     pub cut: u64,
     /// Requests that a replica could not answer after all. They are dispatched again at the end of the turn.
     pub returned: Vec<PendingRequest>,

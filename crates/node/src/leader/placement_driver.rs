@@ -11,16 +11,16 @@ use routing::Target;
 use rustc_hash::FxBuildHasher;
 use wire::{Answer, Op, PeerOp};
 
-use super::{
-    Leader,
-    leadership::{archive_view, evacuate, group_view, hand_over, shard_view},
-    repair::{Move, Shunned},
-    survey::Survey,
-};
+use super::Leader;
 use crate::{
     context::{Context, LeaderRpc, PendingRequest},
     env::{Env, output::Caller},
     group::Group,
+    membership::{
+        leadership::{archive_view, evacuate, group_view, hand_over, shard_view},
+        repair::{Move, Shunned},
+        survey::Survey,
+    },
 };
 
 /// The policy's state for one shard.

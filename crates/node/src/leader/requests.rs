@@ -10,12 +10,13 @@ use ledger::{
 };
 use wire::{Answer, Note, Op, PeerOp, Stage, Unavailable};
 
-use super::{Leader, expiry::awaits_expiry, openings::needs_timer, proposals::Waiter};
+use super::Leader;
 use crate::{
     context::{Context, LongRead, PendingRequest},
     env::Env,
     group::Group,
-    payments::limits::FUTURE_TOLERANCE,
+    holds::{expiry::awaits_expiry, openings::needs_timer},
+    payments::{limits::FUTURE_TOLERANCE, proposals::Waiter},
 };
 
 /// An audit is sent a list of a cut's receipts up to the outbox's limit divided by this, which is about a megabyte.

@@ -10,12 +10,12 @@ use ledger::{Absence, AccountId, GroupId, Handoff, Key, Prefix, Query, Shard, Tr
 use routing::{Target, Work};
 use wire::{Addr, Answer, Claim, Op, PeerOp, Relay, TokenId, Unavailable};
 
-use super::census;
 use crate::{
     Node,
     context::{HOLD_TIMEOUT, PendingRequest, RPC_TIMEOUT, RpcTag},
     env::output::Caller,
     flow::{shares::Shares, waits::Wait},
+    membership::census,
     replica::Replica,
 };
 

@@ -3,13 +3,7 @@
 use ledger::{GroupId, Handoff, Shard};
 use wire::{ClusterId, Facts, NodeStatus, ReplicaId, ReplicaStatus, Roster, Stage};
 
-use crate::{
-    Node,
-    env::Env,
-    group::Group,
-    leader::{Leader, giver},
-    replica::Replica,
-};
+use crate::{Node, env::Env, group::Group, handoff::giver, leader::Leader, replica::Replica};
 
 impl Node {
     pub fn status(&self) -> NodeStatus {

@@ -1,7 +1,7 @@
 //! Streams a leader's shard to one member, with a sliding window and go-back-N retransmission.
 //!
 //! A copy goes on for as long as the member answers, however slow its disk or its link. Starting again would only find a
-//! larger shard, and add to the queue. Whether another node would do better is for `leader::repair` to find out.
+//! larger shard, and add to the queue. Whether another node would do better is for `membership::repair` to find out.
 //! `flow::links` keeps slices from filling the link, and a slice that is long for its link goes in fragments.
 
 use std::{collections::VecDeque, time::Duration};

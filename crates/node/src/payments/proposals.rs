@@ -22,7 +22,7 @@ const MAX_IN_FLIGHT: usize = 32;
 const CHANGES_PER_COMMAND: u64 = 6;
 
 /// Who is told the result of a command.
-pub(super) enum Waiter {
+pub(crate) enum Waiter {
     Caller(PendingRequest),
     /// This leader's own step of a handoff. The giver reads the result from the shard's state.
     Step,
@@ -40,7 +40,7 @@ pub(super) enum Waiter {
     Nobody,
 }
 
-pub(super) struct Proposal {
+pub(crate) struct Proposal {
     index: u64,
     proposed: Duration,
     /// One waiter for each command in the entry, in order.
@@ -49,7 +49,7 @@ pub(super) struct Proposal {
 }
 
 #[derive(Default)]
-pub(super) struct Proposals {
+pub(crate) struct Proposals {
     /// Handoff steps have priority over other commands, because a split is what relieves an overloaded shard.
     steps: VecDeque<(Command, Waiter)>,
     commands: VecDeque<(Command, Waiter)>,

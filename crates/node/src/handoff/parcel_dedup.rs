@@ -9,7 +9,7 @@ use bytes::Bytes;
 use ledger::{Handoff, Parcel};
 
 #[derive(Default)]
-pub(super) struct ParcelDedup {
+pub(crate) struct ParcelDedup {
     /// The parcel that the shard will need once all that this leader has proposed is applied.
     next: Option<(Handoff, u64)>,
 }

@@ -22,9 +22,9 @@ use wire::{
     Answer, BackupName, BackupProgress, BackupStatus, CopyProgress, Manifest, Note, PeerOp, ShardCopy, Unavailable,
 };
 
-use super::audit::{gaps, shards_in};
 use crate::{
     ArchiveTask, Tokens,
+    audit::auditor::{gaps, shards_in},
     context::{Context, RpcTag},
 };
 

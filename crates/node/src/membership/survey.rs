@@ -13,7 +13,7 @@ use crate::{
     group::Group,
 };
 
-pub(super) struct Survey {
+pub(crate) struct Survey {
     id: u64,
     started: Duration,
     unanswered: usize,

@@ -16,14 +16,18 @@ use std::time::Duration;
 use ledger::{ArchiveMark, Command, Marker, Shard};
 use wire::Unavailable;
 
-use super::proposals::{Proposals, Waiter};
-use crate::{ArchiveTask, env::Env, group::Group};
+use crate::{
+    ArchiveTask,
+    env::Env,
+    group::Group,
+    payments::proposals::{Proposals, Waiter},
+};
 
 /// The pause before the marks are read again, when they could not be.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(super) struct RollbackCheck {
+pub(crate) struct RollbackCheck {
     state: State,
     /// Whether the latest read of the marks failed.
     has_failed: bool,

@@ -15,7 +15,6 @@ use rand::seq::IteratorRandom;
 use routing::{Routes, Target};
 use wire::{Addr, Answer, Birth, Create, Intent, Note, Op, PeerOp, ReplicaId, Roster, Stage};
 
-use super::{proposals::Proposals, repair::send_invitation};
 use crate::{
     cluster::overlay::Overlay,
     context::{Context, LeaderRpc},
@@ -25,6 +24,8 @@ use crate::{
         budget::{CopyJob, Priority},
     },
     group::Group,
+    membership::repair::send_invitation,
+    payments::proposals::Proposals,
 };
 
 /// The pause after a failed call to the receiver, and between parcels while a failpoint holds the handoff.
@@ -53,7 +54,7 @@ pub(crate) fn stage(giving: &Giving) -> Stage {
     }
 }
 
-pub(super) struct Giver {
+pub(crate) struct Giver {
     handoff: Handoff,
     /// The latest stage reported.
     stage: Stage,

@@ -14,7 +14,7 @@ use crate::{context::Context, env::Env};
 const MIN_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(super) struct Rounds {
+pub(crate) struct Rounds {
     /// The latest round that this leader has heard of, and when the next may begin.
     latest: u64,
     next: Duration,

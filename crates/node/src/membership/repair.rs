@@ -43,7 +43,7 @@ const MAX_COPIES: u32 = 2;
 const PATIENCE_GROWTH: u64 = 8;
 
 /// A sound voter, and the replica that is to take its place.
-pub(super) struct Move {
+pub(crate) struct Move {
     pub from: ReplicaId,
     pub to: Member,
     pub reason: String,
@@ -62,7 +62,7 @@ struct Round {
 
 /// The nodes of the learners that have been given up since the last promotion.
 #[derive(Default)]
-pub(super) struct Shunned(Vec<Addr>);
+pub(crate) struct Shunned(Vec<Addr>);
 
 impl Shunned {
     /// Makes a choice among the other nodes. If there is none, every node gets another chance, and only the one
@@ -78,7 +78,7 @@ impl Shunned {
 }
 
 #[derive(Default)]
-pub(super) struct Repair {
+pub(crate) struct Repair {
     round: Option<Round>,
     /// The learner whose copy has failed.
     failed: Option<ReplicaId>,
@@ -423,7 +423,7 @@ pub(crate) fn invite(group: &Group, env: &mut Env) {
     }
 }
 
-pub(super) fn send_invitation(create: Create, accounts: u64, env: &mut Env) {
+pub(crate) fn send_invitation(create: Create, accounts: u64, env: &mut Env) {
     let (to, create) = (create.member.addr.clone(), Box::new(create));
     let has_size = env.format >= Format::V4;
     env.output

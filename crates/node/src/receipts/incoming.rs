@@ -14,10 +14,10 @@ use std::{collections::VecDeque, time::Duration};
 use ledger::Command;
 use wire::{Answer, Op, PeerOp, Unavailable};
 
-use super::proposals::{Proposals, Waiter};
 use crate::{
     context::{Context, PendingRequest},
     group::Group,
+    payments::proposals::{Proposals, Waiter},
 };
 
 /// The credits that may be on their way through the log, in full entries. With two, one is applied while the next is synced.
@@ -28,7 +28,7 @@ const MAX_ARCHIVE_BUDGETS: u64 = 2;
 const CREDIT_WITHIN: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
-pub(super) struct IncomingDeliveries {
+pub(crate) struct IncomingDeliveries {
     waiting: VecDeque<PendingRequest>,
     /// The receipts of the deliveries that have been passed on, and not applied yet.
     unapplied: usize,

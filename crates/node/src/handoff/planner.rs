@@ -7,15 +7,15 @@ use placement::{Constraints, NewGroup, Reshard, ReshardPlan, params::HOME_TIMEOU
 use rand::Rng;
 use wire::{Answer, NodeCapacity, Op, Roster, Unavailable};
 
-use super::survey::Survey;
 use crate::{
     context::{Context, PendingRequest},
     env::wal::encode,
     group::Group,
+    membership::survey::Survey,
 };
 
 #[derive(Default)]
-pub(super) struct Planner {
+pub(crate) struct Planner {
     plan: Option<Plan>,
     /// Operators' requests. They are answered once both groups have taken up the handoff, or it has failed.
     operators: Vec<PendingRequest>,

@@ -18,7 +18,7 @@ use crate::{
 const MAX_KEY_AGE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
-pub(super) struct Openings {
+pub(crate) struct Openings {
     /// The holds that this leader has opened since the node's last check began.
     unchecked: VecDeque<Opening>,
     /// The first date of those that the last review has given timers.
@@ -38,7 +38,7 @@ struct Opening {
 }
 
 /// Whether a hold with this key must be opened with a timer. Format 3 could not give it one later.
-pub(super) fn needs_timer(id: TransferId, cx: &Context) -> bool {
+pub(crate) fn needs_timer(id: TransferId, cx: &Context) -> bool {
     let is_fresh = |date: Timestamp| (date.minus(MAX_KEY_AGE)..=date.plus(MAX_JITTER)).contains(&id.date());
     let is_confirmed = cx.clock.standing() == Standing::Confirmed;
     cx.env.format < Format::V4 || !is_confirmed || !cx.clock.latest_time(cx.env.now).is_some_and(is_fresh)

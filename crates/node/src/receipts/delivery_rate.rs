@@ -24,7 +24,7 @@ const MAX_LEAD: u8 = 16;
 const MIN_RECEIPTS: usize = 8;
 
 #[derive(Default)]
-pub(super) struct DeliveryRate {
+pub(crate) struct DeliveryRate {
     /// A round after the last delivery. An earlier one would only wait for the same packet as a later one.
     next_round: Duration,
     /// When each share will have been kept to, as in the generic cell rate algorithm.

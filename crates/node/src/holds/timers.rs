@@ -13,13 +13,13 @@ use std::{collections::BTreeMap, time::Duration};
 use ledger::{AccountId, Command, Shard, TimedHold, Timestamp, Timing, TransferId};
 use wire::Format;
 
-use super::{
-    openings::Openings,
-    proposals::{Proposals, Waiter},
-};
+use super::openings::Openings;
 use crate::{
     context::Context,
-    payments::limits::FUTURE_TOLERANCE,
+    payments::{
+        limits::FUTURE_TOLERANCE,
+        proposals::{Proposals, Waiter},
+    },
     time::{MAX_SKEW, Standing, lead},
 };
 
@@ -39,7 +39,7 @@ const LOG_INTERVAL_PER_HOLD: Duration = Duration::from_millis(1);
 const MAX_CORRECTION: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
-pub(super) struct Timers {
+pub(crate) struct Timers {
     pub openings: Openings,
     is_outstanding: bool,
     next_pass: Duration,

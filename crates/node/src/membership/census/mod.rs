@@ -176,7 +176,7 @@ impl Round {
 
 /// Asks for the census of a prefix. The overlay keeps its taker from gaining every other node as a peer, once all that might
 /// forward the call can read it.
-pub(super) fn ask(prefix: Prefix, tag: RpcTag, cx: &mut Context) {
+pub(crate) fn ask(prefix: Prefix, tag: RpcTag, cx: &mut Context) {
     let (op, target) = (Op::Peer(PeerOp::Census(prefix)), Target::Node(taker(prefix, cx)));
     let call = cx.calls.start_direct(cx.env.now, cx.hints.routes(), op, target, cx.env.now + CENSUS_TIMEOUT, tag);
     if cx.env.format >= Format::V4 {

@@ -14,7 +14,7 @@ const RECEIPTS_PER_TURN: usize = 16_384;
 
 /// The requests in their order of arrival, each with its sum so far.
 #[derive(Default)]
-pub(super) struct BacklogSums(VecDeque<(PendingRequest, InFlight)>);
+pub(crate) struct BacklogSums(VecDeque<(PendingRequest, InFlight)>);
 
 impl BacklogSums {
     pub fn push(&mut self, request: PendingRequest) {

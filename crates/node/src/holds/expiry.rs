@@ -6,14 +6,14 @@
 
 use ledger::{Hold, Shard, Terms, Timestamp, Transfer};
 
-use super::{openings::Openings, proposals::Proposals};
-use crate::{context::Context, time::MAX_SKEW};
+use super::openings::Openings;
+use crate::{context::Context, payments::proposals::Proposals, time::MAX_SKEW};
 
 /// Accounts in one command: about a millisecond's work, so that many holds which expire together delay no payment.
 const MAX_ACCOUNTS: usize = 1024;
 
 #[derive(Default)]
-pub(super) struct Expiry {
+pub(crate) struct Expiry {
     is_outstanding: bool,
 }
 
@@ -38,7 +38,7 @@ impl Expiry {
 }
 
 /// Whether the transfer might be rejected, or paid, only because a hold is still open that may be overdue.
-pub(super) fn awaits_expiry(
+pub(crate) fn awaits_expiry(
     transfer: Transfer,
     terms: &Terms,
     proposals: &Proposals,

@@ -179,14 +179,14 @@ pub(super) fn unaudited(gaps: Vec<Prefix>, cx: &Context) -> Answer {
 }
 
 /// The shards under `prefix`, as far as the known routes say, and the parts of it that have no route.
-pub(super) fn shards_in(prefix: Prefix, routes: &Routes) -> Vec<Prefix> {
+pub(crate) fn shards_in(prefix: Prefix, routes: &Routes) -> Vec<Prefix> {
     let mut shards: Vec<_> = routes.spans().filter_map(|(span, _)| span.intersection(prefix)).collect();
     shards.extend(gaps(prefix, &shards));
     shards
 }
 
 /// The parts of `prefix` that none of `covered` reaches.
-pub(super) fn gaps(prefix: Prefix, covered: &[Prefix]) -> Vec<Prefix> {
+pub(crate) fn gaps(prefix: Prefix, covered: &[Prefix]) -> Vec<Prefix> {
     let inside: Vec<_> = covered.iter().filter_map(|other| other.intersection(prefix)).collect();
     if inside.is_empty() {
         vec![prefix]

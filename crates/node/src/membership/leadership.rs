@@ -8,7 +8,7 @@ use placement::{
 use crate::{context::Context, env::Env, group::Group};
 
 /// Hands the lead to a follower whose node is fitter for it, if there is one.
-pub(super) fn evacuate(group: &mut Group, cx: &mut Context) {
+pub(crate) fn evacuate(group: &mut Group, cx: &mut Context) {
     let archive = archive_view(group, cx);
     if let Some(handover) = leaders::evacuate(&group_view(group, &cx.env), archive, &cx.placement_view().0) {
         hand_over(handover, group, cx);
@@ -25,13 +25,13 @@ pub(crate) fn abdicate(reason: &str, group: &mut Group, cx: &mut Context) {
     }
 }
 
-pub(super) fn hand_over(Handover { to, reason, next_handover }: Handover, group: &mut Group, cx: &mut Context) {
+pub(crate) fn hand_over(Handover { to, reason, next_handover }: Handover, group: &mut Group, cx: &mut Context) {
     cx.load.next_handover = next_handover.unwrap_or(cx.load.next_handover);
     cx.decided(group.id, format!("hand the lead to {}: {reason}", to.name));
     group.consensus.hand_over(to.replica);
 }
 
-pub(super) fn shard_view(Group { shard, consensus, .. }: &Group) -> ShardView<'_> {
+pub(crate) fn shard_view(Group { shard, consensus, .. }: &Group) -> ShardView<'_> {
     ShardView {
         marker: shard.marker(),
         served: shard.served(),
@@ -42,7 +42,7 @@ pub(super) fn shard_view(Group { shard, consensus, .. }: &Group) -> ShardView<'_
 }
 
 /// The replica must lead.
-pub(super) fn group_view<'a>(group: &'a Group, env: &Env) -> GroupView<'a> {
+pub(crate) fn group_view<'a>(group: &'a Group, env: &Env) -> GroupView<'a> {
     let consensus = &group.consensus;
     let voters = consensus.roster().voters.iter().map(|member| VoterView {
         member,
@@ -59,7 +59,7 @@ pub(super) fn group_view<'a>(group: &'a Group, env: &Env) -> GroupView<'a> {
     }
 }
 
-pub(super) fn archive_view(group: &Group, cx: &Context) -> ArchiveView {
+pub(crate) fn archive_view(group: &Group, cx: &Context) -> ArchiveView {
     ArchiveView {
         is_reached: cx.archive.is_reached(),
         is_missed: cx.archive.is_missed(cx.env.now) || group.consensus.is_in_doubt(),

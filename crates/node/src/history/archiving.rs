@@ -11,11 +11,7 @@ use ledger::{
 };
 use rand::Rng;
 
-use super::{
-    proposals::{Proposals, Waiter},
-    rollback::RollbackCheck,
-    rounds::Rounds,
-};
+use super::{rollback::RollbackCheck, rounds::Rounds};
 use crate::{
     ArchiveTask,
     context::Context,
@@ -25,6 +21,7 @@ use crate::{
         budget::{Job, Priority},
     },
     group::Group,
+    payments::proposals::{Proposals, Waiter},
 };
 
 /// How many `Archived` commands, and how many `Forget` commands, may be proposed and not yet applied.
@@ -36,7 +33,7 @@ const INFLOW_DECAY_STEPS: u64 = 128;
 const FILES_PER_RETRY_WINDOW: u32 = 6;
 const PASSES_PER_RETRY_WINDOW: u32 = 30;
 
-pub(super) struct Archiving {
+pub(crate) struct Archiving {
     state: State,
     /// The file whose records are being collected, or the next one if none is.
     collecting: Collecting,

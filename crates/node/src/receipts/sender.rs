@@ -18,16 +18,14 @@ use ledger::{AccountId, Command, Currency, Delivery, Key, Marker, Outbox, Prefix
 use routing::Target;
 use wire::{Answer, PeerOp, Unavailable};
 
-use super::{
-    delivery_rate::DeliveryRate,
-    proposals::{Proposals, Waiter},
-};
+use super::delivery_rate::DeliveryRate;
 use crate::{
     cluster::gossip::Hints,
     context::{Context, LeaderRpc},
     env::Env,
     flow::backpressure::{Backpressure, Bounds},
     group::Group,
+    payments::proposals::{Proposals, Waiter},
 };
 
 /// Deliveries in flight for one queue: about a round trip through the overlay, at one delivery a round.
@@ -38,7 +36,7 @@ const ACKNOWLEDGE_WITHIN: Duration = Duration::from_millis(200);
 const SORTED_PER_TURN: usize = 16_384;
 
 #[derive(Default)]
-pub(super) struct ReceiptSender {
+pub(crate) struct ReceiptSender {
     /// The layout of the hints that `prefixes` was taken from, and the marker of the shard that `streams` was.
     layout: (u64, Option<Marker>),
     prefixes: Vec<Prefix>,

@@ -1,4 +1,4 @@
-//! A leader's copies of its shard for backups, which it streams to the archive in parts. `node::backup` asks for them.
+//! A leader's copies of its shard for backups, which it streams to the archive in parts. `backup::coordinator` asks for them.
 //!
 //! **Invariant:** a copy is reported as stored for a cut only once every part up to that cut's ending is durable.
 //!
@@ -41,7 +41,7 @@ const STEP_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_LOST_CUTS: u32 = 8;
 
 #[derive(Default)]
-pub(super) struct Uploads(BTreeMap<BackupName, Upload>);
+pub(crate) struct Uploads(BTreeMap<BackupName, Upload>);
 
 struct Upload {
     copy: CopyId,

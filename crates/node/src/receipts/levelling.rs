@@ -11,14 +11,16 @@ use std::time::Duration;
 
 use ledger::{Command, Shard, Watermark};
 
-use super::proposals::{Proposals, Waiter};
-use crate::context::Context;
+use crate::{
+    context::Context,
+    payments::proposals::{Proposals, Waiter},
+};
 
 /// How often a leader looks through its streams and cursors. Nothing waits for them to be levelled.
 const INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
-pub(super) struct Levelling {
+pub(crate) struct Levelling {
     next: Duration,
 }
 

@@ -1,0 +1,4 @@
+//! Audits: the sums of all shards at one consistent cut.
+
+pub(crate) mod auditor;
+pub(crate) mod backlog_sums;

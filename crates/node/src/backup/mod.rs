@@ -1,0 +1,4 @@
+//! Backups: a copy of every shard in the archive, all at one cut.
+
+pub(crate) mod coordinator;
+pub(crate) mod upload;

@@ -1,0 +1,5 @@
+//! Splits and merges, as their leaders drive them. `ledger::handoff` has the rules.
+
+pub(crate) mod giver;
+pub(crate) mod parcel_dedup;
+pub(crate) mod planner;

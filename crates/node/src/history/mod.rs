@@ -1,0 +1,5 @@
+//! Writes a shard's history to the archive, and notices a shard that is older than its archive.
+
+pub(crate) mod archiving;
+pub(crate) mod rollback;
+pub(crate) mod rounds;

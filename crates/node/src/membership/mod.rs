@@ -1,0 +1,6 @@
+//! Which nodes serve the cluster, which of them vote in each group, and which voter leads.
+
+pub(crate) mod census;
+pub(crate) mod leadership;
+pub(crate) mod repair;
+pub(crate) mod survey;
