@@ -174,7 +174,7 @@ impl Round {
     }
 }
 
-pub(super) fn unaudited(gaps: Vec<Prefix>, cx: &Context) -> Answer {
+pub(crate) fn unaudited(gaps: Vec<Prefix>, cx: &Context) -> Answer {
     Answer::Unaudited(gaps.into_iter().flat_map(|gap| shards_in(gap, cx.hints.routes())).collect())
 }
 

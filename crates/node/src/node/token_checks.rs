@@ -104,7 +104,7 @@ impl Node {
             } else if self.cx.env.is_due(deadline) {
                 // The failure of an audit names the shards, which tells no more than the routes do.
                 let answer = match waiting.request.op {
-                    Op::Audit => super::audit::unaudited(vec![Prefix::ROOT], &self.cx),
+                    Op::Audit => crate::audit::auditor::unaudited(vec![Prefix::ROOT], &self.cx),
                     _ => Answer::Retry(Unavailable::NoOwner),
                 };
                 self.cx.env.output.answer(waiting.caller, answer);
