@@ -26,9 +26,11 @@ With a third they are 3%. Even then a node that has kept the time is not overrul
 
 | | polls | counting |
 | --- | --- | --- |
+| median hold, and payment, among 3 processes | 5 and 4 ms | 5 and 5 ms |
+| the same among 40 | 11 and 5 to 9 ms, in two runs | 6 and 5 ms |
 | questions for 30 holds in 3 s, among 80 simulated nodes | 64 for each poll | 24 at most in all |
 
-Those times are from builds with debug assertions, on four shared cores. 1,200 seeds of `--faults clocks` passed.
+Those times are from builds with debug assertions, on four shared cores. 1,200 seeds of `--faults clocks` passed after the first three failures below were mended.
 
 ## What failed
 
