@@ -1,0 +1,7 @@
+//! What operators and their tools ask of a cluster, and what nodes report to them.
+
+pub(crate) mod counters;
+pub(crate) mod lease;
+pub(crate) mod note;
+pub(crate) mod status;
+pub(crate) mod trust;

@@ -1,0 +1,3 @@
+//! What an application asks of the ledger, and how tokens share a node.
+
+pub(crate) mod share;

@@ -1,0 +1,4 @@
+//! What only nodes say to each other.
+
+pub(crate) mod health;
+pub(crate) mod packet;
