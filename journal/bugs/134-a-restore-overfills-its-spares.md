@@ -23,7 +23,11 @@ the node had started with most of that excess. The test counts from what it star
 
 **Cost.** A shard stays short of a voter until some node has room. A restored shard does not serve until then.
 
-**What remains.** During such a copy, or a laggard's snapshot, a full node holds that shard twice, and so it does for each replacement that stalls. A merge is checked only by its planner, and so is a split in format 3.
+**Handoffs.** An operator's merge was checked by nobody, and took a node with a limit of 500 to 800. So a receiver takes no parcel before the seal while one of its voters' nodes is full, unless that node holds the giver too.
+The giver then aborts. That goes by the rooms that nodes tell each other anyway, so it covers splits in format 3, and merges that run at once. The parcels that are under way still arrive.
+
+**A shard is held twice** during a replacement on the same node, or a laggard's snapshot, since the old replica may be needed until the copy is whole. The limit leaves room for that. By calculation a full node's accounts take two thirds of its memory,
+and a shard of the largest size that is left unsplit takes an eighth. A replacement that stalls after its copy keeps both replicas.
 
 **Tests.** `crates/sim/tests/suite/reservations.rs` and `restores.rs`. The planted bug is `full-node-takes-a-replica`. The tester's case has not been run again on real processes.
 

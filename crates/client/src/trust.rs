@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use types::Prefix;
-use wire::{Addr, Format, LostDisk, Member, NodeStatus, ReplicaStatus, Role, Trust};
+use wire::{Addr, Format, Member, NodeStatus, ReplicaStatus, Role, Trust};
 
 use crate::{
     Ask, Client, Error, Reply,
@@ -43,7 +43,7 @@ impl Revival {
             }
             let newest = replicas().max_by_key(|it| it.roster.version)?;
             let missing = Vec::from_iter(newest.roster.voters.iter().filter(|it| !disks.contains(&it.disk)).cloned());
-            let lost = missing.iter().map(|voter| LostDisk { addr: voter.addr.clone(), id: voter.disk }).collect();
+            let lost = missing.iter().map(|voter| voter.disk).collect();
             Some(Revival { trust: Trust { prefix: Prefix::of(newest.anchor, 64), broken_logs, lost }, nodes, missing })
         };
         groups.into_values().filter_map(revive).collect()
@@ -57,7 +57,7 @@ pub struct Trusted {
     pub nodes: Vec<(Addr, Result<u32, Error>)>,
     /// The names of the nodes whose disks have been given up.
     pub lost: BTreeSet<String>,
-    /// Whether a node that returns on one of those disks will stop, and keep it. That takes format 4.
+    /// Whether a node that returns on one of those disks will stop, and keep it. Every node's release must support format 4.
     pub keeps_lost_disks: bool,
 }
 
@@ -100,7 +100,7 @@ impl Client {
             let count = counts.entry(node).or_insert(Ok(0));
             *count = count.clone().and_then(|count| Ok(count + answer?));
         }
-        let keeps_lost_disks = running.iter().all(|node| node.format >= Format::V4 || node.replicas.is_empty());
+        let keeps_lost_disks = earlier.is_empty();
         Ok(Trusted { nodes: counts.into_iter().collect(), lost, keeps_lost_disks })
     }
 

@@ -14,7 +14,7 @@ pub use admin::counters::{Counters, HandoffReport, Histogram};
 pub use admin::lease::{DEFAULT_LEASE, LEASES, LeaseStatus, renewal_interval, time_to_outlast};
 pub use admin::note::{Failpoint, Note, Stage};
 pub use admin::status::{Facts, HttpStatus, NodeStatus, ReplicaStatus, Role};
-pub use admin::trust::{DiskFate, LostDisk, Trust};
+pub use admin::trust::{DiskFate, Trust};
 pub use data::share::{Claim, Share, TokenId};
 pub use frame::{
     FrameError, Hello, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, RequestDecoder, VERSION, decode, encode, encode_packet,

@@ -113,6 +113,11 @@ impl Rooms {
         restraints.fold(Restraint::NONE, Restraint::and)
     }
 
+    /// Whether that node, which is this one or a fellow, has no room for more accounts.
+    pub fn is_full(&self, node: &Addr) -> bool {
+        self.restraints.get(node).is_some_and(|it| it.refuses_accounts)
+    }
+
     pub fn hear(&mut self, from: &Addr, room: Room, env: &mut Env) {
         if self.shared.get(from).is_none_or(|held| held.replicas != room.replicas) {
             return;

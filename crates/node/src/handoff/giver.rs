@@ -399,7 +399,9 @@ impl Giver {
         match &self.receiver {
             _ if giving.is_sealed() => None,
             ReceiverState::Refused(reason) => Some(reason.clone()),
-            _ if env.now - self.heard_at > env.config.limits.abort_after => Some("the receiver does not answer".into()),
+            _ if env.now - self.heard_at > env.config.limits.abort_after => {
+                Some("the receiver does not answer, or has no room".into())
+            }
             _ if giving.unpacked_changes() as u64 >= Bounds::uncopied(&env.config.limits).hard() => {
                 Some("the copy is too far behind".into())
             }

@@ -5,8 +5,8 @@
 //! nothing. What is said without an entry is "try again", "go on", or a fact that stays true once it is.
 
 use ledger::{
-    Absence, AccountId, Applied, Command, Cut, Giving, Outcome, Payee, Prefix, Query, Refusal, Shard, Step, Terms,
-    Transfer,
+    Absence, AccountId, Applied, Command, Cut, Giving, Handoff, Outcome, Payee, Prefix, Query, Refusal, Shard, Step,
+    Terms, Transfer,
 };
 use wire::{Answer, Note, Op, PeerOp, Stage, Unavailable};
 
@@ -120,6 +120,10 @@ impl Leader {
                 if shard.marker().is_none() && self.repair.is_refused_by_a_voter(group, &cx.env) =>
             {
                 Err(Answer::Conflict("a node of the new shard has been rebooted or wiped; try again".into()))
+            }
+            // The giver aborts unless room is made soon.
+            Op::Peer(PeerOp::Import { handoff, is_sealed: false, .. }) if overfills_a_node(**handoff, group, cx) => {
+                Err(Answer::Retry(Unavailable::Overloaded))
             }
             Op::Peer(PeerOp::Import { handoff, parcel, .. }) => {
                 let handoff = **handoff;
@@ -345,4 +349,12 @@ fn report_cut(serves: Prefix, cut: Option<&Cut>, env: &Env) -> Answer {
         Some(cut) => Answer::Backlog { serves, sums: cut.sums.clone(), streams: cut.streams() },
         None => Answer::Cut { serves, sums: None },
     }
+}
+
+/// Whether a voter of the receiver is on a full node. One that also holds the giver gets its room back when the handoff ends.
+fn overfills_a_node(handoff: Handoff, receiver: &Group, cx: &Context) -> bool {
+    let giver = cx.hints.routes().get(handoff.moving().first());
+    let gives =
+        |node: &wire::Addr| giver.is_some_and(|route| route.roster.voters.iter().any(|voter| voter.addr == *node));
+    receiver.consensus.roster().voters.iter().any(|voter| cx.rooms.is_full(&voter.addr) && !gives(&voter.addr))
 }

@@ -49,7 +49,8 @@ impl Node {
         let joined = cx.env.cluster_config.map(Record::Joined).into_iter();
         let joined = joined.chain(cx.rooms.restate());
         let tokens = self.tokens.all().cloned().map(Record::Token);
-        let tombstones = self.tombstones.iter().copied().map(Record::Dropped).chain(self.lost_disks.restate());
+        let tombstones =
+            self.tombstones.iter().copied().map(Record::Dropped).chain(self.lost_disks.restate(cx.env.format));
         let replicas = self.replicas.values().flat_map(|replica| replica.restate(cx.env.identity.boot));
         for record in joined.chain(time).chain(cx.hints.restate()).chain(tokens).chain(tombstones).chain(replicas) {
             cx.env.wal.append(&record);

@@ -34,7 +34,7 @@ impl Node {
         let trusted = self.trustable(trust.prefix, trust.broken_logs);
         if !trusted.is_empty() {
             // Writes are synced in order, so this is durable before any vote that the replicas give.
-            trust.lost.iter().for_each(|disk| self.lost_disks.give_up(disk, &mut self.cx.env));
+            trust.lost.iter().for_each(|&disk| self.lost_disks.give_up(disk, &mut self.cx.env));
         }
         for id in &trusted {
             self.replicas.get_mut(id).expect("a replica vanished while it was being looked at").group.consensus.vouch();

@@ -10,7 +10,7 @@ use wire::{Addr, Birth, Boot, ClusterConfig, Create, Format, Intent, NodeRecord,
 
 use crate::{
     Replay, SnapshotId, Tokens,
-    cluster::lost_disks::LostDisks,
+    cluster::lost_disks::{LostDisks, NOWHERE},
     consensus::Boots,
     env::wal::{Caveat, HardState, Record, Saved},
 };
@@ -123,9 +123,10 @@ impl Recovery {
             Record::Format(format) => self.format = self.format.max(Some(format)),
             Record::Time(time) => self.time = Some(time),
             Record::Archive(_) => {}
+            Record::Room(node, room) if node.as_str() == NOWHERE => self.lost_disks.merge_room(room),
             Record::Room(node, room) => _ = self.rooms.insert(node, room),
             Record::Fenced => self.is_fenced = true,
-            Record::DiskFate(fate) => _ = self.lost_disks.merge(&fate),
+            Record::DiskFate(fate) => _ = self.lost_disks.merge(fate),
             Record::Created(origin) => {
                 self.replicas.entry(origin.member.replica).or_insert_with(|| Recovered::new(origin));
             }

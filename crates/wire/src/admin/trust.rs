@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use types::Prefix;
 
-use crate::{Addr, DiskId};
+use crate::DiskId;
 
 /// Lets a node's leaderless replicas vote again, though nothing vouches for its disk.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -13,20 +13,14 @@ pub struct Trust {
     /// Whether that includes replicas whose log ended in a broken record.
     pub broken_logs: bool,
     /// The disks of their missing voters. The node gives them up if it trusts any replica.
-    pub lost: Vec<LostDisk>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct LostDisk {
-    /// Where its node ran.
-    pub addr: Addr,
-    pub id: DiskId,
+    pub lost: Vec<DiskId>,
 }
 
 /// Whether a disk has been given up. Of two such words about one disk, the higher version holds.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskFate {
-    pub disk: LostDisk,
+    /// Its lowest bit means nothing.
+    pub disk: DiskId,
     /// It rises to an odd number when the disk is given up, and to an even one when it is taken back.
-    pub version: u32,
+    pub version: u64,
 }
