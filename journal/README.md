@@ -82,7 +82,7 @@ Older entries also use these words:
 ## The bugs of the first release
 
 [bugs/](bugs) has one file for each bug of `c61c1d0` (1 to 39, worst first), and for each that was found while those were fixed: how it showed, its cause, its fix, its test, and what was tried to break the fix.
-Those that are still open are in [the README](../README.md#known-issues). Together the fixes cost no throughput that we could measure: `pennyrail bench --shards 4 --accounts 10000000` made
+Those that are still open are in [the README](../docs/reference/known-issues.md). Together the fixes cost no throughput that we could measure: `pennyrail bench --shards 4 --accounts 10000000` made
 53,000 to 63,000 transfers a second with them, and 55,000 to 63,000 without, in three runs each. Its nodes took about 4% more memory.
 Nor did the later fixes, from `b542a5d6` to `b1216dc7`: with 2 million accounts that benchmark made 58,000 to 65,000 a second with them, and 59,000 to 64,000 without, at the same CPU. It opens no holds.
 From `30d53e97` to `e1241c1f` it made 56,000 to 63,000 with the fixes, and 60,000 to 63,000 without, with medians of 61,600 and 61,500. Opening the accounts took 5.2 to 6.1 s against 5.3 to 5.7.

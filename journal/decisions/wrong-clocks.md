@@ -78,7 +78,7 @@ trusted no time yet, so it came to trust the wrong one, and its shards refused r
 
 The node still waits for 3 steady seconds before it trusts what it inherits, so that one delayed packet cannot fix its time for ten minutes. Meanwhile it admits keys
 up to its peers' trusted time. It counts the ten minutes of a step from its own start, so it can follow a lasting step up to ten minutes after its peers.
-If no peer has a trusted time, nothing can tell that the clocks have stepped: that is [a known limit](../../docs/concepts/guarantees.md#others).
+If no peer has a trusted time, nothing can tell that the clocks have stepped: that is [a known limit](../../docs/reference/known-issues.md).
 The script `clocks/restart-around-a-step-back` fails without the fix. The check's own reproduction (seed 26, unchanged, load average about 65) had 1,011 undocumented errors
 and broke promises 7, 8 and 11 before the fix, and broke nothing after it.
 

@@ -276,3 +276,16 @@ The latest build ran a shortened day with TLS once over each protocol: two minut
 
 Beside PostgreSQL, batches ran at 1,028,000 to 1,159,000 a second and 10.8 to 12.0 CPU-seconds a million. A later build did 1,000,000 at 11.5, in runs of 10 s.
 On 64 machines under a rising load, the build before gateways passed a p99 of 100 ms at 300,000 a second, and ended at 4,600 ms.
+
+## The stalls that 0.1.0 listed
+
+This table stood in `guarantees.md` at `7ef9068b`.
+
+| condition | worst seen | status |
+| --- | --- | --- |
+| About four runnable threads to a core | A stall of 1.3 s, where fast failover (promise 8) allows 1 s | A likely cause is fixed, but that is not proven, and stalls have recurred on overloaded machines. |
+| 1,008 nodes on 144 saturated cores | Stalls of up to 9 s | The same load now needs half of those cores. Nothing protects the promises if they saturate again. |
+| A steep rise in load, on 2-core machines that have each lost 60% of a core | Latencies of up to 147 s | The latest such run waited 185 ms at most. `starved-night.toml` passes, but [fails on a crowded machine](../decisions/flow-control.md#is-it-the-machine-when-starved-night-fails) where its nodes get half of the CPU that they need. |
+| 256 machines of one core, with a fault every 3 s | Stalls of up to 21 s | Two causes are fixed, and [the last run](../measurements/many-small-machines.md#a-day-on-256-machines-of-one-core) had no stall. One stall of 5 s is unexplained. |
+| A flood during a split, with 36 nodes on 20 cores | A range was sealed for 2.06 s (promise 7), and batches waited up to 11 s (promise 12) | Not mended. [The same run](../verification/independent-check-at-scale.md) with the machine to itself had 0.16 and 0.9 s. |
+| A crowded host | Status names a healthy node as slow, for 30 s | A node that is starved for 0.4 s is still named, and gives up its leads. That now lasts 4 s, and longer only if it recurs. |

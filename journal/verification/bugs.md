@@ -647,7 +647,7 @@ Each has a test that failed first.
 - **Symptom:** a dead node kept its place in one shard for 16 s, where promise 11 says 10.
 - **Found:** by [the independent check](independent-check.md), seed 313, on `4726587`. That seed had passed on earlier builds, by the luck of when leaders were balanced.
 - **Cause:** six seconds after the death the lead was handed over for balance, and a new leader counts a member's silence from its own election.
-- **Fix:** a leader does not hand over for balance while it is timing a silent voter. The script `balance-while-a-voter-is-lost` fails without that. Any other change of leader still starts the count again, which [the promises](../../docs/concepts/guarantees.md#others) now say.
+- **Fix:** a leader does not hand over for balance while it is timing a silent voter. The script `balance-while-a-voter-is-lost` fails without that. Any other change of leader still starts the count again, which [the promises](../../docs/reference/known-issues.md) now say.
 
 ## A call relied on a relay that could not send
 

@@ -77,7 +77,7 @@ Numbered as in [guarantees.md](../../docs/concepts/guarantees.md). The counts ar
 
 Seed 340655 was in its storm on the same 20 cores. The load average was 20 to 35, and the nodes logged waits for a core, while the probes ran at most 0.11 s late.
 Benchmarks ran on the other 12 cores, and found first touches of memory slowest at about that time. Of 15 warnings of slowness that the nodes logged around the seal, 7 blame work on the handoff, and 3 a wait for a core.
-So this may be [the known limit on saturated machines](../../docs/concepts/guarantees.md#on-machines-with-no-time-to-spare).
+So this may be [the known limit on saturated machines](../../docs/reference/known-issues.md).
 
 One control followed: the same binary, seed and faults, alone on all 32 cores. Its longest seal was 0.16 s, and the longest wait judged under promise 12 was 0.91 s. That points at the crowding, though the two runs differ by chance too.
 **The failure stands, and nothing was mended:** a flood on a machine with no time to spare can still break these two time limits.

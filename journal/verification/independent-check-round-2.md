@@ -138,7 +138,7 @@ What this shows of the earlier failures:
 - **C** did not recur. When the syncs of two nodes hung, all four nodes that held a shard without a majority said 503 from 1.2 s on, the leaders among them.
 - **D to I** did not recur. The ledger was changed for D, but the load average also peaked at 67 where it had reached 136, so these runs cannot say which of the two helped.
 
-[guarantees.md](../../docs/concepts/guarantees.md#known-limits) has gained three known limits since `4c593a0`: new connections wait behind a crowd's handshakes, a revocation does not reach a released node,
+[guarantees.md](../../docs/reference/known-issues.md) has gained three known limits since `4c593a0`: new connections wait behind a crowd's handshakes, a revocation does not reach a released node,
 and the time from before a step of the clocks does not survive a power cut. The judge was not loosened for any of them, and these runs do not try the last two.
 
 ## The earlier runs

@@ -175,7 +175,7 @@ The load average was 63 to 71, but the probes ran at most 0.09 s late in those l
 **Seed 313 broke promise 11 on `4726587`.** A dead node stayed in one shard's roster for 16.3 s. The promise is to replace it after 10 s of silence, and the check allows 15. Six seconds after the death that shard's lead was handed over for balance.
 The new leader acted 10.1 s after that, and logged that the node had been silent for 10.1 s. A shard that kept its leader had acted after 10.2 s. Both served meanwhile.
 
-[It was mended for such handovers](bugs.md#a-handover-for-balance-made-a-dead-nodes-replacement-late). Any other change of leader still starts the count again, which is now a [known limit](../../docs/concepts/guarantees.md#others) that this check does not attack.
+[It was mended for such handovers](bugs.md#a-handover-for-balance-made-a-dead-nodes-replacement-late). Any other change of leader still starts the count again, which is now a [known limit](../../docs/reference/known-issues.md) that this check does not attack.
 On `905b9b6` both dead nodes were replaced in time. **That says little about the fix**: the handover came by chance, and every earlier run of this seed had held promise 11 without the fix.
 
 ### Three faults that this check missed
@@ -236,7 +236,7 @@ same flood rose. One was done in 2.6 s, the other was given up within the flood,
 110 ms after that another node answered a revocation, and listed nobody as `unconfirmed`. The newcomer then served that token once more, and logged the revocation 70 ms after the answer.
 The older judge excused any node that had just lost its disk, and would have missed it.
 
-`6804a45` [was meant to mend it](bugs.md#a-node-that-was-just-joining-missed-a-revocation), and leaves a narrower [known limit](../../docs/concepts/guarantees.md#known-limits). **The repeat says little about that fix**:
+`6804a45` [was meant to mend it](bugs.md#a-node-that-was-just-joining-missed-a-revocation), and leaves a narrower [known limit](../../docs/reference/known-issues.md). **The repeat says little about that fix**:
 the race lasts a moment, a run has one such removal, and the five other runs on one machine did not hit it without the fix either.
 
 ### Two false alarms

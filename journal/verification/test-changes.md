@@ -20,7 +20,7 @@ again, and three had hidden a fault in the ledger, which was then mended (the [f
 | The seeds no longer catch `witness-ignores-run`. Only a test of `disk` does | [the last check](#the-check-of-the-last-changes) |
 | A node that is slow for a moment has a probation of 4 s, and not 30 | [the check for a thousand nodes](#the-check-of-the-changes-for-a-thousand-nodes) |
 
-Runs that failed on overloaded machines are [among the known limits](../../docs/concepts/guarantees.md#on-machines-with-no-time-to-spare).
+Runs that failed on overloaded machines are [among the known limits](../../docs/reference/known-issues.md).
 
 ## The first check
 
@@ -42,7 +42,7 @@ It was made by reading the code and its history up to `0d26e16`. Nothing was run
 
 The harm in such a seed is within the promises, and the group can never serve again without a risk to committed
 transfers. That is a gap in the ledger: a voter that never returns was to cost one safe command. It is now a stated
-[limit](../../docs/concepts/guarantees.md#known-limits), which is honest, but is no fix. Trust for a named replica would be one.
+[limit](../../docs/reference/known-issues.md), which is honest, but is no fix. Trust for a named replica would be one.
 
 The excuse is also wider than the gap. It covers any `Stuck`, whichever group is stuck. The clients' history of such a
 seed is never checked, though these are among the worst runs that there are. And the seed is counted as passed, with no
@@ -380,7 +380,7 @@ operator asked for three. Load and timing are unchanged, and it still fails when
 
 The second test in `routing/tests/calls/crowd.rs` (`6e6e341`) was drafted for a longer wait on relays. It allowed the busiest node 12 s, and one slow node under a thin crowd 20 s. That wait was
 [taken out](../decisions/retries.md#sparing-a-slow-leader) for promise 8's sake, and the two cases then took 13 s and over 40. The test now allows 15 s for the first, and slows half of the nodes in the second. The code before fails both.
-**The dropped case still fails**, and is among the [known limits](../../docs/concepts/guarantees.md#known-limits). No older test changed.
+**The dropped case still fails**, and is among the [known limits](../../docs/reference/known-issues.md). No older test changed.
 
 ## The tenth check
 
