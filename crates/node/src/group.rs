@@ -2,15 +2,16 @@
 
 use std::{ops::Range, sync::Arc};
 
-use ledger::{Command, GroupId, Shard, Timestamp};
+use ledger::{Command, GroupId, Key, Shard, Timestamp};
 use routing::Target;
 use serde::{Deserialize, Serialize};
-use wire::{Member, Note, PeerOp, RaftEntry, Roster, Route, SnapshotEnd};
+use wire::{Member, Note, PeerOp, RaftEntry, ReplicaId, Roster, Route, SnapshotEnd};
 
 use crate::{
     Effect,
+    cluster::gossip::Hints,
     consensus::{Consensus, Position},
-    context::{Context, LeaderRpc, RpcTag},
+    context::{LeaderRpc, Network, RpcTag},
     env::Env,
 };
 
@@ -54,6 +55,21 @@ pub(crate) struct Group {
     pub commands: u64,
 }
 
+/// A node's groups, for the features that read them and lie in a layer below its replicas.
+pub(crate) trait Groups {
+    fn all(&self) -> impl Iterator<Item = &Group>;
+
+    fn of_replica(&self, id: ReplicaId) -> Option<&Group>;
+
+    /// Those that the node leads, or else those that it does not.
+    fn with_lead(&self, leads: bool) -> impl Iterator<Item = &Group>;
+
+    /// The first key's group, if this node leads it.
+    fn first_led(&self) -> Option<&Group> {
+        self.with_lead(true).find(|group| group.shard.serves(Key(0)))
+    }
+}
+
 impl Group {
     /// The route to this group. None until it has a marker and this replica knows who leads it.
     pub fn route(&self) -> Option<Arc<Route>> {
@@ -67,14 +83,14 @@ impl Group {
         if self.consensus.is_in_doubt() { 0 } else { self.consensus.term() }
     }
 
-    pub fn change_roster(&mut self, roster: Roster, cx: &mut Context) {
-        if let Err(invalid) = self.consensus.apply_roster(roster, &mut cx.env) {
-            return self.stop(invalid.0, &mut cx.env);
+    pub fn change_roster(&mut self, roster: Roster, hints: &mut Hints, env: &mut Env) {
+        if let Err(invalid) = self.consensus.apply_roster(roster, env) {
+            return self.stop(invalid.0, env);
         }
         if self.consensus.leads() {
-            cx.env.output.note(Note::Roster { group: self.id, roster: self.consensus.roster().clone() });
+            env.output.note(Note::Roster { group: self.id, roster: self.consensus.roster().clone() });
         }
-        cx.hints.owners_changed = true;
+        hints.owners_changed = true;
     }
 
     /// Stops the node, because a committed entry is readable but impossible. Every replica may hold the same entry, so
@@ -98,8 +114,8 @@ impl Group {
     }
 
     /// Calls another node for this group's leader, which gets the answer only if it still leads in this term.
-    pub fn call(&self, op: PeerOp, target: Target, rpc: LeaderRpc, cx: &mut Context) {
-        cx.call(op, target, RpcTag::Leader { replica: self.consensus.id(), term: self.consensus.term(), rpc });
+    pub fn call(&self, op: PeerOp, target: Target, rpc: LeaderRpc, net: &mut Network) {
+        net.call(op, target, RpcTag::Leader { replica: self.consensus.id(), term: self.consensus.term(), rpc });
     }
 
     pub fn is_responsive(&self, member: &Member, env: &Env) -> bool {

@@ -18,8 +18,9 @@ use ledger::{GroupId, Prefix, Stream, Sums, Tally};
 use routing::{Routes, Target};
 use wire::{Answer, Claim, PeerOp, TokenId, Unavailable};
 
+use super::coverage::{gaps, shards_in};
 use crate::{
-    context::{Context, RpcTag},
+    context::{Network, RpcTag},
     env::output::Caller,
     flow::shares::Shares,
 };
@@ -60,36 +61,37 @@ struct Round {
 }
 
 impl Auditor {
-    pub fn request(&mut self, caller: Caller, token: TokenId, cx: &mut Context) {
+    pub fn request(&mut self, caller: Caller, token: TokenId, net: &mut Network) {
         let Some(claim) = self.shares.claim(token, self.next.len(), MAX_CALLERS) else {
-            return cx.env.output.answer(caller, Answer::Retry(Unavailable::Crowded));
+            return net.env.output.answer(caller, Answer::Retry(Unavailable::Crowded));
         };
         self.next.push((caller, claim));
-        self.start_next(cx);
+        self.start_next(net);
     }
 
-    pub fn answered(&mut self, answer: Answer, cx: &mut Context) {
+    /// `cut` is the highest that this node has heard of.
+    pub fn answered(&mut self, answer: Answer, cut: &mut u64, net: &mut Network) {
         let audit = self.running.as_mut().expect("an audit's call was answered while no audit was running");
         audit.round.record(answer);
-        if let Some(result) = audit.advance(cx) {
-            audit.callers.drain(..).for_each(|caller| cx.env.output.answer(caller, result.clone()));
+        if let Some(result) = audit.advance(cut, net) {
+            audit.callers.drain(..).for_each(|caller| net.env.output.answer(caller, result.clone()));
             self.running = None;
-            self.start_next(cx);
+            self.start_next(net);
         }
     }
 
-    fn start_next(&mut self, cx: &mut Context) {
+    fn start_next(&mut self, net: &mut Network) {
         if self.running.is_none() && !self.next.is_empty() {
             let callers = self.next.drain(..).map(|(caller, _claim)| caller).collect();
             let audit = Audit { callers, rounds: 1, round: Round::default() };
-            self.running.insert(audit).round.ask(Prefix::ROOT, cx);
+            self.running.insert(audit).round.ask(Prefix::ROOT, net);
         }
     }
 }
 
 impl Audit {
     /// Once every call of the round is answered, either returns the audit's result or makes more calls.
-    fn advance(&mut self, cx: &mut Context) -> Option<Answer> {
+    fn advance(&mut self, cut: &mut u64, net: &mut Network) -> Option<Answer> {
         let round = &mut self.round;
         if round.open_calls > 0 {
             return None;
@@ -105,51 +107,51 @@ impl Audit {
             } else {
                 for (owner, cursors) in tally.backlogs() {
                     let question = PeerOp::InFlight { key: owner.prefix.first(), number: round.number, cursors };
-                    cx.call(question, Target::Owner, RpcTag::Audit);
+                    net.call(question, Target::Owner, RpcTag::Audit);
                     round.open_calls += 1;
                 }
                 return None;
             }
         } else {
-            let uncut = gaps(Prefix::ROOT, &Vec::from_iter(round.cuts.values().map(|(cut, _)| cut.marker.prefix)));
+            let uncut = gaps(Prefix::ROOT, &Vec::from_iter(round.cuts.values().map(|(sums, _)| sums.marker.prefix)));
             let unheard = gaps(Prefix::ROOT, &round.heard);
             if uncut.is_empty() {
-                round.ask_for_cursors(cx);
-                return self.advance(cx);
+                round.ask_for_cursors(net);
+                return self.advance(cut, net);
             } else if !unheard.is_empty() && round.has_failed {
-                return Some(unaudited(unheard, cx));
+                return Some(unaudited(unheard, net.hints.routes()));
             } else if !unheard.is_empty() {
-                unheard.into_iter().for_each(|gap| round.ask(gap, cx));
+                unheard.into_iter().for_each(|gap| round.ask(gap, net));
                 return None;
             }
             uncut
         };
         if self.rounds == MAX_ROUNDS {
-            return Some(unaudited(uncounted, cx));
+            return Some(unaudited(uncounted, net.hints.routes()));
         }
         self.rounds += 1;
-        cx.cut += 1;
-        *round = Round { number: cx.cut, ..Round::default() };
-        round.ask(Prefix::ROOT, cx);
+        *cut += 1;
+        *round = Round { number: *cut, ..Round::default() };
+        round.ask(Prefix::ROOT, net);
         None
     }
 }
 
 impl Round {
-    fn ask(&mut self, prefix: Prefix, cx: &mut Context) {
-        for shard in shards_in(prefix, cx.hints.routes()) {
-            cx.call(PeerOp::Cut { key: shard.first(), number: self.number }, Target::Owner, RpcTag::Audit);
+    fn ask(&mut self, prefix: Prefix, net: &mut Network) {
+        for shard in shards_in(prefix, net.hints.routes()) {
+            net.call(PeerOp::Cut { key: shard.first(), number: self.number }, Target::Owner, RpcTag::Audit);
             self.open_calls += 1;
         }
     }
 
-    fn ask_for_cursors(&mut self, cx: &mut Context) {
+    fn ask_for_cursors(&mut self, net: &mut Network) {
         let cuts = std::mem::take(&mut self.cuts);
         let backlogs = cuts.values().filter_map(|(sums, streams)| Some((sums.marker, streams.clone()?))).collect();
         let tally = Tally::new(cuts.values().map(|(sums, _)| &**sums), backlogs);
         for (owner, streams) in tally.questions() {
             let question = PeerOp::Cursors { key: owner.prefix.first(), number: self.number, streams };
-            cx.call(question, Target::Owner, RpcTag::Audit);
+            net.call(question, Target::Owner, RpcTag::Audit);
             self.open_calls += 1;
         }
         self.tally = Some(tally);
@@ -174,27 +176,8 @@ impl Round {
     }
 }
 
-pub(crate) fn unaudited(gaps: Vec<Prefix>, cx: &Context) -> Answer {
-    Answer::Unaudited(gaps.into_iter().flat_map(|gap| shards_in(gap, cx.hints.routes())).collect())
-}
-
-/// The shards under `prefix`, as far as the known routes say, and the parts of it that have no route.
-pub(crate) fn shards_in(prefix: Prefix, routes: &Routes) -> Vec<Prefix> {
-    let mut shards: Vec<_> = routes.spans().filter_map(|(span, _)| span.intersection(prefix)).collect();
-    shards.extend(gaps(prefix, &shards));
-    shards
-}
-
-/// The parts of `prefix` that none of `covered` reaches.
-pub(crate) fn gaps(prefix: Prefix, covered: &[Prefix]) -> Vec<Prefix> {
-    let inside: Vec<_> = covered.iter().filter_map(|other| other.intersection(prefix)).collect();
-    if inside.is_empty() {
-        vec![prefix]
-    } else if inside.contains(&prefix) {
-        Vec::new()
-    } else {
-        prefix.halves().into_iter().flatten().flat_map(|half| gaps(half, &inside)).collect()
-    }
+pub(crate) fn unaudited(gaps: Vec<Prefix>, routes: &Routes) -> Answer {
+    Answer::Unaudited(gaps.into_iter().flat_map(|gap| shards_in(gap, routes)).collect())
 }
 
 #[cfg(test)]
@@ -221,13 +204,5 @@ mod tests {
             _ => None,
         });
         assert_eq!(onward.map(|packet| packet.cut), Some(7));
-    }
-
-    #[test]
-    fn gaps_are_the_fewest_prefixes_that_complete_the_key_space() {
-        let prefixes = |bits: &[&str]| bits.iter().map(|bits| bits.parse().unwrap()).collect::<Vec<Prefix>>();
-        assert_eq!(gaps(Prefix::ROOT, &[]), [Prefix::ROOT]);
-        assert_eq!(gaps(Prefix::ROOT, &prefixes(&["010", "1", "11"])), prefixes(&["00", "011"]));
-        assert_eq!(gaps(Prefix::ROOT, &prefixes(&["1", "00", "01"])), []);
     }
 }

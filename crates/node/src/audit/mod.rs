@@ -2,3 +2,4 @@
 
 pub(crate) mod auditor;
 pub(crate) mod backlog_sums;
+pub(crate) mod coverage;

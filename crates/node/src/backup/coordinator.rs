@@ -1,5 +1,5 @@
 //! Takes backups: has every shard copy itself to the archive, finds one cut that all of the copies have, and writes the
-//! manifest. The cut is an [audit's](super::audit), so nothing pauses, and handoffs need no rules of their own.
+//! manifest. The cut is an [audit's](crate::audit::auditor), so nothing pauses, and handoffs need no rules of their own.
 //!
 //! **Invariant:** a manifest names copies of one cut, which are durable and cover every key. Each began after the
 //! backup did, so the backup holds everything that was confirmed before that.
@@ -16,35 +16,27 @@ use std::{
     time::Duration,
 };
 
-use ledger::{BACKUP_CUT_STRIDE, GroupId, Prefix};
+use ledger::{BACKUP_CUT_STRIDE, GroupId, Prefix, Timestamp};
 use routing::Target;
 use wire::{
     Answer, BackupName, BackupProgress, BackupStatus, CopyProgress, Manifest, Note, PeerOp, ShardCopy, Unavailable,
 };
 
+use super::timeouts::{FAILING_TIMEOUT, LOOK_INTERVAL, QUEUE_TIMEOUT, ROUND_INTERVAL, WAITER_TIMEOUT};
 use crate::{
     ArchiveTask, Tokens,
-    audit::auditor::{gaps, shards_in},
-    context::{Context, RpcTag},
+    audit::coverage::{gaps, shards_in},
+    context::{Network, RpcTag},
+    time::Clock,
 };
 
-/// The pause between two rounds. Each costs every shard one command.
-const ROUND_INTERVAL: Duration = Duration::from_millis(40);
 /// A backup gives up once this many rounds have met a failed copy or a silent shard, or have lost their cut. With a
 /// shard that is down, that takes about a minute.
 const MAX_SETBACKS: u32 = 64;
-/// It also gives up once copies have kept failing for this long. Each fails only when its write times out, if the archive hangs.
-const FAILING_TIMEOUT: Duration = Duration::from_secs(60);
-/// A request that waits its turn is forgotten once its caller has not asked for this long.
-const WAITER_TIMEOUT: Duration = Duration::from_secs(60);
 /// How many requests' results are kept for their callers to fetch.
 const KEPT_RESULTS: usize = 16;
 /// A scheduled backup that has failed is tried again this many times in each of the policy's intervals.
 const ATTEMPTS_AN_INTERVAL: u32 = 4;
-/// The longest pause before the archive is asked again for its newest backup, when it has not answered.
-const LOOK_INTERVAL: Duration = Duration::from_secs(10);
-/// How long the schedule gives way to a caller that was told to wait. Callers ask ten times a second.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Takes one backup at a time.
 #[derive(Default)]
@@ -120,70 +112,70 @@ struct Round {
 }
 
 impl Backups {
-    pub fn request(&mut self, request: u64, cx: &mut Context) -> BackupProgress {
+    pub fn request(&mut self, request: u64, clock: &Clock, net: &mut Network) -> BackupProgress {
         if let Some((_, result)) = self.results.iter().find(|(number, _)| *number == request) {
             return result.clone();
         }
-        self.waiters.retain(|_, waiter| cx.env.now.saturating_sub(waiter.asked) < WAITER_TIMEOUT);
+        self.waiters.retain(|_, waiter| net.env.now.saturating_sub(waiter.asked) < WAITER_TIMEOUT);
         if let Some(reason) = self.waiters.get(&request).and_then(|waiter| waiter.failure.clone()) {
             return BackupProgress::Failed(reason);
         }
         let backup = self.running.get_or_insert_with(|| {
             let patience = self.waiters.remove(&request).unwrap_or_default().patience;
-            Backup { patience, ..Backup::new(Some(request), cx) }
+            Backup { patience, ..Backup::new(Some(request), clock, net) }
         });
         if backup.request == Some(request) {
             return backup.progress.clone();
         }
-        self.queued = Some(cx.env.now);
-        self.waiters.entry(request).or_default().asked = cx.env.now;
+        self.queued = Some(net.env.now);
+        self.waiters.entry(request).or_default().asked = net.env.now;
         BackupProgress::Queued
     }
 
     /// `keeps_schedule`: this node leads the first key's shard. Two that both think so only take a backup too many.
-    pub fn tick(&mut self, keeps_schedule: bool, cx: &mut Context) {
+    pub fn tick(&mut self, keeps_schedule: bool, clock: &Clock, net: &mut Network) {
         if let Some(backup) = &mut self.running {
-            if matches!(backup.stage, Stage::Resting(until) if cx.env.now >= until) {
-                backup.start_round(cx);
+            if matches!(backup.stage, Stage::Resting(until) if net.env.now >= until) {
+                backup.start_round(net);
             }
         } else if keeps_schedule
-            && let Some(every) = self.overdue_interval(cx)
-            && has_passed(every / ATTEMPTS_AN_INTERVAL, self.began, cx)
-            && has_passed(LOOK_INTERVAL.min(every / ATTEMPTS_AN_INTERVAL), self.looked, cx)
-            && has_passed(QUEUE_TIMEOUT, self.queued, cx)
-            && is_formed(cx)
+            && let Some(every) = self.overdue_interval(clock, net)
+            && has_passed(every / ATTEMPTS_AN_INTERVAL, self.began, net.env.now)
+            && has_passed(LOOK_INTERVAL.min(every / ATTEMPTS_AN_INTERVAL), self.looked, net.env.now)
+            && has_passed(QUEUE_TIMEOUT, self.queued, net.env.now)
+            && is_formed(net)
         {
             // Another node may have taken one, so the archive is asked first.
-            self.looked = Some(cx.env.now);
-            cx.env.use_archive(ArchiveTask::FindBackup(cx.clock.time(cx.env.now)));
+            self.looked = Some(net.env.now);
+            net.env.use_archive(ArchiveTask::FindBackup(clock.time(net.env.now)));
         }
     }
 
     /// The archive has said which is its newest complete backup.
-    pub fn found(&mut self, newest: Option<BackupName>, cx: &mut Context) {
+    pub fn found(&mut self, newest: Option<BackupName>, clock: &Clock, net: &mut Network) {
         self.newest = newest;
-        if self.overdue_interval(cx).is_some() && self.running.is_none() {
-            self.began = Some(cx.env.now);
-            self.running = Some(Backup::new(None, cx));
+        if self.overdue_interval(clock, net).is_some() && self.running.is_none() {
+            self.began = Some(net.env.now);
+            self.running = Some(Backup::new(None, clock, net));
         }
     }
 
     /// The archive could not say. If it works otherwise, then what it holds may fail every search, as a long row of
     /// incomplete backups does. So the schedule goes by what this node knows, and at worst takes a backup too many.
-    pub fn not_found(&mut self, cx: &mut Context) {
-        if cx.archive.is_reached() {
-            self.found(self.newest, cx);
+    pub fn not_found(&mut self, reaches_archive: bool, clock: &Clock, net: &mut Network) {
+        if reaches_archive {
+            self.found(self.newest, clock, net);
         }
     }
 
-    pub fn answered(&mut self, answer: Answer, tokens: &Tokens, cx: &mut Context) {
+    pub fn answered(&mut self, answer: Answer, tokens: &Tokens, latest_cut: &mut u64, net: &mut Network) {
         let backup = self.running.as_mut().expect("a backup's call was answered while no backup was running");
-        let Some(setback) = backup.answered(answer, tokens, cx) else { return };
+        let Some(setback) = backup.answered(answer, tokens, latest_cut, net) else { return };
         // A round that has just been started has calls open, and must end first.
-        let gives_up = backup.patience.runs_out(&setback, cx.env.now) && matches!(backup.stage, Stage::Resting(_));
-        self.tell_waiters(&setback, cx.env.now);
+        let gives_up = backup.patience.runs_out(&setback, net.env.now) && matches!(backup.stage, Stage::Resting(_));
+        self.tell_waiters(&setback, net.env.now);
         if gives_up {
-            self.conclude(Err(setback.reason), cx);
+            self.conclude(Err(setback.reason), net);
         }
     }
 
@@ -196,34 +188,34 @@ impl Backups {
     }
 
     /// A backup that another node began in the same millisecond has the same name. The later to end begins again.
-    pub fn manifest_written(&mut self, result: Result<bool, String>, cx: &mut Context) {
+    pub fn manifest_written(&mut self, result: Result<bool, String>, clock: &Clock, net: &mut Network) {
         match result.clone() {
             // The troubles that they have seen are over.
             Ok(_) => self.waiters.values_mut().for_each(|waiter| waiter.patience = Patience::default()),
-            Err(reason) => self.tell_waiters(&Setback { reason, is_failure: true }, cx.env.now),
+            Err(reason) => self.tell_waiters(&Setback { reason, is_failure: true }, net.env.now),
         }
         if result == Ok(false) {
-            let request = self.stop(cx).request;
-            self.running = Some(Backup::new(request, cx));
+            let request = self.stop(net).request;
+            self.running = Some(Backup::new(request, clock, net));
         } else {
-            self.conclude(result.map(drop), cx);
+            self.conclude(result.map(drop), net);
         }
     }
 
-    fn stop(&mut self, cx: &mut Context) -> Backup {
+    fn stop(&mut self, net: &mut Network) -> Backup {
         let backup = self.running.take().expect("a backup ended while none was running");
-        for shard in shards_in(Prefix::ROOT, cx.hints.routes()) {
-            cx.call(PeerOp::EndCopy { key: shard.first(), backup: backup.name }, Target::Owner, RpcTag::Nobody);
+        for shard in shards_in(Prefix::ROOT, net.hints.routes()) {
+            net.call(PeerOp::EndCopy { key: shard.first(), backup: backup.name }, Target::Owner, RpcTag::Nobody);
         }
         backup
     }
 
     /// Ends the running backup. Without an error, its manifest is durable.
-    fn conclude(&mut self, result: Result<(), String>, cx: &mut Context) {
-        let Backup { request, name, .. } = self.stop(cx);
+    fn conclude(&mut self, result: Result<(), String>, net: &mut Network) {
+        let Backup { request, name, .. } = self.stop(net);
         self.trouble = result.err();
         self.newest = if self.trouble.is_none() { Some(name) } else { self.newest };
-        cx.env.output.note(Note::BackedUp { name, trouble: self.trouble.clone() });
+        net.env.output.note(Note::BackedUp { name, trouble: self.trouble.clone() });
         let result = self.trouble.clone().map_or(BackupProgress::Done(name), BackupProgress::Failed);
         self.results.extend(request.map(|request| (request, result)));
         if self.results.len() > KEPT_RESULTS {
@@ -231,19 +223,22 @@ impl Backups {
         }
     }
 
-    pub fn status(&self, cx: &Context) -> BackupStatus {
-        BackupStatus { newest: self.newest.zip(self.age(cx)), trouble: self.trouble.clone() }
+    pub fn status(&self, time: Timestamp) -> BackupStatus {
+        BackupStatus { newest: self.newest.zip(self.age(time)), trouble: self.trouble.clone() }
     }
 
     /// None too if the newest is dated in the future, so that a clock that was once wrong does not stop the schedule.
-    fn age(&self, cx: &Context) -> Option<Duration> {
+    fn age(&self, time: Timestamp) -> Option<Duration> {
         let BackupName(began) = self.newest?;
-        cx.clock.time(cx.env.now).0.checked_sub(began.0).map(Duration::from_millis)
+        time.0.checked_sub(began.0).map(Duration::from_millis)
     }
 
     /// The policy's interval, if the newest backup that this node knows of is older.
-    fn overdue_interval(&self, cx: &Context) -> Option<Duration> {
-        cx.hints.policy().backup_every.filter(|&every| self.age(cx).is_none_or(|age| age >= every))
+    fn overdue_interval(&self, clock: &Clock, net: &Network) -> Option<Duration> {
+        net.hints
+            .policy()
+            .backup_every
+            .filter(|&every| self.age(clock.time(net.env.now)).is_none_or(|age| age >= every))
     }
 }
 
@@ -267,27 +262,33 @@ impl Setback {
 }
 
 impl Backup {
-    fn new(request: Option<u64>, cx: &Context) -> Backup {
+    fn new(request: Option<u64>, clock: &Clock, net: &Network) -> Backup {
         Backup {
             request,
-            name: BackupName(cx.clock.time(cx.env.now)),
+            name: BackupName(clock.time(net.env.now)),
             cut: 0,
             stored: BTreeMap::new(),
             copying: Vec::new(),
             ever_ready: BTreeSet::new(),
             patience: Patience::default(),
-            progress: BackupProgress::Copying { ready: 0, shards: cx.hints.routes().spans().count() as u32 },
-            stage: Stage::Resting(cx.env.now),
+            progress: BackupProgress::Copying { ready: 0, shards: net.hints.routes().spans().count() as u32 },
+            stage: Stage::Resting(net.env.now),
         }
     }
 
-    fn start_round(&mut self, cx: &mut Context) {
+    fn start_round(&mut self, net: &mut Network) {
         self.stage =
-            Stage::Asking(Round { open_calls: ask(Prefix::ROOT, self.name, self.cut, cx), ..Round::default() });
+            Stage::Asking(Round { open_calls: ask(Prefix::ROOT, self.name, self.cut, net), ..Round::default() });
     }
 
     /// Returns the round's setback, if this answer ends a round that had one.
-    fn answered(&mut self, answer: Answer, tokens: &Tokens, cx: &mut Context) -> Option<Setback> {
+    fn answered(
+        &mut self,
+        answer: Answer,
+        tokens: &Tokens,
+        latest_cut: &mut u64,
+        net: &mut Network,
+    ) -> Option<Setback> {
         let Stage::Asking(round) = &mut self.stage else { unreachable!("a backup's call was answered between rounds") };
         round.open_calls -= 1;
         if let Answer::Copy { serves, progress } = answer {
@@ -309,24 +310,24 @@ impl Backup {
         // The routes were stale if some keys have had no answer, though no call has failed.
         if round.open_calls == 0 && round.trouble.is_none() {
             let unheard = gaps(Prefix::ROOT, &round.heard);
-            round.open_calls = unheard.into_iter().map(|gap| ask(gap, self.name, self.cut, cx)).sum();
+            round.open_calls = unheard.into_iter().map(|gap| ask(gap, self.name, self.cut, net)).sum();
         }
         if round.open_calls > 0 {
             return None;
         }
         let round = std::mem::take(round);
-        self.end_round(round, tokens, cx)
+        self.end_round(round, tokens, latest_cut, net)
     }
 
-    fn end_round(&mut self, round: Round, tokens: &Tokens, cx: &mut Context) -> Option<Setback> {
+    fn end_round(&mut self, round: Round, tokens: &Tokens, latest_cut: &mut u64, net: &mut Network) -> Option<Setback> {
         let Round { mut trouble, heard, copying, storing, .. } = round;
         self.progress =
             BackupProgress::Copying { ready: (heard.len() - copying.len()) as u32, shards: heard.len() as u32 };
         let were_copying = std::mem::replace(&mut self.copying, copying);
-        self.stage = Stage::Resting(cx.env.now + ROUND_INTERVAL);
+        self.stage = Stage::Resting(net.env.now + ROUND_INTERVAL);
         let stored = Vec::from_iter(self.stored.values().map(|copy| copy.marker.prefix));
         if gaps(Prefix::ROOT, &stored).is_empty() {
-            self.write_manifest(tokens, cx);
+            self.write_manifest(tokens, net);
             return None;
         }
         if !gaps(Prefix::ROOT, &[stored, storing].concat()).is_empty() {
@@ -336,9 +337,9 @@ impl Backup {
                 && gaps(Prefix::ROOT, &Vec::from_iter(self.ever_ready.iter().copied())).is_empty();
             if (self.copying.is_empty() || has_new_shard) && trouble.is_none() {
                 // Every answer has brought this node's number up to its shard's, so the next is new to all.
-                cx.cut = (cx.cut + 1).next_multiple_of(BACKUP_CUT_STRIDE);
-                self.cut = cx.cut;
-                self.start_round(cx);
+                *latest_cut = (*latest_cut + 1).next_multiple_of(BACKUP_CUT_STRIDE);
+                self.cut = *latest_cut;
+                self.start_round(net);
             }
             if has_lost_cut {
                 trouble.get_or_insert_with(|| {
@@ -349,36 +350,36 @@ impl Backup {
         trouble
     }
 
-    fn write_manifest(&mut self, tokens: &Tokens, cx: &mut Context) {
+    fn write_manifest(&mut self, tokens: &Tokens, net: &mut Network) {
         let manifest = Manifest {
-            format: cx.env.format,
+            format: net.env.format,
             name: self.name,
-            cluster_config: cx.env.cluster_config(),
+            cluster_config: net.env.cluster_config(),
             cut: self.cut,
             shards: self.stored.values().copied().collect(),
-            policy: cx.hints.policy(),
+            policy: net.hints.policy(),
             tokens: tokens.all().cloned().collect(),
         };
-        cx.env.use_archive(ArchiveTask::WriteManifest(Box::new(manifest)));
+        net.env.use_archive(ArchiveTask::WriteManifest(Box::new(manifest)));
         self.stage = Stage::WritingManifest;
     }
 }
 
-fn has_passed(pause: Duration, since: Option<Duration>, cx: &Context) -> bool {
-    since.is_none_or(|since| cx.env.now.saturating_sub(since) >= pause)
+fn has_passed(pause: Duration, since: Option<Duration>, now: Duration) -> bool {
+    since.is_none_or(|since| now.saturating_sub(since) >= pause)
 }
 
 /// Whether every shard has been given its voters. A restored cluster serves nothing until then, and that can take minutes.
-fn is_formed(cx: &Context) -> bool {
-    let replicas = usize::from(cx.env.cluster_config().replicas);
-    cx.hints.routes().spans().all(|(_, route)| route.roster.voters.len() >= replicas)
+fn is_formed(net: &Network) -> bool {
+    let replicas = usize::from(net.env.cluster_config().replicas);
+    net.hints.routes().spans().all(|(_, route)| route.roster.voters.len() >= replicas)
 }
 
 /// Asks each shard under `prefix` about its copy, and returns the number of calls.
-fn ask(prefix: Prefix, backup: BackupName, cut: u64, cx: &mut Context) -> usize {
-    let shards = shards_in(prefix, cx.hints.routes());
+fn ask(prefix: Prefix, backup: BackupName, cut: u64, net: &mut Network) -> usize {
+    let shards = shards_in(prefix, net.hints.routes());
     for shard in &shards {
-        cx.call(PeerOp::Copy { key: shard.first(), backup, cut }, Target::Owner, RpcTag::Backup);
+        net.call(PeerOp::Copy { key: shard.first(), backup, cut }, Target::Owner, RpcTag::Backup);
     }
     shards.len()
 }

@@ -1,4 +1,5 @@
 //! Backups: a copy of every shard in the archive, all at one cut.
 
 pub(crate) mod coordinator;
+mod timeouts;
 pub(crate) mod upload;

@@ -15,28 +15,23 @@ use ledger::{BACKUP_CUT_STRIDE, BackupCut, BackupSlice, CopyId, Shard};
 use rand::Rng;
 use wire::{BackupName, CopyProgress, PartId, ShardCopy};
 
+use super::timeouts::{ABANDONED_TIMEOUT, STEP_INTERVAL};
 use crate::{
     ArchiveTask,
-    context::Context,
     env::Env,
     flow::{
-        budget::{CopyJob, Priority},
+        budget::{CopyJob, Priority, Slots},
         upload_size::PartLimit,
     },
     group::Group,
 };
 
-/// A copy that nobody has asked after for this long is dropped. Its backup asks at least once a second.
-const ABANDONED_TIMEOUT: Duration = Duration::from_secs(5);
 /// A part is closed at this many bytes for each record that a slice may hold, which makes it 4 MB, if not sooner.
 const PART_BYTES_PER_RECORD: usize = 1600;
 /// The walk waits while this many parts are not durable yet. Changes cannot wait, and go on filling parts.
 const WINDOW: usize = 2;
 /// A copy with this many parts in memory is dropped: the archive is slower than the shard changes.
 const MAX_WAITING_PARTS: usize = 64;
-/// The least time between two steps of a copy. A backup ends with its slowest copy, so one that took every free slot of
-/// its node's budget would only add to a burst of writes, and then follow changes for longer.
-const STEP_INTERVAL: Duration = Duration::from_millis(10);
 /// A backup may lose this many cuts before handoffs wait for it. Most lose none, so they hold up no split.
 const MAX_LOST_CUTS: u32 = 8;
 
@@ -94,11 +89,14 @@ impl Uploads {
         self.0.into_values().for_each(|upload| shard.cancel_copy(upload.copy));
     }
 
-    pub fn advance(&mut self, group: &mut Group, cx: &mut Context) {
-        for (_, abandoned) in self.0.extract_if(.., |_, upload| cx.env.now - upload.asked > ABANDONED_TIMEOUT) {
+    pub fn advance(&mut self, group: &mut Group, slots: &mut Slots, env: &mut Env) {
+        for (_, abandoned) in self.0.extract_if(.., |_, upload| env.now - upload.asked > ABANDONED_TIMEOUT) {
             group.shard.cancel_copy(abandoned.copy);
         }
-        self.0.values_mut().filter(|upload| upload.failure.is_none()).for_each(|upload| upload.advance(group, cx));
+        self.0
+            .values_mut()
+            .filter(|upload| upload.failure.is_none())
+            .for_each(|upload| upload.advance(group, slots, env));
     }
 
     pub fn written(&mut self, part: PartId, result: &Result<(), String>, env: &mut Env) {
@@ -133,13 +131,13 @@ impl Upload {
         }
     }
 
-    fn advance(&mut self, group: &mut Group, cx: &mut Context) {
-        if let Some(records) = cx.next_step(&mut self.job, Priority::Low, group.inflow()) {
+    fn advance(&mut self, group: &mut Group, slots: &mut Slots, env: &mut Env) {
+        if let Some(records) = slots.next_step(&mut self.job, Priority::Low, group.inflow(), env) {
             let is_walking = self.waiting.len() < WINDOW && !group.shard.is_ready_for_cut(self.copy);
             group.shard.step_backup(self.copy, if is_walking { records } else { 0 });
-            self.job.job.rest(cx.env.now + STEP_INTERVAL);
+            self.job.job.rest(env.now + STEP_INTERVAL);
         }
-        self.gather(&mut group.shard, &mut cx.env);
+        self.gather(&mut group.shard, env);
     }
 
     /// Puts the shard's new slices into parts.

@@ -2,26 +2,29 @@
 
 pub(crate) mod archive;
 pub(crate) mod lease;
+mod network;
 mod pending;
-mod placement_view;
+mod placing;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use ledger::{Absence, AccountId, Currency, GroupId, Key, Mark, Query, Shard};
-use placement::NodeLoad;
-use routing::{Calls, Target};
-use wire::{Note, Op, PeerOp, TokenId};
+use ledger::{Absence, AccountId, Currency, GroupId, Mark, Query, Shard};
+use placement::{NodeLoad, Peers as _};
+use routing::Calls;
+use wire::{Addr, Condition, TokenId};
 
 use self::archive::Archive;
-pub(crate) use self::pending::{
-    CensusRpc, Check, HOLD_TIMEOUT, LeaderRpc, LongRead, PendingRequest, RPC_TIMEOUT, RpcTag, View,
+pub(crate) use self::{
+    network::{Network, NetworkMut, network},
+    pending::{CensusRpc, Check, HOLD_TIMEOUT, LeaderRpc, LongRead, PendingRequest, RPC_TIMEOUT, RpcTag, View},
+    placing::Placing,
 };
 use crate::{
     cluster::{gossip::Hints, overlay::Overlay, peers::Peers, rooms::Rooms},
     env::Env,
     flow::{
         batching::BatchTimer,
-        budget::{Budget, CopyJob, Job, Priority},
+        budget::Budget,
         delay::QueueingDelay,
         intake::Intake,
         links::Links,
@@ -56,27 +59,42 @@ pub(crate) struct Context {
     pub cut: u64,
     /// Requests that a replica could not answer after all. They are dispatched again at the end of the turn.
     pub returned: Vec<PendingRequest>,
+    pub seen_payees: SeenPayees,
+}
+
+/// The payees that replicas have met in their logs, for `payments::payees` to cache.
+#[derive(Default)]
+pub(crate) struct SeenPayees {
     /// The payees of receipts that leaders have taken over, on their way into the cache. Their shard may be out of reach.
-    pub inherited_payees: BTreeMap<AccountId, Currency>,
+    pub inherited: BTreeMap<AccountId, Currency>,
     /// Other shards' accounts that followers have seen paid in this turn. Their node may lead next, with those shards away.
-    pub paid_payees: Vec<(AccountId, Currency)>,
+    pub paid: Vec<(AccountId, Currency)>,
 }
 
 impl Context {
+    /// What a feature borrows to ask the `placement` crate for a decision, and to act on it.
+    pub fn placing(&mut self) -> Placing<'_> {
+        let Context { env, hints, calls, overlay, load, peers, archive, .. } = self;
+        Placing { net: Network { env, hints, calls, overlay }, load, peers, archive }
+    }
+
+    /// What this node tells others of itself.
+    pub fn condition(&self) -> Condition {
+        placing::condition(&self.load, &self.hints, &self.archive, &self.env.config)
+    }
+
+    /// Whether this node, or another that it has heard from lately, can hold no more accounts.
+    pub fn is_out_of_memory(&self, node: &Addr) -> bool {
+        if *node == self.env.config.addr {
+            self.load.accounts >= self.env.config.limits.max_accounts
+        } else {
+            self.peers.report(node).is_some_and(|report| report.condition == Condition::OutOfMemory)
+        }
+    }
+
     /// How long a request may wait before this node sees it: in its caller's pause, and then in the node's queues.
     pub fn callers_wait(&self) -> Duration {
         self.pacing.longest_pause(self.env.now) + self.delay.standing()
-    }
-
-    /// Calls another node. `routing` finds it and retries, and the answer goes to whatever `tag` names.
-    pub fn call(&mut self, op: PeerOp, target: Target, tag: RpcTag) {
-        let now = self.env.now;
-        self.calls.start(now, self.hints.routes(), Op::Peer(op), target, now + RPC_TIMEOUT, tag);
-    }
-
-    /// The group that owns this key, as far as the hints say.
-    pub fn owner(&self, key: Key) -> Option<GroupId> {
-        self.hints.routes().get(key).map(|route| route.marker.group)
     }
 
     /// A place for a request that must wait for this shard, unless too many do.
@@ -108,25 +126,5 @@ impl Context {
     /// Queues a read until the node has time for it. It is refused if its token's other reads keep it waiting too long.
     pub fn read_in_turn(&mut self, token: TokenId, read: LongRead) {
         self.readers.push(token, self.env.now + HOLD_TIMEOUT, read);
-    }
-
-    /// The number of records in a copy's next step, if its turn has come. `inflow` is its group's.
-    pub fn next_step(&mut self, copy: &mut CopyJob, priority: Priority, inflow: u64) -> Option<u32> {
-        self.take_slot(&mut copy.job, priority).then(|| copy.step_size(priority, inflow, &self.env.config.limits))
-    }
-
-    /// Whether a job's next step is due. If so, the budget counts it as taken.
-    pub fn take_slot(&mut self, job: &mut Job, priority: Priority) -> bool {
-        let is_due = job.is_due(&mut self.env);
-        if is_due {
-            self.budget.spend(job, priority, &self.delay, &mut self.env);
-        }
-        is_due
-    }
-
-    /// Logs a leader's decision and the reason for it, for operators.
-    pub fn decided(&mut self, group: GroupId, reason: String) {
-        let shard = self.hints.routes().spans().find(|(_, route)| route.marker.group == group).map(|(span, _)| span);
-        self.env.output.note(Note::Decided { group, shard, reason });
     }
 }

@@ -15,7 +15,13 @@ use ledger::{Garbage, Handoff};
 use rand::{SeedableRng, rngs::SmallRng};
 use wire::{ClusterConfig, Failpoint, Format, Share, Stage};
 
-use self::{disk_stall::DiskStall, metrics::Metrics, output::Output, profile::Profiler, wal::Wal};
+use self::{
+    disk_stall::DiskStall,
+    metrics::Metrics,
+    output::Output,
+    profile::Profiler,
+    wal::{Record, Wal},
+};
 use crate::{ArchiveTask, Config, Effect, Identity};
 
 pub(crate) struct Env {
@@ -112,6 +118,14 @@ impl Env {
     /// Whether a failpoint stops this handoff at this stage.
     pub fn is_at_failpoint(&self, handoff: Handoff, stage: Stage) -> bool {
         self.failpoints.iter().any(|failpoint| failpoint.stage == stage && handoff.touches(failpoint.prefix))
+    }
+
+    /// The format must be one that this build supports.
+    pub fn raise_format(&mut self, format: Format) {
+        if format > self.format {
+            self.format = format;
+            self.wal.append(&Record::Format(format));
+        }
     }
 
     pub fn use_archive(&mut self, task: ArchiveTask) {

@@ -73,7 +73,37 @@ impl Job {
     }
 }
 
+/// What a job borrows to take its steps.
+pub(crate) struct Slots<'a> {
+    budget: &'a mut Budget,
+    delay: &'a QueueingDelay,
+}
+
+impl Slots<'_> {
+    pub fn is_congested(&self) -> bool {
+        self.delay.is_congested()
+    }
+
+    /// Whether a job's next step is due. If so, the budget counts it as taken.
+    pub fn take(&mut self, job: &mut Job, priority: Priority, env: &mut Env) -> bool {
+        let is_due = job.is_due(env);
+        if is_due {
+            self.budget.spend(job, priority, self.delay, env);
+        }
+        is_due
+    }
+
+    /// The number of records in a copy's next step, if its turn has come. `inflow` is its group's.
+    pub fn next_step(&mut self, copy: &mut CopyJob, priority: Priority, inflow: u64, env: &mut Env) -> Option<u32> {
+        self.take(&mut copy.job, priority, env).then(|| copy.step_size(priority, inflow, &env.config.limits))
+    }
+}
+
 impl Budget {
+    pub fn slots<'a>(&'a mut self, delay: &'a QueueingDelay) -> Slots<'a> {
+        Slots { budget: self, delay }
+    }
+
     /// Sends a job that has just taken a step to the back of the queue.
     pub fn spend(&mut self, job: &mut Job, priority: Priority, delay: &QueueingDelay, env: &mut Env) {
         job.next_step = self.next_slot(priority, delay.is_congested(), env.now);

@@ -15,32 +15,28 @@ use rand::seq::IteratorRandom;
 use routing::{Routes, Target};
 use wire::{Addr, Answer, Birth, Create, Intent, Note, Op, PeerOp, ReplicaId, Roster, Stage};
 
+use super::timeouts::{CONVERGE_TIMEOUT, DETOUR_AFTER, IDLE_INTERVAL};
 use crate::{
-    cluster::overlay::Overlay,
-    context::{Context, LeaderRpc},
+    cluster::{gossip::Hints, overlay::Overlay},
+    context::{LeaderRpc, Network},
     env::Env,
     flow::{
         backpressure::Bounds,
-        budget::{CopyJob, Priority},
+        budget::{CopyJob, Priority, Slots},
     },
     group::Group,
     membership::repair::send_invitation,
     payments::proposals::Proposals,
 };
 
-/// The pause after a failed call to the receiver, and between parcels while a failpoint holds the handoff.
-const IDLE_INTERVAL: Duration = Duration::from_millis(20);
 /// The copy is iterative, like pre-copy in live migration: once every record is packed, each round carries only what
 /// changed during the last. After this many rounds, or after `CONVERGE_TIMEOUT`, the giver stops waiting for the rounds
 /// to shrink and for the receiver's voters to catch up.
 const MAX_ROUNDS: u32 = 100;
-const CONVERGE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The sliding window: how many parcels may be asked for before the oldest is imported.
 const WINDOW: u64 = 8;
 /// The size of a sealed range's parcels. A window of these keeps both groups busy, and leaves time for heartbeats.
 const SEALED_PARCEL_SLICES: u32 = 8;
-/// How long a closing parcel goes unanswered before it is sent through another node, and then through the next.
-const DETOUR_AFTER: Duration = Duration::from_millis(150);
 /// Detours share their links with heartbeats, so large parcels are paced to this rate.
 const DETOUR_BYTES_PER_MS: usize = 10_000;
 /// So much goes at once, since a busy node's next turn may be long in coming.
@@ -95,26 +91,26 @@ enum ReceiverState {
 
 impl Giver {
     /// Keeps `giver` in step with the handoff that the shard is giving, if any.
-    pub fn follow(giver: &mut Option<Giver>, group: &Group, cx: &mut Context) {
+    pub fn follow(giver: &mut Option<Giver>, group: &Group, net: &mut Network) {
         let giving = group.shard.giving();
         if let Some(mut ended) = giver.take_if(|giver| giving.is_none_or(|giving| giving.handoff() != giver.handoff)) {
-            ended.reach(if ended.stage >= Stage::Sealed { Stage::Released } else { Stage::Aborted }, &mut cx.env);
+            ended.reach(if ended.stage >= Stage::Sealed { Stage::Released } else { Stage::Aborted }, net.env);
         }
         let Some(giving) = giving else { return };
-        let giver = giver.get_or_insert_with(|| Giver::new(giving, group, cx));
-        giver.reach(stage(giving), &mut cx.env);
-        if giving.is_sealed() && cx.hints.ending(giver.handoff).is_some() {
-            giver.reach(Stage::Activated, &mut cx.env);
+        let giver = giver.get_or_insert_with(|| Giver::new(giving, group, net));
+        giver.reach(stage(giving), net.env);
+        if giving.is_sealed() && net.hints.ending(giver.handoff).is_some() {
+            giver.reach(Stage::Activated, net.env);
         }
     }
 
-    fn new(giving: &Giving, group: &Group, cx: &mut Context) -> Giver {
+    fn new(giving: &Giving, group: &Group, net: &mut Network) -> Giver {
         let (handoff, stage) = (giving.handoff(), stage(giving));
-        cx.env.output.note(Note::Handoff { handoff, stage });
+        net.env.output.note(Note::Handoff { handoff, stage });
         // Nothing is packed until the receiver has agreed.
         let receiver =
             if stage == Stage::Begun { ReceiverState::Unasked } else { ReceiverState::Staging { ready: false } };
-        let (now, policy) = (cx.env.now, cx.hints.policy());
+        let (now, policy) = (net.env.now, net.hints.policy());
         let priority = match stage {
             _ if !handoff.is_split() => Priority::Low,
             // A new leader has not measured the load yet, and the copy may already have been falling behind it.
@@ -199,56 +195,56 @@ impl Giver {
     }
 
     /// Sends the receiver what it lacks.
-    pub fn send(&mut self, group: &Group, cx: &mut Context) {
+    pub fn send(&mut self, group: &Group, net: &mut Network) {
         let Some(giving) = group.shard.giving() else { return };
-        if self.stage >= Stage::Activated || !cx.env.is_due(self.next_call) {
+        if self.stage >= Stage::Activated || !net.env.is_due(self.next_call) {
             return;
         }
         if matches!(self.receiver, ReceiverState::Unasked) && self.calls == 0 {
-            create_receiver(giving, group.shard.size() / 2, &mut cx.env);
-            self.call(PeerOp::Expect(self.handoff.into()), giving, group, cx);
+            create_receiver(giving, group.shard.size() / 2, net.env);
+            self.call(PeerOp::Expect(self.handoff.into()), giving, group, net);
         }
         // Whatever was sent and is neither imported nor on its way was lost or overtaken.
         if self.calls == 0 {
             self.sent = self.imported;
         }
         for parcel in giving.parcels() {
-            if parcel.number >= self.sent && !(parcel.closes && cx.env.is_at_failpoint(self.handoff, Stage::Sealed)) {
+            if parcel.number >= self.sent && !(parcel.closes && net.env.is_at_failpoint(self.handoff, Stage::Sealed)) {
                 self.sent = parcel.number + 1;
-                self.call(import(giving, parcel.clone()), giving, group, cx);
+                self.call(import(giving, parcel.clone()), giving, group, net);
             }
         }
-        self.send_detour(giving, group, cx);
+        self.send_detour(giving, group, net);
     }
 
     /// Sends the closing parcel, and any before it that may be missing, to each of the receiver's voters. They go through
     /// each follower in turn and then through some outsider.
-    fn send_detour(&mut self, giving: &Giving, group: &Group, cx: &mut Context) {
+    fn send_detour(&mut self, giving: &Giving, group: &Group, net: &mut Network) {
         if !giving.parcels().back().is_some_and(|parcel| parcel.closes && parcel.number < self.sent) {
             return;
         }
-        let due = *self.next_detour.get_or_insert(cx.env.now + DETOUR_AFTER);
-        if !cx.env.is_due(due) {
+        let due = *self.next_detour.get_or_insert(net.env.now + DETOUR_AFTER);
+        if !net.env.is_due(due) {
             return;
         }
-        if self.detour.is_empty() && cx.env.is_due(self.heard_at + DETOUR_AFTER) {
-            self.plan_detour(giving, group, cx);
+        if self.detour.is_empty() && net.env.is_due(self.heard_at + DETOUR_AFTER) {
+            self.plan_detour(giving, group, net);
         }
         let mut bytes = 0;
         while let Some((via, member, parcel)) = self.detour.pop_front_if(|_| bytes < DETOUR_BURST_BYTES) {
             bytes += parcel.contents.len();
             let pause = Duration::from_millis((bytes / DETOUR_BYTES_PER_MS) as u64);
-            self.next_detour = Some(cx.env.now + if self.detour.is_empty() { pause.max(DETOUR_AFTER) } else { pause });
+            self.next_detour = Some(net.env.now + if self.detour.is_empty() { pause.max(DETOUR_AFTER) } else { pause });
             let op = import(giving, parcel);
-            Overlay::send_through(&via, member, Op::Peer(op), &mut cx.env);
+            Overlay::send_through(&via, member, Op::Peer(op), net.env);
         }
     }
 
-    fn plan_detour(&mut self, giving: &Giving, group: &Group, cx: &mut Context) {
-        let (members, voters) = (self.receiver_members(giving, cx.hints.routes()), &group.consensus.roster().voters);
+    fn plan_detour(&mut self, giving: &Giving, group: &Group, net: &mut Network) {
+        let (members, voters) = (self.receiver_members(giving, net.hints.routes()), &group.consensus.roster().voters);
         let is_outsider = |node: &&Addr| !members.contains(node) && voters.iter().all(|voter| voter.addr != **node);
-        let outsider = cx.hints.nodes().iter().filter(is_outsider).choose(&mut cx.env.rng);
-        let followers = voters.iter().map(|voter| &voter.addr).filter(|node| **node != cx.env.config.addr);
+        let outsider = net.hints.nodes().iter().filter(is_outsider).choose(&mut net.env.rng);
+        let followers = voters.iter().map(|voter| &voter.addr).filter(|node| **node != net.env.config.addr);
         let ways = Vec::from_iter(followers.chain(outsider));
         let Some(via) = self.detours.checked_rem(ways.len()).map(|turn| ways[turn]) else { return };
         self.detours += 1;
@@ -273,11 +269,11 @@ impl Giver {
         }
     }
 
-    fn call(&mut self, op: PeerOp, giving: &Giving, group: &Group, cx: &mut Context) {
-        let members = self.receiver_members(giving, cx.hints.routes());
+    fn call(&mut self, op: PeerOp, giving: &Giving, group: &Group, net: &mut Network) {
+        let members = self.receiver_members(giving, net.hints.routes());
         if !members.is_empty() {
             self.calls += 1;
-            group.call(op, Target::Group(members), LeaderRpc::Give(self.handoff), cx);
+            group.call(op, Target::Group(members), LeaderRpc::Give(self.handoff), net);
         }
     }
 
@@ -307,19 +303,25 @@ impl Giver {
     }
 
     /// The next entry for the giver's own log. The last one has been applied.
-    pub fn next_step(&mut self, proposals: &Proposals, group: &Group, cx: &mut Context) -> Option<Step> {
+    pub fn next_step(
+        &mut self,
+        proposals: &Proposals,
+        group: &Group,
+        slots: &mut Slots,
+        net: &mut Network,
+    ) -> Option<Step> {
         let (giving, handoff) = (group.shard.giving()?, self.handoff);
         if self.stage == Stage::Activated {
             // A giver that was merged away is dropped whole, with no entry.
-            let ending = cx
+            let ending = net
                 .hints
                 .ending(handoff)
-                .filter(|_| handoff.is_split() && !cx.env.is_at_failpoint(handoff, Stage::Activated));
+                .filter(|_| handoff.is_split() && !net.env.is_at_failpoint(handoff, Stage::Activated));
             return ending.map(|route| Step::Release(route.marker));
         }
-        if let Some(reason) = self.reason_to_abort(giving, cx) {
-            cx.decided(group.id, format!("abort the handoff of {:?}: {reason}", handoff.moving()));
-            cx.env.metrics.explain(handoff, &reason, cx.env.now);
+        if let Some(reason) = self.reason_to_abort(giving, net) {
+            net.decided(group.id, format!("abort the handoff of {:?}: {reason}", handoff.moving()));
+            net.env.metrics.explain(handoff, &reason, net.env.now);
             return Some(Step::Abort(handoff));
         }
         let ready = match self.receiver {
@@ -332,28 +334,28 @@ impl Giver {
         };
 
         if !giving.is_packed() {
-            return self.pack(proposals, group, cx);
+            return self.pack(proposals, group, slots, net);
         }
-        let is_paused = cx.env.is_at_failpoint(handoff, Stage::Copying);
+        let is_paused = net.env.is_at_failpoint(handoff, Stage::Copying);
         if !is_paused {
-            self.packed_at.get_or_insert(cx.env.now);
+            self.packed_at.get_or_insert(net.env.now);
         }
         if giving.is_sealed() || self.oldest_parcel(giving) < giving.next_parcel() {
             return None;
         }
         // With one slice of changes a seal costs no more than its two commits. Under backpressure the backlog is the
         // soft limit, and what was in the log when that was reached.
-        let (backlog, limits) = (giving.unpacked_changes() as u64, &cx.env.config.limits);
+        let (backlog, limits) = (giving.unpacked_changes() as u64, &net.env.config.limits);
         let (is_small, is_bounded) =
             (backlog <= limits.slice_records.into(), backlog <= 2 * Bounds::uncopied(limits).soft());
-        let is_fresh = self.imported > 0 && cx.env.now - self.heard_at < IDLE_INTERVAL;
-        let has_waited = self.rounds >= MAX_ROUNDS || !self.is_about_to_seal(&cx.env);
+        let is_fresh = self.imported > 0 && net.env.now - self.heard_at < IDLE_INTERVAL;
+        let has_waited = self.rounds >= MAX_ROUNDS || !self.is_about_to_seal(net.env);
         if !is_paused && is_fresh && (ready && is_small || has_waited && is_bounded) {
             return Some(Step::Seal(handoff));
         }
-        let round = self.pack(proposals, group, cx)?;
+        let round = self.pack(proposals, group, slots, net)?;
         if is_paused {
-            self.copy.job.rest(cx.env.now + IDLE_INTERVAL);
+            self.copy.job.rest(net.env.now + IDLE_INTERVAL);
         } else {
             self.rounds += 1;
         }
@@ -362,28 +364,34 @@ impl Giver {
 
     /// Packs the next parcel of the first pass while earlier steps are still in the log. That is safe, since one `Pack`
     /// too many only makes a small parcel.
-    pub fn pack_ahead(&mut self, proposals: &Proposals, group: &Group, cx: &mut Context) -> Option<Step> {
+    pub fn pack_ahead(
+        &mut self,
+        proposals: &Proposals,
+        group: &Group,
+        slots: &mut Slots,
+        net: &mut Network,
+    ) -> Option<Step> {
         let giving = group.shard.giving().filter(|giving| !giving.is_packed())?;
-        self.reason_to_abort(giving, cx).is_none().then(|| self.pack(proposals, group, cx))?
+        self.reason_to_abort(giving, net).is_none().then(|| self.pack(proposals, group, slots, net))?
     }
 
-    fn pack(&mut self, proposals: &Proposals, group: &Group, cx: &mut Context) -> Option<Step> {
+    fn pack(&mut self, proposals: &Proposals, group: &Group, slots: &mut Slots, net: &mut Network) -> Option<Step> {
         let (giving, ReceiverState::Staging { ready }) = (group.shard.giving()?, &self.receiver) else { return None };
         let imported = self.oldest_parcel(giving);
         // A split is what relieves a congested node, so it does not yield as other jobs do.
-        let is_relief = self.handoff.is_split() && cx.delay.is_congested();
+        let is_relief = self.handoff.is_split() && slots.is_congested();
         let priority = if is_relief { Priority::Urgent } else { self.priority };
         // A busy receiver or a lagging voter is waited for, unless the copy is urgent: on a slow network a voter always lags.
         let is_urgent = giving.is_sealed() || priority == Priority::Urgent;
-        let has_room = *ready && !self.is_receiver_booked && group.keeps_up(&cx.env);
+        let has_room = *ready && !self.is_receiver_booked && group.keeps_up(net.env);
         let window = if is_urgent || has_room { WINDOW } else { 1 };
         if giving.next_parcel() + proposals.own_steps() >= imported + window {
             return None;
         }
         let records = if giving.is_sealed() {
-            cx.env.config.limits.slice_records * SEALED_PARCEL_SLICES
+            net.env.config.limits.slice_records * SEALED_PARCEL_SLICES
         } else {
-            cx.next_step(&mut self.copy, priority, group.inflow())?
+            slots.next_step(&mut self.copy, priority, group.inflow(), net.env)?
         };
         Some(Step::Pack { handoff: self.handoff, imported, records })
     }
@@ -394,8 +402,8 @@ impl Giver {
     }
 
     /// Why the handoff should be aborted, if it should. A sealed handoff never is, however long it takes.
-    fn reason_to_abort(&self, giving: &Giving, cx: &Context) -> Option<String> {
-        let (env, is_leaving) = (&cx.env, |node| cx.hints.intent(node) != Intent::Serve);
+    fn reason_to_abort(&self, giving: &Giving, net: &Network) -> Option<String> {
+        let (env, is_leaving) = (&*net.env, |node| net.hints.intent(node) != Intent::Serve);
         match &self.receiver {
             _ if giving.is_sealed() => None,
             ReceiverState::Refused(reason) => Some(reason.clone()),
@@ -412,6 +420,13 @@ impl Giver {
             _ => self.withdrawn.map(String::from),
         }
     }
+}
+
+/// The step by which the receiver of an aborted merge drops what it had imported. The receiver of an aborted split
+/// needs none, since its whole group is deleted.
+pub(crate) fn drop_staging(group: &Group, hints: &Hints) -> Option<Step> {
+    let handoff = group.shard.taking().map(|taking| taking.handoff()).filter(|handoff| !handoff.is_split())?;
+    hints.ending(handoff).map(|route| Step::Release(route.marker))
 }
 
 fn import(giving: &Giving, parcel: Parcel) -> PeerOp {
@@ -440,7 +455,7 @@ mod tests {
     use wire::Policy;
 
     use super::*;
-    use crate::{Recovery, env::wal::encode, found, testing};
+    use crate::{Recovery, context::network, env::wal::encode, found, testing};
 
     /// The answers to two calls cross. The refusal is of a parcel from before the seal, and is the last that the giver hears.
     #[test]
@@ -449,6 +464,7 @@ mod tests {
         recovery.replay(&found(&config, testing::IDENTITY, testing::CLUSTER, Policy::default())).unwrap();
         let mut node = testing::start(config, recovery).unwrap();
         let (group, cx) = (&mut node.replicas.values_mut().next().unwrap().group, &mut node.cx);
+        let (slots, net) = (&mut cx.budget.slots(&cx.delay), network!(cx));
         let apply = |group: &mut Group, step: Step| _ = group.shard.apply(Timestamp(0), step.into()).unwrap();
         let handoff = Handoff { giver: group.shard.marker().unwrap(), receiver: Receiver::New(GroupId(2)) };
         apply(group, Step::Begin { handoff, address: encode(group.consensus.roster()).into() });
@@ -456,15 +472,15 @@ mod tests {
             apply(group, Step::Pack { handoff, imported: 0, records: 1000 });
         }
         apply(group, Step::Seal(handoff));
-        let (mut giver, proposals) = (Giver::new(group.shard.giving().unwrap(), group, cx), Proposals::default());
-        giver.send(group, cx);
+        let (mut giver, proposals) = (Giver::new(group.shard.giving().unwrap(), group, net), Proposals::default());
+        giver.send(group, net);
 
-        giver.answered(&Answer::Spoiled { parcel: 0 }, group, &cx.env);
-        let repack = giver.next_step(&proposals, group, cx).unwrap();
+        giver.answered(&Answer::Spoiled { parcel: 0 }, group, net.env);
+        let repack = giver.next_step(&proposals, group, slots, net).unwrap();
         apply(group, repack);
         assert!(group.shard.giving().unwrap().parcels().is_empty());
-        giver.answered(&Answer::Conflict("a node of the new shard has been wiped".into()), group, &cx.env);
-        let step = giver.next_step(&proposals, group, cx);
+        giver.answered(&Answer::Conflict("a node of the new shard has been wiped".into()), group, net.env);
+        let step = giver.next_step(&proposals, group, slots, net);
         assert!(matches!(step, Some(Step::Pack { .. })), "the sealed range waits for ever, after {step:?}");
     }
 }

@@ -3,3 +3,4 @@
 pub(crate) mod giver;
 pub(crate) mod parcel_dedup;
 pub(crate) mod planner;
+mod timeouts;

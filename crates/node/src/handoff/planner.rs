@@ -8,7 +8,7 @@ use rand::Rng;
 use wire::{Answer, NodeCapacity, Op, Roster, Unavailable};
 
 use crate::{
-    context::{Context, PendingRequest},
+    context::{PendingRequest, Placing},
     env::wal::encode,
     group::Group,
     membership::survey::Survey,
@@ -72,14 +72,14 @@ impl Planner {
 
     /// Takes an operator's request to split or merge. A repeat for the handoff under way is not an error, since the
     /// first answer may have been lost.
-    pub fn request(&mut self, request: PendingRequest, group: &Group, cx: &mut Context) {
+    pub fn request(&mut self, request: PendingRequest, group: &Group, cx: &mut Placing) {
         let giving = group.shard.giving().map(|giving| giving.handoff());
         let marker = giving.map(|handoff| handoff.giver).or(group.shard.marker());
         let prefix = marker.expect("a request reached a shard that has no marker").prefix;
         let is_split = matches!(request.op, Op::Split(_));
         let is_under_way =
             self.plan.as_ref().map(Plan::is_split).or(giving.map(|handoff| handoff.is_split())) == Some(is_split);
-        let beside = prefix.sibling().and_then(|sibling| cx.hints.routes().get(sibling.first()));
+        let beside = prefix.sibling().and_then(|sibling| cx.net.hints.routes().get(sibling.first()));
         let sibling = beside.filter(|route| Some(route.marker.prefix) == prefix.sibling());
         let reshard = match request.op {
             Op::Split(named) if named != prefix => {
@@ -97,12 +97,14 @@ impl Planner {
                 return self.operators.push(request);
             }
             _ if !self.is_idle(group) => Err(Refusal::Busy.to_string()),
-            Op::Split(_) if prefix.depth() >= cx.env.cluster_config().max_depth => Err(Refusal::TooDeep.to_string()),
+            Op::Split(_) if prefix.depth() >= cx.net.env.cluster_config().max_depth => {
+                Err(Refusal::TooDeep.to_string())
+            }
             Op::Split(_) => Ok(Reshard::Split),
             // After a restart this node may not have the sibling's route yet. That does not mean that the sibling is
             // split.
             _ if beside.is_none_or(|route| route.marker.prefix.depth() < prefix.depth()) => {
-                return cx.env.output.answer(request.caller, Answer::Retry(Unavailable::NoOwner));
+                return cx.net.env.output.answer(request.caller, Answer::Retry(Unavailable::NoOwner));
             }
             _ => sibling
                 .map(|route| Reshard::Merge(route.marker))
@@ -114,29 +116,34 @@ impl Planner {
                 self.plan(plan, group, cx);
                 self.operators.push(request);
             }
-            Err(reason) => cx.env.output.answer(request.caller, Answer::Conflict(reason)),
+            Err(reason) => cx.net.env.output.answer(request.caller, Answer::Conflict(reason)),
         }
     }
 
     /// Starts work on a plan. The planner must be [idle](Planner::is_idle).
-    pub fn plan(&mut self, plan: ReshardPlan, group: &Group, cx: &mut Context) {
+    pub fn plan(&mut self, plan: ReshardPlan, group: &Group, cx: &mut Placing) {
         let ReshardPlan { reshard, constraints, reason } = plan;
         let Some(giver) = group.shard.marker() else { return };
         let state = match reshard {
             Reshard::Split => {
                 let Some([_, half]) = giver.prefix.halves() else { return };
-                let (view, rng) = cx.placement_view();
+                let (view, rng) = cx.view();
                 let new_group = NewGroup::new(half, &view, rng);
-                let survey = Survey::of(new_group.candidates(), group, cx);
+                let survey = Survey::of(new_group.candidates(), group, &mut cx.net);
                 State::Placing { reshard, constraints, new_group: Some(new_group), survey }
             }
             Reshard::Merge(sibling) if constraints == Constraints::NONE => {
                 State::Decided { receiver: Receiver::Sibling(sibling), address: Bytes::new() }
             }
             Reshard::Merge(sibling) => {
-                let route = cx.hints.routes().get(sibling.prefix.first());
+                let route = cx.net.hints.routes().get(sibling.prefix.first());
                 let nodes = route.iter().flat_map(|route| &route.roster.voters).map(|voter| voter.addr.clone());
-                State::Placing { reshard, constraints, new_group: None, survey: Survey::of(nodes.collect(), group, cx) }
+                State::Placing {
+                    reshard,
+                    constraints,
+                    new_group: None,
+                    survey: Survey::of(nodes.collect(), group, &mut cx.net),
+                }
             }
         };
         self.plan = Some(Plan { giver, reason, state });
@@ -150,16 +157,16 @@ impl Planner {
         has_step: bool,
         must_wait: bool,
         group: &Group,
-        cx: &mut Context,
+        cx: &mut Placing,
     ) -> Option<Step> {
         let plan = self.plan.as_mut()?;
         let outcome = match &mut plan.state {
             &mut State::Placing { reshard, constraints, ref mut new_group, ref mut survey } => {
-                let answers = survey.answers(&mut cx.env)?;
+                let answers = survey.answers(cx.net.env)?;
                 // A round of splits spreads evenly only if each new shard is placed at its home (see `placement::copysets`).
                 // Those nodes may answer last, since they need new connections.
                 let awaits_home = new_group.as_ref().is_some_and(|it| !it.has_home_answered(answers));
-                if awaits_home && !survey.has_waited(HOME_TIMEOUT, &mut cx.env) {
+                if awaits_home && !survey.has_waited(HOME_TIMEOUT, cx.net.env) {
                     return None;
                 }
                 let (givers, accounts) = (answers.iter().filter(|node| is_member(node, group)), group.shard.size());
@@ -172,7 +179,7 @@ impl Planner {
                 if let Some(new_group) = new_group.as_mut().filter(|_| choice.is_err())
                     && new_group.widen()
                 {
-                    *survey = Survey::of(new_group.candidates(), group, cx);
+                    *survey = Survey::of(new_group.candidates(), group, &mut cx.net);
                     return None;
                 }
                 let receivers = survey.conclude(choice)?;
@@ -180,7 +187,7 @@ impl Planner {
                 match checked {
                     Ok(receivers) => {
                         plan.state = decide(reshard, receivers, cx);
-                        cx.env.wake_by(cx.env.now);
+                        cx.net.env.wake_by(cx.net.env.now);
                         return None;
                     }
                     Err(reason) => Err(reason),
@@ -191,8 +198,8 @@ impl Planner {
             State::Decided { receiver, address } => {
                 let (handoff, address) = (Handoff { giver: plan.giver, receiver: *receiver }, address.clone());
                 let action = if handoff.is_split() { "split" } else { "merge" };
-                cx.decided(group.id, format!("{action} {:?}: {}", plan.giver.prefix, plan.reason));
-                cx.env.metrics.explain(handoff, &plan.reason, cx.env.now);
+                cx.net.decided(group.id, format!("{action} {:?}: {}", plan.giver.prefix, plan.reason));
+                cx.net.env.metrics.explain(handoff, &plan.reason, cx.net.env.now);
                 plan.state = State::Proposed(handoff);
                 return Some(Step::Begin { handoff, address });
             }
@@ -205,7 +212,7 @@ impl Planner {
         };
         self.plan = None;
         let answer = outcome.map_or_else(Answer::Conflict, |handoff| Answer::Begun(Box::new(handoff)));
-        self.operators.drain(..).for_each(|request| cx.env.output.answer(request.caller, answer.clone()));
+        self.operators.drain(..).for_each(|request| cx.net.env.output.answer(request.caller, answer.clone()));
         None
     }
 }
@@ -214,12 +221,15 @@ fn is_member(node: &NodeCapacity, group: &Group) -> bool {
     group.consensus.roster().voters.iter().any(|voter| voter.addr == node.addr)
 }
 
-fn decide(reshard: Reshard, chosen: Vec<NodeCapacity>, cx: &mut Context) -> State {
+fn decide(reshard: Reshard, chosen: Vec<NodeCapacity>, cx: &mut Placing) -> State {
     match reshard {
         Reshard::Merge(sibling) => State::Decided { receiver: Receiver::Sibling(sibling), address: Bytes::new() },
         Reshard::Split => {
-            let roster = Roster::of(chosen.into_iter().map(|node| new_member(node, &mut cx.env.rng)).collect());
-            State::Decided { receiver: Receiver::New(GroupId(cx.env.rng.random())), address: encode(&roster).into() }
+            let roster = Roster::of(chosen.into_iter().map(|node| new_member(node, &mut cx.net.env.rng)).collect());
+            State::Decided {
+                receiver: Receiver::New(GroupId(cx.net.env.rng.random())),
+                address: encode(&roster).into(),
+            }
         }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! There is no policy here. Splits and merges go to `planner`, moves to `repair`, and handovers to Raft.
 
-use std::hash::BuildHasher;
+use std::{hash::BuildHasher, time::Duration};
 
 use ledger::Key;
 use placement::{MoveProposal, Rebalancer, ScaleAction, Scaler, ShardLoad, SiblingLoad, leaders, targets::new_member};
@@ -13,7 +13,7 @@ use wire::{Answer, Op, PeerOp};
 
 use super::Leader;
 use crate::{
-    context::{Context, LeaderRpc, PendingRequest},
+    context::{LeaderRpc, PendingRequest, Placing},
     env::{Env, output::Caller},
     group::Group,
     membership::{
@@ -52,26 +52,26 @@ impl Placement {
     }
 
     /// The answer to a sibling that is considering a merge.
-    pub fn report_load(&self, group: &Group, cx: &mut Context) -> Answer {
+    pub fn report_load(&self, group: &Group, cx: &mut Placing) -> Answer {
         let is_in_handoff = group.shard.giving().is_some() || group.shard.taking().is_some();
-        let load = SiblingLoad::measure(&self.load, is_in_handoff, &shard_view(group), &cx.placement_view().0);
+        let load = SiblingLoad::measure(&self.load, is_in_handoff, &shard_view(group), &cx.view().0);
         let SiblingLoad { marker, peak_ops, heat, accounts, is_at_rest } =
             load.expect("a request reached a shard that has no marker");
         Answer::Load { marker, peak_ops, heat, accounts, is_at_rest }
     }
 
     /// Proposes a move, surveys the nodes that might take it, and returns it once it may begin.
-    fn next_move(&mut self, shunned: &mut Shunned, group: &Group, cx: &mut Context) -> Option<Move> {
+    fn next_move(&mut self, shunned: &mut Shunned, group: &Group, cx: &mut Placing) -> Option<Move> {
         let shard = shard_view(group);
         let Some((proposal, survey)) = &self.proposed_move else {
-            let (view, rng) = cx.placement_view();
+            let (view, rng) = cx.view();
             let proposal = self.rebalancer.look(&self.load, &shard, &view, rng)?;
-            let survey = Survey::of(proposal.candidates.clone(), group, cx);
+            let survey = Survey::of(proposal.candidates.clone(), group, &mut cx.net);
             self.proposed_move = Some((proposal, survey));
             return None;
         };
-        let answers = survey.answers(&mut cx.env)?;
-        let (view, rng) = cx.placement_view();
+        let answers = survey.answers(cx.net.env)?;
+        let (view, rng) = cx.view();
         let target = survey.conclude(shunned.choose(answers, |answers| proposal.target(answers, &view)).ok_or(()))?;
         let (proposal, _) = self.proposed_move.take()?;
         let target = target.ok().filter(|target| self.rebalancer.try_begin(&proposal, target, &view))?;
@@ -80,7 +80,7 @@ impl Placement {
 }
 
 impl Leader {
-    pub(super) fn tick_placement(&mut self, group: &mut Group, cx: &mut Context) {
+    pub(super) fn tick_placement(&mut self, callers_wait: Duration, group: &mut Group, cx: &mut Placing) {
         if !group.consensus.is_overruled() {
             self.review_moves(group, cx);
         }
@@ -89,8 +89,8 @@ impl Leader {
 
         let Placement { load, scaler, .. } = &mut self.placement;
         // Requests that wait in callers' pauses and in sockets are open too. Little's law gives their number.
-        let open_requests = self.proposals.len() + (load.ops() as f32 * cx.callers_wait().as_secs_f32()) as usize;
-        let (view, rng) = cx.placement_view();
+        let open_requests = self.proposals.len() + (load.ops() as f32 * callers_wait.as_secs_f32()) as usize;
+        let (view, rng) = cx.view();
         if let Some(giver) = self.giver.as_mut().filter(|_| placement::is_split_urgent(load, &view)) {
             giver.make_urgent();
         }
@@ -109,18 +109,18 @@ impl Leader {
             Some(ScaleAction::Begin(plan)) => return self.planner.plan(plan, group, cx),
             Some(ScaleAction::Wait) => return,
             Some(ScaleAction::AskSibling(sibling)) => {
-                group.call(PeerOp::Load(sibling.first()), Target::Owner, LeaderRpc::SiblingLoad, cx);
+                group.call(PeerOp::Load(sibling.first()), Target::Owner, LeaderRpc::SiblingLoad, &mut cx.net);
             }
             None => {}
         }
-        let replication = group_view(group, &cx.env);
-        let (view, rng) = cx.placement_view();
+        let replication = group_view(group, cx.net.env);
+        let (view, rng) = cx.view();
         if let Some(handover) = leaders::balance(load.leader_load(), other_load, &replication, archive, &view, rng) {
             hand_over(handover, group, cx);
         }
     }
 
-    pub(super) fn sibling_answered(&mut self, answer: Answer, group: &Group, cx: &mut Context) {
+    pub(super) fn sibling_answered(&mut self, answer: Answer, group: &Group, cx: &mut Placing) {
         let sibling = match answer {
             Answer::Load { marker, peak_ops, heat, accounts, is_at_rest } if self.planner.is_idle(group) => {
                 Some(SiblingLoad { marker, peak_ops, heat, accounts, is_at_rest })
@@ -128,21 +128,21 @@ impl Leader {
             _ => None,
         };
         let Placement { load, scaler, .. } = &mut self.placement;
-        if let Some(plan) = scaler.sibling_answered(sibling, load, &shard_view(group), &cx.placement_view().0) {
+        if let Some(plan) = scaler.sibling_answered(sibling, load, &shard_view(group), &cx.view().0) {
             self.planner.plan(plan, group, cx);
         }
     }
 
-    fn review_moves(&mut self, group: &mut Group, cx: &mut Context) {
+    fn review_moves(&mut self, group: &mut Group, cx: &mut Placing) {
         let Placement { load, scaler, rebalancer, .. } = &mut self.placement;
         let is_giving = group.shard.giving().is_some();
         if is_giving {
             scaler.reset();
         }
-        if self.repair.is_moving() && rebalancer.should_abort(is_giving, load, &cx.placement_view().0) {
+        if self.repair.is_moving() && rebalancer.should_abort(is_giving, load, &cx.view().0) {
             self.repair.abandon_move();
         }
-        if !self.planner.is_idle(group) || !self.repair.is_idle(group, &cx.env) {
+        if !self.planner.is_idle(group) || !self.repair.is_idle(group, cx.net.env) {
             // A survey would go stale while the group does something else.
             self.placement.proposed_move = None;
         } else if let Some(wanted) = self.placement.next_move(&mut self.repair.shunned, group, cx) {

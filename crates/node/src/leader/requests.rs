@@ -107,7 +107,7 @@ impl Leader {
             Op::Split(_) | Op::Merge(_) | Op::Peer(PeerOp::Expect(_)) if group.consensus.is_overruled() => {
                 Err(Answer::Retry(self.rollback.reason_to_wait()))
             }
-            Op::Split(_) | Op::Merge(_) => return self.planner.request(request, group, cx),
+            Op::Split(_) | Op::Merge(_) => return self.planner.request(request, group, &mut cx.placing()),
             Op::Peer(PeerOp::Deliver(_)) => return self.incoming.push(request),
             // A member that has not been made by its node's next reboot never is, and an election after a power cut needs
             // every member. So a new group agrees to its split, and is sent a parcel, only once they all exist.
@@ -132,7 +132,7 @@ impl Leader {
                     taking.map_or_else(|| (**parcel).clone(), |it| self.parcel_dedup.admit(handoff, it.next(), parcel));
                 Ok(Step::Import { handoff, parcel }.into())
             }
-            Op::Peer(PeerOp::Load(_)) => Err(self.placement.report_load(group, cx)),
+            Op::Peer(PeerOp::Load(_)) => Err(self.placement.report_load(group, &mut cx.placing())),
             Op::Peer(PeerOp::Copy { .. }) if !self.rollback.has_passed(shard) => {
                 Err(Answer::Retry(self.rollback.reason_to_wait()))
             }
@@ -216,7 +216,7 @@ impl Leader {
     /// Answers the callers of the entry just applied.
     pub fn applied(&mut self, results: Vec<Result<Applied, Refusal>>, group: &mut Group, cx: &mut Context) {
         let has_credited = results.iter().any(|result| matches!(result, Ok(Applied::Delivered(_))));
-        let proposal = self.proposals.applied(group.applied.index, cx);
+        let proposal = self.proposals.applied(group.applied.index, &mut cx.batch_timer, &mut cx.env);
         assert_eq!(proposal.waiters.len(), results.len());
         for (waiter, result) in proposal.waiters.into_iter().zip(results) {
             match waiter {

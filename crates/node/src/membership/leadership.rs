@@ -5,29 +5,29 @@ use placement::{
     leaders::{self, ArchiveView},
 };
 
-use crate::{context::Context, env::Env, group::Group};
+use crate::{context::Placing, env::Env, group::Group};
 
 /// Hands the lead to a follower whose node is fitter for it, if there is one.
-pub(crate) fn evacuate(group: &mut Group, cx: &mut Context) {
+pub(crate) fn evacuate(group: &mut Group, cx: &mut Placing) {
     let archive = archive_view(group, cx);
-    if let Some(handover) = leaders::evacuate(&group_view(group, &cx.env), archive, &cx.placement_view().0) {
+    if let Some(handover) = leaders::evacuate(&group_view(group, cx.net.env), archive, &cx.view().0) {
         hand_over(handover, group, cx);
     }
 }
 
 /// Hands the lead to the follower that is furthest on, if this replica leads and any answers.
-pub(crate) fn abdicate(reason: &str, group: &mut Group, cx: &mut Context) {
+pub(crate) fn abdicate(reason: &str, group: &mut Group, cx: &mut Placing) {
     if !group.consensus.leads() {
         return;
     }
-    if let Some(handover) = leaders::abdicate(reason, &group_view(group, &cx.env), &cx.placement_view().0) {
+    if let Some(handover) = leaders::abdicate(reason, &group_view(group, cx.net.env), &cx.view().0) {
         hand_over(handover, group, cx);
     }
 }
 
-pub(crate) fn hand_over(Handover { to, reason, next_handover }: Handover, group: &mut Group, cx: &mut Context) {
+pub(crate) fn hand_over(Handover { to, reason, next_handover }: Handover, group: &mut Group, cx: &mut Placing) {
     cx.load.next_handover = next_handover.unwrap_or(cx.load.next_handover);
-    cx.decided(group.id, format!("hand the lead to {}: {reason}", to.name));
+    cx.net.decided(group.id, format!("hand the lead to {}: {reason}", to.name));
     group.consensus.hand_over(to.replica);
 }
 
@@ -59,11 +59,11 @@ pub(crate) fn group_view<'a>(group: &'a Group, env: &Env) -> GroupView<'a> {
     }
 }
 
-pub(crate) fn archive_view(group: &Group, cx: &Context) -> ArchiveView {
+pub(crate) fn archive_view(group: &Group, cx: &Placing) -> ArchiveView {
     ArchiveView {
         is_reached: cx.archive.is_reached(),
-        is_missed: cx.archive.is_missed(cx.env.now) || group.consensus.is_in_doubt(),
-        is_cut_off: cx.archive.is_cut_off(cx.env.now),
+        is_missed: cx.archive.is_missed(cx.net.env.now) || group.consensus.is_in_doubt(),
+        is_cut_off: cx.archive.is_cut_off(cx.net.env.now),
         unarchived: group.shard.served_unarchived(),
     }
 }

@@ -4,3 +4,4 @@ pub(crate) mod census;
 pub(crate) mod leadership;
 pub(crate) mod repair;
 pub(crate) mod survey;
+mod timeouts;

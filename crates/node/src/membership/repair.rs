@@ -24,14 +24,13 @@ use std::{collections::BTreeMap, time::Duration};
 use placement::{Need, node_load::accounts_that_fit, targets::new_member};
 use wire::{Addr, Birth, Create, Format, Intent, Member, NodeCapacity, PeerMessage, ReplicaId, Roster};
 
-use super::{leadership::abdicate, survey::Survey};
-use crate::{context::Context, env::Env, group::Group};
+use super::{
+    leadership::abdicate,
+    survey::Survey,
+    timeouts::{MAX_LEARNER_LAG, REPAIR_RETRY_INTERVAL},
+};
+use crate::{cluster::gossip::Hints, context::Placing, env::Env, group::Group};
 
-/// The pause between `Create` messages to silent members, and between attempts to place a replacement.
-const RETRY_INTERVAL: Duration = Duration::from_millis(200);
-/// A learner may be promoted once it has needed no longer than this for all that was committed. A count of entries would
-/// shut out one that is only far away.
-const MAX_LEARNER_LAG: Duration = Duration::from_millis(500);
 /// A learner will never get closer once so many of its rounds have taken as long as the one before.
 const MAX_SETBACKS: u32 = 5;
 
@@ -122,10 +121,10 @@ impl Repair {
     }
 
     /// Begins a move by adding its learner. The group must be [idle](Repair::is_idle).
-    pub fn begin_move(&mut self, wanted: Move, group: &mut Group, cx: &mut Context) {
+    pub fn begin_move(&mut self, wanted: Move, group: &mut Group, cx: &mut Placing) {
         let roster = group.consensus.roster();
         let roster = Roster { version: roster.version + 1, learners: vec![wanted.to.clone()], ..roster.clone() };
-        cx.decided(group.id, format!("add a learner on {}: {}", wanted.to.name, wanted.reason));
+        cx.net.decided(group.id, format!("add a learner on {}: {}", wanted.to.name, wanted.reason));
         group.consensus.propose_roster(&roster);
         cx.load.copies += 1;
         self.moving = Some(wanted);
@@ -154,15 +153,15 @@ impl Repair {
         }
     }
 
-    pub fn tick(&mut self, group: &mut Group, cx: &mut Context) {
+    pub fn tick(&mut self, group: &mut Group, cx: &mut Placing) {
         self.refusals.retain(|&member, _| group.consensus.roster().member(member).is_some());
         // A learner is invited at once: until it exists, its node tells others that it has room.
         let version = group.consensus.roster().version;
         let may_retry =
-            std::mem::replace(&mut self.roster_version, version) != version || cx.env.now >= self.next_attempt;
+            std::mem::replace(&mut self.roster_version, version) != version || cx.net.env.now >= self.next_attempt;
         if may_retry {
-            self.next_attempt = cx.env.now + RETRY_INTERVAL;
-            invite(group, &mut cx.env);
+            self.next_attempt = cx.net.env.now + REPAIR_RETRY_INTERVAL;
+            invite(group, cx.net.env);
         }
         if !group.consensus.can_change_roster() || must_keep_first_members(group) {
             return;
@@ -177,7 +176,7 @@ impl Repair {
         if let Some((mut roster, reason)) = self.next_roster(may_retry, group, cx) {
             roster.version += 1;
             self.survey = None;
-            cx.decided(group.id, reason);
+            cx.net.decided(group.id, reason);
             group.consensus.propose_roster(&roster);
         }
     }
@@ -228,7 +227,7 @@ impl Repair {
         staying: &[&Member],
         may_ask: bool,
         group: &Group,
-        cx: &mut Context,
+        cx: &mut Placing,
     ) -> Option<Result<Addr, ()>> {
         if self.survey.is_none() && may_ask {
             self.survey = Some(survey_spares(staying, group, cx));
@@ -237,7 +236,7 @@ impl Repair {
         let moved = self.moving.as_ref().and_then(|it| group.consensus.roster().member(it.from));
         let is_other = |node: &Addr| *node != learner.addr && moved.is_none_or(|voter| voter.addr != *node);
         let is_rival = |node: &&NodeCapacity| is_other(&node.addr) && self.should_yield(learner, &node.addr);
-        let rivals = Vec::from_iter(spares(survey, group, cx)?.iter().filter(is_rival).cloned());
+        let rivals = Vec::from_iter(spares(survey, group, cx.net.env)?.iter().filter(is_rival).cloned());
         let rival = survey.conclude(need.choose(&rivals).map(|node| node.addr.clone()).ok_or(()))?;
         self.survey = None;
         Some(rival)
@@ -267,15 +266,15 @@ impl Repair {
         progress.entries_behind == 0 || length <= MAX_LEARNER_LAG || must_do && self.stays_behind(learner)
     }
 
-    fn next_roster(&mut self, may_place: bool, group: &Group, cx: &mut Context) -> Option<(Roster, String)> {
+    fn next_roster(&mut self, may_place: bool, group: &Group, cx: &mut Placing) -> Option<(Roster, String)> {
         let consensus = &group.consensus;
         let roster = consensus.roster();
-        let wanted = usize::from(cx.env.cluster_config().replicas);
-        let sound = || roster.voters.iter().filter(|voter| !self.is_lost(voter, group, &cx.env));
+        let wanted = usize::from(cx.net.env.cluster_config().replicas);
+        let sound = || roster.voters.iter().filter(|voter| !self.is_lost(voter, group, cx.net.env));
         let is_short = sound().count() < wanted;
         // While the first group grows, a newcomer takes nobody's place, and so not a lost voter's machine either.
         let kept = || {
-            roster.voters.iter().filter(|voter| roster.voters.len() < wanted || !self.is_lost(voter, group, &cx.env))
+            roster.voters.iter().filter(|voter| roster.voters.len() < wanted || !self.is_lost(voter, group, cx.net.env))
         };
 
         if let Some(leaving) = roster.leaving.and_then(|leaving| roster.member(leaving)) {
@@ -291,18 +290,19 @@ impl Repair {
         if let Some(learner) = roster.learners.first() {
             let moved = self.moving.as_ref().map(|it| it.from).filter(|_| !is_short);
             let staying = Vec::from_iter(kept().filter(|voter| Some(voter.replica) != moved));
-            if !is_short && moved.is_none() || staying.iter().any(|voter| shares_machine(voter, learner, cx)) {
+            if !is_short && moved.is_none() || staying.iter().any(|voter| shares_machine(voter, learner, cx.net.hints))
+            {
                 let reason = format!("remove the learner on {}: it is replaced or not needed", learner.name);
                 return Some((without(roster, learner), reason));
             }
             // Its operator may have been told that it is empty, while this learner's entry was not applied yet.
-            if cx.hints.intent(&learner.addr) != Intent::Serve {
+            if cx.net.hints.intent(&learner.addr) != Intent::Serve {
                 let reason =
                     format!("remove the learner on {}: its node has been drained, released or removed", learner.name);
                 return Some((without(roster, learner), reason));
             }
             let is_too_slow = !is_short && self.stays_behind(learner);
-            if is_too_slow || self.is_lost(learner, group, &cx.env) || self.is_stuck(learner, group, &cx.env) {
+            if is_too_slow || self.is_lost(learner, group, cx.net.env) || self.is_stuck(learner, group, cx.net.env) {
                 self.give_up(learner);
                 let reason = format!("remove the learner on {}: it is lost, or makes no progress", learner.name);
                 return Some((without(roster, learner), reason));
@@ -321,9 +321,9 @@ impl Repair {
                 }
             }
             let must_do = is_short && self.shunned.0.contains(&learner.addr);
-            if !self.has_caught_up(learner, must_do, group, &cx.env)
-                || !group.is_responsive(learner, &cx.env)
-                || moved.is_some() && !all_answer(group, &cx.env)
+            if !self.has_caught_up(learner, must_do, group, cx.net.env)
+                || !group.is_responsive(learner, cx.net.env)
+                || moved.is_some() && !all_answer(group, cx.net.env)
             {
                 return None;
             }
@@ -332,8 +332,8 @@ impl Repair {
             let mut promoted = without(roster, learner);
             promoted.voters.push(learner.clone());
             // Of several lost voters, one on the learner's machine must go first.
-            let lost = roster.voters.iter().filter(|voter| self.is_lost(voter, group, &cx.env));
-            let replaced = lost.max_by_key(|voter| shares_machine(voter, learner, cx));
+            let lost = roster.voters.iter().filter(|voter| self.is_lost(voter, group, cx.net.env));
+            let replaced = lost.max_by_key(|voter| shares_machine(voter, learner, cx.net.hints));
             promoted.leaving = replaced.filter(|_| roster.voters.len() >= wanted).map(|voter| voter.replica).or(moved);
             return Some((promoted, format!("promote the learner on {}: it has caught up", learner.name)));
         }
@@ -345,11 +345,11 @@ impl Repair {
             self.survey = Some(survey_spares(&staying, group, cx));
         }
         let (survey, need) = self.survey.as_ref()?;
-        let chosen = self.shunned.choose(&spares(survey, group, cx)?, |spares| need.choose(spares).cloned());
+        let chosen = self.shunned.choose(&spares(survey, group, cx.net.env)?, |spares| need.choose(spares).cloned());
         let chosen = survey.conclude(chosen.ok_or(()))?;
         self.survey = None;
-        let learner = new_member(chosen.ok()?, &mut cx.env.rng);
-        let reason = format!("add a learner on {}: {}", learner.name, self.shortfall(group, &cx.env));
+        let learner = new_member(chosen.ok()?, &mut cx.net.env.rng);
+        let reason = format!("add a learner on {}: {}", learner.name, self.shortfall(group, cx.net.env));
         Some((Roster { learners: vec![learner], ..roster.clone() }, reason))
     }
 
@@ -374,26 +374,26 @@ fn must_keep_first_members(group: &Group) -> bool {
     group.shard.marker().is_none() && !has_imported
 }
 
-fn survey_spares(staying: &[&Member], group: &Group, cx: &mut Context) -> (Survey, Need) {
-    let (view, rng) = cx.placement_view();
+fn survey_spares(staying: &[&Member], group: &Group, cx: &mut Placing) -> (Survey, Need) {
+    let (view, rng) = cx.view();
     let need = Need::replacement(staying, group.shard.size(), &view);
-    (Survey::of(need.candidates(&view, rng), group, cx), need)
+    (Survey::of(need.candidates(&view, rng), group, &mut cx.net), need)
 }
 
 /// The answers of the nodes that seem to have room for the replica. One that has a voter's disk counts the shard already.
-fn spares(survey: &Survey, group: &Group, cx: &mut Context) -> Option<Vec<NodeCapacity>> {
-    let (own_limit, own_fit) = (cx.env.config.limits.max_accounts, accounts_that_fit(cx.env.config.memory_bytes));
+fn spares(survey: &Survey, group: &Group, env: &mut Env) -> Option<Vec<NodeCapacity>> {
+    let (own_limit, own_fit) = (env.config.limits.max_accounts, accounts_that_fit(env.config.memory_bytes));
     let has_room = |node: &&NodeCapacity| {
         // Every node's limit is in the same proportion to its memory.
         let limit = u128::from(own_limit) * u128::from(node.accounts_that_fit) / u128::from(own_fit.max(1));
         u128::from(node.accounts) + u128::from(group.shard.size()) <= limit
             || group.consensus.roster().voters.iter().any(|voter| voter.disk == node.disk)
     };
-    Some(survey.answers(&mut cx.env)?.iter().filter(has_room).cloned().collect())
+    Some(survey.answers(env)?.iter().filter(has_room).cloned().collect())
 }
 
-fn shares_machine(one: &Member, other: &Member, cx: &Context) -> bool {
-    cx.hints.machine_of(one) == cx.hints.machine_of(other)
+fn shares_machine(one: &Member, other: &Member, hints: &Hints) -> bool {
+    hints.machine_of(one) == hints.machine_of(other)
 }
 
 fn all_answer(group: &Group, env: &Env) -> bool {

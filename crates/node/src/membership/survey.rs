@@ -8,7 +8,7 @@ use routing::Target;
 use wire::{Addr, Answer, NodeCapacity, PeerOp};
 
 use crate::{
-    context::{Context, LeaderRpc},
+    context::{LeaderRpc, Network},
     env::Env,
     group::Group,
 };
@@ -22,12 +22,13 @@ pub(crate) struct Survey {
 
 impl Survey {
     /// Asks the group's own nodes, and these.
-    pub fn of(others: Vec<Addr>, group: &Group, cx: &mut Context) -> Survey {
+    pub fn of(others: Vec<Addr>, group: &Group, net: &mut Network) -> Survey {
         let own = group.consensus.roster().voters.iter().map(|voter| voter.addr.clone());
         let nodes: BTreeSet<Addr> = own.chain(others).collect();
-        let survey = Survey { id: cx.env.rng.random(), started: cx.env.now, unanswered: nodes.len(), answers: vec![] };
+        let survey =
+            Survey { id: net.env.rng.random(), started: net.env.now, unanswered: nodes.len(), answers: vec![] };
         for node in nodes {
-            group.call(PeerOp::Capacity, Target::Node(node), LeaderRpc::Survey(survey.id), cx);
+            group.call(PeerOp::Capacity, Target::Node(node), LeaderRpc::Survey(survey.id), net);
         }
         survey
     }

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use wire::{Answer, Denial, Intent, NodesDigest, Op, PeerOp, Policy, Request, TokenId, Unavailable};
 
+use super::payees::currencies_held_here;
 use crate::{
     Node,
-    context::{LongRead, View},
+    context::{LongRead, View, network},
     env::output::Caller,
 };
 
@@ -40,7 +41,7 @@ impl Node {
 
     pub(crate) fn admit(&mut self, caller: Caller, request: Request) {
         match self.needs_token_check(request.token, &request.op) {
-            true => self.await_token_check(caller, request),
+            true => self.token_checks.push(caller, request, &mut self.cx.env),
             false => self.admit_checked(caller, request),
         }
     }
@@ -104,7 +105,7 @@ impl Node {
             (_, Op::NodeRecords) => return self.cx.read_in_turn(token, LongRead::View(caller, View::NodeRecords)),
             // Trust is given when the folders may be old, and may then lack any revocation.
             (_, Op::Trust(_) | Op::TrustBrokenLogs(_) | Op::TrustWithout(_) | Op::TrustWithoutArchive(_))
-                if self.has_credentials() && token != TokenId::NONE =>
+                if self.enrolment.has_credentials() && token != TokenId::NONE =>
             {
                 Answer::Conflict(super::trust::NEEDS_SECRET.into())
             }
@@ -118,7 +119,9 @@ impl Node {
             (_, Op::Reach(node) | Op::StatusOf(node)) if !self.cx.hints.node_records().contains_key(node) => {
                 Answer::Retry(Unavailable::NoOwner)
             }
-            (_, &Op::WhoLeads { key, known }) => return self.take_inquiry(caller, key, known),
+            (_, &Op::WhoLeads { key, known }) => {
+                return self.with_inquiries(|it, evidence, env| it.take(caller, key, known, evidence, env));
+            }
             (_, Op::Assign(node, _)) => {
                 Answer::OtherVersion(self.cx.hints.node_records().get(node).map_or(0, |record| record.version))
             }
@@ -127,9 +130,11 @@ impl Node {
                 Answer::Retry(Unavailable::NoOwner)
             }
             (_, Op::AssignIf(node, Intent::Released, Some(named))) if *node == self.cx.env.config.addr => {
-                return self.release(caller, *named);
+                return self.offer.release(caller, *named, self.replicas.len(), network!(mut self.cx));
             }
-            (_, Op::Peer(PeerOp::Keep(order))) => return self.keep_order(caller, (**order).clone()),
+            (_, Op::Peer(PeerOp::Keep(order))) => {
+                return self.orders.keep_order(caller, (**order).clone(), &self.replicas, network!(mut self.cx));
+            }
             (_, Op::TokensAfter(_) | Op::TokenAt(..) | Op::PutTokenAt(..)) if !self.is_enrolled() => {
                 Answer::Retry(Unavailable::NoOwner)
             }
@@ -145,14 +150,18 @@ impl Node {
                 let is_news = *nodes != NodesDigest::of(self.cx.hints.nodes()) && *nodes != self.digest_with_rosters();
                 return self.tokens.put(caller, token.clone(), is_news, &self.cx.hints, &mut self.cx.env);
             }
-            (_, &Op::Backup(request)) => Answer::Backup(self.backups.request(request, &mut self.cx)),
-            (_, Op::Audit) => return self.auditor.request(caller, token, &mut self.cx),
+            (_, &Op::Backup(request)) => {
+                Answer::Backup(self.backups.request(request, &self.cx.clock, network!(self.cx)))
+            }
+            (_, Op::Audit) => return self.auditor.request(caller, token, network!(self.cx)),
             (_, &Op::Peer(PeerOp::CurrencyOf(account)))
-                if let Some(currency) = self.currencies_held_here(&[account])[0] =>
+                if let Some(currency) = currencies_held_here(&[account], &self.replicas)[0] =>
             {
                 Answer::Holds(currency)
             }
-            (_, Op::Peer(PeerOp::CurrenciesOf(accounts))) => self.answer_payee_check(&caller, accounts),
+            (_, Op::Peer(PeerOp::CurrenciesOf(accounts))) => {
+                self.payees.answer_payee_check(&caller, accounts, &self.replicas, &self.cx.hints)
+            }
             _ => match self.waiting.take_place(&caller, token, &op, limit) {
                 Ok(claim) => return self.dispatch_new(caller, token, claim, op, relay),
                 Err(reason) => {

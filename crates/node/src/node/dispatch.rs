@@ -10,9 +10,10 @@ use ledger::{Absence, AccountId, GroupId, Handoff, Key, Prefix, Query, Shard, Tr
 use routing::{Target, Work};
 use wire::{Addr, Answer, Claim, Op, PeerOp, Relay, TokenId, Unavailable};
 
+use super::upgrade::upgrade;
 use crate::{
     Node,
-    context::{HOLD_TIMEOUT, PendingRequest, RPC_TIMEOUT, RpcTag},
+    context::{HOLD_TIMEOUT, PendingRequest, RPC_TIMEOUT, RpcTag, network},
     env::output::Caller,
     flow::{shares::Shares, waits::Wait},
     membership::census,
@@ -90,7 +91,7 @@ impl Node {
             Op::StatusOf(node) => self.fetch_status(node, request.caller, request.claim),
             Op::Census => self.ask_for_census(request.caller, request.claim),
             Op::Peer(PeerOp::Census(prefix)) => {
-                self.census.request(prefix, request.caller, request.claim, &mut self.cx)
+                self.census.request(prefix, request.caller, request.claim, network!(self.cx))
             }
             Op::Reach(node) => self.reach(node, request.caller, request.claim),
             _ => self.dispatch_to_owner(request.op.key().expect("a request with no key was dispatched"), request),
@@ -110,7 +111,7 @@ impl Node {
                 return self.cx.env.output.answer(request.caller, Answer::Retry(reason));
             }
             if let Op::Upgrade(format) = request.op {
-                return self.upgrade(request.caller, format);
+                return upgrade(request.caller, format, &mut self.orders, &self.replicas, network!(mut self.cx));
             }
             // An order that names a version cannot undo a later one, however late it arrives.
             let versions = match &request.op {
@@ -122,13 +123,19 @@ impl Node {
                 return self.cx.env.output.answer(request.caller, Answer::OtherVersion(present));
             }
             if let Op::AssignIf(node, intent, _) = &request.op {
-                return self.assign(request.caller, node, *intent);
+                return self.orders.assign(request.caller, node, *intent, &self.replicas, network!(mut self.cx));
             }
             if let Op::Peer(PeerOp::Release { record, is_withdrawn }) = request.op {
-                return self.judge_offer(request.caller, *record, is_withdrawn);
+                return self.orders.judge_offer(
+                    request.caller,
+                    *record,
+                    is_withdrawn,
+                    &self.replicas,
+                    network!(mut self.cx),
+                );
             }
             if let Op::EditPolicyIf(edit, known, _) = request.op {
-                return self.edit_policy(request.caller, *edit, known);
+                return self.orders.edit_policy(request.caller, *edit, known, &self.replicas, network!(mut self.cx));
             }
             if !self.cx.lease.is_held() && !is_for_operator && !matches!(request.op, Op::Peer(_)) {
                 return self.await_owner(Some(group), request);
@@ -142,7 +149,9 @@ impl Node {
             }
             return match next_check(&request, &replica.group.shard) {
                 Some(Check::Account(account)) => self.payees.unchecked.push((account, request)),
-                Some(Check::Original(refund, payment)) => self.look_up_original(refund, payment, request),
+                Some(Check::Original(refund, payment)) => {
+                    self.refunds.look_up_original(refund, payment, request, &mut self.cx.waits, network!(self.cx))
+                }
                 None => self.hand_to_leader(group, request),
             };
         }
@@ -238,7 +247,7 @@ impl Node {
         census::ask(
             Prefix::ROOT,
             RpcTag::Relay { caller, is_gathered: false, _claim: claim, _wait: None },
-            &mut self.cx,
+            network!(self.cx),
         );
     }
 

@@ -20,9 +20,11 @@ use routing::Target;
 use wire::{Addr, Answer, NodeRecord, NodeStatus, Op, Order, PeerOp, ReplicaStatus, Roster, TokensVersion};
 
 use crate::{
-    Node,
-    context::{Context, RPC_TIMEOUT, RpcTag},
-    replica::set::Replicas,
+    Tokens,
+    cluster::gossip::Hints,
+    context::{NetworkMut, RPC_TIMEOUT, RpcTag},
+    env::Env,
+    group::Groups,
 };
 
 /// The least and the most time between two rounds of questions. The first rounds are quick, since callers may be waiting.
@@ -61,67 +63,65 @@ impl Enrolment {
             voter.heard = version;
         }
     }
-}
 
-impl Node {
     /// Whether this node may go by the tokens that it knows.
     pub fn is_enrolled(&self) -> bool {
-        !matches!(self.enrolment, Enrolment::Asking(_))
+        !matches!(self, Enrolment::Asking(_))
     }
 
-    pub(super) fn has_credentials(&self) -> bool {
-        !matches!(self.enrolment, Enrolment::Needless)
+    pub fn has_credentials(&self) -> bool {
+        !matches!(self, Enrolment::Needless)
     }
 
     /// It must run before the node puts its record back in service.
-    pub(super) fn end_lapsed_enrolment(&mut self) {
-        if self.has_credentials() && !self.cx.hints.intent(&self.cx.env.config.addr).is_on() {
-            self.enrolment = Enrolment::Asking(Asking::default());
+    pub fn end_if_lapsed(&mut self, hints: &Hints, env: &Env) {
+        if self.has_credentials() && !hints.intent(&env.config.addr).is_on() {
+            *self = Enrolment::Asking(Asking::default());
         }
     }
 
-    pub(super) fn enrol(&mut self) {
-        let (Enrolment::Asking(asking), cx) = (&mut self.enrolment, &mut self.cx) else { return };
-        if cx.hints.refuses_replicas() || cx.env.cluster_config.is_none() {
+    pub fn enrol(&mut self, tokens: &Tokens, groups: &impl Groups, net: &mut NetworkMut) {
+        let Enrolment::Asking(asking) = self else { return };
+        if net.hints.refuses_replicas() || net.env.cluster_config.is_none() {
             return;
         }
         let shown = asking.voters.values().filter_map(|voter| voter.shown.as_ref());
-        let replicas = shown.filter(|(version, _)| self.tokens.includes(*version)).flat_map(|(_, replicas)| replicas);
+        let replicas = shown.filter(|(version, _)| tokens.includes(*version)).flat_map(|(_, replicas)| replicas);
         if has_quorum(replicas) {
-            self.enrolment = Enrolment::Done;
-        } else if cx.env.now >= asking.next_round {
+            *self = Enrolment::Done;
+        } else if net.env.now >= asking.next_round {
             asking.rounds = asking.rounds.saturating_add(1);
-            asking.next_round = cx.env.now + ROUND_INTERVAL[0].saturating_mul(asking.rounds).min(ROUND_INTERVAL[1]);
-            cx.hints.introduce(&mut cx.env);
-            let record = cx.hints.node_records()[&cx.env.config.addr].clone();
+            asking.next_round = net.env.now + ROUND_INTERVAL[0].saturating_mul(asking.rounds).min(ROUND_INTERVAL[1]);
+            net.hints.introduce(net.env);
+            let record = net.hints.node_records()[&net.env.config.addr].clone();
 
-            let rosters = draw_rosters(&self.replicas, Key(cx.env.rng.random()), cx);
+            let rosters = draw_rosters(groups, Key(net.env.rng.random()), net.hints, net.env);
             for addr in rosters.into_iter().flat_map(|it| it.voters).map(|voter| voter.addr) {
                 let voter = asking.voters.entry(addr.clone()).or_default();
                 if voter.offered.is_none() {
                     voter.offered = Some(record.clone());
-                    ask(addr, Op::Peer(PeerOp::Keep(Box::new(Order::Node(record.clone())))), cx);
+                    ask(addr, Op::Peer(PeerOp::Keep(Box::new(Order::Node(record.clone())))), net);
                 }
             }
         }
     }
 
     /// Each voter is asked three things in turn: to keep this node's record, for its records, and for its status.
-    pub(super) fn heard_from_voter(&mut self, addr: Addr, answer: Answer) {
-        let (Enrolment::Asking(asking), cx) = (&mut self.enrolment, &mut self.cx) else { return };
+    pub fn heard_from_voter(&mut self, addr: Addr, answer: Answer, tokens: &Tokens, net: &mut NetworkMut) {
+        let Enrolment::Asking(asking) = self else { return };
         let Some(voter) = asking.voters.get_mut(&addr) else { return };
         match answer {
-            Answer::Done | Answer::Conflict(_) => return ask(addr, Op::NodeRecords, cx),
+            Answer::Done | Answer::Conflict(_) => return ask(addr, Op::NodeRecords, net),
             Answer::NodeRecords(records) => {
                 // It may have a later record, which says that this node is off.
                 let is_kept = voter.offered.as_ref().is_some_and(|offered| records.contains(offered));
-                records.into_iter().for_each(|record| cx.hints.adopt_node_record(record, &mut cx.env));
+                records.into_iter().for_each(|record| net.hints.adopt_node_record(record, net.env));
                 if is_kept {
-                    return ask(addr, Op::Status, cx);
+                    return ask(addr, Op::Status, net);
                 }
             }
             Answer::Status(status) => {
-                let version = if addr == cx.env.config.addr { self.tokens.version() } else { voter.heard };
+                let version = if addr == net.env.config.addr { tokens.version() } else { voter.heard };
                 voter.shown = Some((version, vouched_replicas(*status)));
             }
             _ => {}
@@ -130,18 +130,17 @@ impl Node {
     }
 }
 
-fn ask(voter: Addr, op: Op, cx: &mut Context) {
-    let (now, tag) = (cx.env.now, RpcTag::Enrolment(voter.clone()));
-    cx.calls.start_direct(now, cx.hints.routes(), op, Target::Node(voter), now + RPC_TIMEOUT, tag);
+fn ask(voter: Addr, op: Op, net: &mut NetworkMut) {
+    let (now, tag) = (net.env.now, RpcTag::Enrolment(voter.clone()));
+    net.calls.start_direct(now, net.hints.routes(), op, Target::Node(voter), now + RPC_TIMEOUT, tag);
 }
 
 /// The rosters whose voters are asked in one round: that of one of this node's own shards, and that of this key's.
-pub(super) fn draw_rosters(replicas: &Replicas, other: Key, cx: &mut Context) -> Vec<Roster> {
+pub(super) fn draw_rosters(groups: &impl Groups, other: Key, hints: &Hints, env: &mut Env) -> Vec<Roster> {
     // A shard that this node leads has a quorum, and must not wait for a lucky draw among those that have none.
-    let leads = replicas.values().any(|replica| replica.leader.is_some());
-    let own = replicas.values().filter(|replica| replica.leader.is_some() == leads);
-    let own = own.choose(&mut cx.env.rng).map(|replica| replica.group.consensus.roster());
-    let any = cx.hints.routes().get(other).map(|route| &route.roster);
+    let leads = groups.with_lead(true).next().is_some();
+    let own = groups.with_lead(leads).choose(&mut env.rng).map(|group| group.consensus.roster());
+    let any = hints.routes().get(other).map(|route| &route.roster);
     own.into_iter().chain(any).cloned().collect()
 }
 

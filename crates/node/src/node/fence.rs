@@ -12,8 +12,10 @@ use std::time::Duration;
 use wire::PeerMessage;
 
 use crate::{
-    Effect, Node,
+    Effect,
+    cluster::gossip::Hints,
     env::{
+        Env,
         output::Output,
         wal::{Record, Wal},
     },
@@ -32,34 +34,35 @@ pub(super) struct Fence {
     stops_at: Duration,
 }
 
-impl Node {
-    pub(super) fn fence(&mut self) {
-        self.cx.env.wal.append(&Record::Fenced);
-        self.begin_telling();
+impl Fence {
+    /// For a node that has just seen the fence.
+    pub fn seen(hints: &Hints, env: &mut Env) -> Fence {
+        env.wal.append(&Record::Fenced);
+        Fence::new(hints, env)
     }
 
     /// For a node that finds the fence in its log. Nothing that its replicas have done as they started is carried out.
-    pub(super) fn stay_fenced(&mut self) {
-        (self.cx.env.output, self.cx.env.wal) = (Output::default(), Wal::new(0, 0));
-        self.begin_telling();
+    pub fn recalled(hints: &Hints, env: &mut Env) -> Fence {
+        (env.output, env.wal) = (Output::default(), Wal::new(0, 0));
+        Fence::new(hints, env)
     }
 
-    fn begin_telling(&mut self) {
-        let env = &self.cx.env;
-        let can_tell = self.cx.hints.nodes().iter().any(|it| *it != env.config.addr);
-        let stops_at = env.now + if can_tell { TELLING_TIMEOUT } else { Duration::ZERO };
-        self.fence = Some(Fence { next_turn: env.now, stops_at });
+    fn new(hints: &Hints, env: &Env) -> Fence {
+        let can_tell = hints.nodes().iter().any(|it| *it != env.config.addr);
+        Fence { next_turn: env.now, stops_at: env.now + if can_tell { TELLING_TIMEOUT } else { Duration::ZERO } }
     }
 
     /// All that a fenced node does in a turn.
-    pub(super) fn tell_of_fence(&mut self) {
-        let (env, nodes) = (&mut self.cx.env, self.cx.hints.nodes());
-        let Some(fence) = self.fence.as_mut().filter(|fence| fence.next_turn <= env.now) else { return };
-        fence.next_turn = env.now + TELLING_INTERVAL;
-        if env.now >= fence.stops_at {
-            fence.stops_at = Duration::MAX;
+    pub fn tell(&mut self, hints: &Hints, env: &mut Env) {
+        if env.now < self.next_turn {
+            return;
+        }
+        self.next_turn = env.now + TELLING_INTERVAL;
+        if env.now >= self.stops_at {
+            self.stops_at = Duration::MAX;
             env.wal.after_sync(Effect::Stop(STOP_REASON.into()));
         }
+        let nodes = hints.nodes();
         nodes.iter().filter(|it| **it != env.config.addr).for_each(|it| env.output.send(it, PeerMessage::Fenced));
     }
 }
@@ -67,7 +70,7 @@ impl Node {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{ArchiveResult, Event, Now, Recovery, env::wal::encode, testing};
+    use crate::{ArchiveResult, Event, Node, Now, Recovery, env::wal::encode, testing};
 
     fn start(is_fenced: bool) -> Node {
         let mut recovery = Recovery::default();

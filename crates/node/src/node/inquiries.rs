@@ -14,9 +14,17 @@ use std::{
 };
 
 use ledger::Key;
+use routing::Routes;
 use wire::{Answer, Op, PeerMessage, Request, RouteVersion, Unavailable};
 
-use crate::{ClientId, Node, context::HOLD_TIMEOUT, env::output::Caller};
+use crate::{
+    ClientId,
+    cluster::peers::Peers,
+    context::HOLD_TIMEOUT,
+    env::{Env, output::Caller},
+    flow::delay::QueueingDelay,
+    replica::set::Replicas,
+};
 
 /// A shard seems lost once questions about it have found no evidence for this long, which is longer than an election takes.
 const LOST_AFTER: Duration = Duration::from_millis(500);
@@ -64,131 +72,141 @@ struct Inquiry {
     arrival: Duration,
 }
 
-impl Node {
-    pub(crate) fn take_inquiry(&mut self, caller: Caller, key: Key, known: RouteVersion) {
-        let now = self.cx.env.now;
+impl Inquiries {
+    pub fn take(&mut self, caller: Caller, key: Key, known: RouteVersion, evidence: &Evidence, env: &mut Env) {
+        let now = env.now;
         // A client hears no gossip. With a route from before a seal, it would take both halves for one shard that is down.
         if let Caller::Client(..) = caller
-            && let Some(route) = self.cx.hints.routes().later_sibling(key, known)
+            && let Some(route) = evidence.routes.later_sibling(key, known)
         {
-            self.cx.env.output.answer(caller.clone(), Answer::Routes(vec![route.clone()]));
+            env.output.answer(caller.clone(), Answer::Routes(vec![route.clone()]));
         }
-        if let Some(answer) = self.answer_from_evidence(key, known, now) {
-            return self.answer_inquiry(caller, answer);
+        if let Some(answer) = evidence.answer(key, known, now, env) {
+            return self.answer_inquiry(caller, answer, evidence, env);
         }
-        if self.inquiries.held.len() >= self.cx.env.config.limits.open_requests {
-            let answer = self.answer_from_evidence(key, known, now.saturating_sub(HOLD_TIMEOUT));
-            return self.cx.env.output.answer(caller, answer.unwrap_or(Answer::Retry(Unavailable::Crowded)));
+        if self.held.len() >= env.config.limits.open_requests {
+            let answer = evidence.answer(key, known, now.saturating_sub(HOLD_TIMEOUT), env);
+            return env.output.answer(caller, answer.unwrap_or(Answer::Retry(Unavailable::Crowded)));
         }
         // A node with no replica of the shard gets no heartbeats, so it asks the leader for a sign of life.
-        if let Some(route) = self.cx.hints.routes().get(key).filter(|route| route.version() == known)
-            && let Some(leader) = route.leader().filter(|leader| leader.addr != self.cx.env.config.addr)
-            && self.replicas.of(route.marker.group).is_none()
+        if let Some(route) = evidence.routes.get(key).filter(|route| route.version() == known)
+            && let Some(leader) = route.leader().filter(|leader| leader.addr != env.config.addr)
+            && evidence.replicas.of(route.marker.group).is_none()
         {
             let request = Request::new(0, false, Op::WhoLeads { key, known });
-            self.cx.env.output.send(&leader.addr, PeerMessage::Request(request));
+            env.output.send(&leader.addr, PeerMessage::Request(request));
         }
         // A crowd's question about a lost shard is not held, or its caller would ask another node meanwhile.
-        let is_lost = self
-            .route_to(key)
-            .and_then(|route| self.inquiries.fruitless.get(&route))
-            .is_some_and(|it| it.seems_lost(now));
+        let is_lost =
+            evidence.route_to(key).and_then(|route| self.fruitless.get(&route)).is_some_and(|it| it.seems_lost(now));
         let arrival = if is_lost { now.saturating_sub(HOLD_TIMEOUT) } else { now };
-        self.inquiries.held.push(Inquiry { caller, key, known, arrival });
+        self.held.push(Inquiry { caller, key, known, arrival });
     }
 
-    pub(crate) fn answer_inquiries(&mut self) {
-        let now = self.cx.env.now;
-        self.inquiries.fruitless.retain(|_, fruitless| now < fruitless.last + FORGET_AFTER);
-        if self.inquiries.fruitless.is_empty() {
-            self.inquiries.briefed.clear();
+    pub fn answer_held(&mut self, evidence: &Evidence, env: &mut Env) {
+        let now = env.now;
+        self.fruitless.retain(|_, fruitless| now < fruitless.last + FORGET_AFTER);
+        if self.fruitless.is_empty() {
+            self.briefed.clear();
         }
-        for inquiry in std::mem::take(&mut self.inquiries.held) {
-            let answer = match self.answer_from_evidence(inquiry.key, inquiry.known, inquiry.arrival) {
+        for inquiry in std::mem::take(&mut self.held) {
+            let answer = match evidence.answer(inquiry.key, inquiry.known, inquiry.arrival, env) {
                 Some(answer) => {
-                    self.route_to(inquiry.key).and_then(|route| self.inquiries.fruitless.remove(&route));
+                    evidence.route_to(inquiry.key).and_then(|route| self.fruitless.remove(&route));
                     answer
                 }
-                None if now >= inquiry.arrival + HOLD_TIMEOUT => Answer::Retry(self.note_fruitless(&inquiry)),
+                None if now >= inquiry.arrival + HOLD_TIMEOUT => {
+                    Answer::Retry(self.note_fruitless(&inquiry, evidence, env))
+                }
                 None => {
-                    self.inquiries.held.push(inquiry);
+                    self.held.push(inquiry);
                     continue;
                 }
             };
             if answer == Answer::Retry(Unavailable::Unreachable)
-                && let Some(route) = self.route_to(inquiry.key)
+                && let Some(route) = evidence.route_to(inquiry.key)
             {
-                let told = self.inquiries.told.entry(route).or_default();
+                let told = self.told.entry(route).or_default();
                 told.push_back((inquiry.caller.clone(), now));
-                told.drain(..told.len().saturating_sub(self.cx.env.config.limits.open_requests));
+                told.drain(..told.len().saturating_sub(env.config.limits.open_requests));
             }
-            self.answer_inquiry(inquiry.caller, answer);
+            self.answer_inquiry(inquiry.caller, answer, evidence, env);
         }
     }
 
     /// Tells of each lost shard's return. The callers that would be the last to ask again come first.
-    pub(crate) fn retell_inquirers(&mut self) {
-        let (now, mut told) = (self.cx.env.now, std::mem::take(&mut self.inquiries.told));
-        let mut room = if self.cx.delay.is_congested() { 0 } else { RETOLD_PER_TICK };
+    pub fn retell(&mut self, evidence: &Evidence, env: &mut Env) {
+        let (now, mut told) = (env.now, std::mem::take(&mut self.told));
+        let mut room = if evidence.delay.is_congested() { 0 } else { RETOLD_PER_TICK };
         told.retain(|&(key, known), callers| {
             while callers.pop_front_if(|(_, at)| now >= *at + TOLD_FOR).is_some() {}
             while room > 0
-                && let Some(answer) = callers.back().and_then(|&(_, at)| self.answer_from_evidence(key, known, at))
+                && let Some(answer) = callers.back().and_then(|&(_, at)| evidence.answer(key, known, at, env))
                 && let Some((caller, _)) = callers.pop_back()
             {
-                self.cx.env.output.answer(caller, answer);
+                env.output.answer(caller, answer);
                 room -= 1;
             }
             !callers.is_empty()
         });
-        self.inquiries.told = told;
+        self.told = told;
     }
 
     /// The failure that took one shard has most likely moved the leads of this node's others. Each of a crowd would ask
     /// about them one by one, so it is told of them all with its first answer.
-    fn answer_inquiry(&mut self, caller: Caller, answer: Answer) {
-        let Inquiries { fruitless, briefed, .. } = &mut self.inquiries;
+    fn answer_inquiry(&mut self, caller: Caller, answer: Answer, evidence: &Evidence, env: &mut Env) {
+        let Inquiries { fruitless, briefed, .. } = self;
         if let Caller::Client(client, ..) = caller
-            && fruitless.values().any(|it| it.seems_lost(self.cx.env.now))
-            && briefed.len() < self.cx.env.config.limits.open_requests
+            && fruitless.values().any(|it| it.seems_lost(env.now))
+            && briefed.len() < env.config.limits.open_requests
             && briefed.insert(client)
         {
-            let keys = self.replicas.values().filter_map(|it| Some(it.group.shard.marker()?.prefix.first()));
-            let routes = keys.filter_map(|key| self.cx.hints.routes().get(key)).take(MAX_BRIEFED_ROUTES);
-            self.cx.env.output.answer(caller.clone(), Answer::Routes(routes.cloned().collect()));
+            let keys = evidence.replicas.values().filter_map(|it| Some(it.group.shard.marker()?.prefix.first()));
+            let routes = keys.filter_map(|key| evidence.routes.get(key)).take(MAX_BRIEFED_ROUTES);
+            env.output.answer(caller.clone(), Answer::Routes(routes.cloned().collect()));
         }
-        self.cx.env.output.answer(caller, answer);
-    }
-
-    fn route_to(&self, key: Key) -> Option<(Key, RouteVersion)> {
-        self.cx.hints.routes().get(key).map(|route| (route.marker.prefix.first(), route.version()))
+        env.output.answer(caller, answer);
     }
 
     /// Gives the reason that the caller is to be told.
-    fn note_fruitless(&mut self, inquiry: &Inquiry) -> Unavailable {
-        let (Some(route), now) = (self.route_to(inquiry.key), self.cx.env.now) else { return Unavailable::NoOwner };
+    fn note_fruitless(&mut self, inquiry: &Inquiry, evidence: &Evidence, env: &Env) -> Unavailable {
+        let (Some(route), now) = (evidence.route_to(inquiry.key), env.now) else { return Unavailable::NoOwner };
         let fruitless =
-            self.inquiries.fruitless.entry(route).or_insert(Fruitless { first: inquiry.arrival, last: now, count: 0 });
+            self.fruitless.entry(route).or_insert(Fruitless { first: inquiry.arrival, last: now, count: 0 });
         (fruitless.last, fruitless.count) = (now, fruitless.count.saturating_add(1));
         if fruitless.seems_lost(now) { Unavailable::Unreachable } else { Unavailable::NoOwner }
     }
+}
+
+/// What the node has heard of each shard's leader.
+pub(super) struct Evidence<'a> {
+    pub routes: &'a Routes,
+    pub replicas: &'a Replicas,
+    pub peers: &'a Peers,
+    pub delay: &'a QueueingDelay,
+}
+
+impl Evidence<'_> {
+    fn route_to(&self, key: Key) -> Option<(Key, RouteVersion)> {
+        self.routes.get(key).map(|route| (route.marker.prefix.first(), route.version()))
+    }
 
     /// What this node can say of the leader that `known` names, by what it has heard after `since`.
-    fn answer_from_evidence(&self, key: Key, known: RouteVersion, since: Duration) -> Option<Answer> {
-        let route = self.cx.hints.routes().get(key).filter(|route| route.version() >= known)?;
+    fn answer(&self, key: Key, known: RouteVersion, since: Duration, env: &Env) -> Option<Answer> {
+        let route = self.routes.get(key).filter(|route| route.version() >= known)?;
         if route.version() > known {
             return Some(Answer::Redirect(route.clone()));
         }
-        let (leader, env) = (&route.leader()?.addr, &self.cx.env);
+        let leader = &route.leader()?.addr;
         let consensus = self.replicas.of(route.marker.group).map(|replica| &replica.group.consensus);
-        let is_heard = self.cx.peers.last_heard(leader).is_some_and(|heard| heard > since);
+        let is_heard = self.peers.last_heard(leader).is_some_and(|heard| heard > since);
         let leads = match consensus {
             Some(consensus) => consensus.leader() == Some(route.leader) && (is_heard || consensus.leads()),
             None => is_heard,
         };
         let (queueing, jitter) = match consensus {
-            Some(consensus) if consensus.leads() => (self.cx.delay.standing(), Duration::ZERO),
-            _ => (self.cx.peers.queueing_delay(leader), consensus.map_or(Duration::ZERO, |it| it.leader_jitter(env))),
+            Some(consensus) if consensus.leads() => (self.delay.standing(), Duration::ZERO),
+            _ => (self.peers.queueing_delay(leader), consensus.map_or(Duration::ZERO, |it| it.leader_jitter(env))),
         };
         let [queueing_ms, jitter_ms] = [queueing, jitter].map(|span| span.as_millis().try_into().unwrap_or(u16::MAX));
         leads.then_some(Answer::StillLeads { queueing_ms, jitter_ms })

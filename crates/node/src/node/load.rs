@@ -67,7 +67,8 @@ pub(super) fn probe_links(cx: &mut Context) {
     if cx.env.cluster_config.is_none() {
         return;
     }
-    let (view, _) = cx.placement_view();
+    let mut placing = cx.placing();
+    let (view, _) = placing.view();
     for (peer, counts) in view.load.health.probes(&view) {
         cx.env.output.send(&peer, PeerMessage::LinkProbe(counts));
     }

@@ -33,11 +33,10 @@ use wire::{
 };
 
 use crate::{
-    Node,
     cluster::gossip::Hints,
-    context::{RPC_TIMEOUT, RpcTag},
-    env::output::Caller,
-    group::Group,
+    context::{NetworkMut, RPC_TIMEOUT, RpcTag},
+    env::{Env, output::Caller},
+    group::Groups,
 };
 
 /// The version of a leader's order has its leader's term above this many bits.
@@ -79,157 +78,193 @@ struct Copying {
     unanswered: usize,
 }
 
-impl Node {
-    pub(crate) fn edit_policy(&mut self, caller: Caller, edit: PolicyEdit, known: Vec<PolicyDigest>) {
-        let hints = &self.cx.hints;
-        self.ask_keepers(caller, Order::Policy(hints.policy_version(), hints.policy()), Round::BeforeEdit(edit), known);
+impl Orders {
+    pub fn edit_policy(
+        &mut self,
+        caller: Caller,
+        edit: PolicyEdit,
+        known: Vec<PolicyDigest>,
+        groups: &impl Groups,
+        net: &mut NetworkMut,
+    ) {
+        let hints = &*net.hints;
+        self.ask_keepers(
+            caller,
+            Order::Policy(hints.policy_version(), hints.policy()),
+            Round::BeforeEdit(edit),
+            known,
+            groups,
+            net,
+        );
     }
 
-    /// The first key's group, if this node leads it.
-    fn first_led(&self) -> Option<&Group> {
-        self.replicas.values().find(|it| it.leader.is_some() && it.group.shard.serves(Key(0))).map(|it| &it.group)
-    }
-
-    /// Where the versions of this leader's term begin.
-    fn least_version(&self) -> Option<u64> {
-        Some(self.first_led()?.consensus.term() << TERM_SHIFT)
-    }
-
-    fn make_edit(&mut self, caller: Caller, edit: PolicyEdit, known: Vec<PolicyDigest>) {
-        let (least, hints, env) = (self.least_version(), &mut self.cx.hints, &mut self.cx.env);
-        let Some(least) = least else { return env.output.answer(caller, Answer::Retry(Unavailable::NoOwner)) };
+    fn make_edit(
+        &mut self,
+        caller: Caller,
+        edit: PolicyEdit,
+        known: Vec<PolicyDigest>,
+        groups: &impl Groups,
+        net: &mut NetworkMut,
+    ) {
+        let (hints, env) = (&mut *net.hints, &mut *net.env);
+        let Some(least) = least_version(groups) else {
+            return env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
+        };
         let version = (hints.policy_version() + 1).max(least);
         let policy = edit.applied_to(hints.policy());
         hints.adopt_policy((version, policy), env);
-        self.ask_keepers(caller, Order::Policy(version, policy), Round::Edited, known);
+        self.ask_keepers(caller, Order::Policy(version, policy), Round::Edited, known, groups, net);
     }
 
-    pub(crate) fn assign(&mut self, caller: Caller, node: &Addr, intent: Intent) {
+    pub fn assign(&mut self, caller: Caller, node: &Addr, intent: Intent, groups: &impl Groups, net: &mut NetworkMut) {
         // The caller saw the record on some node, so gossip will soon bring it here.
-        let Some(record) = self.cx.hints.node_records().get(node) else {
-            return self.cx.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
+        let Some(record) = net.hints.node_records().get(node) else {
+            return net.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
         };
-        self.ask_keepers(caller, Order::Node(record.clone()), Round::BeforeAssigning(intent), Vec::new());
+        self.ask_keepers(caller, Order::Node(record.clone()), Round::BeforeAssigning(intent), Vec::new(), groups, net);
     }
 
     /// Takes a node's offer to be released, or its withdrawal. An offer stands only while the record that it names is the latest.
-    pub(crate) fn judge_offer(&mut self, caller: Caller, named: NodeRecord, is_withdrawn: bool) {
-        self.cx.hints.adopt_node_record(named.clone(), &mut self.cx.env);
-        let present = self.cx.hints.node_records()[&named.addr].clone();
+    pub fn judge_offer(
+        &mut self,
+        caller: Caller,
+        named: NodeRecord,
+        is_withdrawn: bool,
+        groups: &impl Groups,
+        net: &mut NetworkMut,
+    ) {
+        net.hints.adopt_node_record(named.clone(), net.env);
+        let present = net.hints.node_records()[&named.addr].clone();
         let wanted = if is_withdrawn { Intent::Serve } else { Intent::Released };
         let wanted = (present == named && named.intent == Intent::Serve).then_some(wanted);
-        self.ask_keepers(caller, Order::Node(present), Round::BeforeSettling(wanted), Vec::new());
+        self.ask_keepers(caller, Order::Node(present), Round::BeforeSettling(wanted), Vec::new(), groups, net);
     }
 
-    fn settle_offer(&mut self, caller: Caller, node: &Addr, wanted: Option<Intent>) {
-        let (least, hints, env) = (self.least_version(), &mut self.cx.hints, &mut self.cx.env);
-        let Some(least) = least else { return env.output.answer(caller, Answer::Retry(Unavailable::NoOwner)) };
+    fn settle_offer(
+        &mut self,
+        caller: Caller,
+        node: &Addr,
+        wanted: Option<Intent>,
+        groups: &impl Groups,
+        net: &mut NetworkMut,
+    ) {
+        let (hints, env) = (&mut *net.hints, &mut *net.env);
+        let Some(least) = least_version(groups) else {
+            return env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
+        };
         hints.settle(node, wanted, least, env);
         let node_record = hints.node_records()[node].clone();
-        self.ask_keepers(caller, Order::Node(node_record), Round::Settled, Vec::new());
+        self.ask_keepers(caller, Order::Node(node_record), Round::Settled, Vec::new(), groups, net);
     }
 
-    fn change_intent(&mut self, caller: Caller, node: &Addr, intent: Intent) {
-        let (least, hints, env) = (self.least_version(), &mut self.cx.hints, &mut self.cx.env);
-        let Some(least) = least else { return env.output.answer(caller, Answer::Retry(Unavailable::NoOwner)) };
+    fn change_intent(
+        &mut self,
+        caller: Caller,
+        node: &Addr,
+        intent: Intent,
+        groups: &impl Groups,
+        net: &mut NetworkMut,
+    ) {
+        let (hints, env) = (&mut *net.hints, &mut *net.env);
+        let Some(least) = least_version(groups) else {
+            return env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
+        };
         let answer = hints.assign(node, intent, least, env);
         if answer != Answer::Done {
             return env.output.answer(caller, answer);
         }
         let node_record = hints.node_records()[node].clone();
-        self.ask_keepers(caller, Order::Node(node_record), Round::Assigned, Vec::new());
+        self.ask_keepers(caller, Order::Node(node_record), Round::Assigned, Vec::new(), groups, net);
     }
 
     /// An order that changed nothing is copied too: it may be the retry of one that is on this disk alone.
-    pub(super) fn copy_order(&mut self, caller: Caller, order: Order) {
-        self.ask_keepers(caller, order, Round::Upgraded, Vec::new());
+    pub fn copy_order(&mut self, caller: Caller, order: Order, groups: &impl Groups, net: &mut NetworkMut) {
+        self.ask_keepers(caller, order, Round::Upgraded, Vec::new(), groups, net);
     }
 
-    fn ask_keepers(&mut self, caller: Caller, order: Order, round: Round, known: Vec<PolicyDigest>) {
-        let (roster, cx) = (self.first_led().map(|group| group.consensus.roster().clone()), &mut self.cx);
-        let Some((keepers, needed)) = roster.map(|roster| cx.hints.keepers(&cx.env.config.addr, &roster)) else {
-            return cx.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
+    fn ask_keepers(
+        &mut self,
+        caller: Caller,
+        order: Order,
+        round: Round,
+        known: Vec<PolicyDigest>,
+        groups: &impl Groups,
+        net: &mut NetworkMut,
+    ) {
+        let roster = groups.first_led().map(|group| group.consensus.roster().clone());
+        let Some((keepers, needed)) = roster.map(|roster| net.hints.keepers(&net.env.config.addr, &roster)) else {
+            return net.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
         };
-        let (id, unanswered) = (self.orders.next_id, keepers.len());
-        self.orders.next_id += 1;
+        let (id, unanswered) = (self.next_id, keepers.len());
+        self.next_id += 1;
         for keeper in keepers {
             let work = Work { op: Op::Peer(PeerOp::Keep(Box::new(order.clone()))), token: TokenId::NONE };
-            let (target, deadline) = (Target::Node(keeper), cx.env.now + RPC_TIMEOUT);
-            let (now, routes, tag) = (cx.env.now, cx.hints.routes(), RpcTag::Order(id));
-            cx.calls.start_direct_tagged(now, routes, work, target, deadline, tag);
+            let (target, deadline) = (Target::Node(keeper), net.env.now + RPC_TIMEOUT);
+            let (now, routes, tag) = (net.env.now, net.hints.routes(), RpcTag::Order(id));
+            net.calls.start_direct_tagged(now, routes, work, target, deadline, tag);
         }
-        self.advance_order(id, Copying { caller, order, round, known, needed, unanswered });
+        self.advance_order(id, Copying { caller, order, round, known, needed, unanswered }, groups, net);
     }
 
     /// Logs an order of the first shard's leader, whose request is tagged, or the record of a node that enrols.
-    pub(crate) fn keep_order(&mut self, caller: Caller, order: Order) {
-        if caller.is_tagged() && !self.keeps_for(&caller) {
-            return self.cx.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
+    pub fn keep_order(&mut self, caller: Caller, order: Order, groups: &impl Groups, net: &mut NetworkMut) {
+        if caller.is_tagged() && !keeps_for(&caller, groups, net.hints) {
+            return net.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
         }
         match order.clone() {
-            Order::Node(node_record) => self.cx.hints.adopt_node_record(node_record, &mut self.cx.env),
-            Order::Policy(version, policy) => self.cx.hints.adopt_policy((version, policy), &mut self.cx.env),
+            Order::Node(node_record) => net.hints.adopt_node_record(node_record, net.env),
+            Order::Policy(version, policy) => net.hints.adopt_policy((version, policy), net.env),
             // It was logged when the packet arrived.
             Order::Format => {}
         }
-        self.orders.syncing.push((self.cx.env.wal.latest(), caller, order, Answer::Done));
+        self.syncing.push((net.env.wal.latest(), caller, order, Answer::Done));
     }
 
-    /// Whether a vouched replica here follows the caller in the first key's shard, or the caller is that shard's only voter.
-    /// A node whose replica has been moved or lost must not count, since it cannot tell that the caller has been deposed.
-    fn keeps_for(&self, caller: &Caller) -> bool {
-        let (Caller::Node(from, _), Some(route)) = (caller, self.cx.hints.routes().get(Key(0))) else { return false };
-        let mut own = self.replicas.all_of(route.marker.group).map(|replica| &replica.group.consensus);
-        own.any(|it| it.is_vouched() && it.leader().and_then(|leader| it.addr_of(leader)) == Some(from))
-            || route.roster.voters.iter().all(|voter| voter.addr == *from)
-    }
-
-    pub(crate) fn heard_from_keeper(&mut self, id: u64, answer: Answer) {
-        let Some(mut copying) = self.orders.copying.remove(&id) else { return };
+    pub fn heard_from_keeper(&mut self, id: u64, answer: Answer, groups: &impl Groups, net: &mut NetworkMut) {
+        let Some(mut copying) = self.copying.remove(&id) else { return };
         copying.unanswered -= 1;
         copying.needed -= usize::from(answer == Answer::Done);
         if copying.unanswered < copying.needed {
             let answer = if let Answer::Conflict(_) = answer { Answer::Retry(Unavailable::NoOwner) } else { answer };
-            return self.cx.env.output.answer(copying.caller, answer);
+            return net.env.output.answer(copying.caller, answer);
         }
-        self.advance_order(id, copying);
+        self.advance_order(id, copying, groups, net);
     }
 
-    fn advance_order(&mut self, id: u64, copying: Copying) {
+    fn advance_order(&mut self, id: u64, copying: Copying, groups: &impl Groups, net: &mut NetworkMut) {
         if copying.needed > 0 {
-            self.orders.copying.insert(id, copying);
-        } else if self.cx.hints.policy().is_other_than(&copying.known) {
+            self.copying.insert(id, copying);
+        } else if net.hints.policy().is_other_than(&copying.known) {
             // If it were told to try again, it would do so at another node, which does not know what it has read.
-            self.cx.env.output.answer(copying.caller, Answer::Conflict(Policy::HAS_CHANGED.into()));
-        } else if successor(&copying.order, &self.cx.hints).is_some() {
-            self.cx.env.output.answer(copying.caller, Answer::Retry(Unavailable::NoOwner));
+            net.env.output.answer(copying.caller, Answer::Conflict(Policy::HAS_CHANGED.into()));
+        } else if successor(&copying.order, net.hints).is_some() {
+            net.env.output.answer(copying.caller, Answer::Retry(Unavailable::NoOwner));
         } else if let Round::BeforeEdit(edit) = copying.round {
-            self.make_edit(copying.caller, edit, copying.known);
+            self.make_edit(copying.caller, edit, copying.known, groups, net);
         } else if let (Round::BeforeAssigning(intent), Order::Node(record)) = (copying.round, &copying.order) {
-            self.change_intent(copying.caller, &record.addr, intent);
+            self.change_intent(copying.caller, &record.addr, intent, groups, net);
         } else if let (Round::BeforeSettling(wanted), Order::Node(record)) = (copying.round, &copying.order) {
-            self.settle_offer(copying.caller, &record.addr, wanted);
+            self.settle_offer(copying.caller, &record.addr, wanted, groups, net);
         } else if let Round::Settled = copying.round {
-            let answer = Answer::NodeRecords(self.cx.hints.node_records().values().cloned().collect());
-            self.orders.syncing.push((self.cx.env.wal.latest(), copying.caller, copying.order, answer));
+            let answer = Answer::NodeRecords(net.hints.node_records().values().cloned().collect());
+            self.syncing.push((net.env.wal.latest(), copying.caller, copying.order, answer));
         } else if let (Round::Assigned, Order::Node(record)) = (copying.round, &copying.order)
-            && let Some(why) = self.cx.hints.why_unconfirmed(record, &self.cx.env)
+            && let Some(why) = net.hints.why_unconfirmed(record, net.env)
         {
-            self.cx.env.output.answer(copying.caller, Answer::Conflict(why));
+            net.env.output.answer(copying.caller, Answer::Conflict(why));
         } else {
-            self.orders.syncing.push((self.cx.env.wal.latest(), copying.caller, copying.order, Answer::Done));
+            self.syncing.push((net.env.wal.latest(), copying.caller, copying.order, Answer::Done));
         }
     }
 
-    pub(crate) fn confirm_synced_orders(&mut self) {
-        let env = &mut self.cx.env;
-        for (_, caller, order, answer) in self.orders.syncing.extract_if(.., |(write, ..)| env.wal.is_synced(*write)) {
+    pub fn confirm_synced(&mut self, hints: &Hints, env: &mut Env) {
+        for (_, caller, order, answer) in self.syncing.extract_if(.., |(write, ..)| env.wal.is_synced(*write)) {
             let news = match order {
                 Order::Node(_) if caller.is_tagged() => {
-                    let node_records = self.cx.hints.node_records().values().cloned().collect();
+                    let node_records = hints.node_records().values().cloned().collect();
                     Some(Gossip { node_records, ..Gossip::default() })
                 }
-                _ => successor(&order, &self.cx.hints),
+                _ => successor(&order, hints),
             };
             // It goes in the same packet as the answer, so it cannot be lost alone.
             if let (Caller::Node(node, _), Some(news)) = (&caller, news) {
@@ -253,4 +288,18 @@ fn successor(order: &Order, hints: &Hints) -> Option<Gossip> {
         }
         Order::Format => None,
     }
+}
+
+/// Where the versions of this leader's term begin.
+fn least_version(groups: &impl Groups) -> Option<u64> {
+    Some(groups.first_led()?.consensus.term() << TERM_SHIFT)
+}
+
+/// Whether a vouched replica here follows the caller in the first key's shard, or the caller is that shard's only voter.
+/// A node whose replica has been moved or lost must not count, since it cannot tell that the caller has been deposed.
+fn keeps_for(caller: &Caller, groups: &impl Groups, hints: &Hints) -> bool {
+    let (Caller::Node(from, _), Some(route)) = (caller, hints.routes().get(Key(0))) else { return false };
+    let mut own = groups.all().filter(|group| group.id == route.marker.group).map(|group| &group.consensus);
+    own.any(|it| it.is_vouched() && it.leader().and_then(|leader| it.addr_of(leader)) == Some(from))
+        || route.roster.voters.iter().all(|voter| voter.addr == *from)
 }

@@ -14,8 +14,9 @@ use routing::{Target, Work};
 use wire::{Answer, Op, Unavailable};
 
 use crate::{
-    Node,
-    context::{HOLD_TIMEOUT, PendingRequest, RPC_TIMEOUT, RpcTag},
+    context::{HOLD_TIMEOUT, Network, PendingRequest, RPC_TIMEOUT, RpcTag},
+    env::Env,
+    flow::waits::Waits,
 };
 
 /// The most refunds whose progress is kept, which takes under 1 MB. One that is dropped only has to search again.
@@ -69,36 +70,48 @@ impl Refunds {
             }
         }
     }
-}
 
-impl Node {
-    pub(crate) fn look_up_original(&mut self, refund: Transfer, payment: TransferId, request: PendingRequest) {
-        let Some(wait) = self.cx.wait_for(self.cx.owner(refund.to.key())) else {
-            return self.cx.env.output.answer(request.caller, Answer::Retry(Unavailable::Crowded));
+    pub fn look_up_original(
+        &mut self,
+        refund: Transfer,
+        payment: TransferId,
+        request: PendingRequest,
+        waits: &mut Waits,
+        net: &mut Network,
+    ) {
+        let Some(wait) = waits.admit(net.hints.owner(refund.to.key()), net.env.config.limits.open_requests) else {
+            return net.env.output.answer(request.caller, Answer::Retry(Unavailable::Crowded));
         };
-        self.refunds.asked += 1;
-        let op = Op::Search(Query::Outcome { payer: refund.to, id: payment });
-        let (work, cx) = (Work { op, token: request.token }, &mut self.cx);
-        let tag = RpcTag::Original(Box::new((refund, request)), wait);
-        let call = cx.calls.start(cx.env.now, cx.hints.routes(), work, Target::Owner, cx.env.now + RPC_TIMEOUT, tag);
-        cx.overlay.carry(call);
+        self.asked += 1;
+        let work = Work { op: Op::Search(Query::Outcome { payer: refund.to, id: payment }), token: request.token };
+        let (now, tag) = (net.env.now, RpcTag::Original(Box::new((refund, request)), wait));
+        let call = net.calls.start(now, net.hints.routes(), work, Target::Owner, now + RPC_TIMEOUT, tag);
+        net.overlay.carry(call);
     }
 
-    pub(crate) fn heard_of_original(&mut self, (refund, mut request): (Transfer, PendingRequest), answer: Answer) {
-        self.refunds.asked -= 1;
+    /// Returns the request, to be dispatched again, unless its caller has been answered.
+    pub fn heard_of_original(
+        &mut self,
+        (refund, mut request): (Transfer, PendingRequest),
+        answer: Answer,
+        env: &mut Env,
+    ) -> Option<PendingRequest> {
+        self.asked -= 1;
         let original = match answer {
             Answer::Found(QueryResult::Outcome(outcome)) => Original::of(refund, outcome.as_deref()),
             // The payer's shard is up, so the caller must not take it for dead.
             Answer::Retry(reason @ (Unavailable::Searching | Unavailable::ArchiveUnreadable)) => {
-                return self.cx.env.output.answer(request.caller, Answer::Retry(reason));
+                env.output.answer(request.caller, Answer::Retry(reason));
+                return None;
             }
             Answer::Retry(Unavailable::SearchesFull | Unavailable::Overloaded | Unavailable::Crowded) => {
-                return self.cx.env.output.answer(request.caller, Answer::Retry(Unavailable::Crowded));
+                env.output.answer(request.caller, Answer::Retry(Unavailable::Crowded));
+                return None;
             }
             _ => Original::Unchecked,
         };
         request.findings.get_or_insert_default().original = Some(original);
         // It arrives afresh, so that a slow archive is not taken for a slow node.
-        self.dispatch(PendingRequest { deadline: self.cx.env.now + HOLD_TIMEOUT, ..request });
+        Some(PendingRequest { deadline: env.now + HOLD_TIMEOUT, ..request })
     }
 }

@@ -2,7 +2,11 @@
 
 use wire::{Addr, Answer, Response, Unavailable};
 
-use crate::{Node, context::RpcTag, replica::Replica};
+use crate::{
+    Node,
+    context::{RpcTag, network},
+    replica::Replica,
+};
 
 impl Node {
     pub(crate) fn answered(&mut self, from: &Addr, response: Response) {
@@ -19,7 +23,7 @@ impl Node {
 
     pub(crate) fn expire_calls(&mut self) {
         for (tag, reason) in self.cx.calls.tick(self.cx.env.now, self.cx.hints.routes()) {
-            self.unreached.note_timeout(&tag, &self.cx);
+            self.unreached.note_timeout(&tag, self.cx.hints.routes(), self.cx.env.now);
             self.conclude(tag, Answer::Retry(reason.unwrap_or(Unavailable::NoOwner)));
         }
     }
@@ -30,28 +34,36 @@ impl Node {
             RpcTag::Reach { caller, .. } => {
                 self.end_relay(caller, false, Answer::Reached(matches!(answer, Answer::Capacity(_))))
             }
-            RpcTag::Order(id) => self.heard_from_keeper(id, answer),
-            RpcTag::Release(caller) => self.heard_of_offer(caller, answer),
-            RpcTag::Enrolment(voter) => self.heard_from_voter(voter, answer),
-            RpcTag::TokenCheck(voter) => self.heard_for_token_check(voter, answer),
+            RpcTag::Order(id) => self.orders.heard_from_keeper(id, answer, &self.replicas, network!(mut self.cx)),
+            RpcTag::Release(caller) => {
+                self.offer.heard_of_offer(caller, answer, self.replicas.len(), network!(mut self.cx))
+            }
+            RpcTag::Enrolment(voter) => {
+                self.enrolment.heard_from_voter(voter, answer, &self.tokens, network!(mut self.cx))
+            }
+            RpcTag::TokenCheck(voter) => self.token_checks.answered(voter, answer, &self.tokens, &self.cx.env),
             RpcTag::Twins => self.heard_about_twins(answer),
-            RpcTag::Census(round, rpc) => self.census.answered(round, rpc, answer, &mut self.cx),
-            RpcTag::Audit => self.auditor.answered(answer, &mut self.cx),
-            RpcTag::Backup => self.backups.answered(answer, &self.tokens, &mut self.cx),
+            RpcTag::Census(round, rpc) => self.census.answered(round, rpc, answer, network!(self.cx)),
+            RpcTag::Audit => self.auditor.answered(answer, &mut self.cx.cut, network!(self.cx)),
+            RpcTag::Backup => self.backups.answered(answer, &self.tokens, &mut self.cx.cut, network!(self.cx)),
             RpcTag::Nobody => {}
-            RpcTag::Reserve(reserve) => self.heard_of_reserve(reserve, answer),
+            RpcTag::Reserve(reserve) => self.payees.heard_of_reserve(reserve, answer),
             // A request gives up its place among those that wait for a shard, before it may need another.
             RpcTag::Check(check, wait) => {
                 drop(wait);
-                self.heard_from_owner(*check, answer)
+                let payee = self.payees.heard_from_owner(answer);
+                self.conclude_check(*check, Some(payee))
             }
             RpcTag::Checks(checks, wait) => {
                 drop(wait);
-                self.heard_of_payees(checks, answer)
+                let findings = self.payees.heard_of_payees(&checks, answer);
+                checks.into_iter().zip(findings).for_each(|(check, finding)| self.conclude_check(check, finding))
             }
             RpcTag::Original(asked, wait) => {
                 drop(wait);
-                self.heard_of_original(*asked, answer)
+                if let Some(request) = self.refunds.heard_of_original(*asked, answer, &mut self.cx.env) {
+                    self.dispatch(request)
+                }
             }
             RpcTag::Leader { replica, term, rpc } => {
                 let Some(Replica { leader: Some(leader), group, .. }) = self.replicas.get_mut(&replica) else { return };

@@ -25,7 +25,7 @@ impl Node {
             archive_trouble: cx.archive.trouble(),
             archive_budget: cx.env.config.limits.unarchived_records,
             lost_files: cx.archive.lost_files.clone(),
-            backups: self.backups.status(cx),
+            backups: self.backups.status(cx.clock.time(cx.env.now)),
             known_nodes: cx.hints.current_node_records().count() as u32,
             replicas: self.replicas.values().map(|replica| replica.status(self.is_demoted(replica), &cx.env)).collect(),
             counters: cx.env.metrics.counters(cx.env.now),

@@ -18,12 +18,12 @@
 use ledger::Key;
 use wire::{Answer, Gossip, Intent, Op, Order, PeerMessage, PeerOp, RaftMessage, Request, Response};
 
-use crate::{cluster::gossip::Hints, consensus::codec::is_vote, replica::set::Replicas};
+use crate::{cluster::gossip::Hints, consensus::codec::is_vote, group::Groups};
 
 /// One packet's messages, after the orders that they must not arrive without.
-pub(super) fn with_orders(mut messages: Vec<PeerMessage>, replicas: &Replicas, hints: &Hints) -> Vec<PeerMessage> {
+pub(super) fn with_orders(mut messages: Vec<PeerMessage>, groups: &impl Groups, hints: &Hints) -> Vec<PeerMessage> {
     let is_of_first_shard =
-        |raft: &RaftMessage| replicas.get(&raft.from).is_some_and(|it| it.group.shard.anchor().0 == Key(0));
+        |raft: &RaftMessage| groups.of_replica(raft.from).is_some_and(|group| group.shard.anchor().0 == Key(0));
     let needs_all = messages.iter().filter_map(PeerMessage::raft).any(|it| changes_hands(it) && is_of_first_shard(it))
         || messages.iter().any(orders_a_drain);
     if needs_all || messages.iter().any(tells_of_first_copy) {

@@ -13,14 +13,15 @@ use std::{collections::BTreeMap, time::Duration};
 use ledger::{Key, Prefix};
 use rand::Rng;
 use routing::Target;
-use wire::{Addr, Answer, Claim, Op, ReplicaStatus, Request, TokenId, TokensVersion, Unavailable};
+use wire::{Addr, Answer, Claim, Op, ReplicaStatus, Request, TokensVersion, Unavailable};
 
 use super::enrolment::{draw_rosters, has_quorum, vouched_replicas};
 use crate::{
-    Node,
-    context::{RPC_TIMEOUT, RpcTag},
-    env::output::Caller,
+    Tokens,
+    context::{Network, RPC_TIMEOUT, RpcTag},
+    env::{Env, output::Caller},
     flow::shares::Shares,
+    group::Groups,
 };
 
 /// The least time between two rounds of questions. One round serves every request that came before it.
@@ -54,6 +55,13 @@ struct Waiting {
     _place: Claim,
 }
 
+/// One pass over the waiting requests.
+pub(crate) struct Review {
+    unseen: std::vec::IntoIter<Waiting>,
+    /// Whether a quorum has answered since each round.
+    verdicts: BTreeMap<u64, bool>,
+}
+
 impl TokenChecks {
     /// Call it for each packet, before the packet's messages.
     pub fn hear(&mut self, from: &Addr, version: TokensVersion) {
@@ -61,76 +69,67 @@ impl TokenChecks {
             *heard = version;
         }
     }
-}
 
-impl Node {
-    /// Whether a quorum must be asked about this request's token. Any operation that has no key must, unless it is named here.
-    pub(super) fn needs_token_check(&self, token: TokenId, op: &Op) -> bool {
-        match op {
-            _ if op.is_routine() || token == TokenId::NONE || !self.has_credentials() || self.cluster().is_none() => {
-                false
-            }
-            // These are refused at once.
-            _ if self.tokens.is_revoked(token) => false,
-            Op::Trust(_) | Op::TrustBrokenLogs(_) | Op::TrustWithoutArchive(_) | Op::TrustWithout(_) => false,
-            Op::Cluster | Op::WhoLeads { .. } => false,
-            Op::Routes => !self.is_enrolled(),
-            // A token that revokes itself would be refused by each node that heard of that from its quorum.
-            _ if op.own_revocation(token).is_some_and(|(put, _)| self.tokens.get(put).is_some()) => false,
-            // A leader acts on these, or tells a version, before it hears from its quorum.
-            Op::AssignIf(..) | Op::EditPolicyIf(..) | Op::Upgrade(_) => true,
-            _ => op.key().is_none(),
-        }
-    }
-
-    pub(super) fn await_token_check(&mut self, caller: Caller, request: Request) {
-        let (checks, env) = (&mut self.token_checks, &mut self.cx.env);
-        let Some(_place) = checks.shares.claim(request.token, checks.waiting.len(), MAX_WAITING) else {
+    pub fn push(&mut self, caller: Caller, request: Request, env: &mut Env) {
+        let Some(_place) = self.shares.claim(request.token, self.waiting.len(), MAX_WAITING) else {
             return env.output.answer(caller, Answer::Retry(Unavailable::Overloaded));
         };
         // An audit is not tried again, so it waits as long as it would for a shard.
         let timeout = if request.op == Op::Audit { RPC_TIMEOUT } else { CHECK_TIMEOUT };
-        let (round, deadline) = (checks.round + 1, env.now + timeout);
-        checks.waiting.push(Waiting { caller, request, round, deadline, _place });
+        let (round, deadline) = (self.round + 1, env.now + timeout);
+        self.waiting.push(Waiting { caller, request, round, deadline, _place });
     }
 
-    /// Admits the requests that a quorum has answered for, gives up on those that are late, and asks for the rest.
-    pub(super) fn check_tokens(&mut self) {
-        let mut verdicts = BTreeMap::new();
-        for waiting in std::mem::take(&mut self.token_checks.waiting) {
+    /// Begins a turn's review, which [`next_cleared`](TokenChecks::next_cleared) must take to its end.
+    pub fn review(&mut self) -> Review {
+        Review { unseen: std::mem::take(&mut self.waiting).into_iter(), verdicts: BTreeMap::new() }
+    }
+
+    /// The next request that a quorum has answered for. On the way to it, those that are late are given up.
+    pub fn next_cleared(
+        &mut self,
+        review: &mut Review,
+        tokens: &Tokens,
+        net: &mut Network,
+    ) -> Option<(Caller, Request)> {
+        let Review { unseen, verdicts } = review;
+        for waiting in unseen {
             let Waiting { round, deadline, .. } = waiting;
-            if *verdicts.entry(round).or_insert_with(|| self.has_heard_quorum(round)) {
-                self.admit_checked(waiting.caller, waiting.request);
-            } else if self.cx.env.is_due(deadline) {
+            if *verdicts.entry(round).or_insert_with(|| self.has_heard_quorum(round, tokens)) {
+                return Some((waiting.caller, waiting.request));
+            } else if net.env.is_due(deadline) {
                 // The failure of an audit names the shards, which tells no more than the routes do.
                 let answer = match waiting.request.op {
-                    Op::Audit => crate::audit::auditor::unaudited(vec![Prefix::ROOT], &self.cx),
+                    Op::Audit => crate::audit::auditor::unaudited(vec![Prefix::ROOT], net.hints.routes()),
                     _ => Answer::Retry(Unavailable::NoOwner),
                 };
-                self.cx.env.output.answer(waiting.caller, answer);
+                net.env.output.answer(waiting.caller, answer);
             } else {
-                self.token_checks.waiting.push(waiting);
+                self.waiting.push(waiting);
             }
         }
+        None
+    }
 
-        let (checks, cx) = (&mut self.token_checks, &mut self.cx);
-        if checks.waiting.is_empty() {
-            checks.shown.clear();
-        } else if cx.env.is_due(checks.next_round) {
-            (checks.round, checks.next_round) = (checks.round + 1, cx.env.now + ROUND_INTERVAL);
-            cx.env.wake_by(checks.next_round);
+    /// Starts a round of questions, if one is needed and due.
+    pub fn ask_voters(&mut self, groups: &impl Groups, net: &mut Network) {
+        if self.waiting.is_empty() {
+            self.shown.clear();
+        } else if net.env.is_due(self.next_round) {
+            (self.round, self.next_round) = (self.round + 1, net.env.now + ROUND_INTERVAL);
+            net.env.wake_by(self.next_round);
             // A request that comes every few seconds must not make the node dial ever more nodes.
-            if checks.waiting[0].deadline < cx.env.now + CHECK_TIMEOUT / 2 {
-                checks.other_shard = None;
+            if self.waiting[0].deadline < net.env.now + CHECK_TIMEOUT / 2 {
+                self.other_shard = None;
             }
-            let other_shard = *checks.other_shard.get_or_insert_with(|| Key(cx.env.rng.random()));
-            for roster in draw_rosters(&self.replicas, other_shard, cx) {
+            let other_shard = *self.other_shard.get_or_insert_with(|| Key(net.env.rng.random()));
+            for roster in draw_rosters(groups, other_shard, net.hints, net.env) {
                 for voter in &roster.voters {
-                    if !checks.asked.contains_key(&voter.addr) {
-                        checks.asked.insert(voter.addr.clone(), (checks.round, TokensVersion::default()));
+                    if !self.asked.contains_key(&voter.addr) {
+                        self.asked.insert(voter.addr.clone(), (self.round, TokensVersion::default()));
                         let (target, tag) = (Target::Node(voter.addr.clone()), RpcTag::TokenCheck(voter.addr.clone()));
-                        let now = cx.env.now;
-                        cx.calls.start_direct(now, cx.hints.routes(), Op::Status, target, now + RPC_TIMEOUT, tag);
+                        let now = net.env.now;
+                        net.calls.start_direct(now, net.hints.routes(), Op::Status, target, now + RPC_TIMEOUT, tag);
                     }
                 }
             }
@@ -138,15 +137,15 @@ impl Node {
     }
 
     /// Whether this node has all the tokens that some quorum had in this round, or a later one.
-    fn has_heard_quorum(&self, since: u64) -> bool {
-        let counts = |(round, version, _): &&(u64, TokensVersion, _)| *round >= since && self.tokens.includes(*version);
-        has_quorum(self.token_checks.shown.values().filter(counts).flat_map(|(.., replicas)| replicas))
+    fn has_heard_quorum(&self, since: u64, tokens: &Tokens) -> bool {
+        let counts = |(round, version, _): &&(u64, TokensVersion, _)| *round >= since && tokens.includes(*version);
+        has_quorum(self.shown.values().filter(counts).flat_map(|(.., replicas)| replicas))
     }
 
-    pub(super) fn heard_for_token_check(&mut self, voter: Addr, answer: Answer) {
-        if let (Some((round, heard)), Answer::Status(status)) = (self.token_checks.asked.remove(&voter), answer) {
-            let version = if voter == self.cx.env.config.addr { self.tokens.version() } else { heard };
-            self.token_checks.shown.insert(voter, (round, version, vouched_replicas(*status)));
+    pub fn answered(&mut self, voter: Addr, answer: Answer, tokens: &Tokens, env: &Env) {
+        if let (Some((round, heard)), Answer::Status(status)) = (self.asked.remove(&voter), answer) {
+            let version = if voter == env.config.addr { tokens.version() } else { heard };
+            self.shown.insert(voter, (round, version, vouched_replicas(*status)));
         }
     }
 }

@@ -3,8 +3,9 @@
 use std::{collections::VecDeque, time::Duration};
 
 use ledger::{Key, Prefix};
+use routing::Routes;
 
-use crate::context::{Context, LeaderRpc, RpcTag};
+use crate::context::{LeaderRpc, RpcTag};
 
 /// One is enough to show a cut. The rest keep some dead shards from hiding it.
 const MAX_SHARDS: usize = 64;
@@ -16,13 +17,13 @@ const FORGET_AFTER: Duration = Duration::from_secs(15);
 pub(crate) struct Unreached(VecDeque<(Prefix, Duration)>);
 
 impl Unreached {
-    pub fn note_timeout(&mut self, call: &RpcTag, cx: &Context) {
-        let Some(shard) = key(call).map(|key| cx.hints.routes().span_of(key)) else { return };
+    pub fn note_timeout(&mut self, call: &RpcTag, routes: &Routes, now: Duration) {
+        let Some(shard) = key(call).map(|key| routes.span_of(key)) else { return };
         self.0.retain(|(other, _)| *other != shard);
         if self.0.len() == MAX_SHARDS {
             self.0.pop_front();
         }
-        self.0.push_back((shard, cx.env.now));
+        self.0.push_back((shard, now));
     }
 
     pub fn shards(&self, now: Duration) -> Vec<Prefix> {

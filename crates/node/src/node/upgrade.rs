@@ -15,63 +15,53 @@
 
 use wire::{Addr, Answer, Format, Order, PeerMessage};
 
+use super::orders::Orders;
 use crate::{
-    Effect, Node,
-    env::{Env, output::Caller, wal::Record},
+    Effect,
+    context::NetworkMut,
+    env::{Env, output::Caller},
+    group::Groups,
 };
 
-impl Env {
-    /// The format must be one that this build supports.
-    pub(super) fn raise_format(&mut self, format: Format) {
-        if format > self.format {
-            self.format = format;
-            self.wal.append(&Record::Format(format));
+/// Carries out an operator's order to write this format from now on. It is idempotent.
+pub(crate) fn upgrade(caller: Caller, format: Format, orders: &mut Orders, groups: &impl Groups, net: &mut NetworkMut) {
+    let (hints, env) = (&*net.hints, &mut *net.env);
+    if format > env.format {
+        if let Err(unsupported) = env.config.formats.check(format) {
+            let objection = format!("{} supports only {}", env.config.name, unsupported.supported);
+            return env.output.answer(caller, Answer::Conflict(objection));
         }
+        // A node that is known only by its address has not said what it supports. A released one holds nothing.
+        let supports = |addr| hints.node_records().get(addr).is_some_and(|it| it.formats.check(format).is_ok());
+        if let Some(addr) = hints.nodes().iter().find(|addr| !supports(*addr)) {
+            let name = hints.node_records().get(addr).map_or(addr.as_str(), |it| &it.name);
+            let objection = format!("{name} does not support format {format}; upgrade or remove it first");
+            return env.output.answer(caller, Answer::Conflict(objection));
+        }
+        env.raise_format(format);
     }
+    orders.copy_order(caller, Order::Format, groups, net);
 }
 
-impl Node {
-    /// Carries out an operator's order to write this format from now on. It is idempotent.
-    pub(crate) fn upgrade(&mut self, caller: Caller, format: Format) {
-        let (hints, env) = (&self.cx.hints, &mut self.cx.env);
-        if format > env.format {
-            if let Err(unsupported) = env.config.formats.check(format) {
-                let objection = format!("{} supports only {}", env.config.name, unsupported.supported);
-                return env.output.answer(caller, Answer::Conflict(objection));
-            }
-            // A node that is known only by its address has not said what it supports. A released one holds nothing.
-            let supports = |addr| hints.node_records().get(addr).is_some_and(|it| it.formats.check(format).is_ok());
-            if let Some(addr) = hints.nodes().iter().find(|addr| !supports(*addr)) {
-                let name = hints.node_records().get(addr).map_or(addr.as_str(), |it| &it.name);
-                let objection = format!("{name} does not support format {format}; upgrade or remove it first");
-                return env.output.answer(caller, Answer::Conflict(objection));
-            }
-            env.raise_format(format);
+/// Takes up the format of a packet from this node's cluster, or from the one that it is joining. Returns whether the
+/// packet may be read. An earlier format is that of a node which has yet to hear of an upgrade, and is no reason to stop.
+/// If it is too early for this build, the sender is told of the present one, and takes that up or stops.
+pub(super) fn follow_format(from: &Addr, format: Format, env: &mut Env) -> bool {
+    match env.config.formats.check(format) {
+        Ok(()) => env.raise_format(format),
+        Err(_)
+            if format < env.format
+                && let Some(cluster_config) = env.cluster_config =>
+        {
+            env.output.send(from, PeerMessage::Welcome(cluster_config));
+            return false;
         }
-        self.copy_order(caller, Order::Format);
-    }
-
-    /// Takes up the format of a packet from this node's cluster, or from the one that it is joining. Returns whether the
-    /// packet may be read. An earlier format is that of a node which has yet to hear of an upgrade, and is no reason to stop.
-    /// If it is too early for this build, the sender is told of the present one, and takes that up or stops.
-    pub(super) fn follow_format(&mut self, from: &Addr, format: Format) -> bool {
-        let env = &mut self.cx.env;
-        match env.config.formats.check(format) {
-            Ok(()) => env.raise_format(format),
-            Err(_)
-                if format < env.format
-                    && let Some(cluster_config) = env.cluster_config =>
-            {
-                env.output.send(from, PeerMessage::Welcome(cluster_config));
-                return false;
-            }
-            Err(unsupported) => {
-                env.output.effects.push(Effect::Stop(format!("the cluster of the node at {from} {unsupported}")));
-                return false;
-            }
+        Err(unsupported) => {
+            env.output.effects.push(Effect::Stop(format!("the cluster of the node at {from} {unsupported}")));
+            return false;
         }
-        true
     }
+    true
 }
 
 #[cfg(test)]
@@ -79,7 +69,11 @@ mod tests {
     use wire::{Formats, Op, Packet, Request};
 
     use super::*;
-    use crate::{Event, Now, Recovery, env::wal::encode, testing};
+    use crate::{
+        Event, Node, Now, Recovery,
+        env::wal::{Record, encode},
+        testing,
+    };
 
     const OLDEST: Format = Formats::OF_THIS_BUILD.oldest;
 

@@ -9,10 +9,14 @@ use std::{collections::VecDeque, time::Duration};
 use ledger::{AccountId, Collected, Command, Terms, Timestamp, Transfer};
 
 use crate::{
-    context::{Context, PendingRequest},
+    context::PendingRequest,
     env::{Env, wal::encode},
-    flow::backpressure::{Backpressure, Bounds},
+    flow::{
+        backpressure::{Backpressure, Bounds},
+        batching::BatchTimer,
+    },
     group::{Batch, Group},
+    time::Clock,
 };
 
 /// The depth of the pipeline: how many entries may be proposed and not yet applied.
@@ -127,21 +131,28 @@ impl Proposals {
         env.config.limits.batch_commands.min(room.div_ceil(CHANGES_PER_COMMAND) as usize)
     }
 
-    pub fn propose(&mut self, group: &mut Group, cx: &mut Context) {
-        let limit = self.entry_limit(group, &cx.env);
+    pub fn propose(
+        &mut self,
+        group: &mut Group,
+        latest_cut: u64,
+        clock: &Clock,
+        batch_timer: &mut BatchTimer,
+        env: &mut Env,
+    ) {
+        let limit = self.entry_limit(group, env);
         if let Some((accounts, at)) = self.expired.take_if(|_| limit > 0 && group.consensus.can_propose()) {
             self.copy.spend(accounts.len() as u64 * CHANGES_PER_COMMAND);
             let index = group.consensus.propose(&encode(&Batch { at, commands: vec![Command::ExpireHolds(accounts)] }));
-            let (proposed, waiters) = (cx.env.now, vec![Waiter::Expiry]);
+            let (proposed, waiters) = (env.now, vec![Waiter::Expiry]);
             self.in_flight.push_back(Proposal { index, proposed, waiters, reads: Vec::new() });
         }
-        let (Some(due), Some(at)) = (self.due, cx.clock.latest_time(cx.env.now)) else { return };
+        let (Some(due), Some(at)) = (self.due, clock.latest_time(env.now)) else { return };
         let is_held_back = limit == 0 && self.steps.is_empty() && self.reads.is_empty();
         if is_held_back || self.in_flight.len() >= MAX_IN_FLIGHT || !group.consensus.can_propose() {
             return;
         }
-        let may_linger = self.steps.is_empty() && self.commands.len() < cx.env.config.limits.batch_commands;
-        if may_linger && !cx.env.is_due(cx.batch_timer.next(cx.env.now).max(due)) {
+        let may_linger = self.steps.is_empty() && self.commands.len() < env.config.limits.batch_commands;
+        if may_linger && !env.is_due(batch_timer.next(env.now).max(due)) {
             return;
         }
 
@@ -153,8 +164,8 @@ impl Proposals {
             ahead += 1;
         }
         // Anything queued may have been caused after another shard took this cut, so the cut goes first.
-        if std::mem::replace(&mut self.cut, cx.cut) < cx.cut {
-            self.commands.push_front((Command::Cut(cx.cut), Waiter::Nobody));
+        if std::mem::replace(&mut self.cut, latest_cut) < latest_cut {
+            self.commands.push_front((Command::Cut(latest_cut), Waiter::Nobody));
             self.len += 1;
             ahead += 1;
         }
@@ -177,26 +188,26 @@ impl Proposals {
         let index = group.consensus.propose(&encode(&Batch { at, commands }));
         self.in_flight.push_back(Proposal {
             index,
-            proposed: cx.env.now,
+            proposed: env.now,
             waiters,
             reads: std::mem::take(&mut self.reads),
         });
         self.copy.spend(work as u64 * CHANGES_PER_COMMAND);
-        cx.batch_timer.record_proposal(cx.env.now);
+        batch_timer.record_proposal(env.now);
         if self.commands.is_empty() && self.steps.is_empty() {
             self.due = None;
         } else {
-            cx.env.wake_by(cx.env.now);
+            env.wake_by(env.now);
         }
     }
 
     /// Takes the proposal for the entry just applied. Every batch that a `Leader` applies is its own, since it is
     /// created only after an entry of its term has been applied.
-    pub fn applied(&mut self, index: u64, cx: &mut Context) -> Proposal {
+    pub fn applied(&mut self, index: u64, batch_timer: &mut BatchTimer, env: &mut Env) -> Proposal {
         let proposal = self.in_flight.pop_front().filter(|proposal| proposal.index == index);
         let proposal = proposal.expect("a leader applied an entry that is not its oldest proposal");
-        cx.batch_timer.committed(cx.env.now - proposal.proposed);
-        cx.env.profiler.committed(cx.env.now - proposal.proposed);
+        batch_timer.committed(env.now - proposal.proposed);
+        env.profiler.committed(env.now - proposal.proposed);
         self.own_steps -= proposal.waiters.iter().filter(|waiter| matches!(waiter, Waiter::Step)).count() as u64;
         self.len -= proposal.waiters.len() + proposal.reads.len();
         proposal

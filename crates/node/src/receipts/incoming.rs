@@ -9,13 +9,16 @@
 //!
 //! A delivery rides in the next payment's entry. It gets an entry of its own at once only if a caller waits to settle.
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
 use ledger::Command;
 use wire::{Answer, Op, PeerOp, Unavailable};
 
+use super::timeouts::CREDIT_WITHIN;
 use crate::{
-    context::{Context, PendingRequest},
+    cluster::rooms::Rooms,
+    context::PendingRequest,
+    env::Env,
     group::Group,
     payments::proposals::{Proposals, Waiter},
 };
@@ -24,8 +27,6 @@ use crate::{
 const MAX_ENTRIES: usize = 2;
 /// Credits go on until the shard holds this many times the unarchived records at which it refuses new transfers.
 const MAX_ARCHIVE_BUDGETS: u64 = 2;
-/// How long a delivery that no caller waits for may wait for an entry that goes anyway.
-const CREDIT_WITHIN: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(crate) struct IncomingDeliveries {
@@ -44,8 +45,15 @@ impl IncomingDeliveries {
     }
 
     /// `awaiting` has the requests that wait for a credit.
-    pub fn advance(&mut self, proposals: &mut Proposals, awaiting: &[PendingRequest], group: &Group, cx: &mut Context) {
-        let (restraint, env) = (cx.rooms.restraint(group.consensus.roster()), &mut cx.env);
+    pub fn advance(
+        &mut self,
+        proposals: &mut Proposals,
+        awaiting: &[PendingRequest],
+        group: &Group,
+        rooms: &Rooms,
+        env: &mut Env,
+    ) {
+        let restraint = rooms.restraint(group.consensus.roster());
         // A shard that takes many payments is owed as many credits, which must keep up with them.
         let limit = MAX_ENTRIES * env.config.limits.batch_commands + proposals.len();
         let budget = MAX_ARCHIVE_BUDGETS.saturating_mul(env.config.limits.unarchived_records);

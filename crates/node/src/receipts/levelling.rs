@@ -11,13 +11,11 @@ use std::time::Duration;
 
 use ledger::{Command, Shard, Watermark};
 
+use super::timeouts::LEVELLING_INTERVAL;
 use crate::{
-    context::Context,
+    cluster::gossip::Hints,
     payments::proposals::{Proposals, Waiter},
 };
-
-/// How often a leader looks through its streams and cursors. Nothing waits for them to be levelled.
-const INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct Levelling {
@@ -25,16 +23,16 @@ pub(crate) struct Levelling {
 }
 
 impl Levelling {
-    pub fn tick(&mut self, proposals: &mut Proposals, shard: &Shard, cx: &mut Context) {
-        if cx.env.now < self.next {
+    pub fn tick(&mut self, proposals: &mut Proposals, shard: &Shard, hints: &mut Hints, now: Duration) {
+        if now < self.next {
             return;
         }
-        self.next = cx.env.now + INTERVAL;
-        shard.drained_streams().for_each(|watermark| cx.hints.learn_watermark(watermark));
+        self.next = now + LEVELLING_INTERVAL;
+        shard.drained_streams().for_each(|watermark| hints.learn_watermark(watermark));
 
         let levels = shard.uneven_cursors().filter_map(|(stream, highest)| {
             // A shard makes no deliveries to itself, so its own stream needs a watermark too.
-            let watermark = shard.watermark(stream).or_else(|| cx.hints.watermark(stream))?;
+            let watermark = shard.watermark(stream).or_else(|| hints.watermark(stream))?;
             (watermark.through >= highest).then_some(watermark)
         });
         let levels: Vec<Watermark> = levels.collect();

@@ -4,3 +4,4 @@ pub(crate) mod delivery_rate;
 pub(crate) mod incoming;
 pub(crate) mod levelling;
 pub(crate) mod sender;
+mod timeouts;

@@ -18,10 +18,10 @@ use ledger::{AccountId, Command, Currency, Delivery, Key, Marker, Outbox, Prefix
 use routing::Target;
 use wire::{Answer, PeerOp, Unavailable};
 
-use super::delivery_rate::DeliveryRate;
+use super::{delivery_rate::DeliveryRate, timeouts::ACKNOWLEDGE_WITHIN};
 use crate::{
     cluster::gossip::Hints,
-    context::{Context, LeaderRpc},
+    context::{LeaderRpc, Network},
     env::Env,
     flow::backpressure::{Backpressure, Bounds},
     group::Group,
@@ -30,8 +30,6 @@ use crate::{
 
 /// Deliveries in flight for one queue: about a round trip through the overlay, at one delivery a round.
 const MAX_IN_FLIGHT: usize = 8;
-/// Nobody waits for credited receipts to be dropped, so that may wait this long for an entry that goes anyway.
-const ACKNOWLEDGE_WITHIN: Duration = Duration::from_millis(200);
 /// Receipts sorted in one turn, so that a long backlog cannot hold the thread.
 const SORTED_PER_TURN: usize = 16_384;
 
@@ -77,31 +75,37 @@ struct Sent {
 }
 
 impl ReceiptSender {
-    pub fn advance(&mut self, proposals: &mut Proposals, group: &Group, cx: &mut Context) {
+    pub fn advance(
+        &mut self,
+        proposals: &mut Proposals,
+        group: &Group,
+        inherited_payees: &mut BTreeMap<AccountId, Currency>,
+        net: &mut Network,
+    ) {
         if group.shard.receipts() == 0 {
             return;
         }
-        if !self.credited.is_empty() && cx.env.is_due_on_beat(self.next_acknowledgement) {
-            self.next_acknowledgement = cx.env.now + cx.overlay.round();
-            self.acknowledge(proposals, &cx.env);
+        if !self.credited.is_empty() && net.env.is_due_on_beat(self.next_acknowledgement) {
+            self.next_acknowledgement = net.env.now + net.overlay.round();
+            self.acknowledge(proposals, net.env);
         }
-        self.follow_layout(&group.shard, &cx.hints);
+        self.follow_layout(&group.shard, net.hints);
 
-        let (round, shards) = (cx.overlay.round(), self.prefixes.len());
+        let (round, shards) = (net.overlay.round(), self.prefixes.len());
         let own = Stream(group.shard.anchor().0);
         self.streams.retain(|&stream, queues| {
             let Some(outbox) = group.shard.outbox(stream) else { return stream == own };
-            if queues.sort(outbox, &self.prefixes, &mut cx.inherited_payees) {
-                cx.env.wake_by(cx.env.now);
+            if queues.sort(outbox, &self.prefixes, inherited_payees) {
+                net.env.wake_by(net.env.now);
             }
             queues.pending.retain(|&prefix| {
                 let Some(queue) = queues.by_prefix.get_mut(&prefix) else { return false };
-                while queue.has_unsent() && queue.rate.is_due(shards, &mut cx.env) {
-                    let limit = queue.rate.max_receipts(&cx.env.config.limits);
+                while queue.has_unsent() && queue.rate.is_due(shards, net.env) {
+                    let limit = queue.rate.max_receipts(&net.env.config.limits);
                     let Some(delivery) = queue.next_delivery(stream, prefix, outbox, limit) else { return false };
-                    queue.rate.delivered(round, shards, cx.env.now);
+                    queue.rate.delivered(round, shards, net.env.now);
                     let delivery = Arc::new(delivery);
-                    group.call(PeerOp::Deliver(delivery.clone()), Target::Owner, LeaderRpc::Deliver(delivery), cx);
+                    group.call(PeerOp::Deliver(delivery.clone()), Target::Owner, LeaderRpc::Deliver(delivery), net);
                 }
                 queue.has_unsent()
             });

@@ -9,6 +9,7 @@ use ledger::GroupId;
 use wire::ReplicaId;
 
 use super::Replica;
+use crate::group::{Group, Groups};
 
 #[derive(Default)]
 pub(crate) struct Replicas {
@@ -48,6 +49,20 @@ impl Replicas {
     pub fn leader_mut(&mut self, group: GroupId) -> Option<&mut Replica> {
         let id = self.all_of(group).find(|replica| replica.leader.is_some())?.group.consensus.id();
         self.get_mut(&id)
+    }
+}
+
+impl Groups for Replicas {
+    fn all(&self) -> impl Iterator<Item = &Group> {
+        self.values().map(|replica| &replica.group)
+    }
+
+    fn of_replica(&self, id: ReplicaId) -> Option<&Group> {
+        self.get(&id).map(|replica| &replica.group)
+    }
+
+    fn with_lead(&self, leads: bool) -> impl Iterator<Item = &Group> {
+        self.values().filter(move |replica| replica.leader.is_some() == leads).map(|replica| &replica.group)
     }
 }
 

@@ -20,20 +20,15 @@ use routing::Target;
 use wire::{Addr, Answer, Claim, Format, NodeStatus, Op, PeerOp, Unavailable};
 
 use self::evidence::{Evidence, Verdict};
+use super::timeouts::{CENSUS_TIMEOUT, MIN_CENSUS_INTERVAL, VOTER_TIMEOUT};
 use crate::{
-    context::{CensusRpc, Context, RpcTag},
+    context::{CensusRpc, Network, RpcTag},
     env::output::Caller,
 };
 
-/// From the start of one round for a prefix to the start of the next. It bounds what any number of probes can cost.
-const MIN_INTERVAL: Duration = Duration::from_millis(250);
-/// A voter that takes longer to give its status is not counted.
-const VOTER_TIMEOUT: Duration = Duration::from_millis(500);
 /// A round judges its first shard again until it is this old. A seal, or a transfer of the lead, takes a few commits.
 const SETTLE_TIMEOUT: Duration = Duration::from_millis(400);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
-/// Enough for the round that is under way, and for the next.
-const CENSUS_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// The callers that may wait for one round. Each node of a cluster may be among them.
 const MAX_WAITING: usize = 4096;
 
@@ -71,18 +66,18 @@ enum Step {
 }
 
 impl Census {
-    pub fn request(&mut self, prefix: Prefix, caller: Caller, claim: Option<Claim>, cx: &mut Context) {
+    pub fn request(&mut self, prefix: Prefix, caller: Caller, claim: Option<Claim>, net: &mut Network) {
         let rounds = self.prefixes.entry(prefix).or_default();
         if rounds.waiting.len() >= MAX_WAITING {
-            return cx.env.output.answer(caller, Answer::Retry(Unavailable::Crowded));
+            return net.env.output.answer(caller, Answer::Retry(Unavailable::Crowded));
         }
         rounds.waiting.push((caller, claim));
-        self.tick(cx);
+        self.tick(net);
     }
 
     /// Starts the rounds and the attempts that are due.
-    pub fn tick(&mut self, cx: &mut Context) {
-        let now = cx.env.now;
+    pub fn tick(&mut self, net: &mut Network) {
+        let now = net.env.now;
         self.prefixes.retain(|&prefix, rounds| {
             if rounds.current.is_none() && now >= rounds.next_start {
                 if rounds.waiting.is_empty() {
@@ -90,7 +85,7 @@ impl Census {
                 }
                 // The rounds of any other prefix are paced by those that ask for them.
                 if prefix == Prefix::ROOT {
-                    rounds.next_start = now + MIN_INTERVAL;
+                    rounds.next_start = now + MIN_CENSUS_INTERVAL;
                 }
                 let callers = std::mem::take(&mut rounds.waiting);
                 rounds.current = Some(Round { id: 0, began: now, prefix, callers, step: Step::Due(now) });
@@ -98,27 +93,27 @@ impl Census {
             if let Some(round) = rounds.current.take_if(|round| matches!(round.step, Step::Due(time) if time <= now)) {
                 self.last_round += 1;
                 let step = Step::FirstShard { evidence: Evidence::default(), calls: 0 };
-                rounds.current = Round { id: self.last_round, step, ..round }.advance(cx);
+                rounds.current = Round { id: self.last_round, step, ..round }.advance(net);
             }
             true
         });
     }
 
-    pub fn answered(&mut self, id: u64, rpc: CensusRpc, answer: Answer, cx: &mut Context) {
+    pub fn answered(&mut self, id: u64, rpc: CensusRpc, answer: Answer, net: &mut Network) {
         let is_asker = |rounds: &&mut Rounds| rounds.current.as_ref().is_some_and(|round| round.id == id);
         if let Some(rounds) = self.prefixes.values_mut().find(is_asker) {
-            rounds.current = rounds.current.take().and_then(|round| round.answered(rpc, answer, cx));
-            self.tick(cx);
+            rounds.current = rounds.current.take().and_then(|round| round.answered(rpc, answer, net));
+            self.tick(net);
         }
     }
 }
 
 /// Each method returns the round, unless it has ended.
 impl Round {
-    fn answered(mut self, rpc: CensusRpc, answer: Answer, cx: &mut Context) -> Option<Round> {
+    fn answered(mut self, rpc: CensusRpc, answer: Answer, net: &mut Network) -> Option<Round> {
         match (&mut self.step, rpc) {
             (Step::Rest { parts }, CensusRpc::Part) if answer == Answer::Whole(true) => *parts -= 1,
-            (_, CensusRpc::Part) => return self.end(false, cx),
+            (_, CensusRpc::Part) => return self.end(false, net),
             (Step::Due(_) | Step::Rest { .. }, _) => {}
             (Step::FirstShard { evidence, calls }, rpc) => {
                 *calls -= 1;
@@ -134,69 +129,69 @@ impl Round {
                 }
             }
         }
-        self.advance(cx)
+        self.advance(net)
     }
 
-    fn advance(mut self, cx: &mut Context) -> Option<Round> {
+    fn advance(mut self, net: &mut Network) -> Option<Round> {
         if let Step::FirstShard { evidence, calls } = &mut self.step {
-            match evidence.judge(self.prefix, cx.hints.routes(), cx.env.cluster_config().replicas.into()) {
-                Verdict::Short => return self.fall_short(cx),
+            match evidence.judge(self.prefix, net.hints.routes(), net.env.cluster_config().replicas.into()) {
+                Verdict::Short => return self.fall_short(net),
                 Verdict::Open { nodes, giver } => {
                     *calls += nodes.len() + usize::from(giver.is_some());
-                    nodes.into_iter().for_each(|node| call(self.id, node, Op::Status, CensusRpc::Status, cx));
-                    giver.into_iter().for_each(|(node, split)| ask_for_receiver(self.id, node, split, cx));
+                    nodes.into_iter().for_each(|node| call(self.id, node, Op::Status, CensusRpc::Status, net));
+                    giver.into_iter().for_each(|(node, split)| ask_for_receiver(self.id, node, split, net));
                 }
                 Verdict::Whole { rest } => {
                     self.step = Step::Rest { parts: rest.len() };
-                    rest.into_iter().for_each(|part| ask(part, RpcTag::Census(self.id, CensusRpc::Part), cx));
+                    rest.into_iter().for_each(|part| ask(part, RpcTag::Census(self.id, CensusRpc::Part), net));
                 }
             }
         }
         match self.step {
-            Step::FirstShard { calls: 0, .. } => self.fall_short(cx),
-            Step::Rest { parts: 0 } => self.end(true, cx),
+            Step::FirstShard { calls: 0, .. } => self.fall_short(net),
+            Step::Rest { parts: 0 } => self.end(true, net),
             _ => Some(self),
         }
     }
 
-    fn fall_short(self, cx: &mut Context) -> Option<Round> {
-        let retry = cx.env.now + RETRY_INTERVAL;
+    fn fall_short(self, net: &mut Network) -> Option<Round> {
+        let retry = net.env.now + RETRY_INTERVAL;
         if retry > self.began + SETTLE_TIMEOUT {
-            self.end(false, cx)
+            self.end(false, net)
         } else {
             Some(Round { step: Step::Due(retry), ..self })
         }
     }
 
-    fn end(self, is_whole: bool, cx: &mut Context) -> Option<Round> {
-        self.callers.into_iter().for_each(|(caller, _claim)| cx.env.output.answer(caller, Answer::Whole(is_whole)));
+    fn end(self, is_whole: bool, net: &mut Network) -> Option<Round> {
+        self.callers.into_iter().for_each(|(caller, _claim)| net.env.output.answer(caller, Answer::Whole(is_whole)));
         None
     }
 }
 
 /// Asks for the census of a prefix. The overlay keeps its taker from gaining every other node as a peer, once all that might
 /// forward the call can read it.
-pub(crate) fn ask(prefix: Prefix, tag: RpcTag, cx: &mut Context) {
-    let (op, target) = (Op::Peer(PeerOp::Census(prefix)), Target::Node(taker(prefix, cx)));
-    let call = cx.calls.start_direct(cx.env.now, cx.hints.routes(), op, target, cx.env.now + CENSUS_TIMEOUT, tag);
-    if cx.env.format >= Format::V4 {
-        cx.overlay.carry(call);
+pub(crate) fn ask(prefix: Prefix, tag: RpcTag, net: &mut Network) {
+    let (op, target) = (Op::Peer(PeerOp::Census(prefix)), Target::Node(taker(prefix, net)));
+    let call = net.calls.start_direct(net.env.now, net.hints.routes(), op, target, net.env.now + CENSUS_TIMEOUT, tag);
+    if net.env.format >= Format::V4 {
+        net.overlay.carry(call);
     }
 }
 
 /// The node that takes the census of a prefix: the leader of its lowest key, or else this one. Any node would find the same.
-fn taker(prefix: Prefix, cx: &Context) -> Addr {
-    let leader = cx.hints.routes().get(prefix.first()).and_then(|route| route.leader());
-    let record = leader.and_then(|leader| cx.hints.node_records().get(&leader.addr));
-    record.filter(|record| record.formats.newest >= Format::V4).map_or(&cx.env.config.addr, |it| &it.addr).clone()
+fn taker(prefix: Prefix, net: &Network) -> Addr {
+    let leader = net.hints.routes().get(prefix.first()).and_then(|route| route.leader());
+    let record = leader.and_then(|leader| net.hints.node_records().get(&leader.addr));
+    record.filter(|record| record.formats.newest >= Format::V4).map_or(&net.env.config.addr, |it| &it.addr).clone()
 }
 
-fn ask_for_receiver(round: u64, giver: Addr, split: Handoff, cx: &mut Context) {
-    call(round, giver, Op::ReceiverRoster(Box::new(split)), CensusRpc::Receiver(split.receiving_group()), cx);
+fn ask_for_receiver(round: u64, giver: Addr, split: Handoff, net: &mut Network) {
+    call(round, giver, Op::ReceiverRoster(Box::new(split)), CensusRpc::Receiver(split.receiving_group()), net);
 }
 
-fn call(round: u64, node: Addr, op: Op, rpc: CensusRpc, cx: &mut Context) {
-    let deadline = cx.env.now + VOTER_TIMEOUT;
+fn call(round: u64, node: Addr, op: Op, rpc: CensusRpc, net: &mut Network) {
+    let deadline = net.env.now + VOTER_TIMEOUT;
     let (target, tag) = (Target::Node(node), RpcTag::Census(round, rpc));
-    cx.calls.start_direct_tagged(cx.env.now, cx.hints.routes(), op.into(), target, deadline, tag);
+    net.calls.start_direct_tagged(net.env.now, net.hints.routes(), op.into(), target, deadline, tag);
 }

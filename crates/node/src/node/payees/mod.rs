@@ -11,18 +11,24 @@
 mod cache;
 mod popular;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    iter::Zip,
+    vec::IntoIter,
+};
 
-use ledger::{Account, AccountId, Currency, HashSecret, Payee};
+use ledger::{Account, AccountId, Currency, GroupId, HashSecret, Payee};
 use rand::seq::IteratorRandom;
 use routing::Target;
 use wire::{Answer, PeerOp, Unavailable};
 
 use self::{cache::Cache, popular::Popular};
 use crate::{
-    Node,
-    context::{Check, RpcTag},
-    env::output::Caller,
+    cluster::gossip::Hints,
+    context::{Check, Network, PendingRequest, RpcTag, SeenPayees},
+    env::{Env, output::Caller},
+    flow::waits::Waits,
+    group::Groups,
 };
 
 /// The list of popular payees is this many times shorter than the cache.
@@ -60,92 +66,98 @@ impl Payees {
     fn learn(&mut self, payees: Vec<(AccountId, Currency)>) {
         self.heard.extend(payees.into_iter().take(MAX_HEARD - self.heard.len()));
     }
-}
 
-impl Node {
-    pub(crate) fn check_payees(&mut self) {
-        let Payees { heard, cache, .. } = &mut self.payees;
-        cache.prefetch(self.cx.paid_payees.iter().map(|&(account, _)| account));
-        self.cx.paid_payees.drain(..).for_each(|(id, currency)| _ = cache.insert(id, currency));
-        let inherited = std::iter::from_fn(|| self.cx.inherited_payees.pop_first());
+    /// Caches a turn's share of the payees that this node has learned of without asking.
+    pub fn fill_cache(&mut self, seen: &mut SeenPayees, env: &mut Env) {
+        let Payees { heard, cache, .. } = self;
+        cache.prefetch(seen.paid.iter().map(|&(account, _)| account));
+        seen.paid.drain(..).for_each(|(id, currency)| _ = cache.insert(id, currency));
+        let inherited = std::iter::from_fn(|| seen.inherited.pop_first());
         inherited.take(INHERITED_PER_TURN).for_each(|(id, currency)| _ = cache.insert(id, currency));
-        if !self.cx.inherited_payees.is_empty() {
-            self.cx.env.wake_by(self.cx.env.now);
+        if !seen.inherited.is_empty() {
+            env.wake_by(env.now);
         }
         heard.drain(..heard.len().min(CACHED_PER_TURN)).for_each(|(id, currency)| _ = cache.insert(id, currency));
-        // A transfer with fees comes back for each of its payees.
-        while !self.payees.unchecked.is_empty() {
-            self.make_checks();
-        }
     }
 
-    fn make_checks(&mut self) {
-        let checks = std::mem::take(&mut self.payees.unchecked);
-        self.payees.cache.prefetch(checks.iter().map(|&(account, _)| account));
-        let cached = Vec::from_iter(checks.iter().map(|&(account, _)| self.payees.cache.get(account)));
-        let uncached = checks.iter().zip(&cached).filter(|(_, cached)| cached.is_none());
+    /// Takes this turn's checks, each with its account's currency if this node knows that.
+    pub fn take_unchecked(&mut self, groups: &impl Groups) -> Zip<IntoIter<Check>, IntoIter<Option<Currency>>> {
+        let checks = std::mem::take(&mut self.unchecked);
+        self.cache.prefetch(checks.iter().map(|&(account, _)| account));
+        let mut known = Vec::from_iter(checks.iter().map(|&(account, _)| self.cache.get(account)));
+        let uncached = checks.iter().zip(&known).filter(|(_, cached)| cached.is_none());
         let uncached = Vec::from_iter(uncached.map(|(&(account, _), _)| account));
-        let mut held = self.currencies_held_here(&uncached).into_iter();
-
-        let mut by_owner: BTreeMap<_, Vec<Check>> = BTreeMap::new();
-        for ((account, request), cached) in checks.into_iter().zip(cached) {
-            match cached.or_else(|| held.next()?).or_else(|| self.deduce_reserve(account)) {
-                Some(currency) => self.resume((account, request), Payee::Holds(currency)),
-                None => by_owner.entry(self.cx.owner(account.key())).or_default().push((account, request)),
-            }
+        let mut held = currencies_held_here(&uncached, groups).into_iter();
+        for (&(account, _), currency) in checks.iter().zip(&mut known).filter(|(_, cached)| cached.is_none()) {
+            *currency = held.next().flatten().or_else(|| self.deduce_reserve(account, groups));
         }
+        checks.into_iter().zip(known)
+    }
+
+    /// Asks each owner one question.
+    pub fn ask_owners(
+        &mut self,
+        by_owner: BTreeMap<Option<GroupId>, Vec<Check>>,
+        waits: &mut Waits,
+        net: &mut Network,
+    ) {
         for (owner, mut checks) in by_owner {
-            let room = self.cx.waits.room(owner, self.cx.env.config.limits.open_requests);
-            checks.drain(room.min(checks.len())..).for_each(|check| self.refuse_check(check));
+            let room = waits.room(owner, net.env.config.limits.open_requests);
+            checks.drain(room.min(checks.len())..).for_each(|check| refuse_check(check, net.env));
             if checks.is_empty() {
                 continue;
             }
-            let wait = self.cx.waits.claim(owner, checks.len());
-            self.payees.asked += checks.len();
+            let wait = waits.claim(owner, checks.len());
+            self.asked += checks.len();
             let accounts = checks.iter().map(|&(account, _)| account).collect();
-            self.cx.call(PeerOp::CurrenciesOf(accounts), Target::Owner, RpcTag::Checks(checks, wait));
+            net.call(PeerOp::CurrenciesOf(accounts), Target::Owner, RpcTag::Checks(checks, wait));
         }
     }
 
     /// Any account in a currency shows that its reserve exists, so the reserve's shard need not be up.
-    fn deduce_reserve(&mut self, account: AccountId) -> Option<Currency> {
+    fn deduce_reserve(&mut self, account: AccountId, groups: &impl Groups) -> Option<Currency> {
         let currency = account.reserved_currency()?;
-        self.replicas.values().find(|replica| replica.group.shard.has_account_in(currency))?;
-        self.payees.cache.insert(account, currency);
+        groups.all().find(|group| group.shard.has_account_in(currency))?;
+        self.cache.insert(account, currency);
         Some(currency)
     }
 
     /// This node has no account in the currency, and the reserve's shard is silent. Another shard may have one, so a random
     /// shard's leader is asked, for the sake of the caller's retry.
-    fn ask_around(&mut self, reserve: AccountId) {
-        let cx = &mut self.cx;
-        let others = cx.hints.routes().spans().filter(|(span, _)| !span.contains(reserve.key()));
+    fn ask_around(&mut self, reserve: AccountId, net: &mut Network) {
+        let others = net.hints.routes().spans().filter(|(span, _)| !span.contains(reserve.key()));
         let leaders = others.filter_map(|(_, route)| Some(&route.leader()?.addr));
-        if !self.payees.is_asking_around
-            && let Some(node) = leaders.filter(|&node| *node != cx.env.config.addr).choose(&mut cx.env.rng).cloned()
+        if !self.is_asking_around
+            && let Some(node) = leaders.filter(|&node| *node != net.env.config.addr).choose(&mut net.env.rng).cloned()
         {
-            self.payees.is_asking_around = true;
-            cx.call(PeerOp::CurrenciesOf(vec![reserve]), Target::Node(node), RpcTag::Reserve(reserve));
+            self.is_asking_around = true;
+            net.call(PeerOp::CurrenciesOf(vec![reserve]), Target::Node(node), RpcTag::Reserve(reserve));
         }
     }
 
-    pub(crate) fn heard_of_reserve(&mut self, reserve: AccountId, answer: Answer) {
-        self.payees.is_asking_around = false;
+    pub fn heard_of_reserve(&mut self, reserve: AccountId, answer: Answer) {
+        self.is_asking_around = false;
         if let Answer::Currencies { held, popular } = answer {
-            held.into_iter().flatten().for_each(|currency| _ = self.payees.cache.insert(reserve, currency));
-            self.payees.learn(popular);
+            held.into_iter().flatten().for_each(|currency| _ = self.cache.insert(reserve, currency));
+            self.learn(popular);
         }
     }
 
     /// Answers another node's question. An account that is asked about repeatedly counts as popular.
-    pub(crate) fn answer_payee_check(&mut self, asker: &Caller, accounts: &[AccountId]) -> Answer {
-        let held = accounts.iter().zip(self.currencies_held_here(accounts));
-        let held = Vec::from_iter(held.map(|(&account, held)| held.or_else(|| self.deduce_reserve(account))));
-        let Payees { cache, popular, .. } = &mut self.payees;
+    pub fn answer_payee_check(
+        &mut self,
+        asker: &Caller,
+        accounts: &[AccountId],
+        groups: &impl Groups,
+        hints: &Hints,
+    ) -> Answer {
+        let held = accounts.iter().zip(currencies_held_here(accounts, groups));
+        let held = Vec::from_iter(held.map(|(&account, held)| held.or_else(|| self.deduce_reserve(account, groups))));
+        let Payees { cache, popular, .. } = self;
         cache.prefetch(accounts.iter().copied());
         for (&account, currency) in accounts.iter().zip(&held).filter_map(|(id, held)| Some((id, (*held)?))) {
             if !cache.insert(account, currency) {
-                popular.asked_again(account, currency, self.cx.hints.nodes().len());
+                popular.asked_again(account, currency, hints.nodes().len());
             }
         }
         let popular = match asker {
@@ -155,62 +167,68 @@ impl Node {
         Answer::Currencies { held, popular }
     }
 
-    pub(crate) fn currencies_held_here(&self, accounts: &[AccountId]) -> Vec<Option<Currency>> {
-        let mut currencies = vec![None; accounts.len()];
-        self.replicas.values().for_each(|replica| replica.group.shard.fill_currencies(accounts, &mut currencies));
-        currencies
-    }
-
-    /// An account that the other node did not have may still exist, so its owner is asked.
-    pub(crate) fn heard_of_payees(&mut self, checks: Vec<Check>, answer: Answer) {
-        self.payees.asked -= checks.len();
-        let Answer::Currencies { held, popular } = answer else {
-            return checks.into_iter().for_each(|check| self.resume(check, Payee::Unchecked));
+    /// Takes another node's answer about several accounts. Each finding must be passed to [`conclude`](Payees::conclude).
+    /// An account that the node did not have has none, since it may still exist.
+    pub fn heard_of_payees(&mut self, checks: &[Check], answer: Answer) -> impl Iterator<Item = Option<Payee>> + use<> {
+        self.asked -= checks.len();
+        let (held, rest) = match answer {
+            Answer::Currencies { held, popular } => {
+                self.cache.prefetch(checks.iter().map(|&(account, _)| account));
+                self.learn(popular);
+                (held, None)
+            }
+            _ => (Vec::new(), Some(Payee::Unchecked)),
         };
-        self.payees.cache.prefetch(checks.iter().map(|&(account, _)| account));
-        self.payees.learn(popular);
-        let mut currencies = held.into_iter();
-        for check in checks {
-            match currencies.next().flatten() {
-                Some(currency) => self.heard_of_payee(check, Answer::Holds(currency)),
-                None => self.ask_owner(check),
-            }
-        }
+        held.into_iter().map(|currency| currency.map(Payee::Holds)).chain(std::iter::repeat(rest))
     }
 
-    pub(crate) fn heard_from_owner(&mut self, check: Check, answer: Answer) {
-        self.payees.asked -= 1;
-        self.heard_of_payee(check, answer);
-    }
-
-    fn heard_of_payee(&mut self, (account, request): Check, answer: Answer) {
-        let payee = match answer {
-            Answer::Holds(currency) | Answer::Account(Some(Account { currency, .. })) => {
-                self.payees.cache.insert(account, currency);
-                Payee::Holds(currency)
-            }
+    /// Takes the answer to a confirmed read. Its finding must be passed to [`conclude`](Payees::conclude).
+    pub fn heard_from_owner(&mut self, answer: Answer) -> Payee {
+        self.asked -= 1;
+        match answer {
+            Answer::Holds(currency) | Answer::Account(Some(Account { currency, .. })) => Payee::Holds(currency),
             Answer::Account(None) => Payee::Missing,
             _ => Payee::Unchecked,
+        }
+    }
+
+    /// Returns the request, to be dispatched again. Without a finding, the account's owner is asked instead.
+    pub fn conclude(
+        &mut self,
+        (account, mut request): Check,
+        finding: Option<Payee>,
+        waits: &mut Waits,
+        net: &mut Network,
+    ) -> Option<PendingRequest> {
+        let Some(payee) = finding else {
+            self.ask_owner((account, request), waits, net);
+            return None;
         };
-        self.resume((account, request), payee);
-    }
-
-    fn ask_owner(&mut self, check: Check) {
-        let Some(wait) = self.cx.wait_for(self.cx.owner(check.0.key())) else { return self.refuse_check(check) };
-        self.payees.asked += 1;
-        self.cx.call(PeerOp::CurrencyOf(check.0), Target::Owner, RpcTag::Check(Box::new(check), wait));
-    }
-
-    /// Too many requests wait for the account's shard already.
-    fn refuse_check(&mut self, (_, request): Check) {
-        self.cx.env.output.answer(request.caller, Answer::Retry(Unavailable::Crowded));
-    }
-
-    fn resume(&mut self, (account, mut request): Check, payee: Payee) {
-        if payee == Payee::Unchecked && account.is_reserve() {
-            self.ask_around(account);
+        match payee {
+            Payee::Holds(currency) => _ = self.cache.insert(account, currency),
+            Payee::Unchecked if account.is_reserve() => self.ask_around(account, net),
+            _ => {}
         }
         request.learn(account, payee);
-        self.dispatch(request);
+        Some(request)
     }
+
+    fn ask_owner(&mut self, check: Check, waits: &mut Waits, net: &mut Network) {
+        let Some(wait) = waits.admit(net.hints.owner(check.0.key()), net.env.config.limits.open_requests) else {
+            return refuse_check(check, net.env);
+        };
+        self.asked += 1;
+        net.call(PeerOp::CurrencyOf(check.0), Target::Owner, RpcTag::Check(Box::new(check), wait));
+    }
+}
+
+pub(crate) fn currencies_held_here(accounts: &[AccountId], groups: &impl Groups) -> Vec<Option<Currency>> {
+    let mut currencies = vec![None; accounts.len()];
+    groups.all().for_each(|group| group.shard.fill_currencies(accounts, &mut currencies));
+    currencies
+}
+
+/// Too many requests wait for the account's shard already.
+fn refuse_check((_, request): Check, env: &mut Env) {
+    env.output.answer(request.caller, Answer::Retry(Unavailable::Crowded));
 }

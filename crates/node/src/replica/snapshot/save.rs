@@ -48,7 +48,7 @@ impl Replica {
         });
         let State::Copying { copy, job } = state else { return };
         if file.appended < *written + WINDOW
-            && let Some(records) = cx.next_step(job, Priority::Low, group.inflow())
+            && let Some(records) = cx.budget.slots(&cx.delay).next_step(job, Priority::Low, group.inflow(), &mut cx.env)
         {
             let slice = group.shard.next_slice(*copy, records);
             file.append(slice.contents, slice.last, &mut cx.env);

@@ -13,12 +13,11 @@ use wire::{Member, PeerMessage, ReplicaId, SnapshotSlice};
 
 use super::WINDOW;
 use crate::{
-    context::Context,
     env::Env,
     flow::{
         backpressure::Bounds,
-        budget::{CopyJob, Priority},
-        links::Link,
+        budget::{CopyJob, Priority, Slots},
+        links::{Link, Links},
     },
     group::Group,
     replica::Replica,
@@ -142,9 +141,9 @@ impl Sending {
         }
     }
 
-    pub fn advance(&mut self, is_move: bool, group: &mut Group, cx: &mut Context) {
-        let (env, has_begun) = (&mut cx.env, self.has_begun());
-        let link = cx.links.to(&self.to.addr, env.now);
+    pub fn advance(&mut self, is_move: bool, group: &mut Group, links: &mut Links, slots: &mut Slots, env: &mut Env) {
+        let has_begun = self.has_begun();
+        let link = links.to(&self.to.addr, env.now);
         if !has_begun {
             (self.first_inflow, self.max_inflow) = (group.inflow(), max_inflow(group, env));
         }
@@ -169,24 +168,31 @@ impl Sending {
         // During a move the group still has all its voters.
         let priority = if is_move { Priority::Low } else { Priority::High };
         if self.unsent.is_empty() {
-            self.take_slice(priority, group, cx);
-        } else if !cx.take_slot(&mut self.job.job, priority) {
+            self.take_slice(priority, group, links, slots, env);
+        } else if !slots.take(&mut self.job.job, priority, env) {
             return;
         }
         let Some(fragment) = self.unsent.pop_front() else { return };
         self.sent += 1;
-        self.send(fragment.clone(), cx.links.to(&self.to.addr, cx.env.now), &mut cx.env);
+        self.send(fragment.clone(), links.to(&self.to.addr, env.now), env);
         self.unacknowledged.push_back(fragment);
     }
 
     /// Takes the next slice if that is due, and cuts it into equal fragments. Nothing else bounds its bytes: records differ
     /// in size, and a giver's last slice holds its parcels and its backlog.
-    fn take_slice(&mut self, priority: Priority, group: &mut Group, cx: &mut Context) {
+    fn take_slice(
+        &mut self,
+        priority: Priority,
+        group: &mut Group,
+        links: &mut Links,
+        slots: &mut Slots,
+        env: &mut Env,
+    ) {
         if self.index.is_some() {
             return;
         }
-        let Some(records) = cx.next_step(&mut self.job, priority, group.inflow()) else { return };
-        let link = cx.links.to(&self.to.addr, cx.env.now);
+        let Some(records) = slots.next_step(&mut self.job, priority, group.inflow(), env) else { return };
+        let link = links.to(&self.to.addr, env.now);
         let added = group.inflow().saturating_sub(std::mem::replace(&mut self.inflow, group.inflow()));
         let needed = if self.has_begun() { added.saturating_mul(MIN_RECORDS_PER_INFLOW) } else { 0 };
         let records = needed.max(link.max_records().into()).min(records.into()) as u32;

@@ -1,0 +1,25 @@
+//! The timeouts of repairs and censuses.
+
+use std::time::Duration;
+
+use placement::params::SURVEY_TIMEOUT;
+
+/// The pause between `Create` messages to silent members, and between attempts to place a replacement.
+pub(super) const REPAIR_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// A learner may be promoted once it has needed no longer than this for all that was committed. A count of entries would
+/// shut out one that is only far away.
+pub(super) const MAX_LEARNER_LAG: Duration = Duration::from_millis(500);
+
+/// From the start of one round of a prefix's census to the start of the next. It bounds what any number of probes can cost.
+pub(super) const MIN_CENSUS_INTERVAL: Duration = Duration::from_millis(250);
+/// A voter that takes longer to give its status is not counted.
+pub(super) const VOTER_TIMEOUT: Duration = Duration::from_millis(500);
+/// A caller waits this long for a census: enough for the round that is under way, and for the next.
+pub(super) const CENSUS_TIMEOUT: Duration = Duration::from_millis(1_500);
+
+const _: () = {
+    // A caller may wait for two rounds, each of which meets a silent voter.
+    assert!(2 * VOTER_TIMEOUT.as_millis() + MIN_CENSUS_INTERVAL.as_millis() < CENSUS_TIMEOUT.as_millis());
+    // A survey can be judged by the next attempt at a repair.
+    assert!(SURVEY_TIMEOUT.as_millis() < REPAIR_RETRY_INTERVAL.as_millis());
+};

@@ -1,0 +1,33 @@
+//! Takes requests back to `dispatch`, once their payees have been checked.
+
+use std::collections::BTreeMap;
+
+use ledger::Payee;
+
+use super::Node;
+use crate::context::{Check, network};
+
+impl Node {
+    pub(super) fn check_payees(&mut self) {
+        self.payees.fill_cache(&mut self.cx.seen_payees, &mut self.cx.env);
+        // A transfer with fees comes back for each of its payees.
+        while !self.payees.unchecked.is_empty() {
+            let mut by_owner: BTreeMap<_, Vec<Check>> = BTreeMap::new();
+            for ((account, mut request), known) in self.payees.take_unchecked(&self.replicas) {
+                if let Some(currency) = known {
+                    request.learn(account, Payee::Holds(currency));
+                    self.dispatch(request);
+                } else {
+                    by_owner.entry(self.cx.hints.owner(account.key())).or_default().push((account, request));
+                }
+            }
+            self.payees.ask_owners(by_owner, &mut self.cx.waits, network!(self.cx));
+        }
+    }
+
+    pub(super) fn conclude_check(&mut self, check: Check, finding: Option<Payee>) {
+        if let Some(request) = self.payees.conclude(check, finding, &mut self.cx.waits, network!(self.cx)) {
+            self.dispatch(request);
+        }
+    }
+}
