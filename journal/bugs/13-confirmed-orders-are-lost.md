@@ -10,7 +10,7 @@
 | An upgrade succeeded though a node had just said that it lacked the format. | The command used only the highest format that it was told, and the leader had an old record. | The command refuses. | `upgrades::an_upgrade_is_refused_while_a_node_that_is_cut_off_says_that_it_has_gone_back` |
 
 Behind the first and the third was one cause: an order was kept by any one voter of a random shard, so two orders need not meet anywhere. Now a majority of the first key's shard keeps each.
-`crates/node/src/node/orders.rs` has the rules. Putting orders in that shard's log would have been simpler to argue, but would have changed snapshots, handoffs and backups.
+`crates/node/src/membership/orders.rs` has the rules. Putting orders in that shard's log would have been simpler to argue, but would have changed snapshots, handoffs and backups.
 
 **What it cost.** A drain, release, removal or change of policy waits while the first key's shard has no majority. A change of policy takes two rounds of syncs, and a new operation of format 3.
 

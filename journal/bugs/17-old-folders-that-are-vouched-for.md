@@ -98,7 +98,7 @@ cut off from it, all went on. Either way the old cluster and the new one could e
   That takes format 3. Test: `backups::one_node_that_sees_the_fence_stops_those_that_cannot`.
 - The message was first sent once, so a lost packet, or a node that was restarting, missed it. It is now repeated for 3 s, in which the node does nothing else, and again at every later start. Under the guide's `Restart=always`
   that never ends. Waiting for acknowledgements was not chosen: after a disaster most nodes never give one, so the survivors would never exit. Without a supervisor, a node that is away for all of those 3 s still misses it, which is the case below.
-  Tests: the two in `crates/node/src/node/fence.rs`, and `backups::nodes_that_were_down_when_another_saw_the_fence_are_stopped_by_its_next_start`. It costs 3 s before a fenced node exits.
+  Tests: the two in `crates/node/src/backup/fence.rs`, and `backups::nodes_that_were_down_when_another_saw_the_fence_are_stopped_by_its_next_start`. It costs 3 s before a fenced node exits.
   A second reader fenced three nodes under calls to six HTTP paths. No read or transfer that was sent after a node's last write was answered. Readiness and status were, for 0.15 s more. At a later start nothing was answered,
   and an empty node at a fellow's address was not stopped.
 - Since [bug 3](03-doubt-runs-out.md), an old cluster whose machines are switched on again serves nothing until it has read the archive, and so has seen the fence.

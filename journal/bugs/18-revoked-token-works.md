@@ -9,7 +9,7 @@ first token worked at a newcomer that had restarted half way through joining.
 **The cause.** A node doubted only tokens that it did not know, and stopped doubting on hearing any peer, however stale. The first token was added wherever a folder named
 a cluster. A backup has the tokens of its cut, and nothing else recorded a revocation.
 
-**The fix.** `crates/node/src/node/enrolment.rs` has one rule: a node takes no token until a quorum of one shard's vouched voters have synced its record, and it has their
+**The fix.** `crates/node/src/tokens/enrolment.rs` has one rule: a node takes no token until a quorum of one shard's vouched voters have synced its record, and it has their
 tokens. A revocation is confirmed only with a quorum of every shard, so the two quorums meet. It uses only messages that format 2 has, so it holds before the upgrade too.
 Revocations are copied to the archive, and a restore applies them. A leader also refuses a request that another node's HTTP port let in, if it knows the token to be revoked.
 
@@ -45,7 +45,7 @@ A roster that changes between a revocation and an enrolment was only reasoned ab
 The outside check's scene `revocation_and_recovery`, whose node reaches the archive, now holds. The same reader found [bug 53](53-a-node-hears-its-own-clock.md).
 
 **A second fix, for nodes that are cut off.** A node that was removed while it ran cut off still took the token, and an admin's made a new one there, which spread when the cut healed. We had argued that only a lease could stop that.
-But such a node does little by itself, and can ask first. `crates/node/src/node/token_checks.rs` holds each request about tokens, and each order about a node, until a quorum of one shard's vouched voters has shown its tokens afresh.
+But such a node does little by itself, and can ask first. `crates/node/src/tokens/checks.rs` holds each request about tokens, and each order about a node, until a quorum of one shard's vouched voters has shown its tokens afresh.
 A node that has not enrolled asks too, before `trust`, and before status if it holds no replica. It then counts voters that are not vouched for, since after a power cut there are no others.
 An admin could also keep its short id valid with a decoy, so that leaders did not refuse it. A short id now counts as revoked once any admin's token with it is.
 

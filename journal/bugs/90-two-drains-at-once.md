@@ -6,7 +6,7 @@
 
 **Cause.** The node that was asked counted the machines once, by its own records. A keeper told only of later records of the same node, so orders about different nodes never met.
 
-**The fix** is in `crates/node/src/node/orders.rs`. A drain takes two rounds at the keepers, who tell of every node's record in each. The machines are counted after the first, before anything is changed, and again after the second.
+**The fix** is in `crates/node/src/membership/orders.rs`. A drain takes two rounds at the keepers, who tell of every node's record in each. The machines are counted after the first, before anything is changed, and again after the second.
 Any two majorities meet, so of two drains one at least sees the other. A drain goes to the first shard's leader ([bug 96](96-an-order-that-timed-out-undoes-a-later-one.md)), so the later one is refused at the first count, and has no effect.
 
 A drain that fails only the second count is refused with the words that it has begun and cannot finish. That takes a change of leader between the two drains, or a node or caller of the last release. To take it back lost on paper: a slow attempt

@@ -8,7 +8,7 @@ a split put a shard on them, and deleting their folders as the guide says destro
 **The causes.** A node adopted an order before any keeper had it, and an order that repeated the present intent took no new version, so it lost to the unconfirmed one. Two more ways showed in the simulator.
 A request that was held up on its way was taken as new when it arrived, and that undid changes of policy too. And a node that had agreed to its release while it was cut off wrote that over a later drain.
 
-**The fix** is in `crates/node/src/node/orders.rs` and `crates/node/src/cluster/nodes.rs`.
+**The fix** is in `crates/node/src/membership/orders.rs` and `crates/node/src/cluster/nodes.rs`.
 
 - A drain, its undoing and a removal are made as an edit of the policy is: by the first shard's leader, after a first round at the keepers, with a version that begins with its term. Even a repeat takes a new version.
   So a later order is made by a leader that has the unconfirmed one, or by one of a later term.
@@ -78,7 +78,7 @@ So `/v1/fleet` did not list it as released, and it did not serve when it was sta
 
 It shares that cause with [the release that crosses a drain](90-two-drains-at-once.md): a release was the only order about a node that the first shard's leader did not make.
 
-**The fix** is in `crates/node/src/node/release.rs`, `crates/node/src/node/orders.rs` and `crates/node/src/cluster/nodes.rs`.
+**The fix** is in `crates/node/src/membership/release.rs`, `crates/node/src/membership/orders.rs` and `crates/node/src/cluster/nodes.rs`.
 
 - The node first stops taking replicas, and then offers its release to that leader, naming its own record. It does not write its release itself.
 - The leader has the present record kept, which brings any confirmed drain to light, counts the machines, and writes the release with a version of its term. It accepts only the very record that was named, so a release never replaces a drain.

@@ -7,7 +7,7 @@ With gossip of orders dropped, the simulator lost a confirmed edit after a singl
 | --- | --- | --- |
 | Orders in the shard's log | A command, and state in snapshots, digests and backups. Only format 4 could have it, so both protocols would run until format 3 ends, with a handover between them. | Not built. It adds the most code, and leaves format 3 open. |
 | The learner keeps them before its promotion | A read of a quorum, since the leader may lack an order; a write to the learner; a gate in the repair; a rule for orders in between. | Not built. It misses the voter that a power cut puts back, which is vouched for without ever being a learner. |
-| Orders travel with the shard's own messages | One function over each outgoing packet, with no state, timer or new message. | **Chosen:** `crates/node/src/node/succession.rs`, 50 lines. |
+| Orders travel with the shard's own messages | One function over each outgoing packet, with no state, timer or new message. | **Chosen:** `crates/node/src/membership/succession.rs`, 50 lines. |
 
 A vote, a roster and a leader's first entry are where Raft itself hands its log on. With the orders at the head of the same packet, its argument covers them too.
 They are ordinary gossip, so a node of release 0.1.0 takes them, and it holds in format 3 once the first shard's nodes run this build.

@@ -12,7 +12,7 @@
 //! | the node | `node` | the event handlers, and whatever spans replicas |
 //! | a replica | `replica` | applying the log, snapshots, and recovery |
 //! | a leader | `leader` | one leadership's part of each feature, and the order in which they run |
-//! | features that use others | `handoff`, `backup` | splits and merges; backups |
+//! | features that use others | `handoff`, `backup`, `tokens` | splits and merges; backups; revocations |
 //! | features | `receipts`, `holds`, `history`, `audit`, `membership` | what each is named for |
 //! | payments | `payments` | a payment's way into the log, which other features' commands share |
 //! | a group | `group` | one replica's Raft state and shard |
@@ -46,6 +46,7 @@ mod replica;
 #[cfg(test)]
 mod testing;
 mod time;
+mod tokens;
 
 pub use cluster::tokens::{KeyedHash, Tokens};
 pub use config::{Config, Identity, Limits, max_unarchived};

@@ -1,5 +1,6 @@
 //! Backups: a copy of every shard in the archive, all at one cut.
 
 pub(crate) mod coordinator;
+pub(crate) mod fence;
 mod timeouts;
 pub(crate) mod upload;

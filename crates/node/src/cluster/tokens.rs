@@ -9,7 +9,7 @@
 //!
 //! A node returns the addresses of all the nodes that it knows to a caller who changes a token. By repeating the change
 //! at each node named, the caller reaches every node that accepts tokens, or learns which one does not answer: see
-//! `node::enrolment`. The list is left out if the caller already has the same one.
+//! `tokens::enrolment`. The list is left out if the caller already has the same one.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -17,8 +17,8 @@ use super::openings::Openings;
 use crate::{
     context::Context,
     payments::{
-        limits::FUTURE_TOLERANCE,
         proposals::{Proposals, Waiter},
+        timeouts::FUTURE_TOLERANCE,
     },
     time::{MAX_SKEW, Standing, lead},
 };

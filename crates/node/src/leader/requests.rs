@@ -16,7 +16,7 @@ use crate::{
     env::Env,
     group::Group,
     holds::{expiry::awaits_expiry, openings::needs_timer},
-    payments::{limits::FUTURE_TOLERANCE, proposals::Waiter},
+    payments::{proposals::Waiter, timeouts::FUTURE_TOLERANCE},
 };
 
 /// An audit is sent a list of a cut's receipts up to the outbox's limit divided by this, which is about a megabyte.

@@ -2,6 +2,10 @@
 
 pub(crate) mod census;
 pub(crate) mod leadership;
+pub(crate) mod orders;
+pub(crate) mod release;
 pub(crate) mod repair;
+pub(crate) mod succession;
 pub(crate) mod survey;
 mod timeouts;
+pub(crate) mod upgrade;

@@ -1,4 +1,4 @@
-//! Sends a request through the [check of its token](crate::node::token_checks), if it needs one, and on to admission.
+//! Sends a request through the [check of its token](crate::tokens::checks), if it needs one, and on to admission.
 
 use wire::{Op, TokenId};
 

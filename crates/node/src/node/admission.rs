@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use wire::{Answer, Denial, Intent, NodesDigest, Op, PeerOp, Policy, Request, TokenId, Unavailable};
 
-use super::payees::currencies_held_here;
 use crate::{
     Node,
     context::{LongRead, View, network},
     env::output::Caller,
+    payments::payees::currencies_held_here,
 };
 
 const NEEDS_VERSION: &str =

@@ -10,13 +10,12 @@ use ledger::{Absence, AccountId, GroupId, Handoff, Key, Prefix, Query, Shard, Tr
 use routing::{Target, Work};
 use wire::{Addr, Answer, Claim, Op, PeerOp, Relay, TokenId, Unavailable};
 
-use super::upgrade::upgrade;
 use crate::{
     Node,
     context::{HOLD_TIMEOUT, PendingRequest, RPC_TIMEOUT, RpcTag, network},
     env::output::Caller,
     flow::{shares::Shares, waits::Wait},
-    membership::census,
+    membership::{census, upgrade::upgrade},
     replica::Replica,
 };
 

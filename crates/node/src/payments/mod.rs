@@ -1,4 +1,6 @@
 //! A payment's way into its shard's log.
 
-pub(crate) mod limits;
+pub(crate) mod payees;
 pub(crate) mod proposals;
+pub(crate) mod refunds;
+pub(crate) mod timeouts;

@@ -136,7 +136,7 @@ fn ask(voter: Addr, op: Op, net: &mut NetworkMut) {
 }
 
 /// The rosters whose voters are asked in one round: that of one of this node's own shards, and that of this key's.
-pub(super) fn draw_rosters(groups: &impl Groups, other: Key, hints: &Hints, env: &mut Env) -> Vec<Roster> {
+pub(crate) fn draw_rosters(groups: &impl Groups, other: Key, hints: &Hints, env: &mut Env) -> Vec<Roster> {
     // A shard that this node leads has a quorum, and must not wait for a lucky draw among those that have none.
     let leads = groups.with_lead(true).next().is_some();
     let own = groups.with_lead(leads).choose(&mut env.rng).map(|group| group.consensus.roster());
@@ -144,12 +144,12 @@ pub(super) fn draw_rosters(groups: &impl Groups, other: Key, hints: &Hints, env:
     own.into_iter().chain(any).cloned().collect()
 }
 
-pub(super) fn vouched_replicas(status: NodeStatus) -> Vec<ReplicaStatus> {
+pub(crate) fn vouched_replicas(status: NodeStatus) -> Vec<ReplicaStatus> {
     status.replicas.into_iter().filter(|replica| replica.vouched && replica.marker.is_some()).collect()
 }
 
 /// Whether some of these replicas are a quorum of a roster that they all have.
-pub(super) fn has_quorum<'a>(replicas: impl Iterator<Item = &'a ReplicaStatus>) -> bool {
+pub(crate) fn has_quorum<'a>(replicas: impl Iterator<Item = &'a ReplicaStatus>) -> bool {
     let replicas = BTreeMap::from_iter(replicas.map(|replica| (replica.replica, &replica.roster)));
     replicas.values().any(|roster| roster.is_quorum(|voter| replicas.get(&voter) == Some(roster)))
 }

@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// One call is open at a time, so that its answer settles every offer that has been made.
-pub(super) enum Offer {
+pub(crate) enum Offer {
     Idle,
     /// It is sent for this caller once the log write with that number is synced.
     Syncing(u64, Caller),

@@ -46,7 +46,7 @@ pub(crate) fn upgrade(caller: Caller, format: Format, orders: &mut Orders, group
 /// Takes up the format of a packet from this node's cluster, or from the one that it is joining. Returns whether the
 /// packet may be read. An earlier format is that of a node which has yet to hear of an upgrade, and is no reason to stop.
 /// If it is too early for this build, the sender is told of the present one, and takes that up or stops.
-pub(super) fn follow_format(from: &Addr, format: Format, env: &mut Env) -> bool {
+pub(crate) fn follow_format(from: &Addr, format: Format, env: &mut Env) -> bool {
     match env.config.formats.check(format) {
         Ok(()) => env.raise_format(format),
         Err(_)

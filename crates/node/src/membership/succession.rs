@@ -21,7 +21,7 @@ use wire::{Answer, Gossip, Intent, Op, Order, PeerMessage, PeerOp, RaftMessage, 
 use crate::{cluster::gossip::Hints, consensus::codec::is_vote, group::Groups};
 
 /// One packet's messages, after the orders that they must not arrive without.
-pub(super) fn with_orders(mut messages: Vec<PeerMessage>, groups: &impl Groups, hints: &Hints) -> Vec<PeerMessage> {
+pub(crate) fn with_orders(mut messages: Vec<PeerMessage>, groups: &impl Groups, hints: &Hints) -> Vec<PeerMessage> {
     let is_of_first_shard =
         |raft: &RaftMessage| groups.of_replica(raft.from).is_some_and(|group| group.shard.anchor().0 == Key(0));
     let needs_all = messages.iter().filter_map(PeerMessage::raft).any(|it| changes_hands(it) && is_of_first_shard(it))

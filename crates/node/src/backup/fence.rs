@@ -28,7 +28,7 @@ const STOP_REASON: &str = "stopping for good, because a restore has replaced thi
 const TELLING_TIMEOUT: Duration = Duration::from_secs(3);
 const TELLING_INTERVAL: Duration = Duration::from_millis(100);
 
-pub(super) struct Fence {
+pub(crate) struct Fence {
     /// When the node next tells the others.
     pub next_turn: Duration,
     stops_at: Duration,
