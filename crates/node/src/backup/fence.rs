@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use wire::PeerMessage;
 
+use super::timeouts::{TELLING_INTERVAL, TELLING_TIMEOUT};
 use crate::{
     Effect,
     cluster::gossip::Hints,
@@ -23,10 +24,6 @@ use crate::{
 
 const STOP_REASON: &str = "stopping for good, because a restore has replaced this cluster: its archive is fenced. The \
                         files are untouched. To use this machine in the new cluster, give it an empty folder";
-
-/// For how long each run tells the other nodes. A supervisor that starts it again within a second leaves only short gaps.
-const TELLING_TIMEOUT: Duration = Duration::from_secs(3);
-const TELLING_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Fence {
     /// When the node next tells the others.

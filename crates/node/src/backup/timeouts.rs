@@ -1,4 +1,4 @@
-//! The timeouts of backups.
+//! The timeouts of backups, and of the fence that a restore sets.
 
 use std::time::Duration;
 
@@ -21,7 +21,14 @@ pub(super) const ABANDONED_TIMEOUT: Duration = Duration::from_secs(5);
 /// its node's budget would only add to a burst of writes, and then follow changes for longer.
 pub(super) const STEP_INTERVAL: Duration = Duration::from_millis(10);
 
+/// For how long each run of a fenced node tells the other nodes. A supervisor that starts it again within a second leaves only short gaps.
+pub(super) const TELLING_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const TELLING_INTERVAL: Duration = Duration::from_millis(100);
+
 const _: () = {
+    // A fenced node tells the others many times, since any packet may be lost.
+    assert!(10 * TELLING_INTERVAL.as_millis() <= TELLING_TIMEOUT.as_millis());
+
     // A round that waits for one silent shard must not make the others drop their copies.
     assert!(RPC_TIMEOUT.as_millis() + ROUND_INTERVAL.as_millis() < ABANDONED_TIMEOUT.as_millis());
     // A copy can make progress between two rounds.

@@ -15,7 +15,10 @@ use rand::Rng;
 use routing::Target;
 use wire::{Addr, Answer, Claim, Op, ReplicaStatus, Request, TokensVersion, Unavailable};
 
-use super::enrolment::{draw_rosters, has_quorum, vouched_replicas};
+use super::{
+    enrolment::{draw_rosters, has_quorum, vouched_replicas},
+    timeouts::{CHECK_INTERVAL, CHECK_TIMEOUT},
+};
 use crate::{
     Tokens,
     context::{Network, RPC_TIMEOUT, RpcTag},
@@ -24,10 +27,6 @@ use crate::{
     group::Groups,
 };
 
-/// The least time between two rounds of questions. One round serves every request that came before it.
-const ROUND_INTERVAL: Duration = Duration::from_millis(20);
-/// It is above the longest round trip at which a shard works. The caller is then told to try again.
-const CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 /// The most requests of one token that wait. The longest takes 4 KiB.
 const MAX_WAITING: usize = 1024;
 
@@ -116,7 +115,7 @@ impl TokenChecks {
         if self.waiting.is_empty() {
             self.shown.clear();
         } else if net.env.is_due(self.next_round) {
-            (self.round, self.next_round) = (self.round + 1, net.env.now + ROUND_INTERVAL);
+            (self.round, self.next_round) = (self.round + 1, net.env.now + CHECK_INTERVAL);
             net.env.wake_by(self.next_round);
             // A request that comes every few seconds must not make the node dial ever more nodes.
             if self.waiting[0].deadline < net.env.now + CHECK_TIMEOUT / 2 {

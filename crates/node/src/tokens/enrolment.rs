@@ -19,6 +19,7 @@ use rand::{Rng, seq::IteratorRandom};
 use routing::Target;
 use wire::{Addr, Answer, NodeRecord, NodeStatus, Op, Order, PeerOp, ReplicaStatus, Roster, TokensVersion};
 
+use super::timeouts::ENROLMENT_INTERVAL;
 use crate::{
     Tokens,
     cluster::gossip::Hints,
@@ -26,9 +27,6 @@ use crate::{
     env::Env,
     group::Groups,
 };
-
-/// The least and the most time between two rounds of questions. The first rounds are quick, since callers may be waiting.
-const ROUND_INTERVAL: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(200)];
 
 pub(crate) enum Enrolment {
     /// The node has no credentials, and asks nobody for a token.
@@ -91,7 +89,8 @@ impl Enrolment {
             *self = Enrolment::Done;
         } else if net.env.now >= asking.next_round {
             asking.rounds = asking.rounds.saturating_add(1);
-            asking.next_round = net.env.now + ROUND_INTERVAL[0].saturating_mul(asking.rounds).min(ROUND_INTERVAL[1]);
+            asking.next_round =
+                net.env.now + ENROLMENT_INTERVAL[0].saturating_mul(asking.rounds).min(ENROLMENT_INTERVAL[1]);
             net.hints.introduce(net.env);
             let record = net.hints.node_records()[&net.env.config.addr].clone();
 
