@@ -36,6 +36,11 @@ def an_address_is_reached_behind_a_silent_one_and_a_closed_one() -> None:
         connects([full.getsockname(), ("127.0.0.1", 1), NODE])
 
 
+def a_process_that_can_start_no_thread_connects() -> None:
+    with patch("threading.Thread.start", side_effect=RuntimeError):
+        connects([NODE])
+
+
 def a_list_and_a_token_are_read_as_they_were_saved() -> None:
     with Client(f"http://127.0.0.1:1, {URL}\r\n".split(","), f"\ufeff{TOKEN}\r\n") as client:
         assert client.account("1")
@@ -59,5 +64,6 @@ def threads_keep_their_connections(threads: int = 64) -> None:
 if __name__ == "__main__":
     a_slow_name_is_reached()
     an_address_is_reached_behind_a_silent_one_and_a_closed_one()
+    a_process_that_can_start_no_thread_connects()
     a_list_and_a_token_are_read_as_they_were_saved()
     threads_keep_their_connections()

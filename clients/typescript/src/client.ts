@@ -9,7 +9,7 @@ import { type Form, type Options, RefusedRetry, Transport } from "./transport.js
 /** A node that changes a token waits up to 2 s for a shard that is down, and as long again for a node that is. */
 const TOKEN_WAIT_MS = 4_000;
 
-// The fields by which each success is told from a proxy's own JSON. The last release's nodes give them too.
+// The fields by which each success is told from a proxy's own JSON.
 const ACCOUNT = ["id", "currency", "key"];
 const CURRENCY = ["code", "supply", "reserve"];
 const HOLD = ["id", "account", "amount", "expires_at"];

@@ -26,6 +26,8 @@ export interface HttpRequest {
   headers: Headers;
   body?: string;
   signal: AbortSignal;
+  /** How long each of a name's addresses but the last is given to connect. */
+  addressTimeoutMs: number;
 }
 
 export interface HttpResponse {
@@ -55,10 +57,19 @@ const plainAgent = new http.Agent(options);
 const tlsAgent = new https.Agent(options);
 
 /** Gives the whole answer, or throws. It follows no redirect. */
-export async function exchange(url: string, { method, headers, body, signal }: HttpRequest): Promise<HttpResponse> {
+export async function exchange(url: string, { method, headers, body, signal, addressTimeoutMs }: HttpRequest): Promise<HttpResponse> {
   const [request, agent] = url.startsWith("https:") ? [https.request, tlsAgent] : [http.request, plainAgent];
   const response = await new Promise<http.IncomingMessage>((resolve, reject) => {
-    request(url, { method, headers: Object.fromEntries(headers), agent, signal }, resolve).on("error", reject).end(body);
+    const settings = { method, headers: Object.fromEntries(headers), agent, signal, autoSelectFamilyAttemptTimeout: addressTimeoutMs };
+    // A request can close with neither an answer nor an error, and its signal then does nothing.
+    const onClose = () => reject(new Error("the connection closed without an answer"));
+    request(url, settings, resolve).on("error", reject).on("close", onClose).end(body);
   });
   return { status: response.statusCode ?? 0, headers: response.headers, text: await text(response) };
+}
+
+/** Whether `exchange` threw this before it had a connection. The code cannot tell: an open one may end in `ECONNREFUSED` too. */
+export function isConnectError(error: unknown): boolean {
+  if (error instanceof AggregateError) return error.errors.every(isConnectError);
+  return ["getaddrinfo", "connect"].includes((error as NodeJS.ErrnoException).syscall ?? "");
 }

@@ -9,7 +9,7 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { exchange, type HttpRequest, type HttpResponse } from "./connections.js";
+import { exchange, type HttpRequest, type HttpResponse, isConnectError } from "./connections.js";
 import { NoAnswer, Refused } from "./errors.js";
 import { type Problem, STATUSES } from "./models.js";
 
@@ -19,6 +19,10 @@ const TRANSIENT = [408, 429, 503];
 /** The bounds of the exponential backoff between rounds over the nodes. */
 const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 2_000;
+
+/** Node.js gives one address up before it tries the next. So their time doubles with each round, or a distant one would never connect. */
+const MIN_ADDRESS_TIMEOUT_MS = 250;
+const MAX_ADDRESS_TIMEOUT_MS = 4_000;
 
 /** The longest that a timer can wait. A longer one would fire at once. */
 const MAX_TIMER_MS = 2 ** 31 - 1;
@@ -86,12 +90,15 @@ export class Transport {
   async send<T>(method: string, path: string, form: Form, body?: object, key?: string, expected: Expectations = {}): Promise<Answer<T>> {
     const { isNamed = true, nodeWaitMs = 0, mayEndToken = false } = expected;
     const headers = new Headers({ Authorization: `Bearer ${this.#token}`, "Content-Type": "application/json" });
+    // Some firewalls refuse a request that names no user agent.
+    headers.set("User-Agent", "pennyrail");
     if (key !== undefined) headers.set("Idempotency-Key", key);
     const request = { method, headers, body: JSON.stringify(body) };
 
     const deadline = performance.now() + this.#timeoutMs;
     let attemptTimeoutMs = this.#attemptTimeoutMs + nodeWaitMs;
     let backoffMs = MIN_BACKOFF_MS;
+    let addressTimeoutMs = MIN_ADDRESS_TIMEOUT_MS;
     let reason = "no node was asked";
     // The last reason that a node itself gave for waiting. It says more than a later silence, or refusal of the token.
     let excuse: string | undefined;
@@ -109,7 +116,7 @@ export class Transport {
           throw new NoAnswer(`no answer in ${this.#timeoutMs} ms; ${withExcuse(reason, excuse)}`);
         }
         const signal = AbortSignal.timeout(Math.ceil(Math.min(attemptTimeoutMs, leftMs, MAX_TIMER_MS)));
-        const result = await attempt<T>(node + path, { ...request, signal }, form, isNamed ? key : undefined);
+        const result = await attempt<T>(node + path, { ...request, signal, addressTimeoutMs }, form, isNamed ? key : undefined);
         if ("reason" in result) {
           if (!result.isFromNode && node !== this.#nodes[0]) this.#nodes = [...this.#others(node), node];
           reason = `${node}: ${result.reason}`;
@@ -135,6 +142,7 @@ export class Transport {
       const pauseMs = retryAfterMs + Math.random() * backoffMs;
       await sleep(Math.max(0, Math.min(pauseMs, Math.ceil(deadline - performance.now()) + 1)));
       backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
+      addressTimeoutMs = Math.min(2 * addressTimeoutMs, MAX_ADDRESS_TIMEOUT_MS);
       // If every node was too slow, the request itself may need longer.
       attemptTimeoutMs *= 2;
     }
@@ -154,8 +162,7 @@ async function attempt<T>(url: string, request: HttpRequest, form: Form, key?: s
   } catch (error) {
     // The error of a name with several addresses has no message of its own.
     const cause = error instanceof AggregateError ? error.errors : error;
-    const wasNotSent = isObject(error) && error.code === "ECONNREFUSED";
-    return { reason: String(request.signal.reason ?? cause), retryAfterMs: 0, wasNotSent };
+    return { reason: String(request.signal.reason ?? cause), retryAfterMs: 0, wasNotSent: isConnectError(error) };
   }
 
   const replayed = response.headers["idempotent-replayed"] === "true";

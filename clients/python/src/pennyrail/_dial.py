@@ -29,7 +29,11 @@ class _LookUp:
     def __init__(self, host: str, port: int) -> None:
         self.addresses = Future[_Addresses]()
         self.expires = math.inf
-        threading.Thread(target=self._run, args=(host, port), daemon=True).start()
+        try:
+            threading.Thread(target=self._run, args=(host, port), daemon=True).start()
+        except RuntimeError:
+            # The process is at its limit of threads, or is running its exit handlers.
+            self._run(host, port)
 
     def _run(self, host: str, port: int) -> None:
         began = time.monotonic()

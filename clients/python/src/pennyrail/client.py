@@ -15,7 +15,7 @@ from .outcomes import Committed, Conflict, Outcome, Rejected, Unknown
 # A node that changes a token waits up to 2 s for a shard that is down, and as long again for a node that is.
 _TOKEN_WAIT = 4.0
 
-# The fields by which each success is told from a proxy's own JSON. The last release's nodes give them too.
+# The fields by which each success is told from a proxy's own JSON.
 _ACCOUNT = {"id", "currency", "key"}
 _CURRENCY = {"code", "supply", "reserve"}
 _HOLD = {"id", "account", "amount", "expires_at"}

@@ -88,6 +88,13 @@ fn a_python_client_connects_despite_slow_names_and_dead_addresses_and_keeps_its_
 
 #[test]
 #[ignore = "needs Python and Node.js"]
+fn a_typescript_client_judges_broken_and_slow_connections_rightly() {
+    let code = include_str!("../../../../../clients/typescript/tests/connections.mjs");
+    assert!(driver::node(code).status().unwrap().success());
+}
+
+#[test]
+#[ignore = "needs Python and Node.js"]
 fn a_typescript_client_connects_despite_a_slow_name_and_a_dead_address() {
     let up = Up::with_accounts(1, 1);
     let code = "import { Client } from 'pennyrail'; await new Client([process.argv[1]], process.argv[2]).account('1')";

@@ -1,0 +1,56 @@
+// Fails unless a client judges broken and slow connections rightly. Its servers are its own.
+
+import assert from "node:assert/strict";
+import { subscribe } from "node:diagnostics_channel";
+import dns from "node:dns/promises";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { syncBuiltinESMExports } from "node:module";
+import { test } from "node:test";
+
+import { Client, NoAnswer, Refused } from "pennyrail";
+
+const CLOSED = "http://127.0.0.1:1";
+
+async function serve(context, handler) {
+  const server = createServer(handler).listen(0, "127.0.0.1");
+  context.after(() => server.close().closeAllConnections());
+  await once(server, "listening");
+  return `http://127.0.0.1:${server.address().port}`;
+}
+
+const released = (_, response) => response.writeHead(204).end();
+const notFound = (_, response) => response.writeHead(404).end('{"status": 404, "code": "hold_not_found", "detail": ""}');
+const releaseAt = (...nodes) => new Client(nodes, "token").releaseHold("1", "key");
+
+// Linux gives a read this error when a firewall has rejected the retransmissions of a request.
+test("a refused connection counts as unsent only if it was never open", async (context) => {
+  let socket;
+  subscribe("net.client.socket", (opened) => (socket = opened.socket));
+  const error = Object.assign(new Error("read ECONNREFUSED"), { code: "ECONNREFUSED", syscall: "read" });
+  const [cutOff, other] = [await serve(context, () => socket.destroy(error)), await serve(context, notFound)];
+  await assert.rejects(releaseAt(cutOff, other), NoAnswer);
+  await assert.rejects(releaseAt(CLOSED, other), Refused);
+});
+
+test("an address that is slow to connect is reached though the next is closed", async (context) => {
+  const url = await serve(context, released);
+  const tcp = process.binding("tcp_wrap").TCP.prototype;
+  const connect = tcp.connect;
+  context.mock.method(tcp, "connect", function (...target) {
+    setTimeout(() => connect.apply(this, target), 400);
+    return 0;
+  });
+  context.mock.method(dns, "lookup", async () => ["127.0.0.1", "127.0.0.2"].map((address) => ({ address, family: 4 })));
+  syncBuiltinESMExports();
+  await releaseAt(url.replace("127.0.0.1", "node.test"));
+});
+
+test("a proxy that switches protocols is passed over", { timeout: 30_000 }, async (context) => {
+  const switches = (_, response) => response.writeHead(101, { Connection: "Upgrade", Upgrade: "websocket" }).end();
+  await releaseAt(await serve(context, switches), await serve(context, released));
+});
+
+test("a firewall that demands a user agent lets the client through", async (context) => {
+  await releaseAt(await serve(context, (request, response) => response.writeHead(request.headers["user-agent"] ? 204 : 403).end()));
+});
