@@ -23,7 +23,7 @@ For idle shards:
 | --- | --- |
 | Mark ever more rarely, or only after a change. | Old copies of an idle shard would serve beside outdated ones again, which is [bug 5](../bugs/05-the-latest-folders-are-set-aside.md). |
 | One node gathers all idle marks. | Its work grows with the cluster. |
-| **Each node writes one sheet for the idle shards that it leads. Each one's first idle mark names the sheet.** | Built. A sheet has one writer, so it needs no condition, and is left after 256 versions or a failed write. |
+| **Each node writes one sheet for the idle shards that it leads. Each one's first idle mark names the sheet.** | Built. At first (2d4a614f) a sheet was one object that its only writer replaced, and [a late duplicate could lower it](../bugs/156-stored-marks-are-hidden.md). Each write is now an object of its own, newest first, and a sheet takes 255. |
 
 ## Numbers
 
@@ -41,17 +41,19 @@ Requests of one node with two busy shards, counted at the store:
 | --- | --- | --- | --- | --- |
 | all requests in ten rounds | 167 | 107 | 1,966 | 117 |
 | of those, deletions | 40 | 0 | 640 | 0 |
-| to read one shard's marks | 2 | 5, or 6 if idle | 2 | 9, or 10 if idle |
-| of those, one after another | 2 | 1, or 2 | 2 | 1, or 2 |
+| to read one shard's marks | 2 | 5, or 7 if idle | 2 | 9, or 11 if idle |
+| of those, one after another | 2 | 1, or 3 | 2 | 1, or 3 |
+
+Those were counted with a sheet that was replaced. The figures for an idle shard's read have since had the sheet's listing added.
 
 ## What it costs
 
-- A read is the shard's depth plus three requests, and one more if it is idle: 16 among 4,096 shards. That grows with the logarithm of the shards, and so misses the aim of a constant. Each gives 24 names at most.
+- A read is the shard's depth plus three requests, and two more if it is idle: 17 among 4,096 shards. That grows with the logarithm of the shards, and so misses the aim of a constant. Each gives 24 names at most.
 - After a merge the halves' series are read too, until the merged shard has a mark. So it marks the last round again, if there has been one.
-- One empty object stays for each file, and one for each idle shard in 256 rounds.
+- One empty object stays for each file, and one for each idle shard in 255 rounds. One small object stays for each round and each node that leads an idle shard.
+- Each new leader, and each shard about once an hour, makes as many extra writes as the shard is deep.
 - In format 3 a mark is written both ways, since a node of `7ef9068b` may lead next, and the old listing is made too. It is waited for, however slow. It is last made before the keys' first mark in format 4.
 - A directory bucket lists in no order, so there a whole series is read.
-- If the S3 library retries a sheet's write, and the first attempt lands after the next round's, the idle shards lose one round's mark. Marks of files cannot be lost so.
 
 ## Checks
 

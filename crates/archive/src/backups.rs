@@ -135,7 +135,7 @@ fn unseal<T: DeserializeOwned>(name: BackupName, path: &Path, contents: &[u8]) -
 /// A manifest begins with its [`Format`], which is also that of the parts.
 /// A backup of any earlier format can be restored, since the new cluster has no older node to write for.
 fn unseal_manifest(name: BackupName, path: &Path, contents: &[u8]) -> Result<Manifest, Error> {
-    let readable = Formats { oldest: Format::V1, ..Formats::OF_THIS_BUILD };
-    readable.check(unseal(name, path, contents)?).map_err(|why| Error::BadBackup(name, why.to_string()))?;
+    let format: Format = unseal(name, path, contents)?;
+    Formats::OF_THIS_BUILD.check_stored(format).map_err(|why| Error::BadBackup(name, why.to_string()))?;
     unseal(name, path, contents)
 }

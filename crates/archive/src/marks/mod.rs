@@ -3,7 +3,7 @@
 //! | under `marks/` | holds |
 //! | --- | --- |
 //! | [`tree`] | every mark, filed by its prefix, with the newest first |
-//! | [`sheets`] | the later marks of idle shards, in one object for all that a node leads |
+//! | [`sheets`] | the later marks of idle shards, in one write for all that a node leads |
 //! | [`flat`] | the marks of formats 1 to 3, which must all be listed to find any |
 //!
 //! **Invariant:** a shard that is behind any stored mark is behind one that [`Archive::marks`] gives for its keys. A mark is left
@@ -16,10 +16,12 @@ mod tree;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{Arc, Mutex},
+    time::Duration,
 };
 
 use futures_util::future::{OptionFuture, try_join_all};
 use ledger::{ArchiveMark, MarkQuery, Prefix};
+use tokio::time::Instant;
 use wire::Format;
 
 use self::{
@@ -27,6 +29,9 @@ use self::{
     tree::{Filed, Sequel},
 };
 use crate::{Archive, Error, lock};
+
+/// How often a shard files a mark below the wider prefixes again, in case somebody has deleted its old ones there.
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// What this process knows of the marks that it writes. To forget it would only cost requests.
 #[derive(Default)]
@@ -38,9 +43,11 @@ pub(crate) struct Marks {
 /// What has been learnt of a shard since its marks were last read.
 #[derive(Clone, Default)]
 struct Known {
-    /// Its newest mark in the tree, and the Raft term of the leader that stored it, if that was an idle one in this process.
+    /// The newest mark that this process has stored in the tree, and its leader's Raft term if it is an idle one.
     newest: Option<Filed>,
     idle_term: Option<u64>,
+    /// When this process last filed a mark of it below the wider prefixes.
+    announced: Option<Instant>,
     /// The flat marks of its keys, while they count.
     flat: Option<Vec<ArchiveMark>>,
 }
@@ -49,7 +56,7 @@ impl Archive {
     /// The marks that decide whether a shard is behind the archive.
     pub async fn marks(&self, query: MarkQuery) -> Result<Vec<ArchiveMark>, Error> {
         let (verified, reading) = tokio::join!(self.verify(), tree::read(&self.store, query));
-        let tree::Reading { mut marks, own, sequels } = verified.and(reading)?;
+        let tree::Reading { mut marks, sequels } = verified.and(reading)?;
         let sheets = BTreeSet::from_iter(sequels.iter().filter_map(|sequel| sequel.sheet()));
         let (sheets, flat) = tokio::join!(
             try_join_all(sheets.into_iter().map(|id| sheets::read(&self.store, id))),
@@ -57,7 +64,7 @@ impl Archive {
         );
         let flat = flat.transpose()?;
         marks.extend(sheets?.iter().chain(&flat).flatten().filter(|mark| mark.prefix.overlaps(query.keys)));
-        lock(&self.marks.shards).insert(query.keys, Known { newest: own, idle_term: None, flat });
+        lock(&self.marks.shards).insert(query.keys, Known { flat, ..Known::default() });
         Ok(marks.into_iter().collect())
     }
 
@@ -99,11 +106,13 @@ impl Archive {
         if stays_flat || known.flat.is_some() {
             flat::put(&self.store, mark, &known.flat.unwrap_or_default()).await?;
         }
-        if known.newest.is_none() {
+        let announced = known.newest.and(known.announced).filter(|at| at.elapsed() < ANNOUNCEMENT_INTERVAL);
+        if announced.is_none() {
             tree::announce(&self.store, filed).await?;
         }
         tree::put(&self.store, filed).await?;
-        let known = Known { newest: Some(filed), idle_term, flat: stays_flat.then(|| vec![mark]) };
+        let announced = announced.or(Some(Instant::now()));
+        let known = Known { newest: Some(filed), idle_term, announced, flat: stays_flat.then(|| vec![mark]) };
         lock(&self.marks.shards).insert(mark.prefix, known);
         Ok(())
     }

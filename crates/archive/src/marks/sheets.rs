@@ -1,8 +1,8 @@
-//! A *sheet* is one object with the latest marks of the idle shards that a process leads, so that they share one write
+//! A *sheet* holds the latest marks of the idle shards that a process leads, so that they share one write
 //! (group commit). Readers find it by the mark in the tree that each of those shards stored first.
 //!
-//! **Invariant:** only the process that named a sheet writes it, one write at a time, and never after a write that failed, which
-//! could yet land on top of the next.
+//! **Invariant:** each write is a new object, which has every mark of those before it and is listed ahead of them. So a write that
+//! lands late, or twice, hides nothing.
 
 use std::{collections::BTreeMap, sync::Mutex, time::Duration};
 
@@ -13,8 +13,8 @@ use crate::{Archive, Error, lock, sealed, store::Store};
 
 /// How long a mark waits for others. A node's leaders hear of a round together, and commit their marks within this time.
 const LINGER: Duration = Duration::from_millis(200);
-/// A versioned bucket keeps each write as a version, and some servers read all of an object's versions at every request.
-const MAX_WRITES: u32 = 256;
+/// A new sheet keeps the folder small, and leaves out the shards that the process has stopped leading.
+const MAX_WRITES: u8 = u8::MAX;
 
 type Numbers = BTreeMap<Prefix, u64>;
 
@@ -26,7 +26,7 @@ pub struct Sheet {
 
 struct Stored {
     numbers: Numbers,
-    writes_left: u32,
+    writes_left: u8,
 }
 
 impl Default for Sheet {
@@ -43,11 +43,13 @@ impl Sheet {
         tokio::time::sleep(LINGER).await;
         let mut stored = self.stored.lock().await;
         if stored.numbers.get(&prefix) < Some(&number) {
-            let Some(writes_left) = std::mem::take(&mut stored.writes_left).checked_sub(1) else { return Ok(false) };
+            let Some(writes_left) = stored.writes_left.checked_sub(1) else { return Ok(false) };
+            // A write that fails may yet take its name.
+            stored.writes_left = writes_left;
             archive.verify().await?;
-            let (path, numbers) = (path(self.id), lock(&self.wanted).clone());
-            archive.store.replace(&path, sealed::seal(&path, &numbers)).await?;
-            *stored = Stored { numbers, writes_left };
+            let (path, numbers) = (path(self.id, writes_left), lock(&self.wanted).clone());
+            archive.store.create(&path, sealed::seal(&path, &numbers)).await?;
+            stored.numbers = numbers;
         }
         Ok(true)
     }
@@ -55,12 +57,18 @@ impl Sheet {
 
 /// A sheet is named before its first write, so it may not exist.
 pub async fn read(store: &Store, id: u64) -> Result<Vec<ArchiveMark>, Error> {
-    let path = path(id);
-    let Some(contents) = store.get(&path).await? else { return Ok(Vec::new()) };
+    let newest = store.first(&folder(id).into(), |name| u8::from_str_radix(name, 16).ok()).await?;
+    let Some(path) = newest.map(|writes_left| path(id, writes_left)) else { return Ok(Vec::new()) };
+    let contents =
+        store.get(&path).await?.ok_or_else(|| Error::Unreachable(format!("{path} is listed but missing")))?;
     let numbers: Numbers = sealed::unseal(&path, &contents).map_err(Error::Unreachable)?;
     Ok(numbers.into_iter().map(|(prefix, number)| ArchiveMark { prefix, number }).collect())
 }
 
-fn path(id: u64) -> Path {
-    format!("marks/sheets/{id:016x}").into()
+fn folder(id: u64) -> String {
+    format!("marks/sheets/{id:016x}")
+}
+
+fn path(id: u64, writes_left: u8) -> Path {
+    format!("{}/{writes_left:02x}", folder(id)).into()
 }

@@ -1,8 +1,8 @@
 //! Marks filed by prefix, as empty objects whose names say everything. None is ever replaced or deleted, so a late write harms
 //! nothing, and a versioned bucket has no old versions to pass over.
 //!
-//! Each prefix has two *series*: `of` has its own marks, and `below` has the first mark of each shard that has served a part of it.
-//! A series lists its newest mark first, so one short listing reads it however long it is.
+//! Each prefix has two *series*: `of` has its own marks, and `below` has the first mark of each shard that has served a part of it,
+//! and a few later ones. A series lists its newest mark first, so one short listing reads it however long it is.
 //!
 //! **Invariant:** a shard's first mark is `below` every wider prefix before any is in its own series. So a mark that covers a prefix,
 //! and is higher than the newest below it, came after all of those shards, and is higher than every mark of theirs.
@@ -48,8 +48,6 @@ impl Sequel {
 #[derive(Default)]
 pub struct Reading {
     pub marks: BTreeSet<ArchiveMark>,
-    /// The newest mark of the very prefix that was asked for.
-    pub own: Option<Filed>,
     /// What remains to be read.
     pub sequels: BTreeSet<Sequel>,
 }
@@ -65,7 +63,7 @@ struct Part {
 pub async fn read(store: &Store, MarkQuery { keys, decisive }: MarkQuery) -> Result<Reading, Error> {
     let covering = successors(Some(keys), |prefix| prefix.parent()).map(|prefix| newest(store, OWN, prefix));
     let (covering, below) = try_join(try_join_all(covering), newest(store, BELOW, keys)).await?;
-    let mut reading = Reading { own: covering[0], ..Reading::default() };
+    let mut reading = Reading::default();
     let (mut parts, mut unread) = (vec![Part { prefix: keys, cover: highest(covering), below }], Vec::new());
     while !parts.is_empty() {
         for Part { prefix, cover, below } in parts {
@@ -98,7 +96,7 @@ async fn newest(store: &Store, series: &str, prefix: Prefix) -> Result<Option<Fi
     store.first(&folder(series, prefix).into(), parse).await
 }
 
-/// Files a shard's first mark below every wider prefix.
+/// Files a mark below every wider prefix.
 pub async fn announce(store: &Store, filed: Filed) -> Result<(), Error> {
     let wider = successors(filed.mark.prefix.parent(), |prefix| prefix.parent());
     let paths = Vec::from_iter(wider.map(|prefix| path(BELOW, prefix, filed)));

@@ -107,6 +107,25 @@ async fn reading_a_shards_marks_costs_the_same_however_many_there_have_been_and_
     assert_eq!(memory.requests_of(read(&archive, Prefix::ROOT)).await.len(), 3);
 }
 
+/// A rule that expires old objects takes each shard's oldest marks first.
+#[tokio::test(start_paused = true)]
+async fn a_wider_shards_old_copy_finds_later_marks_though_the_first_have_been_deleted() {
+    let folder = tempfile::tempdir().unwrap();
+    let ([leader, old_copy], keys) = ([(); 2].map(|()| in_folder(folder.path(), CLUSTER).patient()), shards(2)[1]);
+    leader.claim().await.unwrap();
+    let mark_after_deleting_the_first = async |count| {
+        _ = std::fs::remove_dir_all(folder.path().join("marks/tree/below"));
+        leader.put_mark(mark(keys, 2, count), Format::V4).await.unwrap();
+        assert!(read(&old_copy, Prefix::ROOT).await.contains(&mark(keys, 2, count)), "mark {count} is hidden");
+    };
+    mark_after_deleting_the_first(1).await;
+    // Each new leader begins with this.
+    read(&leader, keys).await;
+    mark_after_deleting_the_first(2).await;
+    tokio::time::sleep(std::time::Duration::from_secs(3600)).await;
+    mark_after_deleting_the_first(3).await;
+}
+
 #[tokio::test]
 async fn all_the_idle_shards_that_a_node_leads_share_one_write() {
     let memory = Memory::start().await;
@@ -125,7 +144,7 @@ async fn all_the_idle_shards_that_a_node_leads_share_one_write() {
 }
 
 #[tokio::test]
-async fn a_sheet_is_not_written_again_after_a_write_that_may_yet_land() {
+async fn a_sheet_does_not_reuse_the_name_of_a_write_that_may_yet_land() {
     let memory = Memory::start().await;
     let archive = memory.archive();
     for count in 1..=5 {
@@ -133,8 +152,22 @@ async fn a_sheet_is_not_written_again_after_a_write_that_may_yet_land() {
         memory.state().failures = if count == 3 { vec![400] } else { Vec::new() };
         assert_eq!(archive.put_idle_mark(mark(Prefix::ROOT, 1, count), Format::V4, 1).await.is_ok(), count != 3);
     }
-    assert_eq!(memory.state().objects.keys().filter(|key| key.contains("/sheets/")).count(), 2);
+    let name = |key: &String| Some(key.split_once("/sheets/")?.1.split_once('/')?.1.to_owned());
+    assert_eq!(Vec::from_iter(memory.state().objects.keys().filter_map(name)), ["fb", "fc", "fe"]);
     assert!(read(&archive, Prefix::ROOT).await.contains(&mark(Prefix::ROOT, 1, 5)));
+}
+
+/// The S3 client, or a proxy, may send a write twice.
+#[tokio::test]
+async fn late_duplicates_of_earlier_writes_hide_no_idle_mark() {
+    let memory = Memory::start().await;
+    let archive = memory.archive();
+    for mark in (1..=4).map(|count| mark(Prefix::ROOT, 1, count)) {
+        let duplicates = memory.state().objects.clone();
+        archive.put_idle_mark(mark, Format::V4, 1).await.unwrap();
+        memory.state().objects.extend(duplicates);
+        assert!(read(&memory.archive(), Prefix::ROOT).await.contains(&mark), "{mark:?} is hidden");
+    }
 }
 
 #[tokio::test]

@@ -108,6 +108,6 @@ async fn marks_leave_no_delete_marker_in_a_versioned_bucket_after_the_upgrade_to
     }
     assert_eq!(minio.versions("eu/marks/keys")[1], 5 * shards.len());
     assert_eq!(minio.versions("eu/marks/tree/")[1], 0);
-    // The idle shards' first round in format 4 is in the tree, and each later one is one version of one sheet.
+    // The idle shards' first round in format 4 is in the tree, and each later one is one object of one sheet.
     assert_eq!(minio.versions("eu/marks/sheets/"), [34, 0]);
 }
