@@ -10,6 +10,7 @@ use ledger::{
     max_records_of,
 };
 use rand::Rng;
+use wire::Format;
 
 use super::{rollback::RollbackCheck, rounds::Rounds};
 use crate::{
@@ -35,6 +36,9 @@ const PASSES_PER_RETRY_WINDOW: u32 = 30;
 
 pub(crate) struct Archiving {
     state: State,
+    /// The format when the latest mark was proposed. Every replica that holds the mark has logged that format, so no later leader
+    /// stores a mark in an earlier one, where readers would not look.
+    mark_format: Format,
     /// The file whose records are being collected, or the next one if none is.
     collecting: Collecting,
     /// The size of the last file that was closed.
@@ -80,9 +84,10 @@ fn next_slot(now: Duration, period: Duration, group: GroupId) -> Duration {
 }
 
 impl Archiving {
-    pub fn new(now: Duration) -> Archiving {
+    pub fn new(env: &Env) -> Archiving {
         Archiving {
             state: State::Resting,
+            mark_format: env.format,
             collecting: Collecting::default(),
             closed_rows: 0,
             forgetting: None,
@@ -93,8 +98,8 @@ impl Archiving {
             backpressure: Backpressure::default(),
             rounds: Rounds::default(),
             job: Job::default(),
-            next_file: now,
-            next_pass: now,
+            next_file: env.now,
+            next_pass: env.now,
         }
     }
 
@@ -132,12 +137,12 @@ impl Archiving {
     pub fn write_marked_file(&mut self, shard: &Shard, env: &mut Env) {
         match std::mem::replace(&mut self.state, State::Resting) {
             State::AwaitingMark(mark, file, contents, steps) if shard.has_committed(mark) => {
-                env.use_archive(ArchiveTask::Write { file, contents, mark, format: env.format });
+                env.use_archive(ArchiveTask::Write { file, contents, mark, format: self.mark_format });
                 self.state = State::Writing(file, steps, env.now);
                 self.rounds.note_mark(true);
             }
             State::AwaitingBareMark { mark, term } if shard.has_committed(mark) => {
-                env.use_archive(ArchiveTask::WriteMark { mark, format: env.format, term });
+                env.use_archive(ArchiveTask::WriteMark { mark, format: self.mark_format, term });
                 self.state = State::WritingBareMark(mark);
                 self.rounds.note_mark(false);
             }
@@ -186,7 +191,7 @@ impl Archiving {
                 let Some(mark) = is_due.then(|| shard.next_mark(group.consensus.term())).flatten() else {
                     return false;
                 };
-                proposals.push(Command::Mark(mark), Waiter::Mark);
+                self.propose_mark(mark, proposals, &cx.env);
                 self.state = State::AwaitingBareMark { mark, term: group.consensus.term() };
             }
             State::Resting => {
@@ -234,9 +239,14 @@ impl Archiving {
         self.state = State::Resting;
         if let Some((day, mark)) = day.zip(group.shard.next_mark(group.consensus.term())) {
             let file = FileId::new(day, env.rng.random());
-            proposals.push(Command::Mark(mark), Waiter::Mark);
+            self.propose_mark(mark, proposals, env);
             self.state = State::AwaitingMark(mark, file, contents, steps);
         }
+    }
+
+    fn propose_mark(&mut self, mark: ArchiveMark, proposals: &mut Proposals, env: &Env) {
+        proposals.push(Command::Mark(mark), Waiter::Mark);
+        self.mark_format = env.format;
     }
 
     fn forget(&mut self, proposals: &mut Proposals, group: &Group, cx: &mut Context) -> bool {

@@ -12,7 +12,7 @@ use ledger::{
 };
 use node::{ArchiveResult, ArchiveTask, Event};
 use rand::{Rng, rngs::SmallRng};
-use wire::{BackupName, Manifest, PartId};
+use wire::{BackupName, Format, Manifest, PartId};
 
 use super::{Fault, Party, World, network::up_to};
 use crate::Path;
@@ -127,7 +127,7 @@ impl World {
                 ArchiveResult::Lease(result.map(|()| self.grant_lease(node, since)))
             }
             ArchiveTask::FindOwner => ArchiveResult::Owner(result.is_ok().then_some(self.cluster)),
-            ArchiveTask::Write { file, contents, mark, .. } => {
+            ArchiveTask::Write { file, contents, mark, format } => {
                 self.coverage.count(if result.is_ok() { Path::FileWritten } else { Path::FileNotWritten });
                 let stray = contents.rows().find(|row| Day::of(row.record.at) != file.day());
                 assert!(stray.is_none(), "file {file} is of another day than its {stray:?}");
@@ -137,13 +137,13 @@ impl World {
                 }
                 // The mark is stored first, so it may be there without its file.
                 if self.archive.contains_key(&file) || self.rng.random() {
-                    self.store_mark(mark);
+                    self.store_mark(mark, format);
                 }
                 ArchiveResult::Written(file, result)
             }
-            ArchiveTask::WriteMark { mark, .. } => {
+            ArchiveTask::WriteMark { mark, format, .. } => {
                 if result.is_ok() || self.rng.random() {
-                    self.store_mark(mark);
+                    self.store_mark(mark, format);
                 }
                 ArchiveResult::MarkWritten(mark, result)
             }
@@ -187,14 +187,18 @@ impl World {
         self.hosts[node].tell(self.now, Event::Archive(result));
     }
 
-    fn store_mark(&mut self, mark: ArchiveMark) {
-        self.marks.retain(|old| !mark.prefix.covers(old.prefix) || old.number > mark.number);
-        self.marks.insert(mark);
+    fn store_mark(&mut self, mark: ArchiveMark, format: Format) {
+        // A leader that finds a mark of format 4 does not look where a program of format 3 stores its own.
+        let mut earlier =
+            self.marks.iter().filter(|(old, _)| old.prefix.overlaps(mark.prefix) && old.number < mark.number);
+        assert!(earlier.all(|(_, &old)| old <= format), "{mark:?} of format {format} follows one of a later format");
+        self.marks.retain(|old, _| !mark.prefix.covers(old.prefix) || old.number > mark.number);
+        self.marks.insert(mark, format);
     }
 
     /// As few as the archive may give.
     fn marks_for(&self, MarkQuery { keys, decisive }: MarkQuery) -> Vec<ArchiveMark> {
-        let marks = self.marks.iter().copied().filter(|mark| mark.prefix.overlaps(keys));
+        let marks = self.marks.keys().copied().filter(|mark| mark.prefix.overlaps(keys));
         marks.clone().find(|mark| mark.number >= decisive).map_or_else(|| marks.collect(), |mark| vec![mark])
     }
 

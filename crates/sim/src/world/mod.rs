@@ -117,7 +117,7 @@ pub struct World {
     /// The one that the archive belongs to.
     cluster: ClusterId,
     archive: archive::Files,
-    marks: BTreeSet<ArchiveMark>,
+    marks: BTreeMap<ArchiveMark, wire::Format>,
     backups: archive::Backups,
     /// None unless it was restored from another world's backup.
     inheritance: Option<restore::Inheritance>,
@@ -178,7 +178,7 @@ impl World {
             addrs,
             cluster: ClusterId(seed),
             archive: archive::Files::new(),
-            marks: BTreeSet::new(),
+            marks: BTreeMap::new(),
             backups: archive::Backups::default(),
             inheritance: None,
             fence: None,
