@@ -35,7 +35,7 @@ class Node:
         self.command = [*entry["command"], "--witness-dir", str(self.witnesses), "--retry-window", RETRY_WINDOW]
         self.command += ["--archive-budget", str(ARCHIVE_BUDGET)]
         self.environment = dict(os.environ)
-        self.process = None
+        self.process = self.group = None
 
     @property
     def secret(self) -> str:
@@ -47,7 +47,7 @@ class Node:
         for path in (self.data, self.witnesses, *self.data.rglob("*"), *self.witnesses.iterdir()):
             os.chown(path, self.uid, -1)
         with open(self.log, "a") as log:
-            as_its_user = {"user": self.uid, "umask": 0, "env": self.environment}
+            as_its_user = {"user": self.uid, "group": self.group, "umask": 0, "env": self.environment}
             self.process = subprocess.Popen(self.command, stdout=log, stderr=log, **as_its_user)
         while self.process.poll() is None:
             try:

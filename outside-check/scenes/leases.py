@@ -7,6 +7,7 @@ import time
 from asyncio import sleep
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, contextmanager
+from pathlib import Path
 
 from faults.node import Node
 from recorder.clients import Clients
@@ -43,6 +44,17 @@ def without_fence(stage: Stage, only: Node | None = None) -> Iterator[None]:
         fence.chmod(0o077 if only else 0)
         yield
         fence.chmod(0o777)
+
+
+@contextmanager
+def reserved_for(nodes: list[Node], folder: Path) -> Iterator[None]:
+    """Shuts all other nodes out of the folder. These must not have started yet."""
+    for node in nodes:
+        node.group = nodes[0].uid
+    os.chown(folder, 0, nodes[0].uid)
+    folder.chmod(0o770)
+    yield
+    folder.chmod(0o777)
 
 
 async def claim_finding(stage: Stage, code: str, seconds: float) -> None:
@@ -96,7 +108,7 @@ async def lease_is_kept(stage: Stage) -> None:
 
 
 async def replace_beside(stage: Stage, fate: Callable[[Stage, list[Node]], AbstractAsyncContextManager]) -> None:
-    """The old nodes cannot read their fence, and callers keep on at them. Their `fate` lasts until the replacement serves."""
+    """The old nodes can read neither their fence nor their archive, and callers keep on at them. Their `fate` lasts until the replacement serves."""
     old = await stage.found(3, init=["--lease", f"{LEASE}s"], fence_apart=True)
     callers = await stage.callers()
     async with stage.rush(callers):
@@ -105,7 +117,7 @@ async def replace_beside(stage: Stage, fate: Callable[[Stage, list[Node]], Abstr
     name, archive, doomed = (await back_up(stage))["name"], stage.archive, stage.api_for(old)
     doomed.writer = Doomed(stage.writer)
     new = stage.make_nodes(3, place="successor", fence_apart=True)
-    with without_fence(stage):
+    with without_fence(stage), reserved_for(new, archive):
         async with stage.repeating(Clients(doomed, stage.world).act, RATE):
             stage.nodes, stage.api, stage.archive = new, stage.api_for(new), new[0].archive
             began = time.time()
@@ -117,6 +129,8 @@ async def replace_beside(stage: Stage, fate: Callable[[Stage, list[Node]], Abstr
                     stage.claim("N1", "a replacement serves once the old leases have ended", await stage.await_service(), name)
                     await sleep(1)
                 await sleep(6)
+        if any([await stage.has_stopped(node, 0) for node in old]):
+            raise Unstaged("an old node learnt of its replacement")
     first = min((line["end"] for line in calls(stage, began) if line["status"] in ANSWERS), default=time.time())
     stage.claim("N1", "a replacement waits for the lease and a tenth more", first - started >= 1.1 * LEASE, first - started)
     claim_refused(stage, "B9 G23 N1", "the old cluster answers nothing once its replacement has", calls(stage, first, doomed=True))
