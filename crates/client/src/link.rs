@@ -18,7 +18,9 @@ use tokio::{
     time::timeout,
 };
 use tokio_rustls::TlsConnector;
-use wire::{Addr, Answer, ClusterId, Denial, FrameError, Hello, MAX_FRAME_BYTES, Op, Request, Response, Secret};
+use wire::{
+    Addr, Answer, ClusterId, DataOp, Denial, FrameError, Hello, MAX_FRAME_BYTES, Op, Request, Response, Secret,
+};
 
 /// A request takes under 100 bytes, or 450 with the longest terms, so this keeps a frame below the 1 MiB that nodes accept.
 const REQUESTS_PER_FRAME: usize = 2048;
@@ -140,7 +142,7 @@ async fn introduce(
         return Ok(bytes);
     }
     wire::encode(&Hello::Client(token.clone()), &mut bytes);
-    wire::encode(&[Request::new(WHICH_CLUSTER, false, Op::Cluster)][..], &mut bytes);
+    wire::encode(&[Request::new(WHICH_CLUSTER, false, Op::Data(DataOp::Cluster))][..], &mut bytes);
     owed.set(Some(STALL_TIMEOUT));
     writer.write_all(&bytes).await?;
     writer.flush().await?;

@@ -11,8 +11,8 @@ use types::{
     Transfer, TransferId,
 };
 use wire::{
-    Addr, Answer, Denial, Fingerprint, Format, Intent, NodesDigest, Op, Policy, PolicyEdit, Request, Response, Token,
-    TokenId, Unavailable,
+    Addr, AdminOp, Answer, DataOp, Denial, Fingerprint, Format, Intent, NodesDigest, Op, Policy, PolicyEdit, Request,
+    Response, Token, TokenId, Unavailable,
 };
 
 use crate::{Commit, Error, Reply, Unknown, reply::Kind};
@@ -170,50 +170,60 @@ impl Ask {
     /// The operation, and the node that must answer it if its owner need not.
     fn into_call(self) -> (Op, Option<Addr>) {
         match self {
-            Ask::Pay(transfer, _) => (Op::Pay(transfer), None),
-            Ask::PayWith(instruction, _) => (Op::PayWith(instruction), None),
-            Ask::Settle { payee, receipt } => (Op::AwaitCredit { payee, receipt }, None),
-            Ask::Read(account) => (Op::Read(account), None),
-            Ask::SetFrozen(change) => (Op::SetFrozen(change.probe()), None),
+            Ask::Pay(transfer, _) => (Op::Data(DataOp::Pay(transfer)), None),
+            Ask::PayWith(instruction, _) => (Op::Data(DataOp::PayWith(instruction)), None),
+            Ask::Settle { payee, receipt } => (Op::Data(DataOp::AwaitCredit { payee, receipt }), None),
+            Ask::Read(account) => (Op::Data(DataOp::Read(account)), None),
+            Ask::SetFrozen(change) => (Op::Data(DataOp::SetFrozen(change.probe())), None),
             Ask::Hold(hold) => (Op::pay(hold.into()), None),
-            Ask::ReleaseHold(account, id) => (Op::ReadHold { account, id }, None),
-            Ask::Search(query) => (Op::Search(query), None),
-            Ask::Open(account, currency) | Ask::EnsureOpen(account, currency) => (Op::Open { account, currency }, None),
-            Ask::Issue(currency, supply) => (Op::Issue { currency, supply }, None),
-            Ask::Split(prefix) => (Op::Split(prefix), None),
-            Ask::Merge(prefix) => (Op::Merge(prefix), None),
-            Ask::Routes(node) => (Op::Routes, node),
-            Ask::Status(node) => (Op::Status, node),
-            Ask::Upgrade(format) => (Op::Upgrade(format), None),
-            Ask::EditPolicy(edit) => (Op::EditPolicyIf(edit, Vec::new(), Some(UNKNOWN_VERSION)), None),
-            Ask::EditPolicyIf(edit, version) => (Op::EditPolicyIf(edit, Vec::new(), Some(version)), None),
-            Ask::ReplacePolicy(policy) => {
-                (Op::EditPolicyIf(Box::new(policy.into()), policy.may_replace(), Some(UNKNOWN_VERSION)), None)
+            Ask::ReleaseHold(account, id) => (Op::Data(DataOp::ReadHold { account, id }), None),
+            Ask::Search(query) => (Op::Data(DataOp::Search(query)), None),
+            Ask::Open(account, currency) | Ask::EnsureOpen(account, currency) => {
+                (Op::Data(DataOp::Open { account, currency }), None)
             }
-            Ask::NodeRecords => (Op::NodeRecords, None),
-            Ask::NodeRecordsAt(node) => (Op::NodeRecords, Some(node)),
-            Ask::Assign(node, Intent::Released) => (Op::Assign(node.clone(), Intent::Released), Some(node)),
-            Ask::Assign(node, intent) => (Op::Assign(node, intent), None),
-            Ask::AssignIf(node, intent, version) => {
-                (Op::AssignIf(node.clone(), intent, Some(version)), (intent == Intent::Released).then_some(node))
+            Ask::Issue(currency, supply) => (Op::Data(DataOp::Issue { currency, supply }), None),
+            Ask::Split(prefix) => (Op::Admin(AdminOp::Split(prefix)), None),
+            Ask::Merge(prefix) => (Op::Admin(AdminOp::Merge(prefix)), None),
+            Ask::Routes(node) => (Op::Data(DataOp::Routes), node),
+            Ask::Status(node) => (Op::Admin(AdminOp::Status), node),
+            Ask::Upgrade(format) => (Op::Admin(AdminOp::Upgrade(format)), None),
+            Ask::EditPolicy(edit) => (Op::Admin(AdminOp::EditPolicyIf(edit, Vec::new(), Some(UNKNOWN_VERSION))), None),
+            Ask::EditPolicyIf(edit, version) => {
+                (Op::Admin(AdminOp::EditPolicyIf(edit, Vec::new(), Some(version))), None)
             }
-            Ask::ConfirmRelease(node) => (Op::Assign(node, Intent::Released), None),
-            Ask::Trust(node, prefix) => (Op::Trust(prefix), Some(node)),
-            Ask::TrustWithout(node, trust) => (Op::TrustWithout(trust), Some(node)),
+            Ask::ReplacePolicy(policy) => (
+                Op::Admin(AdminOp::EditPolicyIf(Box::new(policy.into()), policy.may_replace(), Some(UNKNOWN_VERSION))),
+                None,
+            ),
+            Ask::NodeRecords => (Op::Admin(AdminOp::NodeRecords), None),
+            Ask::NodeRecordsAt(node) => (Op::Admin(AdminOp::NodeRecords), Some(node)),
+            Ask::Assign(node, Intent::Released) => {
+                (Op::Admin(AdminOp::Assign(node.clone(), Intent::Released)), Some(node))
+            }
+            Ask::Assign(node, intent) => (Op::Admin(AdminOp::Assign(node, intent)), None),
+            Ask::AssignIf(node, intent, version) => (
+                Op::Admin(AdminOp::AssignIf(node.clone(), intent, Some(version))),
+                (intent == Intent::Released).then_some(node),
+            ),
+            Ask::ConfirmRelease(node) => (Op::Admin(AdminOp::Assign(node, Intent::Released)), None),
+            Ask::Trust(node, prefix) => (Op::Admin(AdminOp::Trust(prefix)), Some(node)),
+            Ask::TrustWithout(node, trust) => (Op::Admin(AdminOp::TrustWithout(trust)), Some(node)),
             // No shard is so deep that the last key is its lowest.
-            Ask::MayTrust => (Op::Trust(Prefix::of(types::Key(u64::MAX), 64)), None),
-            Ask::TrustBrokenLogs(node, prefix) => (Op::TrustBrokenLogs(prefix), Some(node)),
-            Ask::TrustWithoutArchive(node, prefix) => (Op::TrustWithoutArchive(prefix), Some(node)),
-            Ask::ReceiverRoster(node, split) => (Op::ReceiverRoster(split), Some(node)),
-            Ask::Reach(node, other) => (Op::Reach(other), Some(node)),
-            Ask::StatusThrough(relay, node) => (Op::StatusOf(node), Some(relay)),
-            Ask::Census(node) => (Op::Census, node),
-            Ask::Audit => (Op::Audit, None),
-            Ask::AuditAt(node) => (Op::Audit, Some(node)),
-            Ask::Backup(node, request) => (Op::Backup(request), Some(node)),
-            Ask::TokensAfter(after) => (Op::TokensAfter(after), None),
-            Ask::TokenAt(node, id) => (Op::TokenAt(node.clone(), id), Some(node)),
-            Ask::PutTokenAt(node, token, nodes) => (Op::PutTokenAt(node.clone(), token, nodes), Some(node)),
+            Ask::MayTrust => (Op::Admin(AdminOp::Trust(Prefix::of(types::Key(u64::MAX), 64))), None),
+            Ask::TrustBrokenLogs(node, prefix) => (Op::Admin(AdminOp::TrustBrokenLogs(prefix)), Some(node)),
+            Ask::TrustWithoutArchive(node, prefix) => (Op::Admin(AdminOp::TrustWithoutArchive(prefix)), Some(node)),
+            Ask::ReceiverRoster(node, split) => (Op::Admin(AdminOp::ReceiverRoster(split)), Some(node)),
+            Ask::Reach(node, other) => (Op::Admin(AdminOp::Reach(other)), Some(node)),
+            Ask::StatusThrough(relay, node) => (Op::Admin(AdminOp::StatusOf(node)), Some(relay)),
+            Ask::Census(node) => (Op::Admin(AdminOp::Census), node),
+            Ask::Audit => (Op::Admin(AdminOp::Audit), None),
+            Ask::AuditAt(node) => (Op::Admin(AdminOp::Audit), Some(node)),
+            Ask::Backup(node, request) => (Op::Admin(AdminOp::Backup(request)), Some(node)),
+            Ask::TokensAfter(after) => (Op::Admin(AdminOp::TokensAfter(after)), None),
+            Ask::TokenAt(node, id) => (Op::Admin(AdminOp::TokenAt(node.clone(), id)), Some(node)),
+            Ask::PutTokenAt(node, token, nodes) => {
+                (Op::Admin(AdminOp::PutTokenAt(node.clone(), token, nodes)), Some(node))
+            }
         }
     }
 }
@@ -299,15 +309,17 @@ impl<T: Clone> Session<T> {
                 follow_up = Some(Box::new(FollowUp::Settling(Settling { instruction, deadline, left: Vec::new() })));
             }
         } else if let Ask::ReleaseHold(account, id) = ask {
-            follow_up =
-                Some(Box::new(FollowUp::Release(Work { op: Op::ReleaseHold { account, id }, token }, deadline)));
+            follow_up = Some(Box::new(FollowUp::Release(
+                Work { op: Op::Data(DataOp::ReleaseHold { account, id }), token },
+                deadline,
+            )));
         } else if let Ask::SetFrozen(change) = ask {
             follow_up = Some(Box::new(FollowUp::Change(change, token, deadline)));
         }
         let is_probed = matches!(ask, Ask::Open(..) | Ask::Issue(..));
         let is_editing = matches!(ask, Ask::EditPolicy(_) | Ask::ReplacePolicy(_));
         let (kind, (op, node)) = (ask.kind(), ask.into_call());
-        let is_assigning = matches!(op, Op::Assign(..));
+        let is_assigning = matches!(op, Op::Admin(AdminOp::Assign(..)));
         if is_assigning || is_editing {
             follow_up = Some(Box::new(FollowUp::Order(op.clone(), token, deadline)));
         }
@@ -315,7 +327,7 @@ impl<T: Clone> Session<T> {
             follow_up = Some(Box::new(FollowUp::Open(Work { op: op.clone(), token }, deadline)));
         }
         let target = node.clone().map_or(Target::Owner, Target::Node);
-        if is_probed || is_assigning || matches!(op, Op::Status) {
+        if is_probed || is_assigning || matches!(op, Op::Admin(AdminOp::Status)) {
             let pending = Pending { tag, kind, started: now, node, follow_up };
             return self.calls.start_tagged(now, &self.routes, Work { op, token }, target, deadline, pending);
         }
@@ -345,8 +357,10 @@ impl<T: Clone> Session<T> {
             {
                 // If the account is past that version, it may still recognise the change as one that an earlier call made.
                 let follow_up = (version == change.version).then(|| Box::new(FollowUp::Changing(version)));
-                let (work, pending) =
-                    (Work { op: Op::SetFrozen(change), token }, Pending { tag, kind, started, node, follow_up });
+                let (work, pending) = (
+                    Work { op: Op::Data(DataOp::SetFrozen(change)), token },
+                    Pending { tag, kind, started, node, follow_up },
+                );
                 self.calls.start(now, &self.routes, work, Target::Owner, deadline, pending);
                 return;
             }
@@ -394,7 +408,7 @@ impl<T: Clone> Session<T> {
         let Some((payee, receipt)) = settling.left.pop() else {
             return self.replies.push((tag, Reply::Settled(Ok(()))));
         };
-        let (op, deadline) = (Op::AwaitCredit { payee, receipt }, settling.deadline);
+        let (op, deadline) = (Op::Data(DataOp::AwaitCredit { payee, receipt }), settling.deadline);
         let follow_up = Some(Box::new(FollowUp::Settling(settling)));
         let pending = Pending { tag, kind: Kind::Settled, started: now, node: None, follow_up };
         self.calls.start(now, &self.routes, op, Target::Owner, deadline, pending);

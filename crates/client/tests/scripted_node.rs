@@ -21,7 +21,7 @@ use types::{
     Account, AccountId, Amount, Entry, Fact, Instruction, Key, Outcome, Page, Query, QueryResult, ReceiptId, Record,
     Rejection, SetFrozen, Stream, Timestamp, Transfer, TransferId,
 };
-use wire::{Addr, Answer, Hello, Op, Request, Response, Unavailable};
+use wire::{Addr, Answer, DataOp, Hello, Op, Request, Response, Unavailable};
 
 /// Starts a node that answers by `script`, last request first. It hangs up when the script has no answer.
 async fn node(script: impl FnMut(Op) -> Option<Answer> + Send + 'static) -> Addr {
@@ -43,7 +43,7 @@ async fn serve(mut stream: TcpStream, mut script: impl FnMut(Op) -> Option<Answe
     loop {
         let requests: Vec<Request> = wire::decode(&mut &frame(&mut stream).await?[..], LIMIT).unwrap().unwrap();
         let respond = |Request { id, op, .. }| {
-            Some(Response::new(id, if op == Op::Cluster { Answer::Cluster(None) } else { script(op)? }))
+            Some(Response::new(id, if op == Op::Data(DataOp::Cluster) { Answer::Cluster(None) } else { script(op)? }))
         };
         let mut bytes = Vec::new();
         wire::encode(&requests.into_iter().rev().map(respond).collect::<Option<Vec<_>>>()?, &mut bytes);
@@ -72,7 +72,7 @@ fn committed(balance: u64, receipt: Option<u64>) -> Option<Answer> {
 async fn a_broken_connection_is_opened_again_for_the_same_transfer() {
     let (sent, mut attempts) = (transfer(5), 0);
     let node = node(move |op| {
-        assert_eq!(op, Op::Pay(sent));
+        assert_eq!(op, Op::Data(DataOp::Pay(sent)));
         attempts += 1;
         committed(attempts, None).filter(|_| attempts == 3)
     });
@@ -83,7 +83,7 @@ async fn a_broken_connection_is_opened_again_for_the_same_transfer() {
 #[tokio::test]
 async fn a_batch_too_big_for_one_frame_keeps_its_order() {
     let node = node(|op| match op {
-        Op::Pay(transfer) => committed(transfer.amount.get(), None),
+        Op::Data(DataOp::Pay(transfer)) => committed(transfer.amount.get(), None),
         _ => None,
     });
     let transfers: Vec<_> = (1..=60_000).map(transfer).collect();
@@ -95,8 +95,8 @@ async fn a_batch_too_big_for_one_frame_keeps_its_order() {
 #[tokio::test]
 async fn a_late_credit_leaves_a_transfer_committed() {
     let node = node(|op| match op {
-        Op::Pay(transfer) => committed(0, Some(transfer.amount.get())),
-        Op::AwaitCredit { receipt, .. } if receipt.number == 2 => Some(Answer::Done),
+        Op::Data(DataOp::Pay(transfer)) => committed(0, Some(transfer.amount.get())),
+        Op::Data(DataOp::AwaitCredit { receipt, .. }) if receipt.number == 2 => Some(Answer::Done),
         _ => Some(Answer::Retry(Unavailable::NotCredited)),
     });
     let client = Client::new(vec![node.await], Credentials::default()).with_settle_timeout(Duration::from_millis(500));
@@ -148,7 +148,7 @@ async fn a_call_that_was_given_up_in_the_queue_is_never_sent() {
     let (sent, mut seen) = tokio::sync::mpsc::unbounded_channel();
     let is_open = has_room.clone();
     let node = node(move |op| {
-        if op == Op::Pay(stale) {
+        if op == Op::Data(DataOp::Pay(stale)) {
             sent.send(()).unwrap();
         }
         if is_open.load(Relaxed) { committed(1, None) } else { Some(Answer::Retry(Unavailable::ArchiveBehind)) }
@@ -177,21 +177,21 @@ async fn a_load_funds_each_new_account_once() {
     let node = node({
         let funded = funded.clone();
         move |op| match op {
-            Op::Open { account, .. } => Some(Answer::Opened { created: u128::from(account) >= 200 }),
-            Op::Read(id) if u128::from(id) < 200 => {
+            Op::Data(DataOp::Open { account, .. }) => Some(Answer::Opened { created: u128::from(account) >= 200 }),
+            Op::Data(DataOp::Read(id)) if u128::from(id) < 200 => {
                 let (currency, sequence) = ("PNY".parse().unwrap(), u64::from(u128::from(id) < 100));
                 Some(Answer::Account(Some(Account::new(id, currency, 0, sequence))))
             }
-            Op::Read(id) => {
+            Op::Data(DataOp::Read(id)) => {
                 let reserve = Account::new(id, "PNY".parse().unwrap(), 2900 * 7, 1);
                 Some(Answer::Account(id.is_reserve().then_some(reserve)))
             }
-            Op::Pay(Transfer { to, .. }) if u128::from(to) >= 3000 => committed(0, None),
-            Op::Pay(Transfer { id, to, .. }) => {
+            Op::Data(DataOp::Pay(Transfer { to, .. })) if u128::from(to) >= 3000 => committed(0, None),
+            Op::Data(DataOp::Pay(Transfer { id, to, .. })) => {
                 funded.lock().unwrap().insert((u128::from(to), id));
                 committed(0, None)
             }
-            Op::Search(_) => Some(Answer::Found(QueryResult::Outcome(None))),
+            Op::Data(DataOp::Search(_)) => Some(Answer::Found(QueryResult::Outcome(None))),
             _ => Some(Answer::Done),
         }
     });
@@ -207,8 +207,8 @@ async fn a_load_funds_each_new_account_once() {
 #[tokio::test]
 async fn a_refill_whose_credits_do_not_arrive_is_no_success() {
     let node = node(|op| match op {
-        Op::Read(id) => Some(Answer::Account(Some(Account::new(id, "PNY".parse().unwrap(), 10, 1)))),
-        Op::Pay(_) => committed(0, Some(1)),
+        Op::Data(DataOp::Read(id)) => Some(Answer::Account(Some(Account::new(id, "PNY".parse().unwrap(), 10, 1)))),
+        Op::Data(DataOp::Pay(_)) => committed(0, Some(1)),
         _ => Some(Answer::Retry(Unavailable::NotCredited)),
     });
     let client = Client::new(vec![node.await], Credentials::default()).with_timeout(Duration::from_secs(2));
@@ -226,7 +226,7 @@ async fn refill_twice_at_once(held: u64, balance: u64, meeting: usize) -> HashSe
     let refill = async |own: usize| {
         let (ledger, arrived, mut paid) = (ledger.clone(), arrived.clone(), HashSet::new());
         let node = node(move |op| {
-            if let Op::Pay(transfer) = op {
+            if let Op::Data(DataOp::Pay(transfer)) = op {
                 if paid.len() >= meeting {
                     arrived[own].store(true, Relaxed);
                     if !arrived[1 - own].load(Relaxed) {
@@ -264,7 +264,7 @@ async fn refill_beside(other: AccountId, may_take: bool) -> Result<Refill, penny
     let accounts = funds.map(|(id, balance)| (id, Account::new(id, currency, balance, 1))).collect();
     let mut ledger = SlowLedger { accounts, ..Default::default() };
     let node = node(move |op| {
-        let (is_read, answer) = (op == Op::Read(busy), ledger.answer(op));
+        let (is_read, answer) = (op == Op::Data(DataOp::Read(busy)), ledger.answer(op));
         if is_read {
             let takes = may_take && ledger.accounts[&busy].balance > 600;
             let (from, to) = if takes { (busy, other) } else { (other, busy) };
@@ -305,25 +305,25 @@ struct SlowLedger {
 impl SlowLedger {
     fn answer(&mut self, op: Op) -> Answer {
         match op {
-            Op::Open { account, currency } => {
+            Op::Data(DataOp::Open { account, currency }) => {
                 let created = !self.accounts.contains_key(&account);
                 self.accounts.entry(account).or_insert(Account::new(account, currency, 0, 0));
                 Answer::Opened { created }
             }
-            Op::Read(id) => Answer::Account(self.accounts.get(&id).copied()),
-            Op::Search(Query::Outcome { payer, id }) => {
+            Op::Data(DataOp::Read(id)) => Answer::Account(self.accounts.get(&id).copied()),
+            Op::Data(DataOp::Search(Query::Outcome { payer, id })) => {
                 Answer::Found(QueryResult::Outcome(self.records.get(&(payer, id)).cloned().map(Box::new)))
             }
-            Op::Search(Query::Statement { account, .. }) => {
+            Op::Data(DataOp::Search(Query::Statement { account, .. })) => {
                 let debits = self.records.values().filter(|it| it.transfer.from == account && it.entry().is_some());
                 let credits = self.credited.iter().filter(|it| it.transfer.to == account);
                 let mut entries = Vec::from_iter(debits.chain(credits).cloned());
                 entries.sort_by_key(|it| Reverse(it.entry().map(|entry| entry.sequence)));
                 Answer::Found(QueryResult::Statement(Some(Page { entries, next: None })))
             }
-            Op::Pay(transfer) => self.pay(transfer),
+            Op::Data(DataOp::Pay(transfer)) => self.pay(transfer),
             // No hold is ever open.
-            Op::PayWith(capture) => {
+            Op::Data(DataOp::PayWith(capture)) => {
                 let Instruction { transfer, terms } = *capture;
                 let rejected = Record::new(Timestamp(0), transfer, Fact::Rejected(Rejection::HoldNotOpen));
                 let key = (transfer.from, transfer.id);
@@ -331,7 +331,7 @@ impl SlowLedger {
                 let (outcome, replayed) = first.answer(&transfer, &terms);
                 Answer::Paid { outcome, replayed }
             }
-            Op::SetFrozen(SetFrozen { account, frozen, version, .. }) => {
+            Op::Data(DataOp::SetFrozen(SetFrozen { account, frozen, version, .. })) => {
                 let account = self.accounts.get_mut(&account).unwrap();
                 if account.version != version {
                     return Answer::OtherVersion(account.version);
@@ -339,7 +339,7 @@ impl SlowLedger {
                 (account.frozen, account.version) = (frozen, version + 1);
                 Answer::Account(Some(*account))
             }
-            Op::AwaitCredit { receipt, .. } => {
+            Op::Data(DataOp::AwaitCredit { receipt, .. }) => {
                 self.credit(receipt.number as usize);
                 Answer::Done
             }
@@ -399,7 +399,7 @@ async fn load_twice(cut: usize, late: usize, first_again: u64, supply: u64) -> H
         let (ledger, mut payments) = (ledger.clone(), 0);
         let node = node(move |op| {
             let mut ledger = ledger.lock().unwrap();
-            if let Op::Pay(transfer) = op {
+            if let Op::Data(DataOp::Pay(transfer)) = op {
                 payments += 1;
                 if is_first && payments >= cut {
                     ledger.delayed.push(transfer);
@@ -457,7 +457,7 @@ async fn load_beside_a_thief(
     let (shared, mut thief) = (ledger.clone(), 1000);
     let node = node(move |op| {
         let mut ledger = shared.lock().unwrap();
-        if let Op::Pay(payment) = op
+        if let Op::Data(DataOp::Pay(payment)) = op
             && is_robbed(payment)
         {
             thief += 1;
@@ -499,7 +499,7 @@ async fn a_load_ends_though_a_customer_keeps_paying_its_distributors() {
     let shared = ledger.clone();
     let node = node(move |op| {
         let mut ledger = shared.lock().unwrap();
-        if let Op::Read(to) = op
+        if let Op::Data(DataOp::Read(to)) = op
             && to.serves_reserve()
             && !to.is_reserve()
             && ledger.accounts.contains_key(&to)
@@ -534,10 +534,10 @@ async fn a_refill_that_is_repeated_while_credits_are_held_up_draws_their_money_o
         move |op| {
             let mut ledger = ledger.lock().unwrap();
             match op {
-                Op::AwaitCredit { payee, .. } if payee == cut_off && is_cut.load(Relaxed) => {
+                Op::Data(DataOp::AwaitCredit { payee, .. }) if payee == cut_off && is_cut.load(Relaxed) => {
                     return Some(Answer::Invalid("cut off".into()));
                 }
-                Op::AwaitCredit { payee, receipt } if payee == cut_off => {
+                Op::Data(DataOp::AwaitCredit { payee, receipt }) if payee == cut_off => {
                     (0..receipt.number as usize).for_each(|number| ledger.credit(number));
                 }
                 _ => {}
@@ -582,7 +582,7 @@ async fn refill_through(
 }
 
 fn is_change(op: &Op) -> bool {
-    op.payment().is_some() || matches!(op, Op::SetFrozen(change) if change.probed_version().is_none())
+    op.payment().is_some() || matches!(op, Op::Data(DataOp::SetFrozen(change)) if change.probed_version().is_none())
 }
 
 /// Holds up the `cut`th change of a refill and all after it, and gives those.
@@ -639,7 +639,9 @@ async fn a_refill_counts_the_payments_of_a_round_in_which_one_was_rejected() {
     }
     let mut has_topped_up = false;
     let intercept = move |op: &Op, ledger: &mut SlowLedger| {
-        if matches!(op, Op::Pay(transfer) if transfer.from == odd) && !std::mem::replace(&mut has_topped_up, true) {
+        if matches!(op, Op::Data(DataOp::Pay(transfer)) if transfer.from == odd)
+            && !std::mem::replace(&mut has_topped_up, true)
+        {
             ledger.accounts.get_mut(&odd).unwrap().balance = 100;
         }
         None
@@ -668,7 +670,7 @@ async fn a_refill_that_was_paused_pays_nothing_once_a_later_one_has_succeeded() 
     let may_go_on = Arc::new(AtomicBool::new(false));
     let is_resumed = may_go_on.clone();
     let first = refill_through(&ledger, move |op, _| {
-        (matches!(op, Op::Pay(_)) && !is_resumed.load(Relaxed)).then(|| {
+        (matches!(op, Op::Data(DataOp::Pay(_))) && !is_resumed.load(Relaxed)).then(|| {
             paused.send(()).unwrap();
             Answer::Retry(Unavailable::Crowded)
         })
@@ -687,8 +689,9 @@ async fn a_refill_that_was_paused_pays_nothing_once_a_later_one_has_succeeded() 
 #[tokio::test]
 async fn a_refill_waits_for_an_earlier_ones_credits_though_it_has_nothing_to_pay() {
     let (ledger, odd) = cashiers_at_600(599, 10_000);
-    let cut_off =
-        |op: &Op, _: &mut SlowLedger| matches!(op, Op::AwaitCredit { .. }).then(|| Answer::Invalid("cut off".into()));
+    let cut_off = |op: &Op, _: &mut SlowLedger| {
+        matches!(op, Op::Data(DataOp::AwaitCredit { .. })).then(|| Answer::Invalid("cut off".into()))
+    };
     refill_through(&ledger, cut_off).await.unwrap_err();
     ledger.lock().unwrap().accounts.get_mut(&odd).unwrap().balance += 1;
     refill_through(&ledger, cut_off).await.unwrap_err();
@@ -702,7 +705,8 @@ async fn a_refill_that_cannot_shut_out_an_earlier_one_still_funds_the_cashiers()
     cut_refill(&ledger, 4).await;
     let known = Vec::from_iter(ledger.lock().unwrap().records.keys().copied());
     let without_archive = move |op: &Op, _: &mut SlowLedger| {
-        let is_forgotten = matches!(*op, Op::Search(Query::Outcome { payer, id }) if known.contains(&(payer, id)));
+        let is_forgotten =
+            matches!(*op, Op::Data(DataOp::Search(Query::Outcome { payer, id })) if known.contains(&(payer, id)));
         is_forgotten.then(|| Answer::Invalid("no archive".into()))
     };
     refill_through(&ledger, without_archive).await.unwrap_err();

@@ -9,7 +9,7 @@ use ledger::{
 };
 use node::{Effect, SnapshotId, SnapshotWrite};
 use serde::Serialize;
-use wire::{Formats, Hello, MAX_REQUEST_BYTES, Op, PeerOp, Policy, Request, RouteVersion};
+use wire::{AdminOp, DataOp, Formats, Hello, MAX_REQUEST_BYTES, Op, PeerOp, Policy, Request, RouteVersion};
 
 use crate::{
     SEPARATOR,
@@ -37,7 +37,9 @@ impl Seeds {
             .extend([frame(&Hello::Client("pny_0".into())), frame(&Hello::Node("n1:7100".into(), "pny_1".into()))]);
         // Only a node may send the first, and the second is a little too long.
         let forbidden = [Op::Peer(PeerOp::CurrenciesOf(vec![1.into(); 100])), with_fees(MAX_REQUEST_BYTES / 3)];
-        seeds.frames.extend(forbidden.map(|op| frame(&[Op::Cluster, op].map(|op| Request::new(1, false, op))[..])));
+        seeds.frames.extend(
+            forbidden.map(|op| frame(&[Op::Data(DataOp::Cluster), op].map(|op| Request::new(1, false, op))[..])),
+        );
         let transfer =
             br#"{"from": "1001", "to": "01a2f0c8-7b10-7c3e-9d41-5be0a6f2c917", "amount": 2, "wait": "settled"}"#;
         let with_terms =
@@ -89,17 +91,29 @@ impl Seeds {
 
 fn plain_script() -> Vec<Op> {
     let currency = "PNY".parse().unwrap();
-    let open = |id: u128| Op::Open { account: id.into(), currency };
+    let open = |id: u128| Op::Data(DataOp::Open { account: id.into(), currency });
     let pay = |n: u128| {
         let (from, amount) = (AccountId::reserve(currency), 300.try_into().unwrap());
-        Op::Pay(Transfer { id: TransferId::new(EPOCH, n), from, to: (n % 5).into(), amount })
+        Op::Data(DataOp::Pay(Transfer { id: TransferId::new(EPOCH, n), from, to: (n % 5).into(), amount }))
     };
-    let mut script = vec![Op::Issue { currency, supply: 2000.try_into().unwrap() }];
-    script.extend((0..4).map(open).chain((0..2).map(pay)).chain([Op::Split(Prefix::ROOT)]).chain((1..9).map(pay)));
-    script.extend([Op::Read(1.into()), Op::Audit, Op::Merge("1".parse().unwrap()), Op::Routes, Op::Status]);
+    let mut script = vec![Op::Data(DataOp::Issue { currency, supply: 2000.try_into().unwrap() })];
+    script.extend(
+        (0..4).map(open).chain((0..2).map(pay)).chain([Op::Admin(AdminOp::Split(Prefix::ROOT))]).chain((1..9).map(pay)),
+    );
     script.extend([
-        Op::EditPolicyIf(Box::new(Policy { split_above: Some(1), ..Policy::default() }.into()), Vec::new(), Some(1)),
-        Op::Trust(Prefix::ROOT),
+        Op::Data(DataOp::Read(1.into())),
+        Op::Admin(AdminOp::Audit),
+        Op::Admin(AdminOp::Merge("1".parse().unwrap())),
+        Op::Data(DataOp::Routes),
+        Op::Admin(AdminOp::Status),
+    ]);
+    script.extend([
+        Op::Admin(AdminOp::EditPolicyIf(
+            Box::new(Policy { split_above: Some(1), ..Policy::default() }.into()),
+            Vec::new(),
+            Some(1),
+        )),
+        Op::Admin(AdminOp::Trust(Prefix::ROOT)),
     ]);
     script
 }
@@ -110,63 +124,64 @@ fn wallet_script() -> Vec<Op> {
     let (reserve, rider, merchant) = (AccountId::reserve(currency), AccountId::from(1), AccountId::from(3));
     let (id, amount) = (|n| TransferId::new(EPOCH, n), 10.try_into().unwrap());
     let pay = |n, from, to, terms| {
-        Op::PayWith(Box::new(Instruction { transfer: Transfer { id: id(n), from, to, amount }, terms }))
+        Op::Data(DataOp::PayWith(Box::new(Instruction { transfer: Transfer { id: id(n), from, to, amount }, terms })))
     };
     let hold = |n, seconds: u64| {
-        Op::PayWith(Box::new(
+        Op::Data(DataOp::PayWith(Box::new(
             Hold { id: id(n), account: rider, amount, expires_in: seconds.try_into().unwrap() }.into(),
-        ))
+        )))
     };
     let sale =
         Terms { reference: "order 7".parse().ok(), fees: vec![Fee { to: rider, amount }; 3], ..Terms::default() };
     let freeze = SetFrozen { account: rider, frozen: true, version: 0, nonce: 1 };
     vec![
-        Op::Issue { currency, supply: 2000.try_into().unwrap() },
-        Op::Open { account: rider, currency },
-        Op::Open { account: merchant, currency },
+        Op::Data(DataOp::Issue { currency, supply: 2000.try_into().unwrap() }),
+        Op::Data(DataOp::Open { account: rider, currency }),
+        Op::Data(DataOp::Open { account: merchant, currency }),
         pay(0, reserve, merchant, sale.clone()),
         hold(1, 1),
         hold(2, 60),
         hold(3, 60),
-        Op::SetFrozen(freeze),
-        Op::Split(Prefix::ROOT),
+        Op::Data(DataOp::SetFrozen(freeze)),
+        Op::Admin(AdminOp::Split(Prefix::ROOT)),
         pay(4, reserve, merchant, sale),
         pay(5, merchant, reserve, Terms { refund_of: Some(id(0)), ..Terms::default() }),
         pay(6, rider, merchant, Terms { hold: Some(HoldTerm::Capture(id(2))), ..Terms::default() }),
-        Op::ReadHold { account: rider, id: id(3) },
-        Op::ReleaseHold { account: rider, id: id(3) },
-        Op::SetFrozen(SetFrozen { nonce: 2, ..freeze }),
-        Op::Search(Query::Statement {
+        Op::Data(DataOp::ReadHold { account: rider, id: id(3) }),
+        Op::Data(DataOp::ReleaseHold { account: rider, id: id(3) }),
+        Op::Data(DataOp::SetFrozen(SetFrozen { nonce: 2, ..freeze })),
+        Op::Data(DataOp::Search(Query::Statement {
             account: merchant,
             period: Period { since: EPOCH, ..Period::ALL },
             limit: 2,
             from: None,
-        }),
-        Op::Search(Query::Outcome { payer: reserve, id: id(0) }),
-        Op::Search(Query::RefundMark { refunder: merchant, payer: reserve, id: id(0) }),
-        Op::Cluster,
-        Op::Backup(1),
-        Op::Upgrade(Formats::OF_THIS_BUILD.newest),
+        })),
+        Op::Data(DataOp::Search(Query::Outcome { payer: reserve, id: id(0) })),
+        Op::Data(DataOp::Search(Query::RefundMark { refunder: merchant, payer: reserve, id: id(0) })),
+        Op::Data(DataOp::Cluster),
+        Op::Admin(AdminOp::Backup(1)),
+        Op::Admin(AdminOp::Upgrade(Formats::OF_THIS_BUILD.newest)),
     ]
 }
 
 /// The most expensive valid form of each request whose cost a caller chooses.
 fn costly_script() -> Vec<Op> {
     let (currency, account) = ("PNY".parse().unwrap(), AccountId::from(1));
-    let statement = |period| Op::Search(Query::Statement { account, period, limit: u16::MAX, from: None });
+    let statement =
+        |period| Op::Data(DataOp::Search(Query::Statement { account, period, limit: u16::MAX, from: None }));
     vec![
-        Op::Issue { currency, supply: 2000.try_into().unwrap() },
-        Op::Open { account, currency },
-        Op::Split(Prefix::ROOT),
+        Op::Data(DataOp::Issue { currency, supply: 2000.try_into().unwrap() }),
+        Op::Data(DataOp::Open { account, currency }),
+        Op::Admin(AdminOp::Split(Prefix::ROOT)),
         with_fees(Terms::MAX_FEES),
         statement(Period::ALL),
         statement(Period { until: EPOCH, ..Period::ALL }),
-        Op::AwaitCredit {
+        Op::Data(DataOp::AwaitCredit {
             payee: account,
             receipt: ReceiptId { stream: Stream(Prefix::ROOT.first()), number: u64::MAX },
-        },
-        Op::WhoLeads { key: account.key(), known: RouteVersion::NONE },
-        Op::NodeRecords,
+        }),
+        Op::Data(DataOp::WhoLeads { key: account.key(), known: RouteVersion::NONE }),
+        Op::Admin(AdminOp::NodeRecords),
     ]
 }
 

@@ -5,7 +5,7 @@ use ledger::{AccountId, Amount, Currency, Transfer};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
-use wire::Op;
+use wire::{DataOp, Op};
 
 use crate::{
     Body, Problem, Segment,
@@ -68,11 +68,11 @@ pub(crate) async fn put_cashiers(
     let CashierBalance { balance } = parse::object(&body?, r#"{"balance": 1000000}"#)?;
     let balance = balance.as_u64().ok_or_else(|| Problem::invalid("balance: give a whole number, 0 or more"))?;
     for account in AccountId::cashiers(currency) {
-        caller.permit(&Op::Open { account, currency })?;
-        caller.permit(&Op::Read(account))?;
+        caller.permit(&Op::Data(DataOp::Open { account, currency }))?;
+        caller.permit(&Op::Data(DataOp::Read(account)))?;
         // The amounts are not known yet, so the token must allow any.
         for (from, to) in [(AccountId::reserve(currency), account), (account, AccountId::reserve(currency))] {
-            caller.permit(&Op::Pay(Transfer { id: 0.into(), from, to, amount: Amount::MAX }))?;
+            caller.permit(&Op::Data(DataOp::Pay(Transfer { id: 0.into(), from, to, amount: Amount::MAX })))?;
         }
     }
     Ok(Json(client.refill_cashiers_if(currency, balance, Some(version)).await.map_err(Problem::of_order)?.into()))

@@ -5,7 +5,7 @@ use ledger::SetFrozen;
 use serde::Deserialize;
 use serde_json::Value;
 use utoipa::ToSchema;
-use wire::Op;
+use wire::{DataOp, Op};
 
 use crate::{
     Body, Problem, Segment,
@@ -57,7 +57,7 @@ pub async fn patch_account(
     // Any text will do, since gateways add keys of their own, and earlier releases ignored the header.
     let nonce = if keys.is_empty() { ledger::digest(&client::new_transfer_id()) } else { ledger::digest(&keys) };
     let change = SetFrozen { account, frozen, version, nonce };
-    caller.permit(&Op::SetFrozen(change))?;
+    caller.permit(&Op::Data(DataOp::SetFrozen(change)))?;
     let changed = client.make_change(change).await?;
     Ok(Json(changed.ok_or_else(|| Problem::no_such_account(account))?.into()))
 }

@@ -5,7 +5,7 @@ use axum::{
     extract::{Path, RawQuery, rejection::PathRejection},
 };
 use ledger::{Query, UsedKey};
-use wire::{Denial, Op};
+use wire::{DataOp, Denial, Op};
 
 use crate::{
     Problem, Segment,
@@ -66,7 +66,7 @@ pub async fn get_transfer(
 ) -> Result<Json<view::PastTransfer>, Problem> {
     let Path((payer, id)) = segments?;
     let (payer, UsedKey(id)) = (parse::text("id", &payer)?, parse::text("key", &id)?);
-    caller.permit(&Op::Search(Query::Outcome { payer, id }))?;
+    caller.permit(&Op::Data(DataOp::Search(Query::Outcome { payer, id })))?;
     let past = client.look_up(payer, id).await?.ok_or_else(|| Problem::no_such_transfer(payer, id))?;
     if !caller.grant.may_see(&past.record) {
         return Err(Denial::Forbidden.into());

@@ -8,7 +8,7 @@ use axum::{
 };
 use client::{Held, PayError};
 use ledger::UsedKey;
-use wire::Op;
+use wire::{DataOp, Op};
 
 use crate::{
     Body, Problem,
@@ -73,7 +73,7 @@ pub async fn delete_hold(
 ) -> Result<StatusCode, Problem> {
     let Path((account, id)) = segments?;
     let (account, UsedKey(id)) = (parse::text("id", &account)?, parse::text("key", &id)?);
-    caller.permit(&Op::ReleaseHold { account, id })?;
+    caller.permit(&Op::Data(DataOp::ReleaseHold { account, id }))?;
     let is_closed = client.release_hold(account, id).await?;
     is_closed.then_some(StatusCode::NO_CONTENT).ok_or_else(|| Problem::no_such_hold(account, id))
 }

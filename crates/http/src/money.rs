@@ -8,7 +8,7 @@ use axum::{
 };
 use client::{Client, Commit, Opened, PayError};
 use ledger::{AccountId, TransferId};
-use wire::Op;
+use wire::{DataOp, Op};
 
 use crate::{
     Body, Problem, Segment,
@@ -64,9 +64,9 @@ pub async fn put_account(
     body: Body,
 ) -> Result<(StatusCode, Json<view::Account>), Problem> {
     let (account, currency) = (parse::text("id", &id?)?, parse::currency(&body?)?);
-    caller.permit(&Op::Open { account, currency })?;
+    caller.permit(&Op::Data(DataOp::Open { account, currency }))?;
     let opened = client.open(account, currency).await?;
-    let view = if !caller.grant.allows(&Op::Read(account)) {
+    let view = if !caller.grant.allows(&Op::Data(DataOp::Read(account))) {
         view::Account::without_balance(account, currency)
     } else if opened.created {
         ledger::Account::new(account, currency, 0, 0).into()

@@ -11,7 +11,7 @@ use ledger::{AccountId, Amount};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use utoipa::ToSchema;
-use wire::{Grant, Op, Scope, TokenId};
+use wire::{AdminOp, Grant, Op, Scope, TokenId};
 
 use crate::{
     Body, Problem, Segment,
@@ -164,7 +164,7 @@ pub(crate) async fn post_token(
 ) -> Result<(StatusCode, Json<TokenChange>), Problem> {
     let new = parse::object(&body?, r#"{"name": "gate-17", "scopes": ["pay"]}"#)?;
     // The body may have been held back until after a revocation.
-    caller.permit(&Op::TokensAfter(None))?;
+    caller.permit(&Op::Admin(AdminOp::TokensAfter(None)))?;
     // On the caller's behalf, so that the nodes which know that its token is revoked refuse.
     Ok((StatusCode::CREATED, Json(make(&client.on_behalf_of(&caller), new).await?)))
 }

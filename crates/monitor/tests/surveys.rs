@@ -16,8 +16,8 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 use wire::{
-    Answer, Boot, ClusterConfig, ClusterId, Counters, DiskId, Intent, Member, NodeRecord, NodeStatus, Op, ReplicaId,
-    ReplicaStatus, Request, Response, Role, Roster, Route, Stage,
+    AdminOp, Answer, Boot, ClusterConfig, ClusterId, Counters, DataOp, DiskId, Intent, Member, NodeRecord, NodeStatus,
+    Op, ReplicaId, ReplicaStatus, Request, Response, Role, Roster, Route, Stage,
 };
 
 const NODES: usize = 200;
@@ -72,9 +72,9 @@ async fn serve(
         let requests: Vec<Request> = wire::decode(&mut &frame(&mut stream).await?[..], 1 << 20).unwrap().unwrap();
         let respond = |Request { id, op, .. }| {
             let answer = match op {
-                Op::NodeRecords => Answer::NodeRecords(node_records.to_vec()),
-                Op::Routes => Answer::Routes(hints(node, has_given_status, &node_records)),
-                Op::Reach(other) => {
+                Op::Admin(AdminOp::NodeRecords) => Answer::NodeRecords(node_records.to_vec()),
+                Op::Data(DataOp::Routes) => Answer::Routes(hints(node, has_given_status, &node_records)),
+                Op::Admin(AdminOp::Reach(other)) => {
                     let set = |addr| node_records.iter().filter(|it| it.addr < addr).count() / 3;
                     Answer::Reached(![[0, 2], [2, 0]].contains(&[node_records[node].addr.clone(), other].map(set)))
                 }

@@ -3,17 +3,17 @@
 use std::time::{Duration, Instant};
 
 use routing::{Calls, Routes, Target};
-use wire::{Addr, Answer, Op, Response, Unavailable};
+use wire::{Addr, AdminOp, Answer, DataOp, Op, Response, Unavailable};
 
 fn next_call_goes_at_once_after(reason: Unavailable) -> bool {
     let (now, deadline, node) = (Duration::ZERO, Duration::from_secs(10), Addr::from("node:1"));
     let (mut calls, mut routes) = (Calls::new(1), Routes::default());
-    calls.start(now, &routes, Op::Audit, Target::Node(node.clone()), deadline, ());
+    calls.start(now, &routes, Op::Admin(AdminOp::Audit), Target::Node(node.clone()), deadline, ());
     let (_, refused) = calls.drain().next().unwrap();
     calls.handle(now, &mut routes, &node, Response::new(refused.id, Answer::Retry(reason)));
 
-    calls.start(now, &routes, Op::Status, Target::Node(node), deadline, ());
-    calls.drain().any(|(_, request)| request.op == Op::Status)
+    calls.start(now, &routes, Op::Admin(AdminOp::Status), Target::Node(node), deadline, ());
+    calls.drain().any(|(_, request)| request.op == Op::Admin(AdminOp::Status))
 }
 
 #[test]
@@ -32,8 +32,9 @@ fn assert_sent_again_a_few_at_a_time(reason: Unavailable) {
     const CALLS: usize = 1000;
     let (deadline, node) = (Duration::from_secs(60), Addr::from("node:1"));
     let (mut calls, mut routes, mut sent) = (Calls::new(1), Routes::default(), 0);
-    (0..CALLS)
-        .for_each(|_| _ = calls.start(Duration::ZERO, &routes, Op::Audit, Target::Node(node.clone()), deadline, ()));
+    (0..CALLS).for_each(|_| {
+        _ = calls.start(Duration::ZERO, &routes, Op::Admin(AdminOp::Audit), Target::Node(node.clone()), deadline, ())
+    });
     for now in (0..1200).map(|step| Duration::from_millis(10 * step)) {
         calls.tick(now, &routes);
         for (_, request) in Vec::from_iter(calls.drain()) {
@@ -52,7 +53,7 @@ fn a_caller_with_no_route_soon_leaves_a_node_that_knows_no_owner() {
     for entropy in 0..100 {
         let (mut calls, mut routes, mut now) = (Calls::new(entropy), Routes::default(), Duration::ZERO);
         calls.set_seeds(seeds.clone());
-        calls.start(now, &routes, Op::Read(1.into()), Target::Owner, Duration::from_secs(10), ());
+        calls.start(now, &routes, Op::Data(DataOp::Read(1.into())), Target::Owner, Duration::from_secs(10), ());
         let (first, request) = calls.drain().next().unwrap();
         calls.handle(now, &mut routes, &first, Response::new(request.id, Answer::Retry(Unavailable::NoOwner)));
         now = calls.next_tick().unwrap();
@@ -74,10 +75,12 @@ fn a_failed_dial_does_not_look_through_the_calls_that_are_held() {
     const HELD: u32 = 100_000;
     let (now, deadline, node) = (Duration::ZERO, Duration::from_secs(60), Addr::from("node:1"));
     let (mut calls, mut routes) = (Calls::new(1), Routes::default());
-    let refused = calls.start(now, &routes, Op::Audit, Target::Node(node.clone()), deadline, ());
+    let refused = calls.start(now, &routes, Op::Admin(AdminOp::Audit), Target::Node(node.clone()), deadline, ());
     calls.handle(now, &mut routes, &node, Response::new(refused, Answer::Retry(Unavailable::Overloaded)));
     let began = Instant::now();
-    (0..HELD).for_each(|_| _ = calls.start(now, &routes, Op::Audit, Target::Node(node.clone()), deadline, ()));
+    (0..HELD).for_each(|_| {
+        _ = calls.start(now, &routes, Op::Admin(AdminOp::Audit), Target::Node(node.clone()), deadline, ())
+    });
     let one_start = began.elapsed() / HELD;
     assert_eq!(calls.drain().count(), 1);
 

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Addr, ClusterId, Packet, Relay, Request, Secret, TokenId};
+use crate::{Addr, ClusterId, Packet, Relay, Request, Secret, TokenId, codec::PEER_OP};
 
 /// The version of the clients' protocol, which is also that of the frames themselves. A new operation leaves it alone,
 /// and so does any change between nodes: their packets name a [`Format`](crate::Format) of their own.
@@ -23,9 +23,6 @@ const MAX_CLIENT_FRAME_BYTES: usize = 1 << 20;
 /// The most that one request of a client may take, which bounds every list and string in it. The longest valid one is
 /// a token that names 100 accounts, at about 2,100 bytes.
 pub const MAX_REQUEST_BYTES: usize = 4 << 10;
-
-/// The place of [`Op::Peer`](crate::Op::Peer) among the operations, which is how postcard names it.
-const PEER_OP: u32 = 19;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Hello {
@@ -148,7 +145,7 @@ mod tests {
     use types::{AccountId, Amount, Fee, Instruction, Terms, Transfer};
 
     use super::*;
-    use crate::{Fingerprint, Grant, NodesDigest, Op, PeerOp, Token};
+    use crate::{AdminOp, DataOp, Fingerprint, Grant, NodesDigest, Op, PeerOp, Token};
 
     fn frame(ops: impl IntoIterator<Item = Op>) -> Vec<u8> {
         let mut bytes = Vec::new();
@@ -163,15 +160,32 @@ mod tests {
 
     #[test]
     fn requests_come_from_whole_frames_only() {
-        let bytes = [frame([Op::Routes, Op::Read(7.into())]), frame([Op::Status, Op::Audit])].concat();
-        assert_eq!(ops(&bytes), Ok(vec![Op::Routes, Op::Read(7.into()), Op::Status, Op::Audit]));
-        assert_eq!(ops(&bytes[..bytes.len() - 1]), Ok(vec![Op::Routes, Op::Read(7.into())]));
+        let bytes = [
+            frame([Op::Data(DataOp::Routes), Op::Data(DataOp::Read(7.into()))]),
+            frame([Op::Admin(AdminOp::Status), Op::Admin(AdminOp::Audit)]),
+        ]
+        .concat();
+        assert_eq!(
+            ops(&bytes),
+            Ok(vec![
+                Op::Data(DataOp::Routes),
+                Op::Data(DataOp::Read(7.into())),
+                Op::Admin(AdminOp::Status),
+                Op::Admin(AdminOp::Audit)
+            ])
+        );
+        assert_eq!(
+            ops(&bytes[..bytes.len() - 1]),
+            Ok(vec![Op::Data(DataOp::Routes), Op::Data(DataOp::Read(7.into()))])
+        );
     }
 
     #[test]
     fn a_frame_must_hold_as_many_requests_as_it_says() {
         for count in [1, 3] {
-            let mut bytes = [frame([Op::Routes, Op::Status]), frame([Op::Audit])].concat();
+            let mut bytes =
+                [frame([Op::Data(DataOp::Routes), Op::Admin(AdminOp::Status)]), frame([Op::Admin(AdminOp::Audit)])]
+                    .concat();
             bytes[HEADER_BYTES] = count;
             assert_eq!(ops(&bytes), Err(FrameError::Garbage));
         }
@@ -180,7 +194,7 @@ mod tests {
 
     #[test]
     fn a_nodes_operation_is_refused_unread() {
-        let mut bytes = frame([Op::Cluster, Op::Peer(PeerOp::Capacity)]);
+        let mut bytes = frame([Op::Data(DataOp::Cluster), Op::Peer(PeerOp::Capacity)]);
         *bytes.last_mut().unwrap() = 0xff;
         assert_eq!(ops(&bytes), Err(FrameError::OnlyForNodes { id: 2 }));
     }
@@ -190,7 +204,7 @@ mod tests {
         let payees = (0..Grant::MAX_ACCOUNTS as u128).map(|n| AccountId::from(u128::MAX - n)).collect();
         let grant = Grant { payees: Some(payees), ..Grant::unlimited(&"x".repeat(64)) };
         let token = Token { fingerprint: Fingerprint([0xff; 32]), grant, revoked: false };
-        let put = Op::PutToken(token.into(), NodesDigest::default());
+        let put = Op::Admin(AdminOp::PutToken(token.into(), NodesDigest::default()));
         assert_eq!(ops(&frame([put.clone()])), Ok(vec![put]));
 
         let transfer = Transfer { id: 1.into(), from: 1.into(), to: 2.into(), amount: Amount::MAX };

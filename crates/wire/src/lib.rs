@@ -2,29 +2,45 @@
 //!
 //! Any request may be sent again, to any node. The few rules here are those that both ends must agree on: whose key
 //! a request is for, who may ask it, which of two routes is later, and what makes a quorum.
+//!
+//! | module | holds |
+//! | --- | --- |
+//! | `frame`, `codec` | frames; the number and the bytes of each operation |
+//! | `request`, `answer`, `permission` | what all audiences share; who may ask what |
+//! | `data` | what applications ask: [`DataOp`] |
+//! | `admin` | what operators ask and are shown: [`AdminOp`] |
+//! | `peer` | what only nodes say: [`PeerOp`] and [`Packet`] |
+//! | `stored` | what also goes to disk, and so must read the bytes of every format |
 
 mod admin;
+mod answer;
+mod codec;
 mod data;
 mod frame;
 mod peer;
+mod permission;
 mod request;
 mod stored;
 
 pub use admin::counters::{Counters, HandoffReport, Histogram};
 pub use admin::lease::{DEFAULT_LEASE, LEASES, LeaseStatus, renewal_interval, time_to_outlast};
 pub use admin::note::{Failpoint, Note, Stage};
+pub use admin::op::AdminOp;
 pub use admin::status::{Facts, HttpStatus, NodeStatus, ReplicaStatus, Role};
 pub use admin::trust::{DiskFate, Trust};
+pub use answer::{Answer, Unavailable};
+pub use data::op::DataOp;
 pub use data::share::{Claim, Share, TokenId};
 pub use frame::{
     FrameError, Hello, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, RequestDecoder, VERSION, decode, encode, encode_packet,
 };
 pub use peer::health::{Health, PacketCounts};
+pub use peer::op::{NodeCapacity, Order, PeerOp};
 pub use peer::packet::{
     Birth, Create, Envelope, Gossip, LatestBoot, Packet, Payload, PeerMessage, RaftEntry, RaftMessage, Room,
     SnapshotEnd, SnapshotSlice,
 };
-pub use request::{Answer, NodeCapacity, Op, Order, PeerOp, Relay, Request, Response, Unavailable};
+pub use request::{Op, Relay, Request, Response};
 pub use stored::backup::{BackupName, BackupProgress, BackupStatus, CopyProgress, Manifest, PartId, ShardCopy};
 pub use stored::format::{Format, Formats, Unsupported};
 pub use stored::member::{Addr, Boot, ClusterId, DiskId, Member, ReplicaId, Roster, Route, RouteVersion};

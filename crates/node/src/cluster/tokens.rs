@@ -245,7 +245,7 @@ impl Tokens {
 
 #[cfg(test)]
 mod tests {
-    use wire::{Format, Grant, NodesDigest, Op, Request};
+    use wire::{AdminOp, Format, Grant, NodesDigest, Op, Request};
 
     use super::*;
     use crate::{ClientId, Config, Event, Limits, LogWrite, Node, Now, Recovery, testing};
@@ -361,7 +361,11 @@ mod tests {
     fn a_request_that_another_node_let_in_is_refused_if_its_token_is_known_here_to_be_revoked() {
         let mut node = testing::start(testing::config("n1"), joined()).unwrap();
         node.tokens.learn(token(1, true).into(), &mut node.cx.env);
-        let put = Request::new(1, false, Op::PutTokenAt("n1".into(), token(2, false).into(), NodesDigest::default()));
+        let put = Request::new(
+            1,
+            false,
+            Op::Admin(AdminOp::PutTokenAt("n1".into(), token(2, false).into(), NodesDigest::default())),
+        );
         let request = Request { token: token(1, true).fingerprint.into(), ..put };
         node.handle(Now::default(), Event::Request(ClientId(1), request));
         let denial = Response::new(1, Answer::Denied(wire::Denial::Revoked));
@@ -410,14 +414,18 @@ mod tests {
         let revoke = Request::new(
             1,
             false,
-            Op::PutTokenAt("n1".into(), token(1, true).into(), NodesDigest::of(&["n1".into(), "n2".into()].into())),
+            Op::Admin(AdminOp::PutTokenAt(
+                "n1".into(),
+                token(1, true).into(),
+                NodesDigest::of(&["n1".into(), "n2".into()].into()),
+            )),
         );
         node.handle(Now::default(), Event::Request(ClientId(1), revoke));
         let names_it = |effect: &Effect| matches!(effect, Effect::Respond(_, Response { answer: Answer::TokenPut(nodes), .. }) if nodes.contains(&"new".into()));
         assert!((0..2).any(|_| turn(&mut node, &mut Recovery::default()).iter().any(names_it)));
 
         let all = NodesDigest::of(&["n1", "n2", "new"].map(Addr::from).into());
-        let revoke = Request::new(2, false, Op::PutTokenAt("n1".into(), token(2, true).into(), all));
+        let revoke = Request::new(2, false, Op::Admin(AdminOp::PutTokenAt("n1".into(), token(2, true).into(), all)));
         node.handle(Now::default(), Event::Request(ClientId(1), revoke));
         let names_none = |effect: &Effect| matches!(effect, Effect::Respond(_, Response { answer: Answer::TokenPut(nodes), .. }) if nodes.is_empty());
         assert!((0..2).any(|_| turn(&mut node, &mut Recovery::default()).iter().any(names_none)));

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use ledger::{GroupId, Handoff, Marker, Receiver, Refusal, Step};
 use placement::{Constraints, NewGroup, Reshard, ReshardPlan, params::HOME_TIMEOUT, targets::new_member};
 use rand::Rng;
-use wire::{Answer, NodeCapacity, Op, Roster, Unavailable};
+use wire::{AdminOp, Answer, NodeCapacity, Op, Roster, Unavailable};
 
 use crate::{
     context::{PendingRequest, Placing},
@@ -76,17 +76,19 @@ impl Planner {
         let giving = group.shard.giving().map(|giving| giving.handoff());
         let marker = giving.map(|handoff| handoff.giver).or(group.shard.marker());
         let prefix = marker.expect("a request reached a shard that has no marker").prefix;
-        let is_split = matches!(request.op, Op::Split(_));
+        let is_split = matches!(request.op, Op::Admin(AdminOp::Split(_)));
         let is_under_way =
             self.plan.as_ref().map(Plan::is_split).or(giving.map(|handoff| handoff.is_split())) == Some(is_split);
         let beside = prefix.sibling().and_then(|sibling| cx.net.hints.routes().get(sibling.first()));
         let sibling = beside.filter(|route| Some(route.marker.prefix) == prefix.sibling());
         let reshard = match request.op {
-            Op::Split(named) if named != prefix => {
+            Op::Admin(AdminOp::Split(named)) if named != prefix => {
                 Err(format!("no shard has the prefix \"{named}\"; its first key is in \"{prefix}\""))
             }
-            Op::Merge(named) if named.parent().is_none() => Err("the prefix \"\" has no sibling to merge with".into()),
-            Op::Merge(named) if named.parent() != prefix.parent() => {
+            Op::Admin(AdminOp::Merge(named)) if named.parent().is_none() => {
+                Err("the prefix \"\" has no sibling to merge with".into())
+            }
+            Op::Admin(AdminOp::Merge(named)) if named.parent() != prefix.parent() => {
                 Err(format!("\"{named}\" and its sibling are not both shards; there is a shard \"{prefix}\""))
             }
             _ if is_under_way => {
@@ -97,10 +99,10 @@ impl Planner {
                 return self.operators.push(request);
             }
             _ if !self.is_idle(group) => Err(Refusal::Busy.to_string()),
-            Op::Split(_) if prefix.depth() >= cx.net.env.cluster_config().max_depth => {
+            Op::Admin(AdminOp::Split(_)) if prefix.depth() >= cx.net.env.cluster_config().max_depth => {
                 Err(Refusal::TooDeep.to_string())
             }
-            Op::Split(_) => Ok(Reshard::Split),
+            Op::Admin(AdminOp::Split(_)) => Ok(Reshard::Split),
             // After a restart this node may not have the sibling's route yet. That does not mean that the sibling is
             // split.
             _ if beside.is_none_or(|route| route.marker.prefix.depth() < prefix.depth()) => {

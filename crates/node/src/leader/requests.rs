@@ -8,7 +8,7 @@ use ledger::{
     Absence, AccountId, Applied, Command, Cut, Giving, Handoff, Outcome, Payee, Prefix, Query, Refusal, Shard, Step,
     Terms, Transfer,
 };
-use wire::{Answer, Note, Op, PeerOp, Stage, Unavailable};
+use wire::{AdminOp, Answer, DataOp, Note, Op, PeerOp, Stage, Unavailable};
 
 use super::Leader;
 use crate::{
@@ -46,15 +46,17 @@ impl Leader {
             {
                 Err(Answer::Retry(Unavailable::Unreachable))
             }
-            &Op::Pay(transfer) => match self.reason_to_defer(transfer, Terms::NONE, request.absence, group, cx) {
-                Some(reason) => Err(Answer::Retry(reason)),
-                None => Ok(Command::Pay {
-                    transfer,
-                    payee: request.checked.unwrap_or(Payee::Unchecked),
-                    absence: request.absence,
-                }),
-            },
-            Op::PayWith(instruction) => {
+            &Op::Data(DataOp::Pay(transfer)) => {
+                match self.reason_to_defer(transfer, Terms::NONE, request.absence, group, cx) {
+                    Some(reason) => Err(Answer::Retry(reason)),
+                    None => Ok(Command::Pay {
+                        transfer,
+                        payee: request.checked.unwrap_or(Payee::Unchecked),
+                        absence: request.absence,
+                    }),
+                }
+            }
+            Op::Data(DataOp::PayWith(instruction)) => {
                 match self.reason_to_defer(instruction.transfer, &instruction.terms, request.absence, group, cx) {
                     Some(reason) => Err(Answer::Retry(reason)),
                     None if instruction.terms.opens_hold().is_some() && needs_timer(instruction.transfer.id, cx) => {
@@ -68,46 +70,57 @@ impl Leader {
                     }),
                 }
             }
-            &(Op::Open { account, currency } | Op::OpenAs { account, currency, .. }) => match request.checked {
-                // Opening an account again takes no memory.
-                Some(Payee::Holds(_)) if !has_memory(group, cx) && shard.currency_of(account).is_none() => {
-                    Err(Answer::Retry(Unavailable::OutOfMemory))
+            &Op::Data(DataOp::Open { account, currency } | DataOp::OpenAs { account, currency, .. }) => {
+                match request.checked {
+                    // Opening an account again takes no memory.
+                    Some(Payee::Holds(_)) if !has_memory(group, cx) && shard.currency_of(account).is_none() => {
+                        Err(Answer::Retry(Unavailable::OutOfMemory))
+                    }
+                    Some(Payee::Holds(_)) if let Op::Data(DataOp::OpenAs { opener, .. }) = request.op => {
+                        Ok(Command::OpenAs { account, currency, opener })
+                    }
+                    Some(Payee::Holds(_)) => {
+                        answer_probe(&request, account, shard).map(|()| Command::Open { account, currency })
+                    }
+                    Some(Payee::Missing) => Err(Answer::UnknownCurrency),
+                    Some(Payee::Unchecked) | None => Err(Answer::Retry(Unavailable::Unreachable)),
                 }
-                Some(Payee::Holds(_)) if let Op::OpenAs { opener, .. } = request.op => {
-                    Ok(Command::OpenAs { account, currency, opener })
-                }
-                Some(Payee::Holds(_)) => {
-                    answer_probe(&request, account, shard).map(|()| Command::Open { account, currency })
-                }
-                Some(Payee::Missing) => Err(Answer::UnknownCurrency),
-                Some(Payee::Unchecked) | None => Err(Answer::Retry(Unavailable::Unreachable)),
-            },
-            &Op::Issue { currency, supply } => answer_probe(&request, AccountId::reserve(currency), shard)
-                .map(|()| Command::Issue { currency, supply }),
-            &Op::IssueAs { currency, supply, opener } => Ok(Command::IssueAs { currency, supply, opener }),
-            &Op::ReleaseHold { account, id } => Ok(Command::ReleaseHold { account, id }),
+            }
+            &Op::Data(DataOp::Issue { currency, supply }) => {
+                answer_probe(&request, AccountId::reserve(currency), shard)
+                    .map(|()| Command::Issue { currency, supply })
+            }
+            &Op::Data(DataOp::IssueAs { currency, supply, opener }) => {
+                Ok(Command::IssueAs { currency, supply, opener })
+            }
+            &Op::Data(DataOp::ReleaseHold { account, id }) => Ok(Command::ReleaseHold { account, id }),
             // Versions only rise, so that the account has reached this one stays true.
-            Op::SetFrozen(probe)
+            Op::Data(DataOp::SetFrozen(probe))
                 if let (Some(named), Ok(Some(account))) = (probe.probed_version(), shard.account(probe.account))
                     && account.version >= named =>
             {
                 Err(Answer::OtherVersion(account.version))
             }
-            &Op::SetFrozen(change) => Ok(Command::SetFrozen(change)),
-            Op::Read(account) | Op::ReadHold { account, .. } | Op::Peer(PeerOp::CurrencyOf(account)) => {
+            &Op::Data(DataOp::SetFrozen(change)) => Ok(Command::SetFrozen(change)),
+            Op::Data(DataOp::Read(account) | DataOp::ReadHold { account, .. })
+            | Op::Peer(PeerOp::CurrencyOf(account)) => {
                 self.placement.count_read(account.key(), &request);
                 return self.proposals.read(*account, request);
             }
-            Op::Search(query) => {
+            Op::Data(DataOp::Search(query)) => {
                 self.placement.count_read(query.account().key(), &request);
                 return self.proposals.read(query.account(), request);
             }
-            &Op::AwaitCredit { payee, receipt } if shard.is_credited(payee, receipt) => Err(Answer::Done),
-            Op::AwaitCredit { .. } => return self.awaiting_credit.push(request),
-            Op::Split(_) | Op::Merge(_) | Op::Peer(PeerOp::Expect(_)) if group.consensus.is_overruled() => {
+            &Op::Data(DataOp::AwaitCredit { payee, receipt }) if shard.is_credited(payee, receipt) => Err(Answer::Done),
+            Op::Data(DataOp::AwaitCredit { .. }) => return self.awaiting_credit.push(request),
+            Op::Admin(AdminOp::Split(_) | AdminOp::Merge(_)) | Op::Peer(PeerOp::Expect(_))
+                if group.consensus.is_overruled() =>
+            {
                 Err(Answer::Retry(self.rollback.reason_to_wait()))
             }
-            Op::Split(_) | Op::Merge(_) => return self.planner.request(request, group, &mut cx.placing()),
+            Op::Admin(AdminOp::Split(_) | AdminOp::Merge(_)) => {
+                return self.planner.request(request, group, &mut cx.placing());
+            }
             Op::Peer(PeerOp::Deliver(_)) => return self.incoming.push(request),
             // A member that has not been made by its node's next reboot never is, and an election after a power cut needs
             // every member. So a new group agrees to its split, and is sent a parcel, only once they all exist.
@@ -145,34 +158,38 @@ impl Leader {
                 Err(Answer::Cursors(shard.cut(*number).map(|cut| (cut.sums.marker, cut.cursors(streams)))))
             }
             Op::Peer(PeerOp::InFlight { .. }) => return self.backlog_sums.push(request),
-            Op::Routes
-            | Op::Cluster
-            | Op::WhoLeads { .. }
-            | Op::Audit
-            | Op::Backup(_)
-            | Op::Tokens
-            | Op::PutToken(..)
-            | Op::TokensAfter(_)
-            | Op::TokenAt(..)
-            | Op::PutTokenAt(..)
-            | Op::Status
-            | Op::SetPolicy(_)
-            | Op::EditPolicy(_)
-            | Op::EditPolicyIf(..)
+            Op::Data(DataOp::Routes | DataOp::Cluster | DataOp::WhoLeads { .. })
+            | Op::Admin(
+                AdminOp::Audit
+                | AdminOp::Backup(_)
+                | AdminOp::Tokens
+                | AdminOp::PutToken(..)
+                | AdminOp::TokensAfter(_)
+                | AdminOp::TokenAt(..)
+                | AdminOp::PutTokenAt(..)
+                | AdminOp::Status
+                | AdminOp::SetPolicy(_)
+                | AdminOp::EditPolicy(_)
+                | AdminOp::EditPolicyIf(..),
+            )
             | Op::Peer(PeerOp::CheckedImport { .. })
-            | Op::Upgrade(_)
-            | Op::NodeRecords
-            | Op::ReceiverRoster(_)
-            | Op::Reach(_)
-            | Op::StatusOf(_)
-            | Op::Census
+            | Op::Admin(
+                AdminOp::Upgrade(_)
+                | AdminOp::NodeRecords
+                | AdminOp::ReceiverRoster(_)
+                | AdminOp::Reach(_)
+                | AdminOp::StatusOf(_)
+                | AdminOp::Census,
+            )
             | Op::Peer(PeerOp::Census(_))
-            | Op::Assign(..)
-            | Op::AssignIf(..)
-            | Op::Trust(_)
-            | Op::TrustBrokenLogs(_)
-            | Op::TrustWithout(_)
-            | Op::TrustWithoutArchive(_)
+            | Op::Admin(
+                AdminOp::Assign(..)
+                | AdminOp::AssignIf(..)
+                | AdminOp::Trust(_)
+                | AdminOp::TrustBrokenLogs(_)
+                | AdminOp::TrustWithout(_)
+                | AdminOp::TrustWithoutArchive(_),
+            )
             | Op::Peer(PeerOp::Capacity | PeerOp::Keep(_) | PeerOp::Release { .. } | PeerOp::CurrenciesOf(_)) => {
                 unreachable!("a leader was given a request that the node itself should have answered")
             }
@@ -250,11 +267,11 @@ impl Leader {
         }
         for (account, request) in proposal.reads {
             match group.shard.account(account) {
-                Ok(_) if let Op::Search(Query::Statement { .. }) = request.op => {
+                Ok(_) if let Op::Data(DataOp::Search(Query::Statement { .. })) = request.op => {
                     cx.read_in_turn(request.token, LongRead::Statement(group.id, Box::new(request)))
                 }
-                Ok(_) if let Op::Search(query) = request.op => cx.search(query, request, &group.shard),
-                Ok(_) if let Op::ReadHold { id, .. } = request.op => {
+                Ok(_) if let Op::Data(DataOp::Search(query)) = request.op => cx.search(query, request, &group.shard),
+                Ok(_) if let Op::Data(DataOp::ReadHold { id, .. }) = request.op => {
                     let is_open = group.shard.has_open_hold(account, id);
                     let answer = if is_open { Answer::HoldIsOpen } else { Answer::Released { was_open: false } };
                     cx.env.output.answer(request.caller, answer)
@@ -270,7 +287,7 @@ impl Leader {
         }
         if has_credited {
             let is_credited = |request: &mut PendingRequest| match request.op {
-                Op::AwaitCredit { payee, receipt } => group.shard.is_credited(payee, receipt),
+                Op::Data(DataOp::AwaitCredit { payee, receipt }) => group.shard.is_credited(payee, receipt),
                 _ => false,
             };
             self.awaiting_credit

@@ -66,7 +66,7 @@ pub(crate) fn follow_format(from: &Addr, format: Format, env: &mut Env) -> bool 
 
 #[cfg(test)]
 mod tests {
-    use wire::{Formats, Op, Packet, Request};
+    use wire::{DataOp, Formats, Op, Packet, Request};
 
     use super::*;
     use crate::{
@@ -96,7 +96,8 @@ mod tests {
 
     #[test]
     fn a_packet_of_too_old_a_format_is_not_read_and_its_sender_is_told_the_present_one() {
-        let (mut node, question) = (member(Format::V2), PeerMessage::Request(Request::new(1, false, Op::Cluster)));
+        let (mut node, question) =
+            (member(Format::V2), PeerMessage::Request(Request::new(1, false, Op::Data(DataOp::Cluster))));
         let packet = Packet { format: Format::V2, ..testing::packet(vec![question]) };
         node.handle(Now::default(), Event::Packet("n2".into(), packet));
         let sent =

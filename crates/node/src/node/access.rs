@@ -1,6 +1,6 @@
 //! Sends a request through the [check of its token](crate::tokens::checks), if it needs one, and on to admission.
 
-use wire::{Op, TokenId};
+use wire::{AdminOp, DataOp, Op, TokenId};
 
 use super::Node;
 use crate::context::network;
@@ -23,13 +23,18 @@ impl Node {
             }
             // These are refused at once.
             _ if self.tokens.is_revoked(token) => false,
-            Op::Trust(_) | Op::TrustBrokenLogs(_) | Op::TrustWithoutArchive(_) | Op::TrustWithout(_) => false,
-            Op::Cluster | Op::WhoLeads { .. } => false,
-            Op::Routes => !self.is_enrolled(),
+            Op::Admin(
+                AdminOp::Trust(_)
+                | AdminOp::TrustBrokenLogs(_)
+                | AdminOp::TrustWithoutArchive(_)
+                | AdminOp::TrustWithout(_),
+            ) => false,
+            Op::Data(DataOp::Cluster | DataOp::WhoLeads { .. }) => false,
+            Op::Data(DataOp::Routes) => !self.is_enrolled(),
             // A token that revokes itself would be refused by each node that heard of that from its quorum.
             _ if op.own_revocation(token).is_some_and(|(put, _)| self.tokens.get(put).is_some()) => false,
             // A leader acts on these, or tells a version, before it hears from its quorum.
-            Op::AssignIf(..) | Op::EditPolicyIf(..) | Op::Upgrade(_) => true,
+            Op::Admin(AdminOp::AssignIf(..) | AdminOp::EditPolicyIf(..) | AdminOp::Upgrade(_)) => true,
             _ => op.key().is_none(),
         }
     }

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use wire::{Answer, Denial, Intent, NodesDigest, Op, PeerOp, Policy, Request, TokenId, Unavailable};
+use wire::{AdminOp, Answer, DataOp, Denial, Intent, NodesDigest, Op, PeerOp, Policy, Request, TokenId, Unavailable};
 
 use crate::{
     Node,
@@ -82,15 +82,20 @@ impl Node {
             };
         let invalid = match &op {
             _ if let Some((transfer, terms)) = op.payment() => terms.validate(transfer).err().map(|invalid| invalid.0),
-            Op::Open { account, .. } | Op::OpenAs { account, .. } if account.is_reserve() => {
+            Op::Data(DataOp::Open { account, .. } | DataOp::OpenAs { account, .. }) if account.is_reserve() => {
                 Some("that id is kept for a reserve; choose another")
             }
-            Op::SetPolicy(_) | Op::EditPolicy(_) | Op::EditPolicyIf(.., None) | Op::AssignIf(.., None) => {
-                Some(NEEDS_VERSION)
+            Op::Admin(
+                AdminOp::SetPolicy(_)
+                | AdminOp::EditPolicy(_)
+                | AdminOp::EditPolicyIf(.., None)
+                | AdminOp::AssignIf(.., None),
+            ) => Some(NEEDS_VERSION),
+            Op::Admin(AdminOp::Assign(..)) if !caller.is_tagged() => Some(NEEDS_VERSION),
+            Op::Admin(AdminOp::Tokens | AdminOp::PutToken(..)) => {
+                Some("this program is too old to manage tokens; upgrade it")
             }
-            Op::Assign(..) if !caller.is_tagged() => Some(NEEDS_VERSION),
-            Op::Tokens | Op::PutToken(..) => Some("this program is too old to manage tokens; upgrade it"),
-            Op::EditPolicyIf(edit, ..) => edit.applied_to(Policy::default()).problem(),
+            Op::Admin(AdminOp::EditPolicyIf(edit, ..)) => edit.applied_to(Policy::default()).problem(),
             Op::Peer(_) if matches!(caller, Caller::Client(..)) => Some("only a node may ask that"),
             _ => None,
         };
@@ -98,62 +103,92 @@ impl Node {
             (Some(problem), _) => Answer::Invalid(problem.into()),
             // The node that let it in, at its HTTP port, may be one that a revocation did not reach.
             _ if self.tokens.is_revoked(token) && !self.only_confirms(token, &op) => Answer::Denied(Denial::Revoked),
-            (_, Op::Status) => return self.cx.read_in_turn(token, LongRead::View(caller, View::Status)),
-            (_, Op::Routes) => return self.cx.read_in_turn(token, LongRead::View(caller, View::Routes)),
-            (_, Op::ReceiverRoster(split)) => Answer::ReceiverRoster(self.receiver_roster(**split).map(Box::new)),
-            (_, Op::Cluster) => Answer::Cluster(self.cluster()),
-            (_, Op::NodeRecords) => return self.cx.read_in_turn(token, LongRead::View(caller, View::NodeRecords)),
+            (_, Op::Admin(AdminOp::Status)) => {
+                return self.cx.read_in_turn(token, LongRead::View(caller, View::Status));
+            }
+            (_, Op::Data(DataOp::Routes)) => return self.cx.read_in_turn(token, LongRead::View(caller, View::Routes)),
+            (_, Op::Admin(AdminOp::ReceiverRoster(split))) => {
+                Answer::ReceiverRoster(self.receiver_roster(**split).map(Box::new))
+            }
+            (_, Op::Data(DataOp::Cluster)) => Answer::Cluster(self.cluster()),
+            (_, Op::Admin(AdminOp::NodeRecords)) => {
+                return self.cx.read_in_turn(token, LongRead::View(caller, View::NodeRecords));
+            }
             // Trust is given when the folders may be old, and may then lack any revocation.
-            (_, Op::Trust(_) | Op::TrustBrokenLogs(_) | Op::TrustWithout(_) | Op::TrustWithoutArchive(_))
-                if self.enrolment.has_credentials() && token != TokenId::NONE =>
-            {
+            (
+                _,
+                Op::Admin(
+                    AdminOp::Trust(_)
+                    | AdminOp::TrustBrokenLogs(_)
+                    | AdminOp::TrustWithout(_)
+                    | AdminOp::TrustWithoutArchive(_),
+                ),
+            ) if self.enrolment.has_credentials() && token != TokenId::NONE => {
                 Answer::Conflict(super::trust::NEEDS_SECRET.into())
             }
-            (_, Op::TrustWithoutArchive(_)) if self.cx.lease.is_denied() => Answer::Conflict(NO_LEASE.into()),
-            (_, &Op::Trust(prefix) | &Op::TrustBrokenLogs(prefix)) => self.refuse_trust_without_names(prefix),
-            (_, Op::TrustWithout(trust)) => Answer::Trusted(self.trust(trust)),
-            (_, &Op::TrustWithoutArchive(prefix)) => Answer::Trusted(self.trust_without_archive(prefix)),
+            (_, Op::Admin(AdminOp::TrustWithoutArchive(_))) if self.cx.lease.is_denied() => {
+                Answer::Conflict(NO_LEASE.into())
+            }
+            (_, &Op::Admin(AdminOp::Trust(prefix)) | &Op::Admin(AdminOp::TrustBrokenLogs(prefix))) => {
+                self.refuse_trust_without_names(prefix)
+            }
+            (_, Op::Admin(AdminOp::TrustWithout(trust))) => Answer::Trusted(self.trust(trust)),
+            (_, &Op::Admin(AdminOp::TrustWithoutArchive(prefix))) => {
+                Answer::Trusted(self.trust_without_archive(prefix))
+            }
             (_, Op::Peer(PeerOp::Capacity)) => Answer::Capacity(Box::new(self.capacity())),
             _ if self.cx.env.cluster_config.is_none() => Answer::Retry(Unavailable::NoOwner),
             // A node greets whatever it dials with the nodes' secret.
-            (_, Op::Reach(node) | Op::StatusOf(node)) if !self.cx.hints.node_records().contains_key(node) => {
+            (_, Op::Admin(AdminOp::Reach(node) | AdminOp::StatusOf(node)))
+                if !self.cx.hints.node_records().contains_key(node) =>
+            {
                 Answer::Retry(Unavailable::NoOwner)
             }
-            (_, &Op::WhoLeads { key, known }) => {
+            (_, &Op::Data(DataOp::WhoLeads { key, known })) => {
                 return self.with_inquiries(|it, evidence, env| it.take(caller, key, known, evidence, env));
             }
-            (_, Op::Assign(node, _)) => {
+            (_, Op::Admin(AdminOp::Assign(node, _))) => {
                 Answer::OtherVersion(self.cx.hints.node_records().get(node).map_or(0, |record| record.version))
             }
             // A node that is not enrolled lets a release in only so that a retry can learn of its success.
-            (_, Op::AssignIf(_, Intent::Released, _)) if !self.is_enrolled() && !self.cx.hints.is_released => {
+            (_, Op::Admin(AdminOp::AssignIf(_, Intent::Released, _)))
+                if !self.is_enrolled() && !self.cx.hints.is_released =>
+            {
                 Answer::Retry(Unavailable::NoOwner)
             }
-            (_, Op::AssignIf(node, Intent::Released, Some(named))) if *node == self.cx.env.config.addr => {
+            (_, Op::Admin(AdminOp::AssignIf(node, Intent::Released, Some(named))))
+                if *node == self.cx.env.config.addr =>
+            {
                 return self.offer.release(caller, *named, self.replicas.len(), network!(mut self.cx));
             }
             (_, Op::Peer(PeerOp::Keep(order))) => {
                 return self.orders.keep_order(caller, (**order).clone(), &self.replicas, network!(mut self.cx));
             }
-            (_, Op::TokensAfter(_) | Op::TokenAt(..) | Op::PutTokenAt(..)) if !self.is_enrolled() => {
+            (_, Op::Admin(AdminOp::TokensAfter(_) | AdminOp::TokenAt(..) | AdminOp::PutTokenAt(..)))
+                if !self.is_enrolled() =>
+            {
                 Answer::Retry(Unavailable::NoOwner)
             }
             // All nodes have one certificate, so the network can pass one off as another.
-            (_, Op::TokenAt(node, _) | Op::PutTokenAt(node, ..)) if *node != self.cx.env.config.addr => {
+            (_, Op::Admin(AdminOp::TokenAt(node, _) | AdminOp::PutTokenAt(node, ..)))
+                if *node != self.cx.env.config.addr =>
+            {
                 Answer::Retry(Unavailable::NoOwner)
             }
-            (_, &Op::TokensAfter(after)) => {
+            (_, &Op::Admin(AdminOp::TokensAfter(after))) => {
                 return self.cx.read_in_turn(token, LongRead::View(caller, View::TokensAfter(after)));
             }
-            (_, &Op::TokenAt(_, id)) => Answer::Tokens(self.tokens.with_id(id).take(1).cloned().collect()),
-            (_, Op::PutTokenAt(_, token, nodes)) => {
+            (_, &Op::Admin(AdminOp::TokenAt(_, id))) => {
+                Answer::Tokens(self.tokens.with_id(id).take(1).cloned().collect())
+            }
+            (_, Op::Admin(AdminOp::PutTokenAt(_, token, nodes))) => {
                 let is_news = *nodes != NodesDigest::of(self.cx.hints.nodes()) && *nodes != self.digest_with_rosters();
                 return self.tokens.put(caller, token.clone(), is_news, &self.cx.hints, &mut self.cx.env);
             }
-            (_, &Op::Backup(request)) => {
+            (_, &Op::Admin(AdminOp::Backup(request))) => {
                 Answer::Backup(self.backups.request(request, &self.cx.clock, network!(self.cx)))
             }
-            (_, Op::Audit) => return self.auditor.request(caller, token, network!(self.cx)),
+            (_, Op::Admin(AdminOp::Audit)) => return self.auditor.request(caller, token, network!(self.cx)),
             (_, &Op::Peer(PeerOp::CurrencyOf(account)))
                 if let Some(currency) = currencies_held_here(&[account], &self.replicas)[0] =>
             {

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use ledger::{Absence, AccountId, GroupId, Handoff, Key, Prefix, Query, Shard, Transfer, TransferId};
 use routing::{Target, Work};
-use wire::{Addr, Answer, Claim, Op, PeerOp, Relay, TokenId, Unavailable};
+use wire::{Addr, AdminOp, Answer, Claim, DataOp, Op, PeerOp, Relay, TokenId, Unavailable};
 
 use crate::{
     Node,
@@ -55,7 +55,7 @@ impl Waiting {
         limit: usize,
     ) -> Result<Option<Claim>, Unavailable> {
         match op {
-            Op::Search(Query::Outcome { .. }) if !matches!(caller, Caller::Client(..)) => {
+            Op::Data(DataOp::Search(Query::Outcome { .. })) if !matches!(caller, Caller::Client(..)) => {
                 self.look_ups.claim(token, self.open, 2 * limit).map(Some).ok_or(Unavailable::Overloaded)
             }
             Op::Peer(_) if self.open < limit => Ok(None),
@@ -87,12 +87,12 @@ impl Node {
             Op::Peer(PeerOp::Expect(ref handoff) | PeerOp::Import { ref handoff, .. }) => {
                 self.dispatch_to_receiver(**handoff, request)
             }
-            Op::StatusOf(node) => self.fetch_status(node, request.caller, request.claim),
-            Op::Census => self.ask_for_census(request.caller, request.claim),
+            Op::Admin(AdminOp::StatusOf(node)) => self.fetch_status(node, request.caller, request.claim),
+            Op::Admin(AdminOp::Census) => self.ask_for_census(request.caller, request.claim),
             Op::Peer(PeerOp::Census(prefix)) => {
                 self.census.request(prefix, request.caller, request.claim, network!(self.cx))
             }
-            Op::Reach(node) => self.reach(node, request.caller, request.claim),
+            Op::Admin(AdminOp::Reach(node)) => self.reach(node, request.caller, request.claim),
             _ => self.dispatch_to_owner(request.op.key().expect("a request with no key was dispatched"), request),
         }
     }
@@ -103,25 +103,27 @@ impl Node {
         let group = route.marker.group;
         let local = self.replicas.of(group);
         // A sealed shard refuses an operator's split or merge. Every other request waits for the new owner.
-        let is_for_operator = matches!(request.op, Op::Split(_) | Op::Merge(_));
+        let is_for_operator = matches!(request.op, Op::Admin(AdminOp::Split(_) | AdminOp::Merge(_)));
         let can_answer = |shard: &Shard| shard.serves(key) || is_for_operator && shard.marker().is_some();
         if let Some(replica) = local.filter(|replica| replica.leader.is_some() && can_answer(&replica.group.shard)) {
             if let Some(reason) = replica.leader.as_ref().and_then(|leader| leader.objection(&replica.group)) {
                 return self.cx.env.output.answer(request.caller, Answer::Retry(reason));
             }
-            if let Op::Upgrade(format) = request.op {
+            if let Op::Admin(AdminOp::Upgrade(format)) = request.op {
                 return upgrade(request.caller, format, &mut self.orders, &self.replicas, network!(mut self.cx));
             }
             // An order that names a version cannot undo a later one, however late it arrives.
             let versions = match &request.op {
-                Op::AssignIf(node, _, named) => named.zip(self.cx.hints.node_records().get(node).map(|it| it.version)),
-                Op::EditPolicyIf(.., named) => named.zip(Some(self.cx.hints.policy_version())),
+                Op::Admin(AdminOp::AssignIf(node, _, named)) => {
+                    named.zip(self.cx.hints.node_records().get(node).map(|it| it.version))
+                }
+                Op::Admin(AdminOp::EditPolicyIf(.., named)) => named.zip(Some(self.cx.hints.policy_version())),
                 _ => None,
             };
             if let Some((_, present)) = versions.filter(|(named, present)| named != present) {
                 return self.cx.env.output.answer(request.caller, Answer::OtherVersion(present));
             }
-            if let Op::AssignIf(node, intent, _) = &request.op {
+            if let Op::Admin(AdminOp::AssignIf(node, intent, _)) = &request.op {
                 return self.orders.assign(request.caller, node, *intent, &self.replicas, network!(mut self.cx));
             }
             if let Op::Peer(PeerOp::Release { record, is_withdrawn }) = request.op {
@@ -133,7 +135,7 @@ impl Node {
                     network!(mut self.cx),
                 );
             }
-            if let Op::EditPolicyIf(edit, known, _) = request.op {
+            if let Op::Admin(AdminOp::EditPolicyIf(edit, known, _)) = request.op {
                 return self.orders.edit_policy(request.caller, *edit, known, &self.replicas, network!(mut self.cx));
             }
             if !self.cx.lease.is_held() && !is_for_operator && !matches!(request.op, Op::Peer(_)) {
@@ -214,7 +216,7 @@ impl Node {
             Op::Peer(op) => Op::Peer(op.with_checksum()),
             op => op,
         };
-        let is_probe = request.caller.is_tagged() && matches!(op, Op::Open { .. } | Op::Issue { .. });
+        let is_probe = request.caller.is_tagged() && matches!(op, Op::Data(DataOp::Open { .. } | DataOp::Issue { .. }));
         let (work, deadline) = (Work { op, token: request.token }, cx.env.now + RPC_TIMEOUT);
         let tag = RpcTag::Relay { caller: request.caller, is_gathered, _claim: request.claim, _wait: wait };
         if is_probe {
@@ -237,7 +239,14 @@ impl Node {
         self.waiting.relayed += 1;
         let (cx, tag) = (&mut self.cx, RpcTag::Relay { caller, is_gathered: false, _claim: claim, _wait: None });
         let (target, deadline) = (Target::Node(node), cx.env.now + RPC_TIMEOUT);
-        cx.calls.start_direct_tagged(cx.env.now, cx.hints.routes(), Op::Status.into(), target, deadline, tag);
+        cx.calls.start_direct_tagged(
+            cx.env.now,
+            cx.hints.routes(),
+            Op::Admin(AdminOp::Status).into(),
+            target,
+            deadline,
+            tag,
+        );
     }
 
     /// All nodes ask the same one, so that they share its rounds.
@@ -314,7 +323,9 @@ enum Check {
 /// They are made one at a time: the payee, the payee of each fee, and then a refund's payment.
 fn next_check(request: &PendingRequest, shard: &Shard) -> Option<Check> {
     let Some((transfer, terms)) = request.op.payment() else {
-        let (Op::Open { currency, .. } | Op::OpenAs { currency, .. }) = request.op else { return None };
+        let Op::Data(DataOp::Open { currency, .. } | DataOp::OpenAs { currency, .. }) = request.op else {
+            return None;
+        };
         return request.checked.is_none().then(|| Check::Account(AccountId::reserve(currency)));
     };
     if request.checked.is_none() && !shard.serves(transfer.to.key()) {

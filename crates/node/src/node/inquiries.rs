@@ -15,7 +15,7 @@ use std::{
 
 use ledger::Key;
 use routing::Routes;
-use wire::{Answer, Op, PeerMessage, Request, RouteVersion, Unavailable};
+use wire::{Answer, DataOp, Op, PeerMessage, Request, RouteVersion, Unavailable};
 
 use crate::{
     ClientId,
@@ -64,7 +64,7 @@ impl Fruitless {
     }
 }
 
-/// An [`Op::WhoLeads`] that waits for evidence.
+/// An [`DataOp::WhoLeads`] that waits for evidence.
 struct Inquiry {
     caller: Caller,
     key: Key,
@@ -93,7 +93,7 @@ impl Inquiries {
             && let Some(leader) = route.leader().filter(|leader| leader.addr != env.config.addr)
             && evidence.replicas.of(route.marker.group).is_none()
         {
-            let request = Request::new(0, false, Op::WhoLeads { key, known });
+            let request = Request::new(0, false, Op::Data(DataOp::WhoLeads { key, known }));
             env.output.send(&leader.addr, PeerMessage::Request(request));
         }
         // A crowd's question about a lost shard is not held, or its caller would ask another node meanwhile.

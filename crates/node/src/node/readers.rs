@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use ledger::GroupId;
-use wire::{Answer, Op, Token, Unavailable};
+use wire::{Answer, DataOp, Op, Token, Unavailable};
 
 use crate::{
     Node,
@@ -48,7 +48,9 @@ impl Node {
     /// Returns its cost in records.
     fn read_statement(&mut self, group: GroupId, request: PendingRequest) -> u32 {
         match (self.replicas.leader_mut(group), &request.op) {
-            (Some(replica), &Op::Search(query)) => self.cx.search_at_cost(query, request, &replica.group.shard),
+            (Some(replica), &Op::Data(DataOp::Search(query))) => {
+                self.cx.search_at_cost(query, request, &replica.group.shard)
+            }
             _ => {
                 self.cx.returned.push(request);
                 0

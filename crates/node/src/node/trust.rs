@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 
 use ledger::Prefix;
 use routing::Target;
-use wire::{Answer, Op, ReplicaId, Roster, Trust};
+use wire::{AdminOp, Answer, Op, ReplicaId, Roster, Trust};
 
 use crate::{
     Node,
@@ -86,7 +86,14 @@ impl Node {
         let cx = &mut self.cx;
         for node in nodes.into_iter().filter(|node| *node != cx.env.config.addr) {
             let (now, routes) = (cx.env.now, cx.hints.routes());
-            cx.calls.start(now, routes, Op::Status, Target::Node(node), now + RPC_TIMEOUT, RpcTag::Twins);
+            cx.calls.start(
+                now,
+                routes,
+                Op::Admin(AdminOp::Status),
+                Target::Node(node),
+                now + RPC_TIMEOUT,
+                RpcTag::Twins,
+            );
         }
     }
 

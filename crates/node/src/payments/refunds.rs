@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 
 use ledger::{Absence, AccountId, Mark, Original, Query, QueryResult, Transfer, TransferId};
 use routing::{Target, Work};
-use wire::{Answer, Op, Unavailable};
+use wire::{Answer, DataOp, Op, Unavailable};
 
 use crate::{
     context::{HOLD_TIMEOUT, Network, PendingRequest, RPC_TIMEOUT, RpcTag},
@@ -83,7 +83,10 @@ impl Refunds {
             return net.env.output.answer(request.caller, Answer::Retry(Unavailable::Crowded));
         };
         self.asked += 1;
-        let work = Work { op: Op::Search(Query::Outcome { payer: refund.to, id: payment }), token: request.token };
+        let work = Work {
+            op: Op::Data(DataOp::Search(Query::Outcome { payer: refund.to, id: payment })),
+            token: request.token,
+        };
         let (now, tag) = (net.env.now, RpcTag::Original(Box::new((refund, request)), wait));
         let call = net.calls.start(now, net.hints.routes(), work, Target::Owner, now + RPC_TIMEOUT, tag);
         net.overlay.carry(call);

@@ -12,7 +12,7 @@
 use std::collections::VecDeque;
 
 use ledger::Command;
-use wire::{Answer, Op, PeerOp, Unavailable};
+use wire::{Answer, DataOp, Op, PeerOp, Unavailable};
 
 use super::timeouts::CREDIT_WITHIN;
 use crate::{
@@ -67,7 +67,7 @@ impl IncomingDeliveries {
         let is_awaited = |stream| {
             awaiting
                 .iter()
-                .any(|request| matches!(request.op, Op::AwaitCredit { receipt, .. } if receipt.stream == stream))
+                .any(|request| matches!(request.op, Op::Data(DataOp::AwaitCredit { receipt, .. }) if receipt.stream == stream))
         };
         proposals.hasten_if(|command| {
             matches!(command, Command::Deliver(delivery) if self.unapplied >= limit || is_awaited(delivery.stream))

@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, time::Duration};
 use ledger::{Key, Prefix};
 use rand::Rng;
 use routing::Target;
-use wire::{Addr, Answer, Claim, Op, ReplicaStatus, Request, TokensVersion, Unavailable};
+use wire::{Addr, AdminOp, Answer, Claim, Op, ReplicaStatus, Request, TokensVersion, Unavailable};
 
 use super::{
     enrolment::{draw_rosters, has_quorum, vouched_replicas},
@@ -74,7 +74,7 @@ impl TokenChecks {
             return env.output.answer(caller, Answer::Retry(Unavailable::Overloaded));
         };
         // An audit is not tried again, so it waits as long as it would for a shard.
-        let timeout = if request.op == Op::Audit { RPC_TIMEOUT } else { CHECK_TIMEOUT };
+        let timeout = if request.op == Op::Admin(AdminOp::Audit) { RPC_TIMEOUT } else { CHECK_TIMEOUT };
         let (round, deadline) = (self.round + 1, env.now + timeout);
         self.waiting.push(Waiting { caller, request, round, deadline, _place });
     }
@@ -99,7 +99,9 @@ impl TokenChecks {
             } else if net.env.is_due(deadline) {
                 // The failure of an audit names the shards, which tells no more than the routes do.
                 let answer = match waiting.request.op {
-                    Op::Audit => crate::audit::auditor::unaudited(vec![Prefix::ROOT], net.hints.routes()),
+                    Op::Admin(AdminOp::Audit) => {
+                        crate::audit::auditor::unaudited(vec![Prefix::ROOT], net.hints.routes())
+                    }
                     _ => Answer::Retry(Unavailable::NoOwner),
                 };
                 net.env.output.answer(waiting.caller, answer);
@@ -128,7 +130,14 @@ impl TokenChecks {
                         self.asked.insert(voter.addr.clone(), (self.round, TokensVersion::default()));
                         let (target, tag) = (Target::Node(voter.addr.clone()), RpcTag::TokenCheck(voter.addr.clone()));
                         let now = net.env.now;
-                        net.calls.start_direct(now, net.hints.routes(), Op::Status, target, now + RPC_TIMEOUT, tag);
+                        net.calls.start_direct(
+                            now,
+                            net.hints.routes(),
+                            Op::Admin(AdminOp::Status),
+                            target,
+                            now + RPC_TIMEOUT,
+                            tag,
+                        );
                     }
                 }
             }

@@ -17,7 +17,7 @@ use std::{collections::BTreeMap, time::Duration};
 use ledger::Key;
 use rand::{Rng, seq::IteratorRandom};
 use routing::Target;
-use wire::{Addr, Answer, NodeRecord, NodeStatus, Op, Order, PeerOp, ReplicaStatus, Roster, TokensVersion};
+use wire::{Addr, AdminOp, Answer, NodeRecord, NodeStatus, Op, Order, PeerOp, ReplicaStatus, Roster, TokensVersion};
 
 use super::timeouts::ENROLMENT_INTERVAL;
 use crate::{
@@ -110,13 +110,13 @@ impl Enrolment {
         let Enrolment::Asking(asking) = self else { return };
         let Some(voter) = asking.voters.get_mut(&addr) else { return };
         match answer {
-            Answer::Done | Answer::Conflict(_) => return ask(addr, Op::NodeRecords, net),
+            Answer::Done | Answer::Conflict(_) => return ask(addr, Op::Admin(AdminOp::NodeRecords), net),
             Answer::NodeRecords(records) => {
                 // It may have a later record, which says that this node is off.
                 let is_kept = voter.offered.as_ref().is_some_and(|offered| records.contains(offered));
                 records.into_iter().for_each(|record| net.hints.adopt_node_record(record, net.env));
                 if is_kept {
-                    return ask(addr, Op::Status, net);
+                    return ask(addr, Op::Admin(AdminOp::Status), net);
                 }
             }
             Answer::Status(status) => {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use ledger::Transfer;
-use wire::{Answer, Denial, Hello, MAX_FRAME_BYTES, Op, PeerOp, Request, Response};
+use wire::{Answer, DataOp, Denial, Hello, MAX_FRAME_BYTES, Op, PeerOp, Request, Response};
 
 use crate::up::{NODES, Up, new_key};
 
@@ -39,7 +39,7 @@ fn a_bad_frame_is_explained_and_stops_no_node() {
     let to_itself =
         Transfer { id: new_key().parse().unwrap(), from: 1.into(), to: 1.into(), amount: 1.try_into().unwrap() };
     // An amount is the last field, and the type cannot hold this one.
-    let mut of_nothing = request(Op::Pay(Transfer { to: 2.into(), ..to_itself }));
+    let mut of_nothing = request(Op::Data(DataOp::Pay(Transfer { to: 2.into(), ..to_itself })));
     *of_nothing.last_mut().unwrap() = 0;
 
     let hello = frame(&Hello::Client(up.token.as_str().into()));
@@ -48,7 +48,7 @@ fn a_bad_frame_is_explained_and_stops_no_node() {
         ([&hello[..], &[0; 4]].concat(), "not a Pennyrail message"),
         ([&hello[..], &[4, 0, 0, 0, wire::VERSION, 0xff, 0xff, 0x7f]].concat(), "not a Pennyrail message"),
         ([&hello[..], &of_nothing].concat(), "not a Pennyrail message"),
-        ([&hello[..], &request(Op::Pay(to_itself))].concat(), "different accounts"),
+        ([&hello[..], &request(Op::Data(DataOp::Pay(to_itself)))].concat(), "different accounts"),
     ];
     for node in 0..NODES {
         for (bytes, hint) in &cases {

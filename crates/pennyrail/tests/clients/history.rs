@@ -5,7 +5,7 @@ use std::fs;
 use client::new_transfer_id;
 use ledger::{Timestamp, TransferId};
 use serde_json::{Value, json};
-use wire::{Answer, Op};
+use wire::{AdminOp, Answer, Op};
 
 use crate::{
     s3,
@@ -26,7 +26,7 @@ pub fn forgetful(store: Vec<(&'static str, String)>) -> Up {
 pub fn wait_until_forgotten(up: &Up) {
     for node in 0..NODES {
         eventually("the shards hold no history", || {
-            match server::local::ask(&up.addr(node).into(), &up.credentials(), Op::Status) {
+            match server::local::ask(&up.addr(node).into(), &up.credentials(), Op::Admin(AdminOp::Status)) {
                 Ok(Answer::Status(status)) => status.replicas.iter().all(|replica| replica.records == 0).then_some(()),
                 _ => None,
             }

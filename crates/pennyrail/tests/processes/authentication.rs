@@ -11,7 +11,7 @@ use std::{
 use access::{Authority, Credentials, Membership, Stream};
 use rustls::{ClientConnection, StreamOwned};
 use server::local::ask;
-use wire::{Answer, Denial, Grant, Hello, Op, PeerMessage, PeerOp, Policy, Request, Secret};
+use wire::{AdminOp, Answer, DataOp, Denial, Grant, Hello, Op, PeerMessage, PeerOp, Policy, Request, Secret};
 
 use crate::harness::{Bench, PROGRAM, Running, TEST_TIMEOUT, assert_fails, eventually, run};
 
@@ -37,18 +37,21 @@ fn no_port_lets_in_a_token_that_is_missing_wrong_revoked_or_another_clusters() {
                 (revoked.clone(), Denial::Revoked),
                 (admin.with_token(theirs.secret().reveal()), Denial::UnknownToken),
             ] {
-                assert_eq!(ask(&node.addr, &credentials, Op::Routes).unwrap(), Answer::Denied(denial));
+                assert_eq!(ask(&node.addr, &credentials, Op::Data(DataOp::Routes)).unwrap(), Answer::Denied(denial));
                 let status = |request| bench.http(index, &credentials, request, "").0;
                 for request in ["GET /v1/accounts/1001", "POST /v1/transfers", "GET /metrics", "GET /drill/status"] {
                     assert_eq!(status(request), 401, "{request} with {denial:?}");
                 }
                 assert_eq!(["GET /healthz", "GET /openapi.json"].map(status), [200; 2]);
             }
-            assert!(matches!(ask(&node.addr, admin, Op::Routes), Ok(Answer::Routes(_))));
+            assert!(matches!(ask(&node.addr, admin, Op::Data(DataOp::Routes)), Ok(Answer::Routes(_))));
             assert_eq!(bench.http(index, admin, "GET /drill/status", "").0, 200);
             // Nor does a client tell its token to a node that is not of its cluster.
-            assert!(ask(&node.addr, &theirs.with_token(admin.secret().reveal()), Op::Routes).is_err());
-            assert_eq!(ask(&node.addr, &Credentials::new(admin.secret().reveal()), Op::Routes).is_ok(), !tls);
+            assert!(ask(&node.addr, &theirs.with_token(admin.secret().reveal()), Op::Data(DataOp::Routes)).is_err());
+            assert_eq!(
+                ask(&node.addr, &Credentials::new(admin.secret().reveal()), Op::Data(DataOp::Routes)).is_ok(),
+                !tls
+            );
         }
     }
 }
@@ -79,7 +82,7 @@ fn pose_as_node(bench: &Bench, shown: &Membership, secret: &Secret, mark: u32) -
     let status = || bench.cluster.nodes[0].remote().status().unwrap();
     let policy = Policy { split_above: Some(mark), ..status().policy };
     let version = bench.runtime.block_on(bench.client.policy_version()).unwrap();
-    let op = Op::EditPolicyIf(Box::new(policy.into()), Vec::new(), Some(version));
+    let op = Op::Admin(AdminOp::EditPolicyIf(Box::new(policy.into()), Vec::new(), Some(version)));
     let request = PeerMessage::Request(Request::new(1, false, op));
     let packet = crate::links::packet(status().cluster_config.map(|cluster_config| cluster_config.cluster), request);
     let mut bytes = Vec::new();

@@ -7,7 +7,7 @@ use server::{
     drill::{Faults, Nodes},
     local::ask,
 };
-use wire::{Failpoint, Note, Op, Stage};
+use wire::{AdminOp, Failpoint, Note, Op, Stage};
 
 use crate::harness::{Bench, TEST_TIMEOUT, eventually};
 
@@ -59,7 +59,7 @@ fn notes_tell_where_a_held_handoff_stands() {
     let mut bench = Bench::start(1);
     let (remote, addr) = (bench.cluster.nodes[0].remote(), bench.cluster.nodes[0].addr.clone());
     remote.set_holds(&[Failpoint { prefix: Prefix::ROOT, stage: Stage::Sealed }]).unwrap();
-    ask(&addr, &bench.cluster.admin, Op::Split(Prefix::ROOT)).unwrap();
+    ask(&addr, &bench.cluster.admin, Op::Admin(AdminOp::Split(Prefix::ROOT))).unwrap();
     let mut notes = remote.notes().unwrap();
     assert!(notes.any(|noted| matches!(noted.note, Note::Handoff { stage: Stage::Sealed, .. })));
     assert!(bench.cluster.wait_until_serving(Duration::from_millis(500)).is_err());

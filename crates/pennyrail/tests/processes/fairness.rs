@@ -14,7 +14,9 @@ use client::{Credentials, Error, Unknown, Wait};
 use ledger::{Delivery, Fee, Instruction, Prefix, Query, Stream, Terms, Transfer};
 use serde_json::json;
 use server::local::ask;
-use wire::{Answer, Grant, Hello, MAX_FRAME_BYTES, Op, PeerOp, Request, Response, TokenId, Unavailable};
+use wire::{
+    AdminOp, Answer, DataOp, Grant, Hello, MAX_FRAME_BYTES, Op, PeerOp, Request, Response, TokenId, Unavailable,
+};
 
 use crate::{
     faulty_disk::Disk,
@@ -126,8 +128,8 @@ fn refused_http_requests_are_not_free() {
 fn refused_frames_are_not_free() {
     let bench = Bench::start(1);
     let token = slow_token(&bench);
-    let too_fast = frame((0..1000).map(|_| Op::Read(wallet())));
-    let forbidden = frame((0..1000).map(|_| Op::TokensAfter(None)));
+    let too_fast = frame((0..1000).map(|_| Op::Data(DataOp::Read(wallet()))));
+    let forbidden = frame((0..1000).map(|_| Op::Admin(AdminOp::TokensAfter(None))));
     let empty = frame(std::iter::empty()).repeat(10_000);
     for repeated in [too_fast, forbidden, empty] {
         let sockets = Vec::from_iter((0..100).map(|_| connect(&bench, false)));
@@ -148,7 +150,8 @@ fn long_requests_are_not_free_whether_allowed_or_hidden_among_allowed_ones() {
     let terms = (1 << 14..).take(140_000).map(|number| (number, Terms::default())).collect();
     let (stream, prefix) = (Stream(Prefix::ROOT.first()), Prefix::ROOT);
     let delivery = Delivery { stream, prefix, after: 0, through: 0, receipts: Vec::new(), terms };
-    let padded = frame(vec![Op::Cluster; 200].into_iter().chain([Op::Peer(PeerOp::Deliver(delivery.into()))]));
+    let padded =
+        frame(vec![Op::Data(DataOp::Cluster); 200].into_iter().chain([Op::Peer(PeerOp::Deliver(delivery.into()))]));
     for repeated in [padded, frame((0..250).map(|_| with_fees(1300)))] {
         let sockets = Vec::from_iter((0..50).map(|_| connect(&bench, false)));
         assert_flood_is_cheap(&bench, sockets, &hello(&token), &repeated);
@@ -163,7 +166,7 @@ fn a_token_with_the_most_payees_counts_as_one_request() {
     let grant = Grant { payees: Some(payees.collect()), ..grant(&["pay"], None) };
     for byte in 0..5 {
         let token = wire::Token { fingerprint: wire::Fingerprint([byte; 32]), grant: grant.clone(), revoked: false };
-        let put = Op::PutTokenAt(bench.cluster.nodes[0].addr.clone(), token.into(), Default::default());
+        let put = Op::Admin(AdminOp::PutTokenAt(bench.cluster.nodes[0].addr.clone(), token.into(), Default::default()));
         let answer = ask(&bench.cluster.nodes[0].addr, &admin, put).unwrap();
         assert_ne!(answer, Answer::Retry(Unavailable::TooFast));
     }
@@ -187,7 +190,7 @@ fn each_fee_counts_against_the_rate_at_both_ports() {
     ask(node, &tokens[2], with_fees(7)).unwrap();
     thread::sleep(Duration::from_millis(2500));
     for token in &tokens {
-        let answer = ask(node, token, Op::Routes).unwrap();
+        let answer = ask(node, token, Op::Data(DataOp::Routes)).unwrap();
         assert!(answer == Answer::Retry(Unavailable::TooFast) || began.elapsed() > Duration::from_secs(6));
     }
 }
@@ -379,7 +382,7 @@ fn assert_queue_is_shared(bench: &Bench, requests: Vec<Op>, others: Vec<Op>, rea
 fn one_tokens_open_requests_leave_room_for_anothers() {
     let bench = Bench::with_faulty_disks(1);
     Disk::Slow.put_under(&bench.cluster.nodes[0]);
-    let payments = |count| Vec::from_iter((0..count).map(|_| Op::Pay(top_up())));
+    let payments = |count| Vec::from_iter((0..count).map(|_| Op::Data(DataOp::Pay(top_up()))));
     assert_queue_is_shared(&bench, payments(4000), payments(20), Unavailable::Overloaded);
 }
 
@@ -387,7 +390,12 @@ fn one_tokens_open_requests_leave_room_for_anothers() {
 fn one_tokens_audits_leave_room_for_anothers() {
     let bench = Bench::with_faulty_disks(1);
     Disk::Slow.put_under(&bench.cluster.nodes[0]);
-    assert_queue_is_shared(&bench, vec![Op::Audit; 2000], vec![Op::Audit; 5], Unavailable::Crowded);
+    assert_queue_is_shared(
+        &bench,
+        vec![Op::Admin(AdminOp::Audit); 2000],
+        vec![Op::Admin(AdminOp::Audit); 5],
+        Unavailable::Crowded,
+    );
 }
 
 /// A node that has forgotten these transfers and cannot read its archive. A search that fails keeps its place for a
@@ -408,7 +416,8 @@ fn with_old_transfers(count: usize) -> (Bench, Vec<Transfer>) {
 #[test]
 fn one_tokens_searches_of_the_archive_leave_room_for_anothers() {
     let (bench, transfers) = with_old_transfers(2020);
-    let look_up = |transfer: &Transfer| Op::Search(Query::Outcome { payer: transfer.from, id: transfer.id });
+    let look_up =
+        |transfer: &Transfer| Op::Data(DataOp::Search(Query::Outcome { payer: transfer.from, id: transfer.id }));
     let mut look_ups = Vec::from_iter(transfers.iter().map(look_up));
     let others = look_ups.split_off(2000);
     assert_queue_is_shared(&bench, look_ups, others, Unavailable::SearchesFull);
@@ -462,14 +471,14 @@ fn one_tokens_connections_leave_room_for_anothers() {
     }));
     assert!((136..160).contains(&held.len()), "it got {} of the 160 connections that clients may have", held.len());
     assert!(is_served(&mut bench.web(0, &bench.cluster.admin)));
-    assert!(ask(&bench.cluster.nodes[0].addr, &bench.cluster.admin, Op::Read(wallet())).is_ok());
+    assert!(ask(&bench.cluster.nodes[0].addr, &bench.cluster.admin, Op::Data(DataOp::Read(wallet()))).is_ok());
 }
 
 #[test]
 fn one_tokens_unfinished_frames_leave_memory_for_anothers() {
     let bench = Bench::start(1);
     let (greedy, _) = bench.token(grant(&["read"], None));
-    let large = frame((0..15_000).map(|_| Op::Pay(top_up())));
+    let large = frame((0..15_000).map(|_| Op::Data(DataOp::Pay(top_up()))));
     let unfinished = [&hello(&greedy), &large[..large.len() - 1]].concat();
     let sockets = Vec::from_iter((0..(300 << 20) / large.len()).map(|_| connect(&bench, false)));
     sockets.iter().for_each(|mut socket| _ = socket.write_all(&unfinished));
@@ -494,7 +503,7 @@ fn thousands_of_connections_that_open_at_once_are_all_answered() {
     let bench = Bench::start(1);
     let admin = &bench.cluster.admin;
     let by_http = head("GET /v1/accounts/1001", admin, 0).into_bytes();
-    let by_frames = [hello(admin), frame([Op::Read(wallet())].into_iter())].concat();
+    let by_frames = [hello(admin), frame([Op::Data(DataOp::Read(wallet()))].into_iter())].concat();
     for (is_http, request) in [(true, by_http), (false, by_frames)] {
         let sockets = Vec::from_iter((0..CONNECTIONS).map(|_| connect(&bench, is_http)));
         sockets.iter().for_each(|mut socket| _ = socket.write_all(&request));

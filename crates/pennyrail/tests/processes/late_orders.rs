@@ -4,7 +4,7 @@ use std::{thread, time::Duration};
 
 use ledger::AccountId;
 use serde_json::Value;
-use wire::{Answer, Intent, Op, Policy};
+use wire::{AdminOp, Answer, Intent, Op, Policy};
 
 use crate::harness::{Bench, currency, eventually, wallet};
 
@@ -40,10 +40,16 @@ fn a_binary_order_without_a_version_is_refused() {
     let (node, before) = (&bench.cluster.nodes[0].addr, min_nodes(&bench));
     let policy = Policy { min_nodes: 7, ..Policy::default() };
     let edit = Box::new(wire::PolicyEdit::from(policy));
-    let mut orders =
-        vec![Op::SetPolicy(policy.into()), Op::EditPolicy(edit.clone()), Op::EditPolicyIf(edit, Vec::new(), None)];
+    let mut orders = vec![
+        Op::Admin(AdminOp::SetPolicy(policy.into())),
+        Op::Admin(AdminOp::EditPolicy(edit.clone())),
+        Op::Admin(AdminOp::EditPolicyIf(edit, Vec::new(), None)),
+    ];
     for intent in [Intent::Serve, Intent::Drain, Intent::Released, Intent::Removed] {
-        orders.extend([Op::Assign(node.clone(), intent), Op::AssignIf(node.clone(), intent, None)]);
+        orders.extend([
+            Op::Admin(AdminOp::Assign(node.clone(), intent)),
+            Op::Admin(AdminOp::AssignIf(node.clone(), intent, None)),
+        ]);
     }
     for order in orders {
         let send = || server::local::ask(node, &bench.cluster.admin, order.clone()).ok();

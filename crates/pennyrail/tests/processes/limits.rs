@@ -11,7 +11,7 @@ use client::{Error, new_transfer_id};
 use ledger::Transfer;
 use serde_json::json;
 use server::local::ask;
-use wire::{Answer, Denial, Grant, Hello, Op, Unavailable};
+use wire::{Answer, DataOp, Denial, Grant, Hello, Op, Unavailable};
 
 use crate::{
     fairness::{connect, head},
@@ -92,7 +92,7 @@ fn a_silent_crowd_larger_than_the_node_can_hold_keeps_nobody_out() {
     let crowd = |addr| (0..300).map(move |_| TcpStream::connect(addr).unwrap());
     let _crowds: Vec<_> = crowd(node.http.trim_start_matches("https://")).chain(crowd(node.addr.as_str())).collect();
     // Each is a new connection, and is not retried.
-    assert!(matches!(ask(&node.addr, admin, Op::Read(1001.into())), Ok(Answer::Account(Some(_)))));
+    assert!(matches!(ask(&node.addr, admin, Op::Data(DataOp::Read(1001.into()))), Ok(Answer::Account(Some(_)))));
     assert_eq!(bench.http(0, admin, "GET /v1/accounts/1001", "").0, 200);
 }
 

@@ -12,7 +12,7 @@ use access::{Authority, Credentials, Membership};
 use serde_json::Value;
 use server::{drill::Remote, local::ask};
 use tempfile::TempDir;
-use wire::{Answer, Failpoint, Format, Formats, Intent, NodeStatus, Op, Stage};
+use wire::{AdminOp, Answer, Failpoint, Format, Formats, Intent, NodeStatus, Op, Stage};
 
 use crate::{
     backups::said,
@@ -77,7 +77,7 @@ impl Site {
     }
 
     fn status(&self, node: u8) -> Option<NodeStatus> {
-        let answer = ask(&self.addr(node).as_str().into(), &self.own(), Op::Status);
+        let answer = ask(&self.addr(node).as_str().into(), &self.own(), Op::Admin(AdminOp::Status));
         if let Ok(Answer::Status(status)) = answer { Some(*status) } else { None }
     }
 
@@ -143,7 +143,9 @@ fn revive(format: Format, sample: &Path) {
     said(site.run_as(&noted("kept-token"), "balance 1001"));
     assert_fails(&site.run_as(&noted("revoked-token"), "balance 1001"), "token");
     assert_eq!(site.status(2).unwrap().policy.min_nodes, 7);
-    let Ok(Answer::NodeRecords(records)) = ask(&site.addr(2).as_str().into(), &site.own(), Op::NodeRecords) else {
+    let Ok(Answer::NodeRecords(records)) =
+        ask(&site.addr(2).as_str().into(), &site.own(), Op::Admin(AdminOp::NodeRecords))
+    else {
         panic!("n2 gives no records of nodes")
     };
     assert!(

@@ -15,7 +15,7 @@ use server::{
     drill::{Faults, Nodes},
     local::ask,
 };
-use wire::{Addr, Intent, Op, Policy};
+use wire::{Addr, AdminOp, Intent, Op, Policy};
 
 use crate::harness::{Bench, TEST_TIMEOUT, assert_fails, currency, eventually, wallet};
 
@@ -178,7 +178,8 @@ fn a_release_is_not_confirmed_again_by_a_node_that_missed_the_released_ones_retu
     };
     eventually(|| through(&bench, stale, ["release", &name]).status.success().then_some(()));
     eventually(|| {
-        let answer = ask(&bench.cluster.nodes[stale].addr, &bench.cluster.admin, Op::NodeRecords).ok()?;
+        let answer =
+            ask(&bench.cluster.nodes[stale].addr, &bench.cluster.admin, Op::Admin(AdminOp::NodeRecords)).ok()?;
         let wire::Answer::NodeRecords(records) = answer else { return None };
         records.iter().any(|record| record.intent == Intent::Released).then_some(())
     });

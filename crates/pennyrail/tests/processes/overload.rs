@@ -10,7 +10,7 @@ use std::{
 };
 
 use server::local::Process;
-use wire::{Answer, MAX_FRAME_BYTES, Op, Request, Response, Unavailable};
+use wire::{Answer, DataOp, MAX_FRAME_BYTES, Op, Request, Response, Unavailable};
 
 use crate::{
     faulty_disk::Disk,
@@ -34,7 +34,7 @@ fn overload_is_refused_in_flat_memory_with_no_storm_of_elections_and_then_ends()
         thread::sleep(Duration::from_secs(seconds));
         nodes.iter().map(peak_memory).sum::<u64>()
     };
-    let requests: Vec<_> = (1..=TRANSFERS).map(|id| Request::new(id, true, Op::Pay(top_up()))).collect();
+    let requests: Vec<_> = (1..=TRANSFERS).map(|id| Request::new(id, true, Op::Data(DataOp::Pay(top_up())))).collect();
     let (hello, first_term, stop) = (hello(&bench), term(), AtomicBool::new(false));
 
     let (early, late, answers) = thread::scope(|scope| {

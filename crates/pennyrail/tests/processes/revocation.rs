@@ -16,7 +16,10 @@ use server::{
     drill::{Faults, Nodes},
     local::ask,
 };
-use wire::{Answer, Denial, Fingerprint, Grant, Hello, MAX_FRAME_BYTES, NodesDigest, Op, Request, Response, Token};
+use wire::{
+    AdminOp, Answer, DataOp, Denial, Fingerprint, Grant, Hello, MAX_FRAME_BYTES, NodesDigest, Op, Request, Response,
+    Token,
+};
 
 use crate::{
     backups::{archive, back_up, rehearse, said},
@@ -54,7 +57,7 @@ fn revoke_without(bench: &Bench, node: usize, id: u64, unconfirmed: &[usize]) {
 #[track_caller]
 fn assert_refused(bench: &Bench, node: usize, stolen: &Credentials) {
     eventually(|| bench.cluster.nodes[node].remote().status().ok()?.cluster_config);
-    let answer = ask(&bench.cluster.nodes[node].addr, stolen, Op::TokensAfter(None));
+    let answer = ask(&bench.cluster.nodes[node].addr, stolen, Op::Admin(AdminOp::TokensAfter(None)));
     assert!(matches!(answer, Ok(Answer::Retry(_) | Answer::Denied(_)) | Err(_)), "{answer:?}");
     for (request, body) in [("GET /v1/tokens", ""), ("POST /v1/tokens", r#"{"name": "thief", "scopes": ["admin"]}"#)] {
         let answer = bench.web(node, stolen).send(request, body);
@@ -358,7 +361,13 @@ fn assert_only_the_secret_sees_status(bench: &Bench, node: usize, stolen: &Crede
     let secret = &bench.nodes_secret();
     eventually(|| bench.cluster.nodes[node].remote().status().ok());
     thread::scope(|scope| {
-        for op in [Op::Status, Op::NodeRecords, Op::Reach(addr.clone()), Op::Audit, Op::Backup(1)] {
+        for op in [
+            Op::Admin(AdminOp::Status),
+            Op::Admin(AdminOp::NodeRecords),
+            Op::Admin(AdminOp::Reach(addr.clone())),
+            Op::Admin(AdminOp::Audit),
+            Op::Admin(AdminOp::Backup(1)),
+        ] {
             scope.spawn(move || {
                 let answer = eventually(|| ask(addr, stolen, op.clone()).ok());
                 assert!(
@@ -422,7 +431,8 @@ fn a_revoked_token_cannot_trust_one_old_folder_of_three_though_the_archive_never
     fs::remove_dir_all(&data).and_then(|()| fs::rename(&old, &data)).unwrap();
 
     start_and_wait(&mut bench);
-    let trust = |bench: &Bench| ask(&bench.cluster.nodes[0].addr, &stolen, Op::Trust(ledger::Prefix::ROOT));
+    let trust =
+        |bench: &Bench| ask(&bench.cluster.nodes[0].addr, &stolen, Op::Admin(AdminOp::Trust(ledger::Prefix::ROOT)));
     for _ in 0..3 {
         let answer = trust(&bench);
         assert!(!matches!(answer, Ok(Answer::Trusted(_))), "a revoked token ran trust");
@@ -452,7 +462,7 @@ fn a_revoked_token_makes_and_revokes_no_token_at_a_removed_node_that_then_comes_
     let node = &bench.cluster.nodes[removed].addr;
     for (secret, revoked) in [(&heir, false), (admin.secret(), true)] {
         let token = Token { fingerprint: access::fingerprint(secret), grant: grant(&["admin"], None), revoked };
-        _ = ask(node, &stolen, Op::PutTokenAt(node.clone(), token.into(), Default::default()));
+        _ = ask(node, &stolen, Op::Admin(AdminOp::PutTokenAt(node.clone(), token.into(), Default::default())));
     }
     bench.cluster.nodes[removed].remote().set_faults(&Faults::default()).unwrap();
     eventually(|| (bench.http(removed, &stolen, "GET /metrics", "").0 == 401).then_some(()));
@@ -567,7 +577,7 @@ fn a_thief_cannot_make_the_list_of_tokens_too_long_for_its_own_revocation() {
             Request::new(
                 id,
                 false,
-                Op::PutTokenAt(bench.cluster.nodes[0].addr.clone(), token.into(), Default::default()),
+                Op::Admin(AdminOp::PutTokenAt(bench.cluster.nodes[0].addr.clone(), token.into(), Default::default())),
             )
         };
         wire::encode(&Vec::from_iter((1..=DECOYS_PER_FRAME).map(decoy)), &mut bytes);
@@ -679,12 +689,12 @@ fn a_node_that_has_heard_first_confirms_a_tokens_own_revocation_and_shows_it_not
                 }
             }
         };
-        call(Op::Cluster)?;
+        call(Op::Data(DataOp::Cluster))?;
         revoke_without(&bench, 0, id, &[]);
         let own = revocation(true);
         let puts = [(&own, seen), (&own, outdated), (&own, nodes), (&decoy, seen), (&revocation(false), seen)]
-            .map(|(token, digest)| Op::PutTokenAt(node.clone(), token.clone().into(), digest));
-        puts.into_iter().chain([Op::Status]).map(call).collect::<Option<Vec<_>>>()
+            .map(|(token, digest)| Op::Admin(AdminOp::PutTokenAt(node.clone(), token.clone().into(), digest)));
+        puts.into_iter().chain([Op::Admin(AdminOp::Status)]).map(call).collect::<Option<Vec<_>>>()
     });
     assert_eq!(answers[0], Answer::TokenPut(Vec::new()));
     assert_eq!(answers[1..], [const { Answer::Denied(Denial::Revoked) }; 5]);

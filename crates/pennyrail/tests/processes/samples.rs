@@ -19,7 +19,7 @@ use disk::{Disk, Sizes, Standing};
 use node::{Config, Limits, Node, Now};
 use serde_json::Value;
 use server::local::{Cluster, Plan, ask, reserve_any};
-use wire::{Answer, Format, Formats, Op};
+use wire::{AdminOp, Answer, Format, Formats, Op};
 
 use crate::{
     backups::{archive, back_up, forgetful, said},
@@ -92,7 +92,7 @@ fn the_program_starts_on_the_folder_of_every_format_and_leaves_the_same_accounts
         let (listen, http) = (format!("127.0.0.1:{port}"), format!("127.0.0.1:{}", port + 1));
         let words = format!("node --data n1 --witness-dir . --advertise {addr} --listen {listen} --http {http}");
         let node = Running::spawn(Command::new(PROGRAM).args(words.split(' ')).current_dir(&dir).stderr(Stdio::null()));
-        let answer = eventually(|| ask(&listen.as_str().into(), &Default::default(), Op::Status).ok());
+        let answer = eventually(|| ask(&listen.as_str().into(), &Default::default(), Op::Admin(AdminOp::Status)).ok());
         assert!(matches!(answer, Answer::Status(it) if it.format == format.max(Formats::OF_THIS_BUILD.oldest)));
         drop(node);
         assert_eq!(accounts(&data), accounts(&folder), "{ADVICE}");

@@ -13,7 +13,7 @@ use access::Credentials;
 use client::Contact;
 use serde_json::Value;
 use server::{drill::Faults, local::ask};
-use wire::{Addr, Op};
+use wire::{Addr, DataOp, Op};
 
 use crate::{
     harness::{Bench, assert_fails, currency, eventually, wallet},
@@ -86,7 +86,8 @@ fn opening_an_account_shows_its_balance_only_to_a_token_that_may_read() {
     let (status, account) = open(&payer);
     assert_eq!((status, &account["currency"]), (200, &"PNY".into()));
     assert_eq!((account.get("balance"), account.get("sequence")), (None, None));
-    let frame = ask(&bench.cluster.nodes[0].addr, &payer, Op::Open { account: wallet(), currency: currency() });
+    let frame =
+        ask(&bench.cluster.nodes[0].addr, &payer, Op::Data(DataOp::Open { account: wallet(), currency: currency() }));
     let frame = format!("{:?}", frame.unwrap());
     assert!(frame.contains("created: false") && !frame.contains("777"), "{frame}");
 

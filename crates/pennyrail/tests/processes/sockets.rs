@@ -7,7 +7,7 @@ use std::{
 };
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
-use wire::{Answer, Hello, MAX_FRAME_BYTES, Op, Request, Response};
+use wire::{AdminOp, Answer, DataOp, Hello, MAX_FRAME_BYTES, Op, Request, Response};
 
 use crate::{
     harness::{Bench, TEST_TIMEOUT},
@@ -73,7 +73,7 @@ fn a_bad_frame_is_told_what_is_wrong_and_closed() {
 fn frames_may_arrive_in_any_pieces_and_be_larger_than_a_turn() {
     let bench = Bench::start(1);
     let mut socket = connect(&bench);
-    let op = Op::Read(7.into());
+    let op = Op::Data(DataOp::Read(7.into()));
     for byte in [hello(&bench), frame(1..3, &op)].concat() {
         socket.write_all(&[byte]).unwrap();
     }
@@ -88,7 +88,7 @@ fn a_client_that_floods_and_never_reads_is_closed() {
     let bench = Bench::start(1);
     let mut socket = connect(&bench);
     socket.write_all(&hello(&bench)).unwrap();
-    let flood = frame(1..100_000, &Op::Status);
+    let flood = frame(1..100_000, &Op::Admin(AdminOp::Status));
     let flooder = std::thread::spawn(move || (0..200).try_for_each(|_| socket.write_all(&flood)));
     bench.pay(10);
     assert!(flooder.join().unwrap().is_err());
@@ -141,7 +141,7 @@ fn nodes_on_one_core_serve_clients_without_a_thread_for_them() {
     bench.pay(1000);
     assert_eq!(bench.balance(), 1000);
     let mut socket = connect(&bench);
-    socket.write_all(&[hello(&bench), frame(0..30_000, &Op::Read(7.into()))].concat()).unwrap();
+    socket.write_all(&[hello(&bench), frame(0..30_000, &Op::Data(DataOp::Read(7.into())))].concat()).unwrap();
     assert_eq!(responses(&mut socket, 30_000).len(), 30_000);
 
     let threads = fs::read_dir(format!("/proc/{}/task", bench.cluster.nodes[0].pid().unwrap())).unwrap();

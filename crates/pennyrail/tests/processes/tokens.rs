@@ -6,7 +6,7 @@ use client::{Credentials, Error, PayError, Unknown, Wait, new_transfer_id};
 use ledger::{AccountId, Prefix, Query, Transfer};
 use serde_json::json;
 use server::local::ask;
-use wire::{Answer, Denial, Fingerprint, Grant, Op, Token};
+use wire::{AdminOp, Answer, DataOp, Denial, Fingerprint, Grant, Op, Token};
 
 use crate::harness::{Bench, PROGRAM, TEST_TIMEOUT, assert_fails, currency, eventually};
 
@@ -23,35 +23,44 @@ fn transfer(from: AccountId) -> Transfer {
 fn requests() -> Vec<(&'static str, Op, String, String)> {
     let (id, reserve) = (new_transfer_id(), AccountId::reserve(currency()));
     let body = |from: AccountId| json!({ "from": from.to_string(), "to": "7", "amount": 1 });
-    let pay = |name, from| (name, Op::Pay(transfer(from)), "POST /v1/transfers".into(), body(from).to_string());
+    let pay =
+        |name, from| (name, Op::Data(DataOp::Pay(transfer(from))), "POST /v1/transfers".into(), body(from).to_string());
     let get = |name, op, path: &str| (name, op, format!("GET /v1/{path}"), String::new());
     let outcome = |name, payer: u128| {
-        get(name, Op::Search(Query::Outcome { payer: payer.into(), id }), &format!("accounts/{payer}/transfers/{id}"))
+        get(
+            name,
+            Op::Data(DataOp::Search(Query::Outcome { payer: payer.into(), id })),
+            &format!("accounts/{payer}/transfers/{id}"),
+        )
     };
     let mut both = [body(1001.into()), body(2002.into())];
     both.iter_mut().for_each(|body| body["id"] = json!(id.to_string()));
-    let statement =
-        Op::Search(Query::Statement { account: 1001.into(), period: ledger::Period::ALL, limit: 1, from: None });
-    let (open, issue) = (Op::Open { account: 9.into(), currency: currency() }, 5.try_into().unwrap());
+    let statement = Op::Data(DataOp::Search(Query::Statement {
+        account: 1001.into(),
+        period: ledger::Period::ALL,
+        limit: 1,
+        from: None,
+    }));
+    let (open, issue) = (Op::Data(DataOp::Open { account: 9.into(), currency: currency() }), 5.try_into().unwrap());
     let Transfer { id, from: account, amount, .. } = transfer(1001.into());
     let hold = ledger::Hold { id, account, amount, expires_in: ledger::Lifetime::MAX };
     // No account has this version, so it is allowed and changes nothing.
     let freeze = |name, account| {
-        let op = Op::SetFrozen(ledger::SetFrozen { account, frozen: true, version: 9, nonce: 0 });
+        let op = Op::Data(DataOp::SetFrozen(ledger::SetFrozen { account, frozen: true, version: 9, nonce: 0 }));
         (name, op, format!("PATCH /v1/accounts/{account}"), r#"{"frozen": true, "version": 9}"#.into())
     };
     vec![
-        get("read", Op::Read(1001.into()), "accounts/1001"),
+        get("read", Op::Data(DataOp::Read(1001.into())), "accounts/1001"),
         get("statement", statement, "accounts/1001/entries"),
-        get("audit", Op::Audit, "audit"),
-        get("status", Op::Status, "status"),
+        get("audit", Op::Admin(AdminOp::Audit), "audit"),
+        get("status", Op::Admin(AdminOp::Status), "status"),
         outcome("own-outcome", 1001),
         outcome("outcome", 2002),
         pay("own-pay", 1001.into()),
         pay("pay", 2002.into()),
         (
             "batch",
-            Op::Pay(transfer(2002.into())),
+            Op::Data(DataOp::Pay(transfer(2002.into()))),
             "POST /v1/transfers/batch".into(),
             json!({ "transfers": both }).to_string(),
         ),
@@ -64,7 +73,7 @@ fn requests() -> Vec<(&'static str, Op, String, String)> {
         ),
         (
             "release",
-            Op::ReleaseHold { account: hold.account, id: hold.id },
+            Op::Data(DataOp::ReleaseHold { account: hold.account, id: hold.id }),
             format!("DELETE /v1/accounts/1001/holds/{}", hold.id),
             String::new(),
         ),
@@ -74,12 +83,12 @@ fn requests() -> Vec<(&'static str, Op, String, String)> {
         pay("cashier", AccountId::cashier(currency(), 7.into())),
         (
             "issue",
-            Op::Issue { currency: currency(), supply: issue },
+            Op::Data(DataOp::Issue { currency: currency(), supply: issue }),
             "PUT /v1/currencies/PNY".into(),
             r#"{"supply": 5}"#.into(),
         ),
-        ("merge", Op::Merge(Prefix::ROOT), "POST /v1/shards/merge".into(), r#"{"prefix": ""}"#.into()),
-        get("tokens", Op::TokensAfter(None), "tokens"),
+        ("merge", Op::Admin(AdminOp::Merge(Prefix::ROOT)), "POST /v1/shards/merge".into(), r#"{"prefix": ""}"#.into()),
+        get("tokens", Op::Admin(AdminOp::TokensAfter(None)), "tokens"),
     ]
 }
 
@@ -150,7 +159,7 @@ fn a_stolen_token_cannot_hide_from_its_revocation_behind_a_decoy_with_its_id() {
         ask(
             &bench.cluster.nodes[0].addr,
             &stolen,
-            Op::PutTokenAt(bench.cluster.nodes[0].addr.clone(), decoy.into(), Default::default()),
+            Op::Admin(AdminOp::PutTokenAt(bench.cluster.nodes[0].addr.clone(), decoy.into(), Default::default())),
         )
         .unwrap();
     }

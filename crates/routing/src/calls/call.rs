@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use types::Key;
-use wire::{Addr, Claim, Op, PeerOp, Relay, Request, Route, TokenId, Unavailable};
+use wire::{Addr, Claim, DataOp, Op, PeerOp, Relay, Request, Route, TokenId, Unavailable};
 
 use super::{Work, doubt::RouteId};
 use crate::{Routes, Target, throttle::Queue};
@@ -144,15 +144,16 @@ impl<T> Call<T> {
     pub fn is_prompt(&self) -> bool {
         matches!(
             self.op,
-            Op::Pay(_)
-                | Op::PayWith(_)
-                | Op::Read(_)
-                | Op::Open { .. }
-                | Op::OpenAs { .. }
-                | Op::SetFrozen(_)
-                | Op::ReleaseHold { .. }
-                | Op::ReadHold { .. }
-                | Op::Peer(PeerOp::Deliver(_))
+            Op::Data(
+                DataOp::Pay(_)
+                    | DataOp::PayWith(_)
+                    | DataOp::Read(_)
+                    | DataOp::Open { .. }
+                    | DataOp::OpenAs { .. }
+                    | DataOp::SetFrozen(_)
+                    | DataOp::ReleaseHold { .. }
+                    | DataOp::ReadHold { .. }
+            ) | Op::Peer(PeerOp::Deliver(_))
         ) || self.suits_any_replica()
     }
 }

@@ -12,7 +12,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use types::{Key, Prefix};
-use wire::{Addr, Answer, Denial, Op, Request, Response, Route, RouteVersion, TokenId, Unavailable};
+use wire::{Addr, Answer, DataOp, Denial, Op, Request, Response, Route, RouteVersion, TokenId, Unavailable};
 
 use super::{Call, Calls, retry::SILENCE, throttled::is_paced};
 use crate::{
@@ -91,7 +91,7 @@ impl Doubt {
     }
 
     fn question(&self) -> Request {
-        Request::new(self.id, false, Op::WhoLeads { key: self.key, known: self.route.version() })
+        Request::new(self.id, false, Op::Data(DataOp::WhoLeads { key: self.key, known: self.route.version() }))
     }
 
     pub fn next_hop(&self) -> &Addr {
@@ -140,7 +140,7 @@ impl<T> Calls<T> {
         let Some(key) = call.key.filter(|&key| call.route.is_none() && routes.get(key).is_none()) else { return };
         if now >= self.next_route_fetch {
             (self.next_route_fetch, self.last_id) = (now + SILENCE, self.last_id + 1);
-            let op = Op::WhoLeads { key, known: RouteVersion::NONE };
+            let op = Op::Data(DataOp::WhoLeads { key, known: RouteVersion::NONE });
             self.route_fetch = Some((node.clone(), Request::new(self.last_id, false, op)));
         }
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use types::Key;
-use wire::{Addr, Op, Request, RouteVersion};
+use wire::{Addr, DataOp, Op, Request, RouteVersion};
 
 use super::{Call, Calls, call::Attempt, doubt::Path};
 use crate::Routes;
@@ -27,7 +27,7 @@ impl<T> Calls<T> {
             && let Some(gateway) = owner(routes, self.gateway_key)
         {
             self.last_id += 1;
-            let op = Op::WhoLeads { key: self.gateway_key, known: RouteVersion::NONE };
+            let op = Op::Data(DataOp::WhoLeads { key: self.gateway_key, known: RouteVersion::NONE });
             self.route_fetch = Some((gateway.clone(), Request::new(self.last_id, false, op)));
         }
     }

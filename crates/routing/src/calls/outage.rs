@@ -10,7 +10,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use types::{Key, Prefix};
-use wire::{Addr, Op, PeerOp, Request, RouteVersion, Share, Unavailable};
+use wire::{Addr, AdminOp, DataOp, Op, PeerOp, Request, RouteVersion, Share, Unavailable};
 
 use super::{Call, Calls, retry::SILENCE};
 use crate::Routes;
@@ -44,7 +44,7 @@ impl Need {
         match op {
             Op::Peer(PeerOp::CurrenciesOf(_)) => Some(Need::AnyReplica),
             Op::Peer(PeerOp::CurrencyOf(_)) => Some(Need::Account),
-            Op::Peer(_) | Op::Split(_) | Op::Merge(_) | Op::Upgrade(_) => None,
+            Op::Peer(_) | Op::Admin(AdminOp::Split(_) | AdminOp::Merge(_) | AdminOp::Upgrade(_)) => None,
             _ => Some(Need::Leader),
         }
     }
@@ -121,7 +121,7 @@ impl<T> Calls<T> {
             && now >= self.next_route_fetch
         {
             (self.next_route_fetch, self.last_id) = (now + DOWN_AFTER / 4, self.last_id + 1);
-            self.route_fetch = Some((node.clone(), Request::new(self.last_id, false, Op::Routes)));
+            self.route_fetch = Some((node.clone(), Request::new(self.last_id, false, Op::Data(DataOp::Routes))));
         }
     }
 

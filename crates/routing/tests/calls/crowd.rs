@@ -6,7 +6,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use routing::{Calls, Routes, Target};
 use types::{Key, Marker, Prefix};
-use wire::{Answer, Op, Relay, Request, Response, Route};
+use wire::{Answer, DataOp, Op, Relay, Request, Response, Route};
 
 use crate::world::{addr, route};
 
@@ -66,7 +66,7 @@ impl Crowd {
         let now = Duration::from_millis(self.now);
         for _ in 0..CALLS {
             let (caller, op) =
-                (self.rng.random_range(..self.callers.len()), Op::Read(self.rng.random::<u128>().into()));
+                (self.rng.random_range(..self.callers.len()), Op::Data(DataOp::Read(self.rng.random::<u128>().into())));
             self.callers[caller].start(now, &self.routes, op, Target::Owner, Duration::MAX, self.now);
         }
         for (caller, calls) in self.callers.iter_mut().enumerate() {
@@ -85,7 +85,8 @@ impl Crowd {
         node.credit -= served as f64;
         for (caller, asked, request, queued) in Vec::from_iter(node.queue.drain(..served)) {
             self.nodes[index].delay = (self.now - queued) as u16;
-            let key = if let Op::WhoLeads { key, .. } = request.op { key } else { request.op.key().unwrap() };
+            let key =
+                if let Op::Data(DataOp::WhoLeads { key, .. }) = request.op { key } else { request.op.key().unwrap() };
             let route = self.routes.get(key).unwrap().clone();
             let leader: usize = route.leader().unwrap().addr.as_str().parse().unwrap();
             if leader != index && request.relay != Relay::No {
@@ -93,7 +94,9 @@ impl Crowd {
                 continue;
             }
             let answer = match request.op {
-                Op::WhoLeads { .. } => Answer::StillLeads { queueing_ms: self.nodes[leader].delay, jitter_ms: 0 },
+                Op::Data(DataOp::WhoLeads { .. }) => {
+                    Answer::StillLeads { queueing_ms: self.nodes[leader].delay, jitter_ms: 0 }
+                }
                 _ if leader == index => Answer::Done,
                 _ => Answer::Redirect(route),
             };

@@ -5,7 +5,7 @@ mod storm;
 mod world;
 
 use routing::{Routes, Target};
-use wire::{Answer, Op, Relay, Request, Unavailable};
+use wire::{Answer, DataOp, Op, Relay, Request, Unavailable};
 use world::{Mood, World, addr, route};
 
 /// Each story is played by a busy caller and by a sparse one, with several draws of the jitter.
@@ -67,7 +67,14 @@ fn calls_go_through_followers_while_the_leader_is_cut_off_and_no_longer() {
 fn a_direct_call_never_relays() {
     let mut world = World::new(0);
     world.moods[0] = Mood::CutOffFromCaller;
-    world.calls.start_direct(world.time(), &world.routes, Op::Read(1.into()), Target::Owner, world.deadline(), 0);
+    world.calls.start_direct(
+        world.time(),
+        &world.routes,
+        Op::Data(DataOp::Read(1.into())),
+        Target::Owner,
+        world.deadline(),
+        0,
+    );
     world.run(5000);
     assert_eq!(world.expired, [None]);
     assert!(world.sent.iter().all(|(_, request)| request.relay == Relay::No));
@@ -128,7 +135,8 @@ fn a_leader_that_answers_a_great_burst_late_is_not_taken_for_silent() {
     world.round_trip = 400;
     (0..10_000).for_each(|_| world.call(Target::Owner));
     assert_eq!(world.max_latency(), 400);
-    let inquiries = world.sent.iter().filter(|(_, request)| matches!(request.op, Op::WhoLeads { .. })).count();
+    let inquiries =
+        world.sent.iter().filter(|(_, request)| matches!(request.op, Op::Data(DataOp::WhoLeads { .. }))).count();
     assert_eq!((world.sent.len() - inquiries, inquiries), (20_000, 3));
 }
 
@@ -342,7 +350,7 @@ fn one_failover_after_a_vain_inquiry(mut world: World, queueing: u16, calls_betw
     world.round_trip = 1;
     world.run(800);
     world.queueing = 0;
-    assert!(matches!(world.sent.last(), Some((_, Request { op: Op::WhoLeads { .. }, .. }))));
+    assert!(matches!(world.sent.last(), Some((_, Request { op: Op::Data(DataOp::WhoLeads { .. }), .. }))));
     world.load(100 * calls_between, 100);
     world.latencies.clear();
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use routing::{Calls, Routes, Target};
-use wire::{Addr, Answer, Op, Response, Unavailable};
+use wire::{Addr, Answer, DataOp, Op, Response, Unavailable};
 
 use crate::world::{addr, route};
 
@@ -53,7 +53,7 @@ fn every_call_ends_once_and_none_is_forgotten_until_its_deadline() {
             let (now, is_storm) = (Duration::from_millis(millis), millis < STORM);
             if is_storm && rng.random_bool(busy) {
                 let deadline = now + Duration::from_millis(*[0, 300, 2000, 1_000_000].choose(&mut rng).unwrap());
-                calls.start(now, &routes, Op::Read(1.into()), any_target(&mut rng), deadline, millis);
+                calls.start(now, &routes, Op::Data(DataOp::Read(1.into())), any_target(&mut rng), deadline, millis);
                 open.insert(millis, deadline);
             }
             if is_storm && rng.random_bool(0.005) {
@@ -80,7 +80,7 @@ fn every_call_ends_once_and_none_is_forgotten_until_its_deadline() {
                         false => (0, Answer::Done),
                     };
                     let answer = match (&request.op, answer) {
-                        (Op::WhoLeads { .. }, Answer::Done | Answer::Retry(Unavailable::Crowded)) => {
+                        (Op::Data(DataOp::WhoLeads { .. }), Answer::Done | Answer::Retry(Unavailable::Crowded)) => {
                             Answer::StillLeads { queueing_ms: delay as u16, jitter_ms: 0 }
                         }
                         (_, answer) => answer,

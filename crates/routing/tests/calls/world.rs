@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use routing::{Calls, Routes, Target};
 use types::{Epoch, GroupId, Marker, Prefix};
 use wire::{
-    Addr, Answer, Boot, DiskId, Member, Op, Relay, ReplicaId, Request, Response, Roster, Route, RouteVersion,
+    Addr, Answer, Boot, DataOp, DiskId, Member, Op, Relay, ReplicaId, Request, Response, Roster, Route, RouteVersion,
     Unavailable,
 };
 
@@ -102,7 +102,14 @@ impl World {
     }
 
     pub fn call(&mut self, target: Target) {
-        self.calls.start(self.time(), &self.routes, Op::Read(1.into()), target, self.deadline(), self.now);
+        self.calls.start(
+            self.time(),
+            &self.routes,
+            Op::Data(DataOp::Read(1.into())),
+            target,
+            self.deadline(),
+            self.now,
+        );
     }
 
     /// Runs for `span`, starting a call every `gap`.
@@ -173,7 +180,7 @@ impl World {
             return;
         }
         match self.moods[node].clone() {
-            Mood::Well | Mood::MuteToNodes if let Op::WhoLeads { known, .. } = request.op => {
+            Mood::Well | Mood::MuteToNodes if let Op::Data(DataOp::WhoLeads { known, .. }) = request.op => {
                 self.inquiries.push((node, request.id, known, self.now + 100))
             }
             Mood::Well if node == self.leader() => self.answer(node, request.id, Answer::Done),

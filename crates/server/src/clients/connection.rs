@@ -10,8 +10,8 @@ use access::{ConnectionPermit, Refusal, Tls, TokenState};
 use mio::{Interest, Registry, net::TcpStream};
 use node::{ClientId, Event};
 use wire::{
-    Addr, Answer, Claim, ClusterId, Denial, FrameError, Hello, Op, Request, RequestDecoder, Response, Scope,
-    Unavailable,
+    Addr, AdminOp, Answer, Claim, ClusterId, DataOp, Denial, FrameError, Hello, Op, Request, RequestDecoder, Response,
+    Scope, Unavailable,
 };
 
 use crate::{
@@ -178,7 +178,8 @@ impl Connection {
         for (request, bytes) in requests {
             decoded += bytes;
             // A client must learn which cluster it has reached even when its token's rate is spent, so the first question is free.
-            let is_free = matches!(request.op, Op::Cluster) && !std::mem::replace(&mut self.has_asked_cluster, true);
+            let is_free = matches!(request.op, Op::Data(DataOp::Cluster))
+                && !std::mem::replace(&mut self.has_asked_cluster, true);
             self.was_told_no_cluster |= is_free && auth.cluster.get().is_none();
             let excess = bytes.saturating_sub(usual_bytes(&request.op)) / EXCESS_BYTES_PER_REQUEST;
             let weight = request.op.weight() + excess as u32;
@@ -301,7 +302,7 @@ impl Connection {
 /// How long a request may be before it counts as more than one. A valid token can be longer than any payment.
 fn usual_bytes(op: &Op) -> usize {
     match op {
-        Op::PutTokenAt(_, token, _) if token.grant.validate().is_ok() => wire::MAX_REQUEST_BYTES,
+        Op::Admin(AdminOp::PutTokenAt(_, token, _)) if token.grant.validate().is_ok() => wire::MAX_REQUEST_BYTES,
         _ => USUAL_REQUEST_BYTES,
     }
 }

@@ -21,7 +21,7 @@ pub use ports::{Reservation, reserve_any};
 pub use process::Process;
 use serde_json::json;
 pub use survey::{Shard, ask};
-use wire::{Answer, BackupName, NodeStatus, Op, PolicyEdit};
+use wire::{AdminOp, Answer, BackupName, NodeStatus, Op, PolicyEdit};
 
 use crate::{
     MAX_DEPTH,
@@ -203,7 +203,9 @@ impl Cluster {
                 let (own, mut answer) = (&cluster.own, None);
                 for some in Vec::from_iter(widest.take(count - have)).chunks(MAX_SPLITS_ASKED) {
                     thread::scope(|scope| {
-                        let split = |shard: &Shard| ask(&shard.leader, own, Op::Split(shard.marker.prefix)).ok();
+                        let split = |shard: &Shard| {
+                            ask(&shard.leader, own, Op::Admin(AdminOp::Split(shard.marker.prefix))).ok()
+                        };
                         let asking = Vec::from_iter(some.iter().map(|shard| scope.spawn(move || split(shard))));
                         asking.into_iter().for_each(|it| answer = it.join().expect("a request to split has panicked"));
                     });
@@ -223,8 +225,9 @@ impl Cluster {
                 return Ok(());
             };
             // Only the first shard's leader tells the version, and takes the edit.
-            let send =
-                |node, version| ask(node, &cluster.own, Op::EditPolicyIf(Box::new(edit), Vec::new(), Some(version)));
+            let send = |node, version| {
+                ask(node, &cluster.own, Op::Admin(AdminOp::EditPolicyIf(Box::new(edit), Vec::new(), Some(version))))
+            };
             let takes = |node| match send(node, u64::MAX) {
                 Ok(Answer::OtherVersion(version)) => matches!(send(node, version), Ok(Answer::Done)),
                 _ => false,

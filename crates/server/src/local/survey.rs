@@ -9,7 +9,7 @@ use std::{
 use access::Credentials;
 use anyhow::{Context, Result, ensure};
 use ledger::{Key, Marker};
-use wire::{Addr, Answer, Hello, MAX_FRAME_BYTES, NodeStatus, Op, Request, Response, Role, Roster};
+use wire::{Addr, AdminOp, Answer, Hello, MAX_FRAME_BYTES, NodeStatus, Op, Request, Response, Role, Roster};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -43,7 +43,7 @@ pub fn ask(node: &Addr, credentials: &Credentials, op: Op) -> Result<Answer> {
 }
 
 pub fn status(node: &Addr, credentials: &Credentials) -> Option<NodeStatus> {
-    match ask(node, credentials, Op::Status) {
+    match ask(node, credentials, Op::Admin(AdminOp::Status)) {
         Ok(Answer::Status(status)) => Some(*status),
         _ => None,
     }

@@ -79,8 +79,7 @@ fn kinds(message: &PeerMessage) -> impl Iterator<Item = String> + use<> {
             op: Op::Peer(PeerOp::Import { is_sealed: true, .. } | PeerOp::CheckedImport { is_sealed: true, .. }),
             ..
         }) => Some("sealed_import"),
-        PeerMessage::Request(Request { op: Op::Peer(op), .. }) => Some(op.into()),
-        PeerMessage::Request(request) => Some((&request.op).into()),
+        PeerMessage::Request(request) => Some(request.op.name()),
         PeerMessage::Forward(Envelope { payload: Payload::Request(Request { op: Op::Peer(op), .. }), .. }) => {
             Some(op.into())
         }

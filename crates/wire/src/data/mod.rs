@@ -1,3 +1,4 @@
 //! What an application asks of the ledger, and how tokens share a node.
 
+pub(crate) mod op;
 pub(crate) mod share;

@@ -1,4 +1,5 @@
 //! What only nodes say to each other.
 
 pub(crate) mod health;
+pub(crate) mod op;
 pub(crate) mod packet;

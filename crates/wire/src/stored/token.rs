@@ -1,11 +1,11 @@
-//! Tokens: who may ask what. Nodes keep only a token's fingerprint, so no disk, packet or list gives one away.
+//! Tokens and their grants. Nodes keep only a token's fingerprint, so no disk, packet or list gives one away.
 
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use types::{AccountId, Amount, Marker, Outcome, Query, QueryResult, Record, Terms, Transfer};
+use types::{AccountId, Amount, Marker};
 
-use crate::{Addr, Answer, Intent, Op, Roster, TokenId};
+use crate::{Addr, Roster};
 
 /// What a caller shows to get in. It cannot be printed by accident.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,138 +146,6 @@ impl Grant {
 
     pub fn has(&self, scope: Scope) -> bool {
         self.scopes.contains(&Scope::Admin) || self.scopes.contains(&scope)
-    }
-
-    /// A wallet takes this scope, and an account that serves a reserve takes `Reserve`.
-    fn may_use(&self, account: AccountId, scope: Scope) -> bool {
-        self.has(if account.serves_reserve() { Scope::Reserve } else { scope })
-            && self.payers.as_ref().is_none_or(|payers| payers.contains(&account))
-    }
-
-    fn may_pay_from(&self, account: AccountId) -> bool {
-        self.may_use(account, Scope::Pay)
-    }
-
-    fn may_make(&self, transfer: Transfer, terms: &Terms) -> bool {
-        // Every term is named here, so nobody can add one without saying how a token's limits bear on it.
-        // A refund is limited like any other payment, and so is a capture. A hold is opened by a transfer to its own payer.
-        let Terms { reference: _, fees: _, refund_of: _, hold: _ } = terms;
-        let is_listed = |to| to == transfer.from || self.payees.as_ref().is_none_or(|payees| payees.contains(&to));
-        self.may_pay_from(transfer.from)
-            && terms.legs(transfer).all(|leg| is_listed(leg.to))
-            && self.max_amount.is_none_or(|most| terms.total(transfer.amount) <= most.get())
-    }
-
-    /// Whether a look-up may show it this record. Without `Read`, it sees only a transfer that it could have made itself,
-    /// or the opening of a hold, which names no payee and no balance.
-    pub fn may_see(&self, record: &Record) -> bool {
-        self.has(Scope::Read) || record.terms().opens_hold().is_some() || self.may_make(record.transfer, record.terms())
-    }
-
-    fn may_freeze(&self, account: AccountId) -> bool {
-        // A refill freezes and thaws its currency's logbook.
-        (self.has(Scope::Freeze) || account.is_logbook())
-            && (self.has(Scope::Reserve) || !account.serves_reserve())
-            && self.payers.as_ref().is_none_or(|payers| payers.contains(&account))
-    }
-
-    /// It has no catch-all, so nobody can add an operation without saying who may ask it.
-    pub fn allows(&self, op: &Op) -> bool {
-        match op {
-            Op::Routes | Op::Cluster | Op::WhoLeads { .. } => true,
-            Op::Pay(transfer) => self.may_make(*transfer, Terms::NONE),
-            Op::PayWith(instruction) => self.may_make(instruction.transfer, &instruction.terms),
-            Op::Open { account, .. } | Op::OpenAs { account, .. } => self.may_use(*account, Scope::Open),
-            Op::ReadHold { account, .. } | Op::ReleaseHold { account, .. } => self.may_pay_from(*account),
-            Op::SetFrozen(change) => self.may_freeze(change.account),
-            // It is part of paying, and of looking up an outcome.
-            Op::AwaitCredit { .. } => self.has(Scope::Pay) || self.has(Scope::Reserve) || self.has(Scope::Read),
-            Op::Search(Query::Outcome { payer, .. }) => self.has(Scope::Read) || self.may_pay_from(*payer),
-            Op::Read(_) | Op::Search(Query::Statement { .. }) => self.has(Scope::Read),
-            Op::Status
-            | Op::NodeRecords
-            | Op::ReceiverRoster(_)
-            | Op::Reach(_)
-            | Op::StatusOf(_)
-            | Op::Census
-            | Op::Audit => self.has(Scope::Read),
-            Op::Issue { .. }
-            | Op::IssueAs { .. }
-            | Op::Split(_)
-            | Op::Merge(_)
-            | Op::SetPolicy(_)
-            | Op::Upgrade(_)
-            | Op::Trust(_)
-            | Op::TrustBrokenLogs(_)
-            | Op::TrustWithout(_)
-            | Op::TrustWithoutArchive(_) => self.has(Scope::Admin),
-            Op::Assign(..) | Op::Backup(_) | Op::Tokens | Op::PutToken(..) => self.has(Scope::Admin),
-            Op::TokensAfter(_) | Op::TokenAt(..) | Op::PutTokenAt(..) => self.has(Scope::Admin),
-            Op::EditPolicy(_) | Op::EditPolicyIf(..) | Op::AssignIf(..) => self.has(Scope::Admin),
-            Op::Peer(_) | Op::Search(Query::RefundMark { .. }) => false,
-        }
-    }
-}
-
-impl Answer {
-    /// Makes it fit for a token without [`Scope::Read`]. Such a token is told a balance only where money has moved,
-    /// which shows on the account's statement.
-    pub fn conceal_from(&mut self, grant: &Grant) {
-        match self {
-            Answer::Found(QueryResult::Outcome(Some(record))) if !grant.may_see(record) => {
-                *self = Answer::Denied(Denial::Forbidden)
-            }
-            Answer::Paid { outcome: Outcome::Rejected(reason), .. } => reason.conceal_balance(),
-            Answer::Found(QueryResult::Outcome(Some(record))) => record.conceal_balance(),
-            _ => {}
-        }
-    }
-}
-
-impl Op {
-    /// How much of a token's rate goes on a request whose answer can be long.
-    pub const HEAVY: u32 = 20;
-
-    /// Whether a node lets it in even though the token may have been revoked without its knowledge. An operator needs these
-    /// to see and to revive a cluster that has no majority. None of them moves money, or shows a balance or a token.
-    pub fn is_for_recovery(&self) -> bool {
-        matches!(
-            self,
-            Op::Cluster
-                | Op::Routes
-                | Op::NodeRecords
-                | Op::Status
-                | Op::Reach(_)
-                | Op::StatusOf(_)
-                | Op::Census
-                | Op::Trust(_)
-                | Op::TrustBrokenLogs(_)
-                | Op::TrustWithout(_)
-                | Op::TrustWithoutArchive(_)
-                | Op::Assign(_, Intent::Released)
-                | Op::AssignIf(_, Intent::Released, _)
-        )
-    }
-
-    /// What it puts, if that is the revocation of a token with the caller's own short id.
-    pub fn own_revocation(&self, caller: TokenId) -> Option<(Fingerprint, NodesDigest)> {
-        let Op::PutTokenAt(_, put, seen) = self else { return None };
-        (put.revoked && TokenId::from(put.fingerprint) == caller).then_some((put.fingerprint, *seen))
-    }
-
-    /// How many requests it counts as. Each fee is a payee to check, a credit and an entry, as a payment is.
-    pub fn weight(&self) -> u32 {
-        let is_heavy = matches!(
-            self,
-            Op::Routes
-                | Op::NodeRecords
-                | Op::Status
-                | Op::StatusOf(_)
-                | Op::Census
-                | Op::Audit
-                | Op::Search(Query::Statement { .. })
-        );
-        if is_heavy { Op::HEAVY } else { 1 + self.payment().map_or(0, |(_, terms)| terms.fees.len() as u32) }
     }
 }
 

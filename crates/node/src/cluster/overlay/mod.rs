@@ -15,7 +15,7 @@ mod link;
 use std::{collections::BTreeMap, time::Duration};
 
 use placement::Peers;
-use wire::{Addr, Answer, Envelope, Op, Payload, PeerMessage, PeerOp, Relay, Request, Response};
+use wire::{Addr, Answer, DataOp, Envelope, Op, Payload, PeerMessage, PeerOp, Relay, Request, Response};
 
 use self::{
     graph::{Graph, Paths},
@@ -104,9 +104,8 @@ impl Overlay {
         let can_be_gathered = match &request.op {
             Op::Peer(PeerOp::Deliver(delivery)) => delivery.receipts.len() <= MAX_GATHERED_ITEMS,
             Op::Peer(PeerOp::CurrenciesOf(accounts)) => accounts.len() <= MAX_GATHERED_ITEMS,
-            Op::Peer(PeerOp::CurrencyOf(_) | PeerOp::Cut { .. } | PeerOp::Cursors { .. }) | Op::WhoLeads { .. } => {
-                is_large
-            }
+            Op::Peer(PeerOp::CurrencyOf(_) | PeerOp::Cut { .. } | PeerOp::Cursors { .. })
+            | Op::Data(DataOp::WhoLeads { .. }) => is_large,
             _ if is_first_attempt => self.relayed.binary_search(&request.id).is_ok(),
             op => op.is_routine(),
         };

@@ -17,7 +17,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use ledger::{Handoff, Prefix};
 use routing::Target;
-use wire::{Addr, Answer, Claim, Format, NodeStatus, Op, PeerOp, Unavailable};
+use wire::{Addr, AdminOp, Answer, Claim, Format, NodeStatus, Op, PeerOp, Unavailable};
 
 use self::evidence::{Evidence, Verdict};
 use super::timeouts::{CENSUS_TIMEOUT, MIN_CENSUS_INTERVAL, VOTER_TIMEOUT};
@@ -138,7 +138,9 @@ impl Round {
                 Verdict::Short => return self.fall_short(net),
                 Verdict::Open { nodes, giver } => {
                     *calls += nodes.len() + usize::from(giver.is_some());
-                    nodes.into_iter().for_each(|node| call(self.id, node, Op::Status, CensusRpc::Status, net));
+                    nodes
+                        .into_iter()
+                        .for_each(|node| call(self.id, node, Op::Admin(AdminOp::Status), CensusRpc::Status, net));
                     giver.into_iter().for_each(|(node, split)| ask_for_receiver(self.id, node, split, net));
                 }
                 Verdict::Whole { rest } => {
@@ -187,7 +189,13 @@ fn taker(prefix: Prefix, net: &Network) -> Addr {
 }
 
 fn ask_for_receiver(round: u64, giver: Addr, split: Handoff, net: &mut Network) {
-    call(round, giver, Op::ReceiverRoster(Box::new(split)), CensusRpc::Receiver(split.receiving_group()), net);
+    call(
+        round,
+        giver,
+        Op::Admin(AdminOp::ReceiverRoster(Box::new(split))),
+        CensusRpc::Receiver(split.receiving_group()),
+        net,
+    );
 }
 
 fn call(round: u64, node: Addr, op: Op, rpc: CensusRpc, net: &mut Network) {

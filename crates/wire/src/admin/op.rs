@@ -1,0 +1,98 @@
+//! The operations of an operator.
+
+use std::sync::Arc;
+
+use types::{Handoff, Key, Prefix};
+
+use crate::{Addr, Fingerprint, Format, Intent, NodesDigest, Policy, PolicyDigest, PolicyEdit, Token, Trust};
+
+/// What operators and their tools ask about the cluster itself. Each variant names its answer.
+#[derive(Clone, Debug, PartialEq, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum AdminOp {
+    /// `Status` of this node. If the request is [tagged](crate::Request::tag_id), a node that supports [`Format::V4`] gives `StatusAndFacts`.
+    Status,
+    /// What this other node answers to a tagged `Status`, passed on by the node that is asked. It is sent like `Census`.
+    StatusOf(Addr),
+    /// `NodeRecords` of every node that has not been removed.
+    NodeRecords,
+    /// `ReceiverRoster` of the group that this split makes.
+    ReceiverRoster(Box<Handoff>),
+    /// `Reached`, once the node that is asked has called this one. It calls only a node of which it has a record.
+    Reach(Addr),
+    /// `Whole`, from a census that begins after this request has arrived. It is sent only to a node that supports [`Format::V4`].
+    Census,
+    /// `Audited` or `Unaudited`. Any node gathers it.
+    Audit,
+    /// `Backup`, at once. The first request with this number starts a backup at this node, and repeats ask after it.
+    Backup(u64),
+
+    /// `Begun` or `Conflict`. The prefix must be exactly a shard's.
+    Split(Prefix),
+    /// `Begun` or `Conflict`. The prefix must be exactly that of either sibling.
+    Merge(Prefix),
+    /// `Done` or `Conflict`, for this version of the node's record, and otherwise like `EditPolicyIf`. A release goes to the
+    /// node that is to be released. Any other node can only have it confirmed again.
+    AssignIf(Addr, Intent, Option<u64>),
+    /// `Done`, once it is on two disks at least, with those of most voters of the first key's shard, whose leader takes it.
+    /// `Conflict` if the policy is none of these; with none, it may be any. `OtherVersion` if the policy does not have
+    /// this version, and `Invalid` if it names none.
+    EditPolicyIf(Box<PolicyEdit>, Vec<PolicyDigest>, Option<u64>),
+    /// `Done` like `EditPolicyIf`: the cluster writes this format or a later one. `Conflict` if a node does not support it.
+    /// It goes to the leader of the first key.
+    Upgrade(Format),
+
+    /// `Tokens`: a page of those that this node knows, in order of their fingerprints. The last page is empty.
+    TokensAfter(Option<Fingerprint>),
+    /// `Tokens`: one with this id, or none. Only the node at this address answers it.
+    TokenAt(Addr, u64),
+    /// `TokenPut`, once the node at this address has the token or its revocation on disk. Or `Conflict`, if there are too many.
+    /// The digest is of the nodes that the caller will ask in any case. A token that revokes itself makes it
+    /// [with the rosters](NodesDigest::with_rosters) that it has read at this node.
+    PutTokenAt(Addr, Arc<Token>, NodesDigest),
+
+    /// `Trusted`. It is sent only to a node that supports [`Format::V4`].
+    TrustWithout(Box<Trust>),
+    /// `Trusted`: this node's leaders that wait for the archive after a reboot may serve without it. The prefix is as in `Trust`.
+    TrustWithoutArchive(Prefix),
+    /// `Trusted`: this node's leaderless replicas may vote again, though nothing vouches for its disk.
+    /// Only those of shards whose lowest key is under the prefix.
+    /// It names no lost disk, so a node that supports `TrustWithout` refuses it unless it would change nothing.
+    Trust(Prefix),
+    /// `Trust`, also for the replicas whose log ended in a broken record, which that passes over.
+    TrustBrokenLogs(Prefix),
+
+    /// `OtherVersion`, with the version that this node knows, if its id is [tagged](crate::Request::tag_id). Otherwise `Invalid`.
+    Assign(Addr, Intent),
+    /// `Invalid`, since it names no version.
+    SetPolicy(Box<Policy>),
+    /// `Invalid`, since it names no version.
+    EditPolicy(Box<PolicyEdit>),
+    /// `Invalid`. See `TokensAfter`.
+    Tokens,
+    /// `Invalid`. See `PutTokenAt`.
+    PutToken(Arc<Token>, NodesDigest),
+}
+
+impl AdminOp {
+    /// The key whose owner must answer. With none, the request is for the node that is asked.
+    pub fn key(&self) -> Option<Key> {
+        use AdminOp::*;
+        match self {
+            Split(prefix) => Some(prefix.first()),
+            // The 1-sibling gives, so it decides.
+            Merge(prefix) => Some(prefix.parent().unwrap_or(*prefix).last()),
+            AssignIf(..) | EditPolicyIf(..) | EditPolicy(_) | Upgrade(_) => Some(Key(0)),
+            Status | StatusOf(_) | NodeRecords | ReceiverRoster(_) | Reach(_) | Census | Audit | Backup(_) => None,
+            TokensAfter(_) | TokenAt(..) | PutTokenAt(..) => None,
+            TrustWithout(_) | TrustWithoutArchive(_) | Trust(_) | TrustBrokenLogs(_) => None,
+            Assign(..) | SetPolicy(_) | Tokens | PutToken(..) => None,
+        }
+    }
+
+    /// Whether it is a form of `trust`, which takes the nodes' own secret.
+    pub fn is_trust(&self) -> bool {
+        use AdminOp::*;
+        matches!(self, TrustWithout(_) | TrustWithoutArchive(_) | Trust(_) | TrustBrokenLogs(_))
+    }
+}

@@ -1,0 +1,81 @@
+//! The operations of an application.
+
+use types::{
+    AccountId, Amount, Currency, Instruction, Key, Opener, Query, ReceiptId, SetFrozen, Terms, Transfer, TransferId,
+};
+
+use crate::RouteVersion;
+
+/// What an application asks about accounts and money, or to find the node that has them. Each variant names its answer.
+#[derive(Clone, Debug, PartialEq, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum DataOp {
+    /// `Paid`, once the transfer is committed or rejected.
+    Pay(Transfer),
+    /// `Pay`, for a transfer that has terms. [`DataOp::payment`] treats the two alike.
+    PayWith(Box<Instruction>),
+    /// `Done`, once the payee has been credited with this receipt: its transfer is then settled.
+    AwaitCredit { payee: AccountId, receipt: ReceiptId },
+    /// `Account`: a linearizable read.
+    Read(AccountId),
+    /// `Found`: a page of a statement, or what became of a transfer. It is linearizable too.
+    Search(Query),
+
+    /// `Opened`, `UnknownCurrency`, or `Conflict` if it exists with another currency.
+    Open { account: AccountId, currency: Currency },
+    /// `Open`, which says whether this call created the account, or else `OpenerForgotten`. It is sent only after a probe's
+    /// `NotOpen` has given a count.
+    OpenAs { account: AccountId, currency: Currency, opener: Opener },
+    /// `Opened`, or `Conflict` if the currency exists with another supply.
+    Issue { currency: Currency, supply: Amount },
+    /// `Issue`, likewise.
+    IssueAs { currency: Currency, supply: Amount, opener: Opener },
+    /// `Account`, as the change left it, or `OtherVersion`.
+    SetFrozen(SetFrozen),
+    /// `HoldIsOpen`, or else `Released`: a linearizable read.
+    ReadHold { account: AccountId, id: TransferId },
+    /// `Released`. Send it only for a hold that is known to have been opened, or a late copy could close one that is
+    /// opened after the answer. A hold is opened, and captured, by `PayWith`.
+    ReleaseHold { account: AccountId, id: TransferId },
+
+    /// `Routes`: this node's hints.
+    Routes,
+    /// `Redirect` to a later route than the `known` one, or `StillLeads`. The node holds it until it can tell which.
+    /// While a shard is lost, `Routes` may come first, and a `Retry` may be followed by one of those when it is back.
+    WhoLeads { key: Key, known: RouteVersion },
+    /// `Cluster`: the one that this node belongs to, if it has joined.
+    Cluster,
+}
+
+impl DataOp {
+    /// The transfer that it asks for, and its terms.
+    #[inline]
+    pub fn payment(&self) -> Option<(Transfer, &Terms)> {
+        match self {
+            DataOp::Pay(transfer) => Some((*transfer, Terms::NONE)),
+            DataOp::PayWith(instruction) => Some((instruction.transfer, &instruction.terms)),
+            _ => None,
+        }
+    }
+
+    /// The key whose owner must answer. With none, any node answers for itself.
+    #[inline]
+    pub fn key(&self) -> Option<Key> {
+        match self {
+            DataOp::Pay(Transfer { from: account, .. })
+            | DataOp::AwaitCredit { payee: account, .. }
+            | DataOp::Read(account)
+            | DataOp::Open { account, .. }
+            | DataOp::OpenAs { account, .. }
+            | DataOp::SetFrozen(SetFrozen { account, .. })
+            | DataOp::ReadHold { account, .. }
+            | DataOp::ReleaseHold { account, .. } => Some(account.key()),
+            DataOp::PayWith(instruction) => Some(instruction.transfer.from.key()),
+            DataOp::Search(query) => Some(query.account().key()),
+            DataOp::Issue { currency, .. } | DataOp::IssueAs { currency, .. } => {
+                Some(AccountId::reserve(*currency).key())
+            }
+            DataOp::Routes | DataOp::WhoLeads { .. } | DataOp::Cluster => None,
+        }
+    }
+}

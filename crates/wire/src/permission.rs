@@ -1,0 +1,129 @@
+//! Who may ask what, what they may see of the answer, and what a request costs their token.
+
+use types::{AccountId, Outcome, Query, QueryResult, Record, Terms, Transfer};
+
+use crate::{AdminOp, Answer, DataOp, Denial, Fingerprint, Grant, Intent, NodesDigest, Op, Scope, TokenId};
+
+impl Grant {
+    /// A wallet takes this scope, and an account that serves a reserve takes `Reserve`.
+    fn may_use(&self, account: AccountId, scope: Scope) -> bool {
+        self.has(if account.serves_reserve() { Scope::Reserve } else { scope })
+            && self.payers.as_ref().is_none_or(|payers| payers.contains(&account))
+    }
+
+    fn may_pay_from(&self, account: AccountId) -> bool {
+        self.may_use(account, Scope::Pay)
+    }
+
+    fn may_make(&self, transfer: Transfer, terms: &Terms) -> bool {
+        // Every term is named here, so nobody can add one without saying how a token's limits bear on it.
+        // A refund is limited like any other payment, and so is a capture. A hold is opened by a transfer to its own payer.
+        let Terms { reference: _, fees: _, refund_of: _, hold: _ } = terms;
+        let is_listed = |to| to == transfer.from || self.payees.as_ref().is_none_or(|payees| payees.contains(&to));
+        self.may_pay_from(transfer.from)
+            && terms.legs(transfer).all(|leg| is_listed(leg.to))
+            && self.max_amount.is_none_or(|most| terms.total(transfer.amount) <= most.get())
+    }
+
+    /// Whether a look-up may show it this record. Without `Read`, it sees only a transfer that it could have made itself,
+    /// or the opening of a hold, which names no payee and no balance.
+    pub fn may_see(&self, record: &Record) -> bool {
+        self.has(Scope::Read) || record.terms().opens_hold().is_some() || self.may_make(record.transfer, record.terms())
+    }
+
+    fn may_freeze(&self, account: AccountId) -> bool {
+        // A refill freezes and thaws its currency's logbook.
+        (self.has(Scope::Freeze) || account.is_logbook())
+            && (self.has(Scope::Reserve) || !account.serves_reserve())
+            && self.payers.as_ref().is_none_or(|payers| payers.contains(&account))
+    }
+
+    /// It has no catch-all, so nobody can add an operation without saying who may ask it.
+    pub fn allows(&self, op: &Op) -> bool {
+        match op {
+            Op::Data(op) => self.allows_data(op),
+            Op::Admin(op) => self.has(op.scope()),
+            Op::Peer(_) => false,
+        }
+    }
+
+    fn allows_data(&self, op: &DataOp) -> bool {
+        match op {
+            DataOp::Routes | DataOp::Cluster | DataOp::WhoLeads { .. } => true,
+            DataOp::Pay(transfer) => self.may_make(*transfer, Terms::NONE),
+            DataOp::PayWith(instruction) => self.may_make(instruction.transfer, &instruction.terms),
+            DataOp::Open { account, .. } | DataOp::OpenAs { account, .. } => self.may_use(*account, Scope::Open),
+            DataOp::ReadHold { account, .. } | DataOp::ReleaseHold { account, .. } => self.may_pay_from(*account),
+            DataOp::SetFrozen(change) => self.may_freeze(change.account),
+            // It is part of paying, and of looking up an outcome.
+            DataOp::AwaitCredit { .. } => self.has(Scope::Pay) || self.has(Scope::Reserve) || self.has(Scope::Read),
+            DataOp::Search(Query::Outcome { payer, .. }) => self.has(Scope::Read) || self.may_pay_from(*payer),
+            DataOp::Read(_) | DataOp::Search(Query::Statement { .. }) => self.has(Scope::Read),
+            DataOp::Issue { .. } | DataOp::IssueAs { .. } => self.has(Scope::Admin),
+            DataOp::Search(Query::RefundMark { .. }) => false,
+        }
+    }
+}
+
+impl AdminOp {
+    fn scope(&self) -> Scope {
+        use AdminOp::*;
+        match self {
+            Status | StatusOf(_) | NodeRecords | ReceiverRoster(_) | Reach(_) | Census | Audit => Scope::Read,
+            Backup(_) | Split(_) | Merge(_) | AssignIf(..) | EditPolicyIf(..) | Upgrade(_) => Scope::Admin,
+            TokensAfter(_) | TokenAt(..) | PutTokenAt(..) => Scope::Admin,
+            TrustWithout(_) | TrustWithoutArchive(_) | Trust(_) | TrustBrokenLogs(_) => Scope::Admin,
+            Assign(..) | SetPolicy(_) | EditPolicy(_) | Tokens | PutToken(..) => Scope::Admin,
+        }
+    }
+}
+
+impl Answer {
+    /// Makes it fit for a token without [`Scope::Read`]. Such a token is told a balance only where money has moved,
+    /// which shows on the account's statement.
+    pub fn conceal_from(&mut self, grant: &Grant) {
+        match self {
+            Answer::Found(QueryResult::Outcome(Some(record))) if !grant.may_see(record) => {
+                *self = Answer::Denied(Denial::Forbidden)
+            }
+            Answer::Paid { outcome: Outcome::Rejected(reason), .. } => reason.conceal_balance(),
+            Answer::Found(QueryResult::Outcome(Some(record))) => record.conceal_balance(),
+            _ => {}
+        }
+    }
+}
+
+impl Op {
+    /// How much of a token's rate goes on a request whose answer can be long.
+    pub const HEAVY: u32 = 20;
+
+    /// Whether a node lets it in even though the token may have been revoked without its knowledge. An operator needs these
+    /// to see and to revive a cluster that has no majority. None of them moves money, or shows a balance or a token.
+    pub fn is_for_recovery(&self) -> bool {
+        use AdminOp::*;
+        match self {
+            Op::Data(op) => matches!(op, DataOp::Cluster | DataOp::Routes),
+            Op::Admin(NodeRecords | Status | Reach(_) | StatusOf(_) | Census) => true,
+            Op::Admin(Assign(_, intent) | AssignIf(_, intent, _)) => *intent == Intent::Released,
+            Op::Admin(op) => op.is_trust(),
+            Op::Peer(_) => false,
+        }
+    }
+
+    /// What it puts, if that is the revocation of a token with the caller's own short id.
+    pub fn own_revocation(&self, caller: TokenId) -> Option<(Fingerprint, NodesDigest)> {
+        let Op::Admin(AdminOp::PutTokenAt(_, put, seen)) = self else { return None };
+        (put.revoked && TokenId::from(put.fingerprint) == caller).then_some((put.fingerprint, *seen))
+    }
+
+    /// How many requests it counts as. Each fee is a payee to check, a credit and an entry, as a payment is.
+    pub fn weight(&self) -> u32 {
+        use AdminOp::*;
+        match self {
+            Op::Data(DataOp::PayWith(instruction)) => 1 + instruction.terms.fees.len() as u32,
+            Op::Data(DataOp::Routes | DataOp::Search(Query::Statement { .. })) => Op::HEAVY,
+            Op::Admin(NodeRecords | Status | StatusOf(_) | Census | Audit) => Op::HEAVY,
+            _ => 1,
+        }
+    }
+}
