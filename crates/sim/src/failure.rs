@@ -40,6 +40,8 @@ pub enum Failure {
     ForgottenFence(usize),
     #[error("two live ledgers: a replaced cluster answered {0}")]
     TwoLedgers(String),
+    #[error("a confirmed order was undone: {0}")]
+    LostOrder(String),
     #[error("a senseless answer: {0}")]
     Senseless(String),
     #[error("stuck: {0}")]

@@ -67,14 +67,21 @@ pub type Client = Session<usize>;
 impl World {
     /// Starts a call, and returns its place in [`World::calls`].
     pub fn ask(&mut self, client: usize, ask: Ask) -> Result<usize, Failure> {
-        let call = self.calls.len();
-        self.trace(|| format!("c{client} asks #{call}: {ask:?}"));
         let is_operator = matches!(
             ask,
             Ask::Split(_) | Ask::Merge(_) | Ask::Audit | Ask::Assign(..) | Ask::Backup(..) | Ask::Upgrade(_)
         );
-        let is_early = ask.payment().is_some_and(|(transfer, ..)| transfer.id.date() > self.date());
-        let deadline = self.now + if is_operator || is_early { OPERATOR_TIMEOUT } else { Duration::from_hours(1) };
+        let timeout = if is_operator || self.is_early(&ask) { OPERATOR_TIMEOUT } else { Duration::from_hours(1) };
+        self.ask_within(client, ask, timeout)
+    }
+
+    fn is_early(&self, ask: &Ask) -> bool {
+        ask.payment().is_some_and(|(transfer, ..)| transfer.id.date() > self.date())
+    }
+
+    pub(crate) fn ask_within(&mut self, client: usize, ask: Ask, timeout: Duration) -> Result<usize, Failure> {
+        let (call, is_early, deadline) = (self.calls.len(), self.is_early(&ask), self.now + timeout);
+        self.trace(|| format!("c{client} asks #{call}: {ask:?}"));
         self.calls.push(Call { client, ask: ask.clone(), start: self.now, is_early, reply: None, settled: None });
         self.open_calls += 1;
         self.clients[client].start(self.now, ask, deadline, call);
@@ -209,12 +216,14 @@ impl World {
             Reply::Read(Ok(_)) | Reply::Opened(Err(Error::Conflict(_))) | Reply::Trusted(Ok(_)) => {
                 return Ok(());
             }
+            Reply::Tokens(Ok(_)) | Reply::TokenPut(Ok(_)) => return Ok(()),
             Reply::Begun(Ok(_) | Err(Error::Unknown(_))) | Reply::Done(Ok(())) => return Ok(()),
             Reply::Done(Err(Error::Conflict(_) | Error::Unknown(_)))
                 if matches!(self.calls[call].ask, Ask::Assign(..) | Ask::ConfirmRelease(_) | Ask::Upgrade(_)) =>
             {
                 return Ok(());
             }
+            Reply::Done(Err(Error::Unknown(_))) if matches!(self.calls[call].ask, Ask::EditPolicy(_)) => return Ok(()),
             // Only a client that has read the policy can be told that it has changed since.
             Reply::Done(Err(Error::Conflict(_)))
                 if let Call { ask: Ask::ReplacePolicy(_), client, .. } = self.calls[call]

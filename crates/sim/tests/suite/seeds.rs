@@ -104,6 +104,14 @@ fn a_cluster_is_upgraded_under_faults() {
 }
 
 #[test]
+fn a_confirmed_edit_of_the_policy_outlasts_faults_without_gossip() {
+    (0..40).into_par_iter().for_each(|seed| {
+        let hint = "to see why: cargo run --release -p sim -- trace --faults orders";
+        seeded::run(Faults::Orders, seed, 0).unwrap_or_else(|failure| panic!("seed {seed}: {failure}\n{hint} {seed}"));
+    });
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("../failed-seeds.txt").lines().map(|line| line.split('#').next().unwrap_or_default());
     let seeds: Vec<u64> = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed")).collect();
