@@ -67,5 +67,12 @@ So every request that a node answers by itself takes the check by vouched voters
 It costs each status and scrape a round trip to six voters at most. A node keeps to the same ones while they answer, so scrapes open no more connections in a larger cluster.
 A node without a majority gives Prometheus a 503. The first attempt broke audits and backups through a seed that is cut off, and the tests in `isolation.rs` caught it: the library learns the routes first.
 
+**The fourth fix, for later voters.** The gap that had only been reasoned about is real, and a split has it too. With every request for tokens lost, one move or one split left a majority of a shard without a revocation that two voters of three had.
+Now the revocations that a peer has not shown go at the head of each packet with an entry, a snapshot, a parcel or an acknowledgement (`succession.rs`). The tests are the simulator's two `a_revocation_passes_to_*`.
+It costs two look-ups in a map for each packet, and no bytes while the two nodes agree. To drop Raft's messages until the receiver had asked lost on paper: each new token would stall payments.
+A node of 0.1.0 takes such revocations, but sends none.
+
+A drill's controls took an admin's token unchecked, and cannot check one, since they must heal a cut. They now take only the nodes' secret.
+
 **What no check can reach.** A node that is cut off still tells any token that it knows the routes, as each redirect does. To check those would put a round trip before payments.
 And if most of a shard's folders are put back and the archive never had the revocation, nothing in reach has it. A payment is lost in the same way.

@@ -19,7 +19,7 @@ use std::{
 };
 
 use rand::Rng;
-use wire::{Addr, Answer, Fingerprint, PeerMessage, Response, Scope, Token, TokenId, TokensVersion};
+use wire::{Addr, Answer, Fingerprint, Grant, PeerMessage, Response, Scope, Token, TokenId, TokensVersion};
 
 use super::gossip::Hints;
 use crate::{
@@ -31,6 +31,8 @@ use crate::{
 const MAX_TOKENS: usize = 10_000;
 /// The tokens in one page of the list. The largest token takes about 2 KiB.
 const PAGE_TOKENS: usize = 256;
+/// The most payers and payees that the revocations at the head of one packet name. They take about a megabyte.
+const MAX_CARRIED_ACCOUNTS: usize = 50_000;
 /// The least time between two requests for another node's tokens.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 /// The pause after an attempt to write revocations to the archive has failed.
@@ -53,6 +55,8 @@ pub struct Tokens {
     /// Each change in the order that this run learned it, with the version before it.
     changes: Vec<(TokensVersion, Arc<Token>)>,
     next_request: Duration,
+    /// For each peer, the latest of this node's versions that it has shown.
+    shown: BTreeMap<Addr, TokensVersion>,
     /// Nodes that wait for the tokens. Each has its version, and the log write that holds its address, which must be
     /// synced first.
     requesters: BTreeMap<Addr, (TokensVersion, u64)>,
@@ -162,10 +166,35 @@ impl Tokens {
 
     /// A lesser version may have a revocation too. Otherwise a thief could keep it out by making tokens here.
     pub(crate) fn compare(&mut self, with: &Addr, theirs: TokensVersion, env: &mut Env) {
-        if !self.includes(theirs) && env.now >= self.next_request {
+        let is_included = self.includes(theirs);
+        match self.shown.get_mut(with) {
+            Some(shown) if is_included => *shown = theirs,
+            // It has gone back to an older folder.
+            Some(shown) if theirs.changes <= shown.changes => *shown = TokensVersion::default(),
+            None if is_included => _ = self.shown.insert(with.clone(), theirs),
+            _ => {}
+        }
+        if !is_included && env.now >= self.next_request {
             self.next_request = env.now + REQUEST_INTERVAL;
             env.output.send(with, PeerMessage::WhichTokens(self.version));
         }
+    }
+
+    /// The revocations that a peer is not known to have. If they are too large to go with each packet, as a thief's decoys may
+    /// be, they go with only their names and scopes.
+    pub(crate) fn revocations_for(&self, peer: &Addr) -> Vec<Arc<Token>> {
+        let since = self.shown.get(peer).and_then(|&shown| self.changes_since(shown)).unwrap_or(&self.changes);
+        let revoked = since.iter().map(|(_, token)| token).filter(|token| token.revoked);
+        let lists = revoked.clone().flat_map(|token| token.grant.payers.iter().chain(&token.grant.payees));
+        if lists.map(BTreeSet::len).sum::<usize>() <= MAX_CARRIED_ACCOUNTS {
+            return revoked.cloned().collect();
+        }
+        let bare = |Token { fingerprint, grant, .. }: &Token| Token {
+            fingerprint: *fingerprint,
+            grant: Grant { scopes: grant.scopes.clone(), ..Grant::unlimited(&grant.name) },
+            revoked: true,
+        };
+        revoked.map(|token| bare(token).into()).collect()
     }
 
     /// Queues a node's request for the tokens. A removed node is ignored until gossip shows that it has returned to
@@ -245,7 +274,7 @@ impl Tokens {
 
 #[cfg(test)]
 mod tests {
-    use wire::{AdminOp, Format, Grant, NodesDigest, Op, Request};
+    use wire::{AdminOp, Format, NodesDigest, Op, Request};
 
     use super::*;
     use crate::{ClientId, Config, Event, Limits, LogWrite, Node, Now, Recovery, testing};
@@ -286,6 +315,25 @@ mod tests {
             asker.learn(token(1, true).into(), env);
             assert_eq!(asker.includes(tokens.version()), known == 2);
         }
+    }
+
+    #[test]
+    fn a_peer_is_sent_only_the_revocations_that_it_has_not_shown_and_large_ones_are_cut_down() {
+        let mut node = testing::start(testing::config("n1"), Recovery::default()).unwrap();
+        let (env, mut tokens, peer) = (&mut node.cx.env, Tokens::default(), Addr::from("n2"));
+        let changes = [(1, true), (2, false), (3, true)];
+        changes.iter().for_each(|&(byte, revoked)| tokens.learn(token(byte, revoked).into(), env));
+        assert_eq!(tokens.revocations_for(&peer).len(), 2);
+        let ahead = [&changes[..], &[(4, false)]].concat();
+        for (theirs, lacking) in [(&changes[..1], 1), (&changes, 0), (&ahead, 0), (&[(2, false)], 2)] {
+            tokens.compare(&peer, version_after(theirs), env);
+            assert_eq!(tokens.revocations_for(&peer).len(), lacking);
+        }
+
+        let mut wide = token(5, true);
+        wide.grant.payers = Some((0..=MAX_CARRIED_ACCOUNTS as u128).map(ledger::AccountId::from).collect());
+        tokens.learn(wide.into(), env);
+        assert_eq!(tokens.revocations_for(&peer).pop(), Some(token(5, true).into()));
     }
 
     fn with_credentials(recovery: Recovery) -> Node {

@@ -25,6 +25,10 @@ pub(crate) fn is_vote(message: &RaftMessage) -> bool {
     KINDS.get(usize::from(message.kind)) == Some(&MessageType::MsgRequestVoteResponse) && !message.reject
 }
 
+pub(crate) fn is_acknowledgement(message: &RaftMessage) -> bool {
+    KINDS.get(usize::from(message.kind)) == Some(&MessageType::MsgAppendResponse) && !message.reject
+}
+
 /// The fields for vouching and flow control are left at their defaults, for the caller to fill in.
 pub(super) fn encode(message: &Message) -> RaftMessage {
     let kind = KINDS

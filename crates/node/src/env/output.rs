@@ -107,13 +107,13 @@ impl Output {
 
     /// Turns the queued messages into packets. Responses to clients go last, since a delayed write or packet holds up a
     /// whole batch and a delayed response only one caller.
-    pub fn flush(&mut self, packet: impl Fn(Vec<PeerMessage>) -> Packet) {
+    pub fn flush(&mut self, packet: impl Fn(&Addr, Vec<PeerMessage>) -> Packet) {
         for (to, mut messages) in std::mem::take(&mut self.messages) {
             while !messages.is_empty() {
                 let mut bulky = messages.iter().enumerate().filter(|(_, message)| message.is_bulky());
                 let end = bulky.nth(PACKET_BULKY_MESSAGES).map_or(messages.len(), |(position, _)| position);
                 let rest = messages.split_off(end.min(PACKET_MESSAGES));
-                self.effects.push(Effect::Send(to.clone(), packet(std::mem::replace(&mut messages, rest))));
+                self.effects.push(Effect::Send(to.clone(), packet(&to, std::mem::replace(&mut messages, rest))));
             }
         }
         self.effects.extend(self.responses.drain(..).map(|it| Effect::Respond(it.client, it.response)));

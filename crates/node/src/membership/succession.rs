@@ -14,11 +14,21 @@
 //! No handoff moves the first key, since a split's giver keeps the lower half, and a merge's receiver has it already.
 //! A restored cluster has new nodes, and the policy that the backup's node knew. So that node is sent the policy with each
 //! answer about the first shard's copy.
+//!
+//! **Revocations** pass on in the same way, in every shard. Those that a peer has not shown go with each entry, snapshot,
+//! acknowledgement and parcel. So a leader has any that a quorum has, before it commits a roster or a seal, and a new voter
+//! has them before it has the shard.
 
 use ledger::Key;
-use wire::{Answer, Gossip, Intent, Op, Order, PeerMessage, PeerOp, RaftMessage, Request, Response};
+use wire::{
+    Addr, Answer, Gossip, Intent, Op, Order, PeerMessage, PeerOp, RaftMessage, Request, Response, TokensVersion,
+};
 
-use crate::{cluster::gossip::Hints, consensus::codec::is_vote, group::Groups};
+use crate::{
+    cluster::{gossip::Hints, tokens::Tokens},
+    consensus::codec::{is_acknowledgement, is_vote},
+    group::Groups,
+};
 
 /// One packet's messages, after the orders that they must not arrive without.
 pub(crate) fn with_orders(mut messages: Vec<PeerMessage>, groups: &impl Groups, hints: &Hints) -> Vec<PeerMessage> {
@@ -30,6 +40,17 @@ pub(crate) fn with_orders(mut messages: Vec<PeerMessage>, groups: &impl Groups, 
         let node_records = if needs_all { hints.node_records().values().cloned().collect() } else { Vec::new() };
         let policy = Some((hints.policy_version(), hints.policy()));
         messages.insert(0, PeerMessage::Gossip(Box::new(Gossip { node_records, policy, ..Gossip::default() })));
+    }
+    messages
+}
+
+/// One packet's messages, after the revocations that they must not arrive without.
+pub(crate) fn with_revocations(mut messages: Vec<PeerMessage>, to: &Addr, tokens: &Tokens) -> Vec<PeerMessage> {
+    if messages.iter().any(|message| message.is_bulky() || message.raft().is_some_and(is_acknowledgement)) {
+        let tokens = tokens.revocations_for(to);
+        if !tokens.is_empty() {
+            messages.insert(0, PeerMessage::Tokens { since: TokensVersion::default(), tokens });
+        }
     }
     messages
 }

@@ -1,4 +1,5 @@
 //! A confirmed order reaches the first shard's later leaders and voters, and its backups, with no help from gossip.
+//! A revocation reaches the later voters of every shard in the same way.
 
 use std::time::Duration;
 
@@ -6,7 +7,7 @@ use client::{Ask, Reply};
 use ledger::{Key, Prefix};
 use rand::{SeedableRng, rngs::SmallRng};
 use sim::{Damage, Fault, FaultId, Parties, Party, Shape, World};
-use wire::{Formats, PolicyEdit, ReplicaStatus, Role};
+use wire::{Fingerprint, Formats, Grant, Intent, NodesDigest, PolicyEdit, ReplicaStatus, Role, Token};
 
 const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
@@ -172,4 +173,48 @@ fn a_restore_has_the_policy_that_was_confirmed_before_its_backup() {
         restored.run_for(3 * SECOND).unwrap();
         assert!(restored.nodes().all(|node| has_order(&restored, node)), "a confirmed order was undone");
     }
+}
+
+const STOLEN: Fingerprint = Fingerprint([7; 32]);
+
+fn has_revocation(world: &mut World, node: usize) -> bool {
+    let call = world.ask(0, Ask::TokenAt(Party::Node(node).addr(), STOLEN.id())).unwrap();
+    world.run_for(50 * MS).unwrap();
+    matches!(&world.calls()[call].reply, Some((_, Reply::Tokens(Ok(tokens)))) if !tokens.is_empty())
+}
+
+/// Two of the voters have a revocation, and nobody can ask for it. Then the first of the two is the subject of a change.
+fn assert_every_later_quorum_has_the_revocation(change: fn(usize) -> Ask) {
+    for (seed, places) in [[0, 1], [1, 0], [1, 2], [2, 1]].into_iter().enumerate() {
+        let mut world = cluster(seed as u64);
+        let before = voters(&world);
+        let holders = places.map(|place| before[place]);
+        world.ask(1, change(holders[0])).unwrap();
+        world.inject(Fault::NoTokenRequests).unwrap();
+        for node in holders {
+            let token = Token { fingerprint: STOLEN, grant: Grant::unlimited("stolen"), revoked: true };
+            world.ask(0, Ask::PutTokenAt(Party::Node(node).addr(), token.into(), NodesDigest::default())).unwrap();
+        }
+        world.run_for(8 * SECOND).unwrap();
+
+        let leaders = world.nodes().flat_map(|node| world.replicas(node)).filter(|it| it.role == Role::Leader);
+        let nodes =
+            |it: ReplicaStatus| Vec::from_iter(it.roster.voters.iter().map(|voter| Party::node_at(&voter.addr)));
+        let rosters = Vec::from_iter(leaders.map(nodes));
+        assert!(rosters.iter().flatten().any(|node| !before.contains(node)), "seed {seed}: no voter is new");
+        for roster in rosters {
+            let lacking = roster.iter().filter(|&&node| !has_revocation(&mut world, node)).count();
+            assert!(2 * lacking < roster.len(), "seed {seed}: most of {roster:?} lack a confirmed revocation");
+        }
+    }
+}
+
+#[test]
+fn a_revocation_passes_to_the_voter_that_replaces_one_of_its_holders() {
+    assert_every_later_quorum_has_the_revocation(|holder| Ask::Assign(Party::Node(holder).addr(), Intent::Drain));
+}
+
+#[test]
+fn a_revocation_passes_to_the_voters_of_a_splits_new_shard() {
+    assert_every_later_quorum_has_the_revocation(|_| Ask::Split(Prefix::ROOT));
 }

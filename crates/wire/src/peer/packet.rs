@@ -65,6 +65,7 @@ pub enum PeerMessage {
     /// "Which tokens do you know, beyond this version?"
     WhichTokens(TokensVersion),
     /// With those of version `since`, these are all that the sender knows, unless they would be too many for a frame.
+    /// Unasked, it has only revocations.
     Tokens {
         since: TokensVersion,
         tokens: Vec<Arc<Token>>,

@@ -275,7 +275,7 @@ impl Group {
             consensus.vouching.clear(&consensus.raw.raft);
         }
         consensus.confirm_vouching(env);
-        env.output.flush(testing::packet);
+        env.output.flush(|_, messages| testing::packet(messages));
         for effect in env.output.effects.drain(..) {
             let Effect::Send(_, packet) = effect else { continue };
             for message in packet.messages {
