@@ -5,10 +5,10 @@
 //! restores come in one order, and a copy of any link, wherever it is found, leads to the last.
 //!
 //! **Invariant:** the last link accounts for every lease that may still run, in this cluster and in those that it replaces.
-//! And a link counts as the last only if its place shows no later one, and also shows that it is this cluster's. An
-//! unmounted folder or an emptied bucket cannot.
+//! And a link counts as the last only if its place shows no later one, and also shows that it is this cluster's, and the
+//! one that the link names. An unmounted folder, an emptied bucket or a copy cannot.
 
-use std::{collections::BTreeMap, fs, io, os::unix::fs::MetadataExt, time::Duration};
+use std::{collections::BTreeMap, fmt, fs, io, os::unix::fs::MetadataExt, time::Duration};
 
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,8 @@ pub struct FenceState {
     pub longest: Duration,
     /// The replaced clusters whose leases may still run, each with its longest. This cluster gets none meanwhile.
     pub awaited: BTreeMap<u64, Duration>,
+    /// Whether the cluster is older than its chain, so that it may have nodes of a release that takes no lease.
+    pub began_late: bool,
     /// The cluster that has replaced this one, and the address of its archive. No link follows one that has this.
     pub successor: Option<(u64, String)>,
 }
@@ -40,9 +42,19 @@ struct Place {
     identity: String,
 }
 
+impl fmt::Display for Place {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} ({})", self.address, self.identity)
+    }
+}
+
 impl FenceState {
     fn first(place: Place, lease: Duration, awaited: BTreeMap<u64, Duration>) -> FenceState {
-        FenceState { number: 1, place, lease, longest: lease, awaited, successor: None }
+        FenceState { number: 1, place, lease, longest: lease, awaited, began_late: false, successor: None }
+    }
+
+    fn late(place: Place) -> FenceState {
+        FenceState { began_late: true, ..FenceState::first(place, wire::DEFAULT_LEASE, BTreeMap::new()) }
     }
 
     pub fn address(&self) -> &str {
@@ -83,6 +95,12 @@ impl Fence {
         archive.create_link(&first).await
     }
 
+    /// Begins the chain of a cluster that an earlier release has founded.
+    pub async fn found_late(archive: &Archive) -> Result<(), Error> {
+        archive.verify().await?;
+        archive.create_link(&FenceState::late(archive.describe().await?)).await
+    }
+
     /// Follows the chain from the latest link in `start`.
     pub async fn find(start: &Archive) -> Result<Fence, Error> {
         let state = start.latest_link().await?.ok_or_else(|| Error::NoFence(start.location.clone()))?;
@@ -92,7 +110,7 @@ impl Fence {
         };
         match follow_at(start.parse(&state.place.address)?).await {
             // The folder has been renamed, or this machine mounts it at another path.
-            Err(Error::NoArchive(_) | Error::NotShared(_) | Error::Foreign(_))
+            Err(Error::NoArchive(_) | Error::NotShared(_) | Error::Foreign(_) | Error::CopiedFence(..))
                 if start.describe().await?.identity == state.place.identity =>
             {
                 follow_at(start.location.clone()).await
@@ -105,7 +123,7 @@ impl Fence {
     pub async fn find_original(start: &Archive) -> Result<Fence, Error> {
         let fence = Fence::find(start).await?;
         if fence.state.successor.is_none() && fence.place.describe().await? != fence.state.place {
-            return Err(Error::CopiedFence(fence.place.location, fence.state.place.address));
+            return Err(Error::CopiedFence(fence.place.location, fence.state.place.to_string()));
         }
         Ok(fence)
     }
@@ -119,11 +137,22 @@ impl Fence {
         while self.state.successor.is_none() {
             let (next, is_own) =
                 futures_util::future::join(self.place.link(self.state.number + 1), self.place.verify()).await;
-            let Some(next) = next? else { return is_own };
+            let Some(next) = next? else {
+                is_own?;
+                return self.check_identity().await;
+            };
             if next.place != self.state.place {
                 self.place = self.place.other(self.place.parse(&next.place.address)?).await?;
             }
             self.state = next;
+        }
+        Ok(())
+    }
+
+    /// Nodes that took leases from a copy would not see a restore close the original.
+    async fn check_identity(&self) -> Result<(), Error> {
+        if self.place.describe().await?.identity != self.state.place.identity {
+            return Err(Error::CopiedFence(self.place.location.clone(), self.state.place.to_string()));
         }
         Ok(())
     }
@@ -158,17 +187,17 @@ impl Fence {
     }
 
     /// Goes on at `location` without the fence's place. That rests on the operator's word that nobody can reach the place any
-    /// more, and that the cluster was not replaced there.
+    /// more, and that the cluster was not replaced there. A link that is lost with it may have given leases of any length.
     pub async fn recreate(archive: &Archive, location: &Location) -> Result<Fence, Error> {
         archive.verify().await?;
         let place = archive.claim_other(location).await?;
         let copies = [archive.latest_link().await?, place.latest_link().await?];
-        let described = place.describe().await?;
+        let (described, longest) = (place.describe().await?, *wire::LEASES.end());
         let state = match copies.into_iter().flatten().max_by_key(|link| link.number) {
             Some(last) if last.successor.is_some() => return Err(Error::Fenced(archive.location.clone())),
             Some(last) if last.place == described => last,
-            Some(last) => FenceState { number: last.number + 1, place: described, ..last },
-            None => FenceState::first(described, wire::DEFAULT_LEASE, BTreeMap::new()),
+            Some(last) => FenceState { number: last.number + 1, place: described, longest, ..last },
+            None => FenceState { longest, ..FenceState::late(described) },
         };
         place.create_link(&state).await?;
         Ok(Fence { state, place })

@@ -174,6 +174,13 @@ impl Successor<'_> {
              Stop each for good, and give --stopped {id}",
             manifest.format
         );
+        // The backup's format says nothing of a later cluster.
+        let began_late = cluster.0 != source.cluster() && fence.as_ref().is_ok_and(|it| it.state().began_late);
+        ensure!(
+            !began_late || self.has_stopped(cluster),
+            "cluster {id} was founded by an earlier release, so its nodes may hold no lease. Stop each for good, and give \
+             --stopped {id}"
+        );
         match fence {
             Ok(fence) => Ok(Replaced { archive, state: Some(fence.state().clone()), fence: Some(fence) }),
             Err(why) if self.destroyed.contains(&cluster) || !holds_leases && matches!(why, Error::NoFence(_)) => {

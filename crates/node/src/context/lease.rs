@@ -5,9 +5,13 @@
 //! after the fence was closed. A replacement [waits for that](wire::time_to_outlast).
 //!
 //! This is the only safety argument that rests on the rate of clocks. Elections, handoffs and receipts need no lease.
+//!
+//! A virtual machine may be frozen with both its clocks. So a lease goes by the latest wall clock that the node has heard, and
+//! ends before such a node can commit with another, or lend to it.
 
 use std::time::Duration;
 
+use ledger::Timestamp;
 use rand::{Rng, seq::IteratorRandom};
 use wire::{Addr, Format, LeaseStatus, PeerMessage};
 
@@ -30,6 +34,8 @@ const SLOW_LOOK: Duration = Duration::from_millis(500);
 pub(crate) struct Leaseholder {
     /// As of the latest turn, or result of a look.
     now: Now,
+    /// The latest of the other nodes' clocks, since this lease was taken and during the one before. So a wrong one is forgotten.
+    heard: [Timestamp; 2],
     lease: Lease,
     /// The lease of the last run. It is taken up once a look is in trouble.
     kept: Option<Lease>,
@@ -48,7 +54,11 @@ pub(crate) struct Leaseholder {
 
 impl Leaseholder {
     pub fn read_clocks(&mut self, now: Now) {
-        self.now = now;
+        self.now = Now { wall: self.heard.into_iter().fold(now.wall, Timestamp::max), ..now };
+    }
+
+    pub fn hear_clock(&mut self, clock: Timestamp) {
+        self.heard[0] = self.heard[0].max(clock);
     }
 
     pub fn is_held(&self) -> bool {
@@ -150,7 +160,7 @@ impl Leaseholder {
         if lease.runs_at(self.now) && (!self.is_held() || self.age(lease) <= self.age(self.lease)) {
             // Requests that wait for a lease are dispatched again.
             hints.owners_changed |= !self.is_held();
-            self.lease = lease;
+            (self.lease, self.heard) = (lease, [Timestamp::default(), self.heard[0]]);
         }
     }
 }

@@ -74,9 +74,19 @@ impl Output {
         });
         let responses = self.responses.iter_mut().map(|it| &mut it.response).chain(to_nodes);
         for Response { answer, .. } in responses.chain(self.overlay_responses.iter_mut().map(|it| &mut it.1)) {
-            use Answer::{Account, Audited, Found, HoldIsOpen, Opened, Paid, Released};
-            if let Paid { .. } | Account(_) | Found(_) | Opened { .. } | Released { .. } | HoldIsOpen | Audited(_) =
-                answer
+            use Answer::{
+                Account, Audited, Found, HoldIsOpen, NotOpen, Opened, OpenerForgotten, Paid, Released, UnknownCurrency,
+            };
+            if let Paid { .. }
+            | Account(_)
+            | Found(_)
+            | Opened { .. }
+            | Released { .. }
+            | HoldIsOpen
+            | Audited(_)
+            | NotOpen { .. }
+            | OpenerForgotten
+            | UnknownCurrency = answer
             {
                 *answer = Answer::Retry(wire::Unavailable::NoOwner);
             }

@@ -7,6 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use archive::{Archive, Fence, Location};
 use server::local::{Cluster, Plan};
 use tempfile::tempdir;
 
@@ -168,6 +169,40 @@ fn a_backup_of_format_3_replaces_only_a_cluster_that_is_declared_stopped() {
     let (name, id, new) = (back_up(&old), cluster_of(&archive(&old)), tempdir().unwrap());
     assert_fails(&replace_from(&archive(&old), &old, &name, &id, &new, &[]).0, &format!("--stopped {id}"));
     said(replace_from(&archive(&old), &old, &name, &id, &new, &["--stopped", &id]).0);
+}
+
+/// A restore would close the original, and take the cluster for fenced.
+#[test]
+fn a_copy_of_the_fence_gives_no_lease_until_the_original_is_declared_gone() {
+    let mut bench = Bench::start(1);
+    bench.cluster.nodes[0].lose_power().unwrap();
+    let (place, copy) = (archive(&bench), copy(&archive(&bench)));
+    fs::rename(&place, bench.dir.path().join("away")).and_then(|()| fs::rename(copy, &place)).unwrap();
+    bench.cluster.nodes[0].start().unwrap();
+    assert!(!pays(&bench) && !pays(&bench), "a copy of the fence has given a lease");
+    await_finding(&bench, "only a copy");
+
+    // The copy may have missed a link that lengthened the lease.
+    let moved = said(fence(&place, &["--move-to", place.to_str().unwrap(), "--old-place-gone"]));
+    assert!(moved.contains("would wait 7days"), "{moved}");
+    bench.pay(1);
+}
+
+#[test]
+fn a_successor_that_began_without_leases_is_replaced_only_if_it_is_declared_stopped() {
+    let mut bench = Bench::start(1);
+    let (name, source) = (back_up(&bench), archive(&bench));
+    let (id, [second, third]) = (cluster_of(&source), [(); 2].map(|()| tempdir().unwrap()));
+    bench.cluster.nodes[0].kill();
+    said(replace_from(&source, &bench, &name, &id, &second, &["--stopped", &id]).0);
+    // This leaves its archive as if release 0.1.0 had restored it, and one of its nodes had been upgraded.
+    let place = second.path().join("archive");
+    fs::remove_dir_all(place.join("leases")).unwrap();
+    let found = async { Fence::found_late(&Archive::open(Location::Folder(place.clone())).await?).await };
+    tokio::runtime::Runtime::new().unwrap().block_on(found).unwrap();
+
+    let id = cluster_of(&place);
+    assert_fails(&replace_from(&source, &bench, &name, &id, &third, &[]).0, &format!("--stopped {id}"));
 }
 
 #[test]

@@ -118,7 +118,10 @@ impl Lookout {
                          `pennyrail fence`: {error}"
                     );
                 }
-                "the fence cannot be read".into()
+                match error {
+                    Error::CopiedFence(..) => "the node may reach only a copy of the fence".into(),
+                    _ => "the fence cannot be read".into(),
+                }
             }
         };
         ArchiveResult::Lease(Err(trouble))
@@ -174,8 +177,7 @@ impl Lookout {
 async fn find(start: ArchivePlace, cluster: ClusterId, may_found: bool) -> Result<Fence, Error> {
     let start = spawn_blocking(move || start.connect(cluster)).await.expect("connecting has panicked")?;
     if may_found && start.latest_link().await?.is_none() {
-        start.verify().await?;
-        Fence::found(&start, None, wire::DEFAULT_LEASE, Default::default()).await?;
+        Fence::found_late(&start).await?;
     }
     Fence::find(&start).await
 }

@@ -16,20 +16,23 @@ pub struct Clock {
     /// As a percentage of the true rate.
     rate: u32,
     skew_ms: i64,
+    /// The time for which the machine was frozen, which none of its clocks has counted.
+    pub missed: Duration,
 }
 
 impl Clock {
     pub fn start(now: Duration) -> Clock {
-        Clock { set_at: now, read: Duration::ZERO, rate: 100, skew_ms: 0 }
+        Clock { set_at: now, read: Duration::ZERO, rate: 100, skew_ms: 0, missed: Duration::ZERO }
     }
 
     pub fn set(&mut self, now: Duration, rate: u32, skew_ms: i64) {
-        *self = Clock { set_at: now, read: self.now(now).elapsed, rate, skew_ms };
+        *self = Clock { set_at: now, read: self.now(now).elapsed, rate, skew_ms, ..*self };
     }
 
     pub fn now(&self, now: Duration) -> Now {
         let passed = now - self.set_at;
         let elapsed = self.read + if self.rate == 100 { passed } else { passed * self.rate / 100 };
+        let now = now - self.missed;
         // The machine's own clock is as slow as a lease allows.
         let uptime = now * 10 / 11;
         Now { elapsed, wall: Timestamp(DAWN.plus(now).0.saturating_add_signed(self.skew_ms)), uptime }

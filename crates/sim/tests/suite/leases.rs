@@ -100,3 +100,26 @@ fn a_leader_that_sleeps_through_the_end_of_its_lease_does_not_confirm_what_it_ha
         assert!(!has_paid(&world));
     }
 }
+
+#[test]
+fn a_node_that_was_frozen_with_its_clocks_neither_uses_nor_lends_a_lease_that_has_ended() {
+    for node in 0..3 {
+        let mut world = cluster();
+        let outage = world.inject(cut(Parties::NODES)).unwrap();
+        world.freeze(node, 2 * LEASE).unwrap();
+        assert!(!pays_within(5 * SECOND, &mut world), "n{node} has revived the cluster");
+        world.heal(outage).unwrap();
+        assert!(pays_within(3 * SECOND, &mut world));
+    }
+}
+
+#[test]
+fn a_clock_that_stays_wrong_costs_no_payment_and_shortens_no_lease() {
+    for (node, skew_ms) in (0..3).flat_map(|node| [(node, 3_600_000), (node, -3_600_000)]) {
+        let mut world = cluster();
+        world.inject(Fault::Clock { node, skew_ms, rate: 100 }).unwrap();
+        assert!((0..20).all(|_| pays_within(SECOND / 4, &mut world)));
+        world.inject(cut(Parties::NODES)).unwrap();
+        assert!((0..30).all(|_| pays_within(SECOND / 4, &mut world)));
+    }
+}
