@@ -65,7 +65,7 @@ impl Restraint {
         let parts = room.even_part.saturating_mul(held.replicas);
         let from = |threshold: u64, bound: u64| if held.unarchived >= threshold { bound } else { u64::MAX };
         Restraint {
-            refuses_accounts: held.accounts >= room.accounts,
+            refuses_accounts: held.replicas > 0 && held.accounts >= room.accounts,
             file_at: from(room.unarchived.saturating_sub(parts - parts / 4), room.even_part / 4),
             transfers_until: from(room.unarchived, room.even_part),
             credits_until: from(room.unarchived.saturating_add(parts), room.even_part),
