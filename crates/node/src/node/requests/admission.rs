@@ -60,7 +60,7 @@ impl Node {
     }
 
     /// Admits a request about whose token no quorum is left to ask.
-    pub(super) fn admit_checked(&mut self, caller: Caller, Request { relay, token, op, .. }: Request) {
+    pub(crate) fn admit_checked(&mut self, caller: Caller, Request { relay, token, op, .. }: Request) {
         let op = match op {
             Op::Peer(PeerOp::CheckedImport { handoff, parcel, is_sealed, checksum }) => {
                 if ledger::digest(&parcel) != checksum {
@@ -124,7 +124,7 @@ impl Node {
                     | AdminOp::TrustWithoutArchive(_),
                 ),
             ) if self.enrolment.has_credentials() && token != TokenId::NONE => {
-                Answer::Conflict(super::trust::NEEDS_SECRET.into())
+                Answer::Conflict(crate::node::trust::NEEDS_SECRET.into())
             }
             (_, Op::Admin(AdminOp::TrustWithoutArchive(_))) if self.cx.lease.is_denied() => {
                 Answer::Conflict(NO_LEASE.into())
