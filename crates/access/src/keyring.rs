@@ -151,7 +151,12 @@ impl TokenState {
     pub fn permit(&self, op: &Op) -> Result<(), Denial> {
         match (self.is_revoked(), self.grant.allows(op)) {
             // The node refuses it too, unless it changes nothing and shows nothing.
-            (true, true) if op.own_revocation(self.id).is_some() => Ok(()),
+            (true, true)
+                if let Op::Admin(op) = op
+                    && op.own_revocation(self.id).is_some() =>
+            {
+                Ok(())
+            }
             (true, _) => Err(Denial::Revoked),
             (false, false) => Err(Denial::Forbidden),
             (false, true) => Ok(()),

@@ -17,9 +17,6 @@ use wire::{
 
 use crate::{Commit, Error, Reply, Unknown, reply::Kind};
 
-/// No policy or node record reaches this version, so an order that names it only learns the present one.
-pub(crate) const UNKNOWN_VERSION: u64 = u64::MAX;
-
 /// How far a transfer must get.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wait {
@@ -55,7 +52,7 @@ pub enum Ask {
     ReleaseHold(AccountId, TransferId),
     /// Ends in [`Reply::Statement`] or [`Reply::LookedUp`].
     Search(Query),
-    /// Ends in [`Reply::Opened`]. A [probe](Request::tag_id) goes first, and the opening is sent only if that finds no
+    /// Ends in [`Reply::Opened`]. A [probe](DataOp::ProbeOpen) goes first, and the opening is sent only if that finds no
     /// account. So the call never takes its own earlier attempt for somebody else's.
     Open(AccountId, Currency),
     /// `Open` with no probe, for a caller to whom it is all one who opened the account. The reply may say that the account
@@ -77,6 +74,10 @@ pub enum Ask {
     EditPolicyIf(Box<PolicyEdit>, u64),
     /// `EditPolicy` of every field, which is refused if the cluster's policy is no longer this one's basis.
     ReplacePolicy(Policy),
+    /// Ends in [`Reply::Done`], whose [`Error::OtherVersion`] has the policy's version.
+    PolicyVersion,
+    /// Like `PolicyVersion`, for this node's record.
+    NodeVersion(Addr),
     /// Ends in [`Reply::Done`].
     Upgrade(Format),
     /// Ends in [`Reply::NodeRecords`].
@@ -153,6 +154,7 @@ impl Ask {
             Ask::Routes(_) => Kind::Routes,
             Ask::Status(_) | Ask::StatusThrough(..) => Kind::Status,
             Ask::Census(_) => Kind::Whole,
+            Ask::PolicyVersion | Ask::NodeVersion(_) => Kind::Done,
             Ask::EditPolicy(_) | Ask::Upgrade(_) | Ask::Assign(..) => Kind::Done,
             Ask::NodeRecords | Ask::NodeRecordsAt(_) => Kind::NodeRecords,
             Ask::ReplacePolicy(_) | Ask::ConfirmRelease(_) | Ask::EditPolicyIf(..) | Ask::AssignIf(..) => Kind::Done,
@@ -174,42 +176,41 @@ impl Ask {
             Ask::PayWith(instruction, _) => (Op::Data(DataOp::PayWith(instruction)), None),
             Ask::Settle { payee, receipt } => (Op::Data(DataOp::AwaitCredit { payee, receipt }), None),
             Ask::Read(account) => (Op::Data(DataOp::Read(account)), None),
-            Ask::SetFrozen(change) => (Op::Data(DataOp::SetFrozen(change.probe())), None),
+            Ask::SetFrozen(change) => (Op::Data(DataOp::ProbeFrozen(change.probe())), None),
             Ask::Hold(hold) => (Op::pay(hold.into()), None),
             Ask::ReleaseHold(account, id) => (Op::Data(DataOp::ReadHold { account, id }), None),
             Ask::Search(query) => (Op::Data(DataOp::Search(query)), None),
-            Ask::Open(account, currency) | Ask::EnsureOpen(account, currency) => {
-                (Op::Data(DataOp::Open { account, currency }), None)
-            }
-            Ask::Issue(currency, supply) => (Op::Data(DataOp::Issue { currency, supply }), None),
+            Ask::Open(account, currency) => (Op::Data(DataOp::ProbeOpen { account, currency }), None),
+            Ask::EnsureOpen(account, currency) => (Op::Data(DataOp::Open { account, currency }), None),
+            Ask::Issue(currency, supply) => (Op::Data(DataOp::ProbeIssue { currency, supply }), None),
             Ask::Split(prefix) => (Op::Admin(AdminOp::Split(prefix)), None),
             Ask::Merge(prefix) => (Op::Admin(AdminOp::Merge(prefix)), None),
             Ask::Routes(node) => (Op::Data(DataOp::Routes), node),
-            Ask::Status(node) => (Op::Admin(AdminOp::Status), node),
+            Ask::Status(node) => (Op::Admin(AdminOp::StatusAndFacts), node),
             Ask::Upgrade(format) => (Op::Admin(AdminOp::Upgrade(format)), None),
-            Ask::EditPolicy(edit) => (Op::Admin(AdminOp::EditPolicyIf(edit, Vec::new(), Some(UNKNOWN_VERSION))), None),
+            Ask::EditPolicy(edit) => (Op::Admin(AdminOp::ProbeEdit(edit, Vec::new())), None),
             Ask::EditPolicyIf(edit, version) => {
                 (Op::Admin(AdminOp::EditPolicyIf(edit, Vec::new(), Some(version))), None)
             }
-            Ask::ReplacePolicy(policy) => (
-                Op::Admin(AdminOp::EditPolicyIf(Box::new(policy.into()), policy.may_replace(), Some(UNKNOWN_VERSION))),
-                None,
-            ),
+            Ask::ReplacePolicy(policy) => {
+                (Op::Admin(AdminOp::ProbeEdit(Box::new(policy.into()), policy.may_replace())), None)
+            }
+            Ask::PolicyVersion => (Op::Admin(AdminOp::ProbeEdit(Box::default(), Vec::new())), None),
+            Ask::NodeVersion(node) => (Op::Admin(AdminOp::NodeVersion(node)), None),
             Ask::NodeRecords => (Op::Admin(AdminOp::NodeRecords), None),
             Ask::NodeRecordsAt(node) => (Op::Admin(AdminOp::NodeRecords), Some(node)),
             Ask::Assign(node, Intent::Released) => {
-                (Op::Admin(AdminOp::Assign(node.clone(), Intent::Released)), Some(node))
+                (Op::Admin(AdminOp::ProbeAssign(node.clone(), Intent::Released)), Some(node))
             }
-            Ask::Assign(node, intent) => (Op::Admin(AdminOp::Assign(node, intent)), None),
+            Ask::Assign(node, intent) => (Op::Admin(AdminOp::ProbeAssign(node, intent)), None),
             Ask::AssignIf(node, intent, version) => (
                 Op::Admin(AdminOp::AssignIf(node.clone(), intent, Some(version))),
                 (intent == Intent::Released).then_some(node),
             ),
-            Ask::ConfirmRelease(node) => (Op::Admin(AdminOp::Assign(node, Intent::Released)), None),
+            Ask::ConfirmRelease(node) => (Op::Admin(AdminOp::ProbeAssign(node, Intent::Released)), None),
             Ask::Trust(node, prefix) => (Op::Admin(AdminOp::Trust(prefix)), Some(node)),
             Ask::TrustWithout(node, trust) => (Op::Admin(AdminOp::TrustWithout(trust)), Some(node)),
-            // No shard is so deep that the last key is its lowest.
-            Ask::MayTrust => (Op::Admin(AdminOp::Trust(Prefix::of(types::Key(u64::MAX), 64))), None),
+            Ask::MayTrust => (Op::Admin(AdminOp::MayTrust), None),
             Ask::TrustBrokenLogs(node, prefix) => (Op::Admin(AdminOp::TrustBrokenLogs(prefix)), Some(node)),
             Ask::TrustWithoutArchive(node, prefix) => (Op::Admin(AdminOp::TrustWithoutArchive(prefix)), Some(node)),
             Ask::ReceiverRoster(node, split) => (Op::Admin(AdminOp::ReceiverRoster(split)), Some(node)),
@@ -316,21 +317,16 @@ impl<T: Clone> Session<T> {
         } else if let Ask::SetFrozen(change) = ask {
             follow_up = Some(Box::new(FollowUp::Change(change, token, deadline)));
         }
-        let is_probed = matches!(ask, Ask::Open(..) | Ask::Issue(..));
-        let is_editing = matches!(ask, Ask::EditPolicy(_) | Ask::ReplacePolicy(_));
+        let only_reads_version = matches!(ask, Ask::PolicyVersion);
         let (kind, (op, node)) = (ask.kind(), ask.into_call());
-        let is_assigning = matches!(op, Op::Admin(AdminOp::Assign(..)));
-        if is_assigning || is_editing {
+        if let Op::Admin(AdminOp::ProbeAssign(..) | AdminOp::ProbeEdit(..)) = op
+            && !only_reads_version
+        {
             follow_up = Some(Box::new(FollowUp::Order(op.clone(), token, deadline)));
-        }
-        if is_probed {
+        } else if let Op::Data(DataOp::ProbeOpen { .. } | DataOp::ProbeIssue { .. }) = op {
             follow_up = Some(Box::new(FollowUp::Open(Work { op: op.clone(), token }, deadline)));
         }
         let target = node.clone().map_or(Target::Owner, Target::Node);
-        if is_probed || is_assigning || matches!(op, Op::Admin(AdminOp::Status)) {
-            let pending = Pending { tag, kind, started: now, node, follow_up };
-            return self.calls.start_tagged(now, &self.routes, Work { op, token }, target, deadline, pending);
-        }
         self.calls.start(
             now,
             &self.routes,

@@ -5,27 +5,26 @@
 //!
 //! The other calls learn the version themselves, which is enough where the call ends when its caller gives up.
 
-use wire::{Addr, Intent, PolicyEdit};
+use wire::Addr;
 
 use crate::{
     Ask, Client, Error, Reply, Unknown,
     client::{ask, ask_all},
-    session::UNKNOWN_VERSION,
 };
 
 impl Client {
     /// The version of a node's record, for [`assign_if`](Client::assign_if).
     pub async fn node_version(&self, node: &Addr) -> Result<u64, Error> {
-        self.probe(Ask::AssignIf(node.clone(), Intent::Drain, UNKNOWN_VERSION)).await
+        self.probe(Ask::NodeVersion(node.clone())).await
     }
 
     /// The version of the policy, for [`edit_policy_if`](Client::edit_policy_if).
     pub async fn policy_version(&self) -> Result<u64, Error> {
-        self.probe(Ask::EditPolicyIf(Box::<PolicyEdit>::default(), UNKNOWN_VERSION)).await
+        self.probe(Ask::PolicyVersion).await
     }
 
-    async fn probe(&self, order: Ask) -> Result<u64, Error> {
-        match ask!(self, order, Reply::Done) {
+    async fn probe(&self, question: Ask) -> Result<u64, Error> {
+        match ask!(self, question, Reply::Done) {
             Err(Error::OtherVersion(version)) => Ok(version),
             Err(error) => Err(error),
             Ok(()) => Err(Unknown::Misunderstood.into()),

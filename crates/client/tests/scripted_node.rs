@@ -177,7 +177,9 @@ async fn a_load_funds_each_new_account_once() {
     let node = node({
         let funded = funded.clone();
         move |op| match op {
-            Op::Data(DataOp::Open { account, .. }) => Some(Answer::Opened { created: u128::from(account) >= 200 }),
+            Op::Data(DataOp::Open { account, .. } | DataOp::ProbeOpen { account, .. }) => {
+                Some(Answer::Opened { created: u128::from(account) >= 200 })
+            }
             Op::Data(DataOp::Read(id)) if u128::from(id) < 200 => {
                 let (currency, sequence) = ("PNY".parse().unwrap(), u64::from(u128::from(id) < 100));
                 Some(Answer::Account(Some(Account::new(id, currency, 0, sequence))))
@@ -305,7 +307,7 @@ struct SlowLedger {
 impl SlowLedger {
     fn answer(&mut self, op: Op) -> Answer {
         match op {
-            Op::Data(DataOp::Open { account, currency }) => {
+            Op::Data(DataOp::Open { account, currency } | DataOp::ProbeOpen { account, currency }) => {
                 let created = !self.accounts.contains_key(&account);
                 self.accounts.entry(account).or_insert(Account::new(account, currency, 0, 0));
                 Answer::Opened { created }
@@ -331,6 +333,7 @@ impl SlowLedger {
                 let (outcome, replayed) = first.answer(&transfer, &terms);
                 Answer::Paid { outcome, replayed }
             }
+            Op::Data(DataOp::ProbeFrozen(probe)) => Answer::OtherVersion(self.accounts[&probe.account].version),
             Op::Data(DataOp::SetFrozen(SetFrozen { account, frozen, version, .. })) => {
                 let account = self.accounts.get_mut(&account).unwrap();
                 if account.version != version {
@@ -582,7 +585,7 @@ async fn refill_through(
 }
 
 fn is_change(op: &Op) -> bool {
-    op.payment().is_some() || matches!(op, Op::Data(DataOp::SetFrozen(change)) if change.probed_version().is_none())
+    op.payment().is_some() || matches!(op, Op::Data(DataOp::SetFrozen(_)))
 }
 
 /// Holds up the `cut`th change of a refill and all after it, and gives those.

@@ -208,15 +208,29 @@ pub struct SetFrozen {
 }
 
 impl SetFrozen {
-    /// A request that only reads the account's version, and needs no other scope than this change. It names a version that no
-    /// account reaches, and carries this change's in place of a nonce.
-    pub fn probe(self) -> SetFrozen {
-        SetFrozen { version: u64::MAX, nonce: self.version, ..self }
+    /// The read that goes before this change.
+    pub fn probe(self) -> FreezeProbe {
+        FreezeProbe { account: self.account, frozen: self.frozen, version: self.version }
     }
 
-    /// For a [`probe`](Self::probe), the version of the change that it goes before.
-    pub fn probed_version(&self) -> Option<u64> {
-        (self.version == u64::MAX).then_some(self.nonce)
+    /// Undoes [`FreezeProbe::as_change`].
+    pub fn as_probe(self) -> Option<FreezeProbe> {
+        (self.version == u64::MAX).then_some(FreezeProbe { version: self.nonce, ..self.probe() })
+    }
+}
+
+/// Reads an account's version before a change with these fields is sent, and needs no other scope than that change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FreezeProbe {
+    pub account: AccountId,
+    pub frozen: bool,
+    pub version: u64,
+}
+
+impl FreezeProbe {
+    /// Its form on the wire and in a log: a change from a version that no account reaches, whose refusal tells the present one.
+    pub fn as_change(self) -> SetFrozen {
+        SetFrozen { account: self.account, frozen: self.frozen, version: u64::MAX, nonce: self.version }
     }
 }
 

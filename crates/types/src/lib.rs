@@ -17,7 +17,7 @@ mod terms;
 mod totals;
 mod transfer;
 
-pub use account::{Account, AccountId, Opener, SetFrozen, mix};
+pub use account::{Account, AccountId, FreezeProbe, Opener, SetFrozen, mix};
 pub use currency::Currency;
 pub use cursors::Cursors;
 pub use digest::digest;

@@ -117,7 +117,7 @@ pub enum Answer {
     },
     /// What is not credited of that backlog, with the shard's marker in that cut. None if it does not have the cut.
     InFlight(Option<Box<(Marker, BTreeMap<Currency, u64>)>>),
-    /// The [probe](crate::Request::tag_id) found no such account. From format 3 on, it has the count for the call's [`types::Opener`].
+    /// The probe found no such account. From format 3 on, it has the count for the call's [`types::Opener`].
     NotOpen {
         since: Option<u64>,
     },
@@ -127,7 +127,7 @@ pub enum Answer {
     ReceiverRoster(Option<Box<Roster>>),
     /// Whether the other node answered within a second.
     Reached(bool),
-    /// `Status`, for a [tagged](crate::Request::tag_id) request.
+    /// `Status`, with the facts that it leaves out.
     StatusAndFacts(Box<NodeStatus>, Box<crate::Facts>),
     /// Whether every group has shown that it has all of its voters.
     Whole(bool),

@@ -1,6 +1,9 @@
 //! The bytes of operations. On the wire all audiences share one flat numbering, which only this file knows.
 //!
 //! **Invariant:** a row of a table never changes, and a new one goes at the end. The samples of each format pin the rows.
+//!
+//! Some operations have no row of their own, because release 0.1.0 sends each as a special case of another: with a version that
+//! nothing reaches, or with a *tag* in the request's id. A new operation takes a row.
 
 use std::sync::Arc;
 
@@ -12,7 +15,7 @@ use types::{
 
 use crate::{
     Addr, AdminOp, BackupName, DataOp, Fingerprint, Format, Intent, NodeRecord, NodesDigest, Op, Order, PeerOp, Policy,
-    PolicyDigest, PolicyEdit, RouteVersion, Token, Trust,
+    PolicyDigest, PolicyEdit, Relay, Request, RouteVersion, Token, TokenId, Trust,
 };
 
 /// Names a variant of one of the enums, as a pattern or as a value.
@@ -86,6 +89,14 @@ const fn counts_from_zero(numbers: &[usize]) -> bool {
 /// The number of the row `Peer`.
 pub(crate) const PEER_OP: u32 = 19;
 
+/// No policy or node record reaches this version, so an order that names it only learns the present one.
+const NO_VERSION: Option<u64> = Some(u64::MAX);
+
+/// No shard is so deep that the last key is its lowest.
+fn no_shard() -> Prefix {
+    Prefix::of(Key(u64::MAX), 64)
+}
+
 table! {
     Op as "Op" {
         0 Pay(transfer: Transfer) in DataOp,
@@ -110,7 +121,7 @@ table! {
         19 Peer(op: PeerOp),
         20 WhoLeads { key: Key, known: RouteVersion } in DataOp,
         21 PayWith(instruction: Box<Instruction>) in DataOp,
-        22 SetFrozen(change: SetFrozen) in DataOp,
+        22 SetFrozen(change: SetFrozen),
         23 ReleaseHold { account: AccountId, id: TransferId } in DataOp,
         24 ReadHold { account: AccountId, id: TransferId } in DataOp,
         25 Upgrade(format: Format) in AdminOp,
@@ -132,9 +143,23 @@ table! {
     }
     write {
         Op::Peer(op) => Flat::Peer(op),
+        Op::Data(DataOp::SetFrozen(change)) => Flat::SetFrozen(change),
+        Op::Data(DataOp::ProbeFrozen(probe)) => Flat::SetFrozen(&probe.as_change()),
+        Op::Admin(AdminOp::ProbeEdit(edit, known)) => Flat::EditPolicyIf(edit, known, &NO_VERSION),
+        Op::Admin(AdminOp::NodeVersion(node)) => Flat::AssignIf(node, &Intent::Drain, &NO_VERSION),
+        Op::Admin(AdminOp::MayTrust) => Flat::Trust(&no_shard()),
+        // The tag tells these from the operations whose rows they take.
+        Op::Data(DataOp::ProbeOpen { account, currency }) => Flat::Open { account, currency },
+        Op::Data(DataOp::ProbeIssue { currency, supply }) => Flat::Issue { currency, supply },
+        Op::Admin(AdminOp::ProbeAssign(node, intent)) => Flat::Assign(node, intent),
+        Op::Admin(AdminOp::StatusAndFacts) => Flat::Status,
     }
     read {
         Flat::Peer(op) => Op::Peer(op),
+        Flat::SetFrozen(change) => Op::Data(change.as_probe().map_or(DataOp::SetFrozen(change), DataOp::ProbeFrozen)),
+        Flat::EditPolicyIf(edit, known, NO_VERSION) => Op::Admin(AdminOp::ProbeEdit(edit, known)),
+        Flat::AssignIf(node, Intent::Drain, NO_VERSION) => Op::Admin(AdminOp::NodeVersion(node)),
+        Flat::Trust(prefix) if prefix == no_shard() => Op::Admin(AdminOp::MayTrust),
     }
 }
 
@@ -157,6 +182,117 @@ table! {
         14 Release { record: Box<NodeRecord>, is_withdrawn: bool } in PeerOp,
         15 Census(prefix: Prefix) in PeerOp,
     }
-    write {}
+    write {
+        PeerOp::KeepForLeader(order) => Flat::Keep(order),
+    }
     read {}
+}
+
+/// The top 16 bits of a tagged id. No caller gives any other call an id so high.
+const TAG: u64 = 0xf0f0 << 48;
+const TAG_MASK: u64 = 0xffff << 48;
+
+impl Op {
+    /// The id of a request for this operation, from the caller's own number for the call. The response repeats the id.
+    #[inline]
+    pub fn request_id(&self, number: u64) -> u64 {
+        match self {
+            Op::Data(DataOp::ProbeOpen { .. } | DataOp::ProbeIssue { .. })
+            | Op::Admin(AdminOp::ProbeAssign(..) | AdminOp::StatusAndFacts)
+            | Op::Peer(PeerOp::KeepForLeader(_)) => TAG | number & !TAG_MASK,
+            _ => number,
+        }
+    }
+
+    /// What this operation's row means in a request with a tagged id.
+    #[cold]
+    fn with_tag(self) -> Op {
+        match self {
+            Op::Data(DataOp::Open { account, currency }) => Op::Data(DataOp::ProbeOpen { account, currency }),
+            Op::Data(DataOp::Issue { currency, supply }) => Op::Data(DataOp::ProbeIssue { currency, supply }),
+            Op::Admin(AdminOp::Assign(node, intent)) => Op::Admin(AdminOp::ProbeAssign(node, intent)),
+            Op::Admin(AdminOp::Status) => Op::Admin(AdminOp::StatusAndFacts),
+            Op::Peer(PeerOp::Keep(order)) => Op::Peer(PeerOp::KeepForLeader(order)),
+            op => op,
+        }
+    }
+}
+
+impl Request {
+    /// The caller's own number for the call, unless [`Op::request_id`] has overwritten a part of it.
+    pub fn number(&self) -> Option<u64> {
+        (self.id & TAG_MASK != TAG).then_some(self.id)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "Request")]
+struct FlatRequest<O> {
+    id: u64,
+    relay: Relay,
+    token: TokenId,
+    op: O,
+}
+
+impl Serialize for Request {
+    #[inline]
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Request { id, relay, token, ref op } = *self;
+        FlatRequest { id: op.request_id(id), relay, token, op }.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Request {
+    #[inline]
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let FlatRequest::<Op> { id, relay, token, op } = FlatRequest::deserialize(deserializer)?;
+        Ok(Request { id, relay, token, op: if id & TAG_MASK == TAG { op.with_tag() } else { op } })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use types::FreezeProbe;
+
+    use super::*;
+
+    /// `row` is the row's number and its fields, which postcard writes as it does a variant.
+    fn assert_bytes(op: Op, id: u64, row: impl Serialize) {
+        let bytes = postcard::to_stdvec(&(id, Relay::No, TokenId::NONE, row)).unwrap();
+        assert_eq!(op.request_id(7), id);
+        assert_eq!(postcard::to_stdvec(&Request::new(7, false, op.clone())).unwrap(), bytes, "{op:?}");
+        assert_eq!(postcard::from_bytes(&bytes), Ok(Request::new(id, false, op)));
+    }
+
+    #[test]
+    fn operations_that_share_a_row_differ_by_the_tag_of_format_3() {
+        fn assert_pair(plain: Op, tagged: Op, row: impl Serialize) {
+            assert_bytes(plain, 7, &row);
+            assert_bytes(tagged, 0xf0f0_0000_0000_0007, &row);
+        }
+        use {AdminOp::*, DataOp::*, Op::*, PeerOp::*};
+        let (account, currency, supply) = (AccountId::from(9), "PNY".parse().unwrap(), Amount::MAX);
+        let (node, intent, order) = (|| Addr::from("n1"), Intent::Released, || Box::new(Order::Format));
+        assert_pair(Data(Open { account, currency }), Data(ProbeOpen { account, currency }), (4u8, account, currency));
+        assert_pair(Data(Issue { currency, supply }), Data(ProbeIssue { currency, supply }), (5u8, currency, supply));
+        assert_pair(Admin(Status), Admin(StatusAndFacts), 10u8);
+        assert_pair(Admin(Assign(node(), intent)), Admin(ProbeAssign(node(), intent)), (13u8, node(), intent));
+        assert_pair(Peer(Keep(order())), Peer(KeepForLeader(order())), (19u8, 9u8, order()));
+    }
+
+    #[test]
+    fn operations_that_share_a_row_differ_by_the_values_of_format_3() {
+        use {AdminOp::*, Op::*};
+        let (account, node, edit) = (AccountId::from(9), || Addr::from("n1"), Box::<PolicyEdit>::default);
+        let probe = FreezeProbe { account, frozen: true, version: 3 };
+        assert_bytes(Data(DataOp::ProbeFrozen(probe)), 7, (22u8, account, true, u64::MAX, 3u64));
+        let change = SetFrozen { account, frozen: true, version: 3, nonce: u64::MAX };
+        assert_bytes(Data(DataOp::SetFrozen(change)), 7, (22u8, account, true, 3u64, u64::MAX));
+        assert_bytes(Admin(ProbeEdit(edit(), Vec::new())), 7, (31u8, edit(), 0u8, Some(u64::MAX)));
+        assert_bytes(Admin(EditPolicyIf(edit(), Vec::new(), Some(3))), 7, (31u8, edit(), 0u8, Some(3u64)));
+        assert_bytes(Admin(NodeVersion(node())), 7, (34u8, node(), Intent::Drain, Some(u64::MAX)));
+        assert_bytes(Admin(AssignIf(node(), Intent::Drain, Some(3))), 7, (34u8, node(), Intent::Drain, Some(3u64)));
+        assert_bytes(Admin(MayTrust), 7, (14u8, u64::MAX, 64u8));
+        assert_bytes(Admin(AdminOp::Trust(Prefix::ROOT)), 7, (14u8, 0u64, 0u8));
+    }
 }

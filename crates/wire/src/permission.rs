@@ -52,27 +52,39 @@ impl Grant {
             DataOp::Routes | DataOp::Cluster | DataOp::WhoLeads { .. } => true,
             DataOp::Pay(transfer) => self.may_make(*transfer, Terms::NONE),
             DataOp::PayWith(instruction) => self.may_make(instruction.transfer, &instruction.terms),
-            DataOp::Open { account, .. } | DataOp::OpenAs { account, .. } => self.may_use(*account, Scope::Open),
+            DataOp::Open { account, .. } | DataOp::ProbeOpen { account, .. } | DataOp::OpenAs { account, .. } => {
+                self.may_use(*account, Scope::Open)
+            }
             DataOp::ReadHold { account, .. } | DataOp::ReleaseHold { account, .. } => self.may_pay_from(*account),
             DataOp::SetFrozen(change) => self.may_freeze(change.account),
+            DataOp::ProbeFrozen(probe) => self.may_freeze(probe.account),
             // It is part of paying, and of looking up an outcome.
             DataOp::AwaitCredit { .. } => self.has(Scope::Pay) || self.has(Scope::Reserve) || self.has(Scope::Read),
             DataOp::Search(Query::Outcome { payer, .. }) => self.has(Scope::Read) || self.may_pay_from(*payer),
             DataOp::Read(_) | DataOp::Search(Query::Statement { .. }) => self.has(Scope::Read),
-            DataOp::Issue { .. } | DataOp::IssueAs { .. } => self.has(Scope::Admin),
+            DataOp::Issue { .. } | DataOp::ProbeIssue { .. } | DataOp::IssueAs { .. } => self.has(Scope::Admin),
             DataOp::Search(Query::RefundMark { .. }) => false,
         }
     }
 }
 
 impl AdminOp {
+    /// What it puts, if that is the revocation of a token with the caller's own short id.
+    pub fn own_revocation(&self, caller: TokenId) -> Option<(Fingerprint, NodesDigest)> {
+        let AdminOp::PutTokenAt(_, put, seen) = self else { return None };
+        (put.revoked && TokenId::from(put.fingerprint) == caller).then_some((put.fingerprint, *seen))
+    }
+
     fn scope(&self) -> Scope {
         use AdminOp::*;
         match self {
-            Status | StatusOf(_) | NodeRecords | ReceiverRoster(_) | Reach(_) | Census | Audit => Scope::Read,
+            Status | StatusAndFacts | StatusOf(_) | NodeRecords | ReceiverRoster(_) | Reach(_) | Census | Audit => {
+                Scope::Read
+            }
             Backup(_) | Split(_) | Merge(_) | AssignIf(..) | EditPolicyIf(..) | Upgrade(_) => Scope::Admin,
+            ProbeAssign(..) | NodeVersion(_) | ProbeEdit(..) => Scope::Admin,
             TokensAfter(_) | TokenAt(..) | PutTokenAt(..) => Scope::Admin,
-            TrustWithout(_) | TrustWithoutArchive(_) | Trust(_) | TrustBrokenLogs(_) => Scope::Admin,
+            TrustWithout(_) | TrustWithoutArchive(_) | Trust(_) | TrustBrokenLogs(_) | MayTrust => Scope::Admin,
             Assign(..) | SetPolicy(_) | EditPolicy(_) | Tokens | PutToken(..) => Scope::Admin,
         }
     }
@@ -103,17 +115,13 @@ impl Op {
         use AdminOp::*;
         match self {
             Op::Data(op) => matches!(op, DataOp::Cluster | DataOp::Routes),
-            Op::Admin(NodeRecords | Status | Reach(_) | StatusOf(_) | Census) => true,
-            Op::Admin(Assign(_, intent) | AssignIf(_, intent, _)) => *intent == Intent::Released,
+            Op::Admin(NodeRecords | Status | StatusAndFacts | Reach(_) | StatusOf(_) | Census) => true,
+            Op::Admin(Assign(_, intent) | ProbeAssign(_, intent) | AssignIf(_, intent, _)) => {
+                *intent == Intent::Released
+            }
             Op::Admin(op) => op.is_trust(),
             Op::Peer(_) => false,
         }
-    }
-
-    /// What it puts, if that is the revocation of a token with the caller's own short id.
-    pub fn own_revocation(&self, caller: TokenId) -> Option<(Fingerprint, NodesDigest)> {
-        let Op::Admin(AdminOp::PutTokenAt(_, put, seen)) = self else { return None };
-        (put.revoked && TokenId::from(put.fingerprint) == caller).then_some((put.fingerprint, *seen))
     }
 
     /// How many requests it counts as. Each fee is a payee to check, a credit and an entry, as a payment is.
@@ -122,7 +130,7 @@ impl Op {
         match self {
             Op::Data(DataOp::PayWith(instruction)) => 1 + instruction.terms.fees.len() as u32,
             Op::Data(DataOp::Routes | DataOp::Search(Query::Statement { .. })) => Op::HEAVY,
-            Op::Admin(NodeRecords | Status | StatusOf(_) | Census | Audit) => Op::HEAVY,
+            Op::Admin(NodeRecords | Status | StatusAndFacts | StatusOf(_) | Census | Audit) => Op::HEAVY,
             _ => 1,
         }
     }

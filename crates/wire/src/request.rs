@@ -7,9 +7,9 @@ use types::{Instruction, Key, Opener, Terms, Transfer};
 
 use crate::{AdminOp, Answer, DataOp, PeerOp, TokenId};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Request {
-    /// The caller's own number, repeated in the response. It may have a [tag](Request::tag_id).
+    /// The response repeats it. A caller gets it from [`Op::request_id`].
     pub id: u64,
     pub relay: Relay,
     /// Only a node is believed, when it passes on a request that came over HTTP or that it relays.
@@ -28,26 +28,7 @@ pub enum Relay {
     Gateway,
 }
 
-/// The top 16 bits of a tagged id. No release gives any other call an id so high.
-const ID_TAG: u64 = 0xf0f0 << 48;
-const ID_TAG_MASK: u64 = 0xffff << 48;
-
 impl Request {
-    /// A tagged id asks for what only this release can do, where the caller cannot tell a node's release. A node of the last
-    /// one would close the connection on a new operation, but takes a tagged request for a plain one.
-    ///
-    /// - An `Open` or an `Issue` becomes a *probe*, which creates nothing, and gets `NotOpen` where it would have.
-    /// - An `Assign` changes nothing, and gets `OtherVersion`.
-    /// - A `Keep` is taken only from the leader of the first key. If it is of a node's record, gossip
-    ///   of every node's comes before its answer.
-    pub fn tag_id(id: u64) -> u64 {
-        ID_TAG | id & !ID_TAG_MASK
-    }
-
-    pub fn is_tagged(id: u64) -> bool {
-        id & ID_TAG_MASK == ID_TAG
-    }
-
     pub fn new(id: u64, is_detour: bool, op: Op) -> Request {
         Request { id, relay: if is_detour { Relay::Detour } else { Relay::No }, token: TokenId::NONE, op }
     }
@@ -99,24 +80,20 @@ impl Op {
         if let Op::Data(op) = self { op.payment() } else { None }
     }
 
-    /// The same `Open` or `Issue`, by this call. Any other operation stays as it is.
+    /// The opening or the issue that follows this probe, by this call. Any other operation stays as it is.
     pub fn with_opener(self, opener: Opener) -> Op {
         match self {
-            Op::Data(DataOp::Open { account, currency }) => Op::Data(DataOp::OpenAs { account, currency, opener }),
-            Op::Data(DataOp::Issue { currency, supply }) => Op::Data(DataOp::IssueAs { currency, supply, opener }),
+            Op::Data(DataOp::ProbeOpen { account, currency }) => Op::Data(DataOp::OpenAs { account, currency, opener }),
+            Op::Data(DataOp::ProbeIssue { currency, supply }) => Op::Data(DataOp::IssueAs { currency, supply, opener }),
             op => op,
         }
     }
 
-    /// The same order about a node or the policy, for this version of it. Any other operation stays as it is.
+    /// The order that follows this probe, for this version of the node's record or the policy. Any other operation stays as it is.
     pub fn with_version(self, version: u64) -> Op {
         match self {
-            Op::Admin(AdminOp::Assign(node, intent) | AdminOp::AssignIf(node, intent, _)) => {
-                Op::Admin(AdminOp::AssignIf(node, intent, Some(version)))
-            }
-            Op::Admin(AdminOp::EditPolicyIf(edit, known, _)) => {
-                Op::Admin(AdminOp::EditPolicyIf(edit, known, Some(version)))
-            }
+            Op::Admin(AdminOp::ProbeAssign(node, intent)) => Op::Admin(AdminOp::AssignIf(node, intent, Some(version))),
+            Op::Admin(AdminOp::ProbeEdit(edit, known)) => Op::Admin(AdminOp::EditPolicyIf(edit, known, Some(version))),
             op => op,
         }
     }

@@ -76,6 +76,7 @@ pub(crate) enum LongRead {
 /// What a node can show from its own memory. Each grows with the cluster.
 pub(crate) enum View {
     Status,
+    StatusAndFacts,
     Routes,
     NodeRecords,
     TokensAfter(Option<Fingerprint>),

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use wire::{Addr, Answer, Note, Packet, PeerMessage, Request, Response, TokenId};
+use wire::{Addr, Answer, Note, Packet, PeerMessage, Response, TokenId};
 
 use crate::{ClientId, Effect, SnapshotId, SnapshotWrite};
 
@@ -14,14 +14,6 @@ pub(crate) enum Caller {
     Node(Addr, u64),
     /// A node whose request came through the overlay. The answer returns that way.
     Overlay(Addr, u64),
-}
-
-impl Caller {
-    /// Whether its request has a [tagged](Request::tag_id) id.
-    pub fn is_tagged(&self) -> bool {
-        let (Caller::Client(.., id) | Caller::Node(_, id) | Caller::Overlay(_, id)) = *self;
-        Request::is_tagged(id)
-    }
 }
 
 pub(crate) struct ClientResponse {

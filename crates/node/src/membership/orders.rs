@@ -48,7 +48,15 @@ pub(crate) struct Orders {
     /// Orders that too few keepers have synced yet.
     copying: BTreeMap<u64, Copying>,
     /// Callers who are answered once the log write with that number is synced here, each with its order and its answer.
-    syncing: Vec<(u64, Caller, Order, Answer)>,
+    syncing: Vec<(u64, Caller, Order, News, Answer)>,
+}
+
+/// What a node is told along with the answer to its order.
+enum News {
+    /// The later order about the same thing, if there is one.
+    Successor,
+    /// Every node's record, if the order is about a node. Otherwise it is like `Successor`.
+    AllRecords,
 }
 
 /// Why the keepers are asked to sync an order.
@@ -198,26 +206,35 @@ impl Orders {
         let (id, unanswered) = (self.next_id, keepers.len());
         self.next_id += 1;
         for keeper in keepers {
-            let work = Work { op: Op::Peer(PeerOp::Keep(Box::new(order.clone()))), token: TokenId::NONE };
+            let work = Work { op: Op::Peer(PeerOp::KeepForLeader(Box::new(order.clone()))), token: TokenId::NONE };
             let (target, deadline) = (Target::Node(keeper), net.env.now + RPC_TIMEOUT);
             let (now, routes, tag) = (net.env.now, net.hints.routes(), RpcTag::Order(id));
-            net.calls.start_direct_tagged(now, routes, work, target, deadline, tag);
+            net.calls.start_direct(now, routes, work, target, deadline, tag);
         }
         self.advance_order(id, Copying { caller, order, round, known, needed, unanswered }, groups, net);
     }
 
-    /// Logs an order of the first shard's leader, whose request is tagged, or the record of a node that enrols.
-    pub fn keep_order(&mut self, caller: Caller, order: Order, groups: &impl Groups, net: &mut NetworkMut) {
-        if caller.is_tagged() && !keeps_for(&caller, groups, net.hints) {
-            return net.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
+    /// Logs an order of the first shard's leader.
+    pub fn keep_for_leader(&mut self, caller: Caller, order: Order, groups: &impl Groups, net: &mut NetworkMut) {
+        match keeps_for(&caller, groups, net.hints) {
+            true => self.log_order(caller, order, News::AllRecords, net),
+            false => net.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner)),
         }
+    }
+
+    /// Logs the record of a node that enrols.
+    pub fn keep(&mut self, caller: Caller, order: Order, net: &mut NetworkMut) {
+        self.log_order(caller, order, News::Successor, net);
+    }
+
+    fn log_order(&mut self, caller: Caller, order: Order, news: News, net: &mut NetworkMut) {
         match order.clone() {
             Order::Node(node_record) => net.hints.adopt_node_record(node_record, net.env),
             Order::Policy(version, policy) => net.hints.adopt_policy((version, policy), net.env),
             // It was logged when the packet arrived.
             Order::Format => {}
         }
-        self.syncing.push((net.env.wal.latest(), caller, order, Answer::Done));
+        self.syncing.push((net.env.wal.latest(), caller, order, news, Answer::Done));
     }
 
     pub fn heard_from_keeper(&mut self, id: u64, answer: Answer, groups: &impl Groups, net: &mut NetworkMut) {
@@ -247,20 +264,20 @@ impl Orders {
             self.settle_offer(copying.caller, &record.addr, wanted, groups, net);
         } else if let Round::Settled = copying.round {
             let answer = Answer::NodeRecords(net.hints.node_records().values().cloned().collect());
-            self.syncing.push((net.env.wal.latest(), copying.caller, copying.order, answer));
+            self.syncing.push((net.env.wal.latest(), copying.caller, copying.order, News::Successor, answer));
         } else if let (Round::Assigned, Order::Node(record)) = (copying.round, &copying.order)
             && let Some(why) = net.hints.why_unconfirmed(record, net.env)
         {
             net.env.output.answer(copying.caller, Answer::Conflict(why));
         } else {
-            self.syncing.push((net.env.wal.latest(), copying.caller, copying.order, Answer::Done));
+            self.syncing.push((net.env.wal.latest(), copying.caller, copying.order, News::Successor, Answer::Done));
         }
     }
 
     pub fn confirm_synced(&mut self, hints: &Hints, env: &mut Env) {
-        for (_, caller, order, answer) in self.syncing.extract_if(.., |(write, ..)| env.wal.is_synced(*write)) {
+        for (_, caller, order, news, answer) in self.syncing.extract_if(.., |(write, ..)| env.wal.is_synced(*write)) {
             let news = match order {
-                Order::Node(_) if caller.is_tagged() => {
+                Order::Node(_) if let News::AllRecords = news => {
                     let node_records = hints.node_records().values().cloned().collect();
                     Some(Gossip { node_records, ..Gossip::default() })
                 }

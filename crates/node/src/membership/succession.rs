@@ -62,7 +62,11 @@ fn changes_hands(raft: &RaftMessage) -> bool {
 
 /// A drain also changes the records of the spare nodes that it needs.
 fn orders_a_drain(message: &PeerMessage) -> bool {
-    let PeerMessage::Request(Request { op: Op::Peer(PeerOp::Keep(order)), .. }) = message else { return false };
+    let PeerMessage::Request(Request { op: Op::Peer(PeerOp::Keep(order) | PeerOp::KeepForLeader(order)), .. }) =
+        message
+    else {
+        return false;
+    };
     matches!(&**order, Order::Node(record) if record.intent == Intent::Drain)
 }
 

@@ -23,18 +23,14 @@ impl Node {
             }
             // These are refused at once.
             _ if self.tokens.is_revoked(token) => false,
-            Op::Admin(
-                AdminOp::Trust(_)
-                | AdminOp::TrustBrokenLogs(_)
-                | AdminOp::TrustWithoutArchive(_)
-                | AdminOp::TrustWithout(_),
-            ) => false,
+            Op::Admin(op) if op.is_trust() => false,
             Op::Data(DataOp::Cluster | DataOp::WhoLeads { .. }) => false,
             Op::Data(DataOp::Routes) => !self.is_enrolled(),
             // A token that revokes itself would be refused by each node that heard of that from its quorum.
-            _ if op.own_revocation(token).is_some_and(|(put, _)| self.tokens.get(put).is_some()) => false,
+            Op::Admin(op) if op.own_revocation(token).is_some_and(|(put, _)| self.tokens.get(put).is_some()) => false,
             // A leader acts on these, or tells a version, before it hears from its quorum.
             Op::Admin(AdminOp::AssignIf(..) | AdminOp::EditPolicyIf(..) | AdminOp::Upgrade(_)) => true,
+            Op::Admin(AdminOp::NodeVersion(_) | AdminOp::ProbeEdit(..)) => true,
             _ => op.key().is_none(),
         }
     }

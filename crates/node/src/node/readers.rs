@@ -12,7 +12,6 @@ use wire::{Answer, DataOp, Op, Token, Unavailable};
 use crate::{
     Node,
     context::{LongRead, PendingRequest, View},
-    env::output::Caller,
 };
 
 /// What any read counts as besides its contents, in records.
@@ -29,7 +28,7 @@ impl Node {
             let records = match read {
                 LongRead::Statement(group, request) => self.read_statement(group, *request),
                 LongRead::View(caller, view) => {
-                    let (records, answer) = self.show(view, &caller);
+                    let (records, answer) = self.show(view);
                     self.cx.env.output.answer(caller, answer);
                     records
                 }
@@ -59,15 +58,19 @@ impl Node {
     }
 
     /// Returns the answer, after its cost in records.
-    fn show(&self, view: View, caller: &Caller) -> (u32, Answer) {
+    fn show(&self, view: View) -> (u32, Answer) {
         match view {
-            View::Status => {
+            View::Status | View::StatusAndFacts => {
                 let mut status = Box::new(self.status());
                 let records = STATUS_RECORDS + REPLICA_RECORDS * status.replicas.len() as u32;
                 let facts = Box::new(std::mem::take(&mut status.facts));
                 (
                     records,
-                    if caller.is_tagged() { Answer::StatusAndFacts(status, facts) } else { Answer::Status(status) },
+                    if let View::StatusAndFacts = view {
+                        Answer::StatusAndFacts(status, facts)
+                    } else {
+                        Answer::Status(status)
+                    },
                 )
             }
             View::Routes => {

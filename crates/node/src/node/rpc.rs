@@ -30,10 +30,15 @@ impl Node {
 
     fn conclude(&mut self, tag: RpcTag, answer: Answer) {
         match tag {
-            RpcTag::Relay { caller, is_gathered, .. } => self.end_relay(caller, is_gathered, answer),
-            RpcTag::Reach { caller, .. } => {
-                self.end_relay(caller, false, Answer::Reached(matches!(answer, Answer::Capacity(_))))
+            RpcTag::Relay { caller, is_gathered, .. } => {
+                self.waiting.end_relay(caller, is_gathered, answer, &mut self.cx.env)
             }
+            RpcTag::Reach { caller, .. } => self.waiting.end_relay(
+                caller,
+                false,
+                Answer::Reached(matches!(answer, Answer::Capacity(_))),
+                &mut self.cx.env,
+            ),
             RpcTag::Order(id) => self.orders.heard_from_keeper(id, answer, &self.replicas, network!(mut self.cx)),
             RpcTag::Release(caller) => {
                 self.offer.heard_of_offer(caller, answer, self.replicas.len(), network!(mut self.cx))

@@ -149,7 +149,9 @@ impl<T> Call<T> {
                     | DataOp::PayWith(_)
                     | DataOp::Read(_)
                     | DataOp::Open { .. }
+                    | DataOp::ProbeOpen { .. }
                     | DataOp::OpenAs { .. }
+                    | DataOp::ProbeFrozen(_)
                     | DataOp::SetFrozen(_)
                     | DataOp::ReleaseHold { .. }
                     | DataOp::ReadHold { .. }

@@ -154,36 +154,6 @@ impl<T> Calls<T> {
         id
     }
 
-    /// Like `start`, with a [tagged](Request::tag_id) id.
-    pub fn start_tagged(
-        &mut self,
-        now: Duration,
-        routes: &Routes,
-        work: Work,
-        target: Target,
-        deadline: Duration,
-        tag: T,
-    ) {
-        let mut call = self.new_call(work, target, deadline, tag);
-        call.id = Request::tag_id(call.id);
-        self.begin(now, routes, call);
-    }
-
-    /// Like `start_direct`, with a [tagged](Request::tag_id) id.
-    pub fn start_direct_tagged(
-        &mut self,
-        now: Duration,
-        routes: &Routes,
-        work: Work,
-        target: Target,
-        deadline: Duration,
-        tag: T,
-    ) {
-        let mut call = self.new_call(work, target, deadline, tag);
-        (call.id, call.may_relay) = (Request::tag_id(call.id), false);
-        self.begin(now, routes, call);
-    }
-
     /// Returns the call that this response ends, if any. The answer is never `Redirect`, and `Retry` only for a delivery.
     pub fn handle(
         &mut self,
@@ -316,7 +286,7 @@ impl<T> Calls<T> {
 
     fn new_call(&mut self, work: Work, target: Target, deadline: Duration, tag: T) -> Box<Call<T>> {
         self.last_id += 1;
-        Box::new(Call::new(self.last_id, work, target, deadline, tag))
+        Box::new(Call::new(work.op.request_id(self.last_id), work, target, deadline, tag))
     }
 
     fn begin(&mut self, now: Duration, routes: &Routes, mut call: Box<Call<T>>) {

@@ -225,11 +225,12 @@ impl Cluster {
                 return Ok(());
             };
             // Only the first shard's leader tells the version, and takes the edit.
-            let send = |node, version| {
-                ask(node, &cluster.own, Op::Admin(AdminOp::EditPolicyIf(Box::new(edit), Vec::new(), Some(version))))
-            };
-            let takes = |node| match send(node, u64::MAX) {
-                Ok(Answer::OtherVersion(version)) => matches!(send(node, version), Ok(Answer::Done)),
+            let probe = Op::Admin(AdminOp::ProbeEdit(Box::new(edit), Vec::new()));
+            let send = |node, op| ask(node, &cluster.own, op);
+            let takes = |node| match send(node, probe.clone()) {
+                Ok(Answer::OtherVersion(version)) => {
+                    matches!(send(node, probe.clone().with_version(version)), Ok(Answer::Done))
+                }
                 _ => false,
             };
             taken = taken || statuses.iter().any(|status| takes(&status.addr));

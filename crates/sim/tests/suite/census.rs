@@ -99,7 +99,7 @@ fn nodes_that_all_ask_for_a_census_at_once_share_its_calls() {
     let (calls, began) = (Vec::from_iter((0..nodes).map(|node| ask_for_census(&mut world, node))), world.now());
     assert!(calls.into_iter().all(|call| matches!(reply_to(&mut world, call), Some(Reply::Whole(Ok(true))))));
 
-    let asked = |node| world.traffic(node).unwrap().get("request.status").map_or(0, |sent| sent.messages);
+    let asked = |node| world.traffic(node).unwrap().get("request.status_and_facts").map_or(0, |sent| sent.messages);
     let leads = |node| world.replicas(node).iter().filter(|it| it.role == wire::Role::Leader).count() as u64;
     let [statuses, shards] = [&asked as &dyn Fn(usize) -> u64, &leads].map(|count| (0..nodes).map(count).sum::<u64>());
     println!("{nodes} nodes, {shards} shards: {statuses} statuses, in {:?}", world.now() - began);

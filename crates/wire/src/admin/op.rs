@@ -10,9 +10,11 @@ use crate::{Addr, Fingerprint, Format, Intent, NodesDigest, Policy, PolicyDigest
 #[derive(Clone, Debug, PartialEq, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum AdminOp {
-    /// `Status` of this node. If the request is [tagged](crate::Request::tag_id), a node that supports [`Format::V4`] gives `StatusAndFacts`.
+    /// `Status` of this node.
     Status,
-    /// What this other node answers to a tagged `Status`, passed on by the node that is asked. It is sent like `Census`.
+    /// `StatusAndFacts`, or `Status` from a node that does not support [`Format::V4`].
+    StatusAndFacts,
+    /// What this other node answers to `StatusAndFacts`, passed on by the node that is asked. It is sent like `Census`.
     StatusOf(Addr),
     /// `NodeRecords` of every node that has not been removed.
     NodeRecords,
@@ -34,10 +36,16 @@ pub enum AdminOp {
     /// `Done` or `Conflict`, for this version of the node's record, and otherwise like `EditPolicyIf`. A release goes to the
     /// node that is to be released. Any other node can only have it confirmed again.
     AssignIf(Addr, Intent, Option<u64>),
+    /// `OtherVersion`, with the version of that record as this node knows it. It goes before an `AssignIf` with this intent.
+    ProbeAssign(Addr, Intent),
+    /// `OtherVersion`, with the version of that node's record at the leader of the first key.
+    NodeVersion(Addr),
     /// `Done`, once it is on two disks at least, with those of most voters of the first key's shard, whose leader takes it.
     /// `Conflict` if the policy is none of these; with none, it may be any. `OtherVersion` if the policy does not have
     /// this version, and `Invalid` if it names none.
     EditPolicyIf(Box<PolicyEdit>, Vec<PolicyDigest>, Option<u64>),
+    /// `OtherVersion`, with the policy's version at that leader, or `Invalid` if an `EditPolicyIf` with these fields would be.
+    ProbeEdit(Box<PolicyEdit>, Vec<PolicyDigest>),
     /// `Done` like `EditPolicyIf`: the cluster writes this format or a later one. `Conflict` if a node does not support it.
     /// It goes to the leader of the first key.
     Upgrade(Format),
@@ -61,8 +69,10 @@ pub enum AdminOp {
     Trust(Prefix),
     /// `Trust`, also for the replicas whose log ended in a broken record, which that passes over.
     TrustBrokenLogs(Prefix),
+    /// `Trusted`. It trusts nothing, but is refused to a caller who may not.
+    MayTrust,
 
-    /// `OtherVersion`, with the version that this node knows, if its id is [tagged](crate::Request::tag_id). Otherwise `Invalid`.
+    /// `Invalid`, since it names no version.
     Assign(Addr, Intent),
     /// `Invalid`, since it names no version.
     SetPolicy(Box<Policy>),
@@ -82,10 +92,13 @@ impl AdminOp {
             Split(prefix) => Some(prefix.first()),
             // The 1-sibling gives, so it decides.
             Merge(prefix) => Some(prefix.parent().unwrap_or(*prefix).last()),
-            AssignIf(..) | EditPolicyIf(..) | EditPolicy(_) | Upgrade(_) => Some(Key(0)),
-            Status | StatusOf(_) | NodeRecords | ReceiverRoster(_) | Reach(_) | Census | Audit | Backup(_) => None,
+            AssignIf(..) | NodeVersion(_) | EditPolicyIf(..) | ProbeEdit(..) | EditPolicy(_) | Upgrade(_) => {
+                Some(Key(0))
+            }
+            Status | StatusAndFacts | StatusOf(_) | NodeRecords | ReceiverRoster(_) | Reach(_) | Census => None,
+            Audit | Backup(_) | ProbeAssign(..) => None,
             TokensAfter(_) | TokenAt(..) | PutTokenAt(..) => None,
-            TrustWithout(_) | TrustWithoutArchive(_) | Trust(_) | TrustBrokenLogs(_) => None,
+            TrustWithout(_) | TrustWithoutArchive(_) | Trust(_) | TrustBrokenLogs(_) | MayTrust => None,
             Assign(..) | SetPolicy(_) | Tokens | PutToken(..) => None,
         }
     }
@@ -93,6 +106,6 @@ impl AdminOp {
     /// Whether it is a form of `trust`, which takes the nodes' own secret.
     pub fn is_trust(&self) -> bool {
         use AdminOp::*;
-        matches!(self, TrustWithout(_) | TrustWithoutArchive(_) | Trust(_) | TrustBrokenLogs(_))
+        matches!(self, TrustWithout(_) | TrustWithoutArchive(_) | Trust(_) | TrustBrokenLogs(_) | MayTrust)
     }
 }

@@ -1,7 +1,8 @@
 //! The operations of an application.
 
 use types::{
-    AccountId, Amount, Currency, Instruction, Key, Opener, Query, ReceiptId, SetFrozen, Terms, Transfer, TransferId,
+    AccountId, Amount, Currency, FreezeProbe, Instruction, Key, Opener, Query, ReceiptId, SetFrozen, Terms, Transfer,
+    TransferId,
 };
 
 use crate::RouteVersion;
@@ -23,15 +24,22 @@ pub enum DataOp {
 
     /// `Opened`, `UnknownCurrency`, or `Conflict` if it exists with another currency.
     Open { account: AccountId, currency: Currency },
+    /// Like `Open`, but it creates nothing, and gets `NotOpen` where it would have.
+    ProbeOpen { account: AccountId, currency: Currency },
     /// `Open`, which says whether this call created the account, or else `OpenerForgotten`. It is sent only after a probe's
     /// `NotOpen` has given a count.
     OpenAs { account: AccountId, currency: Currency, opener: Opener },
     /// `Opened`, or `Conflict` if the currency exists with another supply.
     Issue { currency: Currency, supply: Amount },
-    /// `Issue`, likewise.
+    /// It is to `Issue` what `ProbeOpen` is to `Open`.
+    ProbeIssue { currency: Currency, supply: Amount },
+    /// It is to `Issue` what `OpenAs` is to `Open`.
     IssueAs { currency: Currency, supply: Amount, opener: Opener },
     /// `Account`, as the change left it, or `OtherVersion`.
     SetFrozen(SetFrozen),
+    /// `OtherVersion`, with a version that the account has reached, or `Account` if there is no such account.
+    /// A version below the probe's comes from a linearizable read.
+    ProbeFrozen(FreezeProbe),
     /// `HoldIsOpen`, or else `Released`: a linearizable read.
     ReadHold { account: AccountId, id: TransferId },
     /// `Released`. Send it only for a hold that is known to have been opened, or a late copy could close one that is
@@ -58,6 +66,16 @@ impl DataOp {
         }
     }
 
+    /// The account that it opens or probes, and its currency.
+    pub fn opening(&self) -> Option<(AccountId, Currency)> {
+        match *self {
+            DataOp::Open { account, currency }
+            | DataOp::ProbeOpen { account, currency }
+            | DataOp::OpenAs { account, currency, .. } => Some((account, currency)),
+            _ => None,
+        }
+    }
+
     /// The key whose owner must answer. With none, any node answers for itself.
     #[inline]
     pub fn key(&self) -> Option<Key> {
@@ -66,13 +84,15 @@ impl DataOp {
             | DataOp::AwaitCredit { payee: account, .. }
             | DataOp::Read(account)
             | DataOp::Open { account, .. }
+            | DataOp::ProbeOpen { account, .. }
             | DataOp::OpenAs { account, .. }
+            | DataOp::ProbeFrozen(FreezeProbe { account, .. })
             | DataOp::SetFrozen(SetFrozen { account, .. })
             | DataOp::ReadHold { account, .. }
             | DataOp::ReleaseHold { account, .. } => Some(account.key()),
             DataOp::PayWith(instruction) => Some(instruction.transfer.from.key()),
             DataOp::Search(query) => Some(query.account().key()),
-            DataOp::Issue { currency, .. } | DataOp::IssueAs { currency, .. } => {
+            DataOp::Issue { currency, .. } | DataOp::ProbeIssue { currency, .. } | DataOp::IssueAs { currency, .. } => {
                 Some(AccountId::reserve(*currency).key())
             }
             DataOp::Routes | DataOp::WhoLeads { .. } | DataOp::Cluster => None,

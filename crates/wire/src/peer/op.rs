@@ -31,8 +31,10 @@ pub enum PeerOp {
     /// Asks for this node's [`NodeCapacity`].
     Capacity,
     /// `Done`, once it is on this node's disk. If the node has a later order about the same thing, gossip of that comes first.
-    /// A [tagged](crate::Request::tag_id) one gets `Retry` from a node that does not count as its caller's keeper.
     Keep(Box<Order>),
+    /// `Keep`, from the leader of the first key. It gets `Retry` from a node that does not count as that leader's keeper.
+    /// If it is of a node's record, gossip of every node's comes before its answer.
+    KeepForLeader(Box<Order>),
     /// `Copy`, from the shard that owns this key. It copies itself for the backup for as long as it is asked.
     /// Nobody has cut 0.
     Copy { key: Key, backup: BackupName, cut: u64 },
@@ -61,7 +63,8 @@ impl PeerOp {
             Load(key) | Cut { key, .. } | Cursors { key, .. } | InFlight { key, .. } => Some(*key),
             Copy { key, .. } | EndCopy { key, .. } => Some(*key),
             Release { .. } => Some(Key(0)),
-            Expect(_) | Import { .. } | CheckedImport { .. } | Capacity | Keep(_) | Census(_) => None,
+            Expect(_) | Import { .. } | CheckedImport { .. } => None,
+            Capacity | Keep(_) | KeepForLeader(_) | Census(_) => None,
         }
     }
 

@@ -96,10 +96,7 @@ impl Overlay {
     /// Sends one of this node's own requests, through the overlay if it can be gathered.
     pub fn send_request(&mut self, to: Addr, request: Request, env: &mut Env) {
         let is_first_attempt = request.id > self.latest_call;
-        // A tagged id is above all others, so after it no call would seem new.
-        if !Request::is_tagged(request.id) {
-            self.latest_call = self.latest_call.max(request.id);
-        }
+        self.latest_call = self.latest_call.max(request.number().unwrap_or(0));
         let is_large = !self.graph.is_empty();
         let can_be_gathered = match &request.op {
             Op::Peer(PeerOp::Deliver(delivery)) => delivery.receipts.len() <= MAX_GATHERED_ITEMS,

@@ -138,9 +138,9 @@ impl Round {
                 Verdict::Short => return self.fall_short(net),
                 Verdict::Open { nodes, giver } => {
                     *calls += nodes.len() + usize::from(giver.is_some());
-                    nodes
-                        .into_iter()
-                        .for_each(|node| call(self.id, node, Op::Admin(AdminOp::Status), CensusRpc::Status, net));
+                    nodes.into_iter().for_each(|node| {
+                        call(self.id, node, Op::Admin(AdminOp::StatusAndFacts), CensusRpc::Status, net)
+                    });
                     giver.into_iter().for_each(|(node, split)| ask_for_receiver(self.id, node, split, net));
                 }
                 Verdict::Whole { rest } => {
@@ -201,5 +201,5 @@ fn ask_for_receiver(round: u64, giver: Addr, split: Handoff, net: &mut Network) 
 fn call(round: u64, node: Addr, op: Op, rpc: CensusRpc, net: &mut Network) {
     let deadline = net.env.now + VOTER_TIMEOUT;
     let (target, tag) = (Target::Node(node), RpcTag::Census(round, rpc));
-    net.calls.start_direct_tagged(net.env.now, net.hints.routes(), op.into(), target, deadline, tag);
+    net.calls.start_direct(net.env.now, net.hints.routes(), op, target, deadline, tag);
 }

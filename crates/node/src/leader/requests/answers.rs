@@ -1,0 +1,146 @@
+//! Answers the requests of an entry when it is applied.
+
+use ledger::{AccountId, Applied, Cut, Giving, Outcome, Prefix, Query, Refusal, Transfer};
+use wire::{Answer, DataOp, Note, Op, PeerOp, Stage, Unavailable};
+
+use crate::{
+    context::{Context, LongRead, PendingRequest},
+    env::Env,
+    group::Group,
+    leader::Leader,
+    payments::proposals::Waiter,
+};
+
+/// An audit is sent a list of a cut's receipts up to the outbox's limit divided by this, which is about a megabyte.
+const LISTED_SHARE: u64 = 60;
+
+impl Leader {
+    /// Answers the callers of the entry just applied.
+    pub fn applied(&mut self, results: Vec<Result<Applied, Refusal>>, group: &mut Group, cx: &mut Context) {
+        let has_credited = results.iter().any(|result| matches!(result, Ok(Applied::Delivered(_))));
+        let proposal = self.proposals.applied(group.applied.index, &mut cx.batch_timer, &mut cx.env);
+        assert_eq!(proposal.waiters.len(), results.len());
+        for (waiter, result) in proposal.waiters.into_iter().zip(results) {
+            match waiter {
+                Waiter::Mark => self.archiving.write_marked_file(&group.shard, &mut cx.env),
+                Waiter::Expiry => self.expiry.applied(),
+                Waiter::Timers => self.timers.applied(),
+                Waiter::Compare => self.rollback.compared(),
+                _ => self.archiving.applied(&waiter),
+            }
+            if let Waiter::Caller(request) = waiter {
+                self.incoming.applied(&request);
+                if let (Some((transfer, _)), Ok(Applied::Paid { replayed: false, .. })) =
+                    (request.op.payment(), &result)
+                {
+                    self.placement.load.count_transfer(transfer.from.key(), request.arrival());
+                }
+                if let Ok(Applied::Paid { outcome: Outcome::Held { expires }, replayed: false }) = result {
+                    self.timers.openings.opened(&request, expires, &group.shard, cx);
+                }
+                match request.op {
+                    Op::Peer(PeerOp::Copy { key, backup, cut })
+                        if let (Ok(_), Some(serves)) =
+                            (&result, group.shard.served().filter(|it| it.contains(key))) =>
+                    {
+                        let progress = Box::new(self.uploads.ask(backup, cut, group, &mut cx.env));
+                        cx.env.output.answer(request.caller, Answer::Copy { serves, progress });
+                    }
+                    _ => answer(request, result, group, cx),
+                }
+            }
+        }
+        proposal.reads.into_iter().for_each(|(account, request)| answer_read(account, request, group, cx));
+        self.review_awaited_credits(has_credited, group, cx);
+    }
+
+    /// Hands back the requests whose payee has moved, and answers those whose credit has come.
+    fn review_awaited_credits(&mut self, has_credited: bool, group: &Group, cx: &mut Context) {
+        if group.shard.giving().is_some_and(Giving::is_sealed) {
+            let has_moved =
+                |request: &mut PendingRequest| request.op.key().is_some_and(|payee| !group.shard.serves(payee));
+            cx.returned.extend(self.awaiting_credit.extract_if(.., has_moved));
+        }
+        if has_credited {
+            let is_credited = |request: &mut PendingRequest| match request.op {
+                Op::Data(DataOp::AwaitCredit { payee, receipt }) => group.shard.is_credited(payee, receipt),
+                _ => false,
+            };
+            self.awaiting_credit
+                .extract_if(.., is_credited)
+                .for_each(|request| cx.env.output.answer(request.caller, Answer::Done));
+        }
+    }
+}
+
+/// Turns the result of a command into its caller's answer.
+fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Group, cx: &mut Context) {
+    let answer = match (result, &request.op) {
+        (Ok(Applied::Paid { outcome, replayed }), _) => {
+            cx.load.record_payment(cx.callers_wait() + (cx.env.now - request.arrival()));
+            cx.env.metrics.paid(outcome, replayed, cx.env.now - request.arrival());
+            Answer::Paid { outcome, replayed }
+        }
+        (Ok(Applied::Opened { created }), _) => Answer::Opened { created },
+        (Ok(Applied::Frozen(account)), _) => Answer::Account(account.map(|account| *account)),
+        (Ok(Applied::Released { was_open }), _) => Answer::Released { was_open },
+        (Ok(Applied::Delivered(prefix)), _) => Answer::Delivered(prefix),
+        (Ok(Applied::Staged { next }), _) => Answer::Staged {
+            next,
+            ready: group.keeps_up(&cx.env),
+            is_booked: cx.budget.is_booked(cx.env.now),
+            unarchived: group.shard.unarchived(),
+        },
+        (Ok(Applied::Done), Op::Peer(PeerOp::Import { handoff, .. })) => {
+            cx.env.output.note(Note::Handoff { handoff: **handoff, stage: Stage::Activated });
+            Answer::Routes(group.route().into_iter().collect())
+        }
+        (Ok(Applied::Done), &Op::Peer(PeerOp::Cut { key, number })) => match group.shard.served() {
+            Some(serves) if serves.contains(key) => report_cut(serves, group.shard.cut(number), &cx.env),
+            _ => return cx.returned.push(request),
+        },
+        (Ok(Applied::Done), Op::Peer(PeerOp::Copy { .. })) => return cx.returned.push(request),
+        (Ok(Applied::Done), _) => Answer::Done,
+        (Err(Refusal::Forgotten), op) if let Some((Transfer { from, id, .. }, _)) = op.payment() => {
+            return cx.search(Query::Outcome { payer: from, id }, request, &group.shard);
+        }
+        (Err(Refusal::OtherVersion(version)), _) => Answer::OtherVersion(version),
+        (Err(Refusal::MarkForgotten), _) if let Some((refund, id)) = request.refund() => {
+            return cx.search(Query::RefundMark { refunder: refund.from, payer: refund.to, id }, request, &group.shard);
+        }
+        (Err(Refusal::OpenerForgotten), _) => Answer::OpenerForgotten,
+        (Err(Refusal::Outdated), _) => Answer::Retry(Unavailable::Outdated),
+        (Err(Refusal::Spoiled { parcel }), _) => Answer::Spoiled { parcel },
+        (Err(Refusal::PayeeUnchecked), _) if request.is_unanswered() => Answer::Retry(Unavailable::Unreachable),
+        // A seal was applied first, and the payer or the payee has moved to another shard.
+        (Err(Refusal::NotOwner | Refusal::PayeeUnchecked), _) => return cx.returned.push(request),
+        (Err(refusal), _) => Answer::Conflict(refusal.to_string()),
+    };
+    cx.env.output.answer(request.caller, answer);
+}
+
+fn answer_read(account: AccountId, request: PendingRequest, group: &Group, cx: &mut Context) {
+    match group.shard.account(account) {
+        Ok(_) if let Op::Data(DataOp::Search(Query::Statement { .. })) = request.op => {
+            cx.read_in_turn(request.token, LongRead::Statement(group.id, Box::new(request)))
+        }
+        Ok(_) if let Op::Data(DataOp::Search(query)) = request.op => cx.search(query, request, &group.shard),
+        Ok(_) if let Op::Data(DataOp::ReadHold { id, .. }) = request.op => {
+            let is_open = group.shard.has_open_hold(account, id);
+            let answer = if is_open { Answer::HoldIsOpen } else { Answer::Released { was_open: false } };
+            cx.env.output.answer(request.caller, answer)
+        }
+        Ok(account) => cx.env.output.answer(request.caller, Answer::Account(account)),
+        Err(_) => cx.returned.push(request),
+    }
+}
+
+fn report_cut(serves: Prefix, cut: Option<&Cut>, env: &Env) -> Answer {
+    match cut {
+        Some(cut) if cut.receipts() <= env.config.limits.outbox_receipts / LISTED_SHARE => {
+            Answer::Cut { serves, sums: Some(cut.listed().into()) }
+        }
+        Some(cut) => Answer::Backlog { serves, sums: cut.sums.clone(), streams: cut.streams() },
+        None => Answer::Cut { serves, sums: None },
+    }
+}

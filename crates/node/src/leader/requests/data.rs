@@ -1,0 +1,141 @@
+//! Takes what applications ask: payments, reads, openings, holds and freezes.
+
+use ledger::{Absence, AccountId, Command, Payee, Shard, Terms, Transfer};
+use wire::{Answer, DataOp, Op, Unavailable};
+
+use crate::{
+    context::{Context, PendingRequest},
+    group::Group,
+    holds::{expiry::awaits_expiry, openings::needs_timer},
+    leader::Leader,
+    payments::timeouts::FUTURE_TOLERANCE,
+};
+
+impl Leader {
+    pub(super) fn take_data(&mut self, request: PendingRequest, group: &Group, cx: &mut Context) {
+        let Op::Data(op) = &request.op else { unreachable!("the request is not an application's") };
+        let shard = &group.shard;
+        let command = match *op {
+            DataOp::Pay(transfer) => self.pay(transfer, Terms::NONE, &request, group, cx),
+            DataOp::PayWith(ref it) => self.pay(it.transfer, &it.terms, &request, group, cx),
+            DataOp::AwaitCredit { payee, receipt } if shard.is_credited(payee, receipt) => Err(Answer::Done),
+            DataOp::AwaitCredit { .. } => return self.awaiting_credit.push(request),
+            DataOp::Read(account) | DataOp::ReadHold { account, .. } => return self.read(account, request),
+            DataOp::Search(query) => return self.read(query.account(), request),
+            DataOp::Open { account, currency } => {
+                may_open(account, &request, group, cx).map(|()| Command::Open { account, currency })
+            }
+            DataOp::ProbeOpen { account, currency } => may_open(account, &request, group, cx)
+                .and_then(|()| probe(account, Command::Open { account, currency }, shard)),
+            DataOp::OpenAs { account, currency, opener } => {
+                may_open(account, &request, group, cx).map(|()| Command::OpenAs { account, currency, opener })
+            }
+            DataOp::Issue { currency, supply } => Ok(Command::Issue { currency, supply }),
+            DataOp::ProbeIssue { currency, supply } => {
+                probe(AccountId::reserve(currency), Command::Issue { currency, supply }, shard)
+            }
+            DataOp::IssueAs { currency, supply, opener } => Ok(Command::IssueAs { currency, supply, opener }),
+            DataOp::ReleaseHold { account, id } => Ok(Command::ReleaseHold { account, id }),
+            DataOp::SetFrozen(change) => Ok(Command::SetFrozen(change)),
+            DataOp::ProbeFrozen(probe) => match shard.account(probe.account) {
+                // Versions only rise, so that the account has reached this one stays true.
+                Ok(Some(account)) if account.version >= probe.version => Err(Answer::OtherVersion(account.version)),
+                _ => Ok(Command::SetFrozen(probe.as_change())),
+            },
+            DataOp::Routes | DataOp::WhoLeads { .. } | DataOp::Cluster => {
+                unreachable!("a leader was given a request that the node itself should have answered")
+            }
+        };
+        self.propose_or_answer(command, request, &mut cx.env);
+    }
+
+    fn pay(
+        &mut self,
+        transfer: Transfer,
+        terms: &Terms,
+        request: &PendingRequest,
+        group: &Group,
+        cx: &Context,
+    ) -> Result<Command, Answer> {
+        let (payee, absence) = (request.checked.unwrap_or(Payee::Unchecked), request.absence);
+        let is_new = || group.shard.is_new(transfer.from, transfer.id, absence);
+        // A key that an earlier release took still gets its first outcome.
+        if let Err(invalid) = transfer.id.validate()
+            && is_new()
+        {
+            return Err(Answer::Invalid(invalid.to_string()));
+        }
+        // Only a repeat could be applied, so nothing else is worth an entry.
+        if request.is_unanswered() && is_new() {
+            return Err(Answer::Retry(Unavailable::Unreachable));
+        }
+        if let Some(reason) = self.reason_to_defer(transfer, terms, absence, group, cx) {
+            return Err(Answer::Retry(reason));
+        }
+        let Op::Data(DataOp::PayWith(instruction)) = &request.op else {
+            return Ok(Command::Pay { transfer, payee, absence });
+        };
+        let instruction = instruction.clone();
+        if terms.opens_hold().is_some() && needs_timer(transfer.id, cx) {
+            return Ok(Command::OpenTimedHold { instruction, absence });
+        }
+        Ok(Command::PayWith { instruction, payee, absence, findings: request.findings.clone().unwrap_or_default() })
+    }
+
+    /// Why a transfer must be tried again later. A repeat never must: it adds no receipt and no history.
+    fn reason_to_defer(
+        &mut self,
+        transfer: Transfer,
+        terms: &Terms,
+        absence: Absence,
+        group: &Group,
+        cx: &Context,
+    ) -> Option<Unavailable> {
+        let (shard, env) = (&group.shard, &cx.env);
+        let mut others = terms.legs(transfer).map(|leg| leg.to.key()).filter(|&payee| !shard.serves(payee));
+        let (date, latest) = (transfer.id.date().minus(FUTURE_TOLERANCE), cx.clock.latest_possible());
+        let reason = if latest.is_some_and(|latest| date > latest) {
+            Unavailable::FutureId
+        } else if latest.is_none() && Some(date) > cx.clock.kept() {
+            Unavailable::NoOwner
+        } else if awaits_expiry(transfer, terms, &self.proposals, shard, cx) {
+            Unavailable::Crowded
+        } else if terms.opens_hold().is_some() && !has_memory(group, cx) {
+            Unavailable::OutOfMemory
+        } else if let Some(reason) = others.find_map(|payee| self.receipts.admit(payee, shard.receipts(), env).err()) {
+            reason
+        } else if !self.archiving.admits_transfer(terms, group, cx) {
+            Unavailable::ArchiveBehind
+        } else {
+            return None;
+        };
+        shard.is_new(transfer.from, transfer.id, absence).then_some(reason)
+    }
+}
+
+fn may_open(account: AccountId, request: &PendingRequest, group: &Group, cx: &Context) -> Result<(), Answer> {
+    match request.checked {
+        // Opening an account again takes no memory.
+        Some(Payee::Holds(_)) if !has_memory(group, cx) && group.shard.currency_of(account).is_none() => {
+            Err(Answer::Retry(Unavailable::OutOfMemory))
+        }
+        Some(Payee::Holds(_)) => Ok(()),
+        Some(Payee::Missing) => Err(Answer::UnknownCurrency),
+        Some(Payee::Unchecked) | None => Err(Answer::Retry(Unavailable::Unreachable)),
+    }
+}
+
+/// Whether the shard may open another account or hold. A follower must apply whatever is committed, so the leader refuses for it.
+fn has_memory(group: &Group, cx: &Context) -> bool {
+    let roster = group.consensus.roster();
+    !cx.rooms.restraint(roster).refuses_accounts && !roster.members().any(|member| cx.is_out_of_memory(&member.addr))
+}
+
+/// Keeps a probe out of the log unless its account exists, so that it creates nothing. `NotOpen` may be stale, since it only
+/// tells the caller to go on.
+fn probe(account: AccountId, opening: Command, shard: &Shard) -> Result<Command, Answer> {
+    match shard.currency_of(account) {
+        Some(_) => Ok(opening),
+        None => Err(Answer::NotOpen { since: Some(shard.opener_count(account.key())) }),
+    }
+}

@@ -1,0 +1,76 @@
+//! Takes what other shards ask: deliveries, the steps of a handoff, and the cuts of audits and backups.
+
+use ledger::{Command, Handoff, Step};
+use wire::{Answer, Op, PeerOp, Unavailable};
+
+use crate::{
+    context::{Context, PendingRequest},
+    group::Group,
+    leader::Leader,
+};
+
+impl Leader {
+    pub(super) fn take_peer(&mut self, request: PendingRequest, group: &mut Group, cx: &mut Context) {
+        let Op::Peer(op) = &request.op else { unreachable!("the request is not a node's") };
+        let shard = &group.shard;
+        let command = match op {
+            &PeerOp::CurrencyOf(account) => return self.read(account, request),
+            PeerOp::Deliver(_) => return self.incoming.push(request),
+            PeerOp::Expect(_) if group.consensus.is_overruled() => Err(Answer::Retry(self.rollback.reason_to_wait())),
+            // A member that has not been made by its node's next reboot never is, and an election after a power cut needs
+            // every member. So a new group agrees to its split, and is sent a parcel, only once they all exist.
+            PeerOp::Expect(_) if shard.marker().is_none() && !group.consensus.have_all_started() => {
+                return self.awaiting_members.push(request);
+            }
+            PeerOp::Expect(handoff) => Ok(Step::Expect(**handoff).into()),
+            // No route names a new group, so its node passes for ready, and an operator may go on to restart the next.
+            PeerOp::Import { is_sealed: false, .. }
+                if shard.marker().is_none() && self.repair.is_refused_by_a_voter(group, &cx.env) =>
+            {
+                Err(Answer::Conflict("a node of the new shard has been rebooted or wiped; try again".into()))
+            }
+            // The giver aborts unless room is made soon.
+            PeerOp::Import { handoff, is_sealed: false, .. } if overfills_a_node(**handoff, group, cx) => {
+                Err(Answer::Retry(Unavailable::Overloaded))
+            }
+            PeerOp::Import { handoff, parcel, .. } => {
+                let handoff = **handoff;
+                let taking = shard.taking().filter(|taking| taking.handoff() == handoff);
+                let parcel =
+                    taking.map_or_else(|| (**parcel).clone(), |it| self.parcel_dedup.admit(handoff, it.next(), parcel));
+                Ok(Step::Import { handoff, parcel }.into())
+            }
+            PeerOp::Load(_) => Err(self.placement.report_load(group, &mut cx.placing())),
+            PeerOp::Copy { .. } if !self.rollback.has_passed(shard) => {
+                Err(Answer::Retry(self.rollback.reason_to_wait()))
+            }
+            PeerOp::Cut { number, .. } | PeerOp::Copy { cut: number, .. } => Ok(Command::Cut(*number)),
+            &PeerOp::EndCopy { backup, .. } => {
+                self.uploads.end(backup, &mut group.shard);
+                Err(Answer::Done)
+            }
+            PeerOp::Cursors { number, streams, .. } => {
+                Err(Answer::Cursors(shard.cut(*number).map(|cut| (cut.sums.marker, cut.cursors(streams)))))
+            }
+            PeerOp::InFlight { .. } => return self.backlog_sums.push(request),
+            PeerOp::CheckedImport { .. }
+            | PeerOp::Census(_)
+            | PeerOp::Capacity
+            | PeerOp::Keep(_)
+            | PeerOp::KeepForLeader(_)
+            | PeerOp::Release { .. }
+            | PeerOp::CurrenciesOf(_) => {
+                unreachable!("a leader was given a request that the node itself should have answered")
+            }
+        };
+        self.propose_or_answer(command, request, &mut cx.env);
+    }
+}
+
+/// Whether a voter of the receiver is on a full node. One that also holds the giver gets its room back when the handoff ends.
+fn overfills_a_node(handoff: Handoff, receiver: &Group, cx: &Context) -> bool {
+    let giver = cx.hints.routes().get(handoff.moving().first());
+    let gives =
+        |node: &wire::Addr| giver.is_some_and(|route| route.roster.voters.iter().any(|voter| voter.addr == *node));
+    receiver.consensus.roster().voters.iter().any(|voter| cx.rooms.is_full(&voter.addr) && !gives(&voter.addr))
+}

@@ -1,0 +1,171 @@
+//! Admits and dispatches what operators ask: views of the cluster, orders, tokens and trust.
+
+use ledger::{Prefix, Shard};
+use routing::Target;
+use wire::{Addr, AdminOp, Answer, Denial, Intent, NodesDigest, Op, PeerOp, Policy, TokenId, Unavailable};
+
+use super::{admission::Sender, dispatch::local_owner};
+use crate::{
+    Node,
+    context::{LongRead, PendingRequest, RPC_TIMEOUT, RpcTag, View, network},
+    env::output::Caller,
+    membership::{census, upgrade::upgrade},
+    node::trust::NEEDS_SECRET,
+};
+
+const NEEDS_VERSION: &str =
+    "an order must name a version, and this program is too old to; upgrade it. This request changed nothing";
+
+const NO_LEASE: &str = "the node has no lease and cannot read the fence, so a restore may have replaced this cluster; see \
+                        docs/guides/backup.md";
+
+const RETRY: Answer = Answer::Retry(Unavailable::NoOwner);
+
+impl Node {
+    pub(super) fn admit_admin(&mut self, sender: Sender, op: AdminOp) {
+        let Sender { token, .. } = sender;
+        let answer = match op {
+            _ if let Some(problem) = problem(&op) => Answer::Invalid(problem.into()),
+            _ if self.tokens.is_revoked(token) && !self.only_confirms(token, &op) => Answer::Denied(Denial::Revoked),
+            AdminOp::Status => return self.show_in_turn(sender, View::Status),
+            AdminOp::StatusAndFacts => return self.show_in_turn(sender, View::StatusAndFacts),
+            AdminOp::NodeRecords => return self.show_in_turn(sender, View::NodeRecords),
+            AdminOp::ReceiverRoster(split) => Answer::ReceiverRoster(self.receiver_roster(*split).map(Box::new)),
+            // Trust is given when the folders may be old, and may then lack any revocation.
+            _ if op.is_trust() && self.enrolment.has_credentials() && token != TokenId::NONE => {
+                Answer::Conflict(NEEDS_SECRET.into())
+            }
+            AdminOp::MayTrust => Answer::Trusted(0),
+            AdminOp::Trust(prefix) | AdminOp::TrustBrokenLogs(prefix) => self.refuse_trust_without_names(prefix),
+            AdminOp::TrustWithout(trust) => Answer::Trusted(self.trust(&trust)),
+            AdminOp::TrustWithoutArchive(_) if self.cx.lease.is_denied() => Answer::Conflict(NO_LEASE.into()),
+            AdminOp::TrustWithoutArchive(prefix) => Answer::Trusted(self.trust_without_archive(prefix)),
+            _ if self.cx.env.cluster_config.is_none() => RETRY,
+            op => return self.admit_as_member(sender, op),
+        };
+        self.cx.env.output.answer(sender.caller, answer);
+    }
+
+    /// Admits what only a node that has joined its cluster can take.
+    fn admit_as_member(&mut self, sender: Sender, op: AdminOp) {
+        let own = &self.cx.env.config.addr;
+        let answer = match op {
+            // A node greets whatever it dials with the nodes' secret.
+            AdminOp::Reach(node) | AdminOp::StatusOf(node) if !self.cx.hints.node_records().contains_key(&node) => {
+                RETRY
+            }
+            AdminOp::ProbeAssign(node, _) => Answer::OtherVersion(self.record_version(&node).unwrap_or(0)),
+            // A node that is not enrolled lets a release in only so that a retry can learn of its success.
+            AdminOp::AssignIf(_, Intent::Released, _) if !self.is_enrolled() && !self.cx.hints.is_released => RETRY,
+            AdminOp::AssignIf(node, Intent::Released, Some(named)) if node == *own => {
+                return self.offer.release(sender.caller, named, self.replicas.len(), network!(mut self.cx));
+            }
+            AdminOp::TokensAfter(_) | AdminOp::TokenAt(..) | AdminOp::PutTokenAt(..) if !self.is_enrolled() => RETRY,
+            // All nodes have one certificate, so the network can pass one off as another.
+            AdminOp::TokenAt(node, _) | AdminOp::PutTokenAt(node, ..) if node != *own => RETRY,
+            AdminOp::TokensAfter(after) => return self.show_in_turn(sender, View::TokensAfter(after)),
+            AdminOp::TokenAt(_, id) => Answer::Tokens(self.tokens.with_id(id).take(1).cloned().collect()),
+            AdminOp::PutTokenAt(_, token, nodes) => {
+                let is_news = nodes != NodesDigest::of(self.cx.hints.nodes()) && nodes != self.digest_with_rosters();
+                return self.tokens.put(sender.caller, token, is_news, &self.cx.hints, &mut self.cx.env);
+            }
+            AdminOp::Backup(request) => {
+                Answer::Backup(self.backups.request(request, &self.cx.clock, network!(self.cx)))
+            }
+            AdminOp::Audit => return self.auditor.request(sender.caller, sender.token, network!(self.cx)),
+            op => return self.open_request(sender, Op::Admin(op)),
+        };
+        self.cx.env.output.answer(sender.caller, answer);
+    }
+
+    fn show_in_turn(&mut self, sender: Sender, view: View) {
+        self.cx.read_in_turn(sender.token, LongRead::View(sender.caller, view));
+    }
+
+    fn record_version(&self, node: &Addr) -> Option<u64> {
+        self.cx.hints.node_records().get(node).map(|record| record.version)
+    }
+
+    fn digest_with_rosters(&self) -> NodesDigest {
+        let groups = self.replicas.values().map(|replica| &replica.group);
+        NodesDigest::of(self.cx.hints.nodes()).with_rosters(groups.map(|it| (it.shard.marker(), it.consensus.roster())))
+    }
+
+    /// Whether a token is revoking itself, and this node has heard of that from another first. The request then changes nothing,
+    /// and its answer says only that all is still as the token saw it while it was valid.
+    fn only_confirms(&self, token: TokenId, op: &AdminOp) -> bool {
+        op.own_revocation(token).is_some_and(|(put, seen)| {
+            self.tokens.get(put).is_some_and(|known| known.revoked) && seen == self.digest_with_rosters()
+        })
+    }
+
+    pub(super) fn dispatch_admin(&mut self, op: AdminOp, request: PendingRequest) {
+        let relayed =
+            |it: PendingRequest| RpcTag::Relay { caller: it.caller, is_gathered: false, _claim: it.claim, _wait: None };
+        match op {
+            AdminOp::StatusOf(node) => {
+                self.call_for_operator(node, Op::Admin(AdminOp::StatusAndFacts), relayed(request))
+            }
+            // Nodes of every release answer this question at once, and it changes nothing.
+            AdminOp::Reach(node) => {
+                let tag = RpcTag::Reach { caller: request.caller, _claim: request.claim };
+                self.call_for_operator(node, Op::Peer(PeerOp::Capacity), tag);
+            }
+            // All nodes ask the same one, so that they share its rounds.
+            AdminOp::Census => {
+                self.waiting.relayed += 1;
+                census::ask(Prefix::ROOT, relayed(request), network!(self.cx));
+            }
+            // A sealed shard refuses an operator's split or merge. Every other request waits for the new owner.
+            AdminOp::Split(_) | AdminOp::Merge(_) => {
+                let can_answer = |shard: &Shard, key| shard.serves(key) || shard.marker().is_some();
+                match local_owner(&request, can_answer, &self.replicas, &self.cx) {
+                    Ok(group) => self.hand_to_leader(group.id, request),
+                    Err(diversion) => self.divert(request, diversion),
+                }
+            }
+            order => match local_owner(&request, Shard::serves, &self.replicas, &self.cx) {
+                Ok(_) => self.take_order(request.caller, order),
+                Err(diversion) => self.divert(request, diversion),
+            },
+        }
+    }
+
+    fn call_for_operator(&mut self, node: Addr, op: Op, tag: RpcTag) {
+        self.waiting.relayed += 1;
+        let cx = &mut self.cx;
+        cx.calls.start_direct(cx.env.now, cx.hints.routes(), op, Target::Node(node), cx.env.now + RPC_TIMEOUT, tag);
+    }
+
+    /// Takes an order at the leader of the first key. One that names a version cannot undo a later one, however late it arrives.
+    fn take_order(&mut self, caller: Caller, order: AdminOp) {
+        let policy_version = self.cx.hints.policy_version();
+        let answer = match order {
+            AdminOp::Upgrade(format) => {
+                return upgrade(caller, format, &mut self.orders, &self.replicas, network!(mut self.cx));
+            }
+            AdminOp::NodeVersion(node) => self.record_version(&node).map_or(RETRY, Answer::OtherVersion),
+            AdminOp::AssignIf(node, intent, Some(named)) => match self.record_version(&node) {
+                Some(present) if present != named => Answer::OtherVersion(present),
+                _ => return self.orders.assign(caller, &node, intent, &self.replicas, network!(mut self.cx)),
+            },
+            AdminOp::EditPolicyIf(edit, known, Some(named)) if named == policy_version => {
+                return self.orders.edit_policy(caller, *edit, known, &self.replicas, network!(mut self.cx));
+            }
+            AdminOp::EditPolicyIf(..) | AdminOp::ProbeEdit(..) => Answer::OtherVersion(policy_version),
+            _ => unreachable!("a request that admission should have answered was dispatched"),
+        };
+        self.cx.env.output.answer(caller, answer);
+    }
+}
+
+/// Why the operation could never succeed.
+fn problem(op: &AdminOp) -> Option<&'static str> {
+    match op {
+        AdminOp::Assign(..) | AdminOp::AssignIf(.., None) => Some(NEEDS_VERSION),
+        AdminOp::SetPolicy(_) | AdminOp::EditPolicy(_) | AdminOp::EditPolicyIf(.., None) => Some(NEEDS_VERSION),
+        AdminOp::Tokens | AdminOp::PutToken(..) => Some("this program is too old to manage tokens; upgrade it"),
+        AdminOp::EditPolicyIf(edit, ..) | AdminOp::ProbeEdit(edit, _) => edit.applied_to(Policy::default()).problem(),
+        _ => None,
+    }
+}

@@ -1,0 +1,87 @@
+//! Admits and dispatches what applications ask: payments, reads, openings, holds and freezes.
+
+use ledger::{AccountId, Query, Shard, Transfer, TransferId};
+use wire::{Answer, DataOp, Denial, Op, Unavailable};
+
+use super::{
+    admission::Sender,
+    dispatch::{Diversion, local_owner},
+};
+use crate::{
+    Node,
+    context::{LongRead, PendingRequest, View, network},
+};
+
+impl Node {
+    pub(super) fn admit_data(&mut self, sender: Sender, op: DataOp) {
+        let answer = match op {
+            _ if let Some(problem) = problem(&op) => Answer::Invalid(problem.into()),
+            _ if self.tokens.is_revoked(sender.token) => Answer::Denied(Denial::Revoked),
+            DataOp::Routes => return self.cx.read_in_turn(sender.token, LongRead::View(sender.caller, View::Routes)),
+            DataOp::Cluster => Answer::Cluster(self.cluster()),
+            _ if self.cx.env.cluster_config.is_none() => Answer::Retry(Unavailable::NoOwner),
+            DataOp::WhoLeads { key, known } => {
+                return self.with_inquiries(|it, evidence, env| it.take(sender.caller, key, known, evidence, env));
+            }
+            op => return self.open_request(sender, Op::Data(op)),
+        };
+        self.cx.env.output.answer(sender.caller, answer);
+    }
+
+    pub(super) fn dispatch_data(&mut self, mut request: PendingRequest) {
+        self.refunds.share_progress(&mut request);
+        let group = match local_owner(&request, Shard::serves, &self.replicas, &self.cx) {
+            Ok(group) if self.cx.lease.is_held() => group,
+            Ok(group) => return self.divert(request, Diversion::Await(Some(group.id))),
+            Err(diversion) => return self.divert(request, diversion),
+        };
+        // A retry that the archive answers needs neither its payee nor the log, so a flood of them costs little.
+        if let Some((Transfer { from: payer, id, .. }, _)) = request.op.payment()
+            && id.date() < self.cx.clock.time(self.cx.env.now).minus(self.cx.env.config.limits.retry_window)
+            && group.shard.needs_look_up(payer, id, request.absence)
+        {
+            return self.cx.search(Query::Outcome { payer, id }, request, &group.shard);
+        }
+        match next_check(&request, &group.shard) {
+            Some(Check::Account(account)) => self.payees.unchecked.push((account, request)),
+            Some(Check::Original(refund, payment)) => {
+                self.refunds.look_up_original(refund, payment, request, &mut self.cx.waits, network!(self.cx))
+            }
+            None => self.hand_to_leader(group.id, request),
+        }
+    }
+}
+
+/// Why the operation could never succeed.
+fn problem(op: &DataOp) -> Option<&'static str> {
+    match op.payment() {
+        Some((transfer, terms)) => terms.validate(transfer).err().map(|invalid| invalid.0),
+        None => op.opening()?.0.is_reserve().then_some("that id is kept for a reserve; choose another"),
+    }
+}
+
+/// What another shard may have to be asked before a request is proposed.
+enum Check {
+    /// A payee, or a currency's reserve.
+    Account(AccountId),
+    /// The payment that this refund names.
+    Original(Transfer, TransferId),
+}
+
+/// They are made one at a time: the payee, the payee of each fee, and then a refund's payment.
+fn next_check(request: &PendingRequest, shard: &Shard) -> Option<Check> {
+    let Some((transfer, terms)) = request.op.payment() else {
+        let Op::Data(op) = &request.op else { return None };
+        let (_, currency) = op.opening()?;
+        return request.checked.is_none().then(|| Check::Account(AccountId::reserve(currency)));
+    };
+    if request.checked.is_none() && !shard.serves(transfer.to.key()) {
+        return Some(Check::Account(transfer.to));
+    }
+    let findings = request.findings();
+    let fee = terms.fees.get(findings.fee_payees.len()).map(|fee| Check::Account(fee.to));
+    let original = terms.refund_of.filter(|_| findings.original.is_none());
+    let check = fee.or(original.map(|payment| Check::Original(transfer, payment)))?;
+    // A repeat needs no more checks, and after one that went unanswered only a repeat can be applied.
+    (!request.is_unanswered() && shard.is_new(transfer.from, transfer.id, request.absence)).then_some(check)
+}
