@@ -157,6 +157,19 @@ async fn a_sheet_does_not_reuse_the_name_of_a_write_that_may_yet_land() {
     assert!(read(&archive, Prefix::ROOT).await.contains(&mark(Prefix::ROOT, 1, 5)));
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_idle_shards_marks_are_found_after_a_sheet_is_full_and_after_another_node_has_led() {
+    let folder = tempfile::tempdir().unwrap();
+    let [first, second, reader] = [(); 3].map(|()| in_folder(folder.path(), CLUSTER).patient());
+    reader.claim().await.unwrap();
+    for (leader, term, counts) in [(&first, 1, 1..260), (&second, 2, 260..262), (&first, 3, 262..264)] {
+        for mark in counts.map(|count| mark(Prefix::ROOT, 1, count)) {
+            leader.put_idle_mark(mark, Format::V4, term).await.unwrap();
+            assert!(read(&reader, Prefix::ROOT).await.contains(&mark), "{mark:?} is hidden");
+        }
+    }
+}
+
 /// The S3 client, or a proxy, may send a write twice.
 #[tokio::test]
 async fn late_duplicates_of_earlier_writes_hide_no_idle_mark() {
