@@ -30,11 +30,18 @@ use crate::env::{Env, wal::Record};
 pub(crate) struct Boots {
     /// Every boot that it has named or heard of, unless another of them [supersedes] that one.
     pub latest: Arc<[LatestBoot]>,
-    /// Whether a fellow has shown this replica to be an old copy, and it has not been vouched for since.
-    pub is_old_copy: bool,
-    /// Whether a boot has dropped a broken record from the end of the log, and this replica has not been vouched for since.
-    /// The disk remembers that, so it is not logged.
-    pub has_broken_log: bool,
+    pub flaw: Flaw,
+}
+
+/// What is known against a replica's disk, until it is next vouched for outright. The worst comes last.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Flaw {
+    #[default]
+    None,
+    /// A boot has dropped a broken record from the end of the log. The disk remembers that, so it is not logged.
+    BrokenLog,
+    /// Another voter has shown it to be an old copy, so no operator can trust it.
+    OldCopy,
 }
 
 /// Whether `earlier` can be forgotten by whoever knows of `later`.
@@ -60,12 +67,13 @@ fn has_left(member: &LatestBoot, roster: &Roster) -> bool {
 
 impl Consensus {
     pub fn is_old_copy(&self) -> bool {
-        self.boots.is_old_copy
+        self.boots.flaw == Flaw::OldCopy
     }
 
     /// Whether it may have lost an acknowledged write with a broken record, which another voter may still have.
+    /// It is false of a known [old copy](Consensus::is_old_copy), which is worse.
     pub fn has_broken_log(&self) -> bool {
-        self.boots.has_broken_log && self.roster.voters.iter().any(|voter| voter.replica != self.id())
+        self.boots.flaw == Flaw::BrokenLog && self.roster.voters.iter().any(|voter| voter.replica != self.id())
     }
 
     /// Whether the sender is outside the roster and behind this replica, as one is that has slept through its own removal. A new
@@ -106,7 +114,7 @@ impl Consensus {
     /// It starts another run even if it was unvouched, so that no election in which it has voted under its last number can
     /// vouch for it under the next.
     fn admit_to_being_old(&mut self, env: &mut Env) {
-        self.boots.is_old_copy = true;
+        self.boots.flaw = Flaw::OldCopy;
         env.wal.append(&Record::OldCopy(self.id()));
         self.vouching.revoke(env);
         self.step_down_to(self.term());
@@ -146,9 +154,9 @@ impl Consensus {
 
     /// The records that a checkpoint writes for these.
     pub fn restate_boots(&self) -> impl Iterator<Item = Record> + use<> {
-        let (replica, Boots { latest, is_old_copy, .. }) = (self.id(), self.boots.clone());
+        let (replica, latest) = (self.id(), self.boots.latest.clone());
         let boots = (!latest.is_empty()).then_some(Record::Boots { replica, latest });
-        boots.into_iter().chain(is_old_copy.then_some(Record::OldCopy(replica)))
+        boots.into_iter().chain(self.is_old_copy().then_some(Record::OldCopy(replica)))
     }
 
     /// Adds the boots to any message but a follower's answer to its leader, which needs none.

@@ -14,19 +14,13 @@
 //! A voter may have slept through the comparison. So a leader drops a deferred doubt that it has only from votes which it did not
 //! need. That loses no doubt that is owed: the network might have lost those votes, and it would then have won without one.
 
-use bytes::Bytes;
 use raft::eraftpb::{Message, MessageType};
-use wire::RaftMessage;
 
-use super::{Consensus, vouching::IN_DOUBT};
+use super::{Consensus, assurance::Assurance};
 use crate::env::{
     Env,
     wal::{Caveat, Record},
 };
-
-/// The contexts of the votes, appends and heartbeats of a replica with a caveat. The second may follow `IN_DOUBT`.
-const OVERRULED: Bytes = Bytes::from_static(b"!");
-const DEFERRED: Bytes = Bytes::from_static(b"~");
 
 impl Consensus {
     pub fn is_overruled(&self) -> bool {
@@ -57,20 +51,16 @@ impl Consensus {
     }
 
     /// Only a leader that vouches outright can lift a caveat. Any other sender only adds to it.
-    pub(super) fn hear_of_caveat(&mut self, message: &Message, env: &mut Env) {
+    pub(super) fn hear_of_caveat(&mut self, message: &Message, assurance: Assurance, env: &mut Env) {
         use MessageType::*;
-        let caveat = match &message.context {
-            context if *context == OVERRULED => Caveat::Overruled,
-            context if context.ends_with(&DEFERRED) => Caveat::Deferred,
-            _ => Caveat::None,
-        };
+        let caveat = assurance.caveat();
         let is_vote = message.msg_type == MsgRequestVoteResponse && message.term == self.term();
         if is_vote && (self.caveat, caveat) == (Caveat::None, Caveat::Deferred) && self.is_vouched_outright() {
             self.doubt_borrowed_in = Some((self.term(), self.roster.version));
         }
         match message.msg_type {
             _ if message.term < self.term() => {}
-            MsgAppend | MsgHeartbeat if !message.context.starts_with(&IN_DOUBT) => self.set_caveat(caveat, env),
+            MsgAppend | MsgHeartbeat if assurance.is_outright() => self.set_caveat(caveat, env),
             MsgAppend | MsgHeartbeat | MsgRequestVoteResponse => self.set_caveat(caveat.max(self.caveat), env),
             _ => {}
         }
@@ -84,18 +74,6 @@ impl Consensus {
             && self.vouching.has_quorum_without_caveats(&self.raw.raft)
         {
             self.set_caveat(Caveat::None, env);
-        }
-    }
-
-    pub(super) fn stamp_caveat(&self, kind: MessageType, envelope: &mut RaftMessage) {
-        use MessageType::*;
-        if matches!(kind, MsgAppend | MsgHeartbeat | MsgRequestVoteResponse) {
-            match (self.caveat, envelope.context == IN_DOUBT) {
-                (Caveat::None, _) | (Caveat::Overruled, true) => {}
-                (Caveat::Overruled, false) => envelope.context = OVERRULED,
-                (Caveat::Deferred, false) => envelope.context = DEFERRED,
-                (Caveat::Deferred, true) => envelope.context = [IN_DOUBT, DEFERRED].concat().into(),
-            }
         }
     }
 }

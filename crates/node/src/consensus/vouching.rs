@@ -37,7 +37,6 @@
 //! restart. It is vouched for outright by a leader that is not in doubt. So no change of leader and no restart ends a doubt.
 //! Only a split's new group vouches outright before that, and its replicas then log the doubt as a [caveat](super::caveat).
 
-use bytes::Bytes;
 use raft::{
     StateRole,
     eraftpb::{Message, MessageType},
@@ -45,16 +44,28 @@ use raft::{
 use rand::Rng;
 use wire::RaftMessage;
 
-use super::Raft;
-use crate::env::Env;
+use super::{Raft, assurance::Assurance};
+use crate::env::{Env, wal::Caveat};
 
-/// The start of the context of a provisional replica's vote, and of the appends and heartbeats of a leader in doubt. Raft makes nothing
-/// of it in those messages.
-pub(super) const IN_DOUBT: Bytes = Bytes::from_static(b"?");
+/// How far a replica is vouched for. It starts `Outright` if it was made or confirmed in the node's present boot, and
+/// otherwise `Unvouched`.
+///
+/// | transition | from | to | when |
+/// | --- | --- | --- | --- |
+/// | [`Vouching::vouch_provisionally`] | `Unvouched` | `Provisional` | It holds a unanimous winner's entry, or an operator trusts it. |
+/// | [`Vouching::confirm`] | `Provisional` | `Outright` | The leader of its term is cleared. |
+/// | [`Vouching::revoke`] | any | `Unvouched` | Another voter shows it to be an old copy. |
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    /// It counts only in a unanimous election, and follows only the winner of one.
+    Unvouched,
+    /// It votes and follows, but its vote clears no leader. The log does not record this state.
+    Provisional,
+    Outright,
+}
 
 pub(super) struct Vouching {
-    vouched: bool,
-    is_provisional: bool,
+    state: State,
     /// The latest term whose leader is known not to be in doubt.
     cleared_term: u64,
     /// The votes for this replica from those that are vouched for outright. A vote that comes after the victory counts too.
@@ -107,8 +118,7 @@ pub(super) enum Verdict {
 impl Vouching {
     pub fn new(vouched: bool, run: u64, full_size: usize) -> Vouching {
         Vouching {
-            vouched,
-            is_provisional: false,
+            state: if vouched { State::Outright } else { State::Unvouched },
             cleared_term: 0,
             outright_votes: Vec::new(),
             run,
@@ -119,20 +129,24 @@ impl Vouching {
     }
 
     pub fn is_vouched(&self) -> bool {
-        self.vouched
+        self.state != State::Unvouched
     }
 
     pub fn is_vouched_outright(&self) -> bool {
-        self.vouched && !self.is_provisional
+        self.state == State::Outright
     }
 
     pub fn vouch_provisionally(&mut self) {
-        (self.vouched, self.is_provisional) = (true, true);
+        self.state = State::Provisional;
     }
 
     /// Vouches outright for a provisional replica whose leader is not in doubt. Returns whether it did.
     pub fn confirm(&mut self, raft: &Raft) -> bool {
-        self.is_cleared(raft) && std::mem::take(&mut self.is_provisional)
+        let is_confirmed = self.state == State::Provisional && self.is_cleared(raft);
+        if is_confirmed {
+            self.state = State::Outright;
+        }
+        is_confirmed
     }
 
     /// Whether the present term has a leader that is known not to be in doubt.
@@ -169,13 +183,13 @@ impl Vouching {
     /// Whether this replica may now be vouched for. An unvouched replica follows only a leader that was elected
     /// unanimously, so holding an entry of that leader's term is enough.
     pub fn is_due(&self, raft: &Raft) -> bool {
-        !self.vouched && raft.leader_id != raft::INVALID_ID && raft.raft_log.last_term() == raft.term
+        !self.is_vouched() && raft.leader_id != raft::INVALID_ID && raft.raft_log.last_term() == raft.term
     }
 
     /// An unvouched replica may campaign only with a full roster. A sole voter would win without a message, and so
     /// without `admit` being able to stop it.
     pub fn may_campaign(&self, raft: &Raft) -> bool {
-        self.vouched || self.has_full_roster(raft)
+        self.is_vouched() || self.has_full_roster(raft)
     }
 
     fn has_full_roster(&self, raft: &Raft) -> bool {
@@ -187,27 +201,27 @@ impl Vouching {
     }
 
     /// Decides what Raft may see of a message.
-    pub fn admit(&mut self, raft: &Raft, envelope: &RaftMessage, message: Message) -> Verdict {
+    pub fn admit(&mut self, raft: &Raft, envelope: &RaftMessage, message: Message, assurance: Assurance) -> Verdict {
         use MessageType::*;
         match message.msg_type {
-            MsgAppend | MsgHeartbeat | MsgTimeoutNow if !self.vouched && envelope.echo != Some(self.run) => {
+            MsgAppend | MsgHeartbeat | MsgTimeoutNow if !self.is_vouched() && envelope.echo != Some(self.run) => {
                 Verdict::Refuse
             }
-            MsgAppend | MsgHeartbeat if !message.context.starts_with(&IN_DOUBT) => {
+            MsgAppend | MsgHeartbeat if assurance.is_outright() => {
                 self.cleared_term = self.cleared_term.max(message.term);
                 Verdict::Step(message)
             }
             MsgRequestVote if !envelope.vouched && message.term <= raft.term => Verdict::Ignore,
-            MsgRequestVote if !self.vouched && envelope.echo != Some(self.run) => Verdict::Ignore,
+            MsgRequestVote if !self.is_vouched() && envelope.echo != Some(self.run) => Verdict::Ignore,
             MsgRequestVote => {
                 self.last_request = Some(VoteRequest { term: message.term, replica: message.from, run: envelope.run });
                 Verdict::Step(message)
             }
             MsgRequestVoteResponse if !message.reject => {
-                let is_outright = envelope.vouched && !message.context.starts_with(&IN_DOUBT);
+                let is_outright = envelope.vouched && assurance.is_outright();
                 if is_outright && message.term == raft.term && envelope.echo == Some(self.run) {
                     self.outright_votes.retain(|vote| vote.term >= raft.term && vote.voter != message.from);
-                    let has_caveat = !message.context.is_empty();
+                    let has_caveat = assurance.caveat() != Caveat::None;
                     self.outright_votes.push(OutrightVote { term: message.term, voter: message.from, has_caveat });
                 }
                 let asked = raft.state == StateRole::Candidate && message.term == raft.term;
@@ -241,7 +255,7 @@ impl Vouching {
         self.poll.unanimous = raft.prs().conf().voters().ids().iter().all(agrees) && self.has_full_roster(raft);
         if self.poll.unanimous {
             Verdict::StepAll(self.poll.grants.iter().map(|(grant, _)| grant.clone()).collect())
-        } else if self.vouched && envelope.vouched {
+        } else if self.is_vouched() && envelope.vouched {
             Verdict::Step(grant)
         } else {
             Verdict::Ignore
@@ -249,9 +263,9 @@ impl Vouching {
     }
 
     /// Adds to an outgoing message what its receiver needs in order to apply these rules.
-    pub fn stamp(&self, message: &Message, envelope: &mut RaftMessage) {
+    pub fn stamp(&self, message: &Message, caveat: Caveat, envelope: &mut RaftMessage) {
         use MessageType::*;
-        envelope.vouched = self.vouched;
+        envelope.vouched = self.is_vouched();
         match message.msg_type {
             MsgRequestPreVoteResponse => envelope.run = Some(self.run),
             MsgRequestVote => {
@@ -271,13 +285,11 @@ impl Vouching {
             }
             _ => {}
         }
-        let is_in_doubt = match message.msg_type {
-            MsgRequestVoteResponse => self.is_provisional,
+        let is_provisional = match message.msg_type {
+            MsgRequestVoteResponse => self.state == State::Provisional,
             MsgAppend | MsgHeartbeat => self.cleared_term != message.term,
-            _ => false,
+            _ => return,
         };
-        if is_in_doubt {
-            envelope.context = IN_DOUBT;
-        }
+        envelope.context = Assurance::new(is_provisional, caveat).encode();
     }
 }

@@ -11,7 +11,7 @@ use wire::{Addr, Birth, Boot, ClusterConfig, Create, Format, Intent, NodeRecord,
 use crate::{
     Replay, SnapshotId, Tokens,
     cluster::lost_disks::{LostDisks, NOWHERE},
-    consensus::Boots,
+    consensus::{Boots, Flaw},
     env::wal::{Caveat, HardState, Record, Saved},
 };
 
@@ -136,7 +136,7 @@ impl Recovery {
             }
             Record::Vouched { replica, boot } => {
                 let Some(replica) = self.replicas.get_mut(&replica) else { return };
-                (replica.vouched_in, replica.boots.is_old_copy) = (boot, false);
+                (replica.vouched_in, replica.boots.flaw) = (boot, Flaw::None);
             }
             Record::Boots { replica, latest } => {
                 let Some(replica) = self.replicas.get_mut(&replica) else { return };
@@ -148,7 +148,7 @@ impl Recovery {
             }
             Record::OldCopy(replica) => {
                 let Some(replica) = self.replicas.get_mut(&replica) else { return };
-                replica.boots.is_old_copy = true;
+                replica.boots.flaw = Flaw::OldCopy;
             }
             Record::Appended { replica, hard_state, entries } => {
                 let Some(replica) = self.replicas.get_mut(&replica) else { return };
@@ -169,10 +169,11 @@ impl Recovery {
     /// Says that a broken record has been dropped from the end of the log, which any replica may have acknowledged, unless
     /// it was made or vouched for in the boot `since`. Call it after the last write. Returns whether there is such a replica.
     pub fn note_broken_log(&mut self, since: Option<Boot>) -> bool {
-        for replica in self.replicas.values_mut() {
-            replica.boots.has_broken_log = Some(replica.vouched_in) != since;
+        let may_lack_it = |replica: &Recovered| Some(replica.vouched_in) != since;
+        for replica in self.replicas.values_mut().filter(|replica| may_lack_it(replica)) {
+            replica.boots.flaw = replica.boots.flaw.max(Flaw::BrokenLog);
         }
-        self.replicas.values().any(|replica| replica.boots.has_broken_log)
+        self.replicas.values().any(may_lack_it)
     }
 
     /// The snapshot files that the log refers to. Any other is left over from a crash.

@@ -37,7 +37,7 @@ fn vote(consensus: &mut Consensus, voter: usize, context: &'static str, env: &mu
     let (from, to, term) = (member(voter).replica.0, consensus.id().0, consensus.term());
     let request = Message { msg_type: MessageType::MsgRequestVote, ..Message::default() };
     let mut asked = codec::encode(&request);
-    consensus.vouching.stamp(&request, &mut asked);
+    consensus.vouching.stamp(&request, Caveat::None, &mut asked);
     let grant = Message { msg_type: MessageType::MsgRequestVoteResponse, from, to, term, ..Message::default() };
     let envelope =
         RaftMessage { vouched: true, echo: asked.run, context: Bytes::from(context), ..codec::encode(&grant) };

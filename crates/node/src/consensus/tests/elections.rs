@@ -6,10 +6,15 @@ use raft::{
 };
 use wire::RaftMessage;
 
-use crate::consensus::{
-    Position, Raft, codec,
-    tail::Tail,
-    vouching::{Verdict, Vouching},
+use crate::{
+    consensus::{
+        Position, Raft,
+        assurance::Assurance,
+        codec,
+        tail::Tail,
+        vouching::{Verdict, Vouching},
+    },
+    env::wal::Caveat,
 };
 
 const STRENGTH: usize = 3;
@@ -39,7 +44,9 @@ impl Voter {
     fn hear(&mut self, envelopes: &[RaftMessage]) -> Vec<RaftMessage> {
         let id = self.raft.id;
         for envelope in envelopes.iter().filter(|envelope| envelope.to.0 == id) {
-            match self.vouching.admit(&self.raft, envelope, codec::decode(envelope).unwrap()) {
+            let message = codec::decode(envelope).unwrap();
+            let assurance = Assurance::decode(&message).unwrap();
+            match self.vouching.admit(&self.raft, envelope, message, assurance) {
                 Verdict::Step(message) => self.raft.step(message).unwrap(),
                 Verdict::StepAll(messages) => messages.into_iter().for_each(|it| self.raft.step(it).unwrap()),
                 Verdict::Ignore | Verdict::Refuse => {}
@@ -51,7 +58,7 @@ impl Voter {
     fn sent(&mut self) -> Vec<RaftMessage> {
         let stamped = |message| {
             let mut envelope = codec::encode(&message);
-            self.vouching.stamp(&message, &mut envelope);
+            self.vouching.stamp(&message, Caveat::None, &mut envelope);
             envelope
         };
         self.raft.msgs.drain(..).map(stamped).collect()

@@ -366,7 +366,7 @@ fn a_candidate_tells_an_old_copy_of_a_rival_boot_that_only_a_third_replica_knew(
     copy.hear_boots(&candidate.boots.latest, &mut copys_env);
     assert!(copy.is_old_copy());
 
-    copy.boots.is_old_copy = false;
+    copy.boots.flaw = Flaw::None;
     copy.hear_boots(&rival.boots.latest, &mut copys_env);
     copy.hear_boots(&candidate.boots.latest, &mut copys_env);
     assert!(!copy.is_old_copy(), "the same rival was held against it twice");
