@@ -19,7 +19,7 @@ Nodes that are cut off cannot tell an outage from a replacement. So either they 
 | One node cannot reach the fence | It asks nodes that it hears anyway what is left of their leases. | *It does not campaign:* that puts clocks into elections, and stops a shard none of whose three nodes reaches the place. Handing the lead over remains for peers of format 3's release, which cannot be asked. |
 | A restart during an outage | The lease is in the witness, by `CLOCK_BOOTTIME` and the kernel's boot id. | *In the log:* it needs format 4 and a sync for each renewal. *Across reboots, by the wall clock:* a clock that boots in the past would revive it. |
 | A leader that sleeps after its check | Answers are checked at the end of the turn, by clocks that were read after all of its input. | *A check on arrival alone:* the event loop reads its clocks before its sockets. The planted bug `lease-is-checked-only-on-arrival` shows it. |
-| A copy of the archive | Each link names its place's address, and its inode or server. A restore goes there, and demands both. | *Nodes register where they read:* the original, left behind after a move, would still look right. |
+| A copy of the archive | Each link names its place's address, and its inode or server. A restore goes there, and demands both. [A node demands the second](../verification/format-4-lease.md). | *Nodes register where they read:* the original, left behind after a move, would still look right. |
 | `trust --without-archive` with no lease | Refused. | *The operator's word gives a lease:* the operator of a region that has just got its power back is the one who does not know of the restore. |
 | What the operator declares | `--stopped` and `--destroyed` name clusters. | *Plain switches:* "stopped" is true of an abandoned restore, and would skip the wait for the cluster before it. |
 
