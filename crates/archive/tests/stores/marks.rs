@@ -159,7 +159,8 @@ async fn a_sheet_does_not_reuse_the_name_of_a_write_that_may_yet_land() {
 
 #[tokio::test(start_paused = true)]
 async fn an_idle_shards_marks_are_found_after_a_sheet_is_full_and_after_another_node_has_led() {
-    let folder = tempfile::tempdir().unwrap();
+    // A disk would take half a minute over so many syncs.
+    let folder = tempfile::tempdir_in("/dev/shm").unwrap();
     let [first, second, reader] = [(); 3].map(|()| in_folder(folder.path(), CLUSTER).patient());
     reader.claim().await.unwrap();
     for (leader, term, counts) in [(&first, 1, 1..260), (&second, 2, 260..262), (&first, 3, 262..264)] {
