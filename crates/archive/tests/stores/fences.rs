@@ -28,6 +28,7 @@ async fn a_longer_lease_counts_at_once_and_a_shorter_one_only_after_the_wait() {
 }
 
 #[tokio::test]
+#[ignore = "builds an S3 server"]
 async fn of_commands_that_have_read_the_same_link_only_one_changes_the_fence() {
     let (root, port) = (tempfile::tempdir().unwrap(), s3::Port::reserve());
     let server = s3::Server::start(root.path(), &port);
@@ -69,6 +70,7 @@ async fn a_damaged_link_gives_no_lease() {
 }
 
 #[tokio::test]
+#[ignore = "builds an S3 server"]
 async fn a_fence_in_another_bucket_may_have_credentials_of_its_own() {
     let (root, dir, port) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap(), s3::Port::reserve());
     let server = s3::Server::start(root.path(), &port);

@@ -208,6 +208,7 @@ async fn a_folder_survives_a_disaster() {
 }
 
 #[tokio::test]
+#[ignore = "builds an S3 server"]
 async fn on_s3_and_through_an_outage() {
     let root = tempfile::tempdir().unwrap();
     let port = s3::Port::reserve();
@@ -245,6 +246,7 @@ async fn a_folder_that_is_not_shared_is_noticed_and_never_written_to() {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn damage_anywhere_is_an_error_and_never_other_rows() {
     let folder = tempfile::tempdir().unwrap();
     let archive = in_folder(folder.path(), CLUSTER);

@@ -39,6 +39,7 @@ struct Shard {
 /// Shards split, merge and change their leaders among three nodes, through an upgrade. Before it, the first node writes only flat
 /// marks, and for a while after it the second has not heard of it.
 #[tokio::test(start_paused = true)]
+#[ignore = "long"]
 async fn the_marks_that_are_read_say_as_much_of_each_key_as_all_that_were_stored() {
     for seed in 0..8 {
         let (folder, mut rng) = (tempfile::tempdir().unwrap(), SmallRng::seed_from_u64(seed));

@@ -61,7 +61,7 @@ fn clock_error_excuses_just_that_much() {
 
 #[test]
 #[ignore = "a measurement: run it with --release --nocapture"]
-fn an_evening_rush() {
+fn by_hand_an_evening_rush() {
     let shape = Shape { accounts: 40_000_000, operations: 31_000_000, hot: 0.05, pace: 10, ..HOT };
     let history: History = generate(shape, 1);
     let started = Instant::now();

@@ -131,6 +131,7 @@ fn without_its_folder_the_ledger_serves_to_its_budget_and_then_catches_up() {
 }
 
 #[test]
+#[ignore = "builds an S3 server"]
 fn without_its_s3_server_the_ledger_serves_to_its_budget_and_then_catches_up() {
     let root = tempfile::tempdir().unwrap();
     let port = s3::Port::reserve();

@@ -41,6 +41,7 @@ fn report_of(dir: &Path, mut command: Command, passes: bool) -> Value {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_drill_lands_its_faults_and_cleans_up() {
     let dir = tempfile::tempdir().unwrap();
     let power_cut = "[[event]]\nat = 4\ndo = 'reboot'\non = 'all'\nwhen = 'sealed'\nfor = 1";
@@ -71,6 +72,7 @@ fn not_exercised(report: &Value) -> Vec<&str> {
 }
 
 #[test]
+#[ignore = "long"]
 fn backups_that_meet_a_seal_a_merge_and_dead_nodes_are_complete_and_sound() {
     let dir = tempfile::tempdir().unwrap();
     let backups = "[[event]]\nat = 1\nevery = 1\nuntil = 8\ndo = 'backup'\non = 'all'\n";
@@ -87,6 +89,7 @@ fn backups_that_meet_a_seal_a_merge_and_dead_nodes_are_complete_and_sound() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_drill_holds_over_tls_through_a_power_cut() {
     let dir = tempfile::tempdir().unwrap();
     let power_cut = "[[event]]\nat = 4\ndo = 'reboot'\non = 'all'\nfor = 1";
@@ -96,6 +99,7 @@ fn a_drill_holds_over_tls_through_a_power_cut() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_drill_holds_over_http_through_a_power_cut_in_a_handoff() {
     for flags in ["--http", "--http --tls"] {
         let dir = tempfile::tempdir().unwrap();
@@ -108,6 +112,7 @@ fn a_drill_holds_over_http_through_a_power_cut_in_a_handoff() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_stutter_delays_payments_for_as_long_as_it_lasts() {
     let dir = tempfile::tempdir().unwrap();
     let (load, _) = SHORT.split_once("[[event]]").unwrap();
@@ -124,6 +129,7 @@ fn a_stutter_delays_payments_for_as_long_as_it_lasts() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_leader_that_stalls_or_loses_packets_is_named_and_gives_up_its_lead_within_3_s() {
     for (fault, share) in [("stutter", 0.8), ("lossy", 0.1)] {
         let dir = tempfile::tempdir().unwrap();
@@ -152,6 +158,7 @@ fn a_missed_event_or_an_unmet_expectation_fails_the_drill() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_drill_ends_when_a_shard_is_gone_for_good_and_calls_no_money_lost() {
     let dir = tempfile::tempdir().unwrap();
     let (load, _) = SHORT.split_once("[[event]]").unwrap();
@@ -168,6 +175,7 @@ fn a_drill_ends_when_a_shard_is_gone_for_good_and_calls_no_money_lost() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_failover_of_over_a_second_fails_a_drill_that_expects_better() {
     let dir = tempfile::tempdir().unwrap();
     let (load, _) = SHORT.split_once("[[event]]").unwrap();
@@ -225,6 +233,7 @@ fn two_parts_drive_a_secured_cluster_and_are_judged_together() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_benchmark_passes_its_own_checks_and_cleans_up() {
     let dir = tempfile::tempdir().unwrap();
     let arguments = "bench --shards 2 --accounts 2000 --clients 4 --batch 50 --duration 1s".split(' ');

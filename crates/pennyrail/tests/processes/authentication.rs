@@ -22,6 +22,7 @@ fn another_cluster(bench: &Bench) -> Authority {
 }
 
 #[test]
+#[ignore = "long"]
 fn no_port_lets_in_a_token_that_is_missing_wrong_revoked_or_another_clusters() {
     for tls in [false, true] {
         let bench = Bench::start_with(3, tls);

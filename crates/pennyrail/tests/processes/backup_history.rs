@@ -16,6 +16,7 @@ fn check(name: &str, archive: &Path) -> Output {
 
 /// With over eight files, the oldest are named only by a fork in a later one.
 #[test]
+#[ignore = "long"]
 fn a_check_names_any_file_of_history_that_is_missing_or_damaged_in_an_archive_or_its_ancestor() {
     let mut old = forgetful(1);
     for _ in 0..11 {

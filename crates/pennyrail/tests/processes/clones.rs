@@ -60,6 +60,7 @@ fn await_roster(bench: &Bench, without: &Addr, count: usize) {
 /// After the power cut, a sleeper and an old copy look like two sound replicas whose third has been lost. No node that is up
 /// has heard of the clones, which hold the shard now, and the archive has no later mark.
 #[test]
+#[ignore = "long"]
 fn a_roster_that_was_left_behind_elects_nobody_though_only_clones_know_of_the_later_one() {
     let mut bench = Bench::start(4);
     let holds = |addr: &Addr| bench.cluster.statuses().iter().any(|it| it.addr == *addr && !it.replicas.is_empty());

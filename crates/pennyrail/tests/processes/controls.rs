@@ -16,6 +16,7 @@ fn set_all(bench: &Bench, faults: &Faults) {
 }
 
 #[test]
+#[ignore = "long"]
 fn each_cut_stops_the_service_until_it_is_healed() {
     let bench = Bench::start(3);
     for faults in [

@@ -63,6 +63,7 @@ fn a_folder_of_another_cluster_is_refused() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_wiped_founder_waits_for_the_others_and_joins_them() {
     let mut bench = Bench::start(3);
     bench.pay(5);
@@ -162,6 +163,7 @@ fn after_a_power_cut_the_cluster_comes_back_by_itself() {
 }
 
 #[test]
+#[ignore = "long"]
 fn after_a_power_cut_that_a_voter_does_not_survive_it_waits_for_trust() {
     let mut bench = Bench::start(3);
     bench.pay(5);

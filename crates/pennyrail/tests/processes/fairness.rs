@@ -109,6 +109,7 @@ fn slow_token(bench: &Bench) -> Credentials {
 }
 
 #[test]
+#[ignore = "long"]
 fn requests_that_need_no_token_are_not_free_on_a_connection_that_has_shown_one() {
     let bench = Bench::start(1);
     let (opening, sockets) = (head("GET /metrics", &slow_token(&bench), 0), (0..200).map(|_| connect(&bench, true)));
@@ -117,6 +118,7 @@ fn requests_that_need_no_token_are_not_free_on_a_connection_that_has_shown_one()
 }
 
 #[test]
+#[ignore = "long"]
 fn refused_http_requests_are_not_free() {
     let bench = Bench::start(1);
     let (request, sockets) = (head("GET /metrics", &slow_token(&bench), 0), (0..200).map(|_| connect(&bench, true)));
@@ -125,6 +127,7 @@ fn refused_http_requests_are_not_free() {
 }
 
 #[test]
+#[ignore = "long"]
 fn refused_frames_are_not_free() {
     let bench = Bench::start(1);
     let token = slow_token(&bench);
@@ -144,6 +147,7 @@ fn with_fees(count: usize) -> Op {
 
 /// The token has the default rate, and may make the small requests and the payments.
 #[test]
+#[ignore = "long"]
 fn long_requests_are_not_free_whether_allowed_or_hidden_among_allowed_ones() {
     let bench = Bench::start(1);
     let (token, _) = bench.token(Grant { rate: Some(10_000), ..grant(&["reserve"], None) });
@@ -317,6 +321,7 @@ fn a_node_that_was_paused_validates_the_batches_that_waited_for_it() {
 }
 
 #[test]
+#[ignore = "long"]
 fn one_tokens_unanswered_batches_leave_room_for_anothers() {
     let bench = Bench::start_with_a_full_backlog();
     let (greedy, _) = bench.token(grant(&["reserve"], None));
@@ -379,6 +384,7 @@ fn assert_queue_is_shared(bench: &Bench, requests: Vec<Op>, others: Vec<Op>, rea
 }
 
 #[test]
+#[ignore = "long"]
 fn one_tokens_open_requests_leave_room_for_anothers() {
     let bench = Bench::with_faulty_disks(1);
     Disk::Slow.put_under(&bench.cluster.nodes[0]);
@@ -387,6 +393,7 @@ fn one_tokens_open_requests_leave_room_for_anothers() {
 }
 
 #[test]
+#[ignore = "long"]
 fn one_tokens_audits_leave_room_for_anothers() {
     let bench = Bench::with_faulty_disks(1);
     Disk::Slow.put_under(&bench.cluster.nodes[0]);
@@ -424,6 +431,7 @@ fn one_tokens_searches_of_the_archive_leave_room_for_anothers() {
 }
 
 #[test]
+#[ignore = "long"]
 fn one_tokens_old_keys_over_http_leave_room_for_anothers_old_and_new_keys() {
     let (bench, transfers) = with_old_transfers(30_020);
     let (greedy, _) = bench.token(grant(&["reserve"], None));

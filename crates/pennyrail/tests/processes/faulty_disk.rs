@@ -77,6 +77,7 @@ fn nothing_is_acknowledged_on_a_sync_that_failed() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_leader_whose_disk_hangs_gives_way_and_is_replaced() {
     let mut bench = Bench::with_faulty_disks(4);
     let stuck = bench.leader();

@@ -110,6 +110,7 @@ fn calls_that_wait_for_a_dead_shard_take_none_of_a_clients_room_for_others() {
 
 /// Each would otherwise hold its connection, and its place among the transfers of batches, for five seconds.
 #[test]
+#[ignore = "long"]
 fn requests_that_need_a_shard_which_is_known_to_be_down_are_refused_at_once_until_it_is_back() {
     let mut pair = Pair::start();
     pair.kill(pair.doomed.clone());
@@ -165,6 +166,7 @@ fn after_every_node_has_restarted_a_shard_without_a_majority_is_found_and_paid()
 }
 
 #[test]
+#[ignore = "long"]
 fn after_every_node_has_restarted_the_absent_nodes_of_a_lost_shard_are_not_disowned() {
     let mut pair = Pair::start();
     pair.kill(0..6);
@@ -183,6 +185,7 @@ fn after_every_node_has_restarted_the_absent_nodes_of_a_lost_shard_are_not_disow
 
 /// The guide says to delete a node's folder once its drain has returned.
 #[test]
+#[ignore = "long"]
 fn an_absent_node_of_a_lost_shard_is_not_called_empty() {
     let mut pair = Pair::start();
     // An order needs the first key's shard.
@@ -198,6 +201,7 @@ fn an_absent_node_of_a_lost_shard_is_not_called_empty() {
 
 /// A node's HTTP server is a client, whose route is from before the seal. It refuses at once what needs a shard that is down.
 #[test]
+#[ignore = "long"]
 fn over_http_the_half_that_stays_is_served_while_requests_wait_for_the_frozen_half() {
     let bench = Bench::start(3);
     let [staying, frozen] = Prefix::ROOT
@@ -222,6 +226,7 @@ fn over_http_the_half_that_stays_is_served_while_requests_wait_for_the_frozen_ha
 
 /// No route leads to a split's receiver until it serves, and after the seal no other group can take its keys.
 #[test]
+#[ignore = "long"]
 fn an_absent_node_of_a_sealed_splits_receiver_is_not_disowned() {
     let mut bench = Bench::start(6);
     let hold = |bench: &Bench, holds: &[Failpoint]| {
@@ -248,6 +253,7 @@ fn an_absent_node_of_a_sealed_splits_receiver_is_not_disowned() {
 
 /// The only route to the shard comes from a member that was replaced while it was away, and does not name its replacement.
 #[test]
+#[ignore = "long"]
 fn after_every_node_has_restarted_a_former_members_roster_disowns_nobody() {
     let mut pair = Pair::start();
     if pair.stranger.key() < pair.neighbour.key() {
@@ -274,6 +280,7 @@ fn after_every_node_has_restarted_a_former_members_roster_disowns_nobody() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_node_whose_volume_is_not_mounted_is_not_called_empty() {
     let mut pair = Pair::start();
     // An order needs the first key's shard.
@@ -474,6 +481,7 @@ fn status_names_the_nodes_of_a_sealed_splits_new_group_that_are_on_copies_from_b
 }
 
 #[test]
+#[ignore = "long"]
 fn the_last_node_of_a_sealed_splits_new_group_is_not_ready_until_that_group_is_whole() {
     // The giver must keep its own majority, so that the node reaches some shard.
     let (mut bench, chosen) = loop {
@@ -555,6 +563,7 @@ fn restart_a_sealed_split_that_waits_for_a_link() -> (Bench, usize) {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_shards_are_listed_after_a_restart_during_a_sealed_split() {
     let (bench, giver) = restart_a_sealed_split_that_waits_for_a_link();
     let get = |request| bench.http(giver, &bench.cluster.admin, request, "");
@@ -570,6 +579,7 @@ fn roster_of_the_new_group(bench: &Bench) -> Option<Roster> {
 
 /// The group replaces that replica after ten seconds, while the split stays sealed.
 #[test]
+#[ignore = "long"]
 fn a_node_is_not_ready_until_a_splits_new_group_does_without_its_lost_replica() {
     let (bench, chosen) = with_a_receiver_that_has_lost_a_disk();
     let own = eventually(|| bench.cluster.nodes[chosen].remote().status().ok());
@@ -582,6 +592,7 @@ fn a_node_is_not_ready_until_a_splits_new_group_does_without_its_lost_replica() 
 
 /// Only the giver's leader knows of the replacement. The member that it has replaced is up, and has the first roster.
 #[test]
+#[ignore = "long"]
 fn a_replacement_in_a_splits_new_group_is_not_ready_without_its_disk() {
     let (mut bench, former) = with_a_split_held_among(7, Stage::Sealed);
     let first = nodes_of_the_new_group(&bench);
@@ -622,6 +633,7 @@ fn a_rebooted_node_of_a_sealed_splits_new_group_is_ready_once_that_group_is_whol
 }
 
 #[test]
+#[ignore = "long"]
 fn a_sealed_split_whose_new_group_is_silent_keeps_every_node_from_being_ready_and_none_from_serving() {
     // A node that is slow to answer may be passed over for one of the giver's.
     let (mut bench, chosen, members) = loop {
@@ -659,6 +671,7 @@ fn a_givers_nodes_are_ready_after_its_leader_has_changed_during_a_sealed_split()
 
 /// To that node it is only a dead shard, which may never have chosen it.
 #[test]
+#[ignore = "long"]
 fn a_node_is_not_ready_while_every_other_node_of_its_split_is_silent() {
     let (mut pair, members) = loop {
         let pair = Pair::among(9);
@@ -686,6 +699,7 @@ fn a_node_is_not_ready_while_every_other_node_of_its_split_is_silent() {
 
 /// That leader may have chosen the node. It is also the last to answer the command, which then asks it for the node's record.
 #[test]
+#[ignore = "long"]
 fn a_node_is_not_called_empty_while_a_leader_has_not_heard_of_its_drain() {
     let mut pair = Pair::among(7);
     // An order needs the first key's shard.
@@ -736,6 +750,7 @@ fn a_backup_passes_over_a_node_that_is_cut_off() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_running_node_that_cannot_check_the_token_is_not_listed_as_dead_nor_removed() {
     let (bench, idle) = cut_off_the_idle_node();
     let (name, asked) = (&bench.cluster.nodes[idle].name, (idle + 1) % 4);
@@ -759,6 +774,7 @@ fn warnings_of_cuts(bench: &Bench, asked: usize) -> [Option<String>; 2] {
 }
 
 #[test]
+#[ignore = "long"]
 fn status_names_a_node_that_no_other_hears() {
     let (bench, idle) = cut_off_the_idle_node();
     let (node, asked) = (&bench.cluster.nodes[idle], (idle + 1) % 4);
@@ -786,6 +802,7 @@ fn a_node_that_reaches_one_of_those_that_serve_is_not_called_cut_off() {
 }
 
 #[test]
+#[ignore = "long"]
 fn status_says_when_the_network_parts_two_shards() {
     let pair = Pair::start();
     let nodes = &pair.bench.cluster.nodes;

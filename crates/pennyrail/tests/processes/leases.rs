@@ -55,6 +55,7 @@ fn switch(bench: &mut Bench, command: Vec<String>) -> Vec<String> {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_replaced_cluster_that_cannot_reach_its_fence_has_stopped_paying_when_its_replacement_begins() {
     let mut bench = Bench::start_founded_with(1, "--lease=3s");
     let (name, id, new) = (back_up(&bench), cluster_of(&archive(&bench)), tempdir().unwrap());
@@ -97,6 +98,7 @@ fn probes(bench: &Bench, node: usize) -> [u16; 2] {
 }
 
 #[test]
+#[ignore = "long"]
 fn voters_and_spares_fail_both_probes_while_no_node_has_a_lease() {
     let bench = Bench::start_founded_with(4, "--lease=3s");
     let await_probes = |code| (0..4).for_each(|node| eventually(|| (probes(&bench, node) == [code; 2]).then_some(())));
@@ -112,6 +114,7 @@ fn voters_and_spares_fail_both_probes_while_no_node_has_a_lease() {
 
 /// Its lease has most of 15 minutes left, and it runs for three seconds to tell the others.
 #[test]
+#[ignore = "long"]
 fn a_fenced_node_fails_the_load_balancers_probe_until_it_stops() {
     let mut bench = Bench::start(3);
     let (name, id, new) = (back_up(&bench), cluster_of(&archive(&bench)), tempdir().unwrap());

@@ -36,6 +36,7 @@ fn dawdle(addr: &str, opening: &[u8]) -> bool {
 }
 
 #[test]
+#[ignore = "long"]
 fn whoever_dawdles_over_a_handshake_a_frame_a_head_or_a_body_is_put_out() {
     let (plain, secured) = (Bench::start(1), Bench::start_with(1, true));
     let ports = |bench: &Bench| {
@@ -65,6 +66,7 @@ fn whoever_dawdles_over_a_handshake_a_frame_a_head_or_a_body_is_put_out() {
 
 /// The node tries the transfer for 5 s, which goes past the time that a body has to arrive.
 #[test]
+#[ignore = "long"]
 fn only_a_request_whose_body_is_missing_gets_a_408() {
     let bench = Bench::start_with_a_full_backlog();
     let Transfer { id, from, to, .. } = top_up();
@@ -141,6 +143,7 @@ fn a_token_that_sends_batches_too_fast_still_gets_its_rate() {
 }
 
 #[test]
+#[ignore = "long"]
 fn batches_that_would_only_queue_are_refused_at_once() {
     let bench = Bench::start_with_a_full_backlog();
     let transfer = |_| {

@@ -20,6 +20,7 @@ fn find(bench: &Bench, message: &str, why: &str) -> Value {
 }
 
 #[test]
+#[ignore = "long"]
 fn json_logs_say_why_a_shard_split_and_merged_and_why_a_voter_was_replaced() {
     let mut bench = Bench::start(4);
     bench.cluster.nodes.iter_mut().for_each(|node| node.kill());

@@ -106,6 +106,7 @@ impl Site {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_killed_cluster_of_every_earlier_format_starts_whole_and_can_be_upgraded() {
     thread::scope(|scope| {
         for format in formats().filter(|&format| format < NEWEST) {
@@ -118,6 +119,7 @@ fn the_killed_cluster_of_every_earlier_format_starts_whole_and_can_be_upgraded()
 }
 
 #[test]
+#[ignore = "long"]
 fn a_killed_cluster_of_this_build_starts_whole() {
     let sample = tempfile::tempdir().unwrap();
     leave(Site::new(PROGRAM.into(), NEWEST), sample.path());
@@ -160,7 +162,7 @@ fn revive(format: Format, sample: &Path) {
 /// `SAMPLE_PROGRAM` names another build to write it, which then writes the sample of its own newest format.
 #[test]
 #[ignore = "it is part of `cargo samples`"]
-fn write_samples_of_a_killed_cluster() {
+fn by_hand_write_samples_of_a_killed_cluster() {
     let program = env::var_os("SAMPLE_PROGRAM").map_or(PROGRAM.into(), PathBuf::from);
     let version = said(Command::new(&program).arg("--version").output().unwrap());
     let newest = version.lines().find(|line| line.starts_with("wire")).and_then(|line| line.rsplit(' ').next());

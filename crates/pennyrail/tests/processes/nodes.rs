@@ -60,6 +60,7 @@ fn await_state(bench: &Bench, name: &str, state: &str) -> Value {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_node_is_drained_and_removed_without_a_failed_payment() {
     let mut bench = Bench::start(4);
     bench.cluster.split_to(4, TEST_TIMEOUT).unwrap();
@@ -302,6 +303,7 @@ fn a_change_of_policy_outlasts_a_power_cut() {
 }
 
 #[test]
+#[ignore = "long"]
 fn shards_gather_and_idle_nodes_are_switched_off_and_on() {
     let mut bench = Bench::start(5);
     bench.cluster.split_to(4, TEST_TIMEOUT).unwrap();

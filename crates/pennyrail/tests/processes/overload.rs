@@ -25,6 +25,7 @@ const RESEND_EVERY: Duration = Duration::from_millis(10);
 const SLACK_BYTES: u64 = 64 << 20;
 
 #[test]
+#[ignore = "long"]
 fn overload_is_refused_in_flat_memory_with_no_storm_of_elections_and_then_ends() {
     let bench = Bench::with_faulty_disks(3);
     let nodes = &bench.cluster.nodes;

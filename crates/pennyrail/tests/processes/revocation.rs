@@ -80,6 +80,7 @@ fn shun(bench: &Bench, those: &[usize], these: &[usize]) {
 }
 
 #[test]
+#[ignore = "long"]
 fn released_nodes_take_no_token_that_was_revoked_meanwhile_and_do_not_convince_each_other() {
     let mut bench = Bench::start(5);
     block_the_archives_list(&bench);
@@ -108,6 +109,7 @@ fn released_nodes_take_no_token_that_was_revoked_meanwhile_and_do_not_convince_e
 }
 
 #[test]
+#[ignore = "long"]
 fn an_old_folder_and_a_node_that_missed_the_revocation_are_no_majority() {
     let mut bench = Bench::start(3);
     block_the_archives_list(&bench);
@@ -132,6 +134,7 @@ fn an_old_folder_and_a_node_that_missed_the_revocation_are_no_majority() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_node_that_joins_through_an_unconfirmed_one_takes_no_token() {
     let mut bench = Bench::start(5);
     let ((stolen, id), (busy, idle)) = (stolen_token(&bench), busy_and_idle(&mut bench));
@@ -181,6 +184,7 @@ fn a_revocation_takes_effect_but_is_not_confirmed_while_any_shard_lacks_its_majo
 }
 
 #[test]
+#[ignore = "long"]
 fn after_a_power_cut_the_nodes_secret_shows_status_and_a_token_does_nothing_until_trust() {
     let mut bench = Bench::start(3);
     bench.cluster.nodes.iter_mut().for_each(|node| node.lose_power().unwrap());
@@ -196,6 +200,7 @@ fn after_a_power_cut_the_nodes_secret_shows_status_and_a_token_does_nothing_unti
 }
 
 #[test]
+#[ignore = "long"]
 fn while_a_minority_is_up_after_a_power_cut_the_operator_is_told_why_a_token_is_not_enough() {
     let mut bench = Bench::start(4);
     let (busy, idle) = busy_and_idle(&mut bench);
@@ -249,6 +254,7 @@ fn roll_back_a_revocation(is_archived: bool) -> (Bench, Credentials) {
 }
 
 #[test]
+#[ignore = "long"]
 fn only_the_nodes_secret_trusts_an_old_folder_whether_or_not_the_archive_has_a_revocation() {
     for is_archived in [false, true] {
         let (mut bench, stolen) = roll_back_a_revocation(is_archived);
@@ -307,6 +313,7 @@ fn a_majority_of_a_roster_that_has_since_changed_confirms_no_revocation() {
 
 /// The one node that is left has a route with a leader, from before the silent node became a voter.
 #[test]
+#[ignore = "long"]
 fn a_roster_that_has_since_changed_shows_no_silent_node_to_be_empty() {
     let mut bench = Bench::start(5);
     let (busy, idle) = busy_and_idle(&mut bench);
@@ -343,6 +350,7 @@ fn the_http_port_of_an_unconfirmed_node_gives_a_revoked_token_no_power_over_the_
 }
 
 #[test]
+#[ignore = "long"]
 fn a_node_that_has_not_enrolled_shows_a_revoked_token_no_status() {
     let mut bench = Bench::start(4);
     let ((stolen, id), (busy, idle)) = (stolen_token(&bench), busy_and_idle(&mut bench));
@@ -394,6 +402,7 @@ fn assert_only_the_secret_sees_status(bench: &Bench, node: usize, stolen: &Crede
 }
 
 #[test]
+#[ignore = "long"]
 fn a_voter_on_an_old_folder_shows_no_status_to_a_token_whose_revocation_never_reached_the_archive() {
     let mut bench = Bench::start(3);
     block_the_archives_list(&bench);
@@ -410,6 +419,7 @@ fn a_voter_on_an_old_folder_shows_no_status_to_a_token_whose_revocation_never_re
 }
 
 #[test]
+#[ignore = "long"]
 fn a_node_that_outlives_the_others_tells_its_operator_to_use_the_nodes_secret() {
     let mut bench = Bench::start(3);
     expect(&bench, &[(&bench.cluster.admin, 200)]);
@@ -475,6 +485,7 @@ fn a_revoked_token_makes_and_revokes_no_token_at_a_removed_node_that_then_comes_
 }
 
 #[test]
+#[ignore = "long"]
 fn a_node_that_is_removed_while_it_runs_cut_off_shows_a_revoked_token_no_status() {
     let (bench, removed, stolen) = revoke_behind_a_removed_node();
     assert_only_the_secret_sees_status(&bench, removed, &stolen);
@@ -482,6 +493,7 @@ fn a_node_that_is_removed_while_it_runs_cut_off_shows_a_revoked_token_no_status(
 
 /// Neither side can tell a node that is cut off from one that has stopped.
 #[test]
+#[ignore = "long"]
 fn a_node_that_is_removed_while_it_runs_cut_off_takes_no_revoked_token() {
     let mut bench = Bench::start(4);
     let ((stolen, id), (busy, idle)) = (stolen_token(&bench), busy_and_idle(&mut bench));
@@ -550,6 +562,7 @@ fn a_node_that_is_passed_off_as_another_does_not_confirm_for_it() {
 }
 
 #[test]
+#[ignore = "long"]
 fn only_a_majority_can_say_that_there_is_no_such_token() {
     let mut bench = Bench::start(3);
     eventually(|| (revoke(&bench, 0, 7).0 == 404).then_some(()));
@@ -604,6 +617,7 @@ fn a_thief_cannot_make_the_list_of_tokens_too_long_for_its_own_revocation() {
 
 /// Each attempt has a token of its own, since a busy machine can make any other node late.
 #[test]
+#[ignore = "long"]
 fn a_token_that_revokes_itself_while_a_node_is_down_is_told_of_its_success() {
     let mut bench = Bench::start(4);
     let (busy, _) = busy_and_idle(&mut bench);
@@ -632,6 +646,7 @@ fn a_token_that_revokes_itself_while_a_node_is_down_is_told_of_its_success() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_token_that_revokes_itself_while_two_idle_nodes_are_down_is_told_of_its_success() {
     let mut bench = Bench::start(5);
     let ((own, id), (_, idle)) = (stolen_token(&bench), busy_and_idle(&mut bench));
@@ -641,6 +656,7 @@ fn a_token_that_revokes_itself_while_two_idle_nodes_are_down_is_told_of_its_succ
 }
 
 #[test]
+#[ignore = "long"]
 fn a_token_that_revokes_itself_is_not_told_of_success_while_a_shard_lacks_its_majority() {
     let mut bench = Bench::start(6);
     bench.cluster.split_to(2, TEST_TIMEOUT).unwrap();

@@ -113,7 +113,7 @@ fn the_archive_of_every_format_restores_with_the_same_statements() {
 
 #[test]
 #[ignore = "it is `cargo samples`, which rewrites the samples of the newest format"]
-fn write_samples() {
+fn by_hand_write_samples() {
     let (sample, schema) = (sample(NEWEST), schema());
     ["archive", "folder"].iter().for_each(|part| _ = fs::remove_dir_all(sample.join(part)));
     fs::create_dir_all(&sample).unwrap();

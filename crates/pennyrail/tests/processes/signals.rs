@@ -95,6 +95,7 @@ fn opening_an_account_shows_its_balance_only_to_a_token_that_may_read() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_node_serves_only_with_a_majority_and_is_ready_only_with_every_voter() {
     let mut bench = Bench::start(3);
     assert_ne!(probe(&bench, 0, "/readyz").0, 404);
@@ -221,6 +222,7 @@ fn status_reports_an_archive_outage_even_if_nothing_is_being_archived() {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_archive_that_can_be_read_but_not_written_is_down_until_it_can() {
     let bench = Bench::start(1);
     eventually(|| (bench.cluster.statuses()[0].replicas[0].unarchived == 0).then_some(()));
@@ -243,6 +245,7 @@ fn an_archive_that_can_be_read_but_not_written_is_down_until_it_can() {
 const OTHER_VERSION: [u8; 6] = [2, 0, 0, 0, 200, 0];
 
 #[test]
+#[ignore = "long"]
 fn a_client_names_the_version_of_a_node_that_it_cannot_understand() {
     let (bench, node) = (Bench::start(1), server_that_replies(OTHER_VERSION.into()));
     let output = bench.run(["balance", "1001", "--node", node.as_str()]);

@@ -54,6 +54,7 @@ fn list(folder: &Path, prefix: &str) -> String {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_shard_serves_after_a_power_cut_though_its_archive_is_slower_than_a_nodes_first_timeout() {
     let mut bench = forgetful(1);
     bench.pay(1);

@@ -48,6 +48,7 @@ fn assert_within(wait: Duration, limit: Duration) {
 
 /// Promise 12 has a batch refused at once, or answered after 5 s. The check from outside allows it 10.
 #[test]
+#[ignore = "long"]
 #[should_panic(expected = "an answer took")]
 fn known_bug_43_a_starved_node_answers_every_batch_within_ten_seconds() {
     let (bench, limit) = (Bench::start(1), Duration::from_secs(10));

@@ -59,6 +59,7 @@ fn set_holds(bench: &Bench, holds: &[Failpoint]) {
 }
 
 #[test]
+#[ignore = "long"]
 fn it_names_dead_nodes_and_tells_a_lost_copy_from_a_lost_majority() {
     let mut bench = Bench::start(3);
     assert_eq!(expect(&bench, &[])["accounts"], 2);
@@ -95,6 +96,7 @@ fn it_does_not_ask_for_nodes_that_are_back_without_their_disks() {
 }
 
 #[test]
+#[ignore = "long"]
 fn it_names_a_wrong_clock_and_sees_them_all_step_at_once() {
     let bench = Bench::start(3);
     let skew = |node: usize, skew_ms| {
@@ -134,6 +136,7 @@ fn all_is_not_well_while_a_copy_answers_but_is_far_behind() {
 }
 
 #[test]
+#[ignore = "long"]
 fn it_asks_for_trust_after_a_power_cut_and_trust_helps() {
     let mut bench = Bench::start(3);
     bench.cluster.nodes.iter_mut().for_each(|node| node.kill());
@@ -164,6 +167,7 @@ fn no_keys_count_as_served_while_their_leader_waits_for_the_archive() {
 }
 
 #[test]
+#[ignore = "long"]
 fn it_names_a_log_that_ended_in_a_broken_record_which_only_the_stronger_word_trusts() {
     let mut bench = Bench::start(3);
     bench.cluster.nodes.iter_mut().for_each(|node| node.kill());
@@ -190,6 +194,7 @@ fn it_names_a_log_that_ended_in_a_broken_record_which_only_the_stronger_word_tru
 }
 
 #[test]
+#[ignore = "long"]
 fn it_does_not_ask_for_trust_that_would_pass_over_a_known_old_copy() {
     let mut bench = Bench::start(3);
     let cut_the_power = |bench: &mut Bench| {
@@ -212,6 +217,7 @@ fn it_does_not_ask_for_trust_that_would_pass_over_a_known_old_copy() {
 }
 
 #[test]
+#[ignore = "long"]
 fn it_says_that_trust_takes_a_replacement_alone_whose_node_lost_power_before_the_repair_was_over() {
     let mut bench = Bench::start(3);
     let replicas_at =
@@ -388,6 +394,7 @@ fn it_says_how_much_of_the_budget_an_outage_of_the_archive_has_spent() {
 }
 
 #[test]
+#[ignore = "long"]
 fn it_names_an_archive_file_that_is_missing_or_misnamed_until_it_is_restored() {
     let mut bench = Bench::start(1);
     let node = &mut bench.cluster.nodes[0];

@@ -234,6 +234,7 @@ fn contents(path: &Path) -> Vec<u8> {
 }
 
 #[test]
+#[ignore = "long"]
 fn tokens_and_revocations_outlive_a_power_cut_and_a_lost_disk_and_are_written_nowhere() {
     let mut bench = Bench::start(3);
     let (first, (doomed, doomed_id)) = (bench.cluster.admin.clone(), bench.token(grant(&["read"], None)));

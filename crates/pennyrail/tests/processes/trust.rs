@@ -21,6 +21,7 @@ fn segments(bench: &Bench, node: usize) -> Vec<PathBuf> {
 }
 
 #[test]
+#[ignore = "long"]
 fn trust_passes_over_a_log_whose_last_sync_reads_as_zeros() {
     let mut bench = cut_the_power_after_a_payment();
     for segment in segments(&bench, 1).into_iter().rev() {
@@ -44,6 +45,7 @@ fn trust_passes_over_a_log_whose_last_sync_reads_as_zeros() {
 }
 
 #[test]
+#[ignore = "long"]
 fn trust_must_name_the_missing_disk_whose_node_then_stops_until_the_disk_is_taken_back() {
     let mut bench = cut_the_power_after_a_payment();
     bench.cluster.nodes[1..].iter_mut().for_each(|node| node.start().unwrap());

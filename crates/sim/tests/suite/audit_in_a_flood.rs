@@ -88,6 +88,7 @@ fn known_bug_37_nor_does_one_whose_credits_take_two_seconds() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_backlog_of_an_outage_is_audited_as_soon_as_the_shard_is_back() {
     let mut stadium = Stadium::new();
     stadium.pay(1);

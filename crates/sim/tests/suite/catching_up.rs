@@ -79,6 +79,7 @@ fn catch_up(splits: &[&str], bandwidth: u64) -> (Option<u32>, usize) {
 
 /// The snapshots are about 3 MB in all, which take a minute at the lowest rate.
 #[test]
+#[ignore = "long"]
 fn a_node_behind_a_narrow_link_catches_up_with_one_snapshot_of_each_shard() {
     for (splits, kilobytes, seconds) in [(EIGHT, 500, 15), (EIGHT, 50, 90), (&[], 500, 15), (&[], 50, 90)] {
         let (took, snapshots) = catch_up(splits, kilobytes * 1000);
@@ -327,17 +328,20 @@ fn lose_a_givers_follower(link: Option<fn(usize) -> Fault>, seconds: u32) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_givers_snapshot_fits_in_frames() {
     lose_a_givers_follower(None, 5);
 }
 
 /// The backlog takes 6 s on this link, and a leader steps down if its only follower is silent for a tenth of that.
 #[test]
+#[ignore = "long"]
 fn a_givers_backlog_does_not_hold_up_the_heartbeats_of_the_follower_that_it_needs() {
     lose_a_givers_follower(Some(|node| Fault::Narrow { node, bandwidth: 12_500_000 }), 15);
 }
 
 #[test]
+#[ignore = "long"]
 fn fragments_are_joined_in_order_though_some_are_lost_repeated_or_overtaken() {
     const WEATHER: Weather = Weather { loss: 0.02, duplication: 0.2, lateness: 0.02, delay: Duration::from_millis(20) };
     lose_a_givers_follower(Some(|_| Fault::Weather(WEATHER)), 20);

@@ -150,6 +150,7 @@ fn the_best_rate_is_about_the_most_that_one_leader_takes_promptly() {
 }
 
 #[test]
+#[ignore = "long"]
 fn offered_three_times_what_it_can_take_a_cluster_keeps_its_rate_and_its_leader_and_recovers() {
     let mut crowd = Crowd::new(3, CLIENTS, false, &[]);
     crowd.offer(BEST_RATE / 2, 1);
@@ -163,6 +164,7 @@ fn offered_three_times_what_it_can_take_a_cluster_keeps_its_rate_and_its_leader_
 
 /// This leader needs over three seconds to serve each client once, which is longer than any pause.
 #[test]
+#[ignore = "long"]
 fn so_does_a_leader_that_is_a_third_as_fast() {
     let mut crowd = Crowd::new(3, CLIENTS, false, &[]);
     for node in 0..3 {
@@ -178,12 +180,14 @@ fn so_does_a_leader_that_is_a_third_as_fast() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_rush_that_meets_starved_machines_keeps_nobody_waiting_five_seconds() {
     // At the dusk of `long-night.toml`, each leader's load grows by a twentieth of its best rate in a second.
     assert_prompt_at_dusk(10);
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_does_a_rush_that_is_two_and_a_half_times_as_steep_as_that_dusk() {
     assert_prompt_at_dusk(8);
 }
@@ -202,12 +206,14 @@ fn assert_prompt_at_dusk(seconds: u32) {
 
 /// Once every node leads, a split adds no capacity, and each shard costs its nodes something.
 #[test]
+#[ignore = "long"]
 fn a_cluster_that_is_overloaded_everywhere_stops_splitting() {
     overloaded_everywhere(1).seconds();
 }
 
 /// The callers are too thin to gather, and the slowest node's backlog is cleared in time only through gateways.
 #[test]
+#[ignore = "long"]
 fn a_cluster_that_was_overloaded_everywhere_recovers_within_ten_seconds() {
     let mut crowd = overloaded_everywhere(2);
     crowd.offer(BEST_RATE / 6, 11);
@@ -239,11 +245,13 @@ fn spread_thinly() -> Crowd {
 
 /// With pauses alone, the p99 is over 100 ms.
 #[test]
+#[ignore = "long"]
 fn callers_that_many_leaders_pace_go_through_gateways() {
     assert!(spread_thinly().seconds()[1].p99 < 50 * MS);
 }
 
 #[test]
+#[ignore = "long"]
 fn a_gateway_that_dies_or_hangs_keeps_nobody_waiting_a_second() {
     let mut crowd = spread_thinly();
     crowd.world.inject(Fault::Crash { node: 3, loses_power: false, damage: None }).unwrap();
@@ -257,6 +265,7 @@ fn a_gateway_that_dies_or_hangs_keeps_nobody_waiting_a_second() {
 
 /// The checker fails the run if a range with writes waiting answers none for two seconds.
 #[test]
+#[ignore = "long"]
 fn every_promise_holds_while_all_shards_are_overloaded_and_a_leader_dies() {
     let mut crowd = Crowd::new(7, CLIENTS / 5, false, &["", "0", "1"]);
     for node in 0..7 {
@@ -275,6 +284,7 @@ fn every_promise_holds_while_all_shards_are_overloaded_and_a_leader_dies() {
 
 /// The test above, with the whole crowd and a split.
 #[test]
+#[ignore = "long"]
 #[should_panic(expected = "service was not normal")]
 fn known_bug_37_four_overloaded_shards_recover_from_the_whole_crowd_within_ten_seconds() {
     let mut crowd = Crowd::new(7, CLIENTS, false, &["", "0", "1"]);

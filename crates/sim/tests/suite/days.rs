@@ -215,6 +215,7 @@ fn pay(world: &mut World, from: AccountId, to: AccountId, amount: u64) {
 }
 
 #[test]
+#[ignore = "long"]
 fn machines_go_off_at_night_and_come_back_for_the_morning() {
     let mut cluster = Cluster::new(small_machines(18, Some(400)), 3);
     let night = cluster.play(50, [100, 100]);
@@ -226,7 +227,7 @@ fn machines_go_off_at_night_and_come_back_for_the_morning() {
 
 #[test]
 #[ignore = "takes ten minutes"]
-fn two_days_take_under_45_percent_of_the_peaks_machines() {
+fn by_hand_two_days_take_under_45_percent_of_the_peaks_machines() {
     let [night_rate, midday_rate, peak_rate] = [300, 2_700, 10_000];
     let mut cluster = Cluster::new(small_machines(48, Some(1_000)), 3);
     cluster.play(50, [night_rate; 2]);
@@ -253,7 +254,7 @@ fn two_days_take_under_45_percent_of_the_peaks_machines() {
 
 #[test]
 #[ignore = "takes three minutes"]
-fn small_machines_are_all_taken_unless_their_capacity_is_stated() {
+fn by_hand_small_machines_are_all_taken_unless_their_capacity_is_stated() {
     let [by_heat, by_capacity] = [None, Some(12_000)].map(|capacity| {
         let mut shape = Shape { memory_bytes: 1 << 30, ..small_machines(24, capacity) };
         shape.capacity.frame_cost = Duration::from_micros(50);
@@ -268,7 +269,7 @@ fn small_machines_are_all_taken_unless_their_capacity_is_stated() {
 
 #[test]
 #[ignore = "takes five minutes"]
-fn the_shards_of_a_large_peak_merge_and_gather() {
+fn by_hand_the_shards_of_a_large_peak_merge_and_gather() {
     let mut cluster = Cluster { has_scheduler: false, ..Cluster::new(small_machines(300, Some(600)), 8) };
     let night = cluster.play(150, [200; 2]);
     assert!(night.shards == 8 && night.in_use <= 8, "{night:?}");

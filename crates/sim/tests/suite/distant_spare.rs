@@ -70,6 +70,7 @@ fn a_spare_that_stays_behind_gives_way_to_another() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_only_spare_keeps_its_first_copy_though_it_stays_behind() {
     let [near, distant] = [10, 600].map(|round_trip| repair(4, round_trip * MS).0.version);
     assert_eq!(distant, near, "the roster was changed more often than for a spare that is near");

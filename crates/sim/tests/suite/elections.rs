@@ -71,12 +71,13 @@ fn check(seeds: u64) {
 }
 
 #[test]
+#[ignore = "long"]
 fn no_failover_waits_for_an_election_timeout() {
     check(40);
 }
 
 #[test]
 #[ignore = "takes minutes"]
-fn nor_does_any_of_a_hundred_thousand() {
+fn by_hand_nor_does_any_of_a_hundred_thousand() {
     check(1000);
 }

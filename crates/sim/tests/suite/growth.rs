@@ -260,6 +260,7 @@ fn under_load_a_node_replicates_delivers_and_checks_payees_with_a_few_neighbours
 }
 
 #[test]
+#[ignore = "long"]
 fn splits_a_failover_and_an_audit_do_not_make_every_leader_connect_to_one_node() {
     let mut cluster = Cluster::new(96);
     cluster.reshard(peak_depth() - 2);
@@ -293,6 +294,7 @@ fn splits_a_failover_and_an_audit_do_not_make_every_leader_connect_to_one_node()
 }
 
 #[test]
+#[ignore = "long"]
 fn a_merchant_whom_every_shard_pays_gets_a_few_thousand_deliveries_a_second() {
     let mut cluster = Cluster::new(64);
     cluster.reshard(peak_depth());
@@ -312,6 +314,7 @@ fn a_merchant_whom_every_shard_pays_gets_a_few_thousand_deliveries_a_second() {
 }
 
 #[test]
+#[ignore = "long"]
 fn receipts_go_around_a_node_that_stops_forwarding() {
     let mut cluster = Cluster::new(64);
     cluster.peak();
@@ -337,6 +340,7 @@ fn receipts_go_around_a_node_that_stops_forwarding() {
 
 /// At first each shard pays only the next, so some of the stopped node's neighbours have had nothing for it to forward.
 #[test]
+#[ignore = "long"]
 fn a_node_that_stops_forwarding_is_known_even_to_neighbours_that_seldom_need_it() {
     let mut cluster = Cluster::new(32);
     cluster.reshard(5);

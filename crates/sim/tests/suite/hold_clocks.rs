@@ -150,11 +150,13 @@ fn a_third_is_wrong(world: &mut World, skew_ms: i64) -> TransferId {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_third_of_the_clocks_cannot_expire_a_hold() {
     assert_eq!(lost_captures(24, a_third_is_wrong, 3 * HOUR_MS), []);
 }
 
 #[test]
+#[ignore = "long"]
 fn with_right_clocks_no_hold_is_closed() {
     assert_eq!(lost_captures(24, a_third_is_wrong, 0), []);
     assert_eq!(lost_captures(3, restart_and_lead, 0), []);
@@ -194,6 +196,7 @@ fn a_bad_time_server_does_not_expire_a_hold_in_a_minute() {
 
 /// The wrong clocks outlast the ten minutes after which a step is trusted, and then every node starts afresh.
 #[test]
+#[ignore = "long"]
 fn a_third_of_the_clocks_cannot_expire_a_hold_by_lasting_or_after_a_restart() {
     for seed in 0..3 {
         let mut world = cluster(seed, 24);
@@ -457,6 +460,7 @@ fn freeze_the_holders(world: &mut World) {
 }
 
 #[test]
+#[ignore = "long"]
 fn machines_whose_clocks_stood_still_date_holds_by_those_that_ran_on() {
     for (seed, nodes) in (0..12).zip([7, 12, 24].into_iter().cycle()) {
         let mut world = cluster(seed, nodes);
@@ -491,6 +495,7 @@ fn outside_the_fault_model_a_hold_has_its_whole_date_though_its_shard_was_frozen
 }
 
 #[test]
+#[ignore = "long"]
 fn a_hold_that_is_asked_for_at_the_moment_of_a_thaw_has_its_whole_date() {
     for (seed, nodes) in (0..12).zip([7, 12, 24].into_iter().cycle()) {
         let mut world = cluster(seed, nodes);
@@ -501,6 +506,7 @@ fn a_hold_that_is_asked_for_at_the_moment_of_a_thaw_has_its_whole_date() {
 
 /// No packet has told the shard of its freeze yet, so the hold's date is early. Its clocks are then set right.
 #[test]
+#[ignore = "long"]
 fn a_hold_that_is_asked_for_as_a_frozen_shard_is_reconnected_is_whole() {
     for (phase, nodes) in (0..6).zip([7, 12].into_iter().cycle()) {
         for mut world in [cluster(0, nodes), cluster_of_format_3(nodes)] {

@@ -81,12 +81,14 @@ fn shortfalls_after(pause: Duration) -> Vec<Duration> {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_hold_is_given_its_whole_lifetime() {
     let shortfalls = shortfalls_after(Duration::ZERO);
     assert!(shortfalls.iter().all(|it| *it < 50 * MS), "holds were short by {shortfalls:?}");
 }
 
 #[test]
+#[ignore = "long"]
 fn so_is_one_that_is_opened_just_after_a_leader_has_been_paused() {
     let shortfalls = shortfalls_after(3 * SECOND);
     assert!(shortfalls.iter().all(|it| *it < 50 * MS), "holds were short by {shortfalls:?}");

@@ -103,12 +103,14 @@ fn longest_wait_within_the_healthy_shard(down: usize) -> Duration {
 }
 
 #[test]
+#[ignore = "long"]
 fn payments_within_a_healthy_shard_do_not_wait_for_one_that_has_lost_its_majority() {
     let longest = longest_wait_within_the_healthy_shard(2);
     assert!(longest < SECOND, "a payment within the healthy shard waited {longest:.1?}");
 }
 
 #[test]
+#[ignore = "long"]
 fn payments_within_a_healthy_shard_do_not_wait_for_one_that_has_lost_all_of_its_nodes() {
     let longest = longest_wait_within_the_healthy_shard(3);
     assert!(longest < SECOND, "a payment within the healthy shard waited {longest:.1?}");

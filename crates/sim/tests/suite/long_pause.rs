@@ -113,6 +113,7 @@ fn service_is_normal_ten_seconds_after_a_short_pause() {
 }
 
 #[test]
+#[ignore = "long"]
 fn service_is_normal_ten_seconds_after_a_long_pause() {
     serve_after_a_pause_of(20);
 }

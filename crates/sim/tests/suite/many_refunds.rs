@@ -80,11 +80,13 @@ fn as_many_plain_payments_at_once_are_paid() {
 }
 
 #[test]
+#[ignore = "long"]
 fn refunds_that_leave_room_in_their_tokens_share_are_paid() {
     assert_all_paid(pay_back(true, 10_000));
 }
 
 #[test]
+#[ignore = "long"]
 fn refunds_that_fill_their_tokens_share_are_paid() {
     assert_all_paid(pay_back(true, SALES as usize));
 }

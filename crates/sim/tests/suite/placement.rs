@@ -144,6 +144,7 @@ fn slow_faults(node: usize) -> [(Fault, Duration); 3] {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_slow_leader_soon_leads_nothing_and_latency_returns_to_normal() {
     for (seed, (nodes, shards)) in (0..).zip([(3, 1), (3, 6), (6, 8), (8, 8)]) {
         for kind in 0..3 {
@@ -194,6 +195,7 @@ fn a_stalled_leader_is_late(seed: u64) -> bool {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_leader_whose_links_stall_gives_up_its_only_shard_within_ten_seconds() {
     (0..40).for_each(|seed| _ = a_stalled_leader_is_late(seed));
 }
@@ -208,6 +210,7 @@ fn known_bug_57_a_leader_whose_links_stall_gives_up_its_only_shard_in_time_under
 }
 
 #[test]
+#[ignore = "long"]
 fn no_node_is_slow_when_all_have_the_same_trouble() {
     for (seed, (nodes, shards)) in (0..).zip([(3, 1), (3, 6), (6, 8), (8, 8)]) {
         for kind in 0..3 {
@@ -229,6 +232,7 @@ fn no_node_is_slow_when_all_have_the_same_trouble() {
 }
 
 #[test]
+#[ignore = "long"]
 fn no_node_is_slow_when_a_loss_that_all_share_soon_recurs() {
     share_a_loss_twice(3 * SECOND, 0..26);
 }
@@ -285,7 +289,7 @@ fn operators_splits_give_even_leads_and_few_partners() {
 
 #[test]
 #[ignore = "takes half a minute"]
-fn large_layouts_give_even_leads_and_few_partners() {
+fn by_hand_large_layouts_give_even_leads_and_few_partners() {
     for (nodes, shards) in [(24, 128), (64, 64), (120, 128)] {
         check_layout(nodes, shards, 2_500);
     }
@@ -307,6 +311,7 @@ fn split_for_load(nodes: usize, shards: u32, rate: u32, seed: u64) -> Cluster {
 }
 
 #[test]
+#[ignore = "long"]
 fn splits_for_load_give_even_leads_and_few_partners() {
     for (nodes, shards, rate) in SPLITS_FOR_LOAD {
         let cluster = split_for_load(nodes, shards, rate, 1);
@@ -319,6 +324,7 @@ fn splits_for_load_give_even_leads_and_few_partners() {
 
 /// Under about half of the seeds one copyset ends with two shards for its three nodes. This stops at the first such seed.
 #[test]
+#[ignore = "long"]
 #[should_panic(expected = "a node leads nothing")]
 fn known_bug_39_splits_for_load_leave_every_node_a_lead() {
     let (nodes, shards, rate) = SPLITS_FOR_LOAD[0];

@@ -10,6 +10,7 @@ use wire::Role;
 const DEPTH: u8 = 7;
 
 #[test]
+#[ignore = "long"]
 fn a_node_with_many_shards_and_a_slow_disk_catches_up() {
     let mut world = World::new(Shape { max_depth: DEPTH, ..Shape::plain(3) }, 0, 0).unwrap();
     world.settle().unwrap();

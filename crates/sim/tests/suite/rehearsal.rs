@@ -98,7 +98,7 @@ fn report(world: &World, first: usize, rate: u32) {
 
 #[test]
 #[ignore = "it takes minutes"]
-fn a_steep_climb_with_faults_keeps_every_promise() {
+fn by_hand_a_steep_climb_with_faults_keeps_every_promise() {
     let nodes = setting("NODES", 225);
     let (mut world, mut rng) = (night(nodes as usize), SmallRng::seed_from_u64(1));
     let (peak, doublings) = (f64::from(nodes * setting("RATE", 110)), (f64::from(nodes) / 4.0).log2());

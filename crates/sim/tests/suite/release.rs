@@ -49,6 +49,7 @@ fn release(world: &mut World, node: usize) -> FaultId {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_node_that_is_chosen_as_it_is_released_either_refuses_or_stays_empty() {
     let (mut agreed_too_late, mut refused) = (0, 0);
     for seed in 0..48 {

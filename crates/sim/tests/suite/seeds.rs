@@ -15,6 +15,7 @@ fn run(seed: u64) -> seeded::Report {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_slice_of_seeds_passes_and_reaches_every_rare_path() {
     let mut coverage = Coverage::default();
     for report in (0..800).into_par_iter().map(run).collect::<Vec<_>>() {
@@ -25,6 +26,7 @@ fn a_slice_of_seeds_passes_and_reaches_every_rare_path() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nothing_waits_for_a_fault_that_lasts() {
     // The last four once failed.
     (0..60).into_par_iter().chain([10451, 14428, 1228, 1418]).for_each(|seed| {
@@ -34,6 +36,7 @@ fn nothing_waits_for_a_fault_that_lasts() {
 }
 
 #[test]
+#[ignore = "long"]
 fn volumes_may_be_mounted_late_and_moved() {
     // The last once failed.
     (0..150).into_par_iter().chain([1115]).for_each(|seed| {
@@ -43,6 +46,7 @@ fn volumes_may_be_mounted_late_and_moved() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_disk_may_return_to_a_witness_that_cannot_see_that_it_was_away() {
     (0..60).into_par_iter().for_each(|seed| {
         let hint = "to see why: cargo run --release -p sim -- trace --faults clones";
@@ -51,6 +55,7 @@ fn a_disk_may_return_to_a_witness_that_cannot_see_that_it_was_away() {
 }
 
 #[test]
+#[ignore = "long"]
 fn damage_to_a_last_sync_is_never_trusted_unawares() {
     (0..40).into_par_iter().for_each(|seed| {
         let hint = "to see why: cargo run --release -p sim -- trace --faults broken-logs";
@@ -60,6 +65,7 @@ fn damage_to_a_last_sync_is_never_trusted_unawares() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nodes_may_stall_and_lose_packets() {
     (0..40).into_par_iter().for_each(|seed| {
         let hint = "to see why: cargo run --release -p sim -- trace --faults slow";
@@ -68,6 +74,7 @@ fn nodes_may_stall_and_lose_packets() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_minority_of_wrong_clocks_and_old_packets_date_nothing_early() {
     // The last six once failed.
     (0..40).into_par_iter().chain([140, 279, 1311, 1940, 2588, 10328]).for_each(|seed| {
@@ -77,6 +84,7 @@ fn a_minority_of_wrong_clocks_and_old_packets_date_nothing_early() {
 }
 
 #[test]
+#[ignore = "long"]
 fn backups_are_taken_and_restored_under_faults() {
     (0..100).into_par_iter().for_each(|seed| {
         let hint = "to see why: cargo run --release -p sim -- trace --faults disaster";
@@ -86,6 +94,7 @@ fn backups_are_taken_and_restored_under_faults() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_fence_stops_the_old_cluster_for_good() {
     (0..30).into_par_iter().for_each(|seed| {
         let hint = "to see why: cargo run --release -p sim -- trace --faults fence";
@@ -94,6 +103,7 @@ fn a_fence_stops_the_old_cluster_for_good() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_cluster_is_upgraded_under_faults() {
     let run = |seed| {
         let hint = "to see why: cargo run --release -p sim -- trace --faults upgrade";
@@ -119,6 +129,7 @@ fn every_seed_that_ever_failed_passes() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_seed_replays_exactly_in_another_process() {
     for seed in 0..4 {
         let trace = || Command::new(env!("CARGO_BIN_EXE_sim")).args(["trace", &seed.to_string()]).output().unwrap();

@@ -4,6 +4,7 @@ use rayon::prelude::*;
 use sim::seeded::{self, Faults};
 
 #[test]
+#[ignore = "long"]
 fn a_node_that_was_long_away_revives_nothing() {
     (200..400).into_par_iter().for_each(|seed| {
         let hint = "to see why: cargo run --release -p sim -- trace --faults sleepers";
@@ -13,6 +14,7 @@ fn a_node_that_was_long_away_revives_nothing() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nor_does_it_when_the_disks_around_it_are_trusted() {
     (0..60).into_par_iter().for_each(|seed| {
         let hint = "to see why: cargo run --release -p sim -- trace --faults trust";

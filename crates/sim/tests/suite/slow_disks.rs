@@ -71,18 +71,20 @@ fn check(seeds: u64) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_leader_with_a_slow_disk_gives_way() {
     check(20);
 }
 
 #[test]
 #[ignore = "takes minutes"]
-fn so_do_five_thousand() {
+fn by_hand_so_do_five_thousand() {
     check(1000);
 }
 
 /// Now and then one disk is much the slowest for a few syncs, by chance.
 #[test]
+#[ignore = "long"]
 fn leads_seldom_move_when_every_disk_is_slow() {
     let runs = LONGEST_SYNCS.map(|longest_sync| runs(Slow::AllNodes, longest_sync, 40));
     let moved = runs.iter().flatten().filter(|run| run.elections > 0).count();

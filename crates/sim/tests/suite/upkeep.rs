@@ -476,6 +476,7 @@ fn intent_told_to_the_second_client(world: &mut World, node: usize) -> Intent {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_order_about_a_node_that_timed_out_does_not_undo_a_later_one() {
     for seed in 0..96 {
         let (mut world, held, node) = cluster_with_one_to_hold_up(seed);
@@ -654,6 +655,7 @@ fn cross_a_release(world: &mut World, [leader, spare]: [usize; 2], seed: u64, or
 }
 
 #[test]
+#[ignore = "long"]
 fn a_release_that_is_held_up_undoes_no_drain_of_the_same_node() {
     let mut drains = 0;
     for seed in 0..96 {
@@ -673,6 +675,7 @@ fn a_release_that_is_held_up_undoes_no_drain_of_the_same_node() {
 
 /// A voter then loses its disk, so the spare is given a replica if it will take one.
 #[test]
+#[ignore = "long"]
 fn a_node_whose_release_timed_out_takes_replicas_again_unless_it_is_released() {
     let mut ends = Vec::new();
     for seed in 0..96 {
@@ -690,6 +693,7 @@ fn a_node_whose_release_timed_out_takes_replicas_again_unless_it_is_released() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_release_that_is_held_up_stalls_no_drain_that_is_confirmed_meanwhile() {
     let mut drains = 0;
     for seed in 0..96 {

@@ -39,22 +39,26 @@ fn assert_fast(round_trip: Duration) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_leader_is_replaced_within_a_second_over_round_trips_of_20_ms() {
     assert_fast(20 * MS);
 }
 
 #[test]
+#[ignore = "long"]
 fn a_leader_is_replaced_within_a_second_over_round_trips_of_60_ms() {
     assert_fast(60 * MS);
 }
 
 #[test]
+#[ignore = "long"]
 fn a_leader_is_replaced_within_a_second_over_round_trips_of_100_ms() {
     assert_fast(100 * MS);
 }
 
 /// An election, the new leader's first entry, the caller's discovery and its read take about seven round trips.
 #[test]
+#[ignore = "long"]
 #[should_panic(expected = "took over a second")]
 fn known_bug_37_a_leader_is_replaced_within_a_second_over_round_trips_of_150_ms() {
     assert_fast(150 * MS);

@@ -141,6 +141,7 @@ fn work(nodes: usize, shards: usize) -> [u64; 3] {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_node_among_many_wakes_writes_and_sends_about_as_often_as_one_among_eight() {
     let nodes = setting("NODES", 32);
     let (small, large) = (work(8, 8), work(nodes, setting("SHARDS", nodes)));
@@ -170,6 +171,7 @@ fn a_shard_that_is_owed_more_credits_than_it_can_apply_keeps_no_payer_waiting() 
 }
 
 #[test]
+#[ignore = "long"]
 fn a_transfer_does_not_wait_to_settle_behind_the_receipts_of_a_large_merchant() {
     let mut cluster = Cluster::new(small_machines(16, 256), 4_096);
     let (merchant, shard) = (cluster.merchants[0], Prefix::of(cluster.merchants[0].key(), 8));

@@ -135,16 +135,16 @@ impl Plot {
 
     /// The tests count only if they pass without the bug. `passing` has the arguments of those that already have.
     fn catch_by_tests(&self, bug: &Bug, arguments: &str, passing: &mut BTreeSet<String>) -> Result<Option<String>> {
-        let test = || {
+        let test = |more: &[&str]| {
             let mut cargo = self.cargo("test");
-            cargo.args(arguments.split_whitespace());
+            cargo.args(arguments.split_whitespace()).args(more).args(["--", "--include-ignored", "--skip", "by_hand"]);
             cargo
         };
         if !passing.contains(arguments) {
-            succeed(&mut test()).context("the tests fail even without the bug")?;
+            succeed(&mut test(&[])).context("the tests fail even without the bug")?;
             passing.insert(arguments.into());
         }
-        let run = self.with(bug, || succeed(test().arg("--no-run")).and_then(|_| Ok(test().output()?)))?;
+        let run = self.with(bug, || succeed(&mut test(&["--no-run"])).and_then(|_| Ok(test(&[]).output()?)))?;
         let printed = String::from_utf8_lossy(&run.stdout);
         let failed = printed.lines().filter_map(|line| line.strip_prefix("test ")?.strip_suffix(" ... FAILED"));
         Ok(Some(failed.collect::<Vec<_>>().join(", ")).filter(|tests| !tests.is_empty()))

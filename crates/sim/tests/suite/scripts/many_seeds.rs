@@ -19,6 +19,7 @@ static STRAIN_OUTPUTS: LazyLock<Vec<String>> = LazyLock::new(|| (0..20).into_par
 /// Replicas leave a node only while it is strained, and that depends on who leads. So about one run in five ends a
 /// single move short of the script's even spread. Every other line must be as written, under every seed.
 #[test]
+#[ignore = "long"]
 fn strained_nodes_share_their_replicas_evenly() {
     for (seed, output) in STRAIN_OUTPUTS.iter().enumerate() {
         assert_eq!(output.replace("[3, 2, 2, 2, 2, 1]", "[2, 2, 2, 2, 2, 2]"), STRAIN, "with seed {seed}");
@@ -29,6 +30,7 @@ fn strained_nodes_share_their_replicas_evenly() {
 
 /// The same with no allowance. Twenty seeds could all end evenly by chance, so it goes on until one does not.
 #[test]
+#[ignore = "long"]
 #[should_panic(expected = "the spread is uneven")]
 fn known_bug_39_strained_nodes_share_their_replicas_evenly_under_every_seed() {
     for (seed, output) in STRAIN_OUTPUTS.iter().cloned().chain((20..100).map(play_strain)).enumerate() {
@@ -38,6 +40,7 @@ fn known_bug_39_strained_nodes_share_their_replicas_evenly_under_every_seed() {
 
 /// The shop's late refunds of `hard-cases/slow-refund`, sent at one moment by two callers. Which of them wins is chance.
 #[test]
+#[ignore = "long"]
 fn of_two_late_refunds_that_race_through_a_slow_archive_exactly_one_is_paid() {
     let script = "cluster nodes=3 retry_window=1s\nopen ann under=1 balance=500\nopen shop under=0 balance=500\n\
         split root\npay fare ann shop 30\nflood shop ann rate=10 for=6s oldest=6s\nrun 4s\n\
@@ -57,6 +60,7 @@ fn of_two_late_refunds_that_race_through_a_slow_archive_exactly_one_is_paid() {
 
 /// Which shards split is partly chance. But the backlog must drain, whoever leads them.
 #[test]
+#[ignore = "long"]
 fn a_swamped_cluster_commits_everything_and_keeps_nobody_waiting_five_seconds() {
     let script = include_str!("../../../scripts/nodes/swamped-in-a-full-cluster");
     (0..20).into_par_iter().for_each(|seed| {
@@ -94,6 +98,7 @@ fn a_learner_that_stops_in_every_copy_gives_way_to_another_spare() {
 /// Short handoff (promise 7). At the seal, each link between the giver's and the receiver's nodes is cut by chance, in each
 /// direction. One link towards the receiver is left, which may be a follower's, or none if the idle node can pass things on.
 #[test]
+#[ignore = "long"]
 fn a_sealed_range_is_served_within_two_seconds_whichever_links_between_the_groups_are_cut() {
     (0..120).into_par_iter().for_each(|seed| {
         let mut rng = SmallRng::seed_from_u64(seed);
@@ -124,12 +129,14 @@ fn a_sealed_range_is_served_within_two_seconds_whichever_links_between_the_group
 
 /// Short handoff (promise 7). Small slices stand for a large shard.
 #[test]
+#[ignore = "long"]
 fn a_large_range_whose_closing_parcel_is_damaged_is_served_within_two_seconds() {
     assert_served_despite("garble");
 }
 
 /// This damage costs a whole copy, which `hard-cases/spoiled-after-the-seal` makes in time only because its shard is small.
 #[test]
+#[ignore = "long"]
 #[should_panic(expected = "a damaged parcel closed the range for over 2 seconds")]
 fn known_bug_28_a_large_range_whose_closing_parcel_is_damaged_in_memory_is_served_within_two_seconds() {
     assert_served_despite("garble in_memory=true");
@@ -200,17 +207,20 @@ fn lines_of_chance(script: &str, is_chance: fn(&&str) -> bool) -> Vec<String> {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_flapping_node_gives_up_its_lead_until_it_has_been_well_for_a_while() {
     lines_of_chance(include_str!("../../../scripts/slow/flapping"), |_| false);
 }
 
 #[test]
+#[ignore = "long"]
 fn with_two_voters_slow_the_lead_goes_to_the_third() {
     lines_of_chance(include_str!("../../../scripts/slow/two-slow-of-three"), |_| false);
 }
 
 /// Which other shards the node holds, and which it leads, is chance.
 #[test]
+#[ignore = "long"]
 fn other_shards_leave_a_drained_node_beside_a_merge_that_waits() {
     let script = include_str!("../../../scripts/many-seeds/drain-beside-a-merge-that-waits");
     let runs = lines_of_chance(script, |line| line.starts_with("old: 000 in epoch 4, copying; "));
