@@ -37,7 +37,7 @@ pub use frame::{
 pub use peer::health::{Health, PacketCounts};
 pub use peer::op::{NodeCapacity, Order, PeerOp};
 pub use peer::packet::{
-    Birth, Create, Envelope, Gossip, LatestBoot, Packet, Payload, PeerMessage, RaftEntry, RaftMessage, Room,
+    Birth, Create, Envelope, Gossip, Jumps, LatestBoot, Packet, Payload, PeerMessage, RaftEntry, RaftMessage, Room,
     SnapshotEnd, SnapshotSlice,
 };
 pub use request::{Op, Relay, Request, Response};

@@ -84,9 +84,10 @@ impl Restrictions {
     }
 
     /// How many accounts it counts as in a node's memory, where each is allowed 96 bytes. It takes about that much itself,
-    /// and so does a first hold with its place among the expiries. Each further hold takes less, and a timer twice as much.
+    /// and so does a first hold with its place among the expiries. Each further hold takes less, and a timer under twice as much.
+    /// Every hold has a timer for its first moments, so one counts only once an age has been logged for it.
     fn weight(&self) -> u64 {
-        (1 + self.holds.len() + 2 * self.timers.len()) as u64
+        (1 + self.holds.len() + 2 * self.timers.iter().filter(|timer| !timer.age.is_zero()).count()) as u64
     }
 
     fn first_expiry(&self) -> Option<Timestamp> {
@@ -128,7 +129,8 @@ impl Restricted {
     }
 
     /// Sets or drops the account's restrictions, and gives those that it had.
-    pub fn replace(&mut self, account: &Found, new: Option<Restrictions>) -> Option<Restrictions> {
+    pub fn replace(&mut self, account: &Found, mut new: Option<Restrictions>) -> Option<Restrictions> {
+        new.iter_mut().for_each(|new| new.timers.shrink_to_fit());
         let (id, (word, bit)) = (account.account.id, place_of(account.slot));
         self.bitmap.resize(self.bitmap.len().max(word + 1), 0);
         self.bitmap[word] = if new.is_some() { self.bitmap[word] | bit } else { self.bitmap[word] & !bit };

@@ -54,7 +54,7 @@ pub(crate) enum Record {
     },
     /// This replica is an old copy, whatever its witness says, until it is next vouched for. Since [`Format::V3`].
     OldCopy(ReplicaId),
-    /// The node's trusted time, which has passed whatever the clocks say after a restart. Since format 3.
+    /// The node's kept time, which has passed whatever the clocks say after a restart. Since format 3.
     Time(Timestamp),
     /// The archive's address, in logs of format 3. It is ignored.
     Archive(Arc<str>),
@@ -67,6 +67,8 @@ pub(crate) enum Record {
     Room(Addr, Room),
     /// Since [`Format::V4`].
     DiskFate(wire::DiskFate),
+    /// Since [`Format::V4`].
+    Jumps(wire::Jumps),
 }
 
 /// Why a group has yet to be compared with the archive, though its replicas are vouched for. The strictest comes last.

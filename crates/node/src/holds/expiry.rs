@@ -4,10 +4,14 @@
 //! first. The command closes what is due by its entry's date, so it has an entry of its own. That is dated by a time which
 //! has passed both by the wall clocks and by the count of the nodes.
 
-use ledger::{Hold, Shard, Terms, Timestamp, Transfer};
+use ledger::{Command, Hold, Shard, Terms, Timestamp, Transfer};
 
-use super::openings::Openings;
-use crate::{context::Context, payments::proposals::Proposals, time::MAX_SKEW};
+use super::timers::{jumps_since, time_left};
+use crate::{
+    context::Context,
+    payments::proposals::{Proposals, Waiter},
+    time::MAX_SKEW,
+};
 
 /// Accounts in one command: about a millisecond's work, so that many holds which expire together delay no payment.
 const MAX_ACCOUNTS: usize = 1024;
@@ -18,13 +22,17 @@ pub(crate) struct Expiry {
 }
 
 impl Expiry {
-    pub fn tick(&mut self, openings: &Openings, proposals: &mut Proposals, shard: &Shard, cx: &mut Context) {
+    pub fn tick(&mut self, proposals: &mut Proposals, shard: &Shard, cx: &mut Context) {
         let Some(kept) = cx.clock.kept() else { return };
         if self.is_outstanding || shard.with_expired_holds(kept.plus(MAX_SKEW)).next().is_none() {
             return;
         }
         cx.clock.want_check();
-        let Some(passed) = cx.clock.earliest().map(|time| openings.restrain(time.min(kept))) else { return };
+        let Some(passed) = cx.clock.earliest().map(|time| time.min(kept)) else { return };
+        if let Some(command) = time_older_holds(passed, shard, cx) {
+            self.is_outstanding = true;
+            return proposals.push(command, Waiter::Expiry);
+        }
         let accounts = Vec::from_iter(shard.with_expired_holds(passed).take(MAX_ACCOUNTS));
         if !accounts.is_empty() {
             self.is_outstanding = true;
@@ -35,6 +43,18 @@ impl Expiry {
     pub fn applied(&mut self) {
         self.is_outstanding = false;
     }
+}
+
+/// Gives timers to the next holds that seem due, if they may be older than a jump that the kept time has followed.
+/// Such a hold has none yet if its shard had no leader then, or one that was cut off.
+fn time_older_holds(passed: Timestamp, shard: &Shard, cx: &Context) -> Option<Command> {
+    cx.clock.jumps(&cx.env)?;
+    let beyond = shard.with_expired_holds(passed).nth(MAX_ACCOUNTS);
+    let due = shard.expired_holds(passed).take_while(|&(account, _)| Some(account) != beyond);
+    let older = due.filter(|(_, hold)| jumps_since(hold.id, cx).is_some());
+    let timings =
+        Vec::from_iter(older.map(|(account, hold)| (account, hold.id, time_left(hold.id, hold.expires, passed, cx))));
+    (!timings.is_empty()).then_some(Command::TimeHolds(timings))
 }
 
 /// Whether the transfer might be rejected, or paid, only because a hold is still open that may be overdue.

@@ -1,5 +1,4 @@
 //! Ends holds whose time is over, and none sooner.
 
 pub(crate) mod expiry;
-pub(crate) mod openings;
 pub(crate) mod timers;

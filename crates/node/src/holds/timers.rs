@@ -4,23 +4,23 @@
 //! Its age is what leaders have counted since they saw it open, by their own clocks or their peers', whichever ran slower.
 //! Time that none has counted, as in an outage, is lost, which only makes the hold last longer.
 //!
-//! A hold has a timer in three cases. Its date was not confirmed at its [opening](super::openings). Or most clocks have stepped
-//! forward since, so that the kept time is about to follow them. Or it seems due to a node that can confirm no time.
+//! Every hold is opened with a timer, and keeps it until a check of the clocks has confirmed its date. A machine that has been
+//! frozen with both of its clocks cannot tell by itself that a date is early, and a later leader cannot tell at all.
+//! A hold gets a timer again if most clocks step forward, or if it seems due to a node that can confirm no time.
 //! Such a node has one other witness: the caller's clock dated the hold's key, and has since run on by the hold's age at least.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use ledger::{AccountId, Command, Shard, TimedHold, Timestamp, Timing, TransferId};
+use ledger::{AccountId, Command, Lifetime, Shard, TimedHold, Timestamp, Timing, TransferId};
 use wire::Format;
 
-use super::openings::Openings;
 use crate::{
-    context::Context,
+    context::{Context, PendingRequest},
     payments::{
         proposals::{Proposals, Waiter},
         timeouts::FUTURE_TOLERANCE,
     },
-    time::{MAX_SKEW, Standing, lead},
+    time::{MAX_JITTER, MAX_SKEW, Standing, lead},
 };
 
 /// Holds that are looked at in one tick: about a millisecond's work.
@@ -35,12 +35,9 @@ const LOG_INTERVAL: Duration = Duration::from_secs(1);
 const LOGS_BEFORE_DATE: u32 = 16;
 /// Among many holds it is logged this much less often for each, so that a shard logs a thousand ages a second at most.
 const LOG_INTERVAL_PER_HOLD: Duration = Duration::from_millis(1);
-/// A hold whose timer ends later than its date by more than this keeps the timer. A later date would hide that it is overdue.
-const MAX_CORRECTION: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct Timers {
-    pub openings: Openings,
     is_outstanding: bool,
     next_pass: Duration,
     /// The account at which this pass goes on.
@@ -56,17 +53,33 @@ struct Watch {
     /// The node's count of time and the cluster's time, when the hold was of that age.
     since: (Duration, Timestamp),
     age: Duration,
+    /// The highest age that it has given, which a step back of the clocks does not undo.
+    reached: Duration,
 }
 
 impl Timers {
+    /// Counts a new hold's age from the arrival of its request, which came before its date.
+    pub fn opened(&mut self, request: &PendingRequest, cx: &Context) {
+        if let Some((transfer, _)) = request.op.payment() {
+            self.met.insert((transfer.from, transfer.id), Watch::new(cx.clock.seen_since(request.arrival()), cx));
+        }
+    }
+
     pub fn tick(&mut self, proposals: &mut Proposals, shard: &Shard, cx: &mut Context) {
         if self.is_outstanding || cx.clock.standing() == Standing::Unknown {
             return;
         }
-        let mut timings = self.openings.review(MAX_HOLDS, cx);
-        timings.extend(new_timers(shard, cx));
+        let mut timings = Vec::from_iter(new_timers(shard, cx));
         if cx.env.now >= self.next_pass {
             self.pass(&mut timings, shard, cx);
+        }
+        // A hold's next timer begins at another age, so no watch may outlast its own.
+        for &(account, id, timing) in timings.iter().filter(|(.., timing)| !matches!(timing, Timing::Aged(_))) {
+            self.met.remove(&(account, id));
+            self.met_before.remove(&(account, id));
+            if let Timing::Left(left) = timing {
+                self.met.insert((account, id), Watch::new(Lifetime::covering(left).1, cx));
+            }
         }
         if !timings.is_empty() {
             self.is_outstanding = true;
@@ -78,18 +91,17 @@ impl Timers {
     fn pass(&mut self, timings: &mut Vec<(AccountId, TransferId, Timing)>, shard: &Shard, cx: &mut Context) {
         let least_interval = LOG_INTERVAL_PER_HOLD * (self.met.len() + self.met_before.len()) as u32;
         let now = (cx.clock.counted(), cx.clock.time(cx.env.now));
-        let earliest = cx.clock.earliest().map(|time| self.openings.restrain(time));
+        let earliest = cx.clock.earliest();
         let mut holds = shard.timed_holds(self.from);
         for hold in holds.by_ref().take(MAX_HOLDS) {
             cx.clock.want_check();
             let key = (hold.account, hold.id);
             let watch = self.met.remove(&key).or_else(|| self.met_before.remove(&key));
-            // Its timer begins again, and so must its watch.
             if let Some(kept) = kept_before_a_step(cx).filter(|_| hold.lifetime.is_none()) {
-                timings.push((hold.account, hold.id, time_left(hold.id, hold.expires, kept)));
+                timings.push((hold.account, hold.id, time_left(hold.id, hold.expires, kept, cx)));
                 continue;
             }
-            let watch = self.met.entry(key).or_insert(watch.unwrap_or(Watch { since: now, age: hold.age }));
+            let watch = self.met.entry(key).or_insert(watch.unwrap_or_else(|| Watch::new(hold.age, cx)));
             let age = watch.count(now);
             let log_interval = least_interval + LOG_INTERVAL.min(lead(hold.expires, now.1) / LOGS_BEFORE_DATE);
             let aged = (age.saturating_sub(hold.age) > log_interval).then_some(Timing::Aged(age));
@@ -107,14 +119,18 @@ impl Timers {
 }
 
 impl Watch {
+    fn new(age: Duration, cx: &Context) -> Watch {
+        Watch { since: (cx.clock.counted(), cx.clock.time(cx.env.now)), age, reached: age }
+    }
+
     /// Gives the hold's age. It counts in laps, so that a step of the clocks costs one lap at most.
     fn count(&mut self, now: (Duration, Timestamp)) -> Duration {
         let (own, peers) = (now.0.saturating_sub(self.since.0), lead(now.1, self.since.1));
-        let age = self.age.saturating_add(own.min(peers));
+        self.reached = self.reached.max(self.age.saturating_add(own.min(peers)));
         if own >= LAP || now.1.plus(MAX_SKEW) < self.since.1 {
-            (self.since, self.age) = (now, age);
+            (self.since, self.age) = (now, self.reached);
         }
-        age
+        self.reached
     }
 }
 
@@ -129,13 +145,23 @@ fn new_timers(shard: &Shard, cx: &Context) -> impl Iterator<Item = (AccountId, T
     let lags = cx.clock.standing() == Standing::Unconfirmed && cx.clock.kept() < Some(time.minus(MAX_SKEW));
     let until = if stepped.is_some() { Some(Timestamp(u64::MAX)) } else { lags.then_some(time) };
     until.into_iter().flat_map(|time| shard.expired_holds(time)).take(MAX_HOLDS).map(move |(account, hold)| {
-        (account, hold.id, stepped.map_or(Timing::Aged(Duration::ZERO), |kept| time_left(hold.id, hold.expires, kept)))
+        (
+            account,
+            hold.id,
+            stepped.map_or(Timing::Aged(Duration::ZERO), |kept| time_left(hold.id, hold.expires, kept, cx)),
+        )
     })
 }
 
-/// The kept time may have followed a step back since the hold was opened, but no hold is much older than its key.
-fn time_left(id: TransferId, expires: Timestamp, kept: Timestamp) -> Timing {
-    Timing::Left(lead(expires, kept.max(id.date().minus(FUTURE_TOLERANCE))))
+/// The jumps that the kept time may have followed since a hold with this key was opened.
+pub(super) fn jumps_since(id: TransferId, cx: &Context) -> Option<Duration> {
+    cx.clock.jumps(&cx.env).filter(|jumps| id.date().minus(FUTURE_TOLERANCE) <= jumps.last).map(|jumps| jumps.sum)
+}
+
+/// The kept time may also have followed a step back since the hold was opened, but no hold is much older than its key.
+pub(super) fn time_left(id: TransferId, expires: Timestamp, kept: Timestamp, cx: &Context) -> Timing {
+    let counted = kept.minus(jumps_since(id, cx).unwrap_or_default());
+    Timing::Left(lead(expires, counted.max(id.date().minus(FUTURE_TOLERANCE))))
 }
 
 /// Whether the hold is over, or can do without its timer. `earliest` has passed by the wall clocks.
@@ -149,6 +175,7 @@ fn judge(hold: &TimedHold, age: Duration, earliest: Option<Timestamp>, cx: &Cont
     }
     let time = cx.clock.latest_time(cx.env.now).filter(|_| cx.clock.standing() == Standing::Confirmed)?;
     let end = left.map_or(hold.expires, |left| time.plus(left));
-    let is_checked = cx.env.now - cx.clock.checked_at() < age;
-    (is_checked && end <= hold.expires.plus(MAX_CORRECTION)).then_some(Timing::Dated(end))
+    let is_checked = cx.env.now - cx.clock.checked_at() < age && jumps_since(hold.id, cx).is_none();
+    // A later date than that would hide that the hold is overdue.
+    (is_checked && end <= hold.expires.plus(MAX_JITTER)).then_some(Timing::Dated(end))
 }

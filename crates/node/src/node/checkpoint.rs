@@ -45,7 +45,7 @@ impl Node {
         }
         cx.env.wal.flush(false, &mut cx.env.output.effects);
         cx.env.wal.append(&Record::Format(cx.env.format));
-        let time = cx.clock.record();
+        let time = cx.clock.restate();
         let joined = cx.env.cluster_config.map(Record::Joined).into_iter();
         let joined = joined.chain(cx.rooms.restate());
         let tokens = self.tokens.all().cloned().map(Record::Token);

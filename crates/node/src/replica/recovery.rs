@@ -30,6 +30,7 @@ pub struct Recovery {
     pub(crate) node_records: Vec<NodeRecord>,
     pub(crate) policy: Option<(u64, Policy)>,
     pub(crate) time: Option<Timestamp>,
+    pub(crate) jumps: wire::Jumps,
     pub(crate) tokens: Tokens,
     pub(crate) rooms: BTreeMap<Addr, Room>,
     pub(crate) replicas: BTreeMap<ReplicaId, Recovered>,
@@ -122,6 +123,7 @@ impl Recovery {
             Record::Token(token) => _ = self.tokens.merge(&token),
             Record::Format(format) => self.format = self.format.max(Some(format)),
             Record::Time(time) => self.time = Some(time),
+            Record::Jumps(jumps) => self.jumps = jumps,
             Record::Archive(_) => {}
             Record::Room(node, room) if node.as_str() == NOWHERE => self.lost_disks.merge_room(room),
             Record::Room(node, room) => _ = self.rooms.insert(node, room),

@@ -3,8 +3,9 @@
 //! **Invariant:** an answer bounds its sender's clocks on both sides. It repeats the question, which says when it was asked,
 //! so its delay is known. Any other packet may have waited for any time.
 //!
-//! The nodes that are asked are the check's *panel*. A *narrow* panel is a few nodes that this one hears anyway, and can only
-//! bear out what it believes already. A *wide* panel stands for the cluster: it is every node, or an even sample of them.
+//! The nodes that are asked are the check's *panel*. A *wide* panel stands for the cluster: it is every node, or an even sample
+//! of them. A *narrow* panel is a few of the last wide one's majority. It can only bear out what the node believes already, and
+//! only if all of it does, since most of it may have been frozen or cut off together with this node.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -40,6 +41,13 @@ impl Members<'_> {
     fn machine_of(&self, node: &Addr) -> Option<Arc<str>> {
         Some(self.records.get(node)?.machine.clone())
     }
+}
+
+/// The others of a narrow panel.
+pub(super) struct Witnesses {
+    nodes: BTreeSet<Addr>,
+    /// The size of the cluster from which they were chosen.
+    among: usize,
 }
 
 pub(super) struct Check {
@@ -80,16 +88,9 @@ impl Check {
         Check::begin(members.sample(size, &env.config.addr).cloned().collect(), true, members, env)
     }
 
-    /// It prefers the nodes that have been `heard`, since it has links to those.
-    pub fn narrow<'a>(heard: impl Iterator<Item = &'a Addr>, members: &Members, env: &mut Env) -> Check {
-        let (size, mut others) = (narrow_size(env), BTreeSet::new());
-        let heard = heard.filter(|node| members.nodes.contains(*node)).cloned();
-        for node in heard.chain(members.sample(size, &env.config.addr).cloned()) {
-            if others.len() + 1 < size {
-                others.insert(node);
-            }
-        }
-        Check::begin(others, members.nodes.len() <= size, members, env)
+    /// None if nodes have come or gone since the witnesses were chosen.
+    pub fn narrow(witnesses: &Witnesses, members: &Members, env: &mut Env) -> Option<Check> {
+        (witnesses.among == members.nodes.len()).then(|| Check::begin(witnesses.nodes.clone(), false, members, env))
     }
 
     fn begin(others: BTreeSet<Addr>, is_wide: bool, members: &Members, env: &mut Env) -> Check {
@@ -121,6 +122,28 @@ impl Check {
     pub fn round_trip(&self, question: u64, env: &Env) -> Option<Duration> {
         let asked = question.wrapping_sub(salt(env));
         env.now.checked_sub(Duration::from_micros(asked)).filter(|_| u128::from(asked) >= self.began.as_micros())
+    }
+
+    pub fn is_sample(&self, members: &Members) -> bool {
+        self.panel.len() < members.nodes.len()
+    }
+
+    /// The others of the panel whose wall clocks show this time.
+    fn showing(&self, time: Bounds, own: Timestamp) -> impl Iterator<Item = &Addr> {
+        let shows_it = move |answer: &Answer| answer.at(own).wall.is_near(time, MAX_JITTER);
+        self.panel.keys().filter(move |node| self.answers.get(*node).is_some_and(shows_it))
+    }
+
+    pub fn is_unanimous(&self, time: Bounds, own: Timestamp) -> bool {
+        self.showing(time, own).count() + 1 == self.panel.len()
+    }
+
+    /// An even choice among those that show this time. None if too few do, or a wide panel would be no larger.
+    pub fn witnesses(&self, time: Bounds, own: Timestamp, members: &Members, env: &Env) -> Option<Witnesses> {
+        let (count, size, among) = (self.showing(time, own).count(), narrow_size(env) - 1, members.nodes.len());
+        let chosen = self.showing(time, own).enumerate().filter(|(place, _)| place * size % count < size);
+        let nodes = chosen.map(|(_, node)| node.clone()).collect();
+        (among > size + 1 && count >= self.panel.len() / 2).then_some(Witnesses { nodes, among })
     }
 
     pub fn unanswered(&self) -> impl Iterator<Item = &Addr> {

@@ -2,18 +2,20 @@
 //!
 //! **Invariant:** the *kept time* runs on only while the node sees time pass, by the slower of its two clocks. It crosses a
 //! gap or a step forward in three ways alone. Another node has kept the time meanwhile, and so *vouches* for it. Or no node has,
-//! because all have just started, and most clocks agree. Or the step has lasted, and so every hold has been given a timer.
+//! because all have just started, and most clocks agree. Or the step has lasted, and then it is added to the [`Jumps`],
+//! which go wherever the kept time does, so that no hold from before the step expires by it.
 
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
 use ledger::Timestamp;
-use wire::Format;
+use wire::{Format, Jumps};
 
 use super::{
     check::{Majority, Reading},
     limits::{MAX_JITTER, MAX_OUTAGE, MAX_SKEW, MAX_TIE_LEAD, MIN_STEP_TIMEOUT, ROUNDING, STEP_TIMEOUT},
     origin::{Bounds, Running, lead},
 };
+use crate::env::Env;
 
 /// How well a node knows the time.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -43,21 +45,26 @@ pub(super) struct Estimate {
     pub latest: Running,
     /// By how much the time may be later still: a clock that has lost a tie may be right, or every clock behind the log.
     pub leeway: Duration,
+    pub jumps: Jumps,
+    /// What those would be with the step that is under way. A restart of every node makes the kept time follow it at once.
+    pub pending_jumps: Jumps,
     /// The step that most clocks have made, and the node's count of time when it found that.
     step: Option<(Standing, Duration)>,
 }
 
 impl Estimate {
-    pub fn new(own: Timestamp, logged: Option<Timestamp>) -> Estimate {
+    pub fn new(own: Timestamp, logged: Option<Timestamp>, jumps: Jumps) -> Estimate {
         let wall = Running { origin: own, own };
         Estimate {
             standing: Standing::Unknown,
             kept: logged.map(|origin| Running { origin, own }),
             is_keeper: false,
-            missed: Duration::from_millis(u64::MAX),
+            missed: Duration::from_millis(u64::MAX / 2),
             earliest: wall,
             latest: wall,
             leeway: Duration::ZERO,
+            jumps,
+            pending_jumps: jumps,
             step: None,
         }
     }
@@ -71,7 +78,7 @@ impl Estimate {
     }
 
     /// Goes by a majority that agrees. `counted` is the node's count of time.
-    pub fn follow(&mut self, most: Majority, readings: &[Reading], own: Timestamp, counted: Duration, format: Format) {
+    pub fn follow(&mut self, most: Majority, readings: &[Reading], own: Timestamp, counted: Duration, env: &Env) {
         let Bounds { low, high } = most.time;
         let latest = if most.spread <= MAX_JITTER {
             self.closest(most.time, own)
@@ -85,15 +92,24 @@ impl Estimate {
         let inherited = lower_median(witnesses.filter_map(|it| Some(it.kept?.low)));
         let logged = self.kept(own).filter(|&kept| kept > high.plus(MAX_SKEW));
         let kept = if self.is_keeper { self.kept(own).max(inherited) } else { inherited.or(logged) };
+        self.pending_jumps = self.jumps;
         let disputed = kept.filter(|_| !is_vouched(most.time, readings)).filter(|&kept| {
             let step = if kept < low { Standing::SteppedForward } else { Standing::SteppedBack };
             let since = self.step.filter(|it| it.0 == step).map_or(counted, |it| it.1);
             (self.standing, self.step) = (step, Some((step, since)));
             // Format 3 cannot give an open hold a timer for the rest of its lifetime.
-            let is_harmless = step == Standing::SteppedForward && format >= Format::V4;
+            let is_harmless = step == Standing::SteppedForward && env.format >= Format::V4;
             let timeout =
                 if is_harmless { lead(low, kept).clamp(MIN_STEP_TIMEOUT, STEP_TIMEOUT) } else { STEP_TIMEOUT };
-            counted < since + timeout
+            let (has_lasted, length) = (counted >= since + timeout, lead(low, kept));
+            if step == Standing::SteppedForward {
+                let last = self.jumps.last.max(kept.plus(env.now).minus(counted.saturating_sub(since)));
+                self.pending_jumps = Jumps { last, sum: self.jumps.sum.saturating_add(length) };
+            }
+            if has_lasted {
+                self.jumps = self.pending_jumps;
+            }
+            !has_lasted
         });
         if disputed.is_none() {
             (self.standing, self.step, self.missed) = (Standing::Confirmed, None, Duration::ZERO);
@@ -108,8 +124,11 @@ impl Estimate {
 
     /// Goes by the clocks in reach, which may all be wrong.
     pub fn make_do(&mut self, readings: &[Reading], own: Timestamp) {
-        let guess = self.guess(readings, own);
-        let borne_out = lower_median(readings.iter().filter(|it| is_borne_out(it, readings)).map(|it| it.wall.low));
+        let credible = &self.without_a_stale_count(readings, own);
+        let guess = self.guess(credible, own);
+        let borne_out = lower_median(credible.iter().filter(|it| is_borne_out(it, credible)).map(|it| it.wall.low));
+        // The node vouches for the time in its log, so that a peer whose count is behind that learns so.
+        self.is_keeper |= credible.iter().all(|it| it.kept.is_none()) && readings.iter().any(|it| it.kept.is_some());
         if let Some(time) = borne_out {
             // One peer may be wrong, so it carries the kept time no further than this node's wall clock has gone too.
             let reached = self.kept(own).map_or(own, |kept| kept.max(own)).min(time);
@@ -123,11 +142,20 @@ impl Estimate {
         // Either of a node's two times may be the right one. One that keeps none is held against this node's log.
         let logged = if self.is_keeper { Timestamp::default() } else { kept };
         let earliest = readings.iter().map(|it| it.wall.low.max(it.kept.map_or(logged, |kept| kept.low))).min();
-        let rival = readings.iter().map(|it| it.wall.high).max().filter(|_| borne_out.is_none());
         self.earliest = Running { origin: earliest.unwrap_or(own), own };
         self.latest = Running { origin: guess.max(kept), own };
-        let leeway = |rival: Timestamp| if rival.plus(MAX_SKEW) < logged { MAX_OUTAGE } else { lead(rival, guess) };
-        (self.standing, self.leeway) = (Standing::Unconfirmed, rival.map_or(Duration::ZERO, leeway));
+        // A key is taken if half of the clocks that may be right allow it.
+        let rivals = readings.iter().map(|it| it.wall.high).filter(|wall| wall.plus(MAX_SKEW) >= logged);
+        let leeway = lower_median(rivals.map(Reverse)).map_or(MAX_OUTAGE, |Reverse(rival)| lead(rival, guess));
+        (self.standing, self.leeway) = (Standing::Unconfirmed, borne_out.map_or(leeway, |_| Duration::ZERO));
+    }
+
+    /// Of two nodes, one whose count is behind the other's, or behind its log, may have been frozen, and bears nothing out.
+    fn without_a_stale_count(&self, readings: &[Reading], own: Timestamp) -> Vec<Reading> {
+        let logged = self.kept(own).filter(|&kept| kept <= own.plus(MAX_JITTER));
+        let passed = readings.iter().filter_map(|it| Some(it.kept?.low)).chain(logged).max();
+        let is_credible = |kept: &Bounds| readings.len() > 2 || Some(kept.high.plus(MAX_SKEW)) >= passed;
+        readings.iter().map(|it| Reading { kept: it.kept.filter(is_credible), ..*it }).collect()
     }
 
     /// The likeliest time, where no majority decides it. A wall clock that a kept time bears out is better than one that
@@ -167,11 +195,17 @@ pub(super) fn is_vouched(time: Bounds, readings: &[Reading]) -> bool {
     kept.any(|kept| time.low <= kept.high.plus(MAX_JITTER) && kept.low <= time.high.plus(MAX_SKEW))
 }
 
+/// Whether no node has counted its way to this time, and over a quarter have to another. The clocks that show it may then be
+/// most of a sample, and yet a minority of the cluster.
+pub(super) fn is_contested(time: Bounds, readings: &[Reading]) -> bool {
+    !is_vouched(time, readings) && 4 * readings.iter().filter(|it| is_borne_out(it, readings)).count() > readings.len()
+}
+
 fn is_borne_out(reading: &Reading, readings: &[Reading]) -> bool {
     readings.iter().filter_map(|it| it.kept).any(|kept| kept.is_near(reading.wall, MAX_JITTER))
 }
 
-fn lower_median(times: impl Iterator<Item = Timestamp>) -> Option<Timestamp> {
+fn lower_median<T: Ord + Copy>(times: impl Iterator<Item = T>) -> Option<T> {
     let mut times = Vec::from_iter(times);
     times.sort_unstable();
     times.get(times.len().checked_sub(1)? / 2).copied()

@@ -12,13 +12,12 @@ mod limits;
 mod origin;
 
 use std::{
-    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
 use ledger::Timestamp;
-use wire::Addr;
+use wire::{Addr, Format, Jumps, PeerMessage};
 
 pub(crate) use self::{
     check::Members,
@@ -27,8 +26,8 @@ pub(crate) use self::{
     origin::lead,
 };
 use self::{
-    check::{Answer, Check, quorum},
-    estimate::{Estimate, is_vouched},
+    check::{Answer, Check, Witnesses, quorum},
+    estimate::{Estimate, is_contested, is_vouched},
     limits::{
         BUSY_INTERVAL, CHECK_TIMEOUT, IDLE_INTERVAL, MAX_GAP, OUTLIER_TIMEOUT, RECORD_INTERVAL, ROUNDING,
         URGENT_INTERVAL,
@@ -45,6 +44,8 @@ pub(crate) struct Clock {
     own: Timestamp,
     read_at: Duration,
     uptime: Duration,
+    /// When the last gap ended.
+    resumed_at: Duration,
     /// The count of time. Nothing ever corrects it, so only its differences mean anything.
     count: Running,
     estimate: Estimate,
@@ -52,12 +53,16 @@ pub(crate) struct Clock {
     arrived: Vec<Arrival>,
     peers: BTreeMap<Addr, Peer>,
     check: Option<Check>,
+    /// What `own` was when that began. A round trip lacks any time in which the machine was suspended, but this shows it.
+    own_at_check: Timestamp,
+    witnesses: Option<Witnesses>,
     /// When the last check that has ended began, and the nodes that did not answer it.
     checked_at: Duration,
     silent: BTreeSet<Addr>,
     /// How long after that the next is due.
     interval: Duration,
     next_record: Duration,
+    logged_jumps: Jumps,
 }
 
 /// The times in a packet, and the question that it answers, if any.
@@ -78,22 +83,26 @@ struct Peer {
 }
 
 impl Clock {
-    pub fn new(now: Now, logged: Option<Timestamp>) -> Clock {
+    pub fn new(now: Now, logged: Option<Timestamp>, jumps: Jumps) -> Clock {
         let own = now.wall.minus(now.elapsed);
         Clock {
             own,
             read_at: now.elapsed,
             uptime: now.uptime,
+            resumed_at: now.elapsed,
             // Gaps lower an origin, so this one leaves room below it.
             count: Running { origin: Timestamp(1 << 48), own },
-            estimate: Estimate::new(own, logged.map(|time| time.minus(now.elapsed))),
+            estimate: Estimate::new(own, logged.map(|time| time.minus(now.elapsed)), jumps),
             arrived: Vec::new(),
             peers: BTreeMap::new(),
             check: None,
+            own_at_check: own,
+            witnesses: None,
             checked_at: now.elapsed,
             silent: BTreeSet::new(),
             interval: Duration::ZERO,
             next_record: now.elapsed + RECORD_INTERVAL,
+            logged_jumps: jumps,
         }
     }
 
@@ -121,6 +130,7 @@ impl Clock {
         if span > MAX_GAP {
             [&mut self.count].into_iter().chain(kept).for_each(|time| time.origin = time.origin.minus(span));
             *missed += span;
+            self.resumed_at = self.read_at + span;
             self.check.iter_mut().for_each(|check| check.answers.clear());
         }
         if span > MAX_GAP || has_moved(self.count.own) {
@@ -146,6 +156,22 @@ impl Clock {
         self.arrived.last_mut().into_iter().for_each(|arrival| arrival.question = Some(question));
     }
 
+    pub fn answer(&self, node: &Addr, question: u64, env: &mut Env) {
+        if let Some(jumps) = self.jumps(env) {
+            env.output.send(node, PeerMessage::Jumps(jumps));
+        }
+        env.output.send(node, PeerMessage::ThisTime(question));
+    }
+
+    pub fn hear_jumps(&mut self, jumps: Jumps) {
+        self.estimate.jumps = self.estimate.jumps.max(jumps);
+    }
+
+    /// The part of the kept time that no node has counted. Format 3 can make no use of it.
+    pub fn jumps(&self, env: &Env) -> Option<Jumps> {
+        Some(self.estimate.jumps).filter(|jumps| !jumps.sum.is_zero() && env.format >= Format::V4)
+    }
+
     /// Runs early in each turn, once the node has joined a cluster.
     pub fn advance(&mut self, members: &Members, env: &mut Env) {
         let has_answers = self.take_arrivals(env);
@@ -168,6 +194,7 @@ impl Clock {
             (peer.heard, peer.shown) = (now, wall.max(kept.unwrap_or_default()));
             if let Some(check) = &mut self.check {
                 if let Some(round_trip) = question.and_then(|question| check.round_trip(question, env)) {
+                    let round_trip = round_trip + lead(own, self.own_at_check);
                     let running = |time: Timestamp| Running { origin: time.minus(now), own };
                     check.answers.insert(from, Answer { wall: running(wall), kept: kept.map(running), round_trip });
                     (peer.known, has_answers) = (peer.shown.minus(now).plus(round_trip), true);
@@ -175,7 +202,9 @@ impl Clock {
                     check.remind(&from, env);
                 }
             }
-            surprise = surprise.max(lead(peer.shown.minus(now), latest.max(peer.known)));
+            // A clock that races must not cancel one check after another.
+            let most = if peer.known > latest.plus(MAX_SKEW) { MAX_GAP } else { Duration::MAX };
+            surprise = surprise.max(lead(peer.shown.minus(now), latest.max(peer.known)).min(most));
         }
         // Either that peer's clock has jumped, or this machine has been frozen with both of its own.
         if surprise > MAX_GAP {
@@ -193,13 +222,10 @@ impl Clock {
             env.now < peer.heard + if peer.known > latest.plus(MAX_JITTER) { OUTLIER_TIMEOUT } else { IDLE_INTERVAL }
         });
         self.interval = if self.estimate.kept.is_some() { IDLE_INTERVAL } else { URGENT_INTERVAL };
-        self.check = Some(if self.estimate.standing == Standing::Confirmed {
-            let mut heard = Vec::from_iter(&self.peers);
-            heard.sort_by_key(|(_, peer)| Reverse(peer.heard));
-            Check::narrow(heard.into_iter().map(|(node, _)| node), members, env)
-        } else {
-            Check::wide(members, env)
-        });
+        self.own_at_check = self.own;
+        let witnesses = self.witnesses.as_ref().filter(|_| self.estimate.standing == Standing::Confirmed);
+        let narrow = witnesses.and_then(|witnesses| Check::narrow(witnesses, members, env));
+        self.check = Some(narrow.unwrap_or_else(|| Check::wide(members, env)));
     }
 
     /// Ends the open check, if it has learnt all that it will.
@@ -216,12 +242,12 @@ impl Clock {
         }
         let readings = check.readings(self.estimate.own_reading(own), members, env);
         let majority = check.majority(own, env).filter(|it| it.spread <= MAX_SKEW);
+        let majority = majority.filter(|it| !check.is_sample(members) || !is_contested(it.time, &readings));
         let is_over = is_late || check.unanswered().next().is_none();
-        let is_expected = |time: Bounds| time.is_near(self.estimate.latest.at(own), MAX_JITTER);
         let is_confirmed = majority.is_some_and(|it| {
             (is_over || it.spread <= MAX_JITTER)
                 && is_vouched(it.time, &readings)
-                && (check.is_wide || is_expected(it.time))
+                && (check.is_wide || check.is_unanimous(self.estimate.latest.at(own), own))
         });
         if !is_confirmed && !check.is_wide {
             if is_over {
@@ -232,8 +258,16 @@ impl Clock {
         if is_confirmed || is_over {
             let counted = self.counted();
             match majority {
-                Some(majority) => self.estimate.follow(majority, &readings, own, counted, env.format),
+                Some(majority) => self.estimate.follow(majority, &readings, own, counted, env),
                 None => self.estimate.make_do(&readings, own),
+            }
+            // A node whose own clock is wrong dates entries ahead by up to the delay of the answers, so it tries for quicker ones.
+            let is_vague = lead(self.estimate.latest.origin, self.estimate.earliest.origin) > MAX_JITTER / 2;
+            if is_vague && self.estimate.latest.origin != own && majority.is_some_and(|it| it.spread <= MAX_JITTER) {
+                self.interval = self.interval.min(URGENT_INTERVAL);
+            }
+            if check.is_wide {
+                self.witnesses = majority.and_then(|it| check.witnesses(it.time, own, members, env));
             }
             if is_over {
                 self.silent = check.unanswered().cloned().collect();
@@ -255,18 +289,26 @@ impl Clock {
     pub fn log(&mut self, env: &mut Env) {
         let early = if env.wal.has_open_write() { RECORD_INTERVAL * 9 / 10 } else { Duration::ZERO };
         // A node whose disk hangs must not pile up writes.
+        if env.disk_stall.is_suspected() {
+            return;
+        }
+        let jumps = self.estimate.jumps.max(self.estimate.pending_jumps);
+        if jumps != self.logged_jumps && env.format >= Format::V4 {
+            self.logged_jumps = jumps;
+            env.wal.append(&Record::Jumps(jumps));
+        }
         if env.now + early >= self.next_record
-            && !env.disk_stall.is_suspected()
-            && let Some(record) = self.record()
+            && let Some(kept) = self.kept()
         {
             self.next_record = env.now + RECORD_INTERVAL;
-            env.wal.append(&record);
+            env.wal.append(&Record::Time(kept));
         }
     }
 
     /// What the node's next run must know.
-    pub fn record(&self) -> Option<Record> {
-        self.kept().map(Record::Time)
+    pub fn restate(&self) -> impl Iterator<Item = Record> + use<> {
+        let jumps = Some(self.logged_jumps).filter(|jumps| !jumps.sum.is_zero());
+        jumps.map(Record::Jumps).into_iter().chain(self.kept().map(Record::Time))
     }
 
     /// Has the next check come soon, because holds depend on it.
@@ -286,6 +328,11 @@ impl Clock {
     /// The time that this run has seen pass, plus a constant.
     pub fn counted(&self) -> Duration {
         Duration::from_millis(self.count.at(self.own).low.0) + self.read_at
+    }
+
+    /// The time that the node has seen pass since this moment of its monotonic clock, or since its last gap.
+    pub fn seen_since(&self, moment: Duration) -> Duration {
+        self.read_at.saturating_sub(moment.max(self.resumed_at))
     }
 
     /// A time that has passed, whatever the wall clocks have done since the nodes started.

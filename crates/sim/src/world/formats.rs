@@ -8,7 +8,7 @@ use crate::Failure;
 /// The format that introduced a message, or the latest command that it carries.
 fn since(message: &PeerMessage) -> Format {
     let own = match message {
-        PeerMessage::DiskFates(_) | PeerMessage::CreateSized(..) => Format::V4,
+        PeerMessage::DiskFates(_) | PeerMessage::Jumps(_) | PeerMessage::CreateSized(..) => Format::V4,
         _ => Format::V3,
     };
     let entries = message.raft().into_iter().flat_map(|message| &message.entries);

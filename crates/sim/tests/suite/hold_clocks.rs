@@ -1,5 +1,7 @@
 //! A minority of wrong clocks must not close a hold early, nor date an entry before it was sent.
 
+mod out_of_reach;
+
 use std::{ops::RangeInclusive, time::Duration};
 
 use client::{Ask, Reply, Wait};

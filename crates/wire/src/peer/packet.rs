@@ -82,7 +82,7 @@ pub enum PeerMessage {
     /// From a replica that knows of members that have started unvouched. Since [`Format::V3`].
     #[strum(serialize = "raft")]
     RaftWithBoots(RaftMessage, Arc<[LatestBoot]>),
-    /// "What time is it?" The number is new for each poll or challenge. Since [`Format::V3`].
+    /// "What time is it?" The number is new for each question. Since [`Format::V3`].
     WhatTime(u64),
     /// The clocks in this packet were read after that question had come.
     ThisTime(u64),
@@ -108,6 +108,16 @@ pub enum PeerMessage {
     /// `Create`, for a replica that needs room for so many accounts. Since [`Format::V4`].
     #[strum(serialize = "create")]
     CreateSized(Box<Create>, u64),
+    /// It goes with each `ThisTime`, if there have been any. Since [`Format::V4`].
+    Jumps(Jumps),
+}
+
+/// The jumps forward of most clocks that the cluster has taken into its time, though no node saw that time pass.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Jumps {
+    /// The cluster's time just before the last of them.
+    pub last: Timestamp,
+    pub sum: Duration,
 }
 
 /// The most that the sender's memory allows the shards in which both it and the receiver vote, all together.

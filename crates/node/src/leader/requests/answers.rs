@@ -35,8 +35,8 @@ impl Leader {
                 {
                     self.placement.load.count_transfer(transfer.from.key(), request.arrival());
                 }
-                if let Ok(Applied::Paid { outcome: Outcome::Held { expires }, replayed: false }) = result {
-                    self.timers.openings.opened(&request, expires, &group.shard, cx);
+                if let Ok(Applied::Paid { outcome: Outcome::Held { .. }, replayed: false }) = result {
+                    self.timers.opened(&request, cx);
                 }
                 match request.op {
                     Op::Peer(PeerOp::Copy { key, backup, cut })

@@ -6,7 +6,7 @@ use wire::{Answer, DataOp, Op, Unavailable};
 use crate::{
     context::{Context, PendingRequest},
     group::Group,
-    holds::{expiry::awaits_expiry, openings::needs_timer},
+    holds::expiry::awaits_expiry,
     leader::Leader,
     payments::timeouts::FUTURE_TOLERANCE,
 };
@@ -76,7 +76,7 @@ impl Leader {
             return Ok(Command::Pay { transfer, payee, absence });
         };
         let instruction = instruction.clone();
-        if terms.opens_hold().is_some() && needs_timer(transfer.id, cx) {
+        if terms.opens_hold().is_some() {
             return Ok(Command::OpenTimedHold { instruction, absence });
         }
         Ok(Command::PayWith { instruction, payee, absence, findings: request.findings.clone().unwrap_or_default() })
