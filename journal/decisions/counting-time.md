@@ -13,7 +13,7 @@ Only the last was built. The others were dropped on paper.
 | The same, carried over a gap by a confirmation | A hold that is opened between the restart and the confirmation must not gain by it, so holds need a state of their own anyway. Merges must reconcile two counters. |
 | One count for the whole cluster, stored in each hold | A node that was down through a leap returns with another offset, and nothing says whose is right. |
 | A committee of timekeepers | Each of them is asked by every node. |
-| A timer for every hold, until a check confirms its date | It is never early, but a hold that is opened just before a power cut is late by the outage. Format 3 does this, since it cannot add a timer later. |
+| A timer for every hold, until a check confirms its date | It is never early, but a hold that is opened just before a power cut is late by the outage. Format 3 did this from the start, and format 4 since [bug 170](../bugs/170-a-frozen-minority-shortens-holds.md), which this price ends. |
 | Each node counts, and a date stands for the count while the two agree. Otherwise the hold gets a timer. | Chosen. It needs one new variant, `Timing::Left`, and timers already go through handoffs and backups. |
 
 **Why a leap and an outage can both be handled.** A leap looks like a pause, but not like a restart. So a gap in a running process counts only if another node ran through it, and an outage of all counts once most clocks agree.
@@ -44,7 +44,6 @@ Those times are from builds with debug assertions, on four shared cores. 1,200 s
 ## What no design can fix
 
 If every clock in reach is wrong alike, a shard sees just what it would at another time with right clocks. So most clocks that change while their nodes are down pass for an outage.
-Likewise a shard that was frozen with its clocks, whose caller's key is stale by as much, cannot know that its date is early. If its leader or its keys move within the second before the next check, that hold is short.
 The tests named `outside_the_fault_model_...` in `crates/sim/tests/suite/hold_clocks.rs` show the other cases.
 
 Two clocks that differ, with no count and no third clock to decide, are the same whichever is wrong. The later one wins up to a minute, since an entry must not be dated before its call. Beyond that the earlier wins, since an early date shortens no hold.

@@ -59,7 +59,8 @@ struct Watch {
 
 impl Timers {
     /// Counts a new hold's age from the arrival of its request, which came before its date.
-    pub fn opened(&mut self, request: &PendingRequest, cx: &Context) {
+    pub fn opened(&mut self, request: &PendingRequest, cx: &mut Context) {
+        cx.clock.want_confirmation(cx.hints.nodes().len(), &cx.env);
         if let Some((transfer, _)) = request.op.payment() {
             self.met.insert((transfer.from, transfer.id), Watch::new(cx.clock.seen_since(request.arrival()), cx));
         }

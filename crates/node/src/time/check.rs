@@ -205,7 +205,7 @@ pub(super) fn quorum(env: &Env) -> usize {
 }
 
 /// The nodes of one shard are no majority of so many.
-fn narrow_size(env: &Env) -> usize {
+pub(super) fn narrow_size(env: &Env) -> usize {
     2 * usize::from(env.cluster_config().replicas) + 1
 }
 

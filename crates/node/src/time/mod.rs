@@ -26,7 +26,7 @@ pub(crate) use self::{
     origin::lead,
 };
 use self::{
-    check::{Answer, Check, Witnesses, quorum},
+    check::{Answer, Check, Witnesses, narrow_size, quorum},
     estimate::{Estimate, is_contested, is_vouched},
     limits::{
         BUSY_INTERVAL, CHECK_TIMEOUT, IDLE_INTERVAL, MAX_GAP, OUTLIER_TIMEOUT, RECORD_INTERVAL, ROUNDING,
@@ -314,6 +314,12 @@ impl Clock {
     /// Has the next check come soon, because holds depend on it.
     pub fn want_check(&mut self) {
         self.interval = self.interval.min(BUSY_INTERVAL);
+    }
+
+    /// The same for a new hold, which a power cut or a new leader makes late until its date is confirmed.
+    /// The nodes of a small cluster write to each other all the time, so more questions cost them next to nothing.
+    pub fn want_confirmation(&mut self, nodes: usize, env: &Env) {
+        self.interval = self.interval.min(if nodes <= narrow_size(env) { URGENT_INTERVAL } else { BUSY_INTERVAL });
     }
 
     /// When the last check that has ended began.

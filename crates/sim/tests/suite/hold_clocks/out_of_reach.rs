@@ -215,3 +215,29 @@ fn a_hold_that_is_freed_of_its_timer_is_not_captured_just_after_its_date() {
         assert!(world.date() < expires.plus(SECOND), "the hold is long");
     }
 }
+
+/// The suspension is too short to be seen as a step, and the answers to a check wait for its end.
+#[test]
+fn a_machine_that_is_suspended_during_a_check_dates_nothing_early() {
+    let mut world = cluster(0, 3);
+    world.count_traffic();
+    while questions(&world) == 0 {
+        world.step(Duration::MAX).unwrap();
+    }
+    let pause = world.inject(Fault::Pause { node: leader(&world), suspended: true }).unwrap();
+    world.run_for(30 * MS).and_then(|()| world.heal(pause)).unwrap();
+    assert_holds_are_exact(&mut world, 1, 0);
+}
+
+#[test]
+fn a_hold_that_is_opened_a_quarter_of_a_second_before_an_outage_is_on_time() {
+    let mut world = cluster(0, 5);
+    for serial in 1..4 {
+        open_briefly(&mut world, serial);
+        world.run_for(250 * MS).unwrap();
+    }
+    restart_all(&mut world, |_| ());
+    held(&mut world);
+    world.run_for(100 * MS).unwrap();
+    assert_eq!(held(&mut world), 0);
+}
