@@ -57,6 +57,6 @@ pub use node::Node;
 pub use placement::{HealthSample, node_load::max_accounts, params::HEALTH_PERIOD};
 pub use replica::{
     founding::{found, found_restored},
-    recovery::{Damaged, Recovery},
-    replay::{CaughtUp, Replay},
+    recovery::Recovery,
+    replay::{CaughtUp, Damaged, Replay},
 };

@@ -15,14 +15,17 @@ use wire::Format;
 use super::{rollback::RollbackCheck, rounds::Rounds};
 use crate::{
     ArchiveTask,
-    context::Context,
+    cluster::{gossip::Hints, peers::Peers, rooms::Rooms},
+    context::archive::Archive,
     env::Env,
     flow::{
         backpressure::{Backpressure, Bounds},
-        budget::{Job, Priority},
+        budget::{Budget, Job, Priority},
+        delay::QueueingDelay,
     },
     group::Group,
     payments::proposals::{Proposals, Waiter},
+    time::Clock,
 };
 
 /// How many `Archived` commands, and how many `Forget` commands, may be proposed and not yet applied.
@@ -33,6 +36,18 @@ const INFLOW_DECAY_STEPS: u64 = 128;
 /// In each retry window, a shard writes at least this many files and makes at least this many passes to forget records.
 const FILES_PER_RETRY_WINDOW: u32 = 6;
 const PASSES_PER_RETRY_WINDOW: u32 = 30;
+
+/// What archiving borrows from its node for one turn.
+pub(crate) struct ArchivingContext<'a> {
+    pub env: &'a mut Env,
+    pub hints: &'a mut Hints,
+    pub budget: &'a mut Budget,
+    pub delay: &'a QueueingDelay,
+    pub archive: &'a Archive,
+    pub clock: &'a Clock,
+    pub peers: &'a Peers,
+    pub rooms: &'a Rooms,
+}
 
 pub(crate) struct Archiving {
     state: State,
@@ -103,13 +118,19 @@ impl Archiving {
         }
     }
 
-    pub fn advance(&mut self, proposals: &mut Proposals, rollback: &RollbackCheck, group: &Group, cx: &mut Context) {
+    pub fn advance(
+        &mut self,
+        proposals: &mut Proposals,
+        rollback: &RollbackCheck,
+        group: &Group,
+        cx: &mut ArchivingContext,
+    ) {
         self.backpressure.observe(group.shard.served_unarchived(), cx.env.now);
-        if group.shard.served().is_none() || !self.job.is_due(&mut cx.env) {
+        if group.shard.served().is_none() || !self.job.is_due(cx.env) {
             return;
         }
         if group.shard.served() != Some(Prefix::ROOT) {
-            self.rounds.review(cx.env.config.limits.retry_window / FILES_PER_RETRY_WINDOW, cx);
+            self.rounds.review(cx.env.config.limits.retry_window / FILES_PER_RETRY_WINDOW, cx.hints, cx.env.now);
         }
         self.rounds.note_keys(group.shard.served());
         let appended = group.shard.appended() - std::mem::replace(&mut self.appended, group.shard.appended());
@@ -117,14 +138,14 @@ impl Archiving {
         let has_worked =
             [self.archive(proposals, rollback, group, cx), self.forget(proposals, group, cx)].contains(&true);
         if has_worked {
-            cx.budget.spend(&mut self.job, Priority::Low, &cx.delay, &mut cx.env);
+            cx.budget.spend(&mut self.job, Priority::Low, cx.delay, cx.env);
         }
     }
 
     /// Whether a new transfer may add its records, the payer's and the payees'. If so, they are counted.
-    pub fn admits_transfer(&mut self, terms: &Terms, group: &Group, cx: &Context) -> bool {
-        let (shard, env) = (&group.shard, &cx.env);
-        shard.served_unarchived() < cx.rooms.restraint(group.consensus.roster()).transfers_until
+    pub fn admits_transfer(&mut self, terms: &Terms, group: &Group, rooms: &Rooms, env: &Env) -> bool {
+        let shard = &group.shard;
+        shard.served_unarchived() < rooms.restraint(group.consensus.roster()).transfers_until
             && self.backpressure.admits(
                 max_records_of(terms),
                 shard.served_unarchived(),
@@ -159,11 +180,11 @@ impl Archiving {
         }
     }
 
-    pub fn written(&mut self, written: FileId, is_durable: bool, cx: &mut Context) {
+    pub fn written(&mut self, written: FileId, is_durable: bool, archive: &mut Archive, env: &Env) {
         if let State::Writing(file, steps, since) = &mut self.state
             && *file == written
         {
-            cx.archive.file_limit.note(self.closed_rows, cx.env.now.saturating_sub(*since), is_durable);
+            archive.file_limit.note(self.closed_rows, env.now.saturating_sub(*since), is_durable);
             self.state =
                 if is_durable { State::Committing(written, std::mem::take(steps).into()) } else { State::Resting };
         }
@@ -179,7 +200,7 @@ impl Archiving {
         proposals: &mut Proposals,
         rollback: &RollbackCheck,
         group: &Group,
-        cx: &mut Context,
+        cx: &mut ArchivingContext,
     ) -> bool {
         let (shard, limits) = (&group.shard, &cx.env.config.limits);
         let file_rows = cx.rooms.restraint(group.consensus.roster()).file_at.clamp(1, limits.file_rows);
@@ -187,11 +208,11 @@ impl Archiving {
         match &mut self.state {
             State::Resting | State::Collecting if !rollback.has_passed(shard) => return false,
             State::Resting if shard.served_unarchived() == 0 => {
-                let is_due = self.rounds.is_mark_due(&cx.env) && is_archive_shared(group, cx);
+                let is_due = self.rounds.is_mark_due(cx.env) && is_archive_shared(group, cx);
                 let Some(mark) = is_due.then(|| shard.next_mark(group.consensus.term())).flatten() else {
                     return false;
                 };
-                self.propose_mark(mark, proposals, &cx.env);
+                self.propose_mark(mark, proposals, cx.env);
                 self.state = State::AwaitingBareMark { mark, term: group.consensus.term() };
             }
             State::Resting => {
@@ -204,11 +225,11 @@ impl Archiving {
                 self.next_file = next_slot(cx.env.now, limits.retry_window / FILES_PER_RETRY_WINDOW, group.id);
             }
             State::Collecting => {
-                let records = step_size(shard.served_unarchived() / file_rows, self.inflow, &cx.env);
+                let records = step_size(shard.served_unarchived() / file_rows, self.inflow, cx.env);
                 let room = link_rows.saturating_sub(self.collecting.rows).min(records.into());
                 let has_more = self.collecting.step(shard, room as u32);
                 if !has_more || self.collecting.rows >= limits.file_rows.min(link_rows) {
-                    self.close_file(proposals, group, &mut cx.env);
+                    self.close_file(proposals, group, cx.env);
                 }
             }
             State::AwaitingMark(..)
@@ -249,7 +270,7 @@ impl Archiving {
         self.mark_format = env.format;
     }
 
-    fn forget(&mut self, proposals: &mut Proposals, group: &Group, cx: &mut Context) -> bool {
+    fn forget(&mut self, proposals: &mut Proposals, group: &Group, cx: &mut ArchivingContext) -> bool {
         let (shard, limits) = (&group.shard, &cx.env.config.limits);
         let excess = shard.records().saturating_sub(limits.remembered_records);
         let is_due = cx.env.now >= self.next_pass || excess >= limits.file_rows;
@@ -261,7 +282,7 @@ impl Archiving {
             return false;
         };
         let Some(time) = cx.clock.latest_time(cx.env.now) else { return false };
-        match forgetting.step(shard, time, step_size(excess / limits.file_rows, self.inflow, &cx.env)) {
+        match forgetting.step(shard, time, step_size(excess / limits.file_rows, self.inflow, cx.env)) {
             Some(spans) if spans.is_empty() => {}
             Some(spans) => {
                 proposals.push(Command::Forget(spans), Waiter::Forget);
@@ -282,7 +303,7 @@ fn step_size(files: u64, inflow: u64, env: &Env) -> u32 {
 
 /// Whether a majority of the voters can reach the archive. A folder that only this machine sees would hold the only
 /// copy of the history, where no later leader could read it.
-fn is_archive_shared(group: &Group, cx: &Context) -> bool {
+fn is_archive_shared(group: &Group, cx: &ArchivingContext) -> bool {
     let voters = &group.consensus.roster().voters;
     let others = voters.iter().filter(|voter| cx.peers.reaches_archive(&voter.addr)).count();
     cx.archive.is_reached() && 2 * (1 + others) > voters.len()

@@ -3,3 +3,4 @@
 pub(crate) mod archiving;
 pub(crate) mod rollback;
 pub(crate) mod rounds;
+mod timeouts;

@@ -16,15 +16,13 @@ use std::time::Duration;
 use ledger::{ArchiveMark, Command, Marker, Shard};
 use wire::Unavailable;
 
+use super::timeouts::MARKS_RETRY_INTERVAL;
 use crate::{
     ArchiveTask,
     env::Env,
     group::Group,
     payments::proposals::{Proposals, Waiter},
 };
-
-/// The pause before the marks are read again, when they could not be.
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct RollbackCheck {
@@ -80,7 +78,7 @@ impl RollbackCheck {
         let State::Reading(marker) = self.state else { return };
         self.has_failed = marks.is_none();
         self.state = match (marks, marker) {
-            (None, _) => State::Due(env.now + RETRY_INTERVAL),
+            (None, _) => State::Due(env.now + MARKS_RETRY_INTERVAL),
             (Some(marks), None) => {
                 State::Early { has_passed: !marks.iter().any(|&mark| shard.has_missed_its_split(mark)) }
             }

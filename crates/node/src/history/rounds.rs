@@ -8,10 +8,8 @@ use std::time::Duration;
 
 use ledger::Prefix;
 
-use crate::{context::Context, env::Env};
-
-/// Rounds are as far apart as one shard's files, but at least this far, since every node hears of each.
-const MIN_INTERVAL: Duration = Duration::from_secs(1);
+use super::timeouts::MIN_ROUND_INTERVAL;
+use crate::{cluster::gossip::Hints, env::Env};
 
 #[derive(Default)]
 pub(crate) struct Rounds {
@@ -28,14 +26,14 @@ pub(crate) struct Rounds {
 
 impl Rounds {
     /// Takes in the rounds that others begin, and begins one if none has followed this leader's last file.
-    pub fn review(&mut self, file_interval: Duration, cx: &mut Context) {
-        if self.owes_round && cx.env.now >= self.next && cx.hints.archive_round() == self.latest {
-            cx.hints.begin_archive_round();
+    pub fn review(&mut self, file_interval: Duration, hints: &mut Hints, now: Duration) {
+        if self.owes_round && now >= self.next && hints.archive_round() == self.latest {
+            hints.begin_archive_round();
             self.marked += u64::from(self.marked == self.latest);
         }
-        if cx.hints.archive_round() != self.latest {
-            (self.latest, self.owes_round) = (cx.hints.archive_round(), false);
-            self.next = cx.env.now + file_interval.max(MIN_INTERVAL);
+        if hints.archive_round() != self.latest {
+            (self.latest, self.owes_round) = (hints.archive_round(), false);
+            self.next = now + file_interval.max(MIN_ROUND_INTERVAL);
         }
     }
 
@@ -57,6 +55,6 @@ impl Rounds {
     }
 
     pub fn note_failure(&mut self, env: &Env) {
-        (self.marked, self.next_attempt) = (0, env.now + MIN_INTERVAL);
+        (self.marked, self.next_attempt) = (0, env.now + MIN_ROUND_INTERVAL);
     }
 }

@@ -11,17 +11,24 @@ use routing::Target;
 use rustc_hash::FxBuildHasher;
 use wire::{Answer, Op, PeerOp};
 
-use super::Leader;
 use crate::{
     context::{LeaderRpc, PendingRequest, Placing},
     env::{Env, output::Caller},
     group::Group,
+    handoff::{giver::Giver, planner::Planner},
     membership::{
         leadership::{archive_view, evacuate, group_view, hand_over, shard_view},
-        repair::{Move, Shunned},
+        repair::{Move, Repair, Shunned},
         survey::Survey,
     },
 };
+
+/// The parts of a leader that carry out what the policy decides.
+pub(super) struct Executors<'a> {
+    pub planner: &'a mut Planner,
+    pub giver: &'a mut Option<Giver>,
+    pub repair: &'a mut Repair,
+}
 
 /// The policy's state for one shard.
 pub(super) struct Placement {
@@ -77,21 +84,27 @@ impl Placement {
         let target = target.ok().filter(|target| self.rebalancer.try_begin(&proposal, target, &view))?;
         Some(Move { from: proposal.from.replica, to: new_member(target, rng), reason: proposal.explain() })
     }
-}
 
-impl Leader {
-    pub(super) fn tick_placement(&mut self, callers_wait: Duration, group: &mut Group, cx: &mut Placing) {
+    /// `proposals` is the number of commands on their way through the log.
+    pub fn tick(
+        &mut self,
+        Executors { planner, giver, repair }: Executors,
+        proposals: usize,
+        callers_wait: Duration,
+        group: &mut Group,
+        cx: &mut Placing,
+    ) {
         if !group.consensus.is_overruled() {
-            self.review_moves(group, cx);
+            self.review_moves(planner, repair, group, cx);
         }
         let archive = archive_view(group, cx);
         evacuate(group, cx);
 
-        let Placement { load, scaler, .. } = &mut self.placement;
+        let Placement { load, scaler, .. } = self;
         // Requests that wait in callers' pauses and in sockets are open too. Little's law gives their number.
-        let open_requests = self.proposals.len() + (load.ops() as f32 * callers_wait.as_secs_f32()) as usize;
+        let open_requests = proposals + (load.ops() as f32 * callers_wait.as_secs_f32()) as usize;
         let (view, rng) = cx.view();
-        if let Some(giver) = self.giver.as_mut().filter(|_| placement::is_split_urgent(load, &view)) {
+        if let Some(giver) = giver.as_mut().filter(|_| placement::is_split_urgent(load, &view)) {
             giver.make_urgent();
         }
         // The node's total is from before the new sample, so this shard's part of it must be too.
@@ -99,14 +112,14 @@ impl Leader {
         if !load.tick(open_requests, &shard_view(group), &view, rng) {
             return;
         }
-        if let Some(giver) = self.giver.as_mut().filter(|giver| scaler.should_abort(giver.handoff(), load, &view)) {
+        if let Some(giver) = giver.as_mut().filter(|giver| scaler.should_abort(giver.handoff(), load, &view)) {
             giver.withdraw("the load has come back");
         }
-        if !self.planner.is_idle(group) || group.consensus.is_overruled() {
+        if !planner.is_idle(group) || group.consensus.is_overruled() {
             return;
         }
         match scaler.review(load, &shard_view(group), &view) {
-            Some(ScaleAction::Begin(plan)) => return self.planner.plan(plan, group, cx),
+            Some(ScaleAction::Begin(plan)) => return planner.plan(plan, group, cx),
             Some(ScaleAction::Wait) => return,
             Some(ScaleAction::AskSibling(sibling)) => {
                 group.call(PeerOp::Load(sibling.first()), Target::Owner, LeaderRpc::SiblingLoad, &mut cx.net);
@@ -120,33 +133,33 @@ impl Leader {
         }
     }
 
-    pub(super) fn sibling_answered(&mut self, answer: Answer, group: &Group, cx: &mut Placing) {
+    pub fn sibling_answered(&mut self, answer: Answer, planner: &mut Planner, group: &Group, cx: &mut Placing) {
         let sibling = match answer {
-            Answer::Load { marker, peak_ops, heat, accounts, is_at_rest } if self.planner.is_idle(group) => {
+            Answer::Load { marker, peak_ops, heat, accounts, is_at_rest } if planner.is_idle(group) => {
                 Some(SiblingLoad { marker, peak_ops, heat, accounts, is_at_rest })
             }
             _ => None,
         };
-        let Placement { load, scaler, .. } = &mut self.placement;
+        let Placement { load, scaler, .. } = self;
         if let Some(plan) = scaler.sibling_answered(sibling, load, &shard_view(group), &cx.view().0) {
-            self.planner.plan(plan, group, cx);
+            planner.plan(plan, group, cx);
         }
     }
 
-    fn review_moves(&mut self, group: &mut Group, cx: &mut Placing) {
-        let Placement { load, scaler, rebalancer, .. } = &mut self.placement;
+    fn review_moves(&mut self, planner: &Planner, repair: &mut Repair, group: &mut Group, cx: &mut Placing) {
+        let Placement { load, scaler, rebalancer, .. } = self;
         let is_giving = group.shard.giving().is_some();
         if is_giving {
             scaler.reset();
         }
-        if self.repair.is_moving() && rebalancer.should_abort(is_giving, load, &cx.view().0) {
-            self.repair.abandon_move();
+        if repair.is_moving() && rebalancer.should_abort(is_giving, load, &cx.view().0) {
+            repair.abandon_move();
         }
-        if !self.planner.is_idle(group) || !self.repair.is_idle(group, cx.net.env) {
+        if !planner.is_idle(group) || !repair.is_idle(group, cx.net.env) {
             // A survey would go stale while the group does something else.
-            self.placement.proposed_move = None;
-        } else if let Some(wanted) = self.placement.next_move(&mut self.repair.shunned, group, cx) {
-            self.repair.begin_move(wanted, group, cx);
+            self.proposed_move = None;
+        } else if let Some(wanted) = self.next_move(&mut repair.shunned, group, cx) {
+            repair.begin_move(wanted, group, cx);
         }
     }
 }

@@ -4,19 +4,14 @@
 //! all that the node knows, except applied entries, in one write. It then snapshots each replica in turn, at or
 //! after the entry that it had applied at that moment. Once those snapshots are in the log, the older log can go.
 
-use std::collections::BTreeMap;
-
-use wire::{Note, ReplicaId};
+use wire::Note;
 
 use crate::{Effect, Node, env::wal::Record};
-
-/// The replicas that still need a snapshot, and the index that each must reach.
-pub(crate) struct Checkpoint(BTreeMap<ReplicaId, u64>);
 
 impl Node {
     /// Runs last in a turn, when everything that the replicas have is in the log.
     pub(crate) fn advance_checkpoint(&mut self) {
-        let Some(Checkpoint(needed)) = &mut self.checkpoint else {
+        let Some(needed) = &mut self.checkpoint else {
             // Checkpoint when the log is as large as the snapshots would be, so that about as many bytes go to each.
             // The size of the last snapshots would mislead: a shard shrinks to a third once it has forgotten the
             // opening of its accounts.
@@ -28,7 +23,7 @@ impl Node {
         };
         needed.retain(|id, index| self.replicas.get(id).is_some_and(|replica| replica.snapshot_index() < *index));
         if let Some(replica) = needed.keys().next().and_then(|id| self.replicas.get_mut(id)) {
-            replica.save(&mut self.cx);
+            replica.snapshots.save(&mut replica.group, &mut self.cx.budget.slots(&self.cx.delay), &mut self.cx.env);
         } else {
             self.checkpoint = None;
             self.cx.env.wal.after_sync(Effect::TrimLog);
@@ -57,7 +52,7 @@ impl Node {
         }
         cx.env.wal.flush(true, &mut cx.env.output.effects);
         let needed = self.replicas.iter().map(|(&id, replica)| (id, replica.group.applied.index));
-        self.checkpoint = Some(Checkpoint(needed.collect()));
+        self.checkpoint = Some(needed.collect());
         cx.env.wake_by(cx.env.now);
     }
 }

@@ -116,8 +116,8 @@ impl Replica {
             }
             leader.resign(&mut self.group.shard, cx);
         }
-        self.abandon_snapshots(&mut cx.env);
-        if let Some(saved) = self.snapshot {
+        self.snapshots.abandon(&mut self.group, &mut cx.env);
+        if let Some(saved) = self.snapshots.saved {
             cx.env.wal.after_sync(Effect::Snapshot(saved.file, SnapshotWrite::Delete));
         }
         cx.env.output.note(Note::Dropped { group: self.group.id, replica: self.group.consensus.id() });

@@ -39,7 +39,14 @@ impl Node {
     pub(super) fn receive_slice(&mut self, from: &Addr, slice: SnapshotSlice, goes_on: bool) {
         let (id, may_begin) = (slice.to, slice.number == 0 && self.may_begin_copy(&slice));
         let Some(replica) = self.replicas.get_mut(&id) else { return };
-        replica.receive_slice(from, slice, goes_on, may_begin, &mut self.cx.env);
+        replica.snapshots.incoming.receive_slice(
+            from,
+            slice,
+            goes_on,
+            may_begin,
+            &replica.group.consensus,
+            &mut self.cx.env,
+        );
         // Its tombstone then refuses the leader's next invitation.
         let replica = &self.replicas[&id];
         if replica.has_outgrown_reservation() && !self.has_room_for(&replica.origin, replica.expected_size()) {
@@ -48,7 +55,7 @@ impl Node {
     }
 
     fn may_begin_copy(&self, slice: &SnapshotSlice) -> bool {
-        let under_way = || self.replicas.values().filter(|replica| replica.receiving.is_some());
+        let under_way = || self.replicas.values().filter(|replica| replica.snapshots.incoming.is_under_way());
         let copies = under_way().chain(self.replicas.get(&slice.to)).map(Replica::expected_size);
         let peak = self.replicas.values().map(|it| it.group.shard.size()).chain(copies).fold(0, u64::saturating_add);
         under_way().count() < if peak <= self.cx.env.config.limits.max_accounts { MAX_COPIES } else { 1 }
@@ -56,20 +63,16 @@ impl Node {
 }
 
 impl Replica {
-    fn received_size(&self) -> u64 {
-        self.receiving.as_ref().map_or(0, |receiving| receiving.size())
-    }
-
     fn expected_size(&self) -> u64 {
         let shard = &self.group.shard;
-        shard.size().max(self.received_size()).max(if shard.marker().is_none() { self.reserved } else { 0 })
+        shard.size().max(self.snapshots.incoming.size()).max(if shard.marker().is_none() { self.reserved } else { 0 })
     }
 
     /// Only a learner that has no state yet counts, since no quorum can rest on it.
     fn has_outgrown_reservation(&self) -> bool {
         let is_blank_learner =
             self.group.applied.index == 0 && self.origin.roster.learners.contains(&self.origin.member);
-        is_blank_learner && self.received_size() > self.reserved
+        is_blank_learner && self.snapshots.incoming.size() > self.reserved
     }
 }
 

@@ -3,22 +3,18 @@
 //! **Invariant:** a node starts with everything that it ever acknowledged, or not at all. Any inconsistency in its
 //! files is reported as [`Damaged`], and the caller then starts as a new, empty node.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
-use ledger::{HashSecret, MAX_DEPTH, Restore, Shard, Timestamp};
-use wire::{Addr, Birth, Boot, ClusterConfig, Create, Format, Intent, NodeRecord, Policy, RaftEntry, ReplicaId, Room};
+use ledger::{HashSecret, MAX_DEPTH, Restore, Timestamp};
+use wire::{Addr, Birth, Boot, ClusterConfig, Create, Format, Intent, NodeRecord, Policy, ReplicaId, Room};
 
+use super::replay::{Damaged, Loading, Recovered};
 use crate::{
     Replay, SnapshotId, Tokens,
     cluster::lost_disks::{LostDisks, NOWHERE},
-    consensus::{Boots, Flaw},
-    env::wal::{Caveat, HardState, Record, Saved},
+    consensus::Flaw,
+    env::wal::Record,
 };
-
-/// The node's files are inconsistent. The text says how.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct Damaged(pub String);
 
 /// A node's state, as it is rebuilt from its files.
 #[derive(Default)]
@@ -40,41 +36,6 @@ pub struct Recovery {
     /// Each sync of the log takes whole blocks of this size.
     pub(crate) block_bytes: u64,
     pub(crate) is_fenced: bool,
-}
-
-/// One replica, as the log left it.
-pub(crate) struct Recovered {
-    pub origin: Create,
-    pub vouched_in: Boot,
-    pub boots: Boots,
-    pub caveat: Caveat,
-    pub hard_state: HardState,
-    pub entries: VecDeque<RaftEntry>,
-    pub snapshot: Option<Saved>,
-    pub loading: Loading,
-}
-
-/// How much of its snapshot has been read.
-pub(crate) enum Loading {
-    Unread,
-    Partial(Box<Restore>),
-    Whole(Box<Shard>),
-}
-
-impl Recovered {
-    pub fn new(origin: Create) -> Recovered {
-        let (vouched_in, hard_state, entries) = (origin.member.boot, HardState::default(), VecDeque::new());
-        Recovered {
-            origin,
-            vouched_in,
-            boots: Boots::default(),
-            caveat: Caveat::None,
-            hard_state,
-            entries,
-            snapshot: None,
-            loading: Loading::Unread,
-        }
-    }
 }
 
 impl Recovery {
@@ -232,9 +193,11 @@ fn is_possible(Create { member, roster, birth, .. }: &Create) -> bool {
 #[cfg(test)]
 mod tests {
     use ledger::{Command, Delivery, Key, Prefix, Receipt, Stream};
+    use wire::RaftEntry;
     use wire::{ClusterId, Roster};
 
     use super::*;
+    use crate::env::wal::HardState;
     use crate::{
         Effect, Node, Now,
         env::wal::encode,

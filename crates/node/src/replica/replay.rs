@@ -5,19 +5,56 @@
 //! Replay is most of the time that a restart takes, and a node that is silent for long is replaced. Shards share
 //! nothing, so the driver may replay them in parallel, and the result does not depend on the order.
 
-use ledger::{HashSecret, Shard};
+use std::collections::VecDeque;
+
+use ledger::{HashSecret, Restore, Shard};
 use wire::{Birth, Boot, Create, RaftEntry, Roster};
 
-use super::{
-    birth_position,
-    recovery::{Loading, Recovered},
-};
 use crate::{
-    Damaged,
-    consensus::{Boots, Position},
+    consensus::{Boots, GENESIS, Position},
     env::wal::{Caveat, HardState, Saved},
     group::Change,
 };
+
+/// The node's files are inconsistent. The text says how.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Damaged(pub String);
+
+/// One replica, as the log left it.
+pub(crate) struct Recovered {
+    pub origin: Create,
+    pub vouched_in: Boot,
+    pub boots: Boots,
+    pub caveat: Caveat,
+    pub hard_state: HardState,
+    pub entries: VecDeque<RaftEntry>,
+    pub snapshot: Option<Saved>,
+    pub loading: Loading,
+}
+
+/// How much of its snapshot has been read.
+pub(crate) enum Loading {
+    Unread,
+    Partial(Box<Restore>),
+    Whole(Box<Shard>),
+}
+
+impl Recovered {
+    pub fn new(origin: Create) -> Recovered {
+        let (vouched_in, hard_state, entries) = (origin.member.boot, HardState::default(), VecDeque::new());
+        Recovered {
+            origin,
+            vouched_in,
+            boots: Boots::default(),
+            caveat: Caveat::None,
+            hard_state,
+            entries,
+            snapshot: None,
+            loading: Loading::Unread,
+        }
+    }
+}
 
 /// One replica's snapshot, and the entries after it.
 pub struct Replay {
@@ -113,4 +150,8 @@ fn empty_shard(origin: &Create, max_depth: u8, secret: HashSecret) -> Shard {
         Birth::Split(handoff) => Shard::waiting(handoff, max_depth, secret),
         Birth::Blank { anchor, epoch } => Shard::blank(origin.group, anchor, epoch, max_depth, secret),
     }
+}
+
+pub(super) fn birth_position(birth: Birth) -> Position {
+    if matches!(birth, Birth::Blank { .. }) { Position::default() } else { GENESIS }
 }

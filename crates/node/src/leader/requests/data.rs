@@ -104,7 +104,7 @@ impl Leader {
             Unavailable::OutOfMemory
         } else if let Some(reason) = others.find_map(|payee| self.receipts.admit(payee, shard.receipts(), env).err()) {
             reason
-        } else if !self.archiving.admits_transfer(terms, group, cx) {
+        } else if !self.archiving.admits_transfer(terms, group, &cx.rooms, env) {
             Unavailable::ArchiveBehind
         } else {
             return None;

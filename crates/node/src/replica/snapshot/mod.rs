@@ -6,82 +6,120 @@
 //! slice carries some records, and the changes to the records already taken. So the whole stands for the moment of the
 //! *last* slice.
 
+mod file;
 mod receive;
 mod save;
 mod send;
 
-use bytes::Bytes;
-use rand::Rng;
+use ledger::Shard;
+use wire::{Note, SnapshotEnd};
 
-pub(crate) use self::{receive::Receiving, save::Saving, send::Sending};
-use super::Replica;
+use self::{
+    receive::{Incoming, Received},
+    save::Saving,
+    send::Outgoing,
+};
 use crate::{
     Effect, SnapshotId, SnapshotWrite,
-    context::Context,
+    consensus::{Boots, Position, Start},
     env::{
         Env,
         wal::{Record, Saved},
     },
+    flow::budget::Slots,
+    group::Group,
 };
 
-/// The sliding window: how many slices may be taken before the oldest is written or acknowledged.
-const WINDOW: u64 = 8;
-
-/// A snapshot file that is being written.
-struct File {
-    id: SnapshotId,
-    /// Slices handed to the driver.
-    appended: u64,
+/// One replica's snapshots.
+#[derive(Default)]
+pub(crate) struct Snapshots {
+    /// The one that the log names.
+    pub saved: Option<Saved>,
+    saving: Option<Saving>,
+    pub outgoing: Outgoing,
+    pub incoming: Incoming,
 }
 
-impl File {
-    fn new(env: &mut Env) -> File {
-        File { id: SnapshotId(env.rng.random()), appended: 0 }
+impl Snapshots {
+    pub fn new(saved: Option<Saved>) -> Snapshots {
+        Snapshots { saved, ..Snapshots::default() }
     }
 
-    fn append(&mut self, slice: Bytes, last: bool, env: &mut Env) {
-        self.appended += 1;
-        env.output.write_snapshot(self.id, SnapshotWrite::Append(slice));
-        if last {
-            env.output.write_snapshot(self.id, SnapshotWrite::Finish);
-        }
+    /// Starts a snapshot, or takes its next slice if that is due.
+    pub fn save(&mut self, group: &mut Group, slots: &mut Slots, env: &mut Env) {
+        self.saving.get_or_insert_with(|| Saving::new(group, env)).advance(group, slots, env);
     }
 
-    fn delete(self, env: &mut Env) {
-        if self.appended > 0 {
-            env.output.write_snapshot(self.id, SnapshotWrite::Delete);
-        }
-    }
-}
-
-impl Replica {
-    pub(crate) fn snapshot_appended(&mut self, file: SnapshotId, env: &mut Env) {
+    pub fn appended(&mut self, file: SnapshotId, env: &mut Env) {
         if let Some(saving) = &mut self.saving {
             saving.appended(file);
         }
-        if let Some(receiving) = &mut self.receiving {
-            receiving.appended(file, env);
+        self.incoming.appended(file, env);
+    }
+
+    /// Takes the news that a file is synced. Returns whether the group has been restarted from it.
+    pub fn finished(&mut self, file: SnapshotId, group: &mut Group, env: &mut Env) -> bool {
+        if let Some(saved) = self.saving.take_if(|saving| saving.file() == file).and_then(Saving::finish) {
+            self.adopt(saved, false, group, env);
         }
+        self.incoming.finish(file).is_some_and(|received| self.install(received, group, env))
     }
 
-    pub(crate) fn snapshot_finished(&mut self, file: SnapshotId, cx: &mut Context) {
-        self.finish_saving(file, &mut cx.env);
-        self.finish_receiving(file, cx);
+    /// Returns whether the snapshot was used.
+    fn install(&mut self, received: Received, group: &mut Group, env: &mut Env) -> bool {
+        let Received { leader, term, .. } = received;
+        let position = Position { index: received.end.index, term: received.end.term };
+        // Under another leader, this log may have been extended with entries that must not be thrown away.
+        if group.consensus.term() != term {
+            received.abandon(env);
+            return false;
+        }
+        let is_needed = !group.consensus.reaches(position);
+        if is_needed {
+            self.restart_from(*received.shard, Saved { file: received.file.id, end: received.end }, group, env);
+        } else {
+            received.abandon(env);
+        }
+        group.consensus.report_snapshot(leader, term, position, env);
+        is_needed
     }
 
-    pub(crate) fn abandon_snapshots(&mut self, env: &mut Env) {
+    /// Replaces the shard and the log with a snapshot. The log does not contain the snapshot's last entry, so no entry
+    /// that it has beyond that index can have been committed.
+    fn restart_from(&mut self, shard: Shard, snapshot: Saved, group: &mut Group, env: &mut Env) {
+        self.abandon(group, env);
+        let SnapshotEnd { index, term, commands, roster } = snapshot.end.clone();
+        let (replica, hard_state) = (group.consensus.id(), group.consensus.hard_state());
+        self.adopt(snapshot, true, group, env);
+        env.wal.append(&Record::Appended { replica, hard_state, entries: Vec::new() });
+
+        group.applied = Position { index, term };
+        group.commands = commands;
+        let start = Start {
+            base: group.applied,
+            roster,
+            hard_state,
+            entries: Vec::new(),
+            applied: index,
+            vouched: group.consensus.is_vouched(),
+            boots: Boots::default(),
+        };
+        group.consensus.restart(start, env);
+        env.garbage.add(std::mem::replace(&mut group.shard, shard).into_garbage());
+        env.output.note(Note::Restored { group: group.id, replica });
+    }
+
+    pub fn abandon(&mut self, group: &mut Group, env: &mut Env) {
         if let Some(saving) = self.saving.take() {
-            saving.abandon(&mut self.group.shard, env);
+            saving.abandon(&mut group.shard, env);
         }
-        self.sending.drain(..).for_each(|sending| sending.end(&mut self.group));
-        if let Some(receiving) = self.receiving.take() {
-            receiving.abandon(env);
-        }
+        self.outgoing.end_all(group);
+        self.incoming.abandon(env);
     }
 
-    fn adopt_snapshot(&mut self, snapshot: Saved, replaces_log: bool, env: &mut Env) {
-        env.wal.append(&Record::Saved { replica: self.group.consensus.id(), snapshot: snapshot.clone(), replaces_log });
-        if let Some(old) = self.snapshot.replace(snapshot) {
+    fn adopt(&mut self, snapshot: Saved, replaces_log: bool, group: &Group, env: &mut Env) {
+        env.wal.append(&Record::Saved { replica: group.consensus.id(), snapshot: snapshot.clone(), replaces_log });
+        if let Some(old) = self.saved.replace(snapshot) {
             env.wal.after_sync(Effect::Snapshot(old.file, SnapshotWrite::Delete));
         }
     }

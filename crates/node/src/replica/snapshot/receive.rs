@@ -3,21 +3,12 @@
 use std::{collections::VecDeque, time::Duration};
 
 use ledger::{Restore, Shard};
-use wire::{Addr, Note, PeerMessage, ReplicaId, SnapshotEnd, SnapshotSlice};
+use wire::{Addr, PeerMessage, ReplicaId, SnapshotEnd, SnapshotSlice};
 
-use super::File;
-use crate::{
-    SnapshotId,
-    consensus::{Boots, Position, Start},
-    context::Context,
-    env::{
-        Env,
-        wal::{Record, Saved},
-    },
-    replica::Replica,
-};
+use super::file::File;
+use crate::{SnapshotId, consensus::Consensus, env::Env};
 
-pub(crate) struct Receiving {
+struct Receiving {
     sender: (ReplicaId, Addr),
     term: u64,
     /// The random id that the sender gave this copy.
@@ -38,21 +29,6 @@ enum State {
 }
 
 impl Receiving {
-    /// What has arrived so far, counted as in [`Shard::size`].
-    pub(crate) fn size(&self) -> u64 {
-        match &self.state {
-            State::Copying(restore) => restore.size(),
-            State::Syncing(shard, _) => shard.size(),
-        }
-    }
-
-    pub(super) fn appended(&mut self, file: SnapshotId, env: &mut Env) {
-        if self.file.id == file {
-            self.unwritten.pop_front();
-            self.acknowledge(env);
-        }
-    }
-
     /// Sends a cumulative acknowledgement. The last slice is never acknowledged, so the leader keeps resending it and
     /// finds out if the copy is lost before it is installed.
     fn acknowledge(&self, env: &mut Env) {
@@ -61,7 +37,7 @@ impl Receiving {
         env.output.send(addr, PeerMessage::SnapshotAck { to: *to, copy: self.nonce, next });
     }
 
-    pub(super) fn abandon(self, env: &mut Env) {
+    fn abandon(self, env: &mut Env) {
         self.file.delete(env);
         env.garbage.add(match self.state {
             State::Copying(restore) => restore.into_garbage(),
@@ -70,23 +46,57 @@ impl Receiving {
     }
 }
 
-impl Replica {
-    pub(crate) fn awaits_snapshot_write(&self) -> bool {
+/// A snapshot that is whole, in memory and on the disk.
+pub(super) struct Received {
+    pub leader: ReplicaId,
+    pub term: u64,
+    pub file: File,
+    pub shard: Box<Shard>,
+    pub end: SnapshotEnd,
+}
+
+impl Received {
+    pub fn abandon(self, env: &mut Env) {
+        self.file.delete(env);
+        env.garbage.add(self.shard.into_garbage());
+    }
+}
+
+/// The snapshot that one replica is receiving, if any.
+#[derive(Default)]
+pub(crate) struct Incoming {
+    receiving: Option<Receiving>,
+}
+
+impl Incoming {
+    pub fn is_under_way(&self) -> bool {
+        self.receiving.is_some()
+    }
+
+    /// What has arrived so far, counted as in [`Shard::size`].
+    pub fn size(&self) -> u64 {
+        self.receiving.as_ref().map_or(0, |receiving| match &receiving.state {
+            State::Copying(restore) => restore.size(),
+            State::Syncing(shard, _) => shard.size(),
+        })
+    }
+
+    pub fn awaits_write(&self) -> bool {
         let awaits = |it: &Receiving| !it.unwritten.is_empty() || matches!(it.state, State::Syncing(..));
         self.receiving.as_ref().is_some_and(awaits)
     }
 
     /// A copy that may not begin yet is told that no slice is written yet.
     /// A slice that `goes_on` is only a fragment.
-    pub(crate) fn receive_slice(
+    pub fn receive_slice(
         &mut self,
         from: &Addr,
         mut slice: SnapshotSlice,
         goes_on: bool,
         may_begin: bool,
+        consensus: &Consensus,
         env: &mut Env,
     ) {
-        let consensus = &self.group.consensus;
         // On a narrow link a slice is itself the silence after which a follower forgets who leads.
         if !consensus.has_followed(slice.from, slice.term) {
             return;
@@ -133,15 +143,11 @@ impl Replica {
                 receiving.state = State::Syncing(Box::new(shard), end);
             }
             // The leader will hear that this copy is lost, and start another.
-            _ => {
-                if let Some(receiving) = self.receiving.take() {
-                    receiving.abandon(env);
-                }
-            }
+            _ => self.abandon(env),
         }
     }
 
-    pub(crate) fn abandon_silent_snapshot(&mut self, env: &mut Env) {
+    pub fn abandon_if_silent(&mut self, env: &mut Env) {
         let is_silent = |receiving: &mut Receiving| {
             matches!(receiving.state, State::Copying(_))
                 && env.now - receiving.heard_at > 2 * env.config.limits.abort_after
@@ -151,51 +157,25 @@ impl Replica {
         }
     }
 
-    pub(super) fn finish_receiving(&mut self, file: SnapshotId, cx: &mut Context) {
-        let Some(receiving) = self.receiving.take_if(|receiving| receiving.file.id == file) else { return };
-        let State::Syncing(_, end) = &receiving.state else {
+    /// The snapshot whose file has been synced, if it is this one.
+    pub(super) fn finish(&mut self, file: SnapshotId) -> Option<Received> {
+        let Receiving { sender, term, file, state, .. } = self.receiving.take_if(|it| it.file.id == file)?;
+        let State::Syncing(shard, end) = state else {
             unreachable!("a snapshot file was finished before its last slice")
         };
-        let position = Position { index: end.index, term: end.term };
-        let (leader, term) = (receiving.sender.0, receiving.term);
-        let consensus = &self.group.consensus;
-        // Under another leader, this log may have been extended with entries that must not be thrown away.
-        if consensus.term() != term {
-            return receiving.abandon(&mut cx.env);
-        }
-        match receiving {
-            Receiving { file, state: State::Syncing(shard, end), .. } if !consensus.reaches(position) => {
-                self.restart_from(*shard, Saved { file: file.id, end }, cx)
-            }
-            needless => needless.abandon(&mut cx.env),
-        }
-        self.group.consensus.report_snapshot(leader, term, position, &cx.env);
+        Some(Received { leader: sender.0, term, file, shard, end })
     }
 
-    /// Replaces the shard and the log with a snapshot. The log does not contain the snapshot's last entry, so no entry
-    /// that it has beyond that index can have been committed.
-    fn restart_from(&mut self, shard: Shard, snapshot: Saved, cx: &mut Context) {
-        self.abandon_snapshots(&mut cx.env);
-        let SnapshotEnd { index, term, commands, roster } = snapshot.end.clone();
-        let (replica, hard_state) = (self.group.consensus.id(), self.group.consensus.hard_state());
-        self.adopt_snapshot(snapshot, true, &mut cx.env);
-        cx.env.wal.append(&Record::Appended { replica, hard_state, entries: Vec::new() });
+    pub(super) fn appended(&mut self, file: SnapshotId, env: &mut Env) {
+        if let Some(receiving) = self.receiving.as_mut().filter(|it| it.file.id == file) {
+            receiving.unwritten.pop_front();
+            receiving.acknowledge(env);
+        }
+    }
 
-        let group = &mut self.group;
-        group.applied = Position { index, term };
-        group.commands = commands;
-        let start = Start {
-            base: group.applied,
-            roster,
-            hard_state,
-            entries: Vec::new(),
-            applied: index,
-            vouched: group.consensus.is_vouched(),
-            boots: Boots::default(),
-        };
-        group.consensus.restart(start, &mut cx.env);
-        cx.env.garbage.add(std::mem::replace(&mut group.shard, shard).into_garbage());
-        cx.env.output.note(Note::Restored { group: group.id, replica });
-        cx.hints.owners_changed = true;
+    pub(super) fn abandon(&mut self, env: &mut Env) {
+        if let Some(receiving) = self.receiving.take() {
+            receiving.abandon(env);
+        }
     }
 }

@@ -3,13 +3,12 @@
 use ledger::{CopyId, Shard};
 use wire::SnapshotEnd;
 
-use super::{File, WINDOW};
+use super::file::{File, WINDOW};
 use crate::{
     SnapshotId,
-    context::Context,
     env::{Env, wal::Saved},
-    flow::budget::{CopyJob, Priority},
-    replica::Replica,
+    flow::budget::{CopyJob, Priority, Slots},
+    group::Group,
 };
 
 pub(crate) struct Saving {
@@ -25,6 +24,35 @@ enum State {
 }
 
 impl Saving {
+    pub(super) fn new(group: &mut Group, env: &mut Env) -> Saving {
+        let state = State::Copying { copy: group.shard.start_copy(), job: CopyJob::new(group.inflow()) };
+        Saving { file: File::new(env), written: 0, state }
+    }
+
+    /// Takes the next slice, if that is due.
+    pub(super) fn advance(&mut self, group: &mut Group, slots: &mut Slots, env: &mut Env) {
+        let State::Copying { copy, job } = &mut self.state else { return };
+        if self.file.appended < self.written + WINDOW
+            && let Some(records) = slots.next_step(job, Priority::Low, group.inflow(), env)
+        {
+            let slice = group.shard.next_slice(*copy, records);
+            self.file.append(slice.contents, slice.last, env);
+            if slice.last {
+                self.state = State::Syncing(group.snapshot_end());
+            }
+        }
+    }
+
+    pub(super) fn file(&self) -> SnapshotId {
+        self.file.id
+    }
+
+    /// The snapshot, once its file has been synced.
+    pub(super) fn finish(self) -> Option<Saved> {
+        let State::Syncing(end) = self.state else { return None };
+        Some(Saved { file: self.file.id, end })
+    }
+
     pub(super) fn appended(&mut self, file: SnapshotId) {
         self.written += u64::from(self.file.id == file);
     }
@@ -34,35 +62,5 @@ impl Saving {
             shard.cancel_copy(copy);
         }
         self.file.delete(env);
-    }
-}
-
-impl Replica {
-    /// Starts a snapshot, or takes its next slice if that is due.
-    pub(crate) fn save(&mut self, cx: &mut Context) {
-        let group = &mut self.group;
-        let Saving { file, written, state } = self.saving.get_or_insert_with(|| Saving {
-            file: File::new(&mut cx.env),
-            written: 0,
-            state: State::Copying { copy: group.shard.start_copy(), job: CopyJob::new(group.inflow()) },
-        });
-        let State::Copying { copy, job } = state else { return };
-        if file.appended < *written + WINDOW
-            && let Some(records) = cx.budget.slots(&cx.delay).next_step(job, Priority::Low, group.inflow(), &mut cx.env)
-        {
-            let slice = group.shard.next_slice(*copy, records);
-            file.append(slice.contents, slice.last, &mut cx.env);
-            if slice.last {
-                *state = State::Syncing(group.snapshot_end());
-            }
-        }
-    }
-
-    pub(super) fn finish_saving(&mut self, file: SnapshotId, env: &mut Env) {
-        if let Some(Saving { file, state: State::Syncing(end), .. }) =
-            self.saving.take_if(|saving| saving.file.id == file)
-        {
-            self.adopt_snapshot(Saved { file: file.id, end }, false, env);
-        }
     }
 }

@@ -11,7 +11,7 @@ use ledger::{CopyId, Slice};
 use rand::Rng;
 use wire::{Member, PeerMessage, ReplicaId, SnapshotSlice};
 
-use super::WINDOW;
+use super::file::WINDOW;
 use crate::{
     env::Env,
     flow::{
@@ -20,7 +20,7 @@ use crate::{
         links::{Link, Links},
     },
     group::Group,
-    replica::Replica,
+    membership::repair::Repair,
 };
 
 /// A slice is sent this many times before the copy counts as stalled.
@@ -84,11 +84,24 @@ pub(crate) struct Sending {
     max_inflow: u64,
 }
 
-impl Replica {
+/// The snapshots that one replica is sending.
+#[derive(Default)]
+pub(crate) struct Outgoing {
+    sending: Vec<Sending>,
+}
+
+impl Outgoing {
+    pub(super) fn end_all(&mut self, group: &mut Group) {
+        self.sending.drain(..).for_each(|sending| sending.end(group));
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Sending> {
+        self.sending.iter_mut()
+    }
+
     /// Starts and ends the sending of snapshots to members that need one. A new leader does this even before it has
     /// committed anything, since it may need that member for a majority.
-    pub(crate) fn review_snapshot_sends(&mut self, env: &mut Env) {
-        let group = &mut self.group;
+    pub fn review(&mut self, mut repair: Option<&mut Repair>, group: &mut Group, env: &mut Env) {
         let (consensus, term) = (&group.consensus, group.consensus.term());
         let followers = consensus.roster().members().filter(|it| consensus.leads() && it.replica != consensus.id());
         let mut lagging: Vec<Member> =
@@ -101,17 +114,17 @@ impl Replica {
         for sending in over {
             // A member that has installed the snapshot answers a duplicate of its last slice as one would that has lost it.
             let has_failed = sending.term == term && sending.has_failed(group, env) && !sending.has_arrived(group);
-            if let Some(leader) = self.leader.as_mut().filter(|_| has_failed) {
-                leader.copy_failed(sending.to.replica, group);
+            if let Some(repair) = repair.as_mut().filter(|_| has_failed) {
+                repair.copy_failed(sending.to.replica, group);
             }
             sending.end(group);
         }
         lagging.retain(|member| {
             group.is_responsive(member, env) && self.sending.iter().all(|sending| sending.to != *member)
         });
-        if let Some(leader) = &mut self.leader {
-            lagging.iter().for_each(|member| leader.copy_began(member.replica, group));
-            self.sending.iter().for_each(|it| leader.copy_goes_on(it.to.replica, it.times_outgrown(group), group));
+        if let Some(repair) = &mut repair {
+            lagging.iter().for_each(|member| repair.copy_began(member.replica, group));
+            self.sending.iter().for_each(|it| repair.copy_goes_on(it.to.replica, it.times_outgrown(group), group));
         }
         self.sending.extend(lagging.into_iter().map(|member| Sending::new(member, group, env)));
     }
