@@ -8,26 +8,12 @@ use std::time::Duration;
 
 use wire::{PeerMessage, ReplicaId};
 
-use super::Consensus;
+use super::{
+    Consensus,
+    state::Absence,
+    timeouts::{MIN_ABSENCE, REPORT_INTERVAL},
+};
 use crate::env::Env;
-
-/// The pause between two reports of an absence.
-const REPORT_INTERVAL: Duration = Duration::from_millis(200);
-/// A shorter silence is not reported. A follower forgets an absence that its leader has not confirmed for this long.
-const MIN_ABSENCE: Duration = Duration::from_secs(1);
-
-#[derive(Default)]
-pub(super) struct Absences {
-    known: Vec<Absence>,
-    next_report: Duration,
-}
-
-/// A member had been silent for so long at that moment, which may be since before this node started.
-struct Absence {
-    member: ReplicaId,
-    silence: Duration,
-    at: Duration,
-}
 
 impl Consensus {
     /// How long a member has answered neither this leader nor the ones before it.

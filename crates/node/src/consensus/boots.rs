@@ -22,27 +22,8 @@ use std::sync::Arc;
 use raft::eraftpb::{Message, MessageType};
 use wire::{LatestBoot, PeerMessage, RaftMessage, ReplicaId, Roster};
 
-use super::Consensus;
+use super::{Consensus, state::Flaw};
 use crate::env::{Env, wal::Record};
-
-/// What a replica knows of its own boots and its fellows'.
-#[derive(Clone, Default)]
-pub(crate) struct Boots {
-    /// Every boot that it has named or heard of, unless another of them [supersedes] that one.
-    pub latest: Arc<[LatestBoot]>,
-    pub flaw: Flaw,
-}
-
-/// What is known against a replica's disk, until it is next vouched for outright. The worst comes last.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Flaw {
-    #[default]
-    None,
-    /// A boot has dropped a broken record from the end of the log. The disk remembers that, so it is not logged.
-    BrokenLog,
-    /// Another voter has shown it to be an old copy, so no operator can trust it.
-    OldCopy,
-}
 
 /// Whether `earlier` can be forgotten by whoever knows of `later`.
 ///

@@ -16,33 +16,13 @@ use wire::{Addr, ReplicaId};
 
 use super::{
     Consensus,
-    timing::{HEARTBEAT_TICKS, STAGGER_TICKS, STICKINESS_TICKS},
+    state::Detector,
+    timeouts::{GAP_DECAY_TICKS, HEARTBEAT_TICKS, MIN_SILENCE_TICKS, STAGGER_TICKS, STICKINESS_TICKS},
 };
 use crate::env::Env;
 
-/// The least silence that counts as a failure. Sound virtual machines often stall for up to 100 ms.
-const MIN_SILENCE_TICKS: usize = 11;
 /// A silence must also be this many times the longest recent gap.
 const GAP_MULTIPLE: usize = 3;
-/// The longest gap decays exponentially with this time constant, which halves it in about 350 ticks.
-const GAP_DECAY_TICKS: u32 = 512;
-
-pub(super) struct Detector {
-    /// The longest recent time between two messages from a leader.
-    longest_gap: Duration,
-    /// A pre-vote request that came while this replica still trusted its leader, and when. It is answered if that changes.
-    early_request: Option<(Message, Duration)>,
-    /// Ticks until this replica campaigns, once it has given up on this term's leader, or on this term's election.
-    countdown: Option<(usize, u64)>,
-    /// The last term in which this replica was a candidate beside a better one.
-    outranked_in: u64,
-    /// A rival with an equal log and a lower id, which asked for a pre-vote while this replica did, and the term that both want.
-    lost_tie_to: Option<(u64, u64)>,
-    /// The last term for which this replica gave way to such a rival.
-    gave_way_for: u64,
-    /// Whether this node is known to be slow, and so would make a poor leader.
-    is_slow: bool,
-}
 
 impl Detector {
     /// It starts with the longest timeout, since it knows nothing of the link.

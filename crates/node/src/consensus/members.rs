@@ -8,25 +8,14 @@ use ledger::Invalid;
 use raft::eraftpb::{ConfChange, ConfChangeV2};
 use wire::{Addr, Member, ReplicaId, Roster};
 
-use super::{Consensus, GENESIS, codec};
+use super::{
+    Consensus, GENESIS, codec,
+    state::{Heard, Lagging},
+};
 use crate::env::Env;
 
 /// A voter that lacks this many committed entries is reported as missing. It is about a second's worth under load.
 const MAX_ENTRIES_BEHIND: u64 = 512;
-
-/// Where a member's latest message came from and when, and how many entries that member had yet to apply.
-pub(super) struct Heard {
-    pub from: Addr,
-    pub at: Duration,
-    pub unapplied: u64,
-}
-
-/// A member that lacks some of the leader's entries: how far its synced log reaches, and since when it has not grown.
-pub(super) struct Lagging {
-    member: ReplicaId,
-    matched: u64,
-    since: Duration,
-}
 
 /// What a leader knows of one member's log.
 pub(crate) struct Progress {

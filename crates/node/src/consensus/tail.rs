@@ -20,6 +20,8 @@ const MEMORY_PER_BUDGET: u64 = 8;
 /// A tail keeps room for so many entries, which is more than it holds while every member keeps up.
 const MIN_SLOTS: usize = 256;
 
+pub(super) type Raft = raft::Raft<Tail>;
+
 /// A place in a group's log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Position {

@@ -8,28 +8,13 @@ use raft::{
 use rand::Rng;
 use wire::Role;
 
-use super::{Consensus, Raft};
+use super::{
+    Consensus,
+    state::Timing,
+    tail::Raft,
+    timeouts::{CHECK_QUORUM_TICKS, ELECTION_TICKS, MAX_BACKOFF, STAGGER_TICKS, STICKINESS_TICKS},
+};
 use crate::env::Env;
-
-pub(super) const HEARTBEAT_TICKS: usize = 5;
-/// Leader stickiness: the longest that a follower trusts a silent leader, and so votes for nobody else.
-pub(super) const STICKINESS_TICKS: usize = 25;
-/// How long a replica that knows no leader waits before it campaigns, or campaigns again. Raft requires the range to
-/// start above `STICKINESS_TICKS`.
-const ELECTION_TICKS: std::ops::Range<usize> = 27..40;
-/// When a leader fails, its followers campaign in the roster's order, this far apart, so that no vote is split.
-pub(super) const STAGGER_TICKS: usize = 3;
-/// When elections keep failing, as on a slow network or disk, the timeout grows to at most this multiple.
-const MAX_BACKOFF: usize = 4;
-pub(super) const MAX_ELECTION_TICKS: usize = ELECTION_TICKS.end * MAX_BACKOFF;
-/// Raft's CheckQuorum: a leader that hears from no majority for this long steps down. So it is also the longest round
-/// trip at which a group works.
-const CHECK_QUORUM_TICKS: u32 = 45;
-
-pub(super) struct Timing {
-    election_ticks: usize,
-    last_term_with_leader: u64,
-}
 
 impl Timing {
     pub fn new(term: u64) -> Timing {

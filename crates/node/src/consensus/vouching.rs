@@ -44,7 +44,7 @@ use raft::{
 use rand::Rng;
 use wire::RaftMessage;
 
-use super::{Raft, assurance::Assurance};
+use super::{assurance::Assurance, tail::Raft};
 use crate::env::{Env, wal::Caveat};
 
 /// How far a replica is vouched for. It starts `Outright` if it was made or confirmed in the node's present boot, and

@@ -8,10 +8,10 @@ use wire::RaftMessage;
 
 use crate::{
     consensus::{
-        Position, Raft,
+        Position,
         assurance::Assurance,
         codec,
-        tail::Tail,
+        tail::{Raft, Tail},
         vouching::{Verdict, Vouching},
     },
     env::wal::Caveat,

@@ -187,12 +187,12 @@ impl Group {
         let (present, boot) = (disks[disks.len() - 1].clone(), Boot(disks.len() as u64));
         match upset {
             Upset::Timeout if consensus.leads() => {
-                (0..timing::HEARTBEAT_TICKS).for_each(|_| _ = consensus.tick(false, env))
+                (0..timeouts::HEARTBEAT_TICKS).for_each(|_| _ = consensus.tick(false, env))
             }
-            Upset::Timeout => _ = (0..timing::MAX_ELECTION_TICKS).any(|_| consensus.tick(false, env)),
+            Upset::Timeout => _ = (0..timeouts::MAX_ELECTION_TICKS).any(|_| consensus.tick(false, env)),
             Upset::Lapse => {
                 let followers = self.voters.iter_mut().filter(|it| !it.consensus.leads());
-                followers.for_each(|it| it.consensus.raw.raft.election_elapsed = timing::STICKINESS_TICKS);
+                followers.for_each(|it| it.consensus.raw.raft.election_elapsed = timeouts::STICKINESS_TICKS);
             }
             Upset::Reset => {
                 consensus.leader().into_iter().for_each(|it| consensus.disconnected(&member(place(it)).addr, env))
@@ -385,7 +385,7 @@ fn a_late_packet_of_a_dead_rival_costs_no_replica_its_vote() {
     let late = consensus.boots.latest.clone();
     (0..VOTERS).for_each(|voter| reboot(&mut group, voter, 2));
     let run = |group: &mut Group| {
-        for _ in 0..4 * timing::HEARTBEAT_TICKS {
+        for _ in 0..4 * timeouts::HEARTBEAT_TICKS {
             for voter in 0..VOTERS {
                 group.advance(voter).unwrap();
                 group.sync(voter);
@@ -418,7 +418,7 @@ fn a_voter_that_is_found_to_be_old_after_its_vote_is_not_vouched_for_by_that_ele
     let late = consensus.boots.latest.clone();
     (0..VOTERS).for_each(|voter| reboot(&mut group, voter, 2));
     group.voters[0].consensus.campaign();
-    for _ in 0..4 * timing::HEARTBEAT_TICKS {
+    for _ in 0..4 * timeouts::HEARTBEAT_TICKS {
         for voter in 0..VOTERS {
             group.advance(voter).unwrap();
             group.sync(voter);
@@ -442,7 +442,7 @@ fn a_voter_is_not_vouched_for_until_it_holds_an_entry_of_the_winner() {
     }
     group.voters[0].consensus.campaign();
     for are_entries_lost in [true, false] {
-        for _ in 0..4 * timing::HEARTBEAT_TICKS {
+        for _ in 0..4 * timeouts::HEARTBEAT_TICKS {
             for voter in 0..VOTERS {
                 group.advance(voter).unwrap();
                 group.sync(voter);

@@ -1,0 +1,81 @@
+//! What a replica remembers beside Raft's own state. The rules for each part are in the file that imports it.
+
+use std::{sync::Arc, time::Duration};
+
+use raft::eraftpb::Message;
+use wire::{Addr, LatestBoot, PeerMessage, ReplicaId};
+
+/// What a replica knows of its own boots and its fellows'.
+#[derive(Clone, Default)]
+pub(crate) struct Boots {
+    /// Every boot that it has named or heard of, unless another of them supersedes that one.
+    pub latest: Arc<[LatestBoot]>,
+    pub flaw: Flaw,
+}
+
+/// What is known against a replica's disk, until it is next vouched for outright. The worst comes last.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Flaw {
+    #[default]
+    None,
+    /// A boot has dropped a broken record from the end of the log. The disk remembers that, so it is not logged.
+    BrokenLog,
+    /// Another voter has shown it to be an old copy, so no operator can trust it.
+    OldCopy,
+}
+
+pub(super) struct Timing {
+    pub election_ticks: usize,
+    pub last_term_with_leader: u64,
+}
+
+pub(super) struct Detector {
+    /// The longest recent time between two messages from a leader.
+    pub longest_gap: Duration,
+    /// A pre-vote request that came while this replica still trusted its leader, and when. It is answered if that changes.
+    pub early_request: Option<(Message, Duration)>,
+    /// Ticks until this replica campaigns, once it has given up on this term's leader, or on this term's election.
+    pub countdown: Option<(usize, u64)>,
+    /// The last term in which this replica was a candidate beside a better one.
+    pub outranked_in: u64,
+    /// A rival with an equal log and a lower id, which asked for a pre-vote while this replica did, and the term that both want.
+    pub lost_tie_to: Option<(u64, u64)>,
+    /// The last term for which this replica gave way to such a rival.
+    pub gave_way_for: u64,
+    /// Whether this node is known to be slow, and so would make a poor leader.
+    pub is_slow: bool,
+}
+
+/// Where a member's latest message came from and when, and how many entries that member had yet to apply.
+pub(super) struct Heard {
+    pub from: Addr,
+    pub at: Duration,
+    pub unapplied: u64,
+}
+
+/// A member that lacks some of the leader's entries: how far its synced log reaches, and since when it has not grown.
+pub(super) struct Lagging {
+    pub member: ReplicaId,
+    pub matched: u64,
+    pub since: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Absences {
+    pub known: Vec<Absence>,
+    pub next_report: Duration,
+}
+
+/// A member had been silent for so long at that moment, which may be since before this node started.
+pub(super) struct Absence {
+    pub member: ReplicaId,
+    pub silence: Duration,
+    pub at: Duration,
+}
+
+/// Messages, and a Raft `Ready`, that wait for one log write to be synced.
+pub(super) struct Unsynced {
+    pub write: u64,
+    pub ready: u64,
+    pub messages: Vec<(ReplicaId, PeerMessage)>,
+}

@@ -1,0 +1,39 @@
+//! The timeouts of Raft. A tick is `Limits::tick`.
+
+use std::time::Duration;
+
+pub(super) const HEARTBEAT_TICKS: usize = 5;
+/// Leader stickiness: the longest that a follower trusts a silent leader, and so votes for nobody else.
+pub(super) const STICKINESS_TICKS: usize = 25;
+/// How long a replica that knows no leader waits before it campaigns, or campaigns again. Raft requires the range to
+/// start above `STICKINESS_TICKS`.
+pub(super) const ELECTION_TICKS: std::ops::Range<usize> = 27..40;
+/// When a leader fails, its followers campaign in the roster's order, this far apart, so that no vote is split.
+pub(super) const STAGGER_TICKS: usize = 3;
+/// When elections keep failing, as on a slow network or disk, the timeout grows to at most this multiple.
+pub(super) const MAX_BACKOFF: usize = 4;
+pub(super) const MAX_ELECTION_TICKS: usize = ELECTION_TICKS.end * MAX_BACKOFF;
+/// Raft's CheckQuorum: a leader that hears from no majority for this long steps down. So it is also the longest round
+/// trip at which a group works.
+pub(super) const CHECK_QUORUM_TICKS: u32 = 45;
+
+/// The least silence that counts as a failure. Sound virtual machines often stall for up to 100 ms.
+pub(super) const MIN_SILENCE_TICKS: usize = 11;
+/// The longest gap decays exponentially with this time constant, which halves it in about 350 ticks.
+pub(super) const GAP_DECAY_TICKS: u32 = 512;
+
+/// The pause between two reports of an absence.
+pub(super) const REPORT_INTERVAL: Duration = Duration::from_millis(200);
+/// A shorter silence is not reported. A follower forgets an absence that its leader has not confirmed for this long.
+pub(super) const MIN_ABSENCE: Duration = Duration::from_secs(1);
+
+const _: () = {
+    // One lost heartbeat is no failure.
+    assert!(2 * HEARTBEAT_TICKS < MIN_SILENCE_TICKS);
+    // The detector only shortens a follower's trust, and Raft campaigns only once that has ended.
+    assert!(MIN_SILENCE_TICKS <= STICKINESS_TICKS && STICKINESS_TICKS < ELECTION_TICKS.start);
+    // A leader steps down only after its followers could have begun an election.
+    assert!(ELECTION_TICKS.end <= CHECK_QUORUM_TICKS as usize);
+    // One lost report does not make a follower forget an absence.
+    assert!(2 * REPORT_INTERVAL.as_millis() < MIN_ABSENCE.as_millis());
+};
