@@ -21,7 +21,7 @@ Revocations are copied to the archive, and a restore applies them. A leader also
 | A lease | It would make safety rest on a clock |
 
 **The tests.** `crates/pennyrail/tests/processes/revocation.rs` has the released nodes, the old folder, the newcomer, the shard without a majority, the power cut and the restore.
-The half-joined node and the refusal at another node are in `crates/node/src/cluster/tokens.rs`.
+The half-joined node and the refusal at another node are in `crates/node/src/tokens/store.rs`.
 
 **What it cost.** A node that starts waits for three round trips and a sync before it takes a token, and for as long as no shard has a majority. A released node that is left running
 takes none. While any shard lacks its majority, a revocation takes effect on the nodes that answer but is not confirmed. Every node with a replica lists `revoked/` once for each revocation, and once when it starts.

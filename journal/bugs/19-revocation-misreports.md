@@ -19,7 +19,7 @@ Six suspicions were looked into with it. The first, third, fourth and fifth are 
 | A list over HTTP comes from any one node | True, and harmless now that nodes with one version have one list. Only an enrolled node gives it |
 | A revoked token's idle connections close after more than 2 s | Not reproduced. Both ports look once a second, and in 16 revocations the last of 8 connections closed within 1.02 s |
 
-**The tests.** The last three of `crates/pennyrail/tests/processes/revocation.rs`, and those in `crates/node/src/cluster/tokens.rs`.
+**The tests.** The last three of `crates/pennyrail/tests/processes/revocation.rs`, and those in `crates/node/src/tokens/store.rs`.
 
 **What it cost.** Three new requests and a new digest, all from format 3 on, so the first and the third part are mended only once a cluster has been upgraded. A revocation asks every node twice. Nodes that
 learn tokens in different orders exchange whole lists in both directions, where it was one.

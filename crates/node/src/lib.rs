@@ -12,12 +12,13 @@
 //! | the node | `node` | the event handlers, and whatever spans replicas |
 //! | a replica | `replica` | applying the log, snapshots, and recovery |
 //! | a leader | `leader` | one leadership's part of each feature, and the order in which they run |
-//! | features that use others | `handoff`, `backup`, `tokens` | splits and merges; backups; revocations |
+//! | backups | `backup` | copies of all shards at one cut, with the tokens |
+//! | features that use others | `handoff`, `tokens` | splits and merges; access tokens |
 //! | features | `receipts`, `holds`, `history`, `audit`, `membership` | what each is named for |
 //! | payments | `payments` | a payment's way into the log, which other features' commands share |
 //! | a group | `group` | one replica's Raft state and shard |
 //! | shared state | `context` | `Context`: the `Env`, routes, load, and calls to other nodes |
-//! | protocols | `consensus`, `cluster`, `flow`, `time` | Raft; gossip and tokens; flow control; the clocks |
+//! | protocols | `consensus`, `cluster`, `flow`, `time` | Raft; gossip; flow control; the clocks |
 //! | environment | `env` | `Env`: the time, randomness, the write-ahead log and the output |
 //! | interface | `io`, `config` | what passes between a node and its driver |
 //!
@@ -48,7 +49,6 @@ mod testing;
 mod time;
 mod tokens;
 
-pub use cluster::tokens::{KeyedHash, Tokens};
 pub use config::{Config, Identity, Limits, max_unarchived};
 pub use env::profile::Profile;
 pub use flow::batching::BEAT_CYCLE;
@@ -60,3 +60,4 @@ pub use replica::{
     recovery::Recovery,
     replay::{CaughtUp, Damaged, Replay},
 };
+pub use tokens::store::{KeyedHash, Tokens};

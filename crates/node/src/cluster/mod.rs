@@ -1,4 +1,4 @@
-//! What a node knows about the rest of the cluster: nodes, routes, tokens, and the overlay.
+//! What a node knows about the rest of the cluster: nodes, routes, and the overlay.
 
 pub(crate) mod gossip;
 pub(crate) mod join;
@@ -7,4 +7,3 @@ pub(crate) mod nodes;
 pub(crate) mod overlay;
 pub(crate) mod peers;
 pub(crate) mod rooms;
-pub(crate) mod tokens;

@@ -1,5 +1,6 @@
-//! How a node knows that no access token has been revoked unheard.
+//! Access tokens, and how a node knows that none has been revoked unheard.
 
 pub(crate) mod checks;
 pub(crate) mod enrolment;
+pub(crate) mod store;
 mod timeouts;

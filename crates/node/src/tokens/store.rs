@@ -21,9 +21,9 @@ use std::{
 use rand::Rng;
 use wire::{Addr, Answer, Fingerprint, Grant, PeerMessage, Response, Scope, Token, TokenId, TokensVersion};
 
-use super::gossip::Hints;
 use crate::{
     ArchiveTask, Effect,
+    cluster::gossip::Hints,
     env::{Env, output::Caller, wal::Record},
 };
 
