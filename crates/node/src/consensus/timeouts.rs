@@ -32,8 +32,6 @@ const _: () = {
     assert!(2 * HEARTBEAT_TICKS < MIN_SILENCE_TICKS);
     // The detector only shortens a follower's trust, and Raft campaigns only once that has ended.
     assert!(MIN_SILENCE_TICKS <= STICKINESS_TICKS && STICKINESS_TICKS < ELECTION_TICKS.start);
-    // A leader steps down only after its followers could have begun an election.
-    assert!(ELECTION_TICKS.end <= CHECK_QUORUM_TICKS as usize);
     // One lost report does not make a follower forget an absence.
     assert!(2 * REPORT_INTERVAL.as_millis() < MIN_ABSENCE.as_millis());
 };

@@ -2,7 +2,7 @@
 
 pub(crate) mod archive;
 pub(crate) mod lease;
-mod network;
+pub(crate) mod network;
 mod pending;
 mod placing;
 

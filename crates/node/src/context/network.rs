@@ -27,7 +27,7 @@ pub(crate) type NetworkMut<'a> = Network<'a, &'a mut Hints>;
 /// fields free to be borrowed.
 macro_rules! network {
     (mut $cx:expr) => {
-        &mut $crate::context::Network {
+        &mut $crate::context::network::Network {
             env: &mut $cx.env,
             hints: &mut $cx.hints,
             calls: &mut $cx.calls,
@@ -35,7 +35,7 @@ macro_rules! network {
         }
     };
     ($cx:expr) => {
-        &mut $crate::context::Network {
+        &mut $crate::context::network::Network {
             env: &mut $cx.env,
             hints: &$cx.hints,
             calls: &mut $cx.calls,
