@@ -14,7 +14,7 @@
 //! | a leader | `leader` | one leadership's part of each feature, and the order in which they run |
 //! | backups | `backup` | copies of all shards at one cut, with the tokens |
 //! | features that use others | `handoff`, `tokens` | splits and merges; access tokens |
-//! | features | `receipts`, `holds`, `history`, `audit`, `membership` | what each is named for |
+//! | features | `receipts`, `holds`, `history`, `audit`, `membership` | credits; expiry; the archive; sums; orders and repair |
 //! | payments | `payments` | a payment's way into the log, which other features' commands share |
 //! | a group | `group` | one replica's Raft state and shard |
 //! | shared state | `context` | `Context`: the `Env`, routes, load, and calls to other nodes |
@@ -22,8 +22,9 @@
 //! | environment | `env` | `Env`: the time, randomness, the write-ahead log and the output |
 //! | interface | `io`, `config` | what passes between a node and its driver |
 //!
-//! So a signature shows what a function can touch: `&mut Env` is the log and the output, `&mut Context` adds what all
-//! replicas share, and only the methods of [`Node`] see more than one replica.
+//! So a signature shows what a function can touch: `&mut Env` is the log and the output, `&mut Network` adds calls to
+//! other nodes, and `&impl Groups` reads the node's groups. `&mut Context` is for the top three layers, which lend its
+//! parts to the features. Only the methods of [`Node`] change more than one replica.
 
 mod audit;
 mod backup;

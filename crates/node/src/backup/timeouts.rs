@@ -6,7 +6,7 @@ use crate::context::RPC_TIMEOUT;
 
 /// The pause between two rounds. Each costs every shard one command.
 pub(super) const ROUND_INTERVAL: Duration = Duration::from_millis(40);
-/// It also gives up once copies have kept failing for this long. Each fails only when its write times out, if the archive hangs.
+/// A backup gives up once copies have kept failing for this long. Each fails only when its write times out, if the archive hangs.
 pub(super) const FAILING_TIMEOUT: Duration = Duration::from_secs(60);
 /// A request that waits its turn is forgotten once its caller has not asked for this long.
 pub(super) const WAITER_TIMEOUT: Duration = Duration::from_secs(60);

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use crate::context::RPC_TIMEOUT;
 
-/// The least and the most time between two rounds of questions. The first rounds are quick, since callers may be waiting.
+/// The least and the most time between two rounds of an enrolment. The first rounds are quick, since callers may be waiting.
 pub(super) const ENROLMENT_INTERVAL: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(200)];
 
-/// The least time between two rounds of questions. One round serves every request that came before it.
+/// The least time between two rounds of token checks. One round serves every request that came before it.
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(20);
-/// How long a request waits for its check. It is above the longest round trip at which a shard works. The caller is then told to try again.
+/// How long a request waits for its check. It is above the longest round trip at which a shard works.
+/// The caller is then told to try again.
 pub(super) const CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 
 const _: () = {
