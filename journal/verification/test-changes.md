@@ -1265,7 +1265,7 @@ that a look-up had just failed to find. The test now looks every payment up firs
 
 Somebody who wrote none of these changes read them. **Each is as strict as before.**
 
-- Two unit tests, in `node/audit.rs` and `cluster/tokens.rs`, join through `testing::join`, which gives the archive's owner before the same welcome. Their claims are the same.
+- Two unit tests, in `node/audit.rs` and `tokens/store.rs`, join through `testing::join`, which gives the archive's owner before the same welcome. Their claims are the same.
 - A test in `crates/ledger/tests/rules/backups.rs` passes a stride of 1 to `start_backup`, which gives every cut an ending, as it had.
 - [The load's scripted node](#a-load-looks-its-keys-up-and-a-nodes-label-can-change) only answers one more question, and the spoiled answers are one more.
 

@@ -12,9 +12,10 @@
 //! | the node | `node` | the event handlers, and whatever spans replicas |
 //! | a replica | `replica` | applying the log, snapshots, and recovery |
 //! | a leader | `leader` | one leadership's part of each feature, and the order in which they run |
-//! | backups | `backup` | copies of all shards at one cut, with the tokens |
-//! | features that use others | `handoff`, `tokens` | splits and merges; access tokens |
-//! | features | `receipts`, `holds`, `history`, `audit`, `membership` | credits; expiry; the archive; sums; orders and repair |
+//! | whole shards | `handoff`, `backup` | splits and merges; copies of all shards at one cut |
+//! | membership | `membership` | operators' orders, repair, and who leads |
+//! | access | `tokens` | the tokens, and the checks that none has been revoked |
+//! | after a payment | `receipts`, `holds`, `history`, `audit` | credits; expiry; the archive; sums |
 //! | payments | `payments` | a payment's way into the log, which other features' commands share |
 //! | a group | `group` | one replica's Raft state and shard |
 //! | shared state | `context` | `Context`: the `Env`, routes, load, and calls to other nodes |

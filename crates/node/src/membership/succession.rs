@@ -25,9 +25,10 @@ use wire::{
 };
 
 use crate::{
-    cluster::{gossip::Hints, tokens::Tokens},
+    cluster::gossip::Hints,
     consensus::codec::{is_acknowledgement, is_vote},
     group::Groups,
+    tokens::store::Tokens,
 };
 
 /// One packet's messages, after the orders that they must not arrive without.
