@@ -1,5 +1,6 @@
 //! Keeps `node` and `server` in layers. Each crate's `lib.rs` documents its layers in a table, top first, and a module
-//! may refer only to modules in the rows below its own. Unit tests and comments are exempt.
+//! may refer only to modules in the rows below its own. Nor may the files of `node` import each other in a cycle.
+//! Unit tests and comments are exempt.
 //!
 //! The check reads source text. It relies on `rustfmt`'s layout, and on unit tests being last in their file.
 
@@ -20,6 +21,28 @@ fn the_node_imports_only_downward() {
 #[test]
 fn the_server_imports_only_downward() {
     assert_eq!(violations(&read_crate("server")), [""; 0]);
+}
+
+#[test]
+fn the_files_of_the_node_import_each_other_in_no_cycle() {
+    assert_eq!(files_in_cycles(&read_crate("node")), [""; 0]);
+}
+
+#[test]
+fn a_cycle_is_found_by_any_form_of_path() {
+    let count = |part: &str| {
+        let files = [
+            ("lib.rs", "\npub use hub::Hub;"),
+            ("hub/mod.rs", "fn f() { part::g() }"),
+            ("hub/part.rs", part),
+            ("hub/leaf.rs", ""),
+        ];
+        files_in_cycles(&Sources::from(files.map(|(path, text)| (path.into(), text.into())))).len()
+    };
+    assert_eq!(count("use super::leaf::{A, B}; use wire::hub;"), 0);
+    assert_eq!(count("use super::{leaf::{A, B}, Hub};"), 2);
+    assert_eq!(count("use crate::{\n    hub::{Hub, leaf::A},\n};"), 2);
+    assert_eq!(count("fn g() { crate::Hub::new() }"), 2);
 }
 
 #[test]
@@ -47,8 +70,8 @@ fn violations(sources: &Sources) -> Vec<String> {
     let exports = exports(lib);
     let mut violations = BTreeSet::new();
     for (path, text) in sources.iter().filter(|(path, _)| *path != "lib.rs") {
-        let module_path = Vec::from_iter(path.trim_end_matches(".rs").trim_end_matches("/mod").split('/'));
-        let module = module_path[0];
+        let module_path = module_of(path);
+        let module = module_path[0].as_str();
         let Some(own_row) = rows.get(module) else {
             violations.insert(format!("`{module}` is missing from the table of layers in lib.rs"));
             continue;
@@ -62,6 +85,63 @@ fn violations(sources: &Sources) -> Vec<String> {
         }
     }
     Vec::from_iter(violations)
+}
+
+/// What is left once every file has been peeled off that imports none of the rest, or is imported by none.
+fn files_in_cycles(sources: &Sources) -> Vec<&str> {
+    let files = BTreeMap::from_iter(sources.keys().map(|file| (module_of(file), file.as_str())));
+    let exports = Vec::from_iter(sources["lib.rs"].split("\npub use ").skip(1).flat_map(paths));
+    let mut imports = BTreeSet::new();
+    for (module, &file) in &files {
+        for path in paths(&without_comments_or_tests(&sources[file])) {
+            let ups = path.iter().take_while(|name| *name == "super").count();
+            let path = match path[0].as_str() {
+                "crate" => path[1..].to_vec(),
+                "self" => [module, &path[1..]].concat(),
+                _ => [&module[..module.len() - ups], &path[ups..]].concat(),
+            };
+            let path = exports.iter().find(|export| export.last() == path.first()).unwrap_or(&path);
+            let target = (1..=path.len()).rev().find_map(|length| files.get(&path[..length]));
+            imports.extend(target.filter(|&&target| target != file).map(|&target| (file, target)));
+        }
+    }
+    loop {
+        let (importers, imported): (BTreeSet<_>, BTreeSet<_>) = imports.iter().copied().unzip();
+        if importers == imported {
+            return Vec::from_iter(importers);
+        }
+        imports.retain(|(from, to)| imported.contains(from) && importers.contains(to));
+    }
+}
+
+fn module_of(file: &str) -> Vec<String> {
+    file.trim_end_matches(".rs").trim_end_matches("/mod").split('/').map(String::from).collect()
+}
+
+/// Every path of two or more names, with the braces of imports multiplied out.
+fn paths(code: &str) -> Vec<Vec<String>> {
+    let (mut paths, mut path, mut open_braces) = (Vec::new(), Vec::new(), Vec::new());
+    let mut rest = code.trim_start();
+    while let Some(character) = rest.chars().next() {
+        let name = first_name(rest);
+        rest = &rest[name.len().max(character.len_utf8())..];
+        path.push(name.to_string());
+        if let Some(after) = rest.strip_prefix("::{") {
+            open_braces.push(path.clone());
+            rest = after;
+        } else if let Some(after) = rest.strip_prefix("::") {
+            rest = after;
+        } else {
+            if character == '}' {
+                open_braces.pop();
+            } else if !name.is_empty() && path.len() > 1 {
+                paths.push(path);
+            }
+            path = open_braces.last().cloned().unwrap_or_default();
+        }
+        rest = rest.trim_start();
+    }
+    paths
 }
 
 /// Each module's row in the table whose heading starts with "layer". The modules are in its second column.
