@@ -1,42 +1,16 @@
-//! Adds up what this node's replicas carry, for the `placement` crate and for other nodes that ask.
+//! Adds up what this node's replicas carry, for the `placement` crate and for other voters.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use placement::{ReplicaLoad, node_load::accounts_that_fit};
-use wire::{Addr, Condition, NodeCapacity, PeerMessage};
+use placement::ReplicaLoad;
+use wire::{Addr, PeerMessage};
 
-use super::Node;
 use crate::{
     cluster::rooms::Held,
     context::Context,
-    env::Env,
     leader::Leader,
     replica::{Replica, set::Replicas},
 };
-
-impl Node {
-    /// The answer to another node's survey.
-    pub(super) fn capacity(&self) -> NodeCapacity {
-        let Context { env: Env { config, identity, .. }, load, .. } = &self.cx;
-        NodeCapacity {
-            name: config.name.clone(),
-            addr: config.addr.clone(),
-            machine: config.machine.clone(),
-            disk: identity.disk,
-            boot: identity.boot,
-            // No leader then chooses it. It stays ready, and keeps the replicas that it has.
-            condition: if self.cx.archive.is_own(&self.cx.env) { self.cx.condition() } else { Condition::Leaving },
-            heat: load.heat,
-            steady_heat: load.steady_heat(),
-            replicas: self.replicas.len() as u32,
-            copies: load.copies,
-            ops: load.ops,
-            leader_load: load.leader_load,
-            accounts: self.promised_accounts(),
-            accounts_that_fit: accounts_that_fit(config.memory_bytes),
-        }
-    }
-}
 
 /// Adds up what the replicas hold, in all and with each node that votes beside this one. If it `tells`, those nodes hear
 /// what room is left.

@@ -1,11 +1,34 @@
 //! Read-only views of a node, for operators and for the simulator.
 
 use ledger::{GroupId, Handoff, Shard};
-use wire::{ClusterId, Facts, NodeStatus, ReplicaId, ReplicaStatus, Roster, Stage};
+use placement::node_load::accounts_that_fit;
+use wire::{ClusterId, Condition, Facts, NodeCapacity, NodeStatus, ReplicaId, ReplicaStatus, Roster, Stage};
 
-use crate::{Node, env::Env, group::Group, handoff::giver, leader::Leader, replica::Replica};
+use crate::{Node, context::Context, env::Env, group::Group, handoff::giver, leader::Leader, replica::Replica};
 
 impl Node {
+    /// The answer to another node's survey.
+    pub(super) fn capacity(&self) -> NodeCapacity {
+        let Context { env: Env { config, identity, .. }, load, .. } = &self.cx;
+        NodeCapacity {
+            name: config.name.clone(),
+            addr: config.addr.clone(),
+            machine: config.machine.clone(),
+            disk: identity.disk,
+            boot: identity.boot,
+            // No leader then chooses it. It stays ready, and keeps the replicas that it has.
+            condition: if self.cx.archive.is_own(&self.cx.env) { self.cx.condition() } else { Condition::Leaving },
+            heat: load.heat,
+            steady_heat: load.steady_heat(),
+            replicas: self.replicas.len() as u32,
+            copies: load.copies,
+            ops: load.ops,
+            leader_load: load.leader_load,
+            accounts: self.promised_accounts(),
+            accounts_that_fit: accounts_that_fit(config.memory_bytes),
+        }
+    }
+
     pub fn status(&self) -> NodeStatus {
         let cx = &self.cx;
         NodeStatus {
