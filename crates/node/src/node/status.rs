@@ -59,6 +59,15 @@ impl Node {
         }
     }
 
+    /// A provisional replica shows as unvouched in it, since its folder may lack a revocation that only the archive has.
+    pub(crate) fn status_for_token_checks(&self) -> NodeStatus {
+        let mut status = self.status();
+        for (shown, replica) in status.replicas.iter_mut().zip(self.replicas.values()) {
+            shown.vouched &= replica.group.consensus.is_vouched_outright();
+        }
+        status
+    }
+
     /// The members of a split's new group, if a replica here is giving in it. Only a leader hears of any after the first.
     pub(crate) fn receiver_roster(&self, split: Handoff) -> Option<Roster> {
         self.replicas.all_of(split.giver.group).find_map(|replica| {

@@ -232,32 +232,53 @@ fn start_and_wait(bench: &mut Bench) {
     eventually(|| TcpStream::connect(bench.cluster.nodes[0].addr.as_str()).ok());
 }
 
-/// A cluster of one node, which is stopped on a copy of its folder from before that token's revocation.
-fn roll_back_a_revocation(is_archived: bool) -> (Bench, Credentials) {
-    let mut bench = Bench::start(1);
+/// A cluster whose nodes are all stopped, on copies of their folders from before that token's revocation.
+fn roll_back_a_revocation(nodes: usize, is_archived: bool) -> (Bench, Credentials) {
+    let mut bench = Bench::start(nodes);
     if !is_archived {
         block_the_archives_list(&bench);
     }
     let (stolen, id) = stolen_token(&bench);
-    let (data, old) = (bench.cluster.nodes[0].data.clone(), bench.dir.path().join("old"));
-    bench.cluster.nodes[0].kill();
-    assert!(Command::new("cp").arg("-a").args([&data, &old]).status().unwrap().success());
-    bench.cluster.nodes[0].start().unwrap();
+    for node in &mut bench.cluster.nodes {
+        node.kill();
+        let old = node.data.with_extension("old");
+        assert!(Command::new("cp").arg("-a").args([&node.data, &old]).status().unwrap().success());
+        node.start().unwrap();
+    }
     expect(&bench, &[(&stolen, 200)]);
     revoke_without(&bench, 0, id, &[]);
     if is_archived {
         wait_until_archived(&bench);
     }
-    bench.cluster.nodes[0].lose_power().unwrap();
-    fs::remove_dir_all(&data).and_then(|()| fs::rename(&old, &data)).unwrap();
+    for node in &mut bench.cluster.nodes {
+        node.lose_power().unwrap();
+        fs::remove_dir_all(&node.data).and_then(|()| fs::rename(node.data.with_extension("old"), &node.data)).unwrap();
+    }
     (bench, stolen)
+}
+
+#[test]
+#[ignore = "long"]
+fn old_folders_that_await_the_archive_take_no_token_and_then_learn_its_revocation_there() {
+    for nodes in [1, 3] {
+        let (mut bench, stolen) = roll_back_a_revocation(nodes, true);
+        let (here, away) = (archive(&bench), bench.dir.path().join("away"));
+        fs::rename(&here, &away).unwrap();
+        bench.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+        let status = || String::from_utf8(bench.run_as_nodes(["status", "--json"]).stdout).ok();
+        eventually(|| status().filter(|status| status.contains("awaits_archive")));
+        assert_only_the_secret_sees_status(&bench, 0, &stolen);
+        assert_refused(&bench, 0, &stolen);
+        fs::rename(&away, &here).unwrap();
+        expect(&bench, &[(&stolen, 401)]);
+    }
 }
 
 #[test]
 #[ignore = "long"]
 fn only_the_nodes_secret_trusts_an_old_folder_whether_or_not_the_archive_has_a_revocation() {
     for is_archived in [false, true] {
-        let (mut bench, stolen) = roll_back_a_revocation(is_archived);
+        let (mut bench, stolen) = roll_back_a_revocation(1, is_archived);
         start_and_wait(&mut bench);
         for kind in ["--json", "--broken-logs", "--without-archive"] {
             let command = ["trust", "--timeout=60s", kind];
