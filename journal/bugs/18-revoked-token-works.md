@@ -73,7 +73,7 @@ It costs two look-ups in a map for each packet, and no bytes while the two nodes
 A node of 0.1.0 takes such revocations, but sends none.
 
 With three old folders and the archive away, a revoked token saw status and began a backup, though the archive had its revocation. The leader showed as unvouched, but its two provisional followers made a quorum.
-They no longer count. The test is `old_folders_that_await_the_archive_take_no_token_*`. By reading, if the archive's marks then show nothing later than those folders, the token works until the node has listed `revoked/`, which it tries each second.
+They now count only once their node has listed the archive's revocations. Never to count them also kept `shard_outdated` from an operator's token, as four tests showed. The test is `old_folders_that_await_the_archive_take_no_token_*`. By reading, if the archive's marks then show nothing later than those folders, the token works until the node has listed `revoked/`, which it tries each second.
 
 A drill's controls took an admin's token unchecked, and cannot check one, since they must heal a cut. They now take only the nodes' secret.
 

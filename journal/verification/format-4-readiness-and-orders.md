@@ -10,7 +10,7 @@ A model that wrote none of these fixes read them, and ran what it suspected.
 | `nodes` with a token, beside a spare that is cut off | It was `dead`. By reading, `remove` then took it for stopped. | It is `withheld`, and is not removed. |
 | Status beyond 16 sets of nodes | It said "All is well" of pairs that it had not tried. | [It tries more, and counts the rest](../bugs/137-status-overlooks-a-cut-between-shards.md). |
 | A move or a split, while requests for tokens are lost | Most of a shard's voters lacked a revocation. | [It travels with the entries](../bugs/18-revoked-token-works.md). |
-| Three old folders, with the archive away | A token saw status and began a backup, though the archive had its revocation. | Provisional replicas check no token. |
+| Three old folders, with the archive away | A token saw status and began a backup, though the archive had its revocation. | They take none until they have read it. |
 | A drill's controls | They took an admin's token unchecked. | They take only the nodes' secret. |
 | The upgrade guide | It put the new program in the kit before the load balancers had moved. It lengthened the lease at the end, though leases bind from the first node. | Both are in order, and it lists every step. |
 
@@ -35,4 +35,4 @@ A model that wrote none of these fixes read them, and ran what it suspected.
 | `no_token_is_made_without_a_majority` waits 5 s, not 60 | It spans ten checks of the token, and asserts the same. |
 | The deleted tests of orders without a version | Their callers are refused, which other tests check. |
 
-This attempt changed two: `no_port_lets_in_a_token_*` expects 403 for an admin's token at `/drill/status` and 200 for the nodes' secret, and the drill on a running cluster uses that secret.
+This attempt changed three: `rollback::assert_waits` reads status with the nodes' secret, since no token can be checked there, `no_port_lets_in_a_token_*` expects 403 for an admin's token at `/drill/status` and 200 for the nodes' secret, and the drill on a running cluster uses that secret.

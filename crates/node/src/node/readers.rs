@@ -12,6 +12,7 @@ use wire::{Answer, DataOp, Op, Token, Unavailable};
 use crate::{
     Node,
     context::{LongRead, PendingRequest, View},
+    env::output::Caller,
 };
 
 /// What any read counts as besides its contents, in records.
@@ -28,7 +29,7 @@ impl Node {
             let records = match read {
                 LongRead::Statement(group, request) => self.read_statement(group, *request),
                 LongRead::View(caller, view) => {
-                    let (records, answer) = self.show(view);
+                    let (records, answer) = self.show(view, &caller);
                     self.cx.env.output.answer(caller, answer);
                     records
                 }
@@ -58,10 +59,11 @@ impl Node {
     }
 
     /// Returns the answer, after its cost in records.
-    fn show(&self, view: View) -> (u32, Answer) {
+    fn show(&self, view: View, caller: &Caller) -> (u32, Answer) {
         match view {
             View::Status | View::StatusAndFacts => {
-                let mut status = Box::new(self.status());
+                let checks_tokens = matches!((&view, caller), (View::Status, Caller::Node(..)));
+                let mut status = Box::new(if checks_tokens { self.status_for_token_checks() } else { self.status() });
                 let records = STATUS_RECORDS + REPLICA_RECORDS * status.replicas.len() as u32;
                 let facts = Box::new(std::mem::take(&mut status.facts));
                 (

@@ -59,11 +59,11 @@ impl Node {
         }
     }
 
-    /// A provisional replica shows as unvouched in it, since its folder may lack a revocation that only the archive has.
+    /// A provisional replica may be on an old folder. So it shows as unvouched, until this node has the archive's revocations.
     pub(crate) fn status_for_token_checks(&self) -> NodeStatus {
         let mut status = self.status();
         for (shown, replica) in status.replicas.iter_mut().zip(self.replicas.values()) {
-            shown.vouched &= replica.group.consensus.is_vouched_outright();
+            shown.vouched &= self.tokens.has_listed_archive || replica.group.consensus.is_vouched_outright();
         }
         status
     }

@@ -67,7 +67,7 @@ pub struct Tokens {
     /// The revocations that archives have shown in this run.
     listed: BTreeSet<Fingerprint>,
     /// Whether the cluster's own archive is among those.
-    has_listed_archive: bool,
+    pub(crate) has_listed_archive: bool,
 }
 
 impl Tokens {
