@@ -45,3 +45,4 @@ A throttled store and races between commands were only read. So was this: nodes 
 | `replace` with `--stopped` | As strict: the fence is still closed, and no assertion has changed. |
 | `roll_back` with the fence in a third place | Needed, or the lack of a lease would hide a missing wait. |
 | The tests in `join.rs` | Those that are gone allowed what is now forbidden. Only the list of cases was compared. |
+| `members_that_start_while_no_archive_answers_*` | Its refusal is unchanged. Its last split now waits for the archive, which is the price of the fix of bug 8. |
