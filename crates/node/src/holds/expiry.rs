@@ -8,9 +8,9 @@ use ledger::{Command, Hold, Shard, Terms, Timestamp, Transfer};
 
 use super::timers::{jumps_since, time_left};
 use crate::{
-    context::Context,
+    env::Env,
     payments::proposals::{Proposals, Waiter},
-    time::MAX_SKEW,
+    time::{Clock, MAX_SKEW},
 };
 
 /// Accounts in one command: about a millisecond's work, so that many holds which expire together delay no payment.
@@ -22,14 +22,14 @@ pub(crate) struct Expiry {
 }
 
 impl Expiry {
-    pub fn tick(&mut self, proposals: &mut Proposals, shard: &Shard, cx: &mut Context) {
-        let Some(kept) = cx.clock.kept() else { return };
+    pub fn tick(&mut self, proposals: &mut Proposals, shard: &Shard, clock: &mut Clock, env: &Env) {
+        let Some(kept) = clock.kept() else { return };
         if self.is_outstanding || shard.with_expired_holds(kept.plus(MAX_SKEW)).next().is_none() {
             return;
         }
-        cx.clock.want_check();
-        let Some(passed) = cx.clock.earliest().map(|time| time.min(kept)) else { return };
-        if let Some(command) = time_older_holds(passed, shard, cx) {
+        clock.want_check();
+        let Some(passed) = clock.earliest().map(|time| time.min(kept)) else { return };
+        if let Some(command) = time_older_holds(passed, shard, clock, env) {
             self.is_outstanding = true;
             return proposals.push(command, Waiter::Expiry);
         }
@@ -47,13 +47,14 @@ impl Expiry {
 
 /// Gives timers to the next holds that seem due, if they may be older than a jump that the kept time has followed.
 /// Such a hold has none yet if its shard had no leader then, or one that was cut off.
-fn time_older_holds(passed: Timestamp, shard: &Shard, cx: &Context) -> Option<Command> {
-    cx.clock.jumps(&cx.env)?;
+fn time_older_holds(passed: Timestamp, shard: &Shard, clock: &Clock, env: &Env) -> Option<Command> {
+    clock.jumps(env)?;
     let beyond = shard.with_expired_holds(passed).nth(MAX_ACCOUNTS);
     let due = shard.expired_holds(passed).take_while(|&(account, _)| Some(account) != beyond);
-    let older = due.filter(|(_, hold)| jumps_since(hold.id, cx).is_some());
-    let timings =
-        Vec::from_iter(older.map(|(account, hold)| (account, hold.id, time_left(hold.id, hold.expires, passed, cx))));
+    let older = due.filter(|(_, hold)| jumps_since(hold.id, clock, env).is_some());
+    let timings = Vec::from_iter(
+        older.map(|(account, hold)| (account, hold.id, time_left(hold.id, hold.expires, passed, clock, env))),
+    );
     (!timings.is_empty()).then_some(Command::TimeHolds(timings))
 }
 
@@ -63,11 +64,12 @@ pub(crate) fn awaits_expiry(
     terms: &Terms,
     proposals: &Proposals,
     shard: &Shard,
-    cx: &Context,
+    clock: &Clock,
+    env: &Env,
 ) -> bool {
     let holds = shard.open_holds(transfer.from);
     let Some(first) = holds.iter().map(|hold| hold.expires).min() else { return false };
-    let latest = cx.clock.latest_possible();
+    let latest = clock.latest_possible();
     if latest.is_some_and(|time| time < first) {
         return false;
     }
@@ -75,7 +77,7 @@ pub(crate) fn awaits_expiry(
     let mut needed = terms.total(transfer.amount);
     if let Some(id) = terms.captures_hold() {
         let Some(hold) = holds.iter().find(|hold| hold.id == id) else { return false };
-        if hold.expires <= latest.map_or(Timestamp(u64::MAX), |_| cx.clock.kept_at_most()) {
+        if hold.expires <= latest.map_or(Timestamp(u64::MAX), |_| clock.kept_at_most()) {
             return true;
         } else if needed <= hold.amount.get() {
             return false;

@@ -1,4 +1,5 @@
 //! Ends holds whose time is over, and none sooner.
 
 pub(crate) mod expiry;
+mod timeouts;
 pub(crate) mod timers;

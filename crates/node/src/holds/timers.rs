@@ -14,27 +14,21 @@ use std::{collections::BTreeMap, time::Duration};
 use ledger::{AccountId, Command, Lifetime, Shard, TimedHold, Timestamp, Timing, TransferId};
 use wire::Format;
 
+use super::timeouts::{LAP, LOG_INTERVAL, LOG_INTERVAL_PER_HOLD, PASS_INTERVAL};
 use crate::{
-    context::{Context, PendingRequest},
+    context::PendingRequest,
+    env::Env,
     payments::{
         proposals::{Proposals, Waiter},
         timeouts::FUTURE_TOLERANCE,
     },
-    time::{MAX_JITTER, MAX_SKEW, Standing, lead},
+    time::{Clock, MAX_JITTER, MAX_SKEW, Standing, lead},
 };
 
 /// Holds that are looked at in one tick: about a millisecond's work.
 const MAX_HOLDS: usize = 1024;
-/// The pause between two passes over the timers, and so about how late such a hold expires.
-const PASS_INTERVAL: Duration = Duration::from_millis(100);
-/// A lap may lose the millisecond by which the cluster's time wavers, so it is long beside that.
-const LAP: Duration = Duration::from_secs(5);
-/// A hold's age is logged this often, so that the next leader loses no more.
-const LOG_INTERVAL: Duration = Duration::from_secs(1);
 /// It is logged at least so many times in the time that is left until its date, so that it runs out even if no leader lasts.
 const LOGS_BEFORE_DATE: u32 = 16;
-/// Among many holds it is logged this much less often for each, so that a shard logs a thousand ages a second at most.
-const LOG_INTERVAL_PER_HOLD: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(crate) struct Timers {
@@ -59,27 +53,27 @@ struct Watch {
 
 impl Timers {
     /// Counts a new hold's age from the arrival of its request, which came before its date.
-    pub fn opened(&mut self, request: &PendingRequest, cx: &mut Context) {
-        cx.clock.want_confirmation(cx.hints.nodes().len(), &cx.env);
+    pub fn opened(&mut self, request: &PendingRequest, nodes: usize, clock: &mut Clock, env: &Env) {
+        clock.want_confirmation(nodes, env);
         if let Some((transfer, _)) = request.op.payment() {
-            self.met.insert((transfer.from, transfer.id), Watch::new(cx.clock.seen_since(request.arrival()), cx));
+            self.met.insert((transfer.from, transfer.id), Watch::new(clock.seen_since(request.arrival()), clock, env));
         }
     }
 
-    pub fn tick(&mut self, proposals: &mut Proposals, shard: &Shard, cx: &mut Context) {
-        if self.is_outstanding || cx.clock.standing() == Standing::Unknown {
+    pub fn tick(&mut self, proposals: &mut Proposals, shard: &Shard, clock: &mut Clock, env: &Env) {
+        if self.is_outstanding || clock.standing() == Standing::Unknown {
             return;
         }
-        let mut timings = Vec::from_iter(new_timers(shard, cx));
-        if cx.env.now >= self.next_pass {
-            self.pass(&mut timings, shard, cx);
+        let mut timings = Vec::from_iter(new_timers(shard, clock, env));
+        if env.now >= self.next_pass {
+            self.pass(&mut timings, shard, clock, env);
         }
         // A hold's next timer begins at another age, so no watch may outlast its own.
         for &(account, id, timing) in timings.iter().filter(|(.., timing)| !matches!(timing, Timing::Aged(_))) {
             self.met.remove(&(account, id));
             self.met_before.remove(&(account, id));
             if let Timing::Left(left) = timing {
-                self.met.insert((account, id), Watch::new(Lifetime::covering(left).1, cx));
+                self.met.insert((account, id), Watch::new(Lifetime::covering(left).1, clock, env));
             }
         }
         if !timings.is_empty() {
@@ -89,28 +83,35 @@ impl Timers {
     }
 
     /// Goes on with the pass over the timers.
-    fn pass(&mut self, timings: &mut Vec<(AccountId, TransferId, Timing)>, shard: &Shard, cx: &mut Context) {
+    fn pass(
+        &mut self,
+        timings: &mut Vec<(AccountId, TransferId, Timing)>,
+        shard: &Shard,
+        clock: &mut Clock,
+        env: &Env,
+    ) {
         let least_interval = LOG_INTERVAL_PER_HOLD * (self.met.len() + self.met_before.len()) as u32;
-        let now = (cx.clock.counted(), cx.clock.time(cx.env.now));
-        let earliest = cx.clock.earliest();
+        let now = (clock.counted(), clock.time(env.now));
+        let earliest = clock.earliest();
         let mut holds = shard.timed_holds(self.from);
         for hold in holds.by_ref().take(MAX_HOLDS) {
-            cx.clock.want_check();
+            clock.want_check();
             let key = (hold.account, hold.id);
             let watch = self.met.remove(&key).or_else(|| self.met_before.remove(&key));
-            if let Some(kept) = kept_before_a_step(cx).filter(|_| hold.lifetime.is_none()) {
-                timings.push((hold.account, hold.id, time_left(hold.id, hold.expires, kept, cx)));
+            if let Some(kept) = kept_before_a_step(clock, env).filter(|_| hold.lifetime.is_none()) {
+                timings.push((hold.account, hold.id, time_left(hold.id, hold.expires, kept, clock, env)));
                 continue;
             }
-            let watch = self.met.entry(key).or_insert(watch.unwrap_or_else(|| Watch::new(hold.age, cx)));
+            let watch = self.met.entry(key).or_insert(watch.unwrap_or_else(|| Watch::new(hold.age, clock, env)));
             let age = watch.count(now);
             let log_interval = least_interval + LOG_INTERVAL.min(lead(hold.expires, now.1) / LOGS_BEFORE_DATE);
             let aged = (age.saturating_sub(hold.age) > log_interval).then_some(Timing::Aged(age));
-            timings.extend(judge(&hold, age, earliest, cx).or(aged).map(|timing| (hold.account, hold.id, timing)));
+            timings
+                .extend(judge(&hold, age, earliest, clock, env).or(aged).map(|timing| (hold.account, hold.id, timing)));
         }
         self.from = holds.next().map(|hold| hold.account);
         if self.from.is_none() {
-            (self.met_before, self.next_pass) = (std::mem::take(&mut self.met), cx.env.now + PASS_INTERVAL);
+            (self.met_before, self.next_pass) = (std::mem::take(&mut self.met), env.now + PASS_INTERVAL);
         }
     }
 
@@ -120,8 +121,8 @@ impl Timers {
 }
 
 impl Watch {
-    fn new(age: Duration, cx: &Context) -> Watch {
-        Watch { since: (cx.clock.counted(), cx.clock.time(cx.env.now)), age, reached: age }
+    fn new(age: Duration, clock: &Clock, env: &Env) -> Watch {
+        Watch { since: (clock.counted(), clock.time(env.now)), age, reached: age }
     }
 
     /// Gives the hold's age. It counts in laps, so that a step of the clocks costs one lap at most.
@@ -136,47 +137,47 @@ impl Watch {
 }
 
 /// The kept time, if most clocks have stepped ahead of it and holds can be given timers for what they have left.
-fn kept_before_a_step(cx: &Context) -> Option<Timestamp> {
-    cx.clock.kept().filter(|_| cx.clock.standing() == Standing::SteppedForward && cx.env.format >= Format::V4)
+fn kept_before_a_step(clock: &Clock, env: &Env) -> Option<Timestamp> {
+    clock.kept().filter(|_| clock.standing() == Standing::SteppedForward && env.format >= Format::V4)
 }
 
 /// Timers for some of the holds that have none and need one.
-fn new_timers(shard: &Shard, cx: &Context) -> impl Iterator<Item = (AccountId, TransferId, Timing)> {
-    let (stepped, time) = (kept_before_a_step(cx), cx.clock.time(cx.env.now));
-    let lags = cx.clock.standing() == Standing::Unconfirmed && cx.clock.kept() < Some(time.minus(MAX_SKEW));
+fn new_timers(shard: &Shard, clock: &Clock, env: &Env) -> impl Iterator<Item = (AccountId, TransferId, Timing)> {
+    let (stepped, time) = (kept_before_a_step(clock, env), clock.time(env.now));
+    let lags = clock.standing() == Standing::Unconfirmed && clock.kept() < Some(time.minus(MAX_SKEW));
     let until = if stepped.is_some() { Some(Timestamp(u64::MAX)) } else { lags.then_some(time) };
     until.into_iter().flat_map(|time| shard.expired_holds(time)).take(MAX_HOLDS).map(move |(account, hold)| {
         (
             account,
             hold.id,
-            stepped.map_or(Timing::Aged(Duration::ZERO), |kept| time_left(hold.id, hold.expires, kept, cx)),
+            stepped.map_or(Timing::Aged(Duration::ZERO), |kept| time_left(hold.id, hold.expires, kept, clock, env)),
         )
     })
 }
 
 /// The jumps that the kept time may have followed since a hold with this key was opened.
-pub(super) fn jumps_since(id: TransferId, cx: &Context) -> Option<Duration> {
-    cx.clock.jumps(&cx.env).filter(|jumps| id.date().minus(FUTURE_TOLERANCE) <= jumps.last).map(|jumps| jumps.sum)
+pub(super) fn jumps_since(id: TransferId, clock: &Clock, env: &Env) -> Option<Duration> {
+    clock.jumps(env).filter(|jumps| id.date().minus(FUTURE_TOLERANCE) <= jumps.last).map(|jumps| jumps.sum)
 }
 
 /// The kept time may also have followed a step back since the hold was opened, but no hold is much older than its key.
-pub(super) fn time_left(id: TransferId, expires: Timestamp, kept: Timestamp, cx: &Context) -> Timing {
-    let counted = kept.minus(jumps_since(id, cx).unwrap_or_default());
+pub(super) fn time_left(id: TransferId, expires: Timestamp, kept: Timestamp, clock: &Clock, env: &Env) -> Timing {
+    let counted = kept.minus(jumps_since(id, clock, env).unwrap_or_default());
     Timing::Left(lead(expires, counted.max(id.date().minus(FUTURE_TOLERANCE))))
 }
 
 /// Whether the hold is over, or can do without its timer. `earliest` has passed by the wall clocks.
-fn judge(hold: &TimedHold, age: Duration, earliest: Option<Timestamp>, cx: &Context) -> Option<Timing> {
+fn judge(hold: &TimedHold, age: Duration, earliest: Option<Timestamp>, clock: &Clock, env: &Env) -> Option<Timing> {
     let left = hold.lifetime.map(|lifetime| Duration::from_secs(lifetime.seconds()).saturating_sub(age));
     // Without the lifetime, the key's date must prove that too, and it may have been ahead of the hold's opening.
     let callers_time = hold.id.date().plus(age).minus(left.map_or(FUTURE_TOLERANCE, |_| Duration::ZERO));
-    let has_witness = cx.clock.kept().unwrap_or_default().max(callers_time) >= hold.expires;
+    let has_witness = clock.kept().unwrap_or_default().max(callers_time) >= hold.expires;
     if has_witness && earliest >= Some(hold.expires) && left.is_none_or(|left| left.is_zero()) {
         return Some(Timing::Expired);
     }
-    let time = cx.clock.latest_time(cx.env.now).filter(|_| cx.clock.standing() == Standing::Confirmed)?;
+    let time = clock.latest_time(env.now).filter(|_| clock.standing() == Standing::Confirmed)?;
     let end = left.map_or(hold.expires, |left| time.plus(left));
-    let is_checked = cx.env.now - cx.clock.checked_at() < age && jumps_since(hold.id, cx).is_none();
+    let is_checked = env.now - clock.checked_at() < age && jumps_since(hold.id, clock, env).is_none();
     // A later date than that would hide that the hold is overdue.
     (is_checked && end <= hold.expires.plus(MAX_JITTER)).then_some(Timing::Dated(end))
 }

@@ -36,7 +36,7 @@ impl Leader {
                     self.placement.load.count_transfer(transfer.from.key(), request.arrival());
                 }
                 if let Ok(Applied::Paid { outcome: Outcome::Held { .. }, replayed: false }) = result {
-                    self.timers.opened(&request, cx);
+                    self.timers.opened(&request, cx.hints.nodes().len(), &mut cx.clock, &cx.env);
                 }
                 match request.op {
                     Op::Peer(PeerOp::Copy { key, backup, cut })
