@@ -65,7 +65,6 @@ pub(crate) fn awaits_expiry(
     proposals: &Proposals,
     shard: &Shard,
     clock: &Clock,
-    env: &Env,
 ) -> bool {
     let holds = shard.open_holds(transfer.from);
     let Some(first) = holds.iter().map(|hold| hold.expires).min() else { return false };

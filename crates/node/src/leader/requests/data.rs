@@ -98,7 +98,7 @@ impl Leader {
             Unavailable::FutureId
         } else if latest.is_none() && Some(date) > cx.clock.kept() {
             Unavailable::NoOwner
-        } else if awaits_expiry(transfer, terms, &self.proposals, shard, &cx.clock, env) {
+        } else if awaits_expiry(transfer, terms, &self.proposals, shard, &cx.clock) {
             Unavailable::Crowded
         } else if terms.opens_hold().is_some() && !has_memory(group, cx) {
             Unavailable::OutOfMemory
