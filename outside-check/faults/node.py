@@ -36,6 +36,7 @@ class Node:
         self.command += ["--archive-budget", str(ARCHIVE_BUDGET)]
         self.environment = dict(os.environ)
         self.process = self.group = None
+        self.clock_error = 0
 
     @property
     def secret(self) -> str:
@@ -94,6 +95,7 @@ class Node:
 
     def set_clock(self, error, leap=0):
         """The seconds by which its wall clock is wrong, and by which its monotonic clocks have leapt in all."""
+        self.clock_error = error
         with open(self.flag("clock"), "r+b") as file:  # not truncated, since the node has it mapped
             file.write(struct.pack("qq", round(error * 10**9), round(leap * 10**9)))
 

@@ -3,7 +3,7 @@
 import asyncio
 
 import record
-from recorder.api import each, insist
+from recorder.api import Api, each, insist
 
 SAMPLE = 20_000
 
@@ -15,15 +15,21 @@ async def close_books(api, lines):
     await count_copies(api)
 
 
-async def read_books(api, lines):
+async def learn_outcomes(api: Api, lines: dict, tries: int = 20) -> dict:
+    """Sends again whatever has no outcome yet. Returns an attempt at each transfer and hold, by its contents."""
     attempts = lines["transfer"] + lines["hold"]
     sent = {record.contents(line): line for line in attempts}
     known = {record.contents(line) for line in attempts if line["status"] in record.FINAL}
+    await each([line for transfer, line in sent.items() if transfer not in known], lambda line: insist(lambda: api.resend(line), tries=tries))
+    return sent
+
+
+async def read_books(api, lines):
+    sent = await learn_outcomes(api, lines)
 
     def resend(transfer, **about):
         return insist(lambda: api.resend(sent[transfer], **about))
 
-    await each([transfer for transfer in sent if transfer not in known], resend)
     await await_credits(api)
 
     # Balances come before the last resends, which would put a lost transfer back.

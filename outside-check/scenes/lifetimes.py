@@ -2,13 +2,14 @@
 
 import time
 from asyncio import sleep
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 
 from faults import network
 from ids import new_key
 from judge.lifetimes import ROUNDING, seconds
 from recorder.api import insist
+from recorder.closing import learn_outcomes
 from recorder.opening import WALLET
 from scenes.stage import Stage
 
@@ -17,25 +18,28 @@ MAX_RIDING = 70  # seconds
 
 
 @asynccontextmanager
-async def watching_holds(stage: Stage) -> AsyncIterator[None]:
+async def watching_holds(stage: Stage, riders_lead: Callable[[], float] = lambda: 0) -> AsyncIterator[None]:
     """Each rider holds all that it has, and tries to pay just before the end. Just after it, half pay and half capture. Shards split and merge."""
     api, rng = stage.api, stage.rng
     shop, *riders = await stage.accounts("", RIDES * MAX_RIDING)
 
+    def fresh_key() -> str:
+        return new_key(rng, age=-riders_lead())
+
     async def ride() -> None:
         if not riders:
             return
-        rider, key, lifetime, asked = riders.pop(), new_key(rng), rng.choice((2, 4, 8)), time.time()
+        rider, key, lifetime, asked = riders.pop(), fresh_key(), rng.choice((2, 4, 8)), time.time()
         opened = await insist(lambda: api.hold(key, rider, WALLET, lifetime), tries=80)
         if "expires_at" not in (opened or {}):
             return
         due = min(seconds(opened["expires_at"]), time.time() + lifetime)  # the second is for clocks that are ahead
         await sleep(asked + lifetime - rng.uniform(0.1, 0.5) - time.time())
-        status, reply = await api.transfer(new_key(rng), rider, shop, 1, "committed")
+        status, reply = await api.transfer(fresh_key(), rider, shop, 1, "committed")
         if (left := asked + lifetime - time.time()) > ROUNDING and status in (201, 422):
             stage.claim("G25 N10", "a hold lasts as long as was asked", status == 422, [opened, left, reply])
         await sleep(due + ROUNDING - time.time())
-        last, terms = new_key(rng), rng.choice(({}, {"hold": key}))
+        last, terms = fresh_key(), rng.choice(({}, {"hold": key}))
         reply = await insist(lambda: api.transfer(last, rider, shop, 1, "committed", terms=terms), tries=120) or {}
         if terms:
             stage.claim("N11", "an overdue hold is not captured", reply.get("code") == "hold_not_open", [opened, last, reply])
@@ -77,14 +81,19 @@ async def holds_through_restarts(stage: Stage) -> None:
         await sleep(4)
 
 
-async def holds_through_leaps(stage: Stage) -> None:
+async def leap_under_holds(stage: Stage, riders_too: bool) -> None:
     """Both clocks of one node leap ahead, then the others', and then all at once, with failovers between. At last the wall clocks step."""
     nodes, leap = await stage.found(3), 30
+
+    def riders_lead() -> float:
+        return min(node.clock_error for node in nodes) if riders_too else 0
+
     with stage.fault("clocks_leap", "all", [], skewed=[node.name for node in nodes], by=5 * leap):
-        async with watching_holds(stage), stage.repeating(stage.api.health, 2):
+        async with watching_holds(stage, riders_lead), stage.repeating(stage.api.health, 2):
             for node in nodes:
                 node.set_clock(leap, leap)
-                await sleep(5)
+                if not (riders_too and node is nodes[1]):  # the riders stay with most of the nodes
+                    await sleep(5)
             for turn, victim in enumerate(nodes, 2):
                 for node in nodes:
                     node.set_clock(turn * leap, turn * leap)
@@ -96,7 +105,16 @@ async def holds_through_leaps(stage: Stage) -> None:
             for node in nodes:
                 node.set_clock(5 * leap, 4 * leap)
             await sleep(5)
+        await learn_outcomes(stage.api, stage.lines(), tries=120)  # a payment may wait for a hold that is late by every leap
         await stage.close_books()
 
 
-SCENES = [holds_through_failovers, holds_through_restarts, holds_through_leaps]
+async def holds_through_leaps(stage: Stage) -> None:
+    await leap_under_holds(stage, riders_too=False)
+
+
+async def holds_through_leaps_of_callers_too(stage: Stage) -> None:
+    await leap_under_holds(stage, riders_too=True)
+
+
+SCENES = [holds_through_failovers, holds_through_restarts, holds_through_leaps, holds_through_leaps_of_callers_too]
