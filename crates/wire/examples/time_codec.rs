@@ -34,8 +34,8 @@ fn main() {
             black_box(&request);
         }
     });
+    let decode_whole = time(|| _ = black_box(wire::decode::<Vec<Request>>(&mut black_box(&frame[..]), usize::MAX)));
     println!(
-        "a frame of {} bytes; for each payment, {encode:.1} ns to encode and {decode:.1} ns to decode",
-        frame.len()
+        "ns for each payment: {encode:.1} to encode, {decode:.1} to decode singly, {decode_whole:.1} to decode in a list"
     );
 }
