@@ -204,8 +204,8 @@ impl Op {
         }
     }
 
-    /// What this operation's row means in a request with a tagged id.
-    #[cold]
+    /// What this operation's row means in a request with a tagged id. Unless it is inlined, every request is copied once more.
+    #[inline(always)]
     fn with_tag(self) -> Op {
         match self {
             Op::Data(DataOp::Open { account, currency }) => Op::Data(DataOp::ProbeOpen { account, currency }),
