@@ -14,7 +14,7 @@ This tests [counting time](../decisions/counting-time.md). It was made by a mode
 | A seed dated a payment 26 ms before its call. | The likely cause is fixed: a round trip lacked a short suspension. The seed was not replayed. |
 | A node with a wrong clock dated entries up to 85 ms ahead after a restart. | Such a node checks again after 100 ms while its answers are slow. It can still be ahead by a round trip. |
 | An overdue hold shows in `available`. | Not changed. After a restart the test finds it gone 100 ms after the first answer. |
-| With right clocks, a hold that keeps its timer is late by every outage and handoff. | Open. A timer cannot store a deadline apart from `expires_at`, and moving that would let an overdue hold be captured. |
+| With right clocks, a hold that keeps its timer is late by every outage and handoff. | Open: [174](../bugs/174-a-timer-makes-a-hold-late.md) |
 
 ## What held
 

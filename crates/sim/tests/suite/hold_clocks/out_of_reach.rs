@@ -241,3 +241,32 @@ fn a_hold_that_is_opened_a_quarter_of_a_second_before_an_outage_is_on_time() {
     world.run_for(100 * MS).unwrap();
     assert_eq!(held(&mut world), 0);
 }
+
+/// The first restart comes before any check of the hold's date, and costs its timer only a moment.
+#[test]
+#[should_panic(expected = "the hold is long")]
+fn known_bug_174_a_hold_that_has_kept_its_timer_is_on_time_after_a_later_outage() {
+    let mut world = cluster(0, 3);
+    let (id, amount) = (TransferId::new(world.date(), 1), 900.try_into().unwrap());
+    world.ask(0, Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in: 30.try_into().unwrap() })).unwrap();
+    await_answers(&mut world);
+    bounce(&mut world);
+    world.run_for(10 * SECOND).unwrap();
+    restart_all(&mut world, |_| ());
+    world.run_for(5 * SECOND).unwrap();
+    assert_eq!(held(&mut world), 0, "the hold is long");
+}
+
+/// To those two this looks just like a right key, one right clock, and one that is behind.
+#[test]
+#[should_panic(expected = "the key was paid")]
+fn known_bug_54_one_clock_of_the_two_that_are_left_gets_no_future_key_paid() {
+    let mut world = cluster(0, 3);
+    world.inject(Fault::Crash { node: 2, loses_power: true, damage: Some(Damage::Destroy) }).unwrap();
+    restart_all(&mut world, |world| set_clocks(world, &[0], HOUR_MS));
+    world.run_for(5 * SECOND).unwrap();
+    let date = world.date().plus(3600 * SECOND);
+    let call = send(&mut world, date, None);
+    world.run_for(5 * SECOND).unwrap();
+    assert!(!is_paid(&world, call), "the key was paid");
+}
