@@ -215,7 +215,8 @@ fn two_parts_drive_a_secured_cluster_and_are_judged_together() {
     };
 
     let prepare = || drill(dir, &format!("prepare {scenario}")).output().unwrap();
-    assert!(prepare().status.success());
+    let prepared = prepare();
+    assert!(prepared.status.success(), "{}", String::from_utf8_lossy(&prepared.stderr));
     assert!(String::from_utf8_lossy(&prepare().stderr).contains("give another --seed"));
     let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 4;
     let play = |part| drill(dir, &format!("play {scenario} --start {start} --part {part}/2 --history {part}")).spawn();
