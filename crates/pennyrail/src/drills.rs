@@ -163,8 +163,10 @@ impl Scenario {
     }
 }
 
+/// An HTTP port may also be given as the URL that `up` prints.
 fn address(text: &str) -> Result<String> {
-    crate::typed::address(text).map(|address| address.to_string())
+    crate::typed::address(text.split_once("://").map_or(text, |(_, address)| address))
+        .map(|address| address.to_string())
 }
 
 /// The report's file is made first, so that a wrong path does not cost a whole run.
