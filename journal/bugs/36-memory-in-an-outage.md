@@ -68,7 +68,7 @@ The only other part of the profile that grows with age is the catalogue of archi
 
 A node said only "I am full", in the condition of each packet. So it said nothing while it was down, and while it drained its condition was another. Its shards then opened more accounts than its own limit.
 
-Each node now tells its *fellows*, the nodes that vote in some shard with it, how much the shards that they share may hold together: what they hold, and their part of what is left (`crates/node/src/cluster/rooms.rs`).
+Each node now tells its *fellows*, the nodes that vote in some shard with it, how much the shards that they share may hold together: what they hold, and their part of what is left (`crates/node/src/cluster/quotas.rs`).
 A fellow has a replica of each of those shards, so it adds them up for itself, and its leaders refuse at that bound. The word stays true while its node is silent, so a dead node with room stops nothing.
 It is logged, so it outlasts the fellow's restarts. The same word bounds [unarchived records](70-budgets-add-up.md#followers-and-credits).
 

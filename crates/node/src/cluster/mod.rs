@@ -6,4 +6,4 @@ pub(crate) mod lost_disks;
 pub(crate) mod nodes;
 pub(crate) mod overlay;
 pub(crate) mod peers;
-pub(crate) mod rooms;
+pub(crate) mod quotas;

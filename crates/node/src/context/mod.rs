@@ -20,7 +20,7 @@ pub(crate) use self::{
     placing::Placing,
 };
 use crate::{
-    cluster::{gossip::Hints, overlay::Overlay, peers::Peers, rooms::Rooms},
+    cluster::{gossip::Hints, overlay::Overlay, peers::Peers, quotas::Rooms},
     env::Env,
     flow::{
         batching::BatchTimer,

@@ -15,7 +15,7 @@ use wire::Format;
 use super::{rollback::RollbackCheck, rounds::Rounds};
 use crate::{
     ArchiveTask,
-    cluster::{gossip::Hints, peers::Peers, rooms::Rooms},
+    cluster::{gossip::Hints, peers::Peers, quotas::Rooms},
     context::archive::Archive,
     env::Env,
     flow::{

@@ -6,7 +6,7 @@ use placement::ReplicaLoad;
 use wire::{Addr, PeerMessage};
 
 use crate::{
-    cluster::rooms::Held,
+    cluster::quotas::Held,
     context::Context,
     leader::Leader,
     replica::{Replica, set::Replicas},

@@ -16,7 +16,7 @@ use wire::{Answer, DataOp, Op, PeerOp, Unavailable};
 
 use super::timeouts::CREDIT_WITHIN;
 use crate::{
-    cluster::rooms::Rooms,
+    cluster::quotas::Rooms,
     context::PendingRequest,
     env::Env,
     group::Group,

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use types::Key;
 use wire::{Addr, Claim, DataOp, Op, PeerOp, Relay, Request, Route, TokenId, Unavailable};
 
-use super::{Work, doubt::RouteId};
+use super::{Work, suspicion::RouteId};
 use crate::{Routes, Target, throttle::Queue};
 
 /// Out of `Calls::open` and without a timer while it is being worked on, until `park` puts it back.

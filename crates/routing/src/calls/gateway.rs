@@ -13,7 +13,7 @@ use rand::Rng;
 use types::Key;
 use wire::{Addr, DataOp, Op, Request, RouteVersion};
 
-use super::{Call, Calls, call::Attempt, doubt::Path};
+use super::{Call, Calls, call::Attempt, suspicion::Path};
 use crate::Routes;
 
 /// The least pause before the next frame to a gateway, in milliseconds. An idle gateway asks for none.

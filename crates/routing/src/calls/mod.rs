@@ -9,13 +9,13 @@
 //! `outage` with a shard that keeps failing.
 
 mod call;
-mod doubt;
 mod gateway;
 mod gathering;
 mod outage;
 mod retry;
 mod send;
 mod spill;
+mod suspicion;
 mod throttled;
 
 use std::{
@@ -29,10 +29,10 @@ use wire::{Addr, Answer, Op, Relay, Request, Response, Share, TokenId, Unavailab
 
 use self::{
     call::Call,
-    doubt::{Doubt, RouteId},
     gathering::Gathering,
     outage::{Outage, OutageId},
     spill::Spill,
+    suspicion::{Doubt, RouteId},
 };
 use crate::{
     Routes, Target,

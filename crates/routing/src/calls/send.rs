@@ -7,8 +7,8 @@ use wire::{Addr, Relay};
 use super::{
     Call, Calls,
     call::Attempt,
-    doubt::Path,
     retry::{BACKOFF, SILENCE},
+    suspicion::Path,
 };
 use crate::{
     Routes, Target,
