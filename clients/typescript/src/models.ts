@@ -295,7 +295,7 @@ export interface components {
          */
         TransferStatus: "committed" | "settled";
         /**
-         * @description The idempotency key of an earlier transfer or hold. One that an earlier release took may be a UUID of any version.
+         * @description The idempotency key of an earlier transfer or hold. One that an earlier build took may be a UUID of any version.
          * @example 019b76da-a800-7c3e-9d41-5be0a6f2c917
          */
         UsedKey: string;

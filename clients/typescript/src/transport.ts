@@ -3,7 +3,7 @@
  *
  * Invariant: every attempt has the same key and the same bytes, and only what has the ledger's own form counts as an
  * answer: a success with its call's fields, or a problem with a known code and that code's status. So a proxy's own
- * page is never taken for a success or a rejection, and neither is a later release's code or the outcome of another key.
+ * page is never taken for a success or a rejection, and neither is a later version's code or the outcome of another key.
  * A refusal says whether an earlier attempt may have reached a node, which may act on it yet.
  */
 
@@ -71,7 +71,7 @@ export class Transport {
    * Whether a call with no time for two nodes has run out of it since the last answer. Half of the calls then ask the
    * first node last. They are chosen by chance, so that no pattern of calls keeps in step with the choice.
    */
-  #doubtsFirst = false;
+  #suspectsFirst = false;
   readonly #token: string;
   readonly #timeoutMs: number;
   readonly #attemptTimeoutMs: number;
@@ -104,7 +104,7 @@ export class Transport {
     let excuse: string | undefined;
     let isRetry = false;
     const isBrief = this.#timeoutMs < 2 * attemptTimeoutMs;
-    const skipped = this.#doubtsFirst && Math.random() < 0.5 ? 1 : 0;
+    const skipped = this.#suspectsFirst && Math.random() < 0.5 ? 1 : 0;
     for (;;) {
       let retryAfterMs = 0;
       let unauthorized: Refused | undefined;
@@ -112,7 +112,7 @@ export class Transport {
       for (const node of [...this.#nodes.slice(skipped), ...this.#nodes.slice(0, skipped)]) {
         const leftMs = deadline - performance.now();
         if (leftMs <= 0) {
-          this.#doubtsFirst ||= isBrief;
+          this.#suspectsFirst ||= isBrief;
           throw new NoAnswer(`no answer in ${this.#timeoutMs} ms; ${withExcuse(reason, excuse)}`);
         }
         const signal = AbortSignal.timeout(Math.ceil(Math.min(attemptTimeoutMs, leftMs, MAX_TIMER_MS)));
@@ -130,7 +130,7 @@ export class Transport {
           reason = `${node}: ${result.message}`;
         } else {
           this.#nodes = [node, ...this.#others(node)];
-          this.#doubtsFirst = false;
+          this.#suspectsFirst = false;
           if (result instanceof Refused) throw isRetry ? new RefusedRetry(result.problem, result.replayed) : result;
           return result;
         }
@@ -169,7 +169,7 @@ async function attempt<T>(url: string, request: HttpRequest, form: Form, key?: s
   if (isObject(body) && isSuccess(body, response.status, form) && isAbout(key, body.id)) {
     return { body: body as T, replayed };
   }
-  // The nodes of earlier releases name no key in a rejection.
+  // The nodes of earlier versions name no key in a rejection.
   const named = response.headers["idempotency-key"] ?? key;
   if (!isProblem(body, response.status) || !isAbout(key, named)) {
     return { reason: `a ${response.status} that is not the ledger's`, retryAfterMs: 0 };

@@ -73,8 +73,8 @@ impl Keyring {
     }
 
     /// Whether the token may have been revoked without this node's knowledge. It is then good only for
-    /// [recovery](Op::is_for_recovery). Ask this before asking whether it is revoked, since the doubt ends last.
-    pub fn doubts(&self, token: &TokenState) -> bool {
+    /// [recovery](Op::is_for_recovery). Ask this before asking whether it is revoked, since this is the last to change.
+    pub fn cannot_judge(&self, token: &TokenState) -> bool {
         token.id != TokenId::NONE && !self.is_current()
     }
 

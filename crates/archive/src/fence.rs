@@ -29,7 +29,7 @@ pub struct FenceState {
     pub longest: Duration,
     /// The replaced clusters whose leases may still run, each with its longest. This cluster gets none meanwhile.
     pub awaited: BTreeMap<u64, Duration>,
-    /// Whether the cluster is older than its chain, so that it may have nodes of a release that takes no lease.
+    /// Whether the cluster is older than its chain, so that it may have nodes of a version that takes no lease.
     pub began_late: bool,
     /// The cluster that has replaced this one, and the address of its archive. No link follows one that has this.
     pub successor: Option<(u64, String)>,
@@ -95,7 +95,7 @@ impl Fence {
         archive.create_link(&first).await
     }
 
-    /// Begins the chain of a cluster that an earlier release has founded.
+    /// Begins the chain of a cluster that an earlier version has founded.
     pub async fn found_late(archive: &Archive) -> Result<(), Error> {
         archive.verify().await?;
         archive.create_link(&FenceState::late(archive.describe().await?)).await

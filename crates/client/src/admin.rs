@@ -161,7 +161,7 @@ impl Client {
     }
 
     /// Makes the cluster write the newest format that any node supports, and returns it. **No node can then go back to
-    /// a release without that format.** It is refused unless every node that is meant to be on answers, and supports it.
+    /// a version without that format.** It is refused unless every node that is meant to be on answers, and supports it.
     pub async fn upgrade(&self) -> Result<Format, Error> {
         let (mut newest, nodes) = (Format::V1, self.nodes().await?);
         for node in nodes.iter().filter(|node| node.record.intent.is_on()) {

@@ -23,7 +23,7 @@ use wire::{Addr, Answer, Denial, Request, Response, TokenId, Unavailable};
 
 use crate::{
     Ask, Reply, Session, Unknown,
-    link::{Heard, Link, Pin},
+    link::{Heard, NodeConnection, Pin},
 };
 
 /// No new job starts while this many calls are open. A node holds fewer, and what it refuses is throttled.
@@ -110,7 +110,7 @@ struct Driver {
     stalled: Arc<AtomicUsize>,
     credentials: Credentials,
     pin: Pin,
-    links: HashMap<Addr, Link>,
+    links: HashMap<Addr, NodeConnection>,
     refusals: HashMap<Addr, (Denial, Duration)>,
     heard: mpsc::Sender<(Addr, Heard)>,
 }
@@ -246,8 +246,9 @@ impl Driver {
                 self.hear(&node, Heard::Responses(requests.into_iter().map(refuse).collect()));
                 continue;
             }
-            let open =
-                |node: &Addr| Link::open(node.clone(), self.credentials.clone(), self.pin.clone(), self.heard.clone());
+            let open = |node: &Addr| {
+                NodeConnection::open(node.clone(), self.credentials.clone(), self.pin.clone(), self.heard.clone())
+            };
             let lag = self.session.feared_lag(self.now());
             self.links.entry(node).or_insert_with_key(open).send(requests, lag);
         }

@@ -10,7 +10,7 @@ pub fn new_transfer_id() -> TransferId {
     TransferId::new(date(SystemTime::now()), rand::random())
 }
 
-/// The idempotency key of one of the caller's own orders. It is the same in every process and every release.
+/// The idempotency key of one of the caller's own orders. It is the same in every process and every version.
 ///
 /// `created` must be the time **stored with the order**, to the millisecond: any other gives another key, and pays
 /// again. It may be of any age.

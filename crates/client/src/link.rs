@@ -52,7 +52,7 @@ pub(crate) enum Heard {
 }
 
 /// Dropping it closes the connection.
-pub(crate) struct Link(mpsc::Sender<Outgoing>);
+pub(crate) struct NodeConnection(mpsc::Sender<Outgoing>);
 
 struct Outgoing {
     requests: Vec<Request>,
@@ -73,8 +73,8 @@ impl Owed {
     }
 }
 
-impl Link {
-    pub fn open(node: Addr, credentials: Credentials, pin: Pin, heard: mpsc::Sender<(Addr, Heard)>) -> Link {
+impl NodeConnection {
+    pub fn open(node: Addr, credentials: Credentials, pin: Pin, heard: mpsc::Sender<(Addr, Heard)>) -> NodeConnection {
         let (sender, queue) = mpsc::channel(QUEUED_SENDS);
         tokio::spawn(async move {
             let Err(error) = talk(&node, &credentials, &pin, queue, &heard).await else { return };
@@ -89,7 +89,7 @@ impl Link {
             };
             _ = heard.send((node, news)).await;
         });
-        Link(sender)
+        NodeConnection(sender)
     }
 
     pub fn send(&self, requests: Vec<Request>, feared_lag: Duration) {

@@ -57,7 +57,7 @@ pub struct Trusted {
     pub nodes: Vec<(Addr, Result<u32, Error>)>,
     /// The names of the nodes whose disks have been given up.
     pub lost: BTreeSet<String>,
-    /// Whether a node that returns on one of those disks will stop, and keep it. Every node's release must support format 4.
+    /// Whether a node that returns on one of those disks will stop, and keep it. Every node's version must support format 4.
     pub keeps_lost_disks: bool,
 }
 

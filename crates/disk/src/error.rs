@@ -11,7 +11,7 @@ use crate::format::VERSION;
 pub enum Error {
     #[error("{0}; check the disk's free space, permissions and health")]
     Io(io::Error),
-    #[error("its files have version {0} and this program reads version {VERSION}; run the release that wrote them")]
+    #[error("its files have version {0} and this program reads version {VERSION}; run the build that wrote them")]
     Version(u32),
     #[error("it {0}. Nothing in it has been changed")]
     Format(Unsupported),

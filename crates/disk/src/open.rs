@@ -168,7 +168,7 @@ impl<F: Folder> Disk<F> {
             previous_boot = witness_state.previous_boot;
         }
         let dropped = (tail.is_broken && standing == Standing::Unvouched).then_some(tail.record + 1);
-        let unnoted = tail.is_of_an_earlier_release.then_some(tail.record);
+        let unnoted = tail.is_of_an_earlier_version.then_some(tail.record);
         // The next run's mark takes the number of the record that was dropped. No checksum covers the note of it.
         let broken_record = dropped
             .or(head.broken_record.max(unnoted).map(|number| number.min(tail.record + 1)))

@@ -25,9 +25,9 @@ pub struct Tail {
     pub segment: u64,
     /// Whether anything but filler follows that record, or a file that could have held more has been cut short.
     pub is_broken: bool,
-    /// Whether an earlier release wrote that record. It took zeros for a clean end, so it may have dropped a broken record
+    /// Whether an earlier version wrote that record. It took zeros for a clean end, so it may have dropped a broken record
     /// without a note when it began this boot, or any before it.
-    pub is_of_an_earlier_release: bool,
+    pub is_of_an_earlier_version: bool,
 }
 
 /// Passes each write to `each`, oldest first. Also returns the tail's segment as it was read, with only filler after the tail.
@@ -58,8 +58,8 @@ pub fn replay<F: Folder>(
                 Kind::Contents => each(record.body).map(|()| tail.map(|tail| tail.run))?,
             };
             let run = run.ok_or_else(|| damaged(next))?;
-            let is_of_an_earlier_release = segment.filled.is_none();
-            tail = Some(Tail { run, record: next, segment: number, is_broken: false, is_of_an_earlier_release });
+            let is_of_an_earlier_version = segment.filled.is_none();
+            tail = Some(Tail { run, record: next, segment: number, is_broken: false, is_of_an_earlier_version });
             next += 1;
             end = Some(offset + record.size());
         }

@@ -21,7 +21,7 @@ use crate::{
 /// The most that is written between two syncs off the log's path. The log's own sync may have to wait behind it.
 pub const BACKGROUND_SYNC_BYTES: u64 = 1 << 20;
 
-/// Set in a label's count of filled bytes if they are filler. Release 0.1.0 filled segments with zeros. It reads a segment that has
+/// Set in a label's count of filled bytes if they are filler. Version 0.1.0 filled segments with zeros. It reads a segment that has
 /// this bit as one that was cut short, and so keeps every record.
 const HAS_FILLER: u64 = 1 << 63;
 
@@ -117,7 +117,7 @@ pub struct Segment<F: Folder> {
     pub file: F::File,
     pub salt: u64,
     pub size: u64,
-    /// How many bytes of filler it was made with. None if an earlier release made it, which wrote no filler.
+    /// How many bytes of filler it was made with. None if an earlier version made it, which wrote no filler.
     pub filled: Option<u64>,
 }
 

@@ -54,7 +54,7 @@ pub async fn patch_account(
     let frozen = frozen.as_bool().ok_or_else(|| Problem::invalid("frozen: give true or false"))?;
     let version = version.as_u64().ok_or_else(|| Problem::invalid("version: give the account's, from a read of it"))?;
     let keys = idempotency_keys(&headers);
-    // Any text will do, since gateways add keys of their own, and earlier releases ignored the header.
+    // Any text will do, since gateways add keys of their own, and earlier versions ignored the header.
     let nonce = if keys.is_empty() { ledger::digest(&client::new_transfer_id()) } else { ledger::digest(&keys) };
     let change = SetFrozen { account, frozen, version, nonce };
     caller.permit(&Op::Data(DataOp::SetFrozen(change)))?;

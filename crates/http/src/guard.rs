@@ -248,10 +248,10 @@ impl ConnectionAuth {
         let began = Instant::now();
         loop {
             let shown = self.show(&secret);
-            let is_doubted = shown.as_ref().is_ok_and(|token| self.keyring.doubts(token));
+            let is_unjudged = shown.as_ref().is_ok_and(|token| self.keyring.cannot_judge(token));
             match shown {
                 Ok(token) if token.is_revoked() => return Err(Denial::Revoked.into()),
-                Ok(token) if !is_doubted => return Ok(token),
+                Ok(token) if !is_unjudged => return Ok(token),
                 Err(Refusal::Denied(denial)) => return Err(denial.into()),
                 _ if began.elapsed() < TOKENS_TIMEOUT => tokio::time::sleep(TOKENS_POLL).await,
                 Ok(token) if route.is_some_and(is_for_recovery) => return Ok(token),

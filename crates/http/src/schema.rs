@@ -30,7 +30,7 @@ pub struct Payer(pub String);
 )]
 pub struct IdempotencyKey(pub String);
 
-/// The idempotency key of an earlier transfer or hold. One that an earlier release took may be a UUID of any version.
+/// The idempotency key of an earlier transfer or hold. One that an earlier build took may be a UUID of any version.
 #[derive(ToSchema)]
 #[schema(
     pattern = "^[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}$",

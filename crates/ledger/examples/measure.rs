@@ -130,7 +130,7 @@ fn snapshot(shard: &mut Shard, kind: &str) {
 fn split(giver: &mut Shard) {
     let handoff = Handoff { giver: giver.marker().unwrap(), receiver: Receiver::New(GroupId(2)) };
     let mut receiver = Shard::waiting(handoff, DEPTH, SECRET);
-    let [mut packing, mut importing, mut sealing, mut activating, mut releasing, mut sweeping] = Default::default();
+    let [mut packing, mut importing, mut sealing, mut activating, mut discarding, mut sweeping] = Default::default();
     let step = |watch: &mut Watch, shard: &mut Shard, step: Step| watch.time(|| shard.apply(NOW, step.into()));
     let import =
         |giver: &Shard| Step::Import { handoff, parcel: giver.giving().unwrap().parcels().back().unwrap().clone() };
@@ -144,7 +144,7 @@ fn split(giver: &mut Shard) {
     }
     step(&mut sealing, giver, Step::Seal(handoff)).unwrap();
     step(&mut activating, &mut receiver, import(giver)).unwrap();
-    step(&mut releasing, giver, Step::Release(receiver.marker().unwrap())).unwrap();
+    step(&mut discarding, giver, Step::Discard(receiver.marker().unwrap())).unwrap();
     while Watch::time(&mut sweeping, || giver.sweep()) {}
 
     let records = parcels * 4096;
@@ -152,7 +152,7 @@ fn split(giver: &mut Shard) {
     importing.report("split: import a record", records);
     sealing.report("split: seal", 1);
     activating.report("split: activate", 1);
-    releasing.report("split: release", 1);
+    discarding.report("split: discard", 1);
     sweeping.report("split: sweep a record", records);
 }
 

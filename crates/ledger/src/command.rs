@@ -172,7 +172,7 @@ pub enum Step {
     Abort(Handoff),
     /// Either side: this marker shows that the handoff has ended. A sealed giver drops its frozen records,
     /// and a receiver that was never activated drops its staging.
-    Release(Marker),
+    Discard(Marker),
 }
 
 impl From<Step> for Command {

@@ -62,7 +62,7 @@ impl Books<'_> {
         let is_remembered = self.store.refund_mark(refund.from, refund.to, payment).is_some();
         match findings.mark {
             Mark::Absent(absence) if !is_remembered => {
-                if self.store.is_in_doubt(refund.from.key(), Some(refunder), payment, absence) {
+                if self.store.needs_look_up(refund.from.key(), Some(refunder), payment, absence) {
                     return Err(Refusal::MarkForgotten);
                 }
                 Ok((refund.amount > paid).then_some(Rejection::RefundExceedsPayment))

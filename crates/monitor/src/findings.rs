@@ -241,7 +241,7 @@ fn other_versions(status: &Status, survey: &Survey) -> Option<Finding> {
     let others =
         status.nodes.iter().filter_map(|node| Some(format!("{} ({})", node.name, other_version(node, survey)?)));
     let summary = format!("The cluster speaks wire version {}, but not {}.", wire::VERSION, list(others.collect())?);
-    let advice = "Nodes with different versions cannot talk. Run the same release on every machine.";
+    let advice = "Nodes with different versions cannot talk. Run the same build on every machine.";
     finding(Severity::Warning, "version_mismatch", summary, advice)
 }
 
@@ -249,8 +249,8 @@ fn other_versions(status: &Status, survey: &Survey) -> Option<Finding> {
 fn left_behind(status: &Status) -> Option<Finding> {
     let format = status.format?;
     let behind = nodes(status, |node| node.newest_format < format)?;
-    let summary = format!("The cluster writes format {format}, which the release on {behind} does not support.");
-    let advice = "Such a node stops as soon as it starts, and erases nothing. Install the new release, and start it.";
+    let summary = format!("The cluster writes format {format}, which the version on {behind} does not support.");
+    let advice = "Such a node stops as soon as it starts, and erases nothing. Install the new version, and start it.";
     finding(Severity::Warning, "release_too_old", summary, advice)
 }
 
@@ -262,7 +262,7 @@ fn upgrading(status: &Status) -> Option<Finding> {
     let (ready, all) = (on.len() - behind.len(), on.len());
     let summary = format!("{ready} of {all} nodes support format {newest}. The cluster still writes format {format}.");
     let advice = match list(behind) {
-        Some(behind) => format!("Install the new release on {behind}, one at a time. Any node can still go back."),
+        Some(behind) => format!("Install the new version on {behind}, one at a time. Any node can still go back."),
         None => "Run `pennyrail upgrade` to finish. Until then, any node can still go back.".into(),
     };
     finding(Severity::Ok, "upgrading", summary, advice)

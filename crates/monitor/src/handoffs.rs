@@ -56,7 +56,7 @@ impl Handoff {
             stage => stage,
         };
         let (handoff, moving) = (furthest.handoff, furthest.handoff.moving());
-        // Only the giver's leader reports the release. A follower hears of the seal late, and would flatter the gap.
+        // Only the giver's leader reports the last stage. A follower hears of the seal late, and would flatter the gap.
         let gap = reports.iter().filter(|report| report.stage == Stage::Released).filter_map(|report| report.gap).max();
         Some(Handoff {
             kind: if handoff.is_split() { "split" } else { "merge" },

@@ -32,7 +32,7 @@ pub struct Node {
     pub leads: usize,
     /// How far its clock is ahead of the time that the cluster has been keeping. Negative if it is behind.
     pub clock_error_ms: i64,
-    /// The newest format that its release supports, as of when it last ran.
+    /// The newest format that its version supports, as of when it last ran.
     pub newest_format: u8,
     /// Why it cannot use the archive, or null.
     pub archive_trouble: Option<String>,

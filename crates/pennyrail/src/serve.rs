@@ -113,7 +113,7 @@ pub struct Whereabouts {
     /// A folder that a power cut empties and a restart of the process does not. It must never be backed up or restored
     #[arg(long, value_name = "DIR", default_value = server::WITNESS_DIR)]
     witness_dir: PathBuf,
-    // This lets one program play several releases. It is off because a real node must say what its build supports. Set
+    // This lets one program play several versions. It is off because a real node must say what its build supports. Set
     // it only in tests of upgrades. It has no gain to measure. journal/decisions/upgrades.md explains the formats.
     /// For tests of upgrades: behave like a build that supports these formats, such as 1-2
     #[arg(long, hide = true)]

@@ -47,7 +47,7 @@ pub struct HealthSample {
 /// One node's judgement of itself.
 #[derive(Default)]
 pub struct HealthMonitor {
-    links: BTreeMap<Addr, Link>,
+    links: BTreeMap<Addr, LinkLoss>,
     /// Since when it has had a lossy link without a break.
     probing_since: Option<Duration>,
     /// When it last lost a packet that it had sent.
@@ -88,7 +88,7 @@ struct SlowSpell {
 
 /// The packets between this node and one other in the last [`LOSS_WINDOW`].
 #[derive(Default)]
-struct Link {
+struct LinkLoss {
     outgoing: VecDeque<(Duration, PacketCounts)>,
     /// The other end's own total, from its latest probe, and when that came.
     incoming: Option<(Duration, PacketCounts)>,
@@ -106,7 +106,7 @@ impl HealthMonitor {
             link.incoming.take_if(|(at, _)| peers.report(peer).is_some_and(|it| it.heard > *at + HEALTH_PERIOD));
         }
         self.links.retain(|_, link| link.keep_recent(now));
-        self.probing_since = self.links.values().any(Link::is_lossy).then(|| self.probing_since.unwrap_or(now));
+        self.probing_since = self.links.values().any(LinkLoss::is_lossy).then(|| self.probing_since.unwrap_or(now));
         let previous = self.recent.back().map_or(now, |figures| figures.at);
         if self.recent.len() == HEALTH_SAMPLES {
             self.recent.pop_front();
@@ -223,7 +223,7 @@ impl SlowSpell {
     }
 }
 
-impl Link {
+impl LinkLoss {
     /// Drops old counts, and returns whether any are left.
     fn keep_recent(&mut self, now: Duration) -> bool {
         self.outgoing.retain(|(at, _)| now - *at < LOSS_WINDOW);

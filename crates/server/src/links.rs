@@ -44,14 +44,14 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 /// Each look-up of a name has a thread, because one that hangs must not hold up the others.
 const MAX_LOOKUPS: usize = 16;
 
-pub struct Links {
+pub struct PeerLinks {
     own: Addr,
     membership: Membership,
     to_loop: InboxSender,
     registry: Registry,
     /// Has the connections that carry only envelopes, in place of `registry`.
     overlay: Poller,
-    links: FxHashMap<Addr, Link>,
+    links: FxHashMap<Addr, PeerLink>,
     connections: Slab<PeerConnection>,
     /// Beyond this many links, or dialled connections, the one that has been idle longest goes.
     max_links: usize,
@@ -65,7 +65,7 @@ pub struct Links {
     next_sweep: Instant,
 }
 
-struct Link {
+struct PeerLink {
     state: State,
     /// Frames that wait for a connection.
     waiting: Vec<u8>,
@@ -82,11 +82,11 @@ enum State {
     Through(usize),
 }
 
-impl Links {
-    pub fn new(own: Addr, membership: Membership, to_loop: InboxSender, registry: Registry) -> io::Result<Links> {
+impl PeerLinks {
+    pub fn new(own: Addr, membership: Membership, to_loop: InboxSender, registry: Registry) -> io::Result<PeerLinks> {
         let (links, connections, ready, fed) = Default::default();
         let (max_links, buffer, next_sweep) = (crate::net::fd_budget::max_links(), vec![0; READ_BYTES], Instant::now());
-        Ok(Links {
+        Ok(PeerLinks {
             own,
             membership,
             to_loop,
@@ -104,7 +104,7 @@ impl Links {
         })
     }
 
-    /// Holds a packet until [`Links::flush`].
+    /// Holds a packet until [`PeerLinks::flush`].
     pub fn send(&mut self, now: Instant, to: &Addr, packet: Packet) {
         let link = self.link(now, to);
         let State::Through(slot) = link.state else {
@@ -133,7 +133,8 @@ impl Links {
         while let Some(slot) = self.fed.pop() {
             let Some(connection) = self.connections.get_mut(slot) else { continue };
             let registries = [&self.registry, self.overlay.registry()];
-            if let Err(error) = connection.flush().and_then(|()| connection.refile(now, registries, Source::Link(slot)))
+            if let Err(error) =
+                connection.flush().and_then(|()| connection.refile(now, registries, Source::PeerLink(slot)))
             {
                 self.close(now, slot, &error);
             }
@@ -150,7 +151,7 @@ impl Links {
     pub fn wake(&mut self, events: &Events) -> io::Result<()> {
         self.overlay.take_events()?;
         for event in events.iter().chain(self.overlay.events()) {
-            let Source::Link(slot) = event.token().into() else { continue };
+            let Source::PeerLink(slot) = event.token().into() else { continue };
             let Some(connection) = self.connections.get_mut(slot) else { continue };
             let was_ready = connection.has_input();
             connection.wake(event);
@@ -236,14 +237,14 @@ impl Links {
         self.give_up_dial(now, addr);
     }
 
-    fn link(&mut self, now: Instant, addr: &Addr) -> &mut Link {
+    fn link(&mut self, now: Instant, addr: &Addr) -> &mut PeerLink {
         if self.links.len() == self.max_links && !self.links.contains_key(addr) {
             let (idlest, _) =
                 self.links.iter().min_by_key(|(_, link)| link.last_used).expect("there is no link to close");
             self.links.remove(&idlest.clone());
         }
         let state = State::Down { retry_at: now };
-        let new = Link { state, waiting: Vec::new(), last_used: now, failures: 0, last_warning: None };
+        let new = PeerLink { state, waiting: Vec::new(), last_used: now, failures: 0, last_warning: None };
         let link = self.links.entry(addr.clone()).or_insert(new);
         link.last_used = now;
         link
@@ -289,7 +290,7 @@ impl Links {
 
     fn add(&mut self, mut connection: PeerConnection) -> io::Result<usize> {
         let slot = self.connections.vacant_key();
-        connection.register(&self.registry, Source::Link(slot))?;
+        connection.register(&self.registry, Source::PeerLink(slot))?;
         self.ready.push(slot);
         self.fed.push(slot);
         Ok(self.connections.insert(connection))
@@ -357,7 +358,7 @@ impl Links {
     }
 }
 
-impl Link {
+impl PeerLink {
     /// Whether a warning is due. If so, it is counted as given.
     fn may_warn(&mut self, now: Instant) -> bool {
         let is_due = self.last_warning.is_none_or(|at| now > at + WARNING_INTERVAL);
@@ -450,7 +451,7 @@ mod tests {
 
     /// A node's links, and a listener that stands for another node, whose address is the higher.
     struct Pair {
-        links: Links,
+        links: PeerLinks,
         poll: Poll,
         listener: TcpListener,
         peer: Addr,
@@ -461,7 +462,8 @@ mod tests {
             let (poll, listener) = (Poll::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
             let (to_loop, _inbox) = InboxSender::new(poll.registry()).unwrap();
             let links =
-                Links::new("0:1".into(), Membership::default(), to_loop, poll.registry().try_clone().unwrap()).unwrap();
+                PeerLinks::new("0:1".into(), Membership::default(), to_loop, poll.registry().try_clone().unwrap())
+                    .unwrap();
             listener.set_nonblocking(true).unwrap();
             Pair { links, poll, peer: listener.local_addr().unwrap().to_string().as_str().into(), listener }
         }
@@ -613,7 +615,8 @@ mod tests {
         let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(8));
         let (to_loop, _inbox) = InboxSender::new(poll.registry()).unwrap();
         let mut links =
-            Links::new("here:1".into(), Membership::default(), to_loop, poll.registry().try_clone().unwrap()).unwrap();
+            PeerLinks::new("here:1".into(), Membership::default(), to_loop, poll.registry().try_clone().unwrap())
+                .unwrap();
         let (listener, began) = (TcpListener::bind("127.0.0.1:0").unwrap(), Instant::now());
         let to = listener.local_addr().unwrap().to_string().as_str().into();
         links.send(began, &to, repeat(0));

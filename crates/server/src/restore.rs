@@ -178,7 +178,7 @@ impl Successor<'_> {
         let began_late = cluster.0 != source.cluster() && fence.as_ref().is_ok_and(|it| it.state().began_late);
         ensure!(
             !began_late || self.has_stopped(cluster),
-            "cluster {id} was founded by an earlier release, so its nodes may hold no lease. Stop each for good, and give \
+            "cluster {id} was founded by an earlier version, so its nodes may hold no lease. Stop each for good, and give \
              --stopped {id}"
         );
         match fence {

@@ -55,8 +55,8 @@ impl Total {
 /// A shard with a long *backlog* of receipts does not list them. It is shown every shard's cursors, and adds them up itself.
 pub struct Tally {
     totals: BTreeMap<Currency, Total>,
-    /// The receipts that are still in doubt, by their payees' shards.
-    in_doubt: BTreeMap<Marker, Vec<Unacknowledged>>,
+    /// The receipts that are still unresolved, by their payees' shards.
+    unresolved: BTreeMap<Marker, Vec<Unacknowledged>>,
     /// The backlogs that are still to be added up, with their streams, and those streams' cursors so far.
     backlogs: BTreeMap<Marker, Vec<Stream>>,
     cursors: Cursors,
@@ -68,10 +68,10 @@ impl Tally {
         let mut cuts: Vec<_> = cuts.into_iter().collect();
         cuts.sort_by_key(|cut| cut.marker.prefix.first());
         let mut tally =
-            Tally { totals: BTreeMap::new(), in_doubt: BTreeMap::new(), backlogs, cursors: Cursors::default() };
+            Tally { totals: BTreeMap::new(), unresolved: BTreeMap::new(), backlogs, cursors: Cursors::default() };
         for cut in &cuts {
             if !tally.backlogs.is_empty() {
-                tally.in_doubt.entry(cut.marker).or_default();
+                tally.unresolved.entry(cut.marker).or_default();
             }
             for &(currency, supply) in &cut.supplies {
                 tally.add(currency, |total| &mut total.supply, supply.get());
@@ -82,7 +82,7 @@ impl Tally {
             for receipt in &cut.receipts {
                 let owner = cuts[..cuts.partition_point(|cut| cut.marker.prefix.first() <= receipt.payee)].last();
                 let owner = owner.expect("an audit's cuts do not cover every key").marker;
-                tally.in_doubt.entry(owner).or_default().push(receipt.clone());
+                tally.unresolved.entry(owner).or_default().push(receipt.clone());
             }
         }
         tally
@@ -90,7 +90,7 @@ impl Tally {
 
     /// The shards whose cursors are still needed, each with the streams in question.
     pub fn questions(&self) -> impl Iterator<Item = (Marker, Vec<Stream>)> {
-        self.in_doubt.iter().map(|(&owner, receipts)| {
+        self.unresolved.iter().map(|(&owner, receipts)| {
             let mut streams: Vec<_> = receipts.iter().map(|receipt| receipt.stream).collect();
             streams.dedup();
             streams.extend(self.backlogs.values().flatten());
@@ -100,7 +100,7 @@ impl Tally {
 
     /// Takes the answer to one of those questions, which must come from the same cut.
     pub fn judge(&mut self, owner: Marker, cursors: &Cursors) {
-        for receipt in self.in_doubt.remove(&owner).unwrap_or_default() {
+        for receipt in self.unresolved.remove(&owner).unwrap_or_default() {
             if receipt.is_in_flight(cursors) {
                 self.add(receipt.currency, |total| &mut total.in_flight, receipt.amount.get());
             }
@@ -123,7 +123,7 @@ impl Tally {
 
     /// None while any question or backlog is open.
     pub fn totals(&self) -> Option<Vec<Total>> {
-        (self.in_doubt.is_empty() && self.backlogs.is_empty()).then(|| self.totals.values().copied().collect())
+        (self.unresolved.is_empty() && self.backlogs.is_empty()).then(|| self.totals.values().copied().collect())
     }
 
     fn add(&mut self, currency: Currency, column: fn(&mut Total) -> &mut u64, amount: u64) {

@@ -111,7 +111,7 @@ impl FromStr for TransferId {
     }
 }
 
-/// The key of an earlier transfer or hold, as text names it. It may be any UUID, since earlier releases took any 128 bits in frames.
+/// The key of an earlier transfer or hold, as text names it. It may be any UUID, since earlier versions took any 128 bits in frames.
 #[derive(Clone, Copy, Debug)]
 pub struct UsedKey(pub TransferId);
 

@@ -38,7 +38,7 @@ pub enum Hello {
 pub enum FrameError {
     #[error("a frame of {bytes} bytes is over the limit of {limit}; send less at once, and HTTP to the HTTP port")]
     TooLong { bytes: usize, limit: usize },
-    #[error("the other end speaks wire version {0}, and this program speaks version {VERSION}; use matching releases")]
+    #[error("the other end speaks wire version {0}, and this program speaks version {VERSION}; use matching builds")]
     Version(u8),
     #[error("the frame is not a Pennyrail message; check the address, and send HTTP to the HTTP port")]
     Garbage,

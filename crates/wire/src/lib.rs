@@ -37,8 +37,8 @@ pub use frame::{
 pub use peer::health::{Health, PacketCounts};
 pub use peer::op::{NodeCapacity, Order, PeerOp};
 pub use peer::packet::{
-    Birth, Create, Envelope, Gossip, Jumps, LatestBoot, Packet, Payload, PeerMessage, RaftEntry, RaftMessage, Room,
-    SnapshotEnd, SnapshotSlice,
+    Birth, Create, Envelope, Gossip, Jumps, LatestBoot, MemoryQuota, Packet, Payload, PeerMessage, RaftEntry,
+    RaftMessage, SnapshotEnd, SnapshotSlice,
 };
 pub use request::{Op, Relay, Request, Response};
 pub use stored::backup::{BackupName, BackupProgress, BackupStatus, CopyProgress, Manifest, PartId, ShardCopy};

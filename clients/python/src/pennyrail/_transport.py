@@ -2,7 +2,7 @@
 
 Invariant: every attempt has the same key and the same bytes, and only what has the ledger's own form counts as an
 answer: a success with its call's fields, or a problem with a known code and that code's status. So a proxy's own
-page is never taken for a success or a rejection, and neither is a later release's code or the outcome of another key.
+page is never taken for a success or a rejection, and neither is a later version's code or the outcome of another key.
 A refusal says whether an earlier attempt may have reached a node, which may act on it yet.
 """
 
@@ -62,7 +62,7 @@ class Transport:
         self._nodes = [node.rstrip("/") for node in nodes]
         # Whether a call with no time for two nodes has run out of it since the last answer. Half of the calls then ask the
         # first node last. They are chosen by chance, so that no pattern of calls keeps in step with the choice.
-        self._doubts_first = False
+        self._suspects_first = False
         self._timeout = timeout
         self._attempt_timeout = attempt_timeout
         token = token.removeprefix("\ufeff").strip()
@@ -93,7 +93,7 @@ class Transport:
         content = None if body is None else json.dumps(body).encode()
         deadline = time.monotonic() + self._timeout
         attempt_timeout, backoff = self._attempt_timeout + node_wait, _MIN_BACKOFF
-        is_brief, passes_first = self._timeout < 2 * attempt_timeout, self._doubts_first and random.random() < 0.5
+        is_brief, passes_first = self._timeout < 2 * attempt_timeout, self._suspects_first and random.random() < 0.5
         reason, is_retry = "no node was asked", False
         # The last reason that a node itself gave for waiting. It says more than a later silence, or refusal of the token.
         excuse: str | None = None
@@ -103,7 +103,7 @@ class Transport:
             for node in [*others, first] if passes_first else [first, *others]:
                 left = deadline - time.monotonic()
                 if left <= 0:
-                    self._doubts_first |= is_brief
+                    self._suspects_first |= is_brief
                     raise NoAnswer(f"no answer in {self._timeout} s; {_with_excuse(reason, excuse)}")
                 url, timeout = node + path, min(attempt_timeout, left, _MAX_ATTEMPT)
                 result = self._attempt(method, url, form, headers, content, key if is_named else None, timeout)
@@ -119,7 +119,7 @@ class Transport:
                     # A node that is cut off may not have heard of a new token.
                     unauthorized, reason = result, f"{node}: {result}"
                 else:
-                    self._nodes, self._doubts_first = [node, *self._others(node)], False
+                    self._nodes, self._suspects_first = [node, *self._others(node)], False
                     if isinstance(result, Refused):
                         raise RefusedRetry(result.problem, result.replayed) if is_retry else result
                     return result
@@ -157,7 +157,7 @@ class Transport:
         replayed = fields.get("idempotent-replayed") == "true"
         if _is_success(body, status, form) and _is_about(key, body.get("id")):
             return Answer(body, replayed)
-        # The nodes of earlier releases name no key in a rejection.
+        # The nodes of earlier versions name no key in a rejection.
         if not _is_problem(body, status) or not _is_about(key, fields.get("idempotency-key", key)):
             return _Failure(f"a {status} that is not the ledger's")
         is_known = STATUSES.get(body["code"]) == status

@@ -349,7 +349,7 @@ TransferStatus: TypeAlias = Literal["committed", "settled"]
 
 UsedKey: TypeAlias = str
 """
-The idempotency key of an earlier transfer or hold. One that an earlier release took may be a UUID of any version.
+The idempotency key of an earlier transfer or hold. One that an earlier build took may be a UUID of any version.
 """
 
 

@@ -2,7 +2,7 @@
 //! same ones, and the ledger itself tells a later run what an earlier one did.
 //!
 //! **Invariant:** the payments from one account to another take their keys in order, and a key is sent only once the one
-//! before it is known to have an outcome. So one key at most is in doubt, however many runs have been interrupted, and
+//! before it is known to have an outcome. So one key at most has an unknown outcome, however many runs have been interrupted, and
 //! whoever sends that key shuts out every delayed packet.
 
 use std::time::{Duration, SystemTime};

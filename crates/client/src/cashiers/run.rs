@@ -169,7 +169,7 @@ impl<'a> Run<'a> {
         conflict.map_or(Ok(unsettled), Err)
     }
 
-    /// Fails unless the run has begun, and nothing that it has sent can still arrive. A conflict leaves no payment in doubt.
+    /// Fails unless the run has begun, and nothing that it has sent can still arrive. A conflict leaves no payment's outcome unknown.
     pub fn check_can_go_on(&self, so_far: &Result<(), Error>) -> Result<(), Error> {
         match so_far {
             Err(error) if !self.has_begun() || !matches!(error, Error::Conflict(_)) => Err(error.clone()),

@@ -219,9 +219,9 @@ fn segments(machine: &Machine) -> Vec<String> {
     machine.folder.list().unwrap().into_iter().filter(|name| name.starts_with("log-")).collect()
 }
 
-/// Machines whose node has been killed after `last`, with the log as each earlier release wrote it. Release 0.1.0 filled
+/// Machines whose node has been killed after `last`, with the log as each earlier version wrote it. Version 0.1.0 filled
 /// segments with zeros, and counted them in the label. The one before it counted none, and left what an earlier use had left.
-fn of_earlier_releases(last: u64) -> [Machine; 2] {
+fn of_earlier_versions(last: u64) -> [Machine; 2] {
     [0, 0xab].map(|unused| {
         let machine = Machine::default();
         commit_and_trim(&mut machine.start(), 1..=last);
@@ -242,9 +242,9 @@ fn of_earlier_releases(last: u64) -> [Machine; 2] {
 }
 
 #[test]
-fn a_log_of_an_earlier_release_opens_whole_and_counts_as_broken_without_a_witness() {
+fn a_log_of_an_earlier_version_opens_whole_and_counts_as_broken_without_a_witness() {
     for last in 1..30 {
-        for mut machine in of_earlier_releases(last) {
+        for mut machine in of_earlier_versions(last) {
             machine.lose_power(0);
             let run = machine.start();
             assert_eq!(run.standing, Standing::Unvouched);
@@ -255,8 +255,8 @@ fn a_log_of_an_earlier_release_opens_whole_and_counts_as_broken_without_a_witnes
 
 /// That release may have begun the boot by dropping a broken record, and have left no trace of it.
 #[test]
-fn what_is_not_vouched_for_in_a_boot_that_an_earlier_release_began_may_lack_a_broken_record() {
-    for mut machine in of_earlier_releases(5) {
+fn what_is_not_vouched_for_in_a_boot_that_an_earlier_version_began_may_lack_a_broken_record() {
+    for mut machine in of_earlier_versions(5) {
         let mut run = machine.start();
         assert_eq!((&run.standing, run.has_broken_log), (&Standing::Vouched, true));
         commit_and_trim(&mut run, 6..=45);
@@ -268,7 +268,7 @@ fn what_is_not_vouched_for_in_a_boot_that_an_earlier_release_began_may_lack_a_br
 #[test]
 fn an_upgrade_of_a_disk_that_is_vouched_for_breaks_nothing_even_if_its_first_start_crashes() {
     for steps in 0..40 {
-        for mut machine in of_earlier_releases(VOUCHING) {
+        for mut machine in of_earlier_versions(VOUCHING) {
             machine.folder.fail_after(Some(steps));
             drop(machine.try_start());
             machine.folder.fail_after(None);

@@ -33,7 +33,7 @@ pub struct BinaryClients {
     end: Duration,
     /// Only a request for routes has no ticket.
     sessions: Vec<Session<Option<Ticket>>>,
-    links: Links,
+    links: ClientSockets,
     replies: Vec<(Ticket, Reply)>,
     /// Holds each client's entry of `next_ticks`, and perhaps later ones that it no longer needs.
     timers: BinaryHeap<Reverse<(Duration, usize)>>,
@@ -47,7 +47,7 @@ impl BinaryClients {
     /// Connects every client of `part` to every node.
     pub fn connect(scenario: &Scenario, part: Part, nodes: &[Addr], credentials: Credentials) -> Result<BinaryClients> {
         let (entropy, clients) = (RandomState::new(), part.clients(scenario.clients.count));
-        let mut links = Links {
+        let mut links = ClientSockets {
             hello: Hello::Client(credentials.secret().clone()),
             sockets: Sockets::new(credentials)?,
             by_client: vec![FxHashMap::default(); clients.len()],
@@ -155,13 +155,13 @@ impl Clients for BinaryClients {
 }
 
 /// Each client's own connection to each node.
-struct Links {
+struct ClientSockets {
     hello: Hello,
     sockets: Sockets<(usize, Addr)>,
     by_client: Vec<FxHashMap<Addr, usize>>,
 }
 
-impl Links {
+impl ClientSockets {
     /// Connects every client to `node`, with the handshakes of TLS.
     fn warm_up(&mut self, node: &Addr) -> io::Result<()> {
         for clients in Vec::from_iter(0..self.by_client.len()).chunks(OPENED_AT_ONCE) {

@@ -73,7 +73,7 @@ impl Shard {
             Step::Seal(handoff) => self.seal(handoff)?,
             Step::Repack { handoff, spoiled } => self.state.giving_of(handoff)?.repack(&self.store, spoiled)?,
             Step::Abort(handoff) => self.abort(handoff)?,
-            Step::Release(marker) => self.release(marker)?,
+            Step::Discard(marker) => self.discard(marker)?,
         }
         Ok(Applied::Done)
     }
@@ -156,8 +156,8 @@ impl Shard {
         Ok(())
     }
 
-    /// A group that serves nothing needs no release: its replicas are dropped once it is superseded.
-    fn release(&mut self, proof: Marker) -> Result<(), Refusal> {
+    /// A group that serves nothing needs no discard: its replicas are dropped once it is superseded.
+    fn discard(&mut self, proof: Marker) -> Result<(), Refusal> {
         let ShardState::Serving(marker, role) = &mut self.state else { return Err(Refusal::Stale) };
         let handoff = match role {
             HandoffRole::Giving(giving) if giving.is_sealed() => giving.handoff(),
@@ -167,7 +167,7 @@ impl Shard {
         if !handoff.is_ended_by(proof) {
             return Err(Refusal::Stale);
         }
-        assert!(!handoff.moving().overlaps(marker.prefix), "a release would drop records that the shard still serves");
+        assert!(!handoff.moving().overlaps(marker.prefix), "a discard would drop records that the shard still serves");
         *role = HandoffRole::Free;
         self.store.clear(handoff.moving());
         self.cursors = self.cursors.clipped(marker.prefix);

@@ -179,7 +179,7 @@ impl Shard {
         if let Some(remembered) = remembered {
             return Progress::Found(QueryResult::Outcome(Some(Box::new(remembered))));
         }
-        if !self.store.is_in_doubt(key, self.store.account(query.account()), id, known) {
+        if !self.store.needs_look_up(key, self.store.account(query.account()), id, known) {
             return Progress::Absent(Absence::as_of(&self.store, key));
         }
         let bucket = self.store.prefix_of(key).first();
@@ -196,7 +196,7 @@ impl Search {
     /// For a statement that starts from a caller's cursor, in a ledger that was restored. The cursor may name a file that
     /// the earlier cluster wrote after the cut, whose entries were lost. So the page starts from the file in which the
     /// bucket's own catalogue has that entry, and fails if there is none.
-    pub fn doubting_cursor(self) -> Search {
+    pub fn distrusting_cursor(self) -> Search {
         match (self.query, self.goal) {
             (
                 Query::Statement { from: Some(Bookmark { place: Place::Archive(_), .. }), .. },

@@ -195,7 +195,7 @@ impl Store {
     }
 
     /// Whether an id that is not remembered may still have been used, for all that `absence` proves.
-    pub fn is_in_doubt(&self, key: Key, payer: Option<StoredAccount>, id: TransferId, absence: Absence) -> bool {
+    pub fn needs_look_up(&self, key: Key, payer: Option<StoredAccount>, id: TransferId, absence: Absence) -> bool {
         self.may_have_forgotten(key, payer, id) && !absence.is_current(self, key)
     }
 

@@ -209,7 +209,7 @@ impl<'a> World<'a> {
         let Some(handoff) = shard.giving().map(Giving::handoff).or(shard.taking().map(Taking::handoff)) else { return };
         let proof = self.markers.iter().filter(|&&marker| handoff.is_ended_by(marker)).choose(&mut self.rng);
         if let Some(&marker) = proof {
-            self.step(group, Step::Release(marker));
+            self.step(group, Step::Discard(marker));
         } else if handoff.giver.group == group {
             self.give(handoff);
         }

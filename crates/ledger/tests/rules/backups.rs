@@ -32,7 +32,7 @@ fn a_cut_between_a_seal_and_its_activation_is_refused() {
 }
 
 #[test]
-fn a_giver_that_was_not_released_is_restored_without_what_it_gave() {
+fn a_giver_that_has_not_discarded_its_records_is_restored_without_what_it_gave() {
     let mut giver = funded(&[under("0", 0), under("1", 0)]);
     // This gives every key a cursor, which two shards must not both have when they merge.
     let mark = giver.next_mark(1).unwrap();

@@ -37,11 +37,11 @@ fn frozen_records_go_only_on_proof_that_they_are_served_elsewhere() {
     let (_, mut high) = begin_split(&mut low, 2);
     finish(&mut low, &mut high);
     for no_proof in [marker("", 1, 1), low.marker()] {
-        assert_eq!(low.step(Step::Release(no_proof.unwrap())), Err(Refusal::Stale));
+        assert_eq!(low.step(Step::Discard(no_proof.unwrap())), Err(Refusal::Stale));
     }
     assert_eq!(low.begin(Receiver::New(GroupId(4))), Err(Refusal::Busy));
     let top = split(&mut high, 3);
-    low.step(Step::Release(top.marker().unwrap())).unwrap();
+    low.step(Step::Discard(top.marker().unwrap())).unwrap();
     assert_eq!(low.accounts() + high.accounts() + top.accounts(), 4);
     assert!(low.giving().is_none());
 }
@@ -71,9 +71,9 @@ fn an_abort_is_visible_in_the_givers_marker() {
     let before = low.digest();
     let handoff = begin_merge(&mut high, &mut low);
     low.import(handoff, [high.pack(u32::MAX)]).unwrap();
-    assert_eq!(low.step(Step::Release(high.marker().unwrap())), Err(Refusal::Stale));
+    assert_eq!(low.step(Step::Discard(high.marker().unwrap())), Err(Refusal::Stale));
     high.step(Step::Abort(handoff)).unwrap();
-    low.step(Step::Release(high.marker().unwrap())).unwrap();
+    low.step(Step::Discard(high.marker().unwrap())).unwrap();
     assert_eq!(low.digest(), before);
 }
 
@@ -89,7 +89,7 @@ fn a_handoff_must_fit_both_groups_as_they_are_now() {
     assert_eq!(quarter.step(Step::Expect(own)), Err(Refusal::Stale));
     assert_eq!(quarter.import(own, low.parcels()), Err(Refusal::Stale));
 
-    low.step(Step::Release(quarter.marker().unwrap())).unwrap();
+    low.step(Step::Discard(quarter.marker().unwrap())).unwrap();
     begin_merge(&mut quarter, &mut low);
     assert_eq!(low.begin(Receiver::New(GroupId(4))), Err(Refusal::Busy));
     finish(&mut quarter, &mut low);
@@ -165,7 +165,7 @@ fn parcels_stay_small_however_big_the_bucket_or_the_backlog() {
     low.step(Step::Seal(handoff)).unwrap();
     assert!(low.parcels().last().unwrap().contents.len() < 100, "the closing parcel holds only what changed");
     high.import(handoff, low.parcels()).unwrap();
-    low.step(Step::Release(high.marker().unwrap())).unwrap();
+    low.step(Step::Discard(high.marker().unwrap())).unwrap();
     assert!(low.sweep(), "one sweep does not free it all");
 
     let mut low = funded(&[till, a]);

@@ -192,7 +192,7 @@ impl World {
         assert_eq!(receiver.import(handoff, self.owner.parcels()), Ok(Applied::Done));
         let mut giver = std::mem::replace(&mut self.owner, receiver);
         if handoff.is_split() {
-            giver.step(Step::Release(self.owner.marker().unwrap())).unwrap();
+            giver.step(Step::Discard(self.owner.marker().unwrap())).unwrap();
             self.other = Some(giver);
         }
     }
@@ -201,7 +201,7 @@ impl World {
         self.owner.step(Step::Abort(handoff)).unwrap();
         self.other.take_if(|_| handoff.is_split());
         if let Some(sibling) = &mut self.other {
-            sibling.step(Step::Release(self.owner.marker().unwrap())).unwrap();
+            sibling.step(Step::Discard(self.owner.marker().unwrap())).unwrap();
         }
     }
 
@@ -222,8 +222,8 @@ impl World {
 
     fn has_outdated_proof(&self) -> bool {
         self.proofs.iter().enumerate().any(|(key, &proof)| {
-            let is_in_doubt = self.owner.needs_look_up(self.payer, self.transfer(key).id, proof);
-            is_in_doubt && proof != Absence::default() && self.first_outcome(key).is_none()
+            let needs_look_up = self.owner.needs_look_up(self.payer, self.transfer(key).id, proof);
+            needs_look_up && proof != Absence::default() && self.first_outcome(key).is_none()
         })
     }
 

@@ -56,7 +56,7 @@ fn an_opener_at_any_moment_of_a_copy_moves_with_its_account() {
         (0..steps).for_each(|_| _ = giver.pack(1));
         calls[4..].iter().for_each(|call| _ = giver.run(call.clone()).unwrap());
         finish(&mut giver, &mut receiver);
-        giver.step(Step::Release(receiver.marker().unwrap())).unwrap();
+        giver.step(Step::Discard(receiver.marker().unwrap())).unwrap();
         assert_remembers(&mut receiver);
 
         merge(receiver, &mut giver);

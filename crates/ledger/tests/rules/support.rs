@@ -135,7 +135,7 @@ pub fn finish(giver: &mut Shard, receiver: &mut Shard) {
 pub fn split(giver: &mut Shard, group: u64) -> Shard {
     let (_, mut receiver) = begin_split(giver, group);
     finish(giver, &mut receiver);
-    giver.step(Step::Release(receiver.marker().unwrap())).unwrap();
+    giver.step(Step::Discard(receiver.marker().unwrap())).unwrap();
     receiver
 }
 

@@ -169,7 +169,7 @@ impl Round {
                 self.cuts.insert(sums.marker.group, (sums, Some(streams)));
             }
             (Answer::InFlight(Some(sums)), Some(tally)) => tally.add_backlog(sums.0, &sums.1),
-            // After a merge the key's new owner answers with its own marker, so the old owner's receipts stay in doubt.
+            // After a merge the key's new owner answers with its own marker, so the old owner's receipts stay unresolved.
             (Answer::Cursors(Some((owner, cursors))), Some(tally)) => tally.judge(owner, &cursors),
             _ => self.has_failed = true,
         }

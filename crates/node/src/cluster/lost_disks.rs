@@ -8,19 +8,19 @@
 //! Another shard may need that disk for its majority. So an operator who has copied it can take it back, at its own node.
 //!
 //! Format 3 has no message and no record for a fate. There it is sent as the watermark of a stream that no shard can have,
-//! and logged as the room of a node that cannot exist. A release without format 4 takes no harm from either.
+//! and logged as the quota of a node that cannot exist. A version without format 4 takes no harm from either.
 
 use std::collections::BTreeMap;
 
 use ledger::{Key, MARKS, Stream, Watermark};
-use wire::{DiskFate, DiskId, Format, Gossip, PeerMessage, Room};
+use wire::{DiskFate, DiskId, Format, Gossip, MemoryQuota, PeerMessage};
 
 use crate::{
     Effect,
     env::{Env, wal::Record},
 };
 
-/// The node whose rooms are fates. The domain is reserved, so it is no real node's address.
+/// The node whose quotas are fates. The domain is reserved, so it is no real node's address.
 pub(crate) const NOWHERE: &str = "lost-disk.invalid:0";
 
 #[derive(Default)]
@@ -38,9 +38,9 @@ impl LostDisks {
         std::mem::replace(known, fate.version.max(*known)) < fate.version
     }
 
-    /// Takes a fate that format 3 has logged as a room of [`NOWHERE`].
-    pub fn merge_room(&mut self, room: Room) {
-        self.merge(DiskFate { disk: DiskId(room.accounts), version: room.replicas });
+    /// Takes a fate that format 3 has logged as a quota of [`NOWHERE`].
+    pub fn merge_quota(&mut self, quota: MemoryQuota) {
+        self.merge(DiskFate { disk: DiskId(quota.accounts), version: quota.replicas });
     }
 
     pub fn give_up(&mut self, disk: DiskId, env: &mut Env) {
@@ -107,7 +107,10 @@ fn record(fate: DiskFate, format: Format) -> Record {
     if format >= Format::V4 {
         return Record::DiskFate(fate);
     }
-    Record::Room(NOWHERE.into(), Room { replicas: fate.version, accounts: fate.disk.0, unarchived: 0, even_part: 0 })
+    Record::MemoryQuota(
+        NOWHERE.into(),
+        MemoryQuota { replicas: fate.version, accounts: fate.disk.0, unarchived: 0, even_part: 0 },
+    )
 }
 
 fn stop_reason(disk: DiskId) -> String {

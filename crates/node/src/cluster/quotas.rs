@@ -1,22 +1,22 @@
 //! What each node's memory allows the shards that it votes in. A follower must apply whatever is committed, so their
 //! leaders refuse for it.
 //!
-//! **Invariant:** a node's last word on its [`Room`] holds until its next, through its silence and through this node's
+//! **Invariant:** a node's last word on its [`MemoryQuota`] holds until its next, through its silence and through this node's
 //! restarts. It stays true meanwhile, since it bounds what the shards may hold, and not what may be added to them.
 //!
-//! A node tells each of its *fellows*, the nodes that vote in some shard with it. A fellow has a replica of every shard
+//! A node tells the other voters of each of its shards. Such a voter has a replica of every shard
 //! that the word is about, so it can add them up for itself. While a shard comes or goes the two may count different ones,
-//! so the fellow takes only a word about as many as it counts, and adds a newcomer's size to the last one.
+//! so the voter takes only a word about as many as it counts, and adds a newcomer's size to the last one.
 
 use std::collections::BTreeMap;
 
-use wire::{Addr, PeerMessage, Room, Roster};
+use wire::{Addr, MemoryQuota, PeerMessage, Roster};
 
 use crate::env::{Env, wal::Record};
 
-/// A room that has not changed is told again after so many reviews, in case the message was lost.
+/// A quota that has not changed is told again after so many reviews, in case the message was lost.
 const REVIEWS_PER_REPEAT: u64 = 5;
-/// A room is logged again once it has changed by one part in this many.
+/// A quota is logged again once it has changed by one part in this many.
 const LOGGED_PRECISION: u64 = 64;
 
 /// What some replicas hold together.
@@ -28,15 +28,15 @@ pub(crate) struct Held {
 }
 
 impl Held {
-    /// The room for these replicas, on a node that holds `all`: what they hold, and their part of what is left.
-    pub fn room(self, all: Held, env: &Env) -> Room {
+    /// The quota for these replicas, on a node that holds `all`: what they hold, and their part of what is left.
+    pub fn quota(self, all: Held, env: &Env) -> MemoryQuota {
         let replicas = all.replicas.max(1);
         let bound = |held: u64, total: u64, limit: u64| {
             let left = (i128::from(limit) - i128::from(total)) * i128::from(self.replicas) / i128::from(replicas);
             (i128::from(held) + left).max(0) as u64
         };
         let limits = &env.config.limits;
-        Room {
+        MemoryQuota {
             replicas: self.replicas,
             accounts: bound(self.accounts, all.accounts, limits.max_accounts),
             unarchived: bound(self.unarchived, all.unarchived, limits.max_unarchived),
@@ -61,14 +61,14 @@ impl Restraint {
 
     /// Files are early from a quarter of the node's limit, transfers stop at the limit, and credits at twice that. A shard
     /// with less than an even part goes on, so that a busy one does not stop a quiet one.
-    fn of(held: Held, room: Room) -> Restraint {
-        let parts = room.even_part.saturating_mul(held.replicas);
+    fn of(held: Held, quota: MemoryQuota) -> Restraint {
+        let parts = quota.even_part.saturating_mul(held.replicas);
         let from = |threshold: u64, bound: u64| if held.unarchived >= threshold { bound } else { u64::MAX };
         Restraint {
-            refuses_accounts: held.replicas > 0 && held.accounts >= room.accounts,
-            file_at: from(room.unarchived.saturating_sub(parts - parts / 4), room.even_part / 4),
-            transfers_until: from(room.unarchived, room.even_part),
-            credits_until: from(room.unarchived.saturating_add(parts), room.even_part),
+            refuses_accounts: held.replicas > 0 && held.accounts >= quota.accounts,
+            file_at: from(quota.unarchived.saturating_sub(parts - parts / 4), quota.even_part / 4),
+            transfers_until: from(quota.unarchived, quota.even_part),
+            credits_until: from(quota.unarchived.saturating_add(parts), quota.even_part),
         }
     }
 
@@ -82,22 +82,22 @@ impl Restraint {
     }
 }
 
-pub(crate) struct Rooms {
-    /// Each fellow's last word, and the last that is in the log.
-    heard: BTreeMap<Addr, Room>,
-    logged: BTreeMap<Addr, Room>,
+pub(crate) struct MemoryQuotas {
+    /// Each other voter's last word, and the last that is in the log.
+    heard: BTreeMap<Addr, MemoryQuota>,
+    logged: BTreeMap<Addr, MemoryQuota>,
     /// What this node held with each, when it last weighed that.
     shared: BTreeMap<Addr, Held>,
     /// What this node last told each.
-    told: BTreeMap<Addr, Room>,
+    told: BTreeMap<Addr, MemoryQuota>,
     reviews: u64,
     /// Of the nodes that are short of memory, this one included.
     restraints: BTreeMap<Addr, Restraint>,
 }
 
-impl Rooms {
-    pub fn new(logged: BTreeMap<Addr, Room>) -> Rooms {
-        Rooms {
+impl MemoryQuotas {
+    pub fn new(logged: BTreeMap<Addr, MemoryQuota>) -> MemoryQuotas {
+        MemoryQuotas {
             heard: logged.clone(),
             logged,
             shared: BTreeMap::new(),
@@ -113,66 +113,68 @@ impl Rooms {
         restraints.fold(Restraint::NONE, Restraint::and)
     }
 
-    /// Whether that node, which is this one or a fellow, has no room for more accounts.
+    /// Whether that node, which is this one or another voter, has no room for more accounts.
     pub fn is_full(&self, node: &Addr) -> bool {
         self.restraints.get(node).is_some_and(|it| it.refuses_accounts)
     }
 
-    pub fn hear(&mut self, from: &Addr, room: Room, env: &mut Env) {
-        if self.shared.get(from).is_none_or(|held| held.replicas != room.replicas) {
+    pub fn hear(&mut self, from: &Addr, quota: MemoryQuota, env: &mut Env) {
+        if self.shared.get(from).is_none_or(|held| held.replicas != quota.replicas) {
             return;
         }
-        let numbers = |room: &Room| [room.accounts, room.unarchived, room.even_part].into_iter();
-        let is_near = |old: &Room| numbers(old).zip(numbers(&room)).all(|(a, b)| a.abs_diff(b) <= a / LOGGED_PRECISION);
+        let numbers = |quota: &MemoryQuota| [quota.accounts, quota.unarchived, quota.even_part].into_iter();
+        let is_near =
+            |old: &MemoryQuota| numbers(old).zip(numbers(&quota)).all(|(a, b)| a.abs_diff(b) <= a / LOGGED_PRECISION);
         if !self.logged.get(from).is_some_and(is_near) {
-            env.wal.append(&Record::Room(from.clone(), room));
-            self.logged.insert(from.clone(), room);
+            env.wal.append(&Record::MemoryQuota(from.clone(), quota));
+            self.logged.insert(from.clone(), quota);
         }
-        self.heard.insert(from.clone(), room);
+        self.heard.insert(from.clone(), quota);
     }
 
-    /// Compares what this node holds, in `all` and with each fellow, with the room that there is for it.
+    /// Compares what this node holds, in `all` and with each other voter, with the quota that there is for it.
     pub fn weigh(&mut self, all: Held, shared: &BTreeMap<&Addr, Held>, env: &Env) {
-        for (&fellow, &held) in shared {
-            let Some(before) = self.shared.get_mut(fellow) else {
-                self.shared.insert(fellow.clone(), held);
+        for (&voter, &held) in shared {
+            let Some(before) = self.shared.get_mut(voter) else {
+                self.shared.insert(voter.clone(), held);
                 continue;
             };
             // A shard that goes takes no room with it, since its accounts may have been merged into one that stays.
-            if let Some(room) = self.heard.get_mut(fellow).filter(|_| before.replicas < held.replicas) {
-                room.accounts = room.accounts.saturating_add(held.accounts).saturating_sub(before.accounts);
-                room.unarchived = room.unarchived.saturating_add(held.unarchived).saturating_sub(before.unarchived);
+            if let Some(quota) = self.heard.get_mut(voter).filter(|_| before.replicas < held.replicas) {
+                quota.accounts = quota.accounts.saturating_add(held.accounts).saturating_sub(before.accounts);
+                quota.unarchived = quota.unarchived.saturating_add(held.unarchived).saturating_sub(before.unarchived);
             }
             *before = held;
         }
-        let fellows = shared.iter().filter_map(|(&fellow, &held)| Some((fellow, held, *self.heard.get(fellow)?)));
-        let nodes = fellows.chain([(&env.config.addr, all, all.room(all, env))]);
-        let restraints = nodes.map(|(node, held, room)| (node, Restraint::of(held, room)));
+        let others = shared.iter().filter_map(|(&voter, &held)| Some((voter, held, *self.heard.get(voter)?)));
+        let nodes = others.chain([(&env.config.addr, all, all.quota(all, env))]);
+        let restraints = nodes.map(|(node, held, quota)| (node, Restraint::of(held, quota)));
         self.restraints =
             restraints.filter(|(_, it)| *it != Restraint::NONE).map(|(node, it)| (node.clone(), it)).collect();
     }
 
-    /// Forgets the nodes that are fellows no longer, and tells the others of this node's room, if it has any limit.
+    /// Forgets the nodes that have ceased to vote beside this one, and tells the others of this node's quota, if it has any limit.
     pub fn review(&mut self, all: Held, shared: &BTreeMap<&Addr, Held>, env: &mut Env) {
-        for rooms in [&mut self.heard, &mut self.logged, &mut self.told] {
-            rooms.retain(|node, _| shared.contains_key(node));
+        for quotas in [&mut self.heard, &mut self.logged, &mut self.told] {
+            quotas.retain(|node, _| shared.contains_key(node));
         }
         self.shared.retain(|node, _| shared.contains_key(node));
         if env.config.limits.max_accounts == u64::MAX && env.config.limits.max_unarchived == u64::MAX {
             return;
         }
         self.reviews += 1;
-        for (&fellow, held) in shared {
-            let room = held.room(all, env);
-            if self.told.insert(fellow.clone(), room) != Some(room) || self.reviews.is_multiple_of(REVIEWS_PER_REPEAT) {
-                env.output.send(fellow, PeerMessage::Room(room));
+        for (&voter, held) in shared {
+            let quota = held.quota(all, env);
+            if self.told.insert(voter.clone(), quota) != Some(quota) || self.reviews.is_multiple_of(REVIEWS_PER_REPEAT)
+            {
+                env.output.send(voter, PeerMessage::MemoryQuota(quota));
             }
         }
     }
 
     /// The records that a checkpoint writes.
     pub fn restate(&self) -> impl Iterator<Item = Record> {
-        self.logged.iter().map(|(node, &room)| Record::Room(node.clone(), room))
+        self.logged.iter().map(|(node, &quota)| Record::MemoryQuota(node.clone(), quota))
     }
 }
 
@@ -184,24 +186,24 @@ mod tests {
     use crate::{env::wal::Wal, testing};
 
     #[test]
-    fn a_shard_that_comes_or_goes_takes_none_of_a_fellows_room() {
+    fn a_shard_that_comes_or_goes_takes_none_of_a_voters_quota() {
         let mut env = Env::new(testing::config("a"), testing::IDENTITY, None, Wal::new(0, 1), Duration::ZERO);
-        let (mut rooms, fellow) = (Rooms::new(BTreeMap::new()), Addr::from("b"));
-        let refuses = |rooms: &mut Rooms, replicas, accounts, env: &Env| {
+        let (mut quotas, voter) = (MemoryQuotas::new(BTreeMap::new()), Addr::from("b"));
+        let refuses = |quotas: &mut MemoryQuotas, replicas, accounts, env: &Env| {
             let held = Held { replicas, accounts, unarchived: 0 };
-            rooms.weigh(held, &BTreeMap::from([(&fellow, held)]), env);
-            rooms.restraints.get(&fellow).is_some_and(|it| it.refuses_accounts)
+            quotas.weigh(held, &BTreeMap::from([(&voter, held)]), env);
+            quotas.restraints.get(&voter).is_some_and(|it| it.refuses_accounts)
         };
-        let room = |replicas, accounts| Room { replicas, accounts, unarchived: 1000, even_part: 100 };
-        assert!(!refuses(&mut rooms, 1, 100, &env));
-        rooms.hear(&fellow, room(1, 110), &mut env);
+        let quota = |replicas, accounts| MemoryQuota { replicas, accounts, unarchived: 1000, even_part: 100 };
+        assert!(!refuses(&mut quotas, 1, 100, &env));
+        quotas.hear(&voter, quota(1, 110), &mut env);
 
-        // This node is the first to count a second shard, and the fellow is the first to stop counting it.
-        assert!(!refuses(&mut rooms, 2, 500, &env));
-        rooms.hear(&fellow, room(1, 110), &mut env);
-        assert!(!refuses(&mut rooms, 2, 509, &env) && refuses(&mut rooms, 2, 510, &env));
+        // This node is the first to count a second shard, and the voter is the first to stop counting it.
+        assert!(!refuses(&mut quotas, 2, 500, &env));
+        quotas.hear(&voter, quota(1, 110), &mut env);
+        assert!(!refuses(&mut quotas, 2, 509, &env) && refuses(&mut quotas, 2, 510, &env));
 
         // A merge holds the giver's accounts twice, and then drops the giver.
-        assert!(refuses(&mut rooms, 2, 900, &env) && !refuses(&mut rooms, 1, 500, &env));
+        assert!(refuses(&mut quotas, 2, 900, &env) && !refuses(&mut quotas, 1, 500, &env));
     }
 }

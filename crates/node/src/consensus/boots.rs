@@ -1,4 +1,4 @@
-//! Each replica remembers its fellows' latest boots, and so gives away an old copy that a witness has vouched for.
+//! Each replica remembers the other voters' latest boots, and so gives away an old copy that a witness has vouched for.
 //!
 //! **Invariant:** once a replica has been vouched for by an election in a later boot, no folder from an earlier one
 //! counts in another election as vouched for.

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use raft::eraftpb::Message;
 use wire::{Addr, LatestBoot, PeerMessage, ReplicaId};
 
-/// What a replica knows of its own boots and its fellows'.
+/// What a replica knows of its own boots and the other voters'.
 #[derive(Clone, Default)]
 pub(crate) struct Boots {
     /// Every boot that it has named or heard of, unless another of them supersedes that one.

@@ -16,18 +16,18 @@ use wire::{Addr, Condition, TokenId};
 use self::archive::Archive;
 pub(crate) use self::{
     network::{Network, NetworkMut, network},
-    pending::{CensusRpc, Check, HOLD_TIMEOUT, LeaderRpc, LongRead, PendingRequest, RPC_TIMEOUT, RpcTag, View},
+    pending::{CensusRpc, Check, LeaderRpc, LongRead, PENDING_TIMEOUT, PendingRequest, RPC_TIMEOUT, RpcTag, View},
     placing::Placing,
 };
 use crate::{
-    cluster::{gossip::Hints, overlay::Overlay, peers::Peers, quotas::Rooms},
+    cluster::{gossip::Hints, overlay::Overlay, peers::Peers, quotas::MemoryQuotas},
     env::Env,
     flow::{
         batching::BatchTimer,
         budget::Budget,
         delay::QueueingDelay,
         intake::Intake,
-        links::Links,
+        links::CopyLinks,
         pacing::Pacing,
         readers::Readers,
         waits::{Wait, Waits},
@@ -46,12 +46,12 @@ pub(crate) struct Context {
     pub archive: Archive,
     pub lease: lease::Leaseholder,
     pub load: NodeLoad,
-    pub rooms: Rooms,
+    pub quotas: MemoryQuotas,
     pub batch_timer: BatchTimer,
     pub delay: QueueingDelay,
     pub intake: Intake,
     pub budget: Budget,
-    pub links: Links,
+    pub links: CopyLinks,
     pub pacing: Pacing,
     pub readers: Readers<LongRead>,
     pub waits: Waits,
@@ -125,6 +125,6 @@ impl Context {
 
     /// Queues a read until the node has time for it. It is refused if its token's other reads keep it waiting too long.
     pub fn read_in_turn(&mut self, token: TokenId, read: LongRead) {
-        self.readers.push(token, self.env.now + HOLD_TIMEOUT, read);
+        self.readers.push(token, self.env.now + PENDING_TIMEOUT, read);
     }
 }

@@ -9,7 +9,7 @@ use crate::{env::output::Caller, flow::waits::Wait};
 
 /// How long a node holds a request that is waiting for an owner or for a credit, before it answers "try again".
 /// The gap after a seal, and a leadership transfer, normally end well within this.
-pub(crate) const HOLD_TIMEOUT: Duration = Duration::from_millis(100);
+pub(crate) const PENDING_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// How long a call to another node is retried. After this, whoever made it is told so and decides afresh.
 pub(crate) const RPC_TIMEOUT: Duration = Duration::from_secs(1);
@@ -23,7 +23,7 @@ pub(crate) struct PendingRequest {
     pub op: Op,
     /// Whether this node may forward it to another, rather than redirect the caller.
     pub relay: Relay,
-    /// Its arrival plus [`HOLD_TIMEOUT`].
+    /// Its arrival plus [`PENDING_TIMEOUT`].
     pub deadline: Duration,
     /// The result of looking up its payee or currency, once that is done. `Unchecked` means that nobody answered.
     pub checked: Option<Payee>,
@@ -35,7 +35,7 @@ pub(crate) struct PendingRequest {
 
 impl PendingRequest {
     pub fn arrival(&self) -> Duration {
-        self.deadline - HOLD_TIMEOUT
+        self.deadline - PENDING_TIMEOUT
     }
 
     pub fn findings(&self) -> &Findings {

@@ -8,8 +8,8 @@ use std::{collections::VecDeque, sync::Arc};
 use ledger::Timestamp;
 use serde::{Deserialize, Serialize};
 use wire::{
-    Addr, Boot, ClusterConfig, Create, Format, LatestBoot, NodeRecord, Policy, RaftEntry, ReplicaId, Room, SnapshotEnd,
-    Token,
+    Addr, Boot, ClusterConfig, Create, Format, LatestBoot, MemoryQuota, NodeRecord, Policy, RaftEntry, ReplicaId,
+    SnapshotEnd, Token,
 };
 
 use crate::{Effect, LogWrite, SnapshotId};
@@ -64,7 +64,7 @@ pub(crate) enum Record {
         caveat: Caveat,
     },
     /// What that node last said of its memory. Since [`Format::V3`].
-    Room(Addr, Room),
+    MemoryQuota(Addr, MemoryQuota),
     /// Since [`Format::V4`].
     DiskFate(wire::DiskFate),
     /// Since [`Format::V4`].

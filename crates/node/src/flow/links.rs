@@ -33,9 +33,9 @@ const MAX_IDLE_MESSAGE_BYTES: u64 = 256 << 10;
 const FORGET_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub(crate) struct Links(BTreeMap<Addr, Link>);
+pub(crate) struct CopyLinks(BTreeMap<Addr, CopyLink>);
 
-pub(crate) struct Link {
+pub(crate) struct CopyLink {
     /// Counts of bytes. A marker is such a count, and so far smaller than the random name of any copy.
     sent: u64,
     carried: u64,
@@ -48,9 +48,9 @@ pub(crate) struct Link {
     used: Duration,
 }
 
-impl Links {
-    pub fn to(&mut self, node: &Addr, now: Duration) -> &mut Link {
-        let link = self.0.entry(node.clone()).or_insert_with(|| Link {
+impl CopyLinks {
+    pub fn to(&mut self, node: &Addr, now: Duration) -> &mut CopyLink {
+        let link = self.0.entry(node.clone()).or_insert_with(|| CopyLink {
             sent: 0,
             carried: 0,
             markers: VecDeque::new(),
@@ -85,7 +85,7 @@ impl Links {
     }
 }
 
-impl Link {
+impl CopyLink {
     /// Whether a copy may send. One that has not begun needs half of the window free, so that those under way end first.
     pub fn has_room(&self, has_begun: bool) -> bool {
         self.sent - self.carried < if has_begun { self.window } else { self.window / 2 }
@@ -110,7 +110,7 @@ impl Link {
         }
     }
 
-    /// Counts a slice, which the new [marker](Link::marker) must follow.
+    /// Counts a slice, which the new [marker](CopyLink::marker) must follow.
     pub fn count(&mut self, bytes: usize, now: Duration) {
         self.sent += bytes as u64;
         self.markers.push_back((self.sent, now));

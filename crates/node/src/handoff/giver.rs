@@ -1,4 +1,4 @@
-//! Drives a handoff from the giving side: expect, copy, seal, activate, release.
+//! Drives a handoff from the giving side: expect, copy, seal, activate, discard.
 //!
 //! **Invariant:** only what the giver's log has committed is ever sent, and the closing parcel exists only after
 //! the seal. So the receiver cannot be activated while the giver serves, whoever drives, however late. Nothing
@@ -317,7 +317,7 @@ impl Giver {
                 .hints
                 .ending(handoff)
                 .filter(|_| handoff.is_split() && !net.env.is_at_failpoint(handoff, Stage::Activated));
-            return ending.map(|route| Step::Release(route.marker));
+            return ending.map(|route| Step::Discard(route.marker));
         }
         if let Some(reason) = self.reason_to_abort(giving, net) {
             net.decided(group.id, format!("abort the handoff of {:?}: {reason}", handoff.moving()));
@@ -426,7 +426,7 @@ impl Giver {
 /// needs none, since its whole group is deleted.
 pub(crate) fn drop_staging(group: &Group, hints: &Hints) -> Option<Step> {
     let handoff = group.shard.taking().map(|taking| taking.handoff()).filter(|handoff| !handoff.is_split())?;
-    hints.ending(handoff).map(|route| Step::Release(route.marker))
+    hints.ending(handoff).map(|route| Step::Discard(route.marker))
 }
 
 fn import(giving: &Giving, parcel: Parcel) -> PeerOp {

@@ -15,7 +15,7 @@ use wire::Format;
 use super::{rollback::RollbackCheck, rounds::Rounds};
 use crate::{
     ArchiveTask,
-    cluster::{gossip::Hints, peers::Peers, quotas::Rooms},
+    cluster::{gossip::Hints, peers::Peers, quotas::MemoryQuotas},
     context::archive::Archive,
     env::Env,
     flow::{
@@ -46,7 +46,7 @@ pub(crate) struct ArchivingContext<'a> {
     pub archive: &'a Archive,
     pub clock: &'a Clock,
     pub peers: &'a Peers,
-    pub rooms: &'a Rooms,
+    pub quotas: &'a MemoryQuotas,
 }
 
 pub(crate) struct Archiving {
@@ -143,9 +143,9 @@ impl Archiving {
     }
 
     /// Whether a new transfer may add its records, the payer's and the payees'. If so, they are counted.
-    pub fn admits_transfer(&mut self, terms: &Terms, group: &Group, rooms: &Rooms, env: &Env) -> bool {
+    pub fn admits_transfer(&mut self, terms: &Terms, group: &Group, quotas: &MemoryQuotas, env: &Env) -> bool {
         let shard = &group.shard;
-        shard.served_unarchived() < rooms.restraint(group.consensus.roster()).transfers_until
+        shard.served_unarchived() < quotas.restraint(group.consensus.roster()).transfers_until
             && self.backpressure.admits(
                 max_records_of(terms),
                 shard.served_unarchived(),
@@ -203,7 +203,7 @@ impl Archiving {
         cx: &mut ArchivingContext,
     ) -> bool {
         let (shard, limits) = (&group.shard, &cx.env.config.limits);
-        let file_rows = cx.rooms.restraint(group.consensus.roster()).file_at.clamp(1, limits.file_rows);
+        let file_rows = cx.quotas.restraint(group.consensus.roster()).file_at.clamp(1, limits.file_rows);
         let link_rows = cx.archive.file_limit.rows();
         match &mut self.state {
             State::Resting | State::Collecting if !rollback.has_passed(shard) => return false,

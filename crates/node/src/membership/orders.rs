@@ -4,17 +4,17 @@
 //! only if it is later than every order about the same thing that was confirmed before. The only exception is a node that
 //! knows of no other.
 //!
-//! The *keepers* are the voters of the first key's shard. A majority of them must sync each order, so any two orders meet
-//! at one. A keeper that has a later order says so, and the caller then tries again, with a higher version. Gossip spreads
+//! A majority of the voters of the first key's shard must sync each order, so any two orders meet
+//! at one. A voter that has a later order says so, and the caller then tries again, with a higher version. Gossip spreads
 //! an order to the other nodes, whether or not it is ever confirmed. A voter whose folder may be empty or old does not count.
 //! Later voters [inherit](super::succession) every order.
 //!
 //! An edit of the policy must also keep the fields that it does not name. So only that shard's leader makes one: it first
-//! has the present policy kept, which brings any later one to light, and then the edited one. Keepers take a policy only
+//! has the present policy kept, which brings any later one to light, and then the edited one. Voters take a policy only
 //! from their leader, and its version begins with the leader's term, so a deposed leader's edit can undo nothing.
 //!
 //! A drain, its undoing and a removal take two rounds too, and are made by that leader in the same
-//! way. So one that was never confirmed is outbid by any that follows it. The keepers tell of every node's record, and the
+//! way. So one that was never confirmed is outbid by any that follows it. The voters tell of every node's record, and the
 //! machines that a drain leaves are counted after each round. Of two drains, one at least then sees the other.
 //! The same leader also makes a [release](super::release), once the node has offered it.
 //!
@@ -45,7 +45,7 @@ const TERM_SHIFT: u32 = 32;
 #[derive(Default)]
 pub(crate) struct Orders {
     next_id: u64,
-    /// Orders that too few keepers have synced yet.
+    /// Orders that too few voters have synced yet.
     copying: BTreeMap<u64, Copying>,
     /// Callers who are answered once the log write with that number is synced here, each with its order and its answer.
     syncing: Vec<(u64, Caller, Order, News, Answer)>,
@@ -59,7 +59,7 @@ enum News {
     AllRecords,
 }
 
-/// Why the keepers are asked to sync an order.
+/// Why the voters are asked to sync an order.
 #[derive(Clone, Copy)]
 enum Round {
     Upgraded,
@@ -81,7 +81,7 @@ struct Copying {
     round: Round,
     /// For a write of the whole policy, those that its caller knows.
     known: Vec<PolicyDigest>,
-    /// How many more keepers must sync it, and how many may still answer.
+    /// How many more voters must sync it, and how many may still answer.
     needed: usize,
     unanswered: usize,
 }
@@ -96,7 +96,7 @@ impl Orders {
         net: &mut NetworkMut,
     ) {
         let hints = &*net.hints;
-        self.ask_keepers(
+        self.ask_voters(
             caller,
             Order::Policy(hints.policy_version(), hints.policy()),
             Round::BeforeEdit(edit),
@@ -121,7 +121,7 @@ impl Orders {
         let version = (hints.policy_version() + 1).max(least);
         let policy = edit.applied_to(hints.policy());
         hints.adopt_policy((version, policy), env);
-        self.ask_keepers(caller, Order::Policy(version, policy), Round::Edited, known, groups, net);
+        self.ask_voters(caller, Order::Policy(version, policy), Round::Edited, known, groups, net);
     }
 
     pub fn assign(&mut self, caller: Caller, node: &Addr, intent: Intent, groups: &impl Groups, net: &mut NetworkMut) {
@@ -129,7 +129,7 @@ impl Orders {
         let Some(record) = net.hints.node_records().get(node) else {
             return net.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
         };
-        self.ask_keepers(caller, Order::Node(record.clone()), Round::BeforeAssigning(intent), Vec::new(), groups, net);
+        self.ask_voters(caller, Order::Node(record.clone()), Round::BeforeAssigning(intent), Vec::new(), groups, net);
     }
 
     /// Takes a node's offer to be released, or its withdrawal. An offer stands only while the record that it names is the latest.
@@ -145,7 +145,7 @@ impl Orders {
         let present = net.hints.node_records()[&named.addr].clone();
         let wanted = if is_withdrawn { Intent::Serve } else { Intent::Released };
         let wanted = (present == named && named.intent == Intent::Serve).then_some(wanted);
-        self.ask_keepers(caller, Order::Node(present), Round::BeforeSettling(wanted), Vec::new(), groups, net);
+        self.ask_voters(caller, Order::Node(present), Round::BeforeSettling(wanted), Vec::new(), groups, net);
     }
 
     fn settle_offer(
@@ -162,7 +162,7 @@ impl Orders {
         };
         hints.settle(node, wanted, least, env);
         let node_record = hints.node_records()[node].clone();
-        self.ask_keepers(caller, Order::Node(node_record), Round::Settled, Vec::new(), groups, net);
+        self.ask_voters(caller, Order::Node(node_record), Round::Settled, Vec::new(), groups, net);
     }
 
     fn change_intent(
@@ -182,15 +182,15 @@ impl Orders {
             return env.output.answer(caller, answer);
         }
         let node_record = hints.node_records()[node].clone();
-        self.ask_keepers(caller, Order::Node(node_record), Round::Assigned, Vec::new(), groups, net);
+        self.ask_voters(caller, Order::Node(node_record), Round::Assigned, Vec::new(), groups, net);
     }
 
     /// An order that changed nothing is copied too: it may be the retry of one that is on this disk alone.
     pub fn copy_order(&mut self, caller: Caller, order: Order, groups: &impl Groups, net: &mut NetworkMut) {
-        self.ask_keepers(caller, order, Round::Upgraded, Vec::new(), groups, net);
+        self.ask_voters(caller, order, Round::Upgraded, Vec::new(), groups, net);
     }
 
-    fn ask_keepers(
+    fn ask_voters(
         &mut self,
         caller: Caller,
         order: Order,
@@ -200,14 +200,15 @@ impl Orders {
         net: &mut NetworkMut,
     ) {
         let roster = groups.first_led().map(|group| group.consensus.roster().clone());
-        let Some((keepers, needed)) = roster.map(|roster| net.hints.keepers(&net.env.config.addr, &roster)) else {
+        let Some((voters, needed)) = roster.map(|roster| net.hints.voters_on_orders(&net.env.config.addr, &roster))
+        else {
             return net.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
         };
-        let (id, unanswered) = (self.next_id, keepers.len());
+        let (id, unanswered) = (self.next_id, voters.len());
         self.next_id += 1;
-        for keeper in keepers {
+        for voter in voters {
             let work = Work { op: Op::Peer(PeerOp::KeepForLeader(Box::new(order.clone()))), token: TokenId::NONE };
-            let (target, deadline) = (Target::Node(keeper), net.env.now + RPC_TIMEOUT);
+            let (target, deadline) = (Target::Node(voter), net.env.now + RPC_TIMEOUT);
             let (now, routes, tag) = (net.env.now, net.hints.routes(), RpcTag::Order(id));
             net.calls.start_direct(now, routes, work, target, deadline, tag);
         }
@@ -237,7 +238,7 @@ impl Orders {
         self.syncing.push((net.env.wal.latest(), caller, order, news, Answer::Done));
     }
 
-    pub fn heard_from_keeper(&mut self, id: u64, answer: Answer, groups: &impl Groups, net: &mut NetworkMut) {
+    pub fn heard_from_voter(&mut self, id: u64, answer: Answer, groups: &impl Groups, net: &mut NetworkMut) {
         let Some(mut copying) = self.copying.remove(&id) else { return };
         copying.unanswered -= 1;
         copying.needed -= usize::from(answer == Answer::Done);

@@ -5,10 +5,10 @@
 //! It is Raft's own argument, with the orders sent beside the log. They go at the head of any packet that has one of these
 //! messages of that shard, so the receiver syncs them no later than the message.
 //!
-//! - **A vote.** A keeper takes an order only while it follows the leader that made it, so before it votes for another.
+//! - **A vote.** A voter takes an order only while it follows the leader that made it, so before it votes for another.
 //!   Every later leader therefore has the order.
 //! - **A new roster.** The quorums of two successive rosters meet, and a roster is proposed only once the one before is
-//!   committed. So before an order's keepers can become too few, a quorum has synced it again.
+//!   committed. So before an order's voters can become too few, a quorum has synced it again.
 //! - **A leader's first entry.** After a power cut that entry vouches for a voter, whose folder may be an old copy.
 //!
 //! No handoff moves the first key, since a split's giver keeps the lower half, and a merge's receiver has it already.

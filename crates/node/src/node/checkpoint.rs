@@ -42,7 +42,7 @@ impl Node {
         cx.env.wal.append(&Record::Format(cx.env.format));
         let time = cx.clock.restate();
         let joined = cx.env.cluster_config.map(Record::Joined).into_iter();
-        let joined = joined.chain(cx.rooms.restate());
+        let joined = joined.chain(cx.quotas.restate());
         let tokens = self.tokens.all().cloned().map(Record::Token);
         let tombstones =
             self.tombstones.iter().copied().map(Record::Dropped).chain(self.lost_disks.restate(cx.env.format));

@@ -20,7 +20,7 @@ use wire::{Answer, DataOp, Op, PeerMessage, Request, RouteVersion, Unavailable};
 use crate::{
     ClientId,
     cluster::peers::Peers,
-    context::HOLD_TIMEOUT,
+    context::PENDING_TIMEOUT,
     env::{Env, output::Caller},
     flow::delay::QueueingDelay,
     replica::set::Replicas,
@@ -85,7 +85,7 @@ impl Inquiries {
             return self.answer_inquiry(caller, answer, evidence, env);
         }
         if self.held.len() >= env.config.limits.open_requests {
-            let answer = evidence.answer(key, known, now.saturating_sub(HOLD_TIMEOUT), env);
+            let answer = evidence.answer(key, known, now.saturating_sub(PENDING_TIMEOUT), env);
             return env.output.answer(caller, answer.unwrap_or(Answer::Retry(Unavailable::Crowded)));
         }
         // A node with no replica of the shard gets no heartbeats, so it asks the leader for a sign of life.
@@ -99,7 +99,7 @@ impl Inquiries {
         // A crowd's question about a lost shard is not held, or its caller would ask another node meanwhile.
         let is_lost =
             evidence.route_to(key).and_then(|route| self.fruitless.get(&route)).is_some_and(|it| it.seems_lost(now));
-        let arrival = if is_lost { now.saturating_sub(HOLD_TIMEOUT) } else { now };
+        let arrival = if is_lost { now.saturating_sub(PENDING_TIMEOUT) } else { now };
         self.held.push(Inquiry { caller, key, known, arrival });
     }
 
@@ -115,7 +115,7 @@ impl Inquiries {
                     evidence.route_to(inquiry.key).and_then(|route| self.fruitless.remove(&route));
                     answer
                 }
-                None if now >= inquiry.arrival + HOLD_TIMEOUT => {
+                None if now >= inquiry.arrival + PENDING_TIMEOUT => {
                     Answer::Retry(self.note_fruitless(&inquiry, evidence, env))
                 }
                 None => {

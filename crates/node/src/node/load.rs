@@ -26,13 +26,13 @@ pub(super) fn weigh_memory(replicas: &Replicas, tells: bool, cx: &mut Context) {
         add_to(&mut all);
         let voters = &group.consensus.roster().voters;
         if voters.iter().any(|voter| voter.replica == group.consensus.id()) {
-            let fellows = voters.iter().filter(|voter| voter.addr != cx.env.config.addr);
-            fellows.for_each(|voter| add_to(shared.entry(&voter.addr).or_default()));
+            let others = voters.iter().filter(|voter| voter.addr != cx.env.config.addr);
+            others.for_each(|voter| add_to(shared.entry(&voter.addr).or_default()));
         }
     }
-    cx.rooms.weigh(all, &shared, &cx.env);
+    cx.quotas.weigh(all, &shared, &cx.env);
     if tells {
-        cx.rooms.review(all, &shared, &mut cx.env);
+        cx.quotas.review(all, &shared, &mut cx.env);
     }
 }
 

@@ -87,7 +87,7 @@ impl Replica {
         })
     }
 
-    /// Whether this is the giver of a merge that a failpoint keeps from being released.
+    /// Whether this is the giver of a merge that a failpoint keeps from being dropped.
     fn is_at_failpoint(&self, env: &Env) -> bool {
         self.group.shard.giving().is_some_and(|giving| env.is_at_failpoint(giving.handoff(), Stage::Activated))
     }
@@ -101,7 +101,7 @@ impl Replica {
     fn discard(mut self, cx: &mut Context) {
         if let Some(leader) = self.leader.take() {
             let merged = self.group.shard.giving().map(|giving| giving.handoff());
-            // The giver of a merge is released by being dropped.
+            // The giver of a merge discards its records by being dropped.
             if let Some(handoff) = merged.filter(|&handoff| cx.hints.ending(handoff).is_some()) {
                 cx.env.output.note(Note::Handoff { handoff, stage: Stage::Activated });
                 cx.env.output.note(Note::Handoff { handoff, stage: Stage::Released });

@@ -1,7 +1,7 @@
 //! The operator's last resort for a group that can elect nobody: to vouch for a disk on the operator's own word.
 //!
 //! Little here can check that the operator is right, so as few replicas as possible are trusted. A group that has a
-//! leader replaces its unvouched replicas instead, and none of those is trusted. Nor is one that its fellows have shown to
+//! leader replaces its unvouched replicas instead, and none of those is trusted. Nor is one that the other voters have shown to
 //! be an old copy. One whose log ended in a broken record may have lost a payment that it acknowledged, which the operator
 //! cannot know, so it is trusted only on the further word that such a loss is accepted.
 //!
@@ -26,7 +26,7 @@ use crate::{
 pub(super) const NEEDS_SECRET: &str = "no token can run `trust`, since old folders may lack its revocation; put the nodes' \
                                        secret, from `node/secret` in the credentials, in PENNYRAIL_TOKEN";
 const NEEDS_NAMES: &str =
-    "`trust` must name the disks that it gives up; run this node's release of `pennyrail trust --lost`";
+    "`trust` must name the disks that it gives up; run this node's version of `pennyrail trust --lost`";
 
 impl Node {
     /// Vouches for the stranded replicas that are meant, and says how many there were.
@@ -179,7 +179,7 @@ mod tests {
         node.replicas.iter().map(|(id, replica)| (id.0, replica.group.consensus.is_vouched())).collect()
     }
 
-    /// Earlier releases made such replicas for an earlier boot, so a folder may hold one that is no old copy.
+    /// Earlier versions made such replicas for an earlier boot, so a folder may hold one that is no old copy.
     #[test]
     fn a_replica_that_remembers_nothing_is_gone_before_it_can_vote_or_be_trusted() {
         let born = replica(1, roster(1, [1, 2, 3], None));

@@ -14,7 +14,7 @@ use routing::{Target, Work};
 use wire::{Answer, DataOp, Op, Unavailable};
 
 use crate::{
-    context::{HOLD_TIMEOUT, Network, PendingRequest, RPC_TIMEOUT, RpcTag},
+    context::{Network, PENDING_TIMEOUT, PendingRequest, RPC_TIMEOUT, RpcTag},
     env::Env,
     flow::waits::Waits,
 };
@@ -115,6 +115,6 @@ impl Refunds {
         };
         request.findings.get_or_insert_default().original = Some(original);
         // It arrives afresh, so that a slow archive is not taken for a slow node.
-        Some(PendingRequest { deadline: env.now + HOLD_TIMEOUT, ..request })
+        Some(PendingRequest { deadline: env.now + PENDING_TIMEOUT, ..request })
     }
 }

@@ -16,7 +16,7 @@ use wire::{Answer, DataOp, Op, PeerOp, Unavailable};
 
 use super::timeouts::CREDIT_WITHIN;
 use crate::{
-    cluster::quotas::Rooms,
+    cluster::quotas::MemoryQuotas,
     context::PendingRequest,
     env::Env,
     group::Group,
@@ -50,10 +50,10 @@ impl IncomingDeliveries {
         proposals: &mut Proposals,
         awaiting: &[PendingRequest],
         group: &Group,
-        rooms: &Rooms,
+        quotas: &MemoryQuotas,
         env: &mut Env,
     ) {
-        let restraint = rooms.restraint(group.consensus.roster());
+        let restraint = quotas.restraint(group.consensus.roster());
         // A shard that takes many payments is owed as many credits, which must keep up with them.
         let limit = MAX_ENTRIES * env.config.limits.batch_commands + proposals.len();
         let budget = MAX_ARCHIVE_BUDGETS.saturating_mul(env.config.limits.unarchived_records);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::context::{HOLD_TIMEOUT, RPC_TIMEOUT};
+use crate::context::{PENDING_TIMEOUT, RPC_TIMEOUT};
 
 /// How long a delivery that no caller waits for may wait for an entry that goes anyway.
 pub(super) const CREDIT_WITHIN: Duration = Duration::from_millis(10);
@@ -15,7 +15,7 @@ pub(super) const LEVELLING_INTERVAL: Duration = Duration::from_millis(250);
 
 const _: () = {
     // A delivery that waits for room outlasts the wait of those that have filled it.
-    assert!(CREDIT_WITHIN.as_millis() < HOLD_TIMEOUT.as_millis());
+    assert!(CREDIT_WITHIN.as_millis() < PENDING_TIMEOUT.as_millis());
     // A delivery is proposed or refused before its sender gives up on it.
-    assert!(HOLD_TIMEOUT.as_millis() + CREDIT_WITHIN.as_millis() < RPC_TIMEOUT.as_millis());
+    assert!(PENDING_TIMEOUT.as_millis() + CREDIT_WITHIN.as_millis() < RPC_TIMEOUT.as_millis());
 };

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::{HashSecret, MAX_DEPTH, Restore, Timestamp};
-use wire::{Addr, Birth, Boot, ClusterConfig, Create, Format, Intent, NodeRecord, Policy, ReplicaId, Room};
+use wire::{Addr, Birth, Boot, ClusterConfig, Create, Format, Intent, MemoryQuota, NodeRecord, Policy, ReplicaId};
 
 use super::replay::{Damaged, Loading, Recovered};
 use crate::{
@@ -28,7 +28,7 @@ pub struct Recovery {
     pub(crate) time: Option<Timestamp>,
     pub(crate) jumps: wire::Jumps,
     pub(crate) tokens: Tokens,
-    pub(crate) rooms: BTreeMap<Addr, Room>,
+    pub(crate) quotas: BTreeMap<Addr, MemoryQuota>,
     pub(crate) replicas: BTreeMap<ReplicaId, Recovered>,
     pub(crate) lost_disks: LostDisks,
     pub(crate) tombstones: BTreeSet<ReplicaId>,
@@ -86,8 +86,8 @@ impl Recovery {
             Record::Time(time) => self.time = Some(time),
             Record::Jumps(jumps) => self.jumps = jumps,
             Record::Archive(_) => {}
-            Record::Room(node, room) if node.as_str() == NOWHERE => self.lost_disks.merge_room(room),
-            Record::Room(node, room) => _ = self.rooms.insert(node, room),
+            Record::MemoryQuota(node, quota) if node.as_str() == NOWHERE => self.lost_disks.merge_quota(quota),
+            Record::MemoryQuota(node, quota) => _ = self.quotas.insert(node, quota),
             Record::Fenced => self.is_fenced = true,
             Record::DiskFate(fate) => _ = self.lost_disks.merge(fate),
             Record::Created(origin) => {

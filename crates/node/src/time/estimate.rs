@@ -34,10 +34,10 @@ pub(crate) enum Standing {
 
 pub(super) struct Estimate {
     pub standing: Standing,
-    /// Until `is_keeper`, it is only a time that has passed, such as the last one in the log.
+    /// Until `keeps_time`, it is only a time that has passed, such as the last one in the log.
     pub kept: Option<Running>,
     /// Whether the kept time has been carried over the node's own outage, so that it may vouch for it.
-    pub is_keeper: bool,
+    pub keeps_time: bool,
     /// The sum of the gaps that the kept time has not been carried over.
     pub missed: Duration,
     /// The earliest and the latest that the wall clocks allow.
@@ -58,7 +58,7 @@ impl Estimate {
         Estimate {
             standing: Standing::Unknown,
             kept: logged.map(|origin| Running { origin, own }),
-            is_keeper: false,
+            keeps_time: false,
             missed: Duration::from_millis(u64::MAX / 2),
             earliest: wall,
             latest: wall,
@@ -70,7 +70,7 @@ impl Estimate {
     }
 
     pub fn own_reading(&self, own: Timestamp) -> Reading {
-        Reading { wall: Bounds::exactly(own), kept: self.kept.filter(|_| self.is_keeper).map(|kept| kept.at(own)) }
+        Reading { wall: Bounds::exactly(own), kept: self.kept.filter(|_| self.keeps_time).map(|kept| kept.at(own)) }
     }
 
     pub fn kept(&self, own: Timestamp) -> Option<Timestamp> {
@@ -91,7 +91,7 @@ impl Estimate {
         let witnesses = readings.iter().filter(|it| it.wall.low <= high.plus(MAX_SKEW) || !is_borne_out(it, readings));
         let inherited = lower_median(witnesses.filter_map(|it| Some(it.kept?.low)));
         let logged = self.kept(own).filter(|&kept| kept > high.plus(MAX_SKEW));
-        let kept = if self.is_keeper { self.kept(own).max(inherited) } else { inherited.or(logged) };
+        let kept = if self.keeps_time { self.kept(own).max(inherited) } else { inherited.or(logged) };
         self.pending_jumps = self.jumps;
         let disputed = kept.filter(|_| !is_vouched(most.time, readings)).filter(|&kept| {
             let step = if kept < low { Standing::SteppedForward } else { Standing::SteppedBack };
@@ -114,12 +114,12 @@ impl Estimate {
         if disputed.is_none() {
             (self.standing, self.step, self.missed) = (Standing::Confirmed, None, Duration::ZERO);
         }
-        self.is_keeper |= disputed.is_none() || inherited.is_some();
+        self.keeps_time |= disputed.is_none() || inherited.is_some();
         let counts = readings.iter().filter_map(|it| it.kept).map(|it| it.low).filter(|&it| it <= latest);
         let origin = disputed.unwrap_or_else(|| counts.fold(low, Timestamp::max));
         self.kept = Some(Running { origin, own });
         self.latest = Running { origin: latest.max(disputed.unwrap_or_default()), own };
-        self.leeway = if self.is_keeper { Duration::ZERO } else { MAX_OUTAGE };
+        self.leeway = if self.keeps_time { Duration::ZERO } else { MAX_OUTAGE };
     }
 
     /// Goes by the clocks in reach, which may all be wrong.
@@ -128,19 +128,19 @@ impl Estimate {
         let guess = self.guess(credible, own);
         let borne_out = lower_median(credible.iter().filter(|it| is_borne_out(it, credible)).map(|it| it.wall.low));
         // The node vouches for the time in its log, so that a peer whose count is behind that learns so.
-        self.is_keeper |= credible.iter().all(|it| it.kept.is_none()) && readings.iter().any(|it| it.kept.is_some());
+        self.keeps_time |= credible.iter().all(|it| it.kept.is_none()) && readings.iter().any(|it| it.kept.is_some());
         if let Some(time) = borne_out {
             // One peer may be wrong, so it carries the kept time no further than this node's wall clock has gone too.
             let reached = self.kept(own).map_or(own, |kept| kept.max(own)).min(time);
-            let origin = self.kept(own).filter(|_| self.is_keeper).map_or(reached, |kept| kept.max(reached));
+            let origin = self.kept(own).filter(|_| self.keeps_time).map_or(reached, |kept| kept.max(reached));
             self.kept = Some(Running { origin, own });
             if time <= origin.plus(MAX_JITTER) {
-                (self.is_keeper, self.missed) = (true, Duration::ZERO);
+                (self.keeps_time, self.missed) = (true, Duration::ZERO);
             }
         }
         let kept = self.kept(own).unwrap_or_default();
         // Either of a node's two times may be the right one. One that keeps none is held against this node's log.
-        let logged = if self.is_keeper { Timestamp::default() } else { kept };
+        let logged = if self.keeps_time { Timestamp::default() } else { kept };
         let earliest = readings.iter().map(|it| it.wall.low.max(it.kept.map_or(logged, |kept| kept.low))).min();
         self.earliest = Running { origin: earliest.unwrap_or(own), own };
         self.latest = Running { origin: guess.max(kept), own };

@@ -274,7 +274,7 @@ impl Clock {
             }
             (self.checked_at, self.check) = (check.began, None);
         } else if self.estimate.standing == Standing::Unknown {
-            // Entries wait neither for the nodes that the last check waited for in vain, nor after a power cut for a keeper.
+            // Entries wait neither for the nodes that the last check waited for in vain, nor after a power cut for one that keeps time.
             let is_down =
                 |node| self.silent.contains(node) && self.peers.get(node).is_none_or(|it| it.heard < self.checked_at);
             let have_all_started = readings.iter().all(|it| it.kept.is_none());
@@ -348,7 +348,7 @@ impl Clock {
 
     /// The kept time, if this node can vouch for it to others.
     pub fn vouched(&self) -> Option<Timestamp> {
-        self.kept().filter(|_| self.estimate.is_keeper)
+        self.kept().filter(|_| self.estimate.keeps_time)
     }
 
     /// The best guess, for what does no harm if it is early or late.

@@ -79,7 +79,7 @@ pub enum Command {
     Remove(Remote<nodes::Remove>),
     /// Show or change when shards split, merge and move by themselves, and how often they are backed up
     Policy(Remote<policy::Change>),
-    /// Once every node runs the new release, start to write its format. No node can go back afterwards
+    /// Once every node runs the new version, start to write its format. No node can go back afterwards
     Upgrade(Remote<upgrade::Upgrade>),
     /// Make, list and revoke tokens
     #[command(subcommand)]
@@ -87,7 +87,7 @@ pub enum Command {
     /// After a power cut that a node did not survive, let the remaining disks vote
     ///
     /// Be sure that none of them has been restored from an older copy: such a disk may undo committed transfers.
-    /// Stop any node that you doubt, or give a prefix that leaves out the shards that it held at that copy's date.
+    /// Stop any node that you are unsure of, or give a prefix that leaves out the shards that it held at that copy's date.
     /// It needs the nodes' secret in PENNYRAIL_TOKEN.
     Trust(Remote<trust::Trust>),
 }

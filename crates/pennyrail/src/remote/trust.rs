@@ -58,8 +58,8 @@ impl Action for Trust {
             nodes.push(json!({ "node": node, "trusted": trusted.ok() }));
         }
         let on_return = match keeps_lost_disks {
-            true => "If it comes back with this release, its node stops and erases nothing",
-            false => "Start no node on it: while any node runs an earlier release, that may overwrite it",
+            true => "If it comes back with this version, its node stops and erases nothing",
+            false => "Start no node on it: while any node runs an earlier version, that may overwrite it",
         };
         lines.extend(lost.iter().map(|name| format!("The disk of {name} has been given up. {on_return}.")));
         let whom = match self.without_archive {

@@ -34,7 +34,7 @@ fn the_binary_port_refuses_a_new_key_that_http_would() {
 
 /// In this backup of format 2, account 1001 had 1,000. It has paid 100 to 9001 under `FARE`, and held 500 under `HOLD`.
 #[test]
-fn what_an_earlier_release_took_under_such_keys_is_looked_up_retried_refunded_and_released() {
+fn what_an_earlier_version_took_under_such_keys_is_looked_up_retried_refunded_and_released() {
     let bench = restore(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/keys-of-version-4"));
     let http = |request: &str, body: &str| bench.http(0, &bench.cluster.admin, request, body);
     assert_eq!(http(&format!("GET /v1/accounts/1001/transfers/{FARE}"), "").0, 200);

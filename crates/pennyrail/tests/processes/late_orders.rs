@@ -69,7 +69,7 @@ fn with_version(bench: &Bench, request: &str, subject: &str) -> String {
     format!("{request}?version={}", eventually(read).1["version"].as_str().unwrap())
 }
 
-/// Like any caller, it reads the version again if an attempt is in doubt.
+/// Like any caller, it reads the version again if an attempt's outcome is unknown.
 fn confirm(bench: &Bench, (request, body): (&str, &str), subject: &str) {
     let attempt = || ask(bench, 1, &with_version(bench, request, subject), body);
     let (status, answer) = eventually(|| {

@@ -198,7 +198,7 @@ fn a_successor_that_began_without_leases_is_replaced_only_if_it_is_declared_stop
     let (id, [second, third]) = (cluster_of(&source), [(); 2].map(|()| tempdir().unwrap()));
     bench.cluster.nodes[0].kill();
     said(replace_from(&source, &bench, &name, &id, &second, &["--stopped", &id]).0);
-    // This leaves its archive as if release 0.1.0 had restored it, and one of its nodes had been upgraded.
+    // This leaves its archive as if version 0.1.0 had restored it, and one of its nodes had been upgraded.
     let place = second.path().join("archive");
     fs::remove_dir_all(place.join("leases")).unwrap();
     let found = async { Fence::found_late(&Archive::open(Location::Folder(place.clone())).await?).await };

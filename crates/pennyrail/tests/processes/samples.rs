@@ -29,7 +29,7 @@ use crate::{
 };
 
 pub const ADVICE: &str = "This build cannot read what an earlier one wrote. Undo the change, or make it in a new format, as \
-                      \"Change a format\" in CONTRIBUTING.md says. Never rewrite the samples of a released format.";
+                      \"Change a format\" in CONTRIBUTING.md says. Never rewrite the samples of a published format.";
 
 pub const NEWEST: Format = Formats::OF_THIS_BUILD.newest;
 /// They fall on both sides of the first split.

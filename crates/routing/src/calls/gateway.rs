@@ -52,8 +52,8 @@ impl<T> Calls<T> {
         if self.gathering.is_on() {
             return owner(routes, self.gateway_key).cloned();
         }
-        match self.doubts.get(&call.route_id()?) {
-            Some(doubt) if doubt.path != Path::Direct => return None,
+        match self.suspicions.get(&call.route_id()?) {
+            Some(suspicion) if suspicion.path != Path::Direct => return None,
             None if self.spill.is_diverted(now, call.leader()?) => return owner(routes, self.gateway_key).cloned(),
             _ => {}
         }

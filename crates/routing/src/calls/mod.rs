@@ -5,7 +5,7 @@
 //!
 //! It holds because a call has one owner. It is in `open`, under its timer, or else a step has taken it out, and each
 //! step either ends it or hands it to `park`. `send` chooses a node, `retry` deals with all that is not an answer,
-//! `throttled` with an overloaded node, `gateway` with a way round it, `doubt` with a leader that may have failed, and
+//! `throttled` with an overloaded node, `gateway` with a way round it, `suspicion` with a leader that may have failed, and
 //! `outage` with a shard that keeps failing.
 
 mod call;
@@ -32,7 +32,7 @@ use self::{
     gathering::Gathering,
     outage::{Outage, OutageId},
     spill::Spill,
-    suspicion::{Doubt, RouteId},
+    suspicion::{RouteId, Suspicion},
 };
 use crate::{
     Routes, Target,
@@ -61,7 +61,7 @@ pub struct Calls<T> {
     /// No call that has an attempt has a later timer.
     attempts_due_by: Duration,
     health: PeerHealth,
-    doubts: BTreeMap<RouteId, Doubt>,
+    suspicions: BTreeMap<RouteId, Suspicion>,
     outages: BTreeMap<OutageId, Outage>,
     outages_reviewed: Duration,
     /// The calls that their own shard has refused for another's sake.
@@ -93,7 +93,7 @@ impl<T> Calls<T> {
             open: TimerQueue::new(),
             attempts_due_by: Duration::ZERO,
             health: PeerHealth::default(),
-            doubts: BTreeMap::new(),
+            suspicions: BTreeMap::new(),
             outages: BTreeMap::new(),
             outages_reviewed: Duration::ZERO,
             deferred: Share::default(),
@@ -173,7 +173,7 @@ impl<T> Calls<T> {
             if let Answer::Routes(fetched) = &response.answer {
                 fetched.iter().for_each(|route| _ = routes.learn(route.clone()));
             }
-            self.review_doubts(now, routes);
+            self.review_suspicions(now, routes);
             self.hear_testimony(now, routes, from, response.id, &response.answer);
             return None;
         };
@@ -213,8 +213,9 @@ impl<T> Calls<T> {
             answer => {
                 if let Target::Group(members) = &call.target {
                     self.health.note_served(now, from, members);
-                } else if let Some(which) = call.route_id().filter(|_| !self.doubts.is_empty() && call.is_for(from)) {
-                    self.end_doubt(now, routes, which);
+                } else if let Some(which) = call.route_id().filter(|_| !self.suspicions.is_empty() && call.is_for(from))
+                {
+                    self.end_suspicion(now, routes, which);
                 }
                 self.note_life(now, routes, &call);
                 self.fetch_route(now, routes, from, &call);
@@ -231,7 +232,7 @@ impl<T> Calls<T> {
     /// The connection to `node` broke, or could not be made.
     pub fn unreachable(&mut self, now: Duration, routes: &Routes, node: &Addr) {
         self.leave_gateway(now, routes, node);
-        self.doubts.values_mut().for_each(|doubt| doubt.forget_question(node));
+        self.suspicions.values_mut().for_each(|suspicion| suspicion.forget_question(node));
         for id in self.find_asking(node, |_| true) {
             let call = self.take(id);
             self.hung_up(now, routes, node, call);
@@ -247,7 +248,7 @@ impl<T> Calls<T> {
 
     /// Sends again what is due. Returns the calls that are past their deadline, each with the last reason given.
     pub fn tick(&mut self, now: Duration, routes: &Routes) -> Vec<(T, Option<Unavailable>)> {
-        self.review_doubts(now, routes);
+        self.review_suspicions(now, routes);
         let mut expired = Vec::new();
         while let Some(call) = self.open.pop_due(now) {
             if call.deadline <= now {

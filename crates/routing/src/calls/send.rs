@@ -26,9 +26,10 @@ impl<T> Calls<T> {
             return self.send_to(now, gateway, Relay::Gateway, call);
         }
         let Some((node, relay)) = self.destination(routes, &call) else { return self.pause(now, BACKOFF, call) };
-        if let Some((&which, doubt)) = call.route_id().and_then(|which| self.doubts.get_key_value(&which)) {
-            let is_stranded =
-                (doubt.path == Path::Broken || doubt.spares(&node, now)) && call.is_for(&node) && relay == Relay::No;
+        if let Some((&which, suspicion)) = call.route_id().and_then(|which| self.suspicions.get_key_value(&which)) {
+            let is_stranded = (suspicion.path == Path::Broken || suspicion.spares(&node, now))
+                && call.is_for(&node)
+                && relay == Relay::No;
             // A call that goes straight to the leader is its own inquiry.
             if is_stranded || !call.is_for(&node) {
                 self.inquire(now, routes, which);
@@ -60,14 +61,14 @@ impl<T> Calls<T> {
                 let contacts = Contacts { routes, seeds: &self.seeds, health: &self.health };
                 (contacts.informant(call.route.as_ref(), call.id as u16 as usize, turn)?, false)
             }
-            (Target::Owner, Some(leader)) => match call.route_id().and_then(|which| self.doubts.get(&which)) {
-                Some(doubt) if call.may_relay && doubt.next_hop() != leader => (doubt.next_hop(), true),
+            (Target::Owner, Some(leader)) => match call.route_id().and_then(|which| self.suspicions.get(&which)) {
+                Some(suspicion) if call.may_relay && suspicion.next_hop() != leader => (suspicion.next_hop(), true),
                 // It need not wait for an election, and must not wait for a majority.
-                Some(doubt) if call.may_relay && call.suits_any_replica() => {
+                Some(suspicion) if call.may_relay && call.suits_any_replica() => {
                     // Each is asked in turn, the last heard first. The leader may be the only one that is left, but
-                    // what it said before it was doubted is no sign of that.
+                    // what it said before it was suspected is no sign of that.
                     let heard = |voter: &Addr| {
-                        Some(self.health.of(voter).heard).filter(|&heard| voter != leader || heard >= doubt.began)
+                        Some(self.health.of(voter).heard).filter(|&heard| voter != leader || heard >= suspicion.began)
                     };
                     let mut replicas = Vec::from_iter(voters(call.route.as_ref()));
                     replicas.sort_by_key(|voter| Reverse(heard(voter)));

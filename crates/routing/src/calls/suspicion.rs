@@ -31,12 +31,12 @@ const REPEAT_AFTER: Duration = Duration::from_secs(1);
 /// leave it most of its time. The shard's other nodes are asked as before, and this one tells of its return unasked.
 const WITNESS_REST: Duration = Duration::from_secs(9);
 
-/// A doubt that no call has needed for this long is dropped.
+/// A suspicion that no call has needed for this long is dropped.
 const FORGET_AFTER: Duration = Duration::from_secs(30);
 
 pub(super) type RouteId = (Prefix, RouteVersion);
 
-pub(super) struct Doubt {
+pub(super) struct Suspicion {
     /// Of every inquiry, so that a late answer counts too.
     id: u64,
     key: Key,
@@ -45,7 +45,7 @@ pub(super) struct Doubt {
     pub path: Path,
     /// Since when some call has had no word from the end of that path.
     quiet_since: Option<Duration>,
-    /// When each node was last asked. The call that started the doubt counts as a question to the leader.
+    /// When each node was last asked. The call that started the suspicion counts as a question to the leader.
     asked: BTreeMap<Addr, Duration>,
     /// The nodes that have said that the shard is lost, and when each may be asked again.
     witnesses: BTreeMap<Addr, Duration>,
@@ -65,9 +65,9 @@ pub(super) enum Path {
     Via(Addr),
 }
 
-impl Doubt {
+impl Suspicion {
     fn leader(&self) -> &Addr {
-        &self.route.leader().expect("only a route with a leader is doubted").addr
+        &self.route.leader().expect("only a route with a leader is suspected").addr
     }
 
     /// The connection to `node` has broken, so it owes no answer.
@@ -106,16 +106,16 @@ impl Doubt {
 }
 
 impl<T> Calls<T> {
-    /// Doubts the call's leader, if it has one, and asks about it unless that has just been done.
-    pub(super) fn doubt(&mut self, now: Duration, routes: &Routes, call: &Call<T>) -> Option<&mut Doubt> {
+    /// Suspects the call's leader, if it has one, and asks about it unless that has just been done.
+    pub(super) fn suspect(&mut self, now: Duration, routes: &Routes, call: &Call<T>) -> Option<&mut Suspicion> {
         let (which, key, route) = (call.route_id()?, call.key?, call.route.as_ref()?);
-        self.doubts.entry(which).or_insert_with(|| {
+        self.suspicions.entry(which).or_insert_with(|| {
             self.last_id += 1;
             let (id, route) = (self.last_id, route.clone());
             // With no followers, only the leader can be asked.
             let leader = call.leader().filter(|_| route.roster.voters.len() > 1);
             let asked = leader.map(|leader| (leader.clone(), now)).into_iter().collect();
-            Doubt {
+            Suspicion {
                 id,
                 key,
                 route,
@@ -131,7 +131,7 @@ impl<T> Calls<T> {
             }
         });
         self.inquire(now, routes, which);
-        self.doubts.get_mut(&which)
+        self.suspicions.get_mut(&which)
     }
 
     /// A caller that happened to ask the leader first was not redirected. With no route it could not inquire, and would
@@ -149,30 +149,36 @@ impl<T> Calls<T> {
     /// asked too, unless it is congested.
     pub(super) fn inquire(&mut self, now: Duration, routes: &Routes, which: RouteId) {
         let patience = self.patience(now);
-        let Some(doubt) = self.doubts.get_mut(&which).filter(|doubt| doubt.next_round <= now) else { return };
+        let Some(suspicion) = self.suspicions.get_mut(&which).filter(|suspicion| suspicion.next_round <= now) else {
+            return;
+        };
         let contacts = Contacts { routes, seeds: &self.seeds, health: &self.health };
         let owes_answer = |node: &Addr| {
-            doubt.asked.get(node).is_some_and(|&asked| self.health.of(node).heard < asked && now < asked + REPEAT_AFTER)
+            suspicion
+                .asked
+                .get(node)
+                .is_some_and(|&asked| self.health.of(node).heard < asked && now < asked + REPEAT_AFTER)
         };
-        let informant_at = |turn| contacts.informant(Some(&doubt.route), doubt.id as u16 as usize, turn);
+        let informant_at = |turn| contacts.informant(Some(&suspicion.route), suspicion.id as u16 as usize, turn);
         // During an election no round is spent on passing over the silent leader, which has two turns in a row at most.
         let is_idle =
-            |&turn: &usize| informant_at(turn).is_some_and(|node| node == doubt.leader() && owes_answer(node));
-        let turn =
-            doubt.rounds + (doubt.rounds..).take(2).take_while(|turn| doubt.is_seconded && is_idle(turn)).count();
-        let informant = informant_at(turn).filter(|node| !owes_answer(node) && !doubt.spares(node, now));
-        doubt.asked.extend(informant.map(|node| (node.clone(), now)));
-        let leader = Some(doubt.leader()).filter(|&leader| doubt.path != Path::Direct && Some(leader) != informant);
-        let leader = leader.filter(|&leader| !is_paced(&self.throttles, leader) && !doubt.spares(leader, now));
-        self.outgoing.extend(informant.into_iter().chain(leader).map(|node| (node.clone(), doubt.question())));
-        (doubt.rounds, doubt.last_round) = (turn + 1, now);
-        doubt.next_round = now + patience.max(if doubt.rounds < QUICK_ROUNDS { SILENCE } else { 2 * SILENCE });
+            |&turn: &usize| informant_at(turn).is_some_and(|node| node == suspicion.leader() && owes_answer(node));
+        let turn = suspicion.rounds
+            + (suspicion.rounds..).take(2).take_while(|turn| suspicion.is_seconded && is_idle(turn)).count();
+        let informant = informant_at(turn).filter(|node| !owes_answer(node) && !suspicion.spares(node, now));
+        suspicion.asked.extend(informant.map(|node| (node.clone(), now)));
+        let leader =
+            Some(suspicion.leader()).filter(|&leader| suspicion.path != Path::Direct && Some(leader) != informant);
+        let leader = leader.filter(|&leader| !is_paced(&self.throttles, leader) && !suspicion.spares(leader, now));
+        self.outgoing.extend(informant.into_iter().chain(leader).map(|node| (node.clone(), suspicion.question())));
+        (suspicion.rounds, suspicion.last_round) = (turn + 1, now);
+        suspicion.next_round = now + patience.max(if suspicion.rounds < QUICK_ROUNDS { SILENCE } else { 2 * SILENCE });
         // A witness is asked about all of its lost shards in one frame.
-        if let Some(witness) = informant.filter(|node| doubt.witnesses.remove(*node).is_some()).cloned() {
-            for doubt in self.doubts.values_mut() {
-                if doubt.witnesses.remove(&witness).is_some() {
-                    doubt.asked.insert(witness.clone(), now);
-                    self.outgoing.push((witness.clone(), doubt.question()));
+        if let Some(witness) = informant.filter(|node| suspicion.witnesses.remove(*node).is_some()).cloned() {
+            for suspicion in self.suspicions.values_mut() {
+                if suspicion.witnesses.remove(&witness).is_some() {
+                    suspicion.asked.insert(witness.clone(), now);
+                    self.outgoing.push((witness.clone(), suspicion.question()));
                 }
             }
         }
@@ -180,22 +186,25 @@ impl<T> Calls<T> {
 
     /// Takes a response that is for no open call, and so may be for an inquiry.
     pub(super) fn hear_testimony(&mut self, now: Duration, routes: &Routes, from: &Addr, id: u64, answer: &Answer) {
-        let inquiry = self.doubts.iter_mut().find(|(_, doubt)| doubt.id == id).map(|(&which, doubt)| {
-            doubt.is_seconded = *answer == Answer::Retry(Unavailable::NoOwner);
-            (which, doubt.last_round)
-        });
+        let inquiry =
+            self.suspicions.iter_mut().find(|(_, suspicion)| suspicion.id == id).map(|(&which, suspicion)| {
+                suspicion.is_seconded = *answer == Answer::Retry(Unavailable::NoOwner);
+                (which, suspicion.last_round)
+            });
         if let Some((which, sent)) = inquiry {
             self.health.note_answer(from, sent, None);
-            if let (Answer::Retry(Unavailable::Unreachable), Some(doubt)) = (answer, self.doubts.get_mut(&which)) {
-                doubt.note_witness(from, now);
+            if let (Answer::Retry(Unavailable::Unreachable), Some(suspicion)) =
+                (answer, self.suspicions.get_mut(&which))
+            {
+                suspicion.note_witness(from, now);
             }
         }
         // No node will testify to a caller that it turns away, so the calls that wait unsent must go and hear that.
         if let (Some((which, _)), &Answer::Denied(denial)) = (inquiry, answer) {
-            let doubt = &self.doubts[&which];
-            if from == doubt.leader() {
+            let suspicion = &self.suspicions[&which];
+            if from == suspicion.leader() {
                 self.change_path(now, routes, which, Path::Direct);
-            } else if doubt.path == Path::Broken && denial == Denial::Revoked {
+            } else if suspicion.path == Path::Broken && denial == Denial::Revoked {
                 self.change_path(now, routes, which, Path::Via(from.clone()));
             }
         }
@@ -205,13 +214,13 @@ impl<T> Calls<T> {
         let pause = queueing.min(Response::MAX_PAUSE);
         self.health.note_lag(now, pause);
         let Some((which, _)) = inquiry else { return };
-        self.note_leader(now, routes, self.doubts[&which].key);
+        self.note_leader(now, routes, self.suspicions[&which].key);
         if 2 * queueing < SILENCE {
-            self.return_early_inquiry(now, &self.doubts[&which].leader().clone());
+            self.return_early_inquiry(now, &self.suspicions[&which].leader().clone());
         }
-        let doubt = &self.doubts[&which];
-        let (leader, is_broken) = (doubt.leader().clone(), doubt.path == Path::Broken);
-        let quiet_since = doubt.quiet_since.filter(|&since| self.health.of(doubt.next_hop()).heard <= since);
+        let suspicion = &self.suspicions[&which];
+        let (leader, is_broken) = (suspicion.leader().clone(), suspicion.path == Path::Broken);
+        let quiet_since = suspicion.quiet_since.filter(|&since| self.health.of(suspicion.next_hop()).heard <= since);
         let is_unexplained = quiet_since.is_some_and(|since| now >= since + SILENCE + 2 * queueing.max(jitter));
         if 2 * queueing >= SILENCE {
             // The leader's own request for a pause is stuck behind its queue.
@@ -228,17 +237,19 @@ impl<T> Calls<T> {
     }
 
     /// The leader itself has answered a call.
-    pub(super) fn end_doubt(&mut self, now: Duration, routes: &Routes, which: RouteId) {
+    pub(super) fn end_suspicion(&mut self, now: Duration, routes: &Routes, which: RouteId) {
         self.change_path(now, routes, which, Path::Direct);
-        self.doubts.remove(&which);
+        self.suspicions.remove(&which);
     }
 
     /// Calls that were on the old path take the new one, unless they are with a relay that may well be working.
     pub(super) fn change_path(&mut self, now: Duration, routes: &Routes, which: RouteId, path: Path) {
-        let Some(doubt) = self.doubts.get_mut(&which).filter(|doubt| doubt.path != path) else { return };
-        let old_hop = doubt.next_hop().clone();
-        let (old, new) = (std::mem::replace(&mut doubt.path, path.clone()), path);
-        doubt.quiet_since = None;
+        let Some(suspicion) = self.suspicions.get_mut(&which).filter(|suspicion| suspicion.path != path) else {
+            return;
+        };
+        let old_hop = suspicion.next_hop().clone();
+        let (old, new) = (std::mem::replace(&mut suspicion.path, path.clone()), path);
+        suspicion.quiet_since = None;
         if matches!((&old, &new), (Path::Via(_), Path::Via(_) | Path::Direct)) {
             // Calls that wait for the old relay's next frame would not learn of the new path until then.
             self.end_pacing(&old_hop, now);
@@ -252,14 +263,16 @@ impl<T> Calls<T> {
         }
     }
 
-    /// Ends each doubt that a later route has settled, and sends its calls to their new leaders.
-    pub(super) fn review_doubts(&mut self, now: Duration, routes: &Routes) {
-        let is_settled = |doubt: &Doubt| routes.get(doubt.key).is_some_and(|it| it.version() > doubt.route.version());
-        self.doubts.retain(|_, doubt| now < doubt.next_round + FORGET_AFTER);
-        for (which, doubt) in Vec::from_iter(self.doubts.extract_if(.., |_, doubt| is_settled(doubt))) {
-            let route = routes.get(doubt.key).expect("a settled doubt has a route");
-            if route.marker == doubt.route.marker && route.leader != doubt.route.leader {
-                self.end_pacing(doubt.leader(), now);
+    /// Ends each suspicion that a later route has settled, and sends its calls to their new leaders.
+    pub(super) fn review_suspicions(&mut self, now: Duration, routes: &Routes) {
+        let is_settled = |suspicion: &Suspicion| {
+            routes.get(suspicion.key).is_some_and(|it| it.version() > suspicion.route.version())
+        };
+        self.suspicions.retain(|_, suspicion| now < suspicion.next_round + FORGET_AFTER);
+        for (which, suspicion) in Vec::from_iter(self.suspicions.extract_if(.., |_, suspicion| is_settled(suspicion))) {
+            let route = routes.get(suspicion.key).expect("a settled suspicion has a route");
+            if route.marker == suspicion.route.marker && route.leader != suspicion.route.leader {
+                self.end_pacing(suspicion.leader(), now);
             }
             self.next_early_inquiry = now;
             for id in self.find(|call| call.route_id() == Some(which)) {
@@ -267,8 +280,8 @@ impl<T> Calls<T> {
                 match call.follow(routes) {
                     true => self.send(now, routes, call),
                     // The connection is still broken, and no answer can come on it.
-                    false if doubt.path == Path::Broken && call.is_asking(doubt.leader()) => {
-                        self.hung_up(now, routes, doubt.leader(), call)
+                    false if suspicion.path == Path::Broken && call.is_asking(suspicion.leader()) => {
+                        self.hung_up(now, routes, suspicion.leader(), call)
                     }
                     // The silence still stands, so the new route is asked about at once.
                     false => self.park(if call.attempt.is_some() { now } else { call.timer }, call),

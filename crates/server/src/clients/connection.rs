@@ -174,7 +174,7 @@ impl Connection {
         }
         let Caller::Client(permit) = &self.caller else { return Ok(0) };
         let (token, mut decoded, mut refusals) = (permit.token(), 0, 0);
-        let is_doubted = !requests.is_empty() && auth.keyring.doubts(token);
+        let is_unjudged = !requests.is_empty() && auth.keyring.cannot_judge(token);
         for (request, bytes) in requests {
             decoded += bytes;
             // A client must learn which cluster it has reached even when its token's rate is spent, so the first question is free.
@@ -185,7 +185,7 @@ impl Connection {
             let weight = request.op.weight() + excess as u32;
             let answer =
                 match token.permit(&request.op).and_then(|()| if is_free { Ok(()) } else { token.spend(weight) }) {
-                    Ok(()) if is_doubted && !request.op.is_for_recovery() => Answer::Retry(Unavailable::NoOwner),
+                    Ok(()) if is_unjudged && !request.op.is_for_recovery() => Answer::Retry(Unavailable::NoOwner),
                     Ok(()) => {
                         deliver(Event::Request(self.id, Request { token: token.owner_of(&request), ..request }));
                         continue;

@@ -8,7 +8,7 @@ pub enum Source {
     Inbox,
     Listener,
     Connection(usize),
-    Link(usize),
+    PeerLink(usize),
 }
 
 impl From<Source> for Token {
@@ -17,7 +17,7 @@ impl From<Source> for Token {
             Source::Inbox => 0,
             Source::Listener => 1,
             Source::Connection(slot) => slot << 2 | 2,
-            Source::Link(slot) => slot << 2 | 3,
+            Source::PeerLink(slot) => slot << 2 | 3,
         })
     }
 }
@@ -28,7 +28,7 @@ impl From<Token> for Source {
             0 => Source::Inbox,
             1 => Source::Listener,
             2 => Source::Connection(token >> 2),
-            _ => Source::Link(token >> 2),
+            _ => Source::PeerLink(token >> 2),
         }
     }
 }

@@ -1,7 +1,7 @@
-//! A rolling upgrade under passing faults, from the release before this one, with nodes that go back on the way.
+//! A rolling upgrade under passing faults, from the version before this one, with nodes that go back on the way.
 //!
-//! Both releases are this code, which can read what the older one could not. So the world checks that no packet holds
-//! a command of a later format than it names. A node that meets a format beyond its release stops, which fails the run.
+//! Both versions are this code, which can read what the older one could not. So the world checks that no packet holds
+//! a command of a later format than it names. A node that meets a format beyond its version stops, which fails the run.
 
 use std::time::Duration;
 
@@ -40,7 +40,7 @@ pub fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Failure> {
     conclude(world)
 }
 
-/// A node that forgot its format would soon hear it again, but meanwhile its folder would not refuse the old release.
+/// A node that forgot its format would soon hear it again, but meanwhile its folder would not refuse the old version.
 fn check_restarts(world: &mut World) -> Result<(), Failure> {
     let format = |world: &World, node| world.status(node).map(|status| status.format);
     let before = Vec::from_iter(world.nodes().map(|node| (node, format(world, node))));
@@ -54,18 +54,18 @@ fn check_restarts(world: &mut World) -> Result<(), Failure> {
     Ok(())
 }
 
-/// Restarts a node with another release.
+/// Restarts a node with another version.
 fn replace(world: &mut World, node: usize, formats: Formats) -> Result<(), Failure> {
     world.install(node, formats);
     let crash = world.inject(Fault::Crash { node, loses_power: false, damage: None })?;
     world.heal(crash)
 }
 
-/// Orders the upgrade again and again, and meanwhile moves nodes between the two releases.
+/// Orders the upgrade again and again, and meanwhile moves nodes between the two versions.
 struct Operator {
     rng: SmallRng,
     due: Duration,
-    /// This node has only ever run the old release, so every order must be refused.
+    /// This node has only ever run the old version, so every order must be refused.
     keeps_old: Option<usize>,
 }
 

@@ -1,4 +1,4 @@
-//! Checks that nothing is sent that an earlier release could not read. Every simulated release is this code, and could.
+//! Checks that nothing is sent that an earlier version could not read. Every simulated version is this code, and could.
 
 use ledger::{Command, Timestamp, Timing};
 use wire::{Format, Formats, Packet, PeerMessage};

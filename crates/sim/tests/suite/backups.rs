@@ -125,18 +125,18 @@ fn a_backup_that_is_asked_for_does_not_wait_behind_one_scheduled_backup_after_an
         let leads = |it: &ReplicaStatus| it.role == Role::Leader && it.marker.is_some_and(|it| it.prefix == prefix);
         world.nodes().find(|&node| world.replicas(node).iter().any(leads)).unwrap()
     };
-    let keeper = leader_of(&world, Prefix::ROOT.halves().unwrap()[0]);
+    let survivor = leader_of(&world, Prefix::ROOT.halves().unwrap()[0]);
     // Each backup now takes longer than the interval, since the other nodes write their shards' parts slowly.
-    for node in world.nodes().filter(|&node| node != keeper).collect::<Vec<_>>() {
+    for node in world.nodes().filter(|&node| node != survivor).collect::<Vec<_>>() {
         world.inject(Fault::Archive { nodes: Party::Node(node).into(), delay: 2 * SECOND, failing: 0.0 }).unwrap();
     }
-    assert_ne!(leader_of(&world, Prefix::ROOT.halves().unwrap()[1]), keeper);
+    assert_ne!(leader_of(&world, Prefix::ROOT.halves().unwrap()[1]), survivor);
     world.run_for(3 * SECOND).unwrap();
 
     for request in 1..=5 {
         world.take_notes();
         loop {
-            let call = world.ask(0, Ask::Backup(Party::Node(keeper).addr(), request)).unwrap();
+            let call = world.ask(0, Ask::Backup(Party::Node(survivor).addr(), request)).unwrap();
             world.run_for(100 * MS).unwrap();
             if matches!(world.calls()[call].reply, Some((_, Reply::Backup(Ok(BackupProgress::Done(_)))))) {
                 break;

@@ -56,15 +56,15 @@ fn confirm(world: &mut World, ask: Ask) {
 
 /// Has an order confirmed that only the first two of the voters hear of.
 fn confirm_at_two(world: &mut World) -> [usize; 3] {
-    let [leader, keeper, other] = voters(world);
-    let rest = Parties::NODES.without(Parties::node(leader)).without(Parties::node(keeper));
+    let [leader, voter, other] = voters(world);
+    let rest = Parties::NODES.without(Parties::node(leader)).without(Parties::node(voter));
     world.inject(Fault::NoGossip(rest)).unwrap();
     let cut = world.inject(Fault::Cut { from: Parties::NODES, to: Parties::node(other), both_ways: false }).unwrap();
     confirm(world, order());
     // The leader goes on asking the third voter for a second.
     world.run_for(1100 * MS).and_then(|()| world.heal(cut)).and_then(|()| world.run_for(100 * MS)).unwrap();
     assert_eq!(world.nodes().filter(|&node| has_order(world, node)).count(), 2);
-    [leader, keeper, other]
+    [leader, voter, other]
 }
 
 fn kill(world: &mut World, node: usize) -> FaultId {
@@ -73,8 +73,8 @@ fn kill(world: &mut World, node: usize) -> FaultId {
 
 /// The last node that confirmed the order is lost, and its successor edits another field.
 #[track_caller]
-fn assert_outlasts(world: &mut World, last_keeper: usize) {
-    kill(world, last_keeper);
+fn assert_outlasts(world: &mut World, last_voter: usize) {
+    kill(world, last_voter);
     world.run_for(SECOND).unwrap();
     confirm(world, Ask::EditPolicy(Box::new(PolicyEdit { min_nodes: Some(3), ..PolicyEdit::default() })));
     let mut policies = world.nodes().filter_map(|node| Some(world.status(node)?.policy));
@@ -83,53 +83,53 @@ fn assert_outlasts(world: &mut World, last_keeper: usize) {
 }
 
 #[test]
-fn an_order_outlasts_the_replacement_of_its_keepers_after_a_split_and_a_merge() {
+fn an_order_outlasts_the_replacement_of_its_voters_after_a_split_and_a_merge() {
     for seed in 0..6 {
         let mut world = cluster(seed);
-        let [leader, keeper, _] = confirm_at_two(&mut world);
+        let [leader, voter, _] = confirm_at_two(&mut world);
         let handoffs = [Ask::Split(Prefix::ROOT), Ask::Merge(Prefix::of(Key(0), 1))];
         for (handoff, depth) in handoffs.into_iter().zip([1, 0]).take(seed as usize / 2) {
             world.ask(0, handoff).and_then(|_| world.run_for(3 * SECOND)).unwrap();
             assert_eq!(first_replica(&world, leader).unwrap().marker.unwrap().prefix.depth(), depth);
         }
-        kill(&mut world, keeper);
+        kill(&mut world, voter);
         world.run_for(5 * SECOND).unwrap();
         assert_outlasts(&mut world, leader);
     }
 }
 
 #[test]
-fn an_order_outlasts_a_repair_by_a_leader_that_was_not_its_keeper() {
+fn an_order_outlasts_a_repair_by_a_leader_that_had_not_synced_it() {
     let mut met = 0;
     for seed in 0..8 {
         let mut world = cluster(seed);
-        let [leader, keeper, other] = confirm_at_two(&mut world);
-        // The keeper misses an entry, so it cannot win.
-        let lag = world.inject(Fault::Lag(keeper)).unwrap();
+        let [leader, voter, other] = confirm_at_two(&mut world);
+        // The voter misses an entry, so it cannot win.
+        let lag = world.inject(Fault::Lag(voter)).unwrap();
         world.ask(0, Ask::Issue("USD".parse().unwrap(), 100.try_into().unwrap())).unwrap();
         world.run_for(100 * MS).unwrap();
         kill(&mut world, leader);
         world.heal(lag).and_then(|()| world.run_for(5 * SECOND)).unwrap();
         met += usize::from(voters(&world)[0] == other);
-        assert_outlasts(&mut world, keeper);
+        assert_outlasts(&mut world, voter);
     }
-    assert!(met > 0, "the keeper won every election");
+    assert!(met > 0, "the voter won every election");
 }
 
 #[test]
-fn an_order_outlasts_a_power_cut_that_puts_a_keepers_folder_back() {
+fn an_order_outlasts_a_power_cut_that_puts_a_voters_folder_back() {
     for seed in 0..6 {
         let mut world = cluster(seed);
-        let keeper = voters(&world)[1];
-        world.back_up(keeper);
+        let voter = voters(&world)[1];
+        world.back_up(voter);
         let [leader, _, other] = confirm_at_two(&mut world);
         // The leader has an entry that the others lack, so it wins again, and casts no vote.
-        let lags = [keeper, other].map(|node| world.inject(Fault::Lag(node)).unwrap());
+        let lags = [voter, other].map(|node| world.inject(Fault::Lag(node)).unwrap());
         world.ask(0, Ask::Issue("USD".parse().unwrap(), 100.try_into().unwrap())).unwrap();
         world.run_for(50 * MS).unwrap();
-        let cuts = [(leader, None), (keeper, Some(Damage::Rollback)), (other, None)]
+        let cuts = [(leader, None), (voter, Some(Damage::Rollback)), (other, None)]
             .map(|(node, damage)| world.inject(Fault::Crash { node, loses_power: true, damage }).unwrap());
-        world.inject(Fault::NoGossip(Parties::node(keeper))).unwrap();
+        world.inject(Fault::NoGossip(Parties::node(voter))).unwrap();
         lags.into_iter().chain(cuts).for_each(|fault| world.heal(fault).unwrap());
         world.run_for(5 * SECOND).unwrap();
         assert_outlasts(&mut world, leader);

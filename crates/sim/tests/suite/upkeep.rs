@@ -144,7 +144,7 @@ fn edits_of_the_policy_that_overlap_all_take_effect() {
     }
 }
 
-/// The taker hears nothing of a drain and its undoing. The keepers' answers to its own drain are the first that it hears.
+/// The taker hears nothing of a drain and its undoing. The voters' answers to its own drain are the first that it hears.
 #[test]
 fn a_drain_that_a_stale_node_confirms_takes_effect() {
     for seed in 0..8 {
@@ -356,7 +356,7 @@ fn trio(seed: u64) -> (World, usize) {
     (world, leader)
 }
 
-/// The same, founded by the last release. Every node now has this one, but the upgrade has not been ordered.
+/// The same, founded by version 0.1.0. Every node now has this one, but the upgrade has not been ordered.
 fn trio_before_the_upgrade(seed: u64) -> (World, usize) {
     let old = Formats { newest: Formats::OF_THIS_BUILD.oldest, ..Formats::OF_THIS_BUILD };
     let mut world = World::of_build(old, Shape { clients: 2, ..Shape::plain(3) }, seed, 0).unwrap();
@@ -538,7 +538,7 @@ fn assert_a_late_undoing_is_refused(mut world: World, after: Duration) {
     assert_eq!(intent_told_to_the_second_client(&mut world, node), Intent::Drain, "a confirmed drain was undone");
 }
 
-fn cluster_of_the_last_release() -> World {
+fn cluster_in_the_older_format() -> World {
     let old = Formats { newest: Formats::OF_THIS_BUILD.oldest, ..Formats::OF_THIS_BUILD };
     let mut world = World::of_build(old, Shape { clients: 2, ..Shape::plain(5) }, 0, 0).unwrap();
     world.run_for(3 * SECOND).unwrap();
@@ -546,7 +546,7 @@ fn cluster_of_the_last_release() -> World {
 }
 
 fn cluster_before_the_upgrade() -> World {
-    let mut world = cluster_of_the_last_release();
+    let mut world = cluster_in_the_older_format();
     for node in 0..5 {
         world.install(node, Formats::OF_THIS_BUILD);
         let outage = kill(&mut world, node, None);

@@ -64,7 +64,7 @@ fn known_bug_37_a_leader_is_replaced_within_a_second_over_round_trips_of_150_ms(
     assert_fast(150 * MS);
 }
 
-/// Two of five are dead, and only one of the others can reach both of its fellows. It must not keep giving way to them.
+/// Two of five are dead, and only one of the others can reach both of the other voters. It must not keep giving way to them.
 #[test]
 fn the_only_replica_that_can_win_is_elected_whatever_ties_it_loses() {
     for seed in 0..40 {

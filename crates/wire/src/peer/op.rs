@@ -32,7 +32,7 @@ pub enum PeerOp {
     Capacity,
     /// `Done`, once it is on this node's disk. If the node has a later order about the same thing, gossip of that comes first.
     Keep(Box<Order>),
-    /// `Keep`, from the leader of the first key. It gets `Retry` from a node that does not count as that leader's keeper.
+    /// `Keep`, from the leader of the first key. It gets `Retry` from a node that does not count as that leader's voter.
     /// If it is of a node's record, gossip of every node's comes before its answer.
     KeepForLeader(Box<Order>),
     /// `Copy`, from the shard that owns this key. It copies itself for the backup for as long as it is asked.

@@ -87,7 +87,7 @@ pub enum PeerMessage {
     /// The clocks in this packet were read after that question had come.
     ThisTime(u64),
     /// To each node that votes in some shard with the sender. Since [`Format::V3`].
-    Room(Room),
+    MemoryQuota(MemoryQuota),
     /// A part of a long slice, which goes on in the copy's next message. Its last part is a plain `Snapshot`.
     /// Since [`Format::V3`].
     #[strum(serialize = "snapshot")]
@@ -122,7 +122,7 @@ pub struct Jumps {
 
 /// The most that the sender's memory allows the shards in which both it and the receiver vote, all together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Room {
+pub struct MemoryQuota {
     /// How many such shards the sender counts.
     pub replicas: u64,
     /// Holds and freezes count as accounts.

@@ -15,9 +15,9 @@ impl Format {
     pub const V1: Format = Format(1);
     /// A shard logs the receipts that have been credited by the gaps between their numbers.
     pub const V2: Format = Format(2);
-    /// The format of release 0.1.0.
+    /// The format of version 0.1.0.
     pub const V3: Format = Format(3);
-    /// Not released yet, so it may still change.
+    /// Not published yet, so it may still change.
     pub const V4: Format = Format(4);
 }
 
@@ -78,7 +78,7 @@ impl fmt::Display for Unsupported {
         let Unsupported { found, supported } = self;
         write!(f, "is in format {found}, and this program supports {supported}; ")?;
         if *found > supported.newest {
-            write!(f, "run a release that supports format {found}")
+            write!(f, "run a build that supports format {found}")
         } else {
             write!(f, "stop every node of that cluster, and then start each with this program")
         }

@@ -154,7 +154,7 @@ pub struct Route {
 impl Route {
     /// Says only where to ask. It is earlier than any other route of its epoch, and its roster removes no replica.
     pub fn leaderless(marker: Marker, roster: &Roster) -> Route {
-        // The roster's true version stands where no release takes it for one. No replica draws so regular an id.
+        // The roster's true version stands where no build takes it for one. No replica draws so regular an id.
         let leader = ReplicaId(1 << 63 | roster.version);
         Route { marker, roster: Roster { version: 0, ..roster.clone() }, term: 0, leader }
     }

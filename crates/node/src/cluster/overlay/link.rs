@@ -14,7 +14,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-pub(super) struct Link {
+pub(super) struct OverlayLink {
     pub queue: Vec<Envelope>,
     /// Whether a payment waits for something in the queue before it can commit.
     pub is_urgent: bool,
@@ -24,7 +24,7 @@ pub(super) struct Link {
     unanswered_since: Option<Duration>,
 }
 
-impl Link {
+impl OverlayLink {
     /// Whether it may send a packet of its own. A payee check goes in any turn, but does not wake a busy node before its beat.
     pub fn is_due(&self, round: Duration, env: &mut Env) -> bool {
         let due = self.last_packet + if self.is_urgent { round / URGENT_PACKETS_PER_ROUND } else { round };

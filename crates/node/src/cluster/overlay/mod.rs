@@ -19,7 +19,7 @@ use wire::{Addr, Answer, DataOp, Envelope, Op, Payload, PeerMessage, PeerOp, Rel
 
 use self::{
     graph::{Graph, Paths},
-    link::Link,
+    link::OverlayLink,
 };
 use super::gossip::Hints;
 use crate::env::Env;
@@ -44,7 +44,7 @@ pub(crate) struct Overlay {
     /// Neighbours that are slow or have stopped forwarding, and the paths that avoid them.
     avoided: Vec<Addr>,
     detours: Paths,
-    links: BTreeMap<Addr, Link>,
+    links: BTreeMap<Addr, OverlayLink>,
     round: Duration,
     /// Whether it has sent or forwarded more than probes since the last review.
     has_carried: bool,
@@ -133,7 +133,7 @@ impl Overlay {
             return None;
         }
         match envelope.payload {
-            Payload::Probe => self.links.get_mut(neighbour).into_iter().for_each(Link::probe_returned),
+            Payload::Probe => self.links.get_mut(neighbour).into_iter().for_each(OverlayLink::probe_returned),
             Payload::Response(_) => _ = self.unanswered_since.remove(&envelope.from),
             Payload::Request(_) => {}
         }

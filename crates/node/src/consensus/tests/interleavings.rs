@@ -59,7 +59,7 @@ enum Upset {
     /// So do all that lead to one voter.
     Deafen,
     /// Delayed messages reach a voter.
-    Release,
+    Unblock,
     /// Old ones reach it again.
     Echo,
     /// With or without its witness.
@@ -72,7 +72,7 @@ enum Upset {
 struct Group {
     rng: SmallRng,
     voters: Vec<Voter>,
-    /// Messages on their way, oldest first; those that wait to be released; and all that there have ever been.
+    /// Messages on their way, oldest first; those that wait to be unblocked; and all that there have ever been.
     pending: Vec<Sent>,
     delayed: Vec<Sent>,
     sent: Vec<Sent>,
@@ -144,7 +144,7 @@ impl Group {
             (Propose, 6),
             (LinkStall, 4),
             (Deafen, 4),
-            (Release, 6),
+            (Unblock, 6),
             (Echo, 4),
             (Restart, 2),
             (RollBack, 4),
@@ -208,7 +208,7 @@ impl Group {
                 let is_stalled = self.rng.random();
                 (0..REPLICAS).for_each(|other| self.stalled[other][me] = is_stalled);
             }
-            Upset::Release => {
+            Upset::Unblock => {
                 let released =
                     self.delayed.extract_if(.., |Sent(it, _)| place(it.to) == me && self.rng.random_ratio(2, 3));
                 self.pending.splice(..0, released);

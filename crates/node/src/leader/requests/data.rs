@@ -59,7 +59,7 @@ impl Leader {
     ) -> Result<Command, Answer> {
         let (payee, absence) = (request.checked.unwrap_or(Payee::Unchecked), request.absence);
         let is_new = || group.shard.is_new(transfer.from, transfer.id, absence);
-        // A key that an earlier release took still gets its first outcome.
+        // A key that an earlier version took still gets its first outcome.
         if let Err(invalid) = transfer.id.validate()
             && is_new()
         {
@@ -104,7 +104,7 @@ impl Leader {
             Unavailable::OutOfMemory
         } else if let Some(reason) = others.find_map(|payee| self.receipts.admit(payee, shard.receipts(), env).err()) {
             reason
-        } else if !self.archiving.admits_transfer(terms, group, &cx.rooms, env) {
+        } else if !self.archiving.admits_transfer(terms, group, &cx.quotas, env) {
             Unavailable::ArchiveBehind
         } else {
             return None;
@@ -128,7 +128,7 @@ fn may_open(account: AccountId, request: &PendingRequest, group: &Group, cx: &Co
 /// Whether the shard may open another account or hold. A follower must apply whatever is committed, so the leader refuses for it.
 fn has_memory(group: &Group, cx: &Context) -> bool {
     let roster = group.consensus.roster();
-    !cx.rooms.restraint(roster).refuses_accounts && !roster.members().any(|member| cx.is_out_of_memory(&member.addr))
+    !cx.quotas.restraint(roster).refuses_accounts && !roster.members().any(|member| cx.is_out_of_memory(&member.addr))
 }
 
 /// Keeps a probe out of the log unless its account exists, so that it creates nothing. `NotOpen` may be stale, since it only

@@ -72,5 +72,5 @@ fn overfills_a_node(handoff: Handoff, receiver: &Group, cx: &Context) -> bool {
     let giver = cx.hints.routes().get(handoff.moving().first());
     let gives =
         |node: &wire::Addr| giver.is_some_and(|route| route.roster.voters.iter().any(|voter| voter.addr == *node));
-    receiver.consensus.roster().voters.iter().any(|voter| cx.rooms.is_full(&voter.addr) && !gives(&voter.addr))
+    receiver.consensus.roster().voters.iter().any(|voter| cx.quotas.is_full(&voter.addr) && !gives(&voter.addr))
 }

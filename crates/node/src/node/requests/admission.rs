@@ -9,7 +9,7 @@ use wire::{Answer, Op, Relay, Request, TokenId};
 
 use crate::{
     Node,
-    context::{HOLD_TIMEOUT, PendingRequest},
+    context::{PENDING_TIMEOUT, PendingRequest},
     env::output::Caller,
 };
 
@@ -69,7 +69,7 @@ impl Node {
             }
         };
         self.waiting.open += 1;
-        let (deadline, absence) = (now + HOLD_TIMEOUT, Absence::default());
+        let (deadline, absence) = (now + PENDING_TIMEOUT, Absence::default());
         self.dispatch(PendingRequest {
             caller,
             token,

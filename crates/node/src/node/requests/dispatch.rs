@@ -12,7 +12,7 @@ use wire::{Answer, Op, Relay, Role, Route, Unavailable};
 
 use crate::{
     Node,
-    context::{Context, HOLD_TIMEOUT, PendingRequest, RPC_TIMEOUT, RpcTag},
+    context::{Context, PENDING_TIMEOUT, PendingRequest, RPC_TIMEOUT, RpcTag},
     flow::waits::Wait,
     group::Group,
     replica::{Replica, set::Replicas},
@@ -127,7 +127,7 @@ impl Node {
             local.is_some_and(|replica| replica.group.consensus.leads() && replica.leader.is_none())
         };
         let has_expired = |(request, _): &mut (PendingRequest, _)| {
-            request.deadline + HOLD_TIMEOUT <= now
+            request.deadline + PENDING_TIMEOUT <= now
                 || request.deadline <= now && !request.op.key().is_some_and(has_just_won)
         };
         for (request, _) in self.waiting.requests.extract_if(.., has_expired) {

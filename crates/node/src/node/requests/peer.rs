@@ -7,7 +7,7 @@ use wire::{Answer, Denial, Op, PeerOp, Relay, Unavailable};
 use super::{admission::Sender, dispatch::local_owner};
 use crate::{
     Node,
-    context::{HOLD_TIMEOUT, PendingRequest, network},
+    context::{PENDING_TIMEOUT, PendingRequest, network},
     env::output::Caller,
     payments::payees::currencies_held_here,
 };
@@ -71,7 +71,7 @@ impl Node {
         let consensus = &replica.group.consensus;
         // Do not forward to a silent leader. The call would outlast the election, and the range may be sealed all that
         // time.
-        let leader = consensus.leader().filter(|&leader| consensus.silence(leader, &self.cx.env) < HOLD_TIMEOUT);
+        let leader = consensus.leader().filter(|&leader| consensus.silence(leader, &self.cx.env) < PENDING_TIMEOUT);
         let leader = leader.and_then(|leader| consensus.addr_of(leader));
         match leader.filter(|&addr| request.relay != Relay::No && *addr != self.cx.env.config.addr) {
             _ if replica.leader.is_some() => self.hand_to_leader(handoff.receiving_group(), request),

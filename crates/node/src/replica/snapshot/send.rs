@@ -17,7 +17,7 @@ use crate::{
     flow::{
         backpressure::Bounds,
         budget::{CopyJob, Priority, Slots},
-        links::{Link, Links},
+        links::{CopyLink, CopyLinks},
     },
     group::Group,
     membership::repair::Repair,
@@ -154,7 +154,14 @@ impl Sending {
         }
     }
 
-    pub fn advance(&mut self, is_move: bool, group: &mut Group, links: &mut Links, slots: &mut Slots, env: &mut Env) {
+    pub fn advance(
+        &mut self,
+        is_move: bool,
+        group: &mut Group,
+        links: &mut CopyLinks,
+        slots: &mut Slots,
+        env: &mut Env,
+    ) {
         let has_begun = self.has_begun();
         let link = links.to(&self.to.addr, env.now);
         if !has_begun {
@@ -197,7 +204,7 @@ impl Sending {
         &mut self,
         priority: Priority,
         group: &mut Group,
-        links: &mut Links,
+        links: &mut CopyLinks,
         slots: &mut Slots,
         env: &mut Env,
     ) {
@@ -228,7 +235,7 @@ impl Sending {
         }
     }
 
-    fn send(&mut self, Fragment { slice, goes_on }: Fragment, link: &mut Link, env: &mut Env) {
+    fn send(&mut self, Fragment { slice, goes_on }: Fragment, link: &mut CopyLink, env: &mut Env) {
         link.count(slice.contents.len(), env.now);
         let (from, kind) = (slice.from, if goes_on { PeerMessage::SnapshotFragment } else { PeerMessage::Snapshot });
         env.output.send(&self.to.addr, kind(Box::new(slice)));
@@ -237,7 +244,7 @@ impl Sending {
     }
 
     /// Neither end is to take the wait for the other's silence, and the last marker may have been lost.
-    fn wait_for_link(&mut self, link: &Link, from: ReplicaId, env: &mut Env) {
+    fn wait_for_link(&mut self, link: &CopyLink, from: ReplicaId, env: &mut Env) {
         self.resend_at = env.now + env.config.limits.tick * LINK_POLL_TICKS;
         if env.now >= self.ask_at {
             self.ask_at = resend_time(env);

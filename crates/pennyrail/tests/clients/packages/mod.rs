@@ -325,7 +325,7 @@ fn a_proxys_own_success_is_no_answer(language: Language) {
     assert_eq!(after(Reply::Forged(204, ""), json!(["set_frozen", "1", false, 1]))["frozen"], false);
 }
 
-/// In every case the ledger pays. A code of a later release looks the same as a proxy's.
+/// In every case the ledger pays. A code of a later version looks the same as a proxy's.
 fn a_proxys_own_problem_is_no_answer(language: Language) {
     let up = Up::with_accounts(1, 2);
     let pay_after = |status: u16, code: &str| {
