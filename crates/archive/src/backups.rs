@@ -15,8 +15,8 @@ use wire::{BackupName, Format, Formats, Manifest, PartId};
 use crate::{
     Archive, Error, compute,
     folder::Pace,
+    object::Object,
     sealed::{self, seal},
-    store::Object,
 };
 
 const FOLDER: &str = "backups";

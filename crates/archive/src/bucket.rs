@@ -15,7 +15,7 @@ use object_store::{
     prefix::PrefixStore,
 };
 
-use crate::{Error, gateway, store::Object, timeouts::BACKGROUND_TIMEOUT};
+use crate::{Error, gateway, object::Object, timeouts::BACKGROUND_TIMEOUT};
 
 /// How long a patient caller's request is retried. That outlasts a burst of S3's `SlowDown`, or one attempt that hangs.
 const PATIENT_RETRY_TIMEOUT: Duration = Duration::from_secs(45);

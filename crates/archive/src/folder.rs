@@ -21,7 +21,7 @@ use rustix::{
     io::Errno,
 };
 
-use crate::{Error, HISTORY, Location, OWNER, compute, owner_in, store::Object};
+use crate::{Error, HISTORY, Location, OWNER, compute, object::Object, owner_in};
 
 /// The most that is written between two syncs. A node's log may be on the same disk, and its syncs wait behind these.
 /// Every shard writes its part of a backup at the same time, so this is smaller than what a snapshot allows itself.

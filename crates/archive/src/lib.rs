@@ -20,6 +20,7 @@ mod index;
 mod lineage;
 mod location;
 mod marks;
+mod object;
 mod reader;
 mod revocations;
 mod scan;

@@ -10,7 +10,6 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::{FutureExt, future::try_join_all};
-use ledger::Timestamp;
 use object_store::{aws::AmazonS3Builder, path::Path};
 use tokio::time::timeout;
 
@@ -18,6 +17,7 @@ use crate::{
     Error, Location, OWNER,
     bucket::Bucket,
     folder::{Folder, OpenFolder, Pace},
+    object::Object,
     timeouts::Timeouts,
 };
 
@@ -38,13 +38,6 @@ enum Place {
     Folder(Folder),
     /// The prompt client, and the patient one.
     Bucket(Arc<[Bucket; 2]>),
-}
-
-pub(crate) struct Object {
-    pub path: Path,
-    pub size: u64,
-    /// By the store's clock.
-    pub written: Timestamp,
 }
 
 /// How a prompt store limits a request's time.

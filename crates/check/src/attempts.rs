@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use ledger::{Outcome, Rejection};
+use types::{Outcome, Rejection};
 
 use crate::{Paid, Payment, Promise, Settlement, Time, Verdict, Violation};
 

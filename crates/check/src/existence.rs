@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use ledger::{Account, AccountId, Currency, Outcome, Rejection};
+use types::{Account, AccountId, Currency, Outcome, Rejection};
 
 use crate::{Open, Promise, Run, Time, Violation, mention::Mention};
 

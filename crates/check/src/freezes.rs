@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use ledger::{Account, Outcome, Rejection, SetFrozen};
+use types::{Account, Outcome, Rejection, SetFrozen};
 
 use crate::{Promise, Time, Violation, holds, mention::Mention, moment::Moment};
 

@@ -2,8 +2,8 @@
 
 use std::{fmt, time::Duration};
 
-use ledger::{Account, AccountId, Currency, Outcome, SetFrozen, Terms, Transfer, TransferId};
 use serde::{Deserialize, Serialize};
+use types::{Account, AccountId, Currency, Outcome, SetFrozen, Terms, Transfer, TransferId};
 
 /// Microseconds since a moment that every client of the run agrees on.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use ledger::{AccountId, Hold, Outcome, Rejection, TransferId};
+use types::{AccountId, Hold, Outcome, Rejection, TransferId};
 
 use crate::{Promise, Run, Time, Violation, attempts::Fate, mention::Mention, moment::Moment};
 

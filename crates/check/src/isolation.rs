@@ -5,7 +5,7 @@
 
 use std::{fmt, time::Duration};
 
-use ledger::{AccountId, Prefix};
+use types::{AccountId, Prefix};
 
 use crate::{History, Promise, Run, Slice, Time, Verdict, Violation, progress::GRACE};
 

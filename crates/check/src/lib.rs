@@ -21,7 +21,7 @@ mod verdict;
 
 use std::{borrow::Borrow, collections::BTreeMap, convert::Infallible};
 
-use ledger::AccountId;
+use types::AccountId;
 
 use crate::{attempts::Fate, mention::Mention, progress::Ranges, timeline::Timeline, totals::Gains};
 pub use crate::{

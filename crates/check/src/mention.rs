@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use ledger::Account;
+use types::Account;
 
 use crate::{Freeze, Open, Read, Release, Time, attempts::Fate};
 

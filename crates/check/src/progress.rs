@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use ledger::{AccountId, Key, Prefix};
+use types::{AccountId, Key, Prefix};
 
 use crate::{Outage, Payment, Promise, Run, Time, TimedHandoff, Verdict, Violation, spread};
 

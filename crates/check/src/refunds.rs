@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use ledger::{AccountId, Outcome, Rejection, TransferId};
+use types::{AccountId, Outcome, Rejection, TransferId};
 
 use crate::{Promise, Violation, attempts::Fate, mention::Mention};
 

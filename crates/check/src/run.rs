@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use ledger::{Account, AccountId, Currency, Handoff, Prefix, Timestamp};
 use serde::{Deserialize, Serialize};
+use types::{Account, AccountId, Currency, Handoff, Prefix, Timestamp};
 
 use crate::Time;
 

@@ -4,7 +4,7 @@
 //! judged with all its attempts in its payer's slice. Its payee's slice sees only the attempts that name that payee,
 //! and they show the same fate, unless the payer's slice finds the id's answers wrong or missing.
 
-use ledger::AccountId;
+use types::AccountId;
 
 use crate::{History, Payment, Run};
 

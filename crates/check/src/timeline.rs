@@ -5,7 +5,7 @@
 //! that was answered, is a *window*: so many changes, of such a sum, made between two times. Credits carry no
 //! sequence number, and [`matching`] looks for a way to fill the windows with them.
 
-use ledger::{Account, Amount, Outcome, Rejection};
+use types::{Account, Amount, Outcome, Rejection};
 
 use crate::{
     Promise, Run, Time, Verdict, Violation,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ledger::{Account, Currency};
+use types::{Account, Currency};
 
 use crate::{Audit, Promise, Run, Verdict, Violation};
 

@@ -18,6 +18,7 @@ mod memory;
 mod open;
 mod power;
 mod replay;
+mod run;
 mod segments;
 mod shredder;
 mod snapshots;

@@ -25,9 +25,10 @@ use crate::{
     Error, Fault, Folder, Log, Sizes, Snapshots,
     format::Name,
     replay::replay,
+    run::Run,
     segments::{Head, Segments},
     snapshots,
-    witness::{BootEnd, Run, WitnessState},
+    witness::{BootEnd, WitnessState},
 };
 
 const REJECTED: &str = "rejected-";

@@ -12,8 +12,8 @@
 use crate::{
     Fault, File, Folder,
     format::{Kind, LABEL_BYTES, Record},
+    run::Run,
     segments::{Head, Segment},
-    witness::Run,
 };
 
 /// Where the log ends.

@@ -18,6 +18,7 @@ mod bench;
 mod clock;
 mod conduct;
 mod fleet;
+mod histogram;
 mod judge;
 mod load;
 mod operator;

@@ -10,7 +10,7 @@ use wire::Stage;
 use crate::{
     conduct::Occurrence,
     fleet::Packed,
-    report::Latencies,
+    histogram::Latencies,
     scenario::Scenario,
     watch::{Picture, Progress},
 };

@@ -23,9 +23,9 @@ pub struct Total {
     pub balanced: bool,
 }
 
-impl From<&[ledger::Total]> for Audit {
-    fn from(totals: &[ledger::Total]) -> Audit {
-        let view = |total: &ledger::Total| Total {
+impl From<&[types::Total]> for Audit {
+    fn from(totals: &[types::Total]) -> Audit {
+        let view = |total: &types::Total| Total {
             code: total.currency.to_string(),
             supply: total.supply,
             balances: total.balances,

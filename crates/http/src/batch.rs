@@ -5,25 +5,20 @@
 
 use axum::{Extension, Json};
 use client::{Commit, PayError, Unknown, Wait};
-use ledger::Instruction;
 use serde::Serialize;
+use types::Instruction;
 use utoipa::ToSchema;
 use wire::{Op, Unavailable};
 
 use crate::{
     Body, LagMonitor, Problem,
     guard::{Caller, CallersClient},
+    limits::{MAX_BATCH_BYTES, MAX_TRANSFER_BYTES, MAX_TRANSFERS},
     money::is_replayed,
     parse,
     problem::MEDIA_TYPE,
     view,
 };
-
-pub(crate) const MAX_TRANSFERS: usize = 1000;
-
-/// Room for the most transfers, with the longest ids and any usual indentation. Fewer fit if they have terms.
-pub(crate) const MAX_BODY_BYTES: usize = MAX_TRANSFERS * MAX_TRANSFER_BYTES;
-const MAX_TRANSFER_BYTES: usize = 256;
 
 /// The unanswered calls that all tokens share. A token that is alone gets 32 full batches, and a batch beyond its
 /// token's share is refused. It is less than a client keeps open, so single requests never queue behind batches.
@@ -97,7 +92,7 @@ pub(crate) async fn post_batch(
     body: Body,
 ) -> Result<Json<Outcomes>, Problem> {
     // Reading and parsing take time by the byte, so the size is paid for first, and the rest once it is known.
-    let bytes = body.as_ref().map_or(MAX_BODY_BYTES, |body| body.len());
+    let bytes = body.as_ref().map_or(MAX_BATCH_BYTES, |body| body.len());
     let prepaid = bytes.div_ceil(MAX_TRANSFER_BYTES).max(1);
     caller.spend(prepaid as u32)?;
     let is_late = lag.as_ref().is_some_and(|lag| lag.is_late());

@@ -1,9 +1,9 @@
 //! Refilling a currency's cashiers.
 
 use axum::Json;
-use ledger::{AccountId, Amount, Currency, Transfer};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use types::{AccountId, Amount, Currency, Transfer};
 use utoipa::ToSchema;
 use wire::{DataOp, Op};
 

@@ -11,11 +11,10 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use client::Client;
-use ledger::AccountId;
+use types::AccountId;
 
-use crate::{ConnectionAuth, MAX_BODY_BYTES, Problem, guard, money, timeouts};
+use crate::{ConnectionAuth, MAX_BODY_BYTES, Problem, TRANSFERS, guard, money, timeouts};
 
-pub(crate) const TRANSFERS: &str = "/v1/transfers";
 pub(crate) const ACCOUNT: &str = "/v1/accounts/{id}";
 
 /// A request that needs no router.

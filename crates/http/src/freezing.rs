@@ -1,9 +1,9 @@
 //! Freezes and thaws accounts.
 
 use axum::{Json, http::HeaderMap};
-use ledger::SetFrozen;
 use serde::Deserialize;
 use serde_json::Value;
+use types::SetFrozen;
 use utoipa::ToSchema;
 use wire::{DataOp, Op};
 
@@ -55,7 +55,7 @@ pub async fn patch_account(
     let version = version.as_u64().ok_or_else(|| Problem::invalid("version: give the account's, from a read of it"))?;
     let keys = idempotency_keys(&headers);
     // Any text will do, since gateways add keys of their own, and earlier versions ignored the header.
-    let nonce = if keys.is_empty() { ledger::digest(&client::new_transfer_id()) } else { ledger::digest(&keys) };
+    let nonce = if keys.is_empty() { types::digest(&client::new_transfer_id()) } else { types::digest(&keys) };
     let change = SetFrozen { account, frozen, version, nonce };
     caller.permit(&Op::Data(DataOp::SetFrozen(change)))?;
     let changed = client.make_change(change).await?;

@@ -4,7 +4,7 @@ use axum::{
     Json,
     extract::{Path, RawQuery, rejection::PathRejection},
 };
-use ledger::{Query, UsedKey};
+use types::{Query, UsedKey};
 use wire::{DataOp, Denial, Op};
 
 use crate::{

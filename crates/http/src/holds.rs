@@ -7,7 +7,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use client::{Held, PayError};
-use ledger::UsedKey;
+use types::UsedKey;
 use wire::{DataOp, Op};
 
 use crate::{

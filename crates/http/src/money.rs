@@ -7,7 +7,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use client::{Client, Commit, Opened, PayError};
-use ledger::{AccountId, TransferId};
+use types::{AccountId, TransferId};
 use wire::{DataOp, Op};
 
 use crate::{
@@ -69,7 +69,7 @@ pub async fn put_account(
     let view = if !caller.grant.allows(&Op::Data(DataOp::Read(account))) {
         view::Account::without_balance(account, currency)
     } else if opened.created {
-        ledger::Account::new(account, currency, 0, 0).into()
+        types::Account::new(account, currency, 0, 0).into()
     } else {
         client.account(account).await?.ok_or_else(|| Problem::no_such_account(account))?.into()
     };

@@ -77,7 +77,7 @@ async fn assign_if(client: &Client, name: &str, intent: Intent, named: Named) ->
 
 /// Callers see a node's version under this mask. Two nodes may have the same version, and a name may pass from one to the other.
 fn mask(node: &client::Node) -> u64 {
-    ledger::digest(&node.record.addr)
+    types::digest(&node.record.addr)
 }
 
 /// List the nodes

@@ -6,16 +6,16 @@ use std::str::FromStr;
 
 use chrono::{DateTime, FixedOffset};
 use client::Wait;
-use ledger::{
-    AccountId, Amount, Bookmark, Currency, Fee, Hold, HoldTerm, Instruction, Invalid, Lifetime, Period, Prefix, Query,
-    Terms, Timestamp, Transfer, TransferId, UsedKey,
-};
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use serde_json::{Value, value::RawValue};
+use types::{
+    AccountId, Amount, Bookmark, Currency, Fee, Hold, HoldTerm, Instruction, Invalid, Lifetime, Period, Prefix, Query,
+    Terms, Timestamp, Transfer, TransferId, UsedKey,
+};
 use utoipa::ToSchema;
 
-use crate::{Problem, batch::MAX_TRANSFERS, schema};
+use crate::{Problem, limits::MAX_TRANSFERS, schema};
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

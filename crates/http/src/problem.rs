@@ -10,12 +10,12 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use client::{Error, PayError, Unknown};
-use ledger::{AccountId, Rejection, TransferId};
 use serde::Serialize;
+use types::{AccountId, Rejection, TransferId};
 use utoipa::ToSchema;
 use wire::{Denial, Unavailable};
 
-use crate::{Code, MAX_BODY_BYTES, batch};
+use crate::{Code, MAX_BODY_BYTES, limits::MAX_BATCH_BYTES};
 
 pub(crate) const MEDIA_TYPE: &str = "application/problem+json";
 
@@ -226,8 +226,7 @@ impl From<PathRejection> for Problem {
 impl From<BytesRejection> for Problem {
     fn from(rejection: BytesRejection) -> Problem {
         if rejection.status() == StatusCode::PAYLOAD_TOO_LARGE {
-            let detail =
-                format!("a body has {MAX_BODY_BYTES} bytes at most, and a batch {}; send less", batch::MAX_BODY_BYTES);
+            let detail = format!("a body has {MAX_BODY_BYTES} bytes at most, and a batch {MAX_BATCH_BYTES}; send less");
             Problem::new(Code::BodyTooLarge, detail)
         } else {
             Problem::incomplete()

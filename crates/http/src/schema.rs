@@ -47,7 +47,7 @@ impl PartialSchema for Reference {
     fn schema() -> RefOr<Schema> {
         let about = "The caller's own text, of at most 64 bytes in UTF-8. Both accounts' entries show it.";
         let text = ObjectBuilder::new().schema_type(Type::String).description(Some(about));
-        text.max_length(Some(ledger::Reference::MAX_BYTES)).examples(["invoice 2027-0042"]).into()
+        text.max_length(Some(types::Reference::MAX_BYTES)).examples(["invoice 2027-0042"]).into()
     }
 }
 
@@ -60,7 +60,7 @@ impl PartialSchema for Amount {
     fn schema() -> RefOr<Schema> {
         let whole =
             ObjectBuilder::new().schema_type(Type::Integer).description(Some("In the currency's smallest unit."));
-        whole.minimum(Some(1)).maximum(Some(ledger::Amount::MAX.get())).examples([250]).into()
+        whole.minimum(Some(1)).maximum(Some(types::Amount::MAX.get())).examples([250]).into()
     }
 }
 
@@ -72,7 +72,7 @@ impl ToSchema for Lifetime {}
 impl PartialSchema for Lifetime {
     fn schema() -> RefOr<Schema> {
         let whole = ObjectBuilder::new().schema_type(Type::Integer).description(Some("In seconds."));
-        whole.minimum(Some(1)).maximum(Some(ledger::Lifetime::MAX.seconds())).examples([7200]).into()
+        whole.minimum(Some(1)).maximum(Some(types::Lifetime::MAX.seconds())).examples([7200]).into()
     }
 }
 
@@ -84,7 +84,7 @@ impl ToSchema for Limit {}
 impl PartialSchema for Limit {
     fn schema() -> RefOr<Schema> {
         let number = ObjectBuilder::new().schema_type(Type::Integer).minimum(Some(1));
-        number.maximum(Some(ledger::Query::MAX_LIMIT)).into()
+        number.maximum(Some(types::Query::MAX_LIMIT)).into()
     }
 }
 

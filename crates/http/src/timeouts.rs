@@ -12,7 +12,7 @@ use axum::{
 use client::{Error, PayError, Unknown};
 use tokio::time::timeout;
 
-use crate::{Problem, fast_path::TRANSFERS};
+use crate::{Problem, TRANSFERS};
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(20);
 

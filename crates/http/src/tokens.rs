@@ -7,9 +7,9 @@ use std::{
 
 use axum::{Extension, Json, extract::State, http::StatusCode};
 use client::{Client, Spread};
-use ledger::{AccountId, Amount};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
+use types::{AccountId, Amount};
 use utoipa::ToSchema;
 use wire::{AdminOp, Grant, Op, Scope, TokenId};
 

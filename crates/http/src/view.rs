@@ -6,8 +6,8 @@ use std::{
 };
 
 use client::{Commit, Held, Routes, Wait};
-use ledger::{Fact, Instruction, Page, Timestamp};
 use serde::Serialize;
+use types::{Fact, Instruction, Page, Timestamp};
 use utoipa::ToSchema;
 use wire::{Member, NodeRecord};
 
@@ -25,8 +25,8 @@ pub struct Currency {
 }
 
 impl Currency {
-    pub fn new(code: ledger::Currency, supply: ledger::Amount) -> Currency {
-        Currency { code: code.to_string(), supply: supply.get(), reserve: ledger::AccountId::reserve(code).to_string() }
+    pub fn new(code: types::Currency, supply: types::Amount) -> Currency {
+        Currency { code: code.to_string(), supply: supply.get(), reserve: types::AccountId::reserve(code).to_string() }
     }
 }
 
@@ -60,7 +60,7 @@ pub struct Account {
 
 impl Account {
     /// Only what its opener already knows.
-    pub fn without_balance(id: ledger::AccountId, currency: ledger::Currency) -> Account {
+    pub fn without_balance(id: types::AccountId, currency: types::Currency) -> Account {
         let (id, key) = (id.to_string(), id.key().to_string());
         Account {
             id,
@@ -75,8 +75,8 @@ impl Account {
     }
 }
 
-impl From<ledger::Account> for Account {
-    fn from(account: ledger::Account) -> Account {
+impl From<types::Account> for Account {
+    fn from(account: types::Account) -> Account {
         Account {
             balance: Some(account.balance),
             sequence: Some(account.sequence),
@@ -135,8 +135,8 @@ pub struct Fee {
     pub amount: u64,
 }
 
-impl From<&ledger::Terms> for Terms {
-    fn from(terms @ ledger::Terms { reference, fees, refund_of, .. }: &ledger::Terms) -> Terms {
+impl From<&types::Terms> for Terms {
+    fn from(terms @ types::Terms { reference, fees, refund_of, .. }: &types::Terms) -> Terms {
         Terms {
             reference: reference.as_ref().map(ToString::to_string),
             fees: fees.iter().map(|fee| Fee { to: fee.to.to_string(), amount: fee.amount.get() }).collect(),
@@ -174,7 +174,7 @@ pub struct Hold {
 }
 
 impl Hold {
-    pub fn new(ledger::Hold { id, account, amount, .. }: ledger::Hold, held: Held) -> Hold {
+    pub fn new(types::Hold { id, account, amount, .. }: types::Hold, held: Held) -> Hold {
         Hold {
             id: id.to_string(),
             account: account.to_string(),
@@ -224,8 +224,8 @@ pub struct Handoff {
     pub into: Vec<String>,
 }
 
-impl From<ledger::Handoff> for Handoff {
-    fn from(handoff: ledger::Handoff) -> Handoff {
+impl From<types::Handoff> for Handoff {
+    fn from(handoff: types::Handoff) -> Handoff {
         let moving = handoff.moving();
         let into = if handoff.is_split() { [moving.sibling(), Some(moving)] } else { [moving.parent(), None] };
         Handoff { moving: moving.to_string(), into: into.iter().flatten().map(ToString::to_string).collect() }
@@ -294,7 +294,7 @@ pub struct Entry {
 impl From<Page> for Statement {
     fn from(page: Page) -> Statement {
         let entries = page.entries.iter().filter_map(|record| {
-            let (ledger::Entry { currency, sequence, balance }, amount) = (record.entry()?, record.signed_amount());
+            let (types::Entry { currency, sequence, balance }, amount) = (record.entry()?, record.signed_amount());
             Some(Entry {
                 sequence,
                 transfer: record.transfer.id.to_string(),

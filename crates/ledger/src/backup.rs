@@ -15,7 +15,7 @@ use bytes::Bytes;
 
 use crate::{
     AccountId, CopyId, GroupId, Invalid, Key, Link, Marker, Prefix, Shard, Tally, Total, TransferId,
-    handoff::HandoffRole, shard::ShardState,
+    state::{HandoffRole, ShardState},
 };
 
 /// A backup draws only cuts whose numbers are multiples of this. Audits draw the next number, so that only one in this

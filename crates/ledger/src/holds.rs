@@ -13,10 +13,10 @@
 use std::time::Duration;
 
 use crate::{
-    Absence, AccountId, Applied, Fact, Findings, Hold, HoldTerm, Instruction, Lifetime, Outcome, Payee, Refusal,
-    Rejection, Terms, Timestamp, Timing, Transfer, TransferId,
+    Absence, AccountId, Applied, Fact, Findings, Instruction, Lifetime, Outcome, Payee, Refusal, Terms, Timestamp,
+    Timing, Transfer, TransferId,
     books::Books,
-    store::{Found, OpenHold, Restrictions, StoredAccount, StoredRecord, Timer},
+    store::{Found, OpenHold, Restrictions, StoredRecord, Timer},
 };
 
 /// An open hold, with its timer.
@@ -30,34 +30,8 @@ pub struct TimedHold {
     pub age: Duration,
 }
 
-/// Whether the payer may spend, or hold, this `total`.
-#[inline(always)]
-pub(crate) fn judge_spending(
-    payer: &StoredAccount,
-    restrictions: &Restrictions,
-    total: u64,
-    term: Option<HoldTerm>,
-) -> Result<(), Rejection> {
-    let captured = match term {
-        Some(HoldTerm::Capture(id)) => restrictions.hold(id).ok_or(Rejection::HoldNotOpen)?.amount.get(),
-        Some(HoldTerm::Open(_)) | None => 0,
-    };
-    let (sequence, balance) = (payer.sequence, payer.balance);
-    if restrictions.frozen && total > captured {
-        Err(Rejection::AccountFrozen)
-    } else if balance < total {
-        Err(Rejection::InsufficientFunds { sequence, balance })
-    } else if balance - total < restrictions.held() - captured {
-        Err(Rejection::FundsHeld { sequence, balance })
-    } else if matches!(term, Some(HoldTerm::Open(_))) && restrictions.holds.len() >= Hold::MAX_OPEN {
-        Err(Rejection::TooManyHolds)
-    } else {
-        Ok(())
-    }
-}
-
 impl Books<'_> {
-    /// Opens the hold that the transfer asks for. [`judge_spending`] must have allowed it.
+    /// Opens the hold that the transfer asks for. [`judge_spending`](crate::spending::judge_spending) must have allowed it.
     pub(crate) fn open_hold(
         &mut self,
         payer: &Found,

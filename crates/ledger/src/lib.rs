@@ -18,6 +18,8 @@ mod refund;
 mod secret;
 mod shard;
 mod snapshot;
+mod spending;
+mod state;
 mod store;
 
 pub use backup::{BACKUP_CUT_STRIDE, BackupCut, BackupSlice, Restored};

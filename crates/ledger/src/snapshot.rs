@@ -13,7 +13,7 @@ use crate::{
     Cursors, HashSecret, Invalid, Prefix, Shard,
     backup::BackupCopy,
     cut::Cuts,
-    shard::ShardState,
+    state::ShardState,
     store::{Batch, Copier, Garbage, Store},
 };
 

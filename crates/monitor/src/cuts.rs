@@ -13,7 +13,7 @@ use std::{
 };
 
 use client::{Client, Error, Unknown};
-use ledger::Prefix;
+use types::Prefix;
 use wire::{Addr, Role, Unavailable};
 
 use crate::{Survey, shards, survey::ask_each};
@@ -115,7 +115,7 @@ impl Survey {
         let spares = joined.map(|node| &node.addr).chain(&self.withheld).filter(|addr| !voters.contains(addr));
         let ask = |client: Client, spare: Addr| {
             // Spares share the work among the serving nodes, and each keeps to its own, to which it then has a link.
-            let first = ledger::digest(&spare) as usize % serving.len();
+            let first = types::digest(&spare) as usize % serving.len();
             let others = serving[first..].iter().chain(&serving[..first]).take(NODES_CALLED);
             let others: Set = others.copied().cloned().collect();
             // A spare that cannot check the token makes no call for it, so the others call that spare.

@@ -6,8 +6,8 @@ use std::{
 };
 
 use client::Contact;
-use ledger::GroupId;
 use serde::Serialize;
+use types::GroupId;
 use utoipa::ToSchema;
 use wire::{Addr, ClusterConfig, Intent, LeaseStatus, Member, NodeStatus, Stage};
 

@@ -116,7 +116,7 @@ impl Checks {
             self.searches += 1;
             let leaders = routes.iter().filter_map(|route| Some(&route.leader()?.addr));
             let shuffled =
-                BTreeSet::from_iter(leaders.map(|it| (ledger::digest(&(node, self.searches, it)), it.clone())));
+                BTreeSet::from_iter(leaders.map(|it| (types::digest(&(node, self.searches, it)), it.clone())));
             let sample = Vec::from_iter(shuffled.into_iter().map(|(_, leader)| leader).take(MAX_LEADERS_ASKED));
             self.leader = find_working_leader(client, sample).await;
         }

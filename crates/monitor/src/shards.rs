@@ -3,8 +3,8 @@
 use std::{collections::HashMap, sync::Arc};
 
 use client::Routes;
-use ledger::{GroupId, Prefix};
 use serde::Serialize;
+use types::{GroupId, Prefix};
 use utoipa::ToSchema;
 use wire::{Addr, Member, ReplicaId, ReplicaStatus, Role, Route, Stage};
 

@@ -7,8 +7,8 @@ use std::{
 };
 
 use client::{Client, Contact, Error, Routes, Unknown};
-use ledger::{GroupId, Handoff, Marker};
 use tokio::task::JoinSet;
+use types::{GroupId, Handoff, Marker};
 use wire::{
     Addr, BackupName, ClusterConfig, Member, NodeRecord, NodeStatus, ReplicaId, ReplicaStatus, Role, Roster, Route,
     Stage,

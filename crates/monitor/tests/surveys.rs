@@ -7,7 +7,6 @@ use std::{
 };
 
 use client::{Client, Credentials};
-use ledger::{Epoch, GroupId, Handoff, Key, Marker, Prefix, Receiver};
 use monitor::{Finding, Monitor, NodeState, ShardState, Status, Survey};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -15,6 +14,7 @@ use tokio::{
     task::JoinSet,
     time::{Instant, sleep, timeout},
 };
+use types::{Epoch, GroupId, Handoff, Key, Marker, Prefix, Receiver};
 use wire::{
     AdminOp, Answer, Boot, ClusterConfig, ClusterId, Counters, DataOp, DiskId, Intent, Member, NodeRecord, NodeStatus,
     Op, ReplicaId, ReplicaStatus, Request, Response, Role, Roster, Route, Stage,

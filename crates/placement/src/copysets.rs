@@ -15,7 +15,7 @@
 
 use std::collections::BTreeSet;
 
-use ledger::{Prefix, mix};
+use types::{Prefix, mix};
 use wire::{Addr, Intent};
 
 use crate::View;
@@ -112,7 +112,7 @@ fn addrs(nodes: &[Node]) -> Vec<Addr> {
 
 #[cfg(test)]
 mod tests {
-    use ledger::Key;
+    use types::Key;
 
     use super::*;
     use crate::testing::Fixture;

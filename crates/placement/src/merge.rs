@@ -3,7 +3,7 @@
 //! **Invariant:** a merged shard is cooler and smaller than one that would split. With this hysteresis a steady load
 //! does not make shards split and merge by turns. The upper sibling decides, since it is the giver.
 
-use ledger::Prefix;
+use types::Prefix;
 
 use crate::{
     ShardLoad, ShardView, SiblingLoad, View,

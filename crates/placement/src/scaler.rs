@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use ledger::{Handoff, Marker, Prefix};
+use types::{Handoff, Marker, Prefix};
 use wire::NodeCapacity;
 
 use crate::{
@@ -186,7 +186,7 @@ impl Scaler {
 
 #[cfg(test)]
 mod tests {
-    use ledger::Receiver;
+    use types::Receiver;
 
     use super::*;
     use crate::{

@@ -5,8 +5,8 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use ledger::{Epoch, Key, Prefix};
 use rand::Rng;
+use types::{Epoch, Key, Prefix};
 
 use crate::{
     ShardView, View,

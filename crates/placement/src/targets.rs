@@ -5,11 +5,11 @@
 
 use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
 
-use ledger::Prefix;
 use rand::{
     Rng,
     seq::{IteratorRandom, SliceRandom},
 };
+use types::Prefix;
 use wire::{Addr, Condition, Intent, Member, NodeCapacity, ReplicaId};
 
 use crate::{

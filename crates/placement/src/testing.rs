@@ -6,9 +6,9 @@ use std::{
     time::Duration,
 };
 
-use ledger::{Epoch, GroupId, Key, Marker};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use routing::Routes;
+use types::{Epoch, GroupId, Key, Marker};
 use wire::{
     Addr, Boot, ClusterConfig, ClusterId, Condition, DiskId, Intent, Member, NodeCapacity, NodeRecord, Policy,
     ReplicaId, Roster, Route,
@@ -34,7 +34,7 @@ pub fn rng() -> SmallRng {
 }
 
 pub fn marker(prefix: &str) -> Marker {
-    let prefix: ledger::Prefix = prefix.parse().unwrap();
+    let prefix: types::Prefix = prefix.parse().unwrap();
     Marker { prefix, epoch: Epoch(1), group: GroupId(prefix.first().0) }
 }
 

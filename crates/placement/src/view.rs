@@ -5,8 +5,8 @@ use std::{
     time::Duration,
 };
 
-use ledger::{Epoch, Marker, Prefix};
 use routing::Routes;
+use types::{Epoch, Marker, Prefix};
 use wire::{Addr, ClusterConfig, Condition, Health, Intent, NodeRecord, Policy, Roster};
 
 use crate::{

@@ -1,5 +1,6 @@
 //! Keeps `node` and `server` in layers. Each crate's `lib.rs` documents its layers in a table, top first, and a module
-//! may refer only to modules in the rows below its own. Nor may the files of `node` import each other in a cycle.
+//! may refer only to modules in the rows below its own. Nor may files import each other in a cycle. Outside `node`,
+//! what a file takes from a module that contains it does not count.
 //! Unit tests and comments are exempt.
 //!
 //! The check reads source text. It relies on `rustfmt`'s layout, and on unit tests being last in their file.
@@ -13,6 +14,13 @@ use std::{
 /// The text of each source file, by its path under `src`.
 type Sources = BTreeMap<String, String>;
 
+/// Whether a file imports a module that contains it, by taking that module's items or exports.
+#[derive(Clone, Copy, PartialEq)]
+enum Parents {
+    Count,
+    Exempt,
+}
+
 #[test]
 fn the_node_imports_only_downward() {
     assert_eq!(violations(&read_crate("node")), [""; 0]);
@@ -24,21 +32,28 @@ fn the_server_imports_only_downward() {
 }
 
 #[test]
-fn the_files_of_the_node_import_each_other_in_no_cycle() {
-    assert_eq!(files_in_cycles(&read_crate("node")), [""; 0]);
+fn files_import_each_other_in_no_cycle() {
+    for entry in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("..")).unwrap() {
+        let name = entry.unwrap().file_name().into_string().unwrap();
+        let parents = if name == "node" { Parents::Count } else { Parents::Exempt };
+        assert_eq!(files_in_cycles(&read_crate(&name), parents), [""; 0], "in {name}");
+    }
 }
 
 #[test]
 fn a_cycle_is_found_by_any_form_of_path() {
-    let count = |part: &str| {
+    let count_with = |part: &str, leaf: &str, parents| {
         let files = [
             ("lib.rs", "\npub use hub::Hub;"),
             ("hub/mod.rs", "fn f() { part::g() }"),
             ("hub/part.rs", part),
-            ("hub/leaf.rs", ""),
+            ("hub/leaf.rs", leaf),
         ];
-        files_in_cycles(&Sources::from(files.map(|(path, text)| (path.into(), text.into())))).len()
+        files_in_cycles(&Sources::from(files.map(|(path, text)| (path.into(), text.into()))), parents).len()
     };
+    assert_eq!(count_with("use super::{Hub, leaf};", "use crate::Hub;", Parents::Exempt), 0);
+    assert_eq!(count_with("use super::leaf;", "use crate::hub::part::A;", Parents::Exempt), 2);
+    let count = |part| count_with(part, "", Parents::Count);
     assert_eq!(count("use super::leaf::{A, B}; use wire::hub;"), 0);
     assert_eq!(count("use super::{leaf::{A, B}, Hub};"), 2);
     assert_eq!(count("use crate::{\n    hub::{Hub, leaf::A},\n};"), 2);
@@ -88,7 +103,7 @@ fn violations(sources: &Sources) -> Vec<String> {
 }
 
 /// What is left once every file has been peeled off that imports none of the rest, or is imported by none.
-fn files_in_cycles(sources: &Sources) -> Vec<&str> {
+fn files_in_cycles(sources: &Sources, parents: Parents) -> Vec<&str> {
     let files = BTreeMap::from_iter(sources.keys().map(|file| (module_of(file), file.as_str())));
     let exports = Vec::from_iter(sources["lib.rs"].split("\npub use ").skip(1).flat_map(paths));
     let mut imports = BTreeSet::new();
@@ -100,9 +115,12 @@ fn files_in_cycles(sources: &Sources) -> Vec<&str> {
                 "self" => [module, &path[1..]].concat(),
                 _ => [&module[..module.len() - ups], &path[ups..]].concat(),
             };
-            let path = exports.iter().find(|export| export.last() == path.first()).unwrap_or(&path);
-            let target = (1..=path.len()).rev().find_map(|length| files.get(&path[..length]));
-            imports.extend(target.filter(|&&target| target != file).map(|&target| (file, target)));
+            let export = exports.iter().find(|export| parents == Parents::Count && export.last() == path.first());
+            let path = export.unwrap_or(&path);
+            let target = (1..=path.len()).rev().find_map(|length| files.get_key_value(&path[..length]));
+            let counts =
+                |target: &Vec<_>| target != module && (parents == Parents::Count || !module.starts_with(target));
+            imports.extend(target.filter(|(target, _)| counts(target)).map(|(_, &target)| (file, target)));
         }
     }
     loop {

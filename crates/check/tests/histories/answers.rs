@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use check::{Audit, History, Paid, Payment, Promise, Read, Run, Settlement, Time};
-use ledger::{Account, AccountId, Outcome, Rejection, Timestamp, Transfer, TransferId};
+use types::{Account, AccountId, Outcome, Rejection, Timestamp, Transfer, TransferId};
 
 use crate::model::{self, Shape, generate};
 
@@ -91,7 +91,7 @@ fn a_lost_credit() {
 #[test]
 fn an_account_that_cannot_be_read_is_not_lost() {
     let (gone, opening) = (AccountId::from(1), |id| Shape::SMALL.opening(id));
-    let run = Run { unreadable: vec![ledger::Prefix::of(gone.key(), 32)], ..model::run(&opening) };
+    let run = Run { unreadable: vec![types::Prefix::of(gone.key(), 32)], ..model::run(&opening) };
     let broken = |history: &History| {
         let finals = history.finals.iter().filter(|account| account.id != gone).copied().collect();
         Vec::from_iter(model::check_both_ways(&History { finals, ..history.clone() }, &run).broken.into_keys())

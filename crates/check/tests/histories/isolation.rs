@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use check::{History, Outage, Paid, Payment, Promise, Read, Run, Settlement, Time, Verdict};
-use ledger::{Account, AccountId, Outcome, Prefix, Rejection, Timestamp, Transfer, TransferId};
+use types::{Account, AccountId, Outcome, Prefix, Rejection, Timestamp, Transfer, TransferId};
 
 use crate::model;
 

@@ -7,10 +7,10 @@ use std::{
 };
 
 use check::{History, Open, Paid, Payment, Read, Run, Settlement, Time, Verdict};
-use ledger::{
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use types::{
     Account, AccountId, Currency, Key, Outcome, Prefix, ReceiptId, Rejection, Stream, Timestamp, Transfer, TransferId,
 };
-use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 #[derive(Clone, Copy)]
 pub struct Shape {
@@ -80,7 +80,7 @@ pub fn run(opening: &(dyn Fn(AccountId) -> Option<Account> + Sync)) -> Run<'_> {
         opening,
         supplies: Vec::new(),
         clock_error: Duration::ZERO,
-        start_date: Some(ledger::Timestamp(0)),
+        start_date: Some(types::Timestamp(0)),
         end: Duration::from_secs(1_000).into(),
         shards: vec![Prefix::ROOT],
         handoffs: Vec::new(),

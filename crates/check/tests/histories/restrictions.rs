@@ -1,7 +1,7 @@
 //! Short stories of one card, in which each operation ends before the next begins unless the story says otherwise.
 
 use check::{Freeze, History, Paid, Payment, Promise, Read, Release, Run, Settlement, Time};
-use ledger::{Account, Hold, HoldTerm, Instruction, Outcome, Rejection, SetFrozen, Terms, Timestamp, Transfer};
+use types::{Account, Hold, HoldTerm, Instruction, Outcome, Rejection, SetFrozen, Terms, Timestamp, Transfer};
 
 use crate::model::{self, check_both_ways};
 

@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use check::{History, Outage, Paid, Payment, Promise, Run, Settlement, Time, TimedHandoff, Verdict};
-use ledger::{
+use types::{
     Account, AccountId, Epoch, GroupId, Handoff, Marker, Outcome, Prefix, Receiver, Rejection, Timestamp, Transfer,
     TransferId,
 };

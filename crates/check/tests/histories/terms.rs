@@ -1,7 +1,7 @@
 //! Fees and refunds, in short histories that are written out by hand.
 
 use check::{History, Paid, Payment, Promise, Settlement, Time};
-use ledger::{Account, AccountId, Fee, Outcome, Rejection, Terms, Transfer};
+use types::{Account, AccountId, Fee, Outcome, Rejection, Terms, Transfer};
 
 use crate::model::{check_both_ways, currency, run};
 

@@ -15,9 +15,9 @@ use rustc_hash::FxHashMap;
 use wire::{Addr, Hello, MAX_FRAME_BYTES, Request, Response};
 
 use super::{
+    clients::Clients,
     recorder::Ticket,
     sockets::{OPENED_AT_ONCE, Sockets},
-    worker::Clients,
 };
 use crate::{CALM, load::Part, operator::turned_away, scenario::Scenario};
 

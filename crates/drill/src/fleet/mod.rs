@@ -2,6 +2,7 @@
 //! may open only so many files.
 
 mod binary;
+mod clients;
 mod http;
 mod packed;
 mod recorder;

@@ -11,16 +11,10 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use client::{Ask, Reply};
-use mio::{Events, event::Event};
+use mio::Events;
 use serde::de::DeserializeOwned;
 
-use super::{
-    Batch, Orders,
-    binary::BinaryClients,
-    http::HttpClients,
-    recorder::{Recorder, Ticket},
-};
+use super::{Batch, Orders, binary::BinaryClients, clients::Clients, http::HttpClients, recorder::Recorder};
 use crate::{
     clock::{self, Clock},
     load::{Part, Schedule},
@@ -36,18 +30,6 @@ const STARTS_PER_TURN: usize = 256;
 
 /// Turns are at least this far apart, which saves a timer and a wake-up for each operation. The delay counts in the waits.
 const TURN_INTERVAL: Duration = Duration::from_micros(200);
-
-/// A process's clients, in one protocol. Each call is retried until it is answered or the calm is over.
-pub trait Clients {
-    /// Sleeps until a connection needs a turn, or for `span`.
-    fn wait(&mut self, events: &mut Events, span: Duration) -> io::Result<()>;
-    fn start(&mut self, now: Duration, client: usize, ask: Ask, ticket: Ticket);
-    /// An error means that a node said something that a history cannot hold.
-    fn turn(&mut self, now: Duration, event: &Event) -> Result<()>;
-    fn tick(&mut self, now: Duration);
-    fn next_tick(&self) -> Option<Duration>;
-    fn replies(&mut self) -> impl Iterator<Item = (Ticket, Reply)>;
-}
 
 /// Takes `Orders` and then a `Clock` from standard input, and writes `Batch`es to standard output. The first
 /// is empty, and says that it is ready for the clock.

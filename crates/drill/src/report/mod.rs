@@ -15,13 +15,14 @@ use wire::Stage;
 use backups::BackedUp;
 use exercised::Exercised;
 use failovers::FailedOver;
-pub use latencies::{Latencies, Percentiles, Tally};
+pub use latencies::Tally;
 use slow_nodes::{SlowNode, slow_nodes};
 
 use crate::{
     Source,
     clock::seconds,
     conduct::Occurrence,
+    histogram::{Latencies, Percentiles},
     play::Watched,
     scenario::Scenario,
     watch::{Picture, Progress},

@@ -16,7 +16,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{giving::Giving, taking::Taking};
 use crate::{
-    Applied, Cursors, Handoff, Marker, Parcel, Receiver, Refusal, Shard, Step, shard::ShardState, store::Batch,
+    Applied, Cursors, Handoff, Marker, Parcel, Receiver, Refusal, Shard, Step,
+    state::{HandoffRole, ShardState},
+    store::Batch,
 };
 
 /// What a parcel holds.
@@ -25,15 +27,6 @@ struct Contents {
     batch: Batch,
     /// In a closing parcel: the cursors of the moving keys, and their digest.
     cursors: Option<(Cursors, u64)>,
-}
-
-/// A serving shard takes part in one handoff at most, which is why a split cannot start in the middle of a merge.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum HandoffRole {
-    Free,
-    /// Sealed only in a split, when the shard's marker is already the half that it keeps.
-    Giving(Giving),
-    Taking(Taking),
 }
 
 impl Shard {

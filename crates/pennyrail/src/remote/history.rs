@@ -5,7 +5,10 @@ use client::Client;
 use http::{Problem, parse, view};
 use ledger::{AccountId, Bookmark, Query, UsedKey};
 
-use super::{Action, Report, money::account};
+use super::{
+    Action, Report,
+    money::{account, describe},
+};
 
 #[derive(Args)]
 pub struct Statement {
@@ -62,17 +65,4 @@ impl Action for LookUp {
         let terms = describe(terms);
         Ok(Report::new(format!("{amount} from {from} to {to}{terms}, at {time}: {status}{reason}"), view))
     }
-}
-
-/// Each term after a comma. A reference is quoted and escaped, since whoever paid chose its characters.
-pub fn describe(view::Terms { reference, fees, refund_of, hold, expires_in_s }: &view::Terms) -> String {
-    let fees = fees.iter().map(|view::Fee { to, amount }| format!(", fee of {amount} to {to}"));
-    let refund = refund_of.iter().map(|key| format!(", refunding {key}"));
-    let capture = hold.iter().map(|key| format!(", capturing hold {key}"));
-    let opening = expires_in_s.iter().map(|seconds| format!(", as a hold for {seconds} s"));
-    fees.chain(refund)
-        .chain(capture)
-        .chain(opening)
-        .chain(reference.iter().map(|text| format!(", reference {text:?}")))
-        .collect()
 }

@@ -7,7 +7,7 @@ use ledger::{
     AccountId, Amount, Currency, Fee, HoldTerm, Instruction, Invalid, Reference, Terms, Transfer, TransferId, UsedKey,
 };
 
-use super::{Action, Report, history::describe};
+use super::{Action, Report};
 
 #[derive(Args)]
 pub struct Issue {
@@ -187,4 +187,17 @@ fn fee(text: &str) -> Result<Fee, Invalid> {
 pub fn amount(text: &str) -> Result<Amount, Invalid> {
     // Whatever is not a whole number is out of range, as 0 is.
     Amount::try_from(text.trim().parse().unwrap_or(0))
+}
+
+/// Each term after a comma. A reference is quoted and escaped, since whoever paid chose its characters.
+pub fn describe(view::Terms { reference, fees, refund_of, hold, expires_in_s }: &view::Terms) -> String {
+    let fees = fees.iter().map(|view::Fee { to, amount }| format!(", fee of {amount} to {to}"));
+    let refund = refund_of.iter().map(|key| format!(", refunding {key}"));
+    let capture = hold.iter().map(|key| format!(", capturing hold {key}"));
+    let opening = expires_in_s.iter().map(|seconds| format!(", as a hold for {seconds} s"));
+    fees.chain(refund)
+        .chain(capture)
+        .chain(opening)
+        .chain(reference.iter().map(|text| format!(", reference {text:?}")))
+        .collect()
 }

@@ -2,11 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use types::Key;
-use wire::{Addr, Claim, DataOp, Op, PeerOp, Relay, Request, Route, TokenId, Unavailable};
+use types::{Key, Prefix};
+use wire::{Addr, Claim, DataOp, Op, PeerOp, Relay, Request, Route, RouteVersion, TokenId, Unavailable};
 
-use super::{Work, suspicion::RouteId};
+use super::Work;
 use crate::{Routes, Target, throttle::Queue};
+
+pub(super) type RouteId = (Prefix, RouteVersion);
 
 /// Out of `Calls::open` and without a timer while it is being worked on, until `park` puts it back.
 pub(super) struct Call<T> {

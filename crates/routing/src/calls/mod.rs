@@ -17,6 +17,7 @@ mod send;
 mod spill;
 mod suspicion;
 mod throttled;
+mod timeouts;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -28,11 +29,11 @@ use types::Key;
 use wire::{Addr, Answer, Op, Relay, Request, Response, Share, TokenId, Unavailable};
 
 use self::{
-    call::Call,
+    call::{Call, RouteId},
     gathering::Gathering,
     outage::{Outage, OutageId},
     spill::Spill,
-    suspicion::{RouteId, Suspicion},
+    suspicion::Suspicion,
 };
 use crate::{
     Routes, Target,
@@ -185,7 +186,7 @@ impl<T> Calls<T> {
             if let Some(round_trip) =
                 round_trip.filter(|_| !matches!(response.answer, Answer::Redirect(_) | Answer::Retry(_)))
             {
-                if round_trip < retry::SILENCE && response.pause_ms == 0 {
+                if round_trip < timeouts::SILENCE && response.pause_ms == 0 {
                     self.return_early_inquiry(now, from);
                 }
                 // A gateway's calls and a node's own may cross the overlay.

@@ -12,7 +12,7 @@ use std::{collections::VecDeque, time::Duration};
 use types::{Key, Prefix};
 use wire::{Addr, AdminOp, DataOp, Op, PeerOp, Request, RouteVersion, Share, Unavailable};
 
-use super::{Call, Calls, retry::SILENCE};
+use super::{Call, Calls, timeouts::SILENCE};
 use crate::Routes;
 
 /// No failover or handoff leaves a range unserved for longer than this.

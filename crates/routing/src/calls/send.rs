@@ -7,8 +7,8 @@ use wire::{Addr, Relay};
 use super::{
     Call, Calls,
     call::Attempt,
-    retry::{BACKOFF, SILENCE},
     suspicion::Path,
+    timeouts::{BACKOFF, SILENCE},
 };
 use crate::{
     Routes, Target,

@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use rand::{Rng, rngs::SmallRng};
 use wire::{Addr, Route};
 
-use super::retry::SILENCE;
+use super::timeouts::SILENCE;
 use crate::Routes;
 
 /// How long calls go by way of followers after the last sign of congestion. It is two of the longest pauses, so it

@@ -11,10 +11,10 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use types::{Key, Prefix};
+use types::Key;
 use wire::{Addr, Answer, DataOp, Denial, Op, Request, Response, Route, RouteVersion, TokenId, Unavailable};
 
-use super::{Call, Calls, retry::SILENCE, throttled::is_paced};
+use super::{Call, Calls, call::RouteId, throttled::is_paced, timeouts::SILENCE};
 use crate::{
     Routes,
     target::{Contacts, voters},
@@ -33,8 +33,6 @@ const WITNESS_REST: Duration = Duration::from_secs(9);
 
 /// A suspicion that no call has needed for this long is dropped.
 const FORGET_AFTER: Duration = Duration::from_secs(30);
-
-pub(super) type RouteId = (Prefix, RouteVersion);
 
 pub(super) struct Suspicion {
     /// Of every inquiry, so that a late answer counts too.

@@ -9,7 +9,7 @@ use wire::{Addr, Relay, TokenId};
 
 use super::{
     Call, Calls,
-    retry::{OVERLOAD_BACKOFF, backoff},
+    timeouts::{OVERLOAD_BACKOFF, backoff},
 };
 use crate::{
     Routes,

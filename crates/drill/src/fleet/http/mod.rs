@@ -23,9 +23,9 @@ use wire::{Addr, Secret};
 
 use self::messages::{Answer, Operation, Response};
 use super::{
+    clients::Clients,
     recorder::Ticket,
     sockets::{OPENED_AT_ONCE, Sockets},
-    worker::Clients,
 };
 use crate::{CALM, load::Part, operator::turned_away, scenario::Scenario};
 

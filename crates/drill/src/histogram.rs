@@ -1,0 +1,47 @@
+//! A histogram of waits, and its percentiles.
+
+use std::time::Duration;
+
+use check::Time;
+use hdrhistogram::Histogram;
+use serde::Serialize;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Percentiles {
+    pub p50: f64,
+    pub p99: f64,
+    pub p999: f64,
+    pub max: f64,
+    pub count: u64,
+}
+
+/// Waits in microseconds, each rounded up by a thousandth at most.
+#[derive(Clone)]
+pub struct Latencies(Histogram<u64>);
+
+impl Default for Latencies {
+    fn default() -> Self {
+        Latencies(Histogram::new(3).expect("3 digits are allowed"))
+    }
+}
+
+impl Latencies {
+    pub fn record(&mut self, wait: Duration) {
+        self.0.record(Time::from(wait).0).expect("the histogram grows as needed");
+    }
+
+    pub fn add(&mut self, other: &Latencies) {
+        self.0 += &other.0;
+    }
+
+    pub fn in_ms(&self) -> Percentiles {
+        let at = |quantile| self.0.value_at_quantile(quantile) as f64 / 1e3;
+        Percentiles { p50: at(0.5), p99: at(0.99), p999: at(0.999), max: at(1.0), count: self.0.len() }
+    }
+
+    pub fn sum<'a>(parts: impl IntoIterator<Item = &'a Latencies>) -> Latencies {
+        let mut sum = Latencies::default();
+        parts.into_iter().for_each(|part| sum.add(part));
+        sum
+    }
+}

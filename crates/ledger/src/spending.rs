@@ -1,0 +1,32 @@
+//! The check of a payer's funds, holds and freeze.
+
+use crate::{
+    Hold, HoldTerm, Rejection,
+    store::{Restrictions, StoredAccount},
+};
+
+/// Whether the payer may spend, or hold, this `total`.
+#[inline(always)]
+pub(crate) fn judge_spending(
+    payer: &StoredAccount,
+    restrictions: &Restrictions,
+    total: u64,
+    term: Option<HoldTerm>,
+) -> Result<(), Rejection> {
+    let captured = match term {
+        Some(HoldTerm::Capture(id)) => restrictions.hold(id).ok_or(Rejection::HoldNotOpen)?.amount.get(),
+        Some(HoldTerm::Open(_)) | None => 0,
+    };
+    let (sequence, balance) = (payer.sequence, payer.balance);
+    if restrictions.frozen && total > captured {
+        Err(Rejection::AccountFrozen)
+    } else if balance < total {
+        Err(Rejection::InsufficientFunds { sequence, balance })
+    } else if balance - total < restrictions.held() - captured {
+        Err(Rejection::FundsHeld { sequence, balance })
+    } else if matches!(term, Some(HoldTerm::Open(_))) && restrictions.holds.len() >= Hold::MAX_OPEN {
+        Err(Rejection::TooManyHolds)
+    } else {
+        Ok(())
+    }
+}

@@ -1,0 +1,19 @@
+//! How long a call waits for an answer, and how long it pauses before it is sent again.
+
+use std::time::Duration;
+
+use rand::{Rng, rngs::SmallRng};
+
+/// A node that owes an answer and says nothing at all for this long is suspected. Nodes hold a request for less, and a
+/// leader's followers give up on it at about the same time.
+pub(super) const SILENCE: Duration = Duration::from_millis(120);
+
+/// The first and the longest pause after "try again".
+pub(super) const BACKOFF: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(100)];
+
+/// The same after "overloaded". Retries are load too.
+pub(super) const OVERLOAD_BACKOFF: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(1000)];
+
+pub(super) fn backoff([first, longest]: [Duration; 2], pauses: u8, rng: &mut SmallRng) -> Duration {
+    (first * (1 << pauses.min(8))).min(longest) * rng.random_range(50..=100) / 100
+}
