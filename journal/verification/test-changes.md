@@ -1544,7 +1544,7 @@ They were not caught on `1630f5cf`. No test was changed, and two were added.
 
 - `superseded-order-is-confirmed`: orders now have a round that reads first. Before the upgrade a whole policy has not, and `a_policy_that_a_stale_node_confirms_before_the_upgrade_takes_effect` catches it there.
 - `drained-learner-is-promoted`: in the older script the drained node now refuses the learner. In `nodes/drain-gives-up-a-learner-that-has-begun` it has it already.
-- `only-leaders-invite`: a new group now agrees to its split only once all of its members exist. So the planted bug takes out both rules, and seed 62 catches it. No test shows the first rule alone to be needed.
+- `only-leaders-invite`: a new group now agrees to its split only once all of its members exist. So the planted bug takes out both rules, and seed 62 catches it. No test showed the first rule alone to be needed, until `hard-cases/candidate-invites-its-missing-voters`. The planted bug has since taken out only that rule.
 
 **A second reader found the first two unchanged, and the third easier to catch.** Its first rule alone is now unguarded.
 
