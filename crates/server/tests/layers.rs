@@ -105,7 +105,10 @@ fn violations(sources: &Sources) -> Vec<String> {
 /// What is left once every file has been peeled off that imports none of the rest, or is imported by none.
 fn files_in_cycles(sources: &Sources, parents: Parents) -> Vec<&str> {
     let files = BTreeMap::from_iter(sources.keys().map(|file| (module_of(file), file.as_str())));
-    let exports = Vec::from_iter(sources["lib.rs"].split("\npub use ").skip(1).flat_map(paths));
+    let exports = match parents {
+        Parents::Count => Vec::from_iter(sources["lib.rs"].split("\npub use ").skip(1).flat_map(paths)),
+        Parents::Exempt => Vec::new(),
+    };
     let mut imports = BTreeSet::new();
     for (module, &file) in &files {
         for path in paths(&without_comments_or_tests(&sources[file])) {
@@ -115,8 +118,7 @@ fn files_in_cycles(sources: &Sources, parents: Parents) -> Vec<&str> {
                 "self" => [module, &path[1..]].concat(),
                 _ => [&module[..module.len() - ups], &path[ups..]].concat(),
             };
-            let export = exports.iter().find(|export| parents == Parents::Count && export.last() == path.first());
-            let path = export.unwrap_or(&path);
+            let path = exports.iter().find(|export| export.last() == path.first()).unwrap_or(&path);
             let target = (1..=path.len()).rev().find_map(|length| files.get_key_value(&path[..length]));
             let counts =
                 |target: &Vec<_>| target != module && (parents == Parents::Count || !module.starts_with(target));
