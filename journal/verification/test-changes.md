@@ -1556,3 +1556,31 @@ A second reader went through them up to `ca0ffdfe`, by reading.
 - Three planted bugs quote their rules anew. Two have the same effect. `one-shard-confirms-a-revocation` no longer reaches a token's revocation of itself, which has a branch of its own and no planted bug.
 - The schema of format 3 has `ReceiverRoster` for `FirstRoster`, and gains `Reach` and `Reached`.
 - Two tests of consensus spell out a function that is gone, and some fixtures have parameters with the old defaults.
+
+## The changes that came with format 4
+
+Each attempt to break a fix also judged the tests that the fix had changed: [the archive](format-4-archive.md#the-changed-tests), [clocks](format-4-clocks.md#the-tests-that-were-changed),
+[disks](format-4-disks.md#the-changed-tests), [input](format-4-input.md#the-changed-tests), [the lease](format-4-lease.md#the-changed-tests), [the migration](format-4-migration.md#the-changed-tests),
+and [readiness and orders](format-4-readiness-and-orders.md#tests-that-the-authors-changed). Those pages name the tests that are weaker or narrower.
+
+A second reader, who wrote none of them, judged the changes below. That was by reading: no test, planted bug or stage of CI was run.
+**No assertion, limit or seed among them is looser. But one assertion is hidden by a second rule, and one planted bug has more tests that may catch it.**
+
+| change | verdict |
+| --- | --- |
+| The simulator's 34 test programs are one (`cad49c71`) | As strict. Every file is a module of it, and each of the 112 planted bugs that name it matches some test. A filter that matched none would let its bug survive. |
+| The filters `scripts::slow` and `scripts::nodes::drain` | They match fewer tests than `slow` and `drain` did, so five planted bugs are no easier to catch. Only a run can show that they still are caught. |
+| The filter `seeds::` of `trust-in-a-broken-log` | A little looser, since it also matches `scripts::many_seeds::`. |
+| Six tests of known bugs must show their bug (`d1983b3e`) | Stricter: they passed either way. Their limits are the same, and each search includes the old seeds. Bug 57's bound of 10 s is a test of its own, with the same 40 seeds. The two in `starved.rs` depend on the machine, and fail on one that keeps the promise. |
+| Long tests are ignored (`5a07bc8a`) | As strict in CI, and no body has changed. `cargo test` alone checks much less, and leaves out most seeds. `plant` includes the ignored tests. The ten that are `by_hand` were all ignored before, and CI ran none of them. |
+| CI's stages run side by side (`80d81e94`) | It runs every lint, test and drill that `7ef9068b`'s did, and a stage that fails fails the run. Each stage has fewer cores for the same limits of time. |
+| CI names five programs for the ignored tests | They hold every ignored test that is not `by_hand`. One that is added to any other program would never run, and nothing would say so. |
+| A drill's rollback (bug 154, `38c6fb8e`) | Stricter. The old folder meets the load, a late return is a missed event, and a copy that is not ready fails the drill. The copy of an event that waits can be older by the time that copying takes. |
+| `a_sheet_does_not_reuse_the_name_of_a_write_that_may_yet_land` | Stricter. The workload and the read are the same, and it demands the exact names where it counted them. |
+| The tests of marks in `unmounts.rs`, and `a_disk_that_was_given_up_*` | Stricter: they run in both formats. |
+| The simulated archive asserts the order of formats | Stricter. |
+| `a_full_node_gets_all_its_replicas_back_*` | Stricter: an absolute 933 accounts. Its accounts are opened after the splits, so it does not cover a node that starts with the halves that it gave. |
+| `rollback::assert_waits` reads status with the nodes' secret | As strict about the finding, but **weaker about the payment**. That still carries the admin's token, which no node takes in that state. So it is refused even if the shard would serve. The simulator's scripts have no tokens, and hold the wait alone. |
+| `no_port_lets_in_a_token_*`, and the drill on a running cluster | Stricter: an admin's token must get 403 at `/drill/status`, and the nodes' secret 200. The drill's checks are the same. |
+| `roll_back_a_revocation`, and the fixtures of `surveys.rs` and `census.rs` | The old tests have the same clusters and assertions. |
+| `outside-check/judge` since `7ef9068b` | Stricter. It keeps both rules for `/readyz`, and adds two for `/servez`. Otherwise only an unused import is gone. |
