@@ -12,6 +12,7 @@ A model that wrote none of these fixes read them, and ran what it suspected.
 | A move or a split, while requests for tokens are lost | Most of a shard's voters lacked a revocation. | [It travels with the entries](../bugs/18-revoked-token-works.md). |
 | Three old folders, with the archive away | A token saw status and began a backup, though the archive had its revocation. | They take none until they have read it. |
 | A drill's controls | They took an admin's token unchecked. | They take only the nodes' secret. |
+| `drill --nodes` with URLs | The stricter reading of addresses refused them, though 0.1.0 takes them. | They are taken. |
 | The upgrade guide | It put the new program in the kit before the load balancers had moved. It lengthened the lease at the end, though leases bind from the first node. | Both are in order, and it lists every step. |
 
 ## What held
@@ -20,6 +21,7 @@ A model that wrote none of these fixes read them, and ran what it suspected.
 - The guide's steps on four real nodes of 0.1.0, with no load: one node, `fence --lease` and `--move-to`, a node that went back, the rest, and `upgrade`. `fence` is refused until one node has been upgraded.
 - 1,500 of the new `orders` seeds lost no confirmed edit of the policy, in either format. They do not judge drains or releases, which only scripted tests do.
   One of them failed for another reason: after pauses of suspended machines, a payment was dated 26 ms before its call.
+  With the orders taken off votes and rosters, 5 of 800 seeds failed, and none of the 40 in the suite. So the scripted tests remain the guard of that rule.
 
 ## Tests that the authors changed
 
