@@ -38,3 +38,5 @@ A model that wrote none of these fixes read them, and ran what it suspected.
 | The deleted tests of orders without a version | Their callers are refused, which other tests check. |
 
 This attempt changed three: `rollback::assert_waits` reads status with the nodes' secret, since no token can be checked there, `no_port_lets_in_a_token_*` expects 403 for an admin's token at `/drill/status` and 200 for the nodes' secret, and the drill on a running cluster uses that secret.
+
+**Taken back.** `f5b6c04e` let only the nodes' secret work a drill's controls. That broke `drill prepare` and `drill play` as 0.1.0 documents them, for a flag that never runs with real money. They take an admin's token again, unless the node knows it to be revoked.

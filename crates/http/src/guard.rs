@@ -25,7 +25,7 @@ use utoipa::openapi::{
     Content, OpenApi, Ref, ResponseBuilder,
     security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme},
 };
-use wire::{Denial, Fingerprint, Op, Scope, Secret, TokenId};
+use wire::{Denial, Fingerprint, Op, Scope, Secret};
 
 use crate::{Problem, problem::MEDIA_TYPE, timeouts::answer_in_time};
 
@@ -76,12 +76,7 @@ fn need(method: &Method, path: &str) -> Need {
 
 /// Whether a token may use the path at a node that could have missed its revocation, as for [`Op::is_for_recovery`].
 fn is_for_recovery(path: &str) -> bool {
-    matches!(path, "/v1/status" | "/v1/nodes" | "/v1/shards" | "/metrics")
-}
-
-/// A drill's controls must work while the node is cut off, when it cannot ask whether a token has been revoked.
-fn needs_nodes_secret(path: &str) -> bool {
-    path.starts_with("/drill/")
+    matches!(path, "/v1/status" | "/v1/nodes" | "/v1/shards" | "/metrics") || path.starts_with("/drill/")
 }
 
 /// How many requests it counts as, against its token's rate.
@@ -191,7 +186,6 @@ pub(crate) async fn authorize(
     match need {
         Need::Nothing => Ok(None),
         Need::Scope(scope) if !token.grant.has(scope) => Err(Denial::Forbidden.into()),
-        _ if token.id != TokenId::NONE && route.is_some_and(needs_nodes_secret) => Err(Denial::NotAMember.into()),
         Need::Token | Need::Scope(_) => Ok(Some(token)),
     }
 }

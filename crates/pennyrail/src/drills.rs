@@ -110,7 +110,7 @@ struct Scenario {
 
 #[derive(Args)]
 struct Cluster {
-    /// The HTTP port of every node. They must run with --drill. Each step reads PENNYRAIL_CA, and the nodes' secret in PENNYRAIL_TOKEN
+    /// The HTTP port of every node. They must run with --drill. Each step reads PENNYRAIL_TOKEN and PENNYRAIL_CA
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true, value_parser = address)]
     nodes: Vec<String>,
 }

@@ -66,10 +66,10 @@ pub struct Args {
     /// Run on this disk although `trust --lost` gave it up, and let the cluster overwrite it. The node names it as it stops
     #[arg(long, value_name = "DISK", value_parser = |text: &str| u64::from_str_radix(text, 16).map(wire::DiskId))]
     take_back: Option<wire::DiskId>,
-    // This lets a drill land a fault at an exact step of a handoff. It is off because one request could then stall
+    // This lets a drill land a fault at an exact step of a handoff. It is off because an admin's token could then stall
     // the ledger. Turn it on only in a cluster that is made for a drill. It has no gain to measure. See "Faults at a
     // moment" in journal/verification/drill.md.
-    /// Let whoever has the nodes' secret cut, delay and hold this node. Never for real money
+    /// Let an admin cut, delay and hold this node. Never for real money
     #[arg(long)]
     drill: bool,
     // This leaves no node behind when `up`, a drill or a test is killed. It is off because a service has no standard

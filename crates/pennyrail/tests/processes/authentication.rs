@@ -46,8 +46,7 @@ fn no_port_lets_in_a_token_that_is_missing_wrong_revoked_or_another_clusters() {
                 assert_eq!(["GET /healthz", "GET /openapi.json"].map(status), [200; 2]);
             }
             assert!(matches!(ask(&node.addr, admin, Op::Data(DataOp::Routes)), Ok(Answer::Routes(_))));
-            assert_eq!(bench.http(index, admin, "GET /drill/status", "").0, 403);
-            assert_eq!(bench.http(index, &bench.nodes_secret(), "GET /drill/status", "").0, 200);
+            assert_eq!(bench.http(index, admin, "GET /drill/status", "").0, 200);
             // Nor does a client tell its token to a node that is not of its cluster.
             assert!(ask(&node.addr, &theirs.with_token(admin.secret().reveal()), Op::Data(DataOp::Routes)).is_err());
             assert_eq!(

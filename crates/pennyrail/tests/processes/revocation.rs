@@ -389,9 +389,6 @@ fn assert_only_the_secret_sees_status(bench: &Bench, node: usize, stolen: &Crede
     let addr = &bench.cluster.nodes[node].addr;
     let secret = &bench.nodes_secret();
     eventually(|| bench.cluster.nodes[node].remote().status().ok());
-    for (control, body) in [("GET /drill/status", ""), ("PUT /drill/holds", "[]")] {
-        assert_ne!(bench.http(node, stolen, control, body).0, 200, "a revoked token could use {control}");
-    }
     thread::scope(|scope| {
         for op in [
             Op::Admin(AdminOp::Status),

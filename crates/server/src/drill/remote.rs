@@ -30,7 +30,7 @@ pub struct Remote {
 }
 
 impl Remote {
-    /// `http` is like `http://127.0.0.1:7101`. Whether it is TLS goes by the credentials, which must have the nodes' secret.
+    /// `http` is like `http://127.0.0.1:7101`. Whether it is TLS goes by the credentials, which must be an admin's.
     pub fn new(http: &str, credentials: Credentials) -> Remote {
         Remote { http: http.rsplit("://").next().unwrap_or(http).trim_end_matches('/').into(), credentials }
     }
@@ -81,7 +81,7 @@ impl Remote {
         reader.read_line(&mut status)?;
         ensure!(
             status.contains(" 200 "),
-            "the node answered {:?}; check PENNYRAIL_CA, and that PENNYRAIL_TOKEN is the nodes' secret",
+            "the node answered {:?}; check PENNYRAIL_TOKEN and PENNYRAIL_CA",
             status.trim()
         );
         reader.by_ref().lines().map_while(Result::ok).find(String::is_empty).context("the node did not answer")?;
