@@ -15,7 +15,7 @@ The ledger changed while this ran, so **no one commit has had the whole check**.
 | --- | --- | --- | --- |
 | `63d0e619` | every scene but `holds_through_leaps_of_callers_too`; `round`, `wide`, `upkeep`, `backups`, `strain` and `upgrade` | 3,158,214 | 630 |
 | `8affd92e`, with further fixes of leases and lost disks | 26 scenes, most of them new. All held but four of holds | 253,190 | 127 |
-| `7d60095c`, with the fixes of bugs 170 to 173 | seven scenes of clocks; `tides`, `hostility`, `floods` and `upgrade` | 1,400,709 | 138 |
+| `7d60095c`, with the fixes of bugs 170 to 173 | seven scenes of clocks; `tides`, `hostility`, `backups` and `upgrade` | 1,701,131 | 149 |
 
 ## What broke
 
@@ -33,8 +33,10 @@ The scenes of bugs 54 and 71 hold. Those of bugs 5, 17, 33, 52, 55 and 58 fail a
 | `upkeep`, on `63d0e619` | G7, G8 | Nine of 102,985 calls missed the 2 s, 16 s into the hang of a disk. The six that were read were answered within 2.6 s, all at one node. A scene shared one of its four cores. It was not traced. |
 | `dead_shards_payees_are_paid`, on `63d0e619` | B8, G9 | Of 1,157 calls, 15 were shed or took over 2 s. Four other scenes had been started on its cores by mistake. It was not played again. |
 | `hostility`, on `7d60095c` | G7, G8, G12, D29 | 36 of 47,610 calls missed the 2 s. Those that were read met a weak token's pipelined requests. The run had four cores, and asks for six. It was not traced. |
+| `tides`, on `7d60095c` | G12 | 1,187 of 28,811 checks failed. Those that were read were of a flood's batch that got no answer in 10 s. That fits bug 43, as in earlier checks. |
+| `backups`, on `7d60095c` | G7, G8 | 27 of 58,874 calls failed or missed the 2 s. The run had three cores, and asks for four. It was not traced. No hold was late. |
 
-`tides` and `floods` have not ended yet.
+`floods` was stopped for lack of time, after 11 of its 14 floods, and has no verdict.
 
 ## Mistakes of the check
 
@@ -57,71 +59,71 @@ No limit, seed or rate changed. Three things are asked differently:
 
 The figures are checks. One breach counts against every promise that its verdict bears on, so the counts overlap.
 
-| promise | on `63d0e619`: 68 held, 19 broken, 8 not exercised | on `7d60095c`: 52 held, 5 broken, 38 not exercised |
+| promise | on `63d0e619`: 68 held, 19 broken, 8 not exercised | on `7d60095c`: 58 held, 5 broken, 32 not exercised |
 | --- | --- | --- |
-| B1 | held, 2,556,897 | held, 1,513,156 |
-| B2 | held, 2,910,434 | held, 1,731,638 |
-| B3 | held, 3,289,470 | held, 1,700,015 |
-| B4 | held, 5,285,763 | held, 3,102,036 |
-| B5 | **broken**, 18 of 15,618 | held, 33,345 |
-| B6 | held, 34,159 | held, 16,873 |
+| B1 | held, 2,556,897 | held, 1,780,070 |
+| B2 | held, 2,910,434 | held, 2,024,594 |
+| B3 | held, 3,289,470 | held, 2,034,417 |
+| B4 | held, 5,285,763 | held, 3,609,974 |
+| B5 | **broken**, 18 of 15,618 | held, 35,225 |
+| B6 | held, 34,159 | held, 23,037 |
 | B7 | held, 1,069 | not exercised |
 | B8 | **broken**, 15 of 3,309 | not exercised |
-| B9 | held, 1,224,287 | held, 857,412 |
+| B9 | held, 1,224,287 | held, 992,820 |
 | B10 | held, 10 | held, 16 |
-| B11 | **broken**, 190 of 2,576,832 | held, 1,517,940 |
+| B11 | **broken**, 190 of 2,576,832 | held, 1,789,885 |
 | B12 | not exercised | not exercised |
 | B13 | not exercised | not exercised |
 | B14 | held, 88 | not exercised |
 | B15 | held, 11 | not exercised |
-| B16 | held, 7,840,625 | held, 4,615,192 |
+| B16 | held, 7,840,625 | held, 5,390,044 |
 | B17 | **broken**, 2 of 2,088 | not exercised |
-| B18 | **broken**, 2 of 2,556,482 | held, 1,513,156 |
+| B18 | **broken**, 2 of 2,556,482 | held, 1,780,070 |
 | B19 | not exercised | not exercised |
-| G1 | held, 5,959,538 | held, 3,499,566 |
-| G2 | held, 2,910,434 | held, 1,731,638 |
-| G3 | held, 2,737,772 | held, 1,523,280 |
-| G4 | held, 5,285,763 | held, 3,102,036 |
-| G5 | **broken**, 18 of 15,618 | held, 33,345 |
-| G6 | held, 1,210,660 | held, 857,412 |
-| G7 | **broken**, 4,026 of 406,849 | **broken**, 36 of 336,170 |
-| G8 | **broken**, 4,026 of 544,388 | **broken**, 36 of 480,619 |
-| G9 | **broken**, 205 of 24,562 | held, 4,784 |
-| G10 | **broken**, 45 of 9,116 | held, 4,575 |
-| G11 | **broken**, 2 of 1,282,018 | held, 736,465 |
+| G1 | held, 5,959,538 | held, 4,096,206 |
+| G2 | held, 2,910,434 | held, 2,024,594 |
+| G3 | held, 2,737,772 | held, 1,816,544 |
+| G4 | held, 5,285,763 | held, 3,609,974 |
+| G5 | **broken**, 18 of 15,618 | held, 35,225 |
+| G6 | held, 1,210,660 | held, 992,820 |
+| G7 | **broken**, 4,026 of 406,849 | **broken**, 63 of 401,208 |
+| G8 | **broken**, 4,026 of 544,388 | **broken**, 63 of 555,403 |
+| G9 | **broken**, 205 of 24,562 | held, 9,815 |
+| G10 | **broken**, 45 of 9,116 | held, 5,501 |
+| G11 | **broken**, 2 of 1,282,018 | held, 873,438 |
 | G12 | held, 28,832 | **broken**, 1,211 of 43,849 |
-| G13 | **broken**, 3 of 13,826 | held, 11,147 |
-| G14 | held, 7,748,748 | held, 4,600,183 |
-| G15 | **broken**, 822 of 648,481 | held, 196,763 |
-| G16 | held, 3,832 | not exercised |
-| G17 | held, 7,028 | held, 5,554 |
-| G18 | held, 53,514 | held, 24,770 |
-| G19 | held, 49,438 | held, 26,775 |
-| G20 | held, 160,936 | held, 15,665 |
-| G21 | held, 36,244 | held, 3,279 |
-| G22 | held, 349,549 | not exercised |
-| G23 | held, 13,652 | not exercised |
-| G24 | held, 541 | not exercised |
-| G25 | **broken**, 41 of 339,383 | held, 46,300 |
-| G26 | held, 121,982 | held, 10,996 |
+| G13 | **broken**, 3 of 13,826 | held, 12,349 |
+| G14 | held, 7,748,748 | held, 5,443,181 |
+| G15 | **broken**, 822 of 648,481 | held, 257,236 |
+| G16 | held, 3,832 | held, 715 |
+| G17 | held, 7,028 | held, 6,022 |
+| G18 | held, 53,514 | held, 30,475 |
+| G19 | held, 49,438 | held, 31,107 |
+| G20 | held, 160,936 | held, 24,588 |
+| G21 | held, 36,244 | held, 6,082 |
+| G22 | held, 349,549 | held, 383,698 |
+| G23 | held, 13,652 | held, 4 |
+| G24 | held, 541 | held, 3 |
+| G25 | **broken**, 41 of 339,383 | held, 69,930 |
+| G26 | held, 121,982 | held, 22,711 |
 | G27 | held, 13 | held, 2 |
-| D1 | held, 1,209,940 | held, 857,412 |
+| D1 | held, 1,209,940 | held, 992,820 |
 | D2 | held, 103 | not exercised |
 | D3 | not exercised | held, 16 |
 | D4 | held, 1 | not exercised |
 | D5 | held, 3 | not exercised |
-| D6 | held, 10,097 | held, 7,180 |
-| D7 | held, 3,822,162 | held, 1,886,030 |
-| D8 | held, 47,981 | held, 20,118 |
-| D9 | held, 3,770,972 | held, 2,141,322 |
-| D10 | held, 160,930 | held, 15,665 |
-| D11 | held, 3,061,741 | held, 1,750,692 |
-| D12 | **broken**, 40 of 337,859 | held, 44,672 |
-| D13 | **broken**, 40 of 337,859 | held, 44,672 |
-| D14 | held, 121,982 | held, 10,996 |
-| D15 | held, 7,731,430 | held, 4,598,697 |
-| D16 | **broken**, 10 of 1,898,931 | held, 1,232,698 |
-| D17 | **broken**, 3 of 2,808 | not exercised |
+| D6 | held, 10,097 | held, 8,662 |
+| D7 | held, 3,822,162 | held, 2,260,913 |
+| D8 | held, 47,981 | held, 23,905 |
+| D9 | held, 3,770,972 | held, 2,560,622 |
+| D10 | held, 160,930 | held, 24,588 |
+| D11 | held, 3,061,741 | held, 2,113,386 |
+| D12 | **broken**, 40 of 337,859 | held, 68,302 |
+| D13 | **broken**, 40 of 337,859 | held, 68,302 |
+| D14 | held, 121,982 | held, 22,711 |
+| D15 | held, 7,731,430 | held, 5,440,274 |
+| D16 | **broken**, 10 of 1,898,931 | held, 1,235,940 |
+| D17 | **broken**, 3 of 2,808 | held, 715 |
 | D18 | held, 783 | not exercised |
 | D19 | held, 24,605 | held, 9,781 |
 | D20 | held, 145 | not exercised |
@@ -129,11 +131,11 @@ The figures are checks. One breach counts against every promise that its verdict
 | D22 | held, 4 | not exercised |
 | D23 | held, 14 | not exercised |
 | D24 | held, 14 | not exercised |
-| D25 | held, 37 | held, 10 |
-| D26 | held, 350,116 | not exercised |
-| D27 | held, 62,869 | held, 10,501 |
-| D28 | held, 67,668 | held, 29,509 |
-| D29 | held, 1,866 | **broken**, 24 of 15,109 |
+| D25 | held, 37 | held, 20 |
+| D26 | held, 350,116 | held, 383,698 |
+| D27 | held, 62,869 | held, 22,594 |
+| D28 | held, 67,668 | held, 36,777 |
+| D29 | held, 1,866 | **broken**, 24 of 15,123 |
 | D30 | not exercised | held, 359 |
 | D31 | held, 992 | not exercised |
 | D32 | held, 2 | not exercised |
@@ -141,8 +143,8 @@ The figures are checks. One breach counts against every promise that its verdict
 | N2 | held, 5,418 | not exercised |
 | N3 | held, 157 | not exercised |
 | N4 | held, 45 | not exercised |
-| N5 | held, 181 | held, 10 |
-| N6 | held, 160 | held, 10 |
+| N5 | held, 181 | held, 20 |
+| N6 | held, 160 | held, 20 |
 | N7 | held, 587 | not exercised |
 | N8 | held, 10 | not exercised |
 | N9 | held, 240 | not exercised |
