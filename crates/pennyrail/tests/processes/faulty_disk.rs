@@ -45,6 +45,8 @@ impl Bench {
             node.start().unwrap();
         }
         assert_eq!(bench.balance(), 0);
+        // That read needs only a majority, so the last node may still be starting.
+        bench.cluster.nodes.iter().for_each(|node| _ = eventually(|| node.remote().status().ok()));
         bench
     }
 }
