@@ -77,12 +77,21 @@ Older entries also use these words:
 - [new-connections.md](decisions/new-connections.md): what made every node connect to every other while shards split, and what else a rehearsal of 900 nodes found.
 - [copysets.md](decisions/copysets.md): two partners for each node, and even leads with no coordinator.
 - [slow-nodes.md](decisions/slow-nodes.md): finding a slow node by signals that leading does not cause.
+- [counting-time.md](decisions/counting-time.md): holds that count elapsed time, with no poll.
+- [fence-lease.md](decisions/fence-lease.md): why a replaced cluster cannot spend, and what that costs.
+- [lost-disks.md](decisions/lost-disks.md): `trust` names the disks that it gives up.
+- [marks-layout.md](decisions/marks-layout.md): marks that a versioned bucket does not slow.
+- [old-formats.md](decisions/old-formats.md): old data opens, and old programs are unsupported.
+- [orders.md](decisions/orders.md): how a new voter gets the orders.
+- [readiness.md](decisions/readiness.md): when the next machine may go.
+- [node-by-feature.md](decisions/node-by-feature.md), [operations-by-audience.md](decisions/operations-by-audience.md) and [states-and-words.md](decisions/states-and-words.md): moves that changed no trace.
+- [test-tiers.md](decisions/test-tiers.md): where the tests' time went.
 - [dependencies.md](decisions/dependencies.md): what we build on, and the traps in `raft`.
 
 ## The bugs of the first release
 
 [bugs/](bugs) has one file for each bug of `c61c1d0` (1 to 39, worst first), and for each that was found while those were fixed: how it showed, its cause, its fix, its test, and what was tried to break the fix.
-Those that are still open are in [the README](../docs/reference/known-issues.md). Together the fixes cost no throughput that we could measure: `pennyrail bench --shards 4 --accounts 10000000` made
+Those that are still open are in [the known issues](../docs/reference/known-issues.md). Together the fixes cost no throughput that we could measure: `pennyrail bench --shards 4 --accounts 10000000` made
 53,000 to 63,000 transfers a second with them, and 55,000 to 63,000 without, in three runs each. Its nodes took about 4% more memory.
 Nor did the later fixes, from `b542a5d6` to `b1216dc7`: with 2 million accounts that benchmark made 58,000 to 65,000 a second with them, and 59,000 to 64,000 without, at the same CPU. It opens no holds.
 From `30d53e97` to `e1241c1f` it made 56,000 to 63,000 with the fixes, and 60,000 to 63,000 without, with medians of 61,600 and 61,500. Opening the accounts took 5.2 to 6.1 s against 5.3 to 5.7.
@@ -100,6 +109,8 @@ That includes zeroing the log's segments before each use.
 - [independent-check-at-scale.md](verification/independent-check-at-scale.md): the same check, after the changes for a thousand nodes, with one open failure of two time promises.
 - [promises.md](verification/promises.md): everything that the brief and the documents promised at `c61c1d0`, as a fixed list.
 - [independent-check-of-the-list.md](verification/independent-check-of-the-list.md): the same check, with the faults behind the known bugs, and a verdict on each promise of that list.
+- [independent-check-format-4.md](verification/independent-check-format-4.md): the same check, with leases, readiness and counted time. The files `verification/format-4-*.md` have an attempt to break each of those fixes.
+- [checks-of-format-4.md](verification/checks-of-format-4.md): the rush, the long night, seeds and planted bugs after them, and what is left to do.
 - [attacks-replayed.md](verification/attacks-replayed.md): floods of colliding keys, wrong clocks and full nodes, tried again on real processes.
 - [real-machines.md](verification/real-machines.md): power cuts and partitions on twelve separate machines.
 - [operating.md](verification/operating.md): the operator's guide, followed on six machines while payments flowed.

@@ -11,7 +11,7 @@ A model that wrote none of these fixes read them, and ran what it suspected.
 | Status beyond 16 sets of nodes | It said "All is well" of pairs that it had not tried. | [It tries more, and counts the rest](../bugs/137-status-overlooks-a-cut-between-shards.md). |
 | A move or a split, while requests for tokens are lost | Most of a shard's voters lacked a revocation. | [It travels with the entries](../bugs/18-revoked-token-works.md). |
 | Three old folders, with the archive away | A token saw status and began a backup, though the archive had its revocation. | They take none until they have read it. |
-| A drill's controls | They took an admin's token unchecked. | They take only the nodes' secret. |
+| A drill's controls | They took an admin's token unchecked. | They took only the nodes' secret for a while, which was taken back: see the end. |
 | `drill --nodes` with URLs | The stricter reading of addresses refused them, though 0.1.0 takes them. | They are taken. |
 | The upgrade guide | It put the new program in the kit before the load balancers had moved. It lengthened the lease at the end, though leases bind from the first node. | Both are in order, and it lists every step. |
 

@@ -1584,3 +1584,15 @@ A second reader, who wrote none of them, judged the changes below. That was by r
 | `no_port_lets_in_a_token_*`, and the drill on a running cluster | Stricter: an admin's token must get 403 at `/drill/status`, and the nodes' secret 200. The drill's checks are the same. |
 | `roll_back_a_revocation`, and the fixtures of `surveys.rs` and `census.rs` | The old tests have the same clusters and assertions. |
 | `outside-check/judge` since `7ef9068b` | Stricter. It keeps both rules for `/readyz`, and adds two for `/servez`. Otherwise only an unused import is gone. |
+
+## The last changes of format 4's fixes
+
+A reader who wrote none of these judged them by reading.
+
+| change | why | as strict? |
+| --- | --- | --- |
+| `Bench::with_faulty_disks` waits for every node | The overload test failed once, early, with "cannot connect", on a crowded machine. Its setup had waited only for a majority. | Yes. The wait comes before any fault or load. |
+| `rollback::assert_waits` pays with the nodes' secret | No token is taken in that state, so the payment failed whether or not the shard waited. | Stricter. At the reader's request it takes no denial for a wait. |
+| The outside check shuts a replaced cluster out of its archive too | The old nodes saw the notice and stopped, so the lease was never tried. | Stricter. |
+| Its scenes of leaps learn every outcome before they read the books | A late resend looked like a lost credit. | Yes about money. **Looser about time**, since up to 120 tries come before the deadline for tidiness begins. That is not mended. |
+| `revocation.rs` does not try `/drill/*` at a node that has missed the revocation | [That rule was taken back](format-4-readiness-and-orders.md). | **No.** The protection is withdrawn, and the test is as it was at 0.1.0. |
