@@ -96,3 +96,5 @@ Each was read against the code again.
 | `starved-night.toml` has not been repeated, and has never passed. | The first was gone. The second is mended. |
 | At 2 million receipts a shard refuses transfers to all others; an election starts after 300 ms. | Both had been mended. |
 | The journal on `nodes/strain`, `id_too_old` and 10,000 inputs a target. | Mended, as was the checker's blind spot for holds, which is narrower now. |
+
+**At full size, with one clock**, `long-night.toml` [has since passed](../verification/checks-of-format-4.md).
