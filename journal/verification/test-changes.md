@@ -1596,3 +1596,5 @@ A reader who wrote none of these judged them by reading.
 | The outside check shuts a replaced cluster out of its archive too | The old nodes saw the notice and stopped, so the lease was never tried. | Stricter. |
 | Its scenes of leaps learn every outcome before they read the books | A late resend looked like a lost credit. | Yes about money. **Looser about time**, since up to 120 tries come before the deadline for tidiness begins. That is not mended. |
 | `revocation.rs` does not try `/drill/*` at a node that has missed the revocation | [That rule was taken back](format-4-readiness-and-orders.md). | **No.** The protection is withdrawn, and the test is as it was at 0.1.0. |
+
+Schemathesis once drew an invalid batch that was too large, and took the documented 413 for an acceptance. Its hook now counts a 413 as a refusal, only for a body over 256,000 bytes. No second reader has checked this.

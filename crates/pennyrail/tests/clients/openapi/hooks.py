@@ -6,7 +6,7 @@ from datetime import datetime
 from urllib.parse import unquote
 
 import schemathesis
-from schemathesis.openapi.checks import RejectedPositiveData
+from schemathesis.openapi.checks import AcceptedNegativeData, RejectedPositiveData
 
 RESERVES = 0x5245_5345_5256_0045
 
@@ -43,4 +43,7 @@ def breaks_a_rule(case):
 
 @schemathesis.hook
 def filter_failure(context, failure, case, response):
+    # Schemathesis does not count a 413 as a refusal, though it is the documented one for a batch over 256,000 bytes.
+    if isinstance(failure, AcceptedNegativeData) and response.status_code == 413:
+        return len(response.request.body) <= 256_000
     return not (isinstance(failure, RejectedPositiveData) and response.status_code == 400 and breaks_a_rule(case))
