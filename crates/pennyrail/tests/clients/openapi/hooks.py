@@ -6,7 +6,8 @@ from datetime import datetime
 from urllib.parse import unquote
 
 import schemathesis
-from schemathesis.openapi.checks import AcceptedNegativeData, RejectedPositiveData
+from schemathesis.core.failures import AcceptedNegativeData
+from schemathesis.openapi.checks import RejectedPositiveData
 
 RESERVES = 0x5245_5345_5256_0045
 
