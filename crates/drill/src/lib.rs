@@ -49,7 +49,7 @@ pub use load::Part;
 pub use outside::Outside;
 pub use report::Report;
 pub use scenario::Source;
-pub use site::SiteOptions;
+pub use site::{Cores, SiteOptions};
 
 use crate::{
     load::Schedule,
@@ -129,7 +129,8 @@ fn run_with(program: &Path, source: &Source, options: &SiteOptions, view: &mut d
         let operator = &Operator::new(nodes.keys().cloned().collect(), site.credentials().clone())?;
         operator.prepare(&scenario, &nodes)?;
         let play = Play { program, source, part: Part::WHOLE, start: None, nodes: &nodes, operator, site: Some(&site) };
-        judge::judge(vec![play.run(view)?], &Outside::default(), Duration::ZERO, site.credentials().clone())
+        let recording = site::on_cores(options.client_cores, || play.run(view))?;
+        judge::judge(vec![recording], &Outside::default(), Duration::ZERO, site.credentials().clone())
     });
     drop(site.close(!report.as_ref().is_ok_and(|report| report.passed))?);
     report

@@ -28,7 +28,7 @@ use crate::{
     scheduler::Scheduler,
     site::{Site, Usage},
     view::{Glimpse, View},
-    watch::{Entry, Watch},
+    watch::{Entry, Picture, Watch},
 };
 
 /// How often the processes are measured and the view is drawn.
@@ -94,7 +94,12 @@ impl Play<'_> {
     }
 
     fn lead(&self, clock: Clock, fleet: &Fleet, markers: Vec<Marker>, view: &mut dyn View) -> Result<Watched> {
-        let (scenario, watch) = (&self.source.read()?, &Watch::start(clock, self.nodes, &markers));
+        let scenario = &self.source.read()?;
+        let mut picture = Picture::new(&Vec::from_iter(self.nodes.keys().cloned()), &markers);
+        for (node, zone) in picture.nodes.values_mut().zip((1..=scenario.cluster.zones.map_or(0, u16::from)).cycle()) {
+            node.zone = zone.try_into().ok();
+        }
+        let watch = &Watch::start(clock, self.nodes, picture, scenario.zone_delay());
         let (operator, site, end) = (self.operator, self.site, scenario.end());
         let conductor =
             Conductor { scenario, watch, operator, site, occurrences: Mutex::default(), failure: Mutex::default() };

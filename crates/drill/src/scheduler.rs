@@ -53,7 +53,7 @@ impl<'a> Scheduler<'a> {
         for (node, _) in self.stopped.extract_if(.., |_, starts| starts.is_some_and(|at| at <= now)) {
             let mut process = self.site.node(&node);
             self.watch.tell(&node, Fact::Heals(OFF));
-            process.start()?;
+            self.site.start_node(&mut process)?;
         }
         let Ok(survey) = self.operator.block_on(Survey::take(&self.operator.client)) else { return Ok(()) };
         let plan = FleetPlan::new(&survey.node_records, &survey.statuses);

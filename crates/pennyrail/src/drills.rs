@@ -45,6 +45,11 @@ pub struct Drill {
     /// Keep history in this empty place, such as http://HOST/BUCKET/PREFIX, and leave it there [default: a temporary folder]
     #[arg(long, value_name = "PLACE", value_parser = crate::typed::archive)]
     archive: Option<archive::Location>,
+    // This keeps the load's own lag out of the ledger's latency, and the load off the nodes' cores. It is off because
+    // the right share depends on the machine. Give it whenever a p99 is to be judged. See journal/verification/drill.md.
+    /// Run the load on these cores, such as 26-31, and the nodes on the others
+    #[arg(long, value_name = "LIST")]
+    client_cores: Option<drill::Cores>,
     #[command(subcommand)]
     step: Option<Step>,
 }
@@ -99,7 +104,7 @@ struct Scenario {
     /// In place of the scenario's own
     #[arg(long)]
     seed: Option<u64>,
-    // This drills the path that most callers take. It is off because it sends only reads and plain transfers, and costs
+    // This drills the path that most callers take. It is off because it costs
     // more: with TLS, 1,391 s of CPU against 982, and a commit p99 of 315 ms against 78, in one run each. Turn it on to
     // size a cluster whose callers use HTTP. See journal/decisions/http-tier.md, and "The day" in
     // journal/decisions/beats.md.
@@ -131,7 +136,8 @@ impl Drill {
         match self.step {
             None => {
                 let source = self.scenario.context("name a scenario file")?.source()?;
-                let options = drill::SiteOptions { keep: self.keep, tls: self.tls, archive: self.archive };
+                let Drill { keep, tls, archive, client_cores, .. } = self;
+                let options = drill::SiteOptions { keep, tls, archive, client_cores };
                 conclude(self.report, || drill::run(program, &source, &options))
             }
             Some(Step::Prepare { scenario, cluster }) => {

@@ -22,6 +22,7 @@ pub struct Control {
 
 /// The default is a healthy node.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Faults {
     /// What it sends to these nodes is lost.
     pub mute_to: Nodes,
@@ -35,6 +36,9 @@ pub struct Faults {
     pub without_archive: bool,
     /// Added to all that it sends to other nodes.
     pub delay: Duration,
+    /// Added to what it sends to the nodes that are not in `own_zone`.
+    pub zone_delay: Duration,
+    pub own_zone: BTreeSet<Addr>,
     /// Entries and snapshots that arrive wait until this is unset. Heartbeats still pass.
     pub hold_replication: bool,
     /// Added to its wall clock.

@@ -60,12 +60,11 @@ impl Blow {
             Fault::Cut { from: Other::Clients, one_way } => vec![Ailment::Unreachable { one_way }],
             Fault::Cut { from: Other::Archive, .. } => vec![Ailment::WithoutArchive],
             Fault::Cut { from: Other::Nodes(from), one_way } => {
-                let far = match from {
+                let others = Vec::from_iter(picture.nodes.keys().filter(|node| !nodes.contains(node)).cloned());
+                let far = match (on, from) {
                     // A node cannot be cut off from itself.
-                    Nodes::Any => {
-                        let others = Vec::from_iter(picture.nodes.keys().filter(|node| !nodes.contains(node)).cloned());
-                        picture.choose(1, others, random)
-                    }
+                    (_, Nodes::Any) => picture.choose(1, others, random),
+                    (Nodes::Zone(_), Nodes::All) => others,
                     _ => picture.name(from, caught, random)?,
                 };
                 [Ailment::Mute(far.clone())].into_iter().chain((!one_way).then_some(Ailment::Deaf(far))).collect()
@@ -224,7 +223,7 @@ impl Conductor<'_> {
         let mut process = self.site()?.node(node);
         self.watch.tell(node, Fact::Heals(ailment.clone()));
         if matches!(ailment, Ailment::Down(_)) && !self.watch.state().picture.nodes[node].is_down() {
-            process.start()?;
+            self.site()?.start_node(&mut process)?;
         }
         self.resume_unless_paused(node, &process)
     }

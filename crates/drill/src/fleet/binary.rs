@@ -19,7 +19,12 @@ use super::{
     recorder::Ticket,
     sockets::{OPENED_AT_ONCE, Sockets},
 };
-use crate::{CALM, load::Part, operator::turned_away, scenario::Scenario};
+use crate::{
+    CALM,
+    load::Part,
+    operator::turned_away,
+    scenario::{Connect, Scenario},
+};
 
 /// How often a client that is not stale asks for the routes.
 const ROUTES_EVERY: Duration = Duration::from_secs(5);
@@ -34,6 +39,8 @@ pub struct BinaryClients {
     /// Only a request for routes has no ticket.
     sessions: Vec<Session<Option<Ticket>>>,
     links: ClientSockets,
+    /// The clients that have been fed in this turn. Each sends at its end, as the library does after a pass.
+    fed: Vec<usize>,
     replies: Vec<(Ticket, Reply)>,
     /// Holds each client's entry of `next_ticks`, and perhaps later ones that it no longer needs.
     timers: BinaryHeap<Reverse<(Duration, usize)>>,
@@ -44,29 +51,73 @@ pub struct BinaryClients {
 }
 
 impl BinaryClients {
-    /// Connects every client of `part` to every node.
+    /// Connects the clients of `part`, as far as the scenario says.
     pub fn connect(scenario: &Scenario, part: Part, nodes: &[Addr], credentials: Credentials) -> Result<BinaryClients> {
-        let (entropy, clients) = (RandomState::new(), part.clients(scenario.clients.count));
-        let mut links = ClientSockets {
-            hello: Hello::Client(credentials.secret().clone()),
-            sockets: Sockets::new(credentials)?,
-            by_client: vec![FxHashMap::default(); clients.len()],
-        };
-        for node in nodes {
-            links.warm_up(node).with_context(|| turned_away(node))?;
-        }
-        let sessions: Vec<_> = clients.map(|client| Session::new(entropy.hash_one(client), nodes.to_vec())).collect();
+        let (entropy, numbers) = (RandomState::new(), Vec::from_iter(part.clients(scenario.clients.count)));
         let stale = (scenario.clients.stale.0 * f64::from(scenario.clients.count)).round() as u32;
-        Ok(BinaryClients {
+        let mut clients = BinaryClients {
             end: scenario.end(),
-            links,
+            sessions: numbers.iter().map(|number| Session::new(entropy.hash_one(number), nodes.to_vec())).collect(),
+            links: ClientSockets {
+                hello: Hello::Client(credentials.secret().clone()),
+                sockets: Sockets::new(credentials)?,
+                by_client: vec![FxHashMap::default(); numbers.len()],
+            },
+            fed: Vec::new(),
             replies: Vec::new(),
             timers: BinaryHeap::new(),
-            next_ticks: vec![Duration::MAX; sessions.len()],
-            fresh: Vec::from_iter(part.clients(stale).len()..sessions.len()),
+            next_ticks: vec![Duration::MAX; numbers.len()],
+            fresh: Vec::from_iter(part.clients(stale).len()..numbers.len()),
             refreshes: 0,
-            sessions,
-        })
+        };
+        let is_ahead = scenario.clients.connect == Connect::Ahead;
+        for (place, node) in nodes.iter().enumerate() {
+            let callers = (0..numbers.len()).filter(|&it| is_ahead || numbers[it] as usize % nodes.len() == place);
+            for some in Vec::from_iter(callers).chunks(OPENED_AT_ONCE) {
+                clients.links.warm_up(some, node).with_context(|| turned_away(node))?;
+                if !is_ahead {
+                    clients.ask_for_routes(some, node).with_context(|| turned_away(node))?;
+                }
+            }
+        }
+        Ok(clients)
+    }
+
+    /// Blocks until each of these clients has had the routes from `node`, to which it is connected.
+    fn ask_for_routes(&mut self, clients: &[usize], node: &Addr) -> io::Result<()> {
+        for &client in clients {
+            self.sessions[client].start(Duration::ZERO, Ask::Routes(Some(node.clone())), ROUTES_EVERY, None);
+            self.flush(client, Duration::ZERO);
+        }
+        for &client in clients {
+            let key = *self.links.by_client[client].get(node).ok_or(io::ErrorKind::ConnectionReset)?;
+            self.links.sockets.await_ready(key, |it| {
+                let frame = wire::decode::<Vec<Response>>(&mut &it.unread[..], MAX_FRAME_BYTES);
+                Ok(frame.map_err(io::Error::other)?.is_some())
+            })?;
+            self.hear(Duration::ZERO, key, false);
+        }
+        Ok(())
+    }
+
+    /// Feeds a session with what has arrived on one of its connections.
+    fn hear(&mut self, now: Duration, key: usize, mut is_broken: bool) {
+        let connection = &mut self.links.sockets[key];
+        let ((client, node), mut rest) = (&connection.purpose, &connection.unread[..]);
+        let session = &mut self.sessions[*client];
+        self.fed.push(*client);
+        while let Some(frame) = wire::decode::<Vec<Response>>(&mut rest, MAX_FRAME_BYTES).transpose() {
+            let Ok(responses) = frame else {
+                is_broken = true;
+                break;
+            };
+            responses.into_iter().for_each(|response| session.handle(now, node, response));
+        }
+        connection.unread.drain(..connection.unread.len() - rest.len());
+        if is_broken {
+            session.unreachable(now, &self.links.close(key));
+        }
+        self.replies.extend(ticketed(session));
     }
 
     fn next_refresh(&self) -> Option<Duration> {
@@ -90,12 +141,16 @@ impl BinaryClients {
             }
             broken.iter().for_each(|node| session.unreachable(now, node));
         }
-        self.replies.extend(session.replies().filter_map(|(ticket, reply)| Some((ticket?, reply))));
+        self.replies.extend(ticketed(session));
         if let Some(time) = session.next_tick().filter(|time| *time < self.next_ticks[client]) {
             self.next_ticks[client] = time;
             self.timers.push(Reverse((time, client)));
         }
     }
+}
+
+fn ticketed(session: &mut Session<Option<Ticket>>) -> impl Iterator<Item = (Ticket, Reply)> {
+    session.replies().filter_map(|(ticket, reply)| Some((ticket?, reply)))
 }
 
 impl Clients for BinaryClients {
@@ -105,26 +160,11 @@ impl Clients for BinaryClients {
 
     fn start(&mut self, now: Duration, client: usize, ask: Ask, ticket: Ticket) {
         self.sessions[client].start(now, ask, self.end + CALM, Some(ticket));
-        self.flush(client, now);
+        self.fed.push(client);
     }
 
     fn turn(&mut self, now: Duration, event: &Event) -> Result<()> {
-        let Some((key, mut is_broken)) = self.links.sockets.turn(event) else { return Ok(()) };
-        let connection = &mut self.links.sockets[key];
-        let ((client, node), mut rest) = (connection.purpose.clone(), &connection.unread[..]);
-        while let Some(frame) = wire::decode::<Vec<Response>>(&mut rest, MAX_FRAME_BYTES).transpose() {
-            let Ok(responses) = frame else {
-                is_broken = true;
-                break;
-            };
-            responses.into_iter().for_each(|response| self.sessions[client].handle(now, &node, response));
-        }
-        connection.unread.drain(..connection.unread.len() - rest.len());
-        if is_broken {
-            self.links.close(key);
-            self.sessions[client].unreachable(now, &node);
-        }
-        self.flush(client, now);
+        self.links.sockets.turn(event).into_iter().for_each(|(key, is_broken)| self.hear(now, key, is_broken));
         Ok(())
     }
 
@@ -134,19 +174,25 @@ impl Clients for BinaryClients {
             if self.next_ticks[client] == time {
                 self.next_ticks[client] = Duration::MAX;
                 self.sessions[client].tick(now);
-                self.flush(client, now);
+                self.fed.push(client);
             }
         }
         while self.next_refresh().is_some_and(|time| time <= now) {
             let client = self.fresh[self.refreshes % self.fresh.len()];
             self.refreshes += 1;
             self.sessions[client].start(now, Ask::Routes(None), now + ROUTES_EVERY, None);
-            self.flush(client, now);
+            self.fed.push(client);
         }
+        let mut fed = std::mem::take(&mut self.fed);
+        fed.sort_unstable();
+        fed.dedup();
+        fed.drain(..).for_each(|client| self.flush(client, now));
+        self.fed = fed;
     }
 
     fn next_tick(&self) -> Option<Duration> {
-        self.timers.peek().map(|Reverse((time, _))| *time).into_iter().chain(self.next_refresh()).min()
+        let (timer, unsent) = (self.timers.peek().map(|Reverse((time, _))| *time), !self.fed.is_empty());
+        [timer, self.next_refresh(), unsent.then_some(Duration::ZERO)].into_iter().flatten().min()
     }
 
     fn replies(&mut self) -> impl Iterator<Item = (Ticket, Reply)> {
@@ -162,19 +208,15 @@ struct ClientSockets {
 }
 
 impl ClientSockets {
-    /// Connects every client to `node`, with the handshakes of TLS.
-    fn warm_up(&mut self, node: &Addr) -> io::Result<()> {
-        for clients in Vec::from_iter(0..self.by_client.len()).chunks(OPENED_AT_ONCE) {
-            for &client in clients {
-                let key = self.sockets.connect_now(node, (client, node.clone()))?;
-                self.by_client[client].insert(node.clone(), key);
-                self.sockets[key].send(|bytes| wire::encode(&self.hello, bytes))?;
-            }
-            for &client in clients {
-                self.sockets.await_ready(self.by_client[client][node], |it| Ok(!it.is_handshaking()))?;
-            }
+    /// Connects these clients to `node`, with the handshakes of TLS.
+    fn warm_up(&mut self, clients: &[usize], node: &Addr) -> io::Result<()> {
+        for &client in clients {
+            let key = self.sockets.connect_now(node, (client, node.clone()))?;
+            self.by_client[client].insert(node.clone(), key);
+            self.sockets[key].send(|bytes| wire::encode(&self.hello, bytes))?;
         }
-        Ok(())
+        let mut keys = clients.iter().map(|&client| self.by_client[client][node]);
+        keys.try_for_each(|key| self.sockets.await_ready(key, |it| Ok(!it.is_handshaking())))
     }
 
     /// An error means that the connection is broken.
@@ -196,11 +238,12 @@ impl ClientSockets {
                 wire::encode(requests, bytes);
             }
         });
-        sent.inspect_err(|_| self.close(key))
+        sent.inspect_err(|_| _ = self.close(key))
     }
 
-    fn close(&mut self, key: usize) {
+    fn close(&mut self, key: usize) -> Addr {
         let (client, node) = self.sockets.close(key);
         self.by_client[client].remove(&node);
+        node
     }
 }

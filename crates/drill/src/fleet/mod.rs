@@ -69,8 +69,9 @@ impl Fleet {
     ) -> Result<Fleet> {
         let mut fleet = Fleet { processes: Vec::new(), readers: Vec::new(), batches: Arc::default() };
         let mut readiness = Vec::new();
-        let connections = if source.http { http::CONNECTIONS } else { nodes.len() };
-        for part in part.divide(processes(&source.read()?, part, connections)?) {
+        let scenario = source.read()?;
+        let connections = if source.http { http::connections(scenario.clients.gather) } else { nodes.len() };
+        for part in part.divide(processes(&scenario, part, connections)?) {
             let mut command = Command::new(program);
             // In a group of its own, it leaves Ctrl-C to the drill.
             command.arg(WORKER_COMMAND).stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0);

@@ -104,6 +104,10 @@ impl<T> Sockets<T> {
         Some((key, connection.read(&mut self.scratch, is_closing).and_then(|()| connection.flush()).is_err()))
     }
 
+    pub fn get(&self, key: usize) -> Option<&Connection<T>> {
+        self.connections.get(key)
+    }
+
     pub fn close(&mut self, key: usize) -> T {
         self.connections.remove(key).purpose
     }

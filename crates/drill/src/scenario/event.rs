@@ -1,6 +1,6 @@
 //! An event: something that an operator asks for, or that goes wrong.
 
-use std::{str::FromStr, time::Duration};
+use std::{num::NonZeroU16, str::FromStr, time::Duration};
 
 use ledger::Prefix;
 use serde::Deserialize;
@@ -86,6 +86,8 @@ pub enum Other {
 pub enum Nodes {
     Any,
     All,
+    /// Counted from 1.
+    Zone(NonZeroU16),
     Leader(Prefix),
     Follower(Prefix),
     Followers(Prefix),
@@ -101,6 +103,16 @@ impl Event {
         std::iter::successors(Some(self.at), move |time| Some(*time + self.every?).filter(in_time))
     }
 
+    /// The zones that it names.
+    pub(super) fn zones(&self) -> impl Iterator<Item = NonZeroU16> {
+        let named = match self.action {
+            Action::Fault { on, fault: Fault::Cut { from: Other::Nodes(from), .. }, .. } => vec![on, from],
+            Action::Fault { on, .. } => vec![on],
+            _ => Vec::new(),
+        };
+        named.into_iter().filter_map(|nodes| if let Nodes::Zone(zone) = nodes { Some(zone) } else { None })
+    }
+
     /// A handoff must touch this for the event to fire in it.
     pub fn prefix(&self) -> Prefix {
         match self.action {
@@ -114,7 +126,7 @@ impl Event {
 impl Nodes {
     pub fn prefix(self) -> Prefix {
         match self {
-            Nodes::Any | Nodes::All => Prefix::ROOT,
+            Nodes::Any | Nodes::All | Nodes::Zone(_) => Prefix::ROOT,
             Nodes::Leader(prefix)
             | Nodes::Follower(prefix)
             | Nodes::Followers(prefix)
@@ -131,13 +143,14 @@ impl FromStr for Nodes {
         match text.split_once(':') {
             None if text == "any" => Ok(Nodes::Any),
             None if text == "all" => Ok(Nodes::All),
+            Some(("zone", number)) => number.parse().map(Nodes::Zone).map_err(|_| "zones are counted from 1".into()),
             Some(("leader", bits)) => prefix(bits).map(Nodes::Leader),
             Some(("follower", bits)) => prefix(bits).map(Nodes::Follower),
             Some(("followers", bits)) => prefix(bits).map(Nodes::Followers),
             Some(("majority", bits)) => prefix(bits).map(Nodes::Majority),
             Some(("receiver", bits)) => prefix(bits).map(Nodes::Receiver),
             _ => Err(format!(
-                "nodes are named any, all, leader:BITS, follower:BITS, followers:BITS, majority:BITS or \
+                "nodes are named any, all, zone:N, leader:BITS, follower:BITS, followers:BITS, majority:BITS or \
                  receiver:BITS, not {text:?}"
             )),
         }

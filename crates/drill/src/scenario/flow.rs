@@ -46,13 +46,6 @@ pub enum Sequel {
     Close(Lifetime),
 }
 
-impl Work {
-    /// Whether it is a read or a transfer without terms.
-    pub fn is_plain(&self) -> bool {
-        matches!(self, Work::Read | Work::Pay(Payments { reference: false, fees: 0, sequel: None, .. }))
-    }
-}
-
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Pick {

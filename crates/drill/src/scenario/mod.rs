@@ -6,7 +6,7 @@ mod event;
 mod flow;
 mod values;
 
-use std::time::Duration;
+use std::{num::NonZeroU16, time::Duration};
 
 use ledger::Amount;
 use serde::{Deserialize, Serialize};
@@ -68,6 +68,10 @@ pub struct Cluster {
     #[serde(default)]
     pub min_nodes: u32,
     pub retry_window: Option<Seconds>,
+    /// The nodes are dealt out to this many zones in turn.
+    pub zones: Option<NonZeroU16>,
+    #[serde(default)]
+    zone_round_trip_ms: f64,
 }
 
 /// With one, nodes are stopped and started as the ledger advises.
@@ -99,6 +103,22 @@ pub struct Clients {
     pub resend: Share,
     #[serde(default)]
     pub resend_after: Span<Seconds>,
+    #[serde(default)]
+    pub connect: Connect,
+    /// Over HTTP, the transfers that came while a client's connections were busy go as one batch.
+    #[serde(default)]
+    pub gather: bool,
+}
+
+/// Which connections a client has when the load starts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Connect {
+    /// All that it may need.
+    #[default]
+    Ahead,
+    /// One, to one node.
+    OnDemand,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
@@ -123,9 +143,6 @@ impl Source {
         let mut scenario: Scenario = toml::from_str(&self.text)?;
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         scenario.check().map_err(ScenarioError::Senseless)?;
-        if self.http && !scenario.flows.iter().all(|flow| flow.work.is_plain()) {
-            return Err(ScenarioError::Senseless("--http sends only reads, and transfers without terms".into()));
-        }
         scenario.scale(self.scale).map_err(ScenarioError::Senseless)?;
         Ok(scenario)
     }
@@ -149,6 +166,11 @@ impl Scenario {
         self.cluster.retry_window.map_or(wire::DEFAULT_RETRY_WINDOW, |window| window.0)
     }
 
+    /// How long a packet takes from one zone to another.
+    pub fn zone_delay(&self) -> Duration {
+        Duration::from_secs_f64(self.cluster.zone_round_trip_ms / 2e3)
+    }
+
     /// When the load stops.
     pub fn end(&self) -> Duration {
         self.duration.0
@@ -166,6 +188,12 @@ impl Scenario {
             cluster.split_above.zip(cluster.merge_below).is_none_or(|(split, merge)| merge <= split),
             "`merge_below` must not exceed `split_above`, or every merge would be split again",
         )?;
+        let (zones, round_trip) = (cluster.zones.map_or(0, u16::from), cluster.zone_round_trip_ms);
+        require(zones <= cluster.nodes, "`nodes` must be at least `zones`")?;
+        require((0.0..=1e3).contains(&round_trip), "`zone_round_trip_ms` is from 0 to 1000")?;
+        require(zones > 0 || round_trip == 0.0, "`zone_round_trip_ms` needs `zones`")?;
+        let mut named_zones = self.events.iter().flat_map(Event::zones);
+        require(named_zones.all(|zone| zone.get() <= zones), "an event names a zone beyond the cluster's `zones`")?;
         require(clients.count >= 1, "`count` of `[clients]` must be at least 1")?;
         require(
             accounts.riders.checked_add(accounts.merchants).is_some_and(|sum| sum < u32::MAX),
@@ -263,6 +291,10 @@ pub(crate) mod tests {
             (flow(r#"op = "hold", rate = [[0, 1]], after = [0, 1]"#), "needs `expires_in`"),
             (flow(r#"op = "transfer", rate = [[0, 1]], fees = 8"#), "at most 7"),
             (flow(r#"op = "freeze", rate = [[0, 1]], reference = true"#), "nor has a freeze"),
+            (BASE.replace("shards = 2", "shards = 2, zones = 4"), "at least `zones`"),
+            (BASE.replace("shards = 2", "shards = 2, zone_round_trip_ms = 2"), "needs `zones`"),
+            (event(r#"do = "kill", on = "zone:1""#), "beyond the cluster's `zones`"),
+            (event(r#"do = "kill", on = "zone:0""#), "counted from 1"),
             (event(r#"do = "kill", on = "shard:0""#), "nodes are named"),
             (event(r#"do = "split", on = "leader:0""#), "shard:BITS"),
             (event(r#"do = "kill", on = "leader:2""#), "string of up to 64 bits"),

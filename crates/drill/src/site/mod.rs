@@ -1,5 +1,6 @@
 //! A cluster of the drill's own: its processes and their folders.
 
+mod cores;
 mod disks;
 mod old_copies;
 mod usage;
@@ -18,6 +19,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use server::local::{Cluster, Plan, Process};
 use wire::Addr;
 
+pub use cores::{Cores, on_cores};
 pub use disks::corrupt;
 pub use old_copies::OldCopies;
 pub use usage::Usage;
@@ -52,6 +54,8 @@ pub struct SiteOptions {
     pub tls: bool,
     /// With none, a folder beside the nodes' own.
     pub archive: Option<archive::Location>,
+    /// The load runs on these, and the nodes on the others. With none, they share all.
+    pub client_cores: Option<Cores>,
 }
 
 pub struct Site {
@@ -59,6 +63,7 @@ pub struct Site {
     nodes: BTreeMap<Addr, Mutex<Process>>,
     /// The folder was named by the user, and is left as it is.
     keep: bool,
+    node_cores: Option<Cores>,
     /// Holds the lock on the folder.
     cluster: Cluster,
 }
@@ -66,7 +71,8 @@ pub struct Site {
 impl Site {
     /// Returns once it serves, with one shard.
     pub fn start(program: &Path, shape: &scenario::Cluster, options: &SiteOptions) -> Result<Site> {
-        let SiteOptions { keep, tls, archive } = options.clone();
+        let SiteOptions { keep, tls, archive, client_cores } = options.clone();
+        let node_cores = client_cores.map(Cores::others).transpose()?;
         let dir = match &keep {
             Some(dir) => dir.to_owned(),
             None => tempfile::Builder::new().prefix("pennyrail-drill-").tempdir()?.keep(),
@@ -87,10 +93,10 @@ impl Site {
             drill: true,
             tls,
         };
-        let mut cluster = Cluster::start(&plan)?;
+        let mut cluster = on_cores(node_cores, || Cluster::start(&plan))?;
         let serving = cluster.wait_until_serving(START_WITHIN);
         let nodes = cluster.nodes.drain(..).map(|node| (node.addr.clone(), Mutex::new(node))).collect();
-        let site = Site { dir, nodes, keep: keep.is_some(), cluster };
+        let site = Site { dir, nodes, keep: keep.is_some(), node_cores, cluster };
         if let Err(error) = serving {
             drop(site.close(true)?);
             return Err(error);
@@ -112,6 +118,10 @@ impl Site {
 
     pub fn node(&self, node: &Addr) -> MutexGuard<'_, Process> {
         self.nodes[node].lock().expect("a thread panicked while it held this lock")
+    }
+
+    pub fn start_node(&self, node: &mut Process) -> Result<()> {
+        on_cores(self.node_cores, || node.start())
     }
 
     /// SIGKILL, without waiting for the process to go, so that several nodes die at one moment.

@@ -14,7 +14,6 @@ use std::{
     time::Duration,
 };
 
-use ledger::Marker;
 use server::drill::Remote;
 use wire::{Addr, Failpoint};
 
@@ -40,6 +39,7 @@ pub struct State {
     /// Enough to draw the picture again.
     log: Vec<Entry>,
     holds: Vec<Failpoint>,
+    zone_delay: Duration,
     /// What each node is known to have in force.
     obeyed: BTreeMap<Addr, Controls>,
     /// Wakes the thread that tends a node. Dropping it ends that thread.
@@ -47,10 +47,9 @@ pub struct State {
 }
 
 impl Watch {
-    pub fn start(clock: Clock, nodes: &BTreeMap<Addr, Remote>, markers: &[Marker]) -> Watch {
-        let picture = Picture::new(&Vec::from_iter(nodes.keys().cloned()), markers);
-        let watch =
-            Watch { clock, shared: Arc::new((Mutex::new(State { picture, ..State::default() }), Condvar::new())) };
+    pub fn start(clock: Clock, nodes: &BTreeMap<Addr, Remote>, picture: Picture, zone_delay: Duration) -> Watch {
+        let state = State { picture, zone_delay, ..State::default() };
+        let watch = Watch { clock, shared: Arc::new((Mutex::new(state), Condvar::new())) };
         for (node, remote) in nodes {
             tending::start(&watch, node, remote);
         }

@@ -1,5 +1,7 @@
 //! Which nodes an event means, at the moment that it fires.
 
+use std::num::NonZeroU16;
+
 use ledger::{GroupId, Handoff, Prefix};
 use rand::{Rng, seq::SliceRandom};
 use wire::Addr;
@@ -13,6 +15,7 @@ impl Picture {
         let group = self.group(nodes, caught);
         let named = match nodes {
             Nodes::All => self.nodes.keys().cloned().collect(),
+            Nodes::Zone(zone) => self.zone(zone).cloned().collect(),
             Nodes::Any => self.choose(1, self.nodes.keys().cloned().collect(), random),
             Nodes::Leader(_) | Nodes::Receiver(_) => vec![self.leader(group?)?.clone()],
             Nodes::Follower(_) => self.choose(1, self.followers(group?)?, random),
@@ -25,10 +28,14 @@ impl Picture {
         (!named.is_empty()).then_some(named)
     }
 
+    pub fn zone(&self, zone: NonZeroU16) -> impl Iterator<Item = &Addr> {
+        self.nodes.iter().filter(move |(_, node)| node.zone == Some(zone)).map(|(addr, _)| addr)
+    }
+
     /// The group in which the named nodes have their part.
     pub fn group(&self, nodes: Nodes, caught: Option<Handoff>) -> Option<GroupId> {
         match nodes {
-            Nodes::Any | Nodes::All => None,
+            Nodes::Any | Nodes::All | Nodes::Zone(_) => None,
             Nodes::Receiver(prefix) => {
                 let handoffs = caught.into_iter().chain(self.open_handoffs().map(|progress| progress.handoff));
                 handoffs.filter(|handoff| handoff.touches(prefix)).map(|handoff| handoff.receiving_group()).next()

@@ -2,7 +2,7 @@
 //!
 //! It serves to aim faults, to time handoffs and to tell when a majority was lost. No answer is judged by it.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, num::NonZeroU16, sync::Arc, time::Duration};
 
 use check::Time;
 use ledger::{GroupId, Handoff, Key, Marker, Prefix};
@@ -74,6 +74,7 @@ pub struct Picture {
 #[derive(Clone, Debug, Default)]
 pub struct Node {
     pub name: Option<Arc<str>>,
+    pub zone: Option<NonZeroU16>,
     pub ailments: Vec<Ailment>,
     /// The latest of its present run.
     pub status: Option<NodeStatus>,

@@ -61,6 +61,9 @@ impl State {
         let own_loss = loss_at(&self.picture.nodes[node]);
         let links = self.picture.nodes.iter().filter_map(|(addr, peer)| Some((own_loss.max(loss_at(peer))?, addr)));
         faults.loss_percent = links.map(|(percent, peer)| (peer.clone(), percent)).collect();
+        if let Some(zone) = self.picture.nodes[node].zone.filter(|_| !self.zone_delay.is_zero()) {
+            (faults.zone_delay, faults.own_zone) = (self.zone_delay, self.picture.zone(zone).cloned().collect());
+        }
         Controls { faults, holds: self.holds.clone() }
     }
 }

@@ -18,7 +18,8 @@ const RELEASED_PER_PASS: usize = 64;
 pub struct Gate {
     faults: Faults,
     held: VecDeque<Event>,
-    delayed: VecDeque<(Instant, Addr, Packet)>,
+    /// The packets for its own zone, and for the others. Those of one queue have one delay, so they fall due in order.
+    delayed: [VecDeque<(Instant, Addr, Packet)>; 2],
 }
 
 impl Gate {
@@ -93,9 +94,16 @@ impl Gate {
         match effect {
             Effect::Respond(..) if self.faults.mute_to_clients => None,
             Effect::Send(to, _) if self.faults.mute_to.contains(&to) => None,
-            Effect::Send(to, packet) if !self.faults.delay.is_zero() => {
-                if let Some(due) = now.checked_add(self.faults.delay).filter(|_| self.delayed.len() < MAX_WAITING) {
-                    self.delayed.push_back((due, to, packet));
+            Effect::Send(to, packet) => {
+                let is_far = !self.faults.zone_delay.is_zero() && !self.faults.own_zone.contains(&to);
+                let delay = self.faults.delay.saturating_add(self.faults.zone_delay * is_far.into());
+                if delay.is_zero() {
+                    return Some(Effect::Send(to, packet));
+                }
+                let queue = &mut self.delayed[usize::from(is_far)];
+                // The delay counts from the end of the turn, which may have begun well before.
+                if let Some(due) = now.max(Instant::now()).checked_add(delay).filter(|_| queue.len() < MAX_WAITING) {
+                    queue.push_back((due, to, packet));
                 }
                 None
             }
@@ -104,10 +112,11 @@ impl Gate {
     }
 
     pub fn next_due(&self) -> Option<Instant> {
-        self.delayed.front().map(|&(due, ..)| due)
+        self.delayed.iter().filter_map(VecDeque::front).map(|&(due, ..)| due).min()
     }
 
     pub fn take_due(&mut self, now: Instant) -> Option<(Addr, Packet)> {
-        self.delayed.pop_front_if(|(due, ..)| *due <= now).map(|(_, to, packet)| (to, packet))
+        let due = self.delayed.iter_mut().find_map(|queue| queue.pop_front_if(|(due, ..)| *due <= now));
+        due.map(|(_, to, packet)| (to, packet))
     }
 }

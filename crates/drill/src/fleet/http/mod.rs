@@ -2,9 +2,11 @@
 //!
 //! Each has its own pool of connections, spread over the nodes. A call takes the one that has been idle longest, and
 //! queues if all are busy. After a timeout, a broken connection or an answer that is not
-//! final, the same request goes to another node.
+//! final, the same request goes to another node. A client that gathers sends all the transfers that have queued as one batch.
 
-mod messages;
+mod call;
+mod requests;
+mod responses;
 
 use std::{
     cmp::Reverse,
@@ -13,24 +15,39 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
-use client::{Ask, Commit, Credentials, Reply, Wait};
+use anyhow::{Context, Result};
+use client::{Ask, Credentials, Reply, Wait};
 use ledger::AccountId;
 use mio::{Events, event::Event};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use slab::Slab;
-use wire::{Addr, Secret};
+use wire::Addr;
 
-use self::messages::{Answer, Operation, Response};
+use self::{
+    call::Call,
+    requests::Writer,
+    responses::{Answer, Response},
+};
 use super::{
     clients::Clients,
     recorder::Ticket,
     sockets::{OPENED_AT_ONCE, Sockets},
 };
-use crate::{CALM, load::Part, operator::turned_away, scenario::Scenario};
+use crate::{
+    CALM,
+    load::Part,
+    operator::turned_away,
+    scenario::{Connect, Scenario},
+};
 
-/// The size of each client's pool. All are opened before the load, and one that breaks is replaced when it is needed.
-pub const CONNECTIONS: usize = 8;
+/// The requests that a client has under way at once. One that gathers has as many batches for each kind of wait.
+const MAX_REQUESTS: usize = 8;
+
+/// A client that gathers is an application server, which makes many reads at once, and those cannot be batched.
+const MAX_SINGLES_OF_A_SERVER: usize = 64;
+
+/// The most transfers that a node takes in one batch.
+const MAX_BATCH: usize = 1000;
 
 /// For the first attempt. It doubles with each one, until it is longer than a node takes to give up.
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -42,15 +59,20 @@ const SETTLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The first and the longest pause before a retry, unless the node names one.
 const BACKOFF: [Duration; 2] = [Duration::from_millis(5), Duration::from_secs(1)];
 
+/// The most connections that one client opens.
+pub fn connections(gathers: bool) -> usize {
+    if gathers { MAX_SINGLES_OF_A_SERVER + 2 * MAX_REQUESTS } else { MAX_REQUESTS }
+}
+
 pub struct HttpClients {
     deadline: Duration,
-    token: Secret,
+    gathers: bool,
+    writer: Writer,
     nodes: Vec<Addr>,
     sockets: Sockets<Purpose>,
     pools: Vec<Pool>,
     calls: Slab<Call>,
-    /// Holds each call's `timer`, and earlier ones that it no longer needs.
-    timers: BinaryHeap<Reverse<(Duration, usize)>>,
+    timers: BinaryHeap<Reverse<(Duration, Timer)>>,
     last_tick: Duration,
     /// All that arrived before this has been read. Only timers up to it fire: a process that ran late would otherwise
     /// close connections whose answers were waiting, and run later still for the handshakes of new ones.
@@ -59,36 +81,46 @@ pub struct HttpClients {
     rng: SmallRng,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Timer {
+    /// This connection's request times out, unless it has been answered.
+    Request(usize),
+    /// This call's pause ends.
+    Pause(usize),
+}
+
 struct Purpose {
     client: usize,
     node: usize,
-    /// None while it is idle.
-    call: Option<usize>,
+    /// Those of the request that is under way. There are none while it is idle.
+    calls: Vec<usize>,
+    times_out: Option<Duration>,
 }
+
+/// A call's kind of wait if it may be batched. Calls queue only behind those of their own kind.
+type Kind = Option<Wait>;
 
 #[derive(Default)]
 struct Pool {
     idle: VecDeque<usize>,
-    /// Its attempts that are under way, each on a connection.
-    busy: usize,
-    /// The calls that wait for one of those to end.
-    queue: VecDeque<usize>,
+    open: usize,
+    lanes: [Lane; 3],
     /// Where its next new connection goes.
     next_node: usize,
 }
 
-struct Call {
-    client: usize,
-    operation: Operation,
-    ticket: Ticket,
-    /// The connection of the attempt that is under way. With none, the call is pausing or queued.
-    connection: Option<usize>,
-    last_node: Option<usize>,
-    failures: u32,
-    /// When the attempt or the pause ends.
-    timer: Duration,
-    /// What it was told before its credit had arrived.
-    commit: Option<Commit>,
+#[derive(Default)]
+struct Lane {
+    /// Its requests that are under way, each on a connection.
+    busy: usize,
+    /// The calls that wait for one of those to end.
+    queue: VecDeque<usize>,
+}
+
+impl Pool {
+    fn lane(&mut self, kind: Kind) -> &mut Lane {
+        &mut self.lanes[kind.map_or(0, |wait| 1 + usize::from(wait == Wait::Settled))]
+    }
 }
 
 impl HttpClients {
@@ -97,7 +129,8 @@ impl HttpClients {
         let pool = |client: u32| Pool { next_node: client as usize % nodes.len(), ..Pool::default() };
         let mut clients = HttpClients {
             deadline: scenario.end() + CALM,
-            token: credentials.secret().clone(),
+            gathers: scenario.clients.gather,
+            writer: Writer::new(credentials.secret().clone()),
             nodes: nodes.to_vec(),
             sockets: Sockets::new(credentials)?,
             pools: part.clients(scenario.clients.count).map(pool).collect(),
@@ -108,21 +141,24 @@ impl HttpClients {
             replies: Vec::new(),
             rng: SmallRng::seed_from_u64(part.index.into()),
         };
-        let owners = Vec::from_iter((0..clients.pools.len()).flat_map(|client| [client; CONNECTIONS]));
+        let each = if scenario.clients.connect == Connect::Ahead { connections(clients.gathers) } else { 1 };
+        let owners = Vec::from_iter((0..clients.pools.len()).flat_map(|client| std::iter::repeat_n(client, each)));
         owners.chunks(OPENED_AT_ONCE).try_for_each(|owners| clients.warm_up(owners))?;
         Ok(clients)
     }
 
     /// Opens a connection for each of these clients. Each makes a request, since a node keeps none that shows no token.
     fn warm_up(&mut self, owners: &[usize]) -> Result<()> {
-        let (read, mut keys) = (Operation::Read(AccountId::from(0)), Vec::new());
+        let (read, mut keys) = (Ask::Read(AccountId::from(0)), Vec::new());
         for &client in owners {
-            let node = self.next_node(client, None);
-            let addr = &self.nodes[node];
-            let key = self.sockets.connect_now(addr, Purpose { client, node, call: None });
-            let key = key.with_context(|| turned_away(addr))?;
-            self.sockets[key].send(|bytes| read.write(addr, &self.token, bytes)).with_context(|| turned_away(addr))?;
+            let purpose = self.next_purpose(client, None);
+            let (node, addr) = (purpose.node, &self.nodes[purpose.node]);
+            let key = self.sockets.connect_now(addr, purpose).with_context(|| turned_away(addr))?;
+            self.sockets[key]
+                .send(|bytes| self.writer.single(&read, addr, bytes))
+                .with_context(|| turned_away(addr))?;
             self.pools[client].idle.push_back(key);
+            self.pools[client].open += 1;
             keys.push((key, node));
         }
         for (key, node) in keys {
@@ -133,108 +169,133 @@ impl HttpClients {
         Ok(())
     }
 
-    fn next_node(&mut self, client: usize, to_avoid: Option<usize>) -> usize {
+    /// Chooses the node for a client's next connection.
+    fn next_purpose(&mut self, client: usize, to_avoid: Option<usize>) -> Purpose {
         let (next, count) = (&mut self.pools[client].next_node, self.nodes.len());
         let node = if Some(*next) == to_avoid { (*next + 1) % count } else { *next };
         *next = (node + 1) % count;
-        node
+        Purpose { client, node, calls: Vec::new(), times_out: None }
+    }
+
+    fn kind(&self, id: usize) -> Kind {
+        self.calls[id].ask.payment().map(|(.., wait)| wait).filter(|_| self.gathers)
     }
 
     fn enqueue(&mut self, now: Duration, id: usize) {
-        let call = &mut self.calls[id];
-        call.timer = Duration::MAX;
-        self.pools[call.client].queue.push_back(id);
-        self.serve_queue(now, self.calls[id].client);
+        let (client, kind) = (self.calls[id].client, self.kind(id));
+        self.pools[client].lane(kind).queue.push_back(id);
+        self.serve_queue(now, client, kind);
     }
 
-    fn serve_queue(&mut self, now: Duration, client: usize) {
-        while self.pools[client].busy < CONNECTIONS
-            && let Some(id) = self.pools[client].queue.pop_front()
+    fn serve_queue(&mut self, now: Duration, client: usize, kind: Kind) {
+        let max_busy = if self.gathers && kind.is_none() { MAX_SINGLES_OF_A_SERVER } else { MAX_REQUESTS };
+        while let Lane { busy, queue } = self.pools[client].lane(kind)
+            && *busy < max_busy
+            && let Some(id) = queue.pop_front()
         {
-            self.attempt(now, id);
+            if now >= self.deadline {
+                self.replies.push((self.calls.remove(id).ticket, Call::silence()));
+            } else if let Some(key) = self.take_connection(client, self.calls[id].last_node) {
+                self.send(now, key, kind, id);
+            } else {
+                self.retry(now, id, None);
+            }
         }
     }
 
-    fn attempt(&mut self, now: Duration, id: usize) {
-        let Call { client, last_node, operation, failures, .. } = self.calls[id];
-        if now >= self.deadline {
-            return self.replies.push((self.calls.remove(id).ticket, operation.unanswered()));
-        }
-        let Pool { idle, busy, .. } = &mut self.pools[client];
-        let elsewhere = idle.iter().position(|key| Some(self.sockets[*key].purpose.node) != last_node);
-        let place = elsewhere.or((idle.len() + *busy == CONNECTIONS).then_some(0));
-        let key = place.and_then(|place| idle.remove(place)).or_else(|| {
-            let node = self.next_node(client, last_node);
-            self.sockets.connect(&self.nodes[node], Purpose { client, node, call: None }).ok()
-        });
-        let Some(key) = key else { return self.retry(now, id, None) };
+    fn take_connection(&mut self, client: usize, to_avoid: Option<usize>) -> Option<usize> {
+        let Pool { idle, open, .. } = &mut self.pools[client];
+        let elsewhere = idle.iter().position(|key| Some(self.sockets[*key].purpose.node) != to_avoid);
+        let place = elsewhere.or((*open == connections(self.gathers)).then_some(0));
+        place.and_then(|place| idle.remove(place)).or_else(|| {
+            let purpose = self.next_purpose(client, to_avoid);
+            self.sockets.connect(&self.nodes[purpose.node], purpose).ok().inspect(|_| self.pools[client].open += 1)
+        })
+    }
 
-        self.pools[client].busy += 1;
-        let (call, connection) = (&mut self.calls[id], &mut self.sockets[key]);
-        let node = connection.purpose.node;
-        (connection.purpose.call, call.connection, call.last_node) = (Some(id), Some(key), Some(node));
-        if connection.send(|bytes| operation.write(&self.nodes[node], &self.token, bytes)).is_err() {
-            return self.close(now, key);
+    /// Sends a call, with those that have queued behind it if they may be batched.
+    fn send(&mut self, now: Duration, key: usize, kind: Kind, first: usize) {
+        let connection = &mut self.sockets[key];
+        let (node, mut ids) = (connection.purpose.node, std::mem::take(&mut connection.purpose.calls));
+        let lane = self.pools[connection.purpose.client].lane(kind);
+        lane.busy += 1;
+        ids.push(first);
+        ids.extend(lane.queue.drain(..kind.map_or(0, |_| lane.queue.len().min(MAX_BATCH - 1))));
+        ids.iter().for_each(|&id| self.calls[id].last_node = Some(node));
+
+        let (addr, Call { ask, failures, .. }) = (&self.nodes[node], &self.calls[first]);
+        let sent = connection.send(|bytes| match kind.filter(|_| ids.len() > 1) {
+            Some(wait) => self.writer.batch(ids.iter().map(|&id| &self.calls[id].ask), wait, addr, bytes),
+            None => self.writer.single(ask, addr, bytes),
+        });
+        let settling = SETTLE_TIMEOUT * matches!(ask.payment(), Some((.., Wait::Settled))).into();
+        let times_out = self.deadline.min(now + settling + TIMEOUT * (1 << MAX_DOUBLINGS.min(*failures)));
+        (connection.purpose.calls, connection.purpose.times_out) = (ids, Some(times_out));
+        match sent {
+            Ok(()) => self.timers.push(Reverse((times_out, Timer::Request(key)))),
+            Err(_) => _ = self.close(now, key),
         }
-        let settling =
-            if matches!(operation, Operation::Pay(_, Wait::Settled)) { SETTLE_TIMEOUT } else { Duration::ZERO };
-        self.set_timer(id, now + settling + TIMEOUT * (1 << failures.min(MAX_DOUBLINGS)));
     }
 
     fn retry(&mut self, now: Duration, id: usize, retry_after: Option<Duration>) {
         let call = &mut self.calls[id];
         let backoff = (BACKOFF[0] * (1 << call.failures.min(8))).min(BACKOFF[1]);
         let pause = retry_after.unwrap_or_default().max(backoff).mul_f64(self.rng.random_range(1.0..1.5));
-        (call.connection, call.failures) = (None, call.failures + 1);
-        self.set_timer(id, now + pause);
+        call.failures += 1;
+        self.pause(id, now + pause);
     }
 
-    fn set_timer(&mut self, id: usize, time: Duration) {
-        self.calls[id].timer = time.min(self.deadline);
-        self.timers.push(Reverse((self.calls[id].timer, id)));
+    fn pause(&mut self, id: usize, until: Duration) {
+        self.timers.push(Reverse((until.min(self.deadline), Timer::Pause(id))));
     }
 
-    /// Its call, if it has one, is tried again.
-    fn close(&mut self, now: Duration, key: usize) {
-        let Purpose { client, call, .. } = self.sockets.close(key);
-        match call {
-            Some(id) => {
-                self.pools[client].busy -= 1;
-                self.retry(now, id, None);
-            }
-            None => self.pools[client].idle.retain(|idle| *idle != key),
-        }
+    /// Its calls, if it has any, are tried again. Gives their kind, for which the client then has room.
+    fn close(&mut self, now: Duration, key: usize) -> Option<Kind> {
+        let Purpose { client, calls, .. } = self.sockets.close(key);
+        self.pools[client].open -= 1;
+        self.pools[client].idle.retain(|idle| *idle != key);
+        let kind = self.kind(*calls.first()?);
+        self.pools[client].lane(kind).busy -= 1;
+        calls.into_iter().for_each(|id| self.retry(now, id, None));
+        Some(kind)
+    }
+
+    /// Takes in the connection's response, if that is whole. Gives the kind of its calls, as `close` does.
+    fn hear(&mut self, now: Duration, key: usize, must_close: &mut bool) -> Result<Option<Kind>> {
+        let connection = &mut self.sockets[key];
+        let (client, ids) = (connection.purpose.client, &connection.purpose.calls);
+        let Some((&first, response)) = ids.first().zip(Response::parse(&connection.unread)?) else { return Ok(None) };
+        let asks = ids.iter().map(|&id| &self.calls[id].ask);
+        let answers = match ids.len() {
+            1 => response.answer_to(&self.calls[first].ask).map(|answer| vec![answer]),
+            _ => response.answers_to(asks.clone()),
+        };
+        let answers = answers.with_context(|| {
+            format!("{:?} was answered with {}", Vec::from_iter(asks), String::from_utf8_lossy(&connection.unread))
+        })?;
+        *must_close |= response.is_last;
+        connection.unread.clear();
+        connection.purpose.times_out = None;
+        let (mut ids, kind) = (std::mem::take(&mut connection.purpose.calls), self.kind(first));
+        self.pools[client].idle.push_back(key);
+        self.pools[client].lane(kind).busy -= 1;
+        ids.drain(..).zip(answers).try_for_each(|(id, answer)| self.answered(now, id, answer))?;
+        self.sockets[key].purpose.calls = ids;
+        Ok(Some(kind))
     }
 
     fn answered(&mut self, now: Duration, id: usize, answer: Answer) -> Result<()> {
-        let call = &mut self.calls[id];
-        let reply = match answer {
-            Answer::NotFinal { retry_after } => {
-                self.retry(now, id, retry_after);
-                return Ok(());
+        match answer {
+            Answer::NotFinal { retry_after } => self.retry(now, id, retry_after),
+            Answer::VersionMismatch => {
+                self.calls[id].read_version();
+                self.pause(id, now);
             }
-            Answer::Final(reply) => reply,
-        };
-        if let Some(first) = call.commit {
-            // The history has one outcome for each call, so this is the only place where a second one can be judged.
-            let is_replay = |it: &Commit| it.replayed && (it.sequence, it.balance) == (first.sequence, first.balance);
-            let agrees = matches!(&reply, Reply::Paid(Ok(commit)) if is_replay(commit));
-            ensure!(agrees, "{:?} was answered with {first:?}, and then with {reply:?}", call.operation);
-        } else {
-            self.replies.push((call.ticket, reply.clone()));
+            Answer::Final(reply) => match self.calls[id].hear(reply, &mut self.replies)? {
+                true => drop(self.calls.remove(id)),
+                false => self.pause(id, now),
+            },
         }
-        match (call.operation, reply) {
-            (Operation::Pay(_, Wait::Settled), Reply::Paid(Ok(commit))) if !commit.settled => {
-                (call.commit, call.connection) = (Some(commit), None);
-                self.set_timer(id, now);
-                return Ok(());
-            }
-            (Operation::Pay(_, Wait::Settled), Reply::Paid(Ok(_))) => {
-                self.replies.push((call.ticket, Reply::Settled(Ok(()))));
-            }
-            _ => {}
-        }
-        self.calls.remove(id);
         Ok(())
     }
 }
@@ -249,62 +310,38 @@ impl Clients for HttpClients {
     }
 
     fn start(&mut self, now: Duration, client: usize, ask: Ask, ticket: Ticket) {
-        let operation = match ask {
-            Ask::Pay(transfer, wait) => Operation::Pay(transfer, wait),
-            Ask::Read(account) => Operation::Read(account),
-            other => unreachable!("a scenario over HTTP has only plain transfers and reads, but asked for {other:?}"),
-        };
-        let call = Call {
-            client,
-            operation,
-            ticket,
-            connection: None,
-            last_node: None,
-            failures: 0,
-            timer: now,
-            commit: None,
-        };
-        let id = self.calls.insert(call);
+        let id = self.calls.insert(Call::new(client, ask, ticket));
         self.enqueue(now, id);
     }
 
     fn turn(&mut self, now: Duration, event: &Event) -> Result<()> {
         let Some((key, mut must_close)) = self.sockets.turn(event) else { return Ok(()) };
-        let connection = &mut self.sockets[key];
-        let client = connection.purpose.client;
-        if let Some(id) = connection.purpose.call
-            && let Some(response) = Response::parse(&connection.unread)?
-        {
-            let operation = self.calls[id].operation;
-            let answer = response.answer_to(operation).with_context(|| {
-                format!("{operation:?} was answered with {}", String::from_utf8_lossy(&connection.unread))
-            })?;
-            must_close |= response.is_last;
-            connection.purpose.call = None;
-            connection.unread.clear();
-            self.pools[client].idle.push_back(key);
-            self.pools[client].busy -= 1;
-            self.answered(now, id, answer)?;
-        }
-        if must_close {
-            self.close(now, key);
-        }
-        self.serve_queue(now, client);
+        let client = self.sockets[key].purpose.client;
+        let answered = self.hear(now, key, &mut must_close)?;
+        let broken = must_close.then(|| self.close(now, key)).flatten();
+        answered.or(broken).into_iter().for_each(|kind| self.serve_queue(now, client, kind));
         Ok(())
     }
 
     fn tick(&mut self, now: Duration) {
         self.last_tick = now;
-        while let Some(&Reverse((time, id))) = self.timers.peek().filter(|Reverse((time, _))| *time <= self.heard_until)
-        {
+        while let Some(&Reverse((time, timer))) = self.timers.peek() {
+            // A timer that is not needed goes early, so that the process does not wake for it.
+            let is_needed = match timer {
+                Timer::Request(key) => self.sockets.get(key).is_some_and(|it| it.purpose.times_out == Some(time)),
+                Timer::Pause(_) => true,
+            };
+            if is_needed && time > self.heard_until {
+                break;
+            }
             self.timers.pop();
-            match self.calls.get(id).filter(|call| call.timer == time) {
-                None => {}
-                Some(&Call { connection: Some(key), client, .. }) => {
-                    self.close(now, key);
-                    self.serve_queue(now, client);
+            match timer {
+                Timer::Pause(id) => self.enqueue(now, id),
+                Timer::Request(key) if is_needed => {
+                    let client = self.sockets[key].purpose.client;
+                    self.close(now, key).into_iter().for_each(|kind| self.serve_queue(now, client, kind));
                 }
-                Some(_) => self.enqueue(now, id),
+                Timer::Request(_) => {}
             }
         }
     }

@@ -1,0 +1,72 @@
+//! What one call makes of the final answers that it gets. Some need a further request.
+
+use anyhow::{Result, ensure};
+use client::{Ask, Commit, Error, PayError, Reply, Unknown, Wait};
+
+use crate::fleet::recorder::Ticket;
+
+pub struct Call {
+    pub client: usize,
+    pub ask: Ask,
+    pub ticket: Ticket,
+    pub last_node: Option<usize>,
+    pub failures: u32,
+    /// What it was told before its credit had arrived.
+    commit: Option<Commit>,
+    /// A freeze that was refused, while it reads which version the account has.
+    refused: Option<RefusedFreeze>,
+}
+
+struct RefusedFreeze {
+    version: u64,
+    /// An attempt before the refused one got no answer.
+    may_have_applied: bool,
+}
+
+impl Call {
+    pub fn new(client: usize, ask: Ask, ticket: Ticket) -> Call {
+        Call { client, ask, ticket, last_node: None, failures: 0, commit: None, refused: None }
+    }
+
+    /// The recorder leaves a call of any kind unanswered after this.
+    pub fn silence() -> Reply {
+        Reply::Paid(Err(PayError::Unknown(Unknown::Silence)))
+    }
+
+    /// A `version_mismatch` does not name the account's version, so the call goes on to read it.
+    pub fn read_version(&mut self) {
+        if let Ask::SetFrozen(change) = self.ask {
+            self.refused = Some(RefusedFreeze { version: change.version, may_have_applied: self.failures > 0 });
+            self.ask = Ask::Read(change.account);
+        }
+    }
+
+    /// Adds what is to be recorded, and returns whether the call is over.
+    pub fn hear(&mut self, reply: Reply, replies: &mut Vec<(Ticket, Reply)>) -> Result<bool> {
+        let commit = if let Reply::Paid(Ok(commit)) = reply { Some(commit) } else { None };
+        match (self.commit, &self.refused, reply) {
+            (Some(first), _, reply) => {
+                // The history has one outcome for each call, so this is the only place where a second can be judged.
+                let is_replay =
+                    |it: Commit| it.replayed && (it.sequence, it.balance) == (first.sequence, first.balance);
+                ensure!(
+                    commit.is_some_and(is_replay),
+                    "{:?} was answered with {first:?}, and then {reply:?}",
+                    self.ask
+                );
+            }
+            (_, Some(refused), Reply::Read(Ok(Some(account)))) => {
+                // An account remembers only who made its latest change.
+                let is_overtaken = refused.may_have_applied && account.version > refused.version + 1;
+                let error = if is_overtaken { Unknown::Overtaken.into() } else { Error::OtherVersion(account.version) };
+                replies.push((self.ticket, Reply::Read(Err(error))));
+            }
+            (.., reply) => replies.push((self.ticket, reply)),
+        }
+        let awaits_credit = matches!(self.ask.payment(), Some((.., Wait::Settled)));
+        let Some(commit) = commit.filter(|_| awaits_credit) else { return Ok(true) };
+        self.commit = Some(commit);
+        replies.extend(commit.settled.then_some((self.ticket, Reply::Settled(Ok(())))));
+        Ok(commit.settled)
+    }
+}

@@ -1,0 +1,274 @@
+//! Responses as `docs/reference/http.md` describes them. Nothing is shared with the server's side.
+
+use std::{io, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use client::{Ask, Commit, Held, PayError, Reply};
+use ledger::{
+    Account, AccountId, Amount, Fee, Hold, HoldTerm, Key, ReceiptId, Reference, Rejection, SetFrozen, Stream, Terms,
+    Transfer,
+};
+use serde::Deserialize;
+
+use crate::clock;
+
+/// HTTP does not name receipts. This one tells the checker that the credit may come later than the answer.
+const UNNAMED_RECEIPT: ReceiptId = ReceiptId { stream: Stream(Key(0)), number: 0 };
+
+#[derive(Debug, PartialEq)]
+pub enum Answer {
+    Final(Reply),
+    VersionMismatch,
+    NotFinal { retry_after: Option<Duration> },
+}
+
+#[derive(Default)]
+pub struct Response<'a> {
+    status: u16,
+    replayed: bool,
+    retry_after: Option<Duration>,
+    /// The node closes the connection after it.
+    pub is_last: bool,
+    body: &'a [u8],
+}
+
+#[derive(Deserialize)]
+struct PaidBody<'a> {
+    id: &'a str,
+    status: &'a str,
+    from: &'a str,
+    to: &'a str,
+    amount: Amount,
+    reference: Option<Reference>,
+    #[serde(default)]
+    fees: Vec<FeeBody<'a>>,
+    refund_of: Option<&'a str>,
+    hold: Option<&'a str>,
+    balance: u64,
+    sequence: u64,
+}
+
+#[derive(Deserialize)]
+struct FeeBody<'a> {
+    to: &'a str,
+    amount: Amount,
+}
+
+#[derive(Deserialize)]
+struct BatchBody<'a> {
+    #[serde(borrow)]
+    outcomes: Vec<OutcomeBody<'a>>,
+}
+
+#[derive(Deserialize)]
+struct OutcomeBody<'a> {
+    id: &'a str,
+    status: u16,
+    replayed: bool,
+    transfer: Option<PaidBody<'a>>,
+    problem: Option<ProblemBody<'a>>,
+}
+
+#[derive(Deserialize)]
+struct HeldBody<'a> {
+    id: &'a str,
+    account: &'a str,
+    amount: Amount,
+    expires_at: &'a str,
+}
+
+#[derive(Deserialize)]
+struct AccountBody<'a> {
+    id: &'a str,
+    currency: &'a str,
+    balance: u64,
+    sequence: u64,
+    available: u64,
+    frozen: bool,
+    version: u64,
+}
+
+#[derive(Deserialize)]
+struct ProblemBody<'a> {
+    code: &'a str,
+    field: Option<&'a str>,
+    balance: Option<u64>,
+    sequence: Option<u64>,
+}
+
+impl<'a> Response<'a> {
+    /// None until it has arrived whole.
+    pub fn parse(bytes: &'a [u8]) -> io::Result<Option<Response<'a>>> {
+        let mut headers = [httparse::EMPTY_HEADER; 16];
+        let mut head = httparse::Response::new(&mut headers);
+        let httparse::Status::Complete(start) = head.parse(bytes).map_err(io::Error::other)? else { return Ok(None) };
+        let header = |name: &str| {
+            let header = head.headers.iter().find(|header| header.name.eq_ignore_ascii_case(name))?;
+            str::from_utf8(header.value).ok()
+        };
+        let length = header("content-length").and_then(|length| length.parse().ok());
+        let length = length.or((head.code == Some(204)).then_some(0));
+        let length: usize = length.ok_or_else(|| io::Error::other("a response has no Content-Length"))?;
+        Ok(bytes.get(start..start + length).map(|body| Response {
+            status: head.code.unwrap_or_default(),
+            replayed: header("idempotent-replayed") == Some("true"),
+            retry_after: header("retry-after").and_then(|seconds| seconds.parse().ok()).map(Duration::from_secs),
+            is_last: header("connection") == Some("close"),
+            body,
+        }))
+    }
+
+    /// An error means that a final answer is malformed, or is about something else.
+    pub fn answer_to(&self, ask: &Ask) -> Result<Answer> {
+        let (payment, replayed) = (ask.payment(), self.replayed);
+        let problem = || self.json::<ProblemBody>();
+        let expect = |code| problem().and_then(|it| (it.code == code).then_some(()).context("its code is unexpected"));
+        Ok(Answer::Final(match (ask, self.status) {
+            (_, 201) if let Some((transfer, terms, _)) = payment => {
+                Reply::Paid(Ok(self.json::<PaidBody>()?.commit(transfer, terms, replayed)?))
+            }
+            (_, 422) if let Some((transfer, terms, _)) = payment => {
+                Reply::Paid(Err(problem()?.rejection(terms.total(transfer.amount), replayed)?))
+            }
+            (Ask::Hold(hold), 201) => Reply::Held(Ok(self.json::<HeldBody>()?.held(hold, replayed)?)),
+            (Ask::Hold(hold), 422) => Reply::Held(Err(problem()?.rejection(hold.amount.get(), replayed)?)),
+            // Neither answer says that this call was the one to close the hold.
+            (Ask::ReleaseHold(..), 204) => Reply::Released(Ok(false)),
+            (Ask::ReleaseHold(..), 404) => expect("hold_not_found").map(|()| Reply::Released(Ok(false)))?,
+            (&Ask::Read(account) | &Ask::SetFrozen(SetFrozen { account, .. }), 200) => {
+                Reply::Read(Ok(Some(self.json::<AccountBody>()?.account(account)?)))
+            }
+            (Ask::Read(_) | Ask::SetFrozen(_), 404) => expect("account_not_found").map(|()| Reply::Read(Ok(None)))?,
+            (Ask::SetFrozen(_), 409) => return expect("version_mismatch").map(|()| Answer::VersionMismatch),
+            _ => return Ok(self.not_final()),
+        }))
+    }
+
+    /// The answer to each transfer of a batch.
+    pub fn answers_to<'c>(&self, asks: impl ExactSizeIterator<Item = &'c Ask>) -> Result<Vec<Answer>> {
+        if self.status != 200 {
+            return Ok(asks.map(|_| self.not_final()).collect());
+        }
+        let BatchBody { outcomes } = self.json()?;
+        ensure!(outcomes.len() == asks.len(), "it has another number of outcomes");
+        let answer = |(outcome, (transfer, terms, _)): (OutcomeBody, (Transfer, &Terms, _))| {
+            ensure!(outcome.id.parse() == Ok(transfer.id), "its outcomes are in another order");
+            Ok(Answer::Final(Reply::Paid(match outcome.status {
+                201 => {
+                    Ok(outcome.transfer.context("a 201 has no transfer")?.commit(transfer, terms, outcome.replayed)?)
+                }
+                422 => {
+                    let problem = outcome.problem.context("a 422 has no problem")?;
+                    Err(problem.rejection(terms.total(transfer.amount), outcome.replayed)?)
+                }
+                _ => return Ok(self.not_final()),
+            })))
+        };
+        outcomes.into_iter().zip(asks.filter_map(Ask::payment)).map(answer).collect()
+    }
+
+    fn not_final(&self) -> Answer {
+        Answer::NotFinal { retry_after: self.retry_after }
+    }
+
+    fn json<T: Deserialize<'a>>(&self) -> Result<T> {
+        Ok(serde_json::from_str(str::from_utf8(self.body)?)?)
+    }
+}
+
+impl PaidBody<'_> {
+    fn commit(self, transfer: Transfer, terms: &Terms, replayed: bool) -> Result<Commit> {
+        let PaidBody { id, status, from, to, amount, reference, fees, refund_of, hold, balance, sequence } = self;
+        let told = Transfer { id: id.parse()?, from: from.parse()?, to: to.parse()?, amount };
+        let told_terms = Terms {
+            reference,
+            fees: fees.iter().map(|fee| Ok(Fee { to: fee.to.parse()?, amount: fee.amount })).collect::<Result<_>>()?,
+            refund_of: refund_of.map(str::parse).transpose()?,
+            hold: hold.map(str::parse).transpose()?.map(HoldTerm::Capture),
+        };
+        ensure!(told == transfer && told_terms == *terms, "it is another transfer");
+        ensure!(matches!(status, "committed" | "settled"), "its status is unknown");
+        Ok(Commit { sequence, balance, receipt: Some(UNNAMED_RECEIPT), settled: status == "settled", replayed })
+    }
+}
+
+impl HeldBody<'_> {
+    fn held(self, hold: &Hold, replayed: bool) -> Result<Held> {
+        let told = Hold { id: self.id.parse()?, account: self.account.parse()?, amount: self.amount, ..*hold };
+        ensure!(told == *hold, "it is another hold");
+        Ok(Held { expires: clock::date(humantime::parse_rfc3339(self.expires_at)?), replayed })
+    }
+}
+
+impl AccountBody<'_> {
+    fn account(self, asked: AccountId) -> Result<Account> {
+        let AccountBody { id, currency, balance, sequence, available, frozen, version } = self;
+        ensure!(id.parse() == Ok(asked), "it is another account");
+        let held = balance.checked_sub(available).context("more than its balance is available")?;
+        Ok(Account { held, frozen, version, ..Account::new(asked, currency.parse()?, balance, sequence) })
+    }
+}
+
+impl ProblemBody<'_> {
+    /// `total` is what the payer would have been debited, or had held.
+    fn rejection(self, total: u64, replayed: bool) -> Result<PayError> {
+        let reason = match (self.code, self.field) {
+            ("idempotency_conflict", _) => return Ok(PayError::Conflict),
+            ("insufficient_funds", _) => match self.sequence.zip(self.balance) {
+                Some((sequence, balance)) if balance < total => Rejection::InsufficientFunds { sequence, balance },
+                Some((sequence, balance)) => Rejection::FundsHeld { sequence, balance },
+                None => bail!("it does not give the payer's balance"),
+            },
+            ("unknown_account", Some("from")) => Rejection::UnknownPayer,
+            ("unknown_account", Some("to")) => Rejection::UnknownPayee,
+            ("unknown_account", Some("fees")) => Rejection::UnknownFeePayee,
+            ("currency_mismatch", _) => Rejection::CurrencyMismatch,
+            ("unknown_payment", _) => Rejection::UnknownPayment,
+            ("refund_exceeds_payment", _) => Rejection::RefundExceedsPayment,
+            ("already_refunded", _) => Rejection::AlreadyRefunded,
+            ("account_frozen", _) => Rejection::AccountFrozen,
+            ("hold_not_open", _) => Rejection::HoldNotOpen,
+            ("too_many_holds", _) => Rejection::TooManyHolds,
+            _ => bail!("its reason is unknown"),
+        };
+        Ok(PayError::Rejected { reason, replayed })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const KEY: &str = "01a2f0c8-7b10-7c3e-9d41-5be0a6f2c917";
+
+    fn answer(status: u16, headers: &str, body: &str) -> Result<Answer> {
+        let bytes =
+            format!("HTTP/1.1 {status} X\r\n{headers}Content-Length: {}\r\n\r\n{body}", body.len()).into_bytes();
+        assert!((0..bytes.len()).all(|end| Response::parse(&bytes[..end]).unwrap().is_none()));
+        let transfer = Transfer { id: KEY.parse()?, from: 1.into(), to: 2.into(), amount: 5.try_into()? };
+        Response::parse(&bytes)?.unwrap().answer_to(&Ask::Pay(transfer, client::Wait::Settled))
+    }
+
+    #[test]
+    fn only_a_201_or_a_422_is_final() {
+        let retry_after = Some(Duration::from_secs(2));
+        for status in [200, 400, 404, 409, 429, 503] {
+            assert_eq!(answer(status, "Retry-After: 2\r\n", "{}").unwrap(), Answer::NotFinal { retry_after });
+        }
+        let body = r#"{"code": "insufficient_funds", "balance": 4, "sequence": 9}"#;
+        let reason = Rejection::InsufficientFunds { sequence: 9, balance: 4 };
+        let rejected = Answer::Final(Reply::Paid(Err(PayError::Rejected { reason, replayed: true })));
+        assert_eq!(answer(422, "idempotent-replayed: true\r\n", body).unwrap(), rejected);
+    }
+
+    #[test]
+    fn an_answer_about_another_transfer_is_an_error() {
+        let body = format!(
+            r#"{{"id": "{KEY}", "status": "settled", "from": "1", "to": "2", "amount": 5, "balance": 0, "sequence": 1}}"#
+        );
+        assert!(matches!(answer(201, "", &body), Ok(Answer::Final(Reply::Paid(Ok(Commit { settled: true, .. }))))));
+        for (right, wrong) in [("c917", "c918"), (r#""1""#, r#""3""#), (r#""2""#, r#""3""#), (": 5", ": 6")] {
+            assert!(answer(201, "", &body.replace(right, wrong)).is_err(), "{wrong}");
+        }
+    }
+}
