@@ -32,7 +32,7 @@ put back from copies that hold it, there can still be one, and only [the archive
 
 **Tests.** In `crates/sim/scripts/disks`: `old-copies-of-idle-nodes`, `merged-away-shard-stays-away`, `old-copy-beside-an-idle-one`, `revived-giver-erases-nothing`, `trust-revives-no-shard`
 and `split-waits-for-every-first-member`. `crates/sim/tests/sleepers.rs` runs the new seeds, which keep only the documented bound, and fail as soon as any replica is made twice.
-`crates/node/src/node/trust.rs` has the empty replica, and `crates/pennyrail/tests/processes/status.rs` the old copy on real processes. There are three planted bugs.
+`crates/node/src/node/tests.rs` has the empty replica, and `crates/pennyrail/tests/processes/status.rs` the old copy on real processes. There are three planted bugs.
 
 ```sh
 cargo run --release -p sim -- seeds 0..100000 --faults sleepers

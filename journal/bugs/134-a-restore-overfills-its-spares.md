@@ -13,7 +13,7 @@ Each passed its audit in the end, and no answer was wrong.
 
 ## The fix: the receiver reserves
 
-Only the receiver sees every copy, so it decides (`crates/node/src/node/reservations.rs`). An invitation carries the shard's size, and a node refuses one that would take it over its limit. It also weighs a copy as it arrives,
+Only the receiver sees every copy, so it decides (`crates/node/src/replica/set/reservations.rs`). An invitation carries the shard's size, and a node refuses one that would take it over its limit. It also weighs a copy as it arrives,
 which covers format 3, a restart of the receiver and a shard that grows. A repair that finds no room waits.
 
 A plain limit would never let a full node get its replicas back after a reboot, since each new one lies beside the old. So such a pair counts once, and beyond the limit those copies run one at a time.

@@ -532,7 +532,7 @@ somebody who wrote none of them. It was by reading the diffs, except where it sa
 
 | change | is it as strict? |
 | --- | --- |
-| The seeds in `failed-seeds.txt` take other courses | **No.** They no longer replay the runs that failed, so they are only more seeds. Of three planted bugs that relied on them, `outlived-replica-stays` and `trust-in-the-demoted` passed every script and every seed of `cargo test -p sim`. **Mended:** three unit tests in `node/src/node/trust.rs` stage those cases, and catch both, `trust-in-the-wrong-one` and the new `replaced-replica-stays`. The file's other causes were not tried one by one. |
+| The seeds in `failed-seeds.txt` take other courses | **No.** They no longer replay the runs that failed, so they are only more seeds. Of three planted bugs that relied on them, `outlived-replica-stays` and `trust-in-the-demoted` passed every script and every seed of `cargo test -p sim`. **Mended:** three unit tests in `node/src/node/tests.rs` stage those cases, and catch both, `trust-in-the-wrong-one` and the new `replaced-replica-stays`. The file's other causes were not tried one by one. |
 | A copy from an earlier boot starts unvouched | **No**, as its author said. **Partly mended:** [the witness names the previous boot](../decisions/witnesses.md), and a copy from that boot is set aside again. A copy from an earlier one is still only unvouched. |
 | `a_disk_that_was_wiped_cannot_come_back` is replaced | Yes. It required the fault. Its successor still forbids the disk to vote, and the simulator gains a rule. |
 | `id_too_old` leaves both checkers, the archive's check, the floods and the tides | Stricter. The tests that went with it tried only that answer. A flood's sink may now hold up to all that was sent, since no transfer is refused for good. |
@@ -1026,7 +1026,7 @@ The fix for [bug 1](../bugs/01-retired-shard-comes-back.md) touched two tests. *
 
 - `a_node_that_is_chosen_as_it_is_released_either_refuses_or_stays_empty`, in `crates/sim/tests/release.rs`, shows that it has met its race by finding the released node in a roster.
   It looked once, after 200 ms, and such a split is now gone by then. It looks at every step of those 200 ms instead. Its seeds, timing and claims are the same.
-- The three tests in `crates/node/src/node/trust.rs` staged their replicas with a `Create` for an earlier boot, which is the bug. They now start from a log that holds the same replicas,
+- The three tests in `crates/node/src/node/tests.rs` staged their replicas with a `Create` for an earlier boot, which is the bug. They now start from a log that holds the same replicas,
   each with one entry. Their rosters and claims are the same.
 
 ## A refund may name any UUID

@@ -9,8 +9,8 @@
 //!
 //! | layer | modules | holds |
 //! | --- | --- | --- |
-//! | the node | `node` | the event handlers, and whatever spans replicas |
-//! | a replica | `replica` | applying the log, snapshots, and recovery |
+//! | the node | `node` | hands each event to its feature, and runs the features in order |
+//! | replicas | `replica` | applying the log, snapshots and recovery; making and deleting replicas |
 //! | a leader | `leader` | one leadership's part of each feature, and the order in which they run |
 //! | whole shards | `handoff`, `backup` | splits and merges; copies of all shards at one cut |
 //! | membership | `membership` | operators' orders, repair, and who leads |
@@ -25,7 +25,7 @@
 //!
 //! So a signature shows what a function can touch: `&mut Env` is the log and the output, `&mut Network` adds calls to
 //! other nodes, and `&impl Groups` reads the node's groups. `&mut Context` is for the top three layers, which lend its
-//! parts to the features. Only the methods of [`Node`] change more than one replica.
+//! parts to the features. [`Node`] only routes.
 
 mod audit;
 mod backup;

@@ -11,14 +11,11 @@ use std::time::Duration;
 
 use wire::{Addr, ClusterConfig, ClusterId, PeerMessage};
 
-use super::gossip::Hints;
+use super::{gossip::Hints, timeouts::WRONG_CLUSTER_TIMEOUT};
 use crate::{
     ArchiveTask, Effect,
     env::{Env, wal::Record},
 };
-
-/// After one seed answers from another cluster, the node waits this long for a seed of its own cluster before it stops.
-const WRONG_CLUSTER_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Joining {

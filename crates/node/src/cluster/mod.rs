@@ -7,3 +7,4 @@ pub(crate) mod nodes;
 pub(crate) mod overlay;
 pub(crate) mod peers;
 pub(crate) mod quotas;
+mod timeouts;

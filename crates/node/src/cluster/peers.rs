@@ -8,7 +8,7 @@ use placement::PeerReport;
 use rustc_hash::FxHashMap;
 use wire::{Addr, Packet};
 
-const FORGET_AFTER: Duration = Duration::from_secs(3);
+use super::timeouts::PEER_TIMEOUT;
 
 #[derive(Default)]
 pub(crate) struct Peers {
@@ -28,7 +28,7 @@ impl Peers {
     }
 
     pub fn review(&mut self, now: Duration) {
-        self.nodes.retain(|_, node| now - node.report.heard < FORGET_AFTER);
+        self.nodes.retain(|_, node| now - node.report.heard < PEER_TIMEOUT);
     }
 
     /// In order, so that a seed replays exactly.

@@ -15,20 +15,15 @@ use ledger::Timestamp;
 use rand::{Rng, seq::IteratorRandom};
 use wire::{Addr, Format, LeaseStatus, PeerMessage};
 
+use super::timeouts::{LEASE_RETRY_INTERVAL, SLOW_LOOK, URGENT_LEASE_INTERVAL};
 use crate::{
     ArchiveTask, Lease, Now,
     cluster::{gossip::Hints, peers::Peers},
     env::{Env, output::Output},
 };
 
-/// The pause after a look at the fence has failed, and between rounds of questions while a lease is running out.
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// The pause between rounds of questions while the node has no lease, and payments may be waiting.
-const URGENT_INTERVAL: Duration = Duration::from_millis(100);
 /// The most nodes that are asked for their lease in one round.
 const MAX_ASKED: usize = 3;
-/// A look at the fence that takes longer counts as trouble, though the node still awaits its result.
-const SLOW_LOOK: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Leaseholder {
@@ -95,13 +90,14 @@ impl Leaseholder {
             self.look_began = Some(env.now);
             if has_lapsed_early {
                 // The fence usually answers before another node need be asked.
-                self.next_round = env.now + URGENT_INTERVAL;
+                self.next_round = env.now + URGENT_LEASE_INTERVAL;
             }
             env.use_archive(ArchiveTask::LookAtFence { since: self.now, may_found: env.format < Format::V4 });
         }
         let renewal = wire::renewal_interval(self.lease.length);
         if env.now >= self.next_round && (!self.is_held() || self.age(self.lease) > 2 * renewal) {
-            self.next_round = env.now + if self.is_held() { RETRY_INTERVAL.min(renewal) } else { URGENT_INTERVAL };
+            self.next_round =
+                env.now + if self.is_held() { LEASE_RETRY_INTERVAL.min(renewal) } else { URGENT_LEASE_INTERVAL };
             self.ask_peers(hints, peers, env);
         }
     }
@@ -119,9 +115,9 @@ impl Leaseholder {
     }
 
     pub fn looked(&mut self, result: Result<Lease, String>, hints: &mut Hints) {
-        let pause = result
-            .as_ref()
-            .map_or(RETRY_INTERVAL, |&lease| wire::renewal_interval(lease.length).saturating_sub(self.age(lease)));
+        let pause = result.as_ref().map_or(LEASE_RETRY_INTERVAL, |&lease| {
+            wire::renewal_interval(lease.length).saturating_sub(self.age(lease))
+        });
         (self.look_began, self.next_look) = (None, self.now.elapsed + pause);
         self.trouble = result.map(|lease| self.take(lease, hints)).err();
     }

@@ -5,6 +5,7 @@ pub(crate) mod lease;
 pub(crate) mod network;
 mod pending;
 mod placing;
+mod timeouts;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -16,8 +17,9 @@ use wire::{Addr, Condition, TokenId};
 use self::archive::Archive;
 pub(crate) use self::{
     network::{Network, NetworkMut, network},
-    pending::{CensusRpc, Check, LeaderRpc, LongRead, PENDING_TIMEOUT, PendingRequest, RPC_TIMEOUT, RpcTag, View},
+    pending::{CensusRpc, Check, LeaderRpc, LongRead, PendingRequest, RpcTag, View},
     placing::Placing,
+    timeouts::{PENDING_TIMEOUT, RPC_TIMEOUT},
 };
 use crate::{
     cluster::{gossip::Hints, overlay::Overlay, peers::Peers, quotas::MemoryQuotas},

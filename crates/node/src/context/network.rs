@@ -6,7 +6,7 @@ use ledger::GroupId;
 use routing::{Calls, Target};
 use wire::{Note, Op, PeerOp};
 
-use super::pending::{RPC_TIMEOUT, RpcTag};
+use super::{pending::RpcTag, timeouts::RPC_TIMEOUT};
 use crate::{
     cluster::{gossip::Hints, overlay::Overlay},
     env::Env,

@@ -5,14 +5,8 @@ use std::{sync::Arc, time::Duration};
 use ledger::{Absence, AccountId, Delivery, Findings, GroupId, Handoff, Original, Payee, Transfer, TransferId};
 use wire::{Addr, Claim, Fingerprint, Op, Relay, ReplicaId, TokenId};
 
+use super::timeouts::PENDING_TIMEOUT;
 use crate::{env::output::Caller, flow::waits::Wait};
-
-/// How long a node holds a request that is waiting for an owner or for a credit, before it answers "try again".
-/// The gap after a seal, and a leadership transfer, normally end well within this.
-pub(crate) const PENDING_TIMEOUT: Duration = Duration::from_millis(100);
-
-/// How long a call to another node is retried. After this, whoever made it is told so and decides afresh.
-pub(crate) const RPC_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A request that has been admitted and not yet answered.
 pub(crate) struct PendingRequest {

@@ -12,11 +12,12 @@
 
 use std::time::Duration;
 
-use super::delay::QueueingDelay;
+use super::{
+    delay::QueueingDelay,
+    timeouts::{CONGESTED_SLOT, SLOT},
+};
 use crate::{config::Limits, env::Env};
 
-const SLOT: Duration = Duration::from_millis(2);
-const CONGESTED_SLOT: Duration = Duration::from_millis(8);
 /// A node is fully booked when this many slots ahead are taken.
 const BOOKED_SLOTS: u32 = 3;
 /// Imports take no slots further ahead than this, or an urgent one could starve the node's own jobs.

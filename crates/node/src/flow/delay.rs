@@ -6,11 +6,7 @@
 
 use std::time::Duration;
 
-/// A standing delay above this means that the node is congested.
-pub(crate) const TARGET: Duration = Duration::from_millis(5);
-
-/// The standing delay is the shortest wait in the last two intervals of this length that had any turn.
-const INTERVAL: Duration = Duration::from_millis(50);
+use super::timeouts::{DELAY_INTERVAL, TARGET_DELAY};
 
 #[derive(Default)]
 pub(crate) struct QueueingDelay {
@@ -28,7 +24,7 @@ impl QueueingDelay {
         if now >= self.interval_ends {
             self.standing = self.shortest.min(self.shortest_before);
             self.shortest_before = std::mem::replace(&mut self.shortest, Duration::MAX);
-            self.interval_ends = now + INTERVAL;
+            self.interval_ends = now + DELAY_INTERVAL;
         }
     }
 
@@ -39,7 +35,7 @@ impl QueueingDelay {
 
     /// Whether work arrives faster than the node does it.
     pub fn is_congested(&self) -> bool {
-        self.standing() > TARGET
+        self.standing() > TARGET_DELAY
     }
 }
 

@@ -6,8 +6,7 @@
 
 use std::time::Duration;
 
-/// The time that a turn's requests should take at most. It is under half of the silence that can start an election.
-const MAX_TURN: Duration = Duration::from_millis(50);
+use super::timeouts::MAX_TURN;
 
 /// The lowest limit. A turn may be long for other reasons, and taking still fewer requests would not shorten it.
 const MIN_REQUESTS: usize = 256;

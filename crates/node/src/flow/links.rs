@@ -14,6 +14,8 @@ use std::{
 
 use wire::Addr;
 
+use super::timeouts::{IDLE_LINK_TIMEOUT, MAX_SLICE_TIME};
+
 /// The least and the most that a window can be, in bytes, and what it is at first.
 const WINDOW_BYTES: Range<u64> = 16 << 10..32 << 20;
 const FIRST_WINDOW_BYTES: u64 = 64 << 10;
@@ -22,15 +24,10 @@ const FIRST_WINDOW_BYTES: u64 = 64 << 10;
 const QUEUEING: Range<Duration> = Duration::from_millis(150)..Duration::from_millis(400);
 /// A slice has one record for so many bytes of the window, and so fills about a third of it.
 const WINDOW_BYTES_PER_RECORD: u64 = 40;
-/// The changes in a slice may hold up its link for about this long. Nothing is answered meanwhile, so it is well short of the
-/// silence that ends a copy. It is longer than a busy node takes to answer, so that its slices can still grow with the load.
-const MAX_SLICE_TIME: Duration = Duration::from_secs(2);
 /// No message of a copy is longer than this, in bytes. A slice with a whole piece of backlog and a large step still fits.
 const MAX_MESSAGE_BYTES: usize = 4 << 20;
 /// The same while the shard applies nothing. It is about twice an ordinary slice.
 const MAX_IDLE_MESSAGE_BYTES: u64 = 256 << 10;
-/// What is known of a link is dropped once no copy has used it for this long.
-const FORGET_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct CopyLinks(BTreeMap<Addr, CopyLink>);
@@ -81,7 +78,7 @@ impl CopyLinks {
     }
 
     pub fn forget_unused(&mut self, now: Duration) {
-        self.0.retain(|_, link| now < link.used + FORGET_AFTER);
+        self.0.retain(|_, link| now < link.used + IDLE_LINK_TIMEOUT);
     }
 }
 

@@ -28,5 +28,6 @@ pub(crate) mod links;
 pub(crate) mod pacing;
 pub(crate) mod readers;
 pub(crate) mod shares;
+mod timeouts;
 pub(crate) mod upload_size;
 pub(crate) mod waits;

@@ -13,7 +13,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use wire::{Response, TokenId};
 
-use super::delay::{QueueingDelay, TARGET};
+use super::{
+    delay::QueueingDelay,
+    timeouts::{REACTION_TIME, SPACING_INTERVAL, TARGET_DELAY},
+};
 use crate::env::output::ClientResponse;
 
 /// A frame with this many answers has nothing to gain by a pause. Admission control alone limits such callers.
@@ -21,12 +24,6 @@ const FULL_FRAME: usize = 32;
 
 /// A token is among the busiest if it is sent this share of the answers that the busiest is.
 const BUSY_SHARE: f32 = 0.25;
-
-/// How often the spacing is set.
-const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
-
-/// A change of the spacing is felt after the pause that is being given, and this much more.
-const REACTION_TIME: Duration = Duration::from_millis(100);
 
 /// Under congestion, slots are wider than frames were served by a factor within these bounds. Any wider, and the node
 /// would sit idle when that is felt.
@@ -68,7 +65,7 @@ impl Pacing {
             if !delay.is_congested() {
                 return;
             }
-        } else if now >= self.reviewed + REVIEW_INTERVAL {
+        } else if now >= self.reviewed + SPACING_INTERVAL {
             self.review(delay, now);
         }
         responses.sort_by_key(|it| (it.client, it.token));
@@ -93,7 +90,7 @@ impl Pacing {
         self.schedules.retain(|_, schedule| {
             schedule.span += elapsed;
             if delay.is_congested() && schedule.answers >= BUSY_SHARE * most && schedule.frames >= 1.0 {
-                schedule.widen(delay.standing() - TARGET, now);
+                schedule.widen(delay.standing() - TARGET_DELAY, now);
             } else {
                 schedule.narrow(elapsed, now);
             }

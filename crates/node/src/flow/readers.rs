@@ -14,10 +14,8 @@ use std::{
 
 use wire::TokenId;
 
+use super::timeouts::RECORD_TIME;
 use crate::env::Env;
-
-/// The time that each record is allowed. Walking one takes about a quarter of it, so readers get that much of the node.
-const RECORD_TIME: Duration = Duration::from_micros(1);
 
 /// The records that one turn may walk before it begins no further read. It is about a millisecond's work.
 const TURN_RECORDS: u32 = 4096;

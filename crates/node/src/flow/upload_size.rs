@@ -5,14 +5,10 @@
 
 use std::time::Duration;
 
-/// What a file should take at most: half of the driver's timeout.
-const FILE_TIME: Duration = Duration::from_secs(15);
+use super::timeouts::{FILE_TIME, MAX_PART_TIME, PART_TIME};
+
 /// In smaller files the index and the marks would outweigh the rows.
 const MIN_FILE_ROWS: u64 = 512;
-/// What a part of a backup should take. It has more margin than a file, since a timeout loses the whole copy.
-const PART_TIME: Duration = Duration::from_secs(10);
-/// What a part may take if a slow link has been mistaken for a slow store.
-const MAX_PART_TIME: Duration = Duration::from_secs(24);
 /// A copy's first parts are this small too (slow start), since nothing is known of the link yet.
 const MIN_PART_BYTES: usize = 64 << 10;
 

@@ -17,6 +17,7 @@ use ledger::Key;
 use routing::Routes;
 use wire::{Answer, DataOp, Op, PeerMessage, Request, RouteVersion, Unavailable};
 
+use super::timeouts::{IDLE_INQUIRY_TIMEOUT, LOST_AFTER, TOLD_FOR};
 use crate::{
     ClientId,
     cluster::peers::Peers,
@@ -26,14 +27,8 @@ use crate::{
     replica::set::Replicas,
 };
 
-/// A shard seems lost once questions about it have found no evidence for this long, which is longer than an election takes.
-const LOST_AFTER: Duration = Duration::from_millis(500);
 /// So many such questions a second are a crowd. Fewer cost little, and are better asked again soon.
 const CROWD: f32 = 200.0;
-/// They are forgotten when nobody has asked for this long.
-const FORGET_AFTER: Duration = Duration::from_secs(1);
-/// A caller that has been told of a loss asks again within this time.
-const TOLD_FOR: Duration = Duration::from_secs(10);
 /// So many callers hear of a shard's return in one tick, which leaves its new leader time for their calls.
 const RETOLD_PER_TICK: usize = 32;
 /// The most routes that a caller is sent unasked.
@@ -105,7 +100,7 @@ impl Inquiries {
 
     pub fn answer_held(&mut self, evidence: &Evidence, env: &mut Env) {
         let now = env.now;
-        self.fruitless.retain(|_, fruitless| now < fruitless.last + FORGET_AFTER);
+        self.fruitless.retain(|_, fruitless| now < fruitless.last + IDLE_INQUIRY_TIMEOUT);
         if self.fruitless.is_empty() {
             self.briefed.clear();
         }

@@ -47,7 +47,7 @@ impl Node {
                 self.enrolment.heard_from_voter(voter, answer, &self.tokens, network!(mut self.cx))
             }
             RpcTag::TokenCheck(voter) => self.token_checks.answered(voter, answer, &self.tokens, &self.cx.env),
-            RpcTag::Twins => self.heard_about_twins(answer),
+            RpcTag::Twins => self.replicas.heard_about_twins(answer, &self.cx.env),
             RpcTag::Census(round, rpc) => self.census.answered(round, rpc, answer, network!(self.cx)),
             RpcTag::Audit => self.auditor.answered(answer, &mut self.cx.cut, network!(self.cx)),
             RpcTag::Backup => self.backups.answered(answer, &self.tokens, &mut self.cx.cut, network!(self.cx)),

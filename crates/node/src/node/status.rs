@@ -24,7 +24,7 @@ impl Node {
             copies: load.copies,
             ops: load.ops,
             leader_load: load.leader_load,
-            accounts: self.promised_accounts(),
+            accounts: self.replicas.promised_accounts(),
             accounts_that_fit: accounts_that_fit(config.memory_bytes),
         }
     }
@@ -50,7 +50,11 @@ impl Node {
             lost_files: cx.archive.lost_files.clone(),
             backups: self.backups.status(cx.clock.time(cx.env.now)),
             known_nodes: cx.hints.current_node_records().count() as u32,
-            replicas: self.replicas.values().map(|replica| replica.status(self.is_demoted(replica), &cx.env)).collect(),
+            replicas: self
+                .replicas
+                .values()
+                .map(|replica| replica.status(self.replicas.is_demoted(replica), &cx.env))
+                .collect(),
             counters: cx.env.metrics.counters(cx.env.now),
             facts: Facts {
                 lease: self.cluster().map(|_| self.cx.lease.status()),

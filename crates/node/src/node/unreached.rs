@@ -5,12 +5,11 @@ use std::{collections::VecDeque, time::Duration};
 use ledger::{Key, Prefix};
 use routing::Routes;
 
+use super::timeouts::UNREACHED_TIMEOUT;
 use crate::context::{LeaderRpc, RpcTag};
 
 /// One is enough to show a cut. The rest keep some dead shards from hiding it.
 const MAX_SHARDS: usize = 64;
-/// Longer than the time between two surveys of 1,000 nodes.
-const FORGET_AFTER: Duration = Duration::from_secs(15);
 
 /// Each with the time of its last failure. The oldest comes first.
 #[derive(Default)]
@@ -27,7 +26,7 @@ impl Unreached {
     }
 
     pub fn shards(&self, now: Duration) -> Vec<Prefix> {
-        self.0.iter().filter(|(_, failed)| now < *failed + FORGET_AFTER).map(|(shard, _)| *shard).collect()
+        self.0.iter().filter(|(_, failed)| now < *failed + UNREACHED_TIMEOUT).map(|(shard, _)| *shard).collect()
     }
 }
 

@@ -4,14 +4,13 @@ use std::time::Duration;
 
 use wire::Envelope;
 
-use crate::env::Env;
+use crate::{
+    cluster::timeouts::{PROBE_INTERVAL, PROBE_TIMEOUT},
+    env::Env,
+};
 
 /// A link may send this many packets in a round for payee checks, since payments wait for those.
 const URGENT_PACKETS_PER_ROUND: u32 = 4;
-/// While a neighbour is used to forward, it is sent a probe this often, which it must forward back.
-const PROBE_INTERVAL: Duration = Duration::from_millis(50);
-/// A neighbour that returns no probe for this long is routed around, until it returns one.
-const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct OverlayLink {

@@ -22,17 +22,15 @@ use self::{
     link::OverlayLink,
 };
 use super::gossip::Hints;
-use crate::env::Env;
+use crate::{
+    cluster::timeouts::{ANSWER_TIMEOUT, ROUND_PER_NEIGHBOUR},
+    env::Env,
+};
 
-/// A round takes this long for each neighbour.
-const ROUND_PER_NEIGHBOUR: Duration = Duration::from_micros(750);
 /// A request with more receipts or accounts than this fills a packet by itself, so it goes at once, and straight there.
 const MAX_GATHERED_ITEMS: usize = 256;
 /// The same, for the receipts in a shard's answer to an audit. The packets of one node bring it a thousand such answers.
 const MAX_GATHERED_AUDIT_RECEIPTS: usize = 1024;
-/// Retries go direct to a node that has left a request unanswered for this long. That is longer than a failover or a seal, each
-/// of which makes every leader retry: a thousand new connections would swamp the shard's new leader.
-const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
 /// Nodes whose routes differ can pass an envelope in a circle. After this many hops it goes straight to its destination.
 const MAX_HOPS: u8 = 16;
 

@@ -10,11 +10,13 @@ use crate::{
     context::{LongRead, PendingRequest, RPC_TIMEOUT, RpcTag, View, network},
     env::output::Caller,
     membership::{census, upgrade::upgrade},
-    node::trust::NEEDS_SECRET,
 };
 
 const NEEDS_VERSION: &str =
     "an order must name a version, and this program is too old to; upgrade it. This request changed nothing";
+
+const NEEDS_SECRET: &str = "no token can run `trust`, since old folders may lack its revocation; put the nodes' \
+                            secret, from `node/secret` in the credentials, in PENNYRAIL_TOKEN";
 
 const NO_LEASE: &str = "the node has no lease and cannot read the fence, so a restore may have replaced this cluster; see \
                         docs/guides/backup.md";
@@ -36,10 +38,16 @@ impl Node {
                 Answer::Conflict(NEEDS_SECRET.into())
             }
             AdminOp::MayTrust => Answer::Trusted(0),
-            AdminOp::Trust(prefix) | AdminOp::TrustBrokenLogs(prefix) => self.refuse_trust_without_names(prefix),
-            AdminOp::TrustWithout(trust) => Answer::Trusted(self.trust(&trust)),
+            AdminOp::Trust(prefix) | AdminOp::TrustBrokenLogs(prefix) => {
+                self.replicas.refuse_trust_without_names(prefix, &self.cx.env)
+            }
+            AdminOp::TrustWithout(trust) => {
+                Answer::Trusted(self.replicas.trust(&trust, &mut self.lost_disks, &mut self.cx.env))
+            }
             AdminOp::TrustWithoutArchive(_) if self.cx.lease.is_denied() => Answer::Conflict(NO_LEASE.into()),
-            AdminOp::TrustWithoutArchive(prefix) => Answer::Trusted(self.trust_without_archive(prefix)),
+            AdminOp::TrustWithoutArchive(prefix) => {
+                Answer::Trusted(self.replicas.trust_without_archive(prefix, &mut self.cx.env))
+            }
             _ if self.cx.env.cluster_config.is_none() => RETRY,
             op => return self.admit_as_member(sender, op),
         };

@@ -2,8 +2,6 @@
 //!
 //! **Invariant:** a node holds a bounded number of requests, and one that it refuses has changed nothing.
 
-use std::time::Duration;
-
 use ledger::Absence;
 use wire::{Answer, Op, Relay, Request, TokenId};
 
@@ -11,10 +9,8 @@ use crate::{
     Node,
     context::{PENDING_TIMEOUT, PendingRequest},
     env::output::Caller,
+    node::timeouts::OVERLOAD_DURATION,
 };
-
-/// A node counts as overloaded for this long after it has had to refuse a request.
-const OVERLOAD_DURATION: Duration = Duration::from_secs(2);
 
 /// Who has sent a request, and whether it may be passed on.
 pub(super) struct Sender {

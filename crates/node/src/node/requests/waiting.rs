@@ -9,10 +9,8 @@ use crate::{
     context::PendingRequest,
     env::{Env, output::Caller},
     flow::{shares::Shares, waits::Wait},
+    node::timeouts::RELAY_ANSWER_INTERVAL,
 };
-
-/// A gateway answers the requests that it has relayed this often. They return from many leaders, one by one.
-const RELAY_ANSWER_INTERVAL: Duration = Duration::from_millis(8);
 
 #[derive(Default)]
 pub(crate) struct Waiting {

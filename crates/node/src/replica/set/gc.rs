@@ -7,8 +7,9 @@
 
 use wire::{Note, ReplicaId, Roster, Stage};
 
+use super::Replicas;
 use crate::{
-    Effect, Node, SnapshotWrite,
+    Effect, SnapshotWrite,
     cluster::gossip,
     context::Context,
     env::{Env, wal::Record},
@@ -17,36 +18,34 @@ use crate::{
     replica::Replica,
 };
 
-impl Node {
-    pub(crate) fn drop_ended_replicas(&mut self) {
+impl Replicas {
+    pub fn drop_ended(&mut self, cx: &mut Context) {
         let ended = self
-            .replicas
             .iter()
-            .filter(|(_, it)| it.has_ended(&self.cx) || self.is_replaced(it) || self.is_outlived(it));
-        self.drop_replicas(ended.map(|(id, _)| *id).collect());
+            .filter(|(_, it)| it.has_ended(cx) || self.is_replaced(it, &cx.env) || self.is_outlived(it, &cx.env));
+        self.drop_all(ended.map(|(id, _)| *id).collect(), cx);
     }
 
     /// It is called before any message is taken, so that such a replica gives no vote, and cannot be trusted.
-    pub(crate) fn drop_replicas_that_remember_nothing(&mut self) {
-        let empty = self.replicas.iter().filter(|(_, it)| it.group.consensus.remembers_nothing());
-        self.drop_replicas(empty.map(|(id, _)| *id).collect());
+    pub fn drop_those_that_remember_nothing(&mut self, cx: &mut Context) {
+        let empty = self.iter().filter(|(_, it)| it.group.consensus.remembers_nothing());
+        self.drop_all(empty.map(|(id, _)| *id).collect(), cx);
     }
 
-    pub(super) fn drop_replicas(&mut self, ids: Vec<ReplicaId>) {
+    pub(super) fn drop_all(&mut self, ids: Vec<ReplicaId>, cx: &mut Context) {
         for id in ids {
-            let replica = self.replicas.remove(id).expect("a replica vanished while it was being looked at");
-            self.cx.env.wal.append(&Record::Dropped(id));
+            let replica = self.remove(id).expect("a replica vanished while it was being looked at");
+            cx.env.wal.append(&Record::Dropped(id));
             self.tombstones.insert(id);
-            replica.discard(&mut self.cx);
+            replica.discard(cx);
         }
     }
 
     /// Frees a little of what has been dropped. It is a job like any other, because it begins at the worst moment: while
     /// the payments that a seal held up are being redirected.
-    pub(crate) fn sweep(&mut self) {
-        let cx = &mut self.cx;
+    pub fn sweep(&mut self, cx: &mut Context) {
         if self.sweeping.is_due(&mut cx.env)
-            && (cx.env.garbage.sweep() || self.replicas.values_mut().any(|replica| replica.group.shard.sweep()))
+            && (cx.env.garbage.sweep() || self.values_mut().any(|replica| replica.group.shard.sweep()))
         {
             cx.budget.spend(&mut self.sweeping, Priority::Low, &cx.delay, &mut cx.env);
         }
@@ -55,18 +54,18 @@ impl Node {
     /// Whether another replica of the same group on this node has a roster that removes this one. A group with no
     /// leader publishes no route to say so, and an operator who then trusts the replacement must not thereby trust this
     /// one too.
-    fn is_replaced(&self, replica: &Replica) -> bool {
-        self.twins(replica).any(|twin| twin.keeps_roster(&self.cx.env) && replica.is_removed_by(twin.roster()))
+    fn is_replaced(&self, replica: &Replica, env: &Env) -> bool {
+        self.twins(replica).any(|twin| twin.keeps_roster(env) && replica.is_removed_by(twin.roster()))
     }
 
     /// Whether this node also holds a later group with the same anchor. That group can only have been made after this
     /// one gave the anchor up, and `trust` could not tell the two apart. A leader is kept until the route arrives,
     /// since it needs that to report the end of its merge.
-    fn is_outlived(&self, replica: &Replica) -> bool {
+    fn is_outlived(&self, replica: &Replica, env: &Env) -> bool {
         let (anchor, epoch) = replica.group.shard.anchor();
-        let others = self.replicas.values().filter(|other| other.group.id != replica.group.id);
+        let others = self.values().filter(|other| other.group.id != replica.group.id);
         replica.leader.is_none()
-            && !replica.is_at_failpoint(&self.cx.env)
+            && !replica.is_at_failpoint(env)
             && others.map(|other| other.group.shard.anchor()).any(|(theirs, later)| theirs == anchor && later > epoch)
     }
 }

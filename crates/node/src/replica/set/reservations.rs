@@ -13,7 +13,8 @@ use std::collections::BTreeMap;
 use ledger::GroupId;
 use wire::{Addr, Birth, Create, SnapshotSlice};
 
-use crate::{Node, replica::Replica};
+use super::Replicas;
+use crate::{context::Context, env::Env, replica::Replica};
 
 /// The copies that one node receives at once. They share one queue to its disk, and the others wait for their turn.
 const MAX_COPIES: usize = 32;
@@ -21,44 +22,44 @@ const MAX_COPIES: usize = 32;
 /// grown a little during that node's reboot, which must not cost it a voter.
 const MIN_PARTS_PER_GROWTH: u64 = 8;
 
-impl Node {
+impl Replicas {
     /// The accounts that this node will hold once its copies have ended, and what they replace has gone.
-    pub(super) fn promised_accounts(&self) -> u64 {
-        sizes_by_shard(self.replicas.values()).into_values().fold(0, u64::saturating_add)
+    pub fn promised_accounts(&self) -> u64 {
+        sizes_by_shard(self.values()).into_values().fold(0, u64::saturating_add)
     }
 
     /// Whether that replica may hold so many accounts, beside all the others.
-    pub(super) fn has_room_for(&self, origin: &Create, accounts: u64) -> bool {
-        let others = self.replicas.values().filter(|it| it.group.consensus.id() != origin.member.replica);
+    pub(super) fn has_room_for(&self, origin: &Create, accounts: u64, env: &Env) -> bool {
+        let others = self.values().filter(|it| it.group.consensus.id() != origin.member.replica);
         let mut sizes = sizes_by_shard(others);
         let replaced = sizes.remove(&source(origin)).unwrap_or(0);
         accounts.saturating_sub(replaced) <= replaced / MIN_PARTS_PER_GROWTH
-            || sizes.into_values().fold(accounts, u64::saturating_add) <= self.cx.env.config.limits.max_accounts
+            || sizes.into_values().fold(accounts, u64::saturating_add) <= env.config.limits.max_accounts
     }
 
-    pub(super) fn receive_slice(&mut self, from: &Addr, slice: SnapshotSlice, goes_on: bool) {
-        let (id, may_begin) = (slice.to, slice.number == 0 && self.may_begin_copy(&slice));
-        let Some(replica) = self.replicas.get_mut(&id) else { return };
+    pub fn receive_slice(&mut self, from: &Addr, slice: SnapshotSlice, goes_on: bool, cx: &mut Context) {
+        let (id, may_begin) = (slice.to, slice.number == 0 && self.may_begin_copy(&slice, &cx.env));
+        let Some(replica) = self.get_mut(&id) else { return };
         replica.snapshots.incoming.receive_slice(
             from,
             slice,
             goes_on,
             may_begin,
             &replica.group.consensus,
-            &mut self.cx.env,
+            &mut cx.env,
         );
         // Its tombstone then refuses the leader's next invitation.
-        let replica = &self.replicas[&id];
-        if replica.has_outgrown_reservation() && !self.has_room_for(&replica.origin, replica.expected_size()) {
-            self.drop_replicas(vec![id]);
+        let replica = &self[&id];
+        if replica.has_outgrown_reservation() && !self.has_room_for(&replica.origin, replica.expected_size(), &cx.env) {
+            self.drop_all(vec![id], cx);
         }
     }
 
-    fn may_begin_copy(&self, slice: &SnapshotSlice) -> bool {
-        let under_way = || self.replicas.values().filter(|replica| replica.snapshots.incoming.is_under_way());
-        let copies = under_way().chain(self.replicas.get(&slice.to)).map(Replica::expected_size);
-        let peak = self.replicas.values().map(|it| it.group.shard.size()).chain(copies).fold(0, u64::saturating_add);
-        under_way().count() < if peak <= self.cx.env.config.limits.max_accounts { MAX_COPIES } else { 1 }
+    fn may_begin_copy(&self, slice: &SnapshotSlice, env: &Env) -> bool {
+        let under_way = || self.values().filter(|replica| replica.snapshots.incoming.is_under_way());
+        let copies = under_way().chain(self.get(&slice.to)).map(Replica::expected_size);
+        let peak = self.values().map(|it| it.group.shard.size()).chain(copies).fold(0, u64::saturating_add);
+        under_way().count() < if peak <= env.config.limits.max_accounts { MAX_COPIES } else { 1 }
     }
 }
 

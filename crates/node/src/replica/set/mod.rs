@@ -1,5 +1,10 @@
 //! A node's replicas, by id and by group. Every request looks its group up, and one node may hold a thousand.
 
+mod creation;
+mod gc;
+mod reservations;
+mod trust;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Deref,
@@ -9,22 +14,41 @@ use ledger::GroupId;
 use wire::ReplicaId;
 
 use super::Replica;
-use crate::group::{Group, Groups};
+use crate::{
+    consensus::Consensus,
+    flow::budget::Job,
+    group::{Group, Groups},
+};
 
 #[derive(Default)]
 pub(crate) struct Replicas {
     by_id: BTreeMap<ReplicaId, Replica>,
     by_group: BTreeSet<(GroupId, ReplicaId)>,
+    /// Replicas that this node has deleted. A late `Create` must not bring one back without the votes and entries that
+    /// it had.
+    tombstones: BTreeSet<ReplicaId>,
+    /// Frees what discards and ended replicas have left.
+    sweeping: Job,
 }
 
 impl Replicas {
-    pub fn insert(&mut self, replica: Replica) {
+    pub fn new(replicas: impl Iterator<Item = Replica>, tombstones: BTreeSet<ReplicaId>) -> Replicas {
+        let mut set = Replicas { tombstones, ..Replicas::default() };
+        replicas.for_each(|replica| set.insert(replica));
+        set
+    }
+
+    pub fn tombstones(&self) -> impl Iterator<Item = ReplicaId> {
+        self.tombstones.iter().copied()
+    }
+
+    fn insert(&mut self, replica: Replica) {
         let id = replica.group.consensus.id();
         self.by_group.insert((replica.group.id, id));
         self.by_id.insert(id, replica);
     }
 
-    pub fn remove(&mut self, id: ReplicaId) -> Option<Replica> {
+    fn remove(&mut self, id: ReplicaId) -> Option<Replica> {
         self.by_id.remove(&id).inspect(|replica| _ = self.by_group.remove(&(replica.group.id, id)))
     }
 
@@ -39,6 +63,12 @@ impl Replicas {
     /// There are two only while one replaces the other.
     pub fn all_of(&self, group: GroupId) -> impl Iterator<Item = &Replica> {
         self.by_group.range((group, ReplicaId(0))..=(group, ReplicaId(u64::MAX))).map(|(_, id)| &self.by_id[id])
+    }
+
+    /// The other replicas of the same group on this node. There is one only while a replica replaces another.
+    pub fn twins(&self, of: &Replica) -> impl Iterator<Item = &Consensus> {
+        let id = of.group.consensus.id();
+        self.all_of(of.group.id).map(|replica| &replica.group.consensus).filter(move |it| it.id() != id)
     }
 
     /// If there are two, the one that leads or knows a leader is chosen.
@@ -71,13 +101,5 @@ impl Deref for Replicas {
 
     fn deref(&self) -> &Self::Target {
         &self.by_id
-    }
-}
-
-impl FromIterator<Replica> for Replicas {
-    fn from_iter<I: IntoIterator<Item = Replica>>(replicas: I) -> Replicas {
-        let mut set = Replicas::default();
-        replicas.into_iter().for_each(|replica| set.insert(replica));
-        set
     }
 }

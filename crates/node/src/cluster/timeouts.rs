@@ -1,0 +1,27 @@
+//! The timeouts of joining, of what peers report, and of the overlay.
+
+use std::time::Duration;
+
+/// After one seed answers from another cluster, the node waits this long for a seed of its own cluster before it stops.
+pub(super) const WRONG_CLUSTER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// While a neighbour is used to forward, it is sent a probe this often, which it must forward back.
+pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A neighbour that returns no probe for this long is routed around, until it returns one.
+pub(super) const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// A round of the overlay takes this long for each neighbour.
+pub(super) const ROUND_PER_NEIGHBOUR: Duration = Duration::from_micros(750);
+
+/// Retries go direct to a node that has left a request unanswered for this long. That is longer than a failover or a seal, each
+/// of which makes every leader retry: a thousand new connections would swamp the shard's new leader.
+pub(super) const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// What a peer has reported is forgotten once it has been silent for this long.
+pub(super) const PEER_TIMEOUT: Duration = Duration::from_secs(3);
+
+const _: () = {
+    // A neighbour is not routed around between two probes.
+    assert!(PROBE_INTERVAL.as_millis() < PROBE_TIMEOUT.as_millis());
+};

@@ -1,0 +1,37 @@
+//! The timeouts of requests, calls, searches and the lease.
+
+use std::time::Duration;
+
+/// A search that nobody has asked after for this long is dropped.
+pub(super) const IDLE_SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// How long a result that nobody has fetched is kept. Callers retry sooner than this.
+pub(super) const RESULT_TTL: Duration = Duration::from_secs(1);
+
+/// The pause between health checks of an archive that is failing.
+pub(super) const ARCHIVE_RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A node is cut off once it has gone this long without the archive while another node had it. All nodes notice an outage,
+/// and its end, within 8 s of each other. An upload that fills the link, so that checks fail, has ended by this time.
+pub(super) const CUT_OFF_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The pause after a look at the fence has failed, and between rounds of questions while a lease is running out.
+pub(super) const LEASE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The pause between rounds of questions while the node has no lease, and payments may be waiting.
+pub(super) const URGENT_LEASE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A look at the fence that takes longer counts as trouble, though the node still awaits its result.
+pub(super) const SLOW_LOOK: Duration = Duration::from_millis(500);
+
+/// How long a node holds a request that is waiting for an owner or for a credit, before it answers "try again".
+/// The gap after a seal, and a leadership transfer, normally end well within this.
+pub(crate) const PENDING_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// How long a call to another node is retried. After this, whoever made it is told so and decides afresh.
+pub(crate) const RPC_TIMEOUT: Duration = Duration::from_secs(1);
+
+const _: () = {
+    // A request that another node holds is answered before its caller gives up.
+    assert!(PENDING_TIMEOUT.as_millis() < RPC_TIMEOUT.as_millis());
+};

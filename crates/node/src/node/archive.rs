@@ -1,0 +1,62 @@
+//! Hands each result from the archive to the part of the node that asked for it.
+
+use crate::{ArchiveResult, Node, backup::fence::Fence, context::network, replica::Replica};
+
+impl Node {
+    pub(super) fn hear_archive(&mut self, result: ArchiveResult) {
+        match result {
+            ArchiveResult::Checked(result) => self.cx.archive.checked(result, &self.cx.env),
+            ArchiveResult::Fenced | ArchiveResult::FenceClosed => {
+                self.fence = Some(Fence::seen(&self.cx.hints, &mut self.cx.env))
+            }
+            ArchiveResult::Lease(result) => self.cx.lease.looked(result, &mut self.cx.hints),
+            ArchiveResult::KeptLease(lease) => self.cx.lease.recall(lease),
+            ArchiveResult::Foreign(reason) => self.cx.archive.found_foreign(reason, &self.cx.env),
+            ArchiveResult::Owner(owner) => {
+                self.cx.archive.found_owner(owner);
+                self.joining.found_owner(owner, &mut self.cx.env)
+            }
+            ArchiveResult::Written(file, result) => {
+                let leaders = self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut());
+                leaders
+                    .for_each(|leader| leader.file_written(file, result.is_ok(), &mut self.cx.archive, &self.cx.env));
+                match result {
+                    Ok(()) => self.cx.archive.uploaded(),
+                    Err(reason) => self.cx.archive.write_failed(reason, &self.cx.env),
+                }
+            }
+            ArchiveResult::MarkWritten(mark, result) => {
+                let leaders = self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut());
+                leaders.for_each(|leader| leader.mark_written(mark, result.is_ok(), &self.cx.env));
+                result.unwrap_or_else(|reason| self.cx.archive.write_failed(reason, &self.cx.env));
+            }
+            ArchiveResult::Marks(group, marks) => {
+                if let Some(Replica { leader: Some(leader), group, .. }) = self.replicas.leader_mut(group) {
+                    leader.marks_read(marks.as_deref().ok(), group, &self.cx.env);
+                }
+                // No file can be written until the marks have been read.
+                if let Err(reason) = marks {
+                    self.cx.archive.write_failed(reason, &self.cx.env);
+                }
+            }
+            ArchiveResult::PartWritten(part, result) => {
+                let leaders = self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut());
+                leaders.for_each(|leader| leader.part_written(part, &result, &mut self.cx.env));
+                if result.is_ok() {
+                    self.cx.archive.uploaded();
+                }
+            }
+            ArchiveResult::ManifestWritten(result) => {
+                self.backups.manifest_written(result, &self.cx.clock, network!(self.cx))
+            }
+            ArchiveResult::BackupFound(Ok(newest)) => self.backups.found(newest, &self.cx.clock, network!(self.cx)),
+            ArchiveResult::BackupFound(Err(_)) => {
+                self.backups.not_found(self.cx.archive.is_reached(), &self.cx.clock, network!(self.cx))
+            }
+            ArchiveResult::RevocationsWritten(result) => self.tokens.archived(result.ok(), &mut self.cx.env),
+            ArchiveResult::Revoked(revoked) => self.tokens.revoke_listed(revoked, &mut self.cx.env),
+            ArchiveResult::Lost(files) => self.cx.archive.lost_files = files,
+            ArchiveResult::Read(query, excerpts) => self.cx.archive.read(query, excerpts, &mut self.cx.env),
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Hands each message from another node to the part of this one that it is for.
+
+use wire::{Addr, Op, Packet, Payload, PeerMessage, PeerOp, Request};
+
+use crate::{Node, backup::fence::Fence, env::output::Caller, membership::upgrade::follow_format, replica::Replica};
+
+impl Node {
+    pub(super) fn receive_packet(&mut self, from: &Addr, packet: Packet) {
+        let is_ours = packet.cluster.is_some()
+            && packet.cluster == self.cx.env.cluster_config.map(|cluster_config| cluster_config.cluster);
+        let lets_in = |it: &PeerMessage| matches!(it, PeerMessage::Welcome(to) if self.joining.may_join(to.cluster));
+        let is_welcome = || packet.messages.iter().any(lets_in);
+        if (is_ours || self.cluster().is_none() && is_welcome())
+            && !follow_format(from, packet.format, &mut self.cx.env)
+        {
+            return;
+        }
+        if is_ours {
+            self.cx.peers.hear(from, &packet, self.cx.env.now);
+            self.cx.clock.hear(from, packet.clock, packet.trusted_time);
+            self.cx.lease.hear_clock(packet.clock);
+            self.cx.cut = self.cx.cut.max(packet.cut);
+            self.enrolment.hear(from, packet.tokens);
+            self.token_checks.hear(from, packet.tokens);
+            self.tokens.compare(from, packet.tokens, &mut self.cx.env);
+        }
+        for message in packet.messages {
+            if is_ours || matches!(message, PeerMessage::Join | PeerMessage::Welcome(_)) {
+                self.receive(from, message);
+            }
+        }
+    }
+
+    pub(super) fn receive(&mut self, from: &Addr, message: PeerMessage) {
+        let cx = &mut self.cx;
+        match message {
+            _ if self.lost_disks.includes_own => {}
+            PeerMessage::Raft(_)
+            | PeerMessage::RaftWithBoots(..)
+            | PeerMessage::Snapshot(_)
+            | PeerMessage::SnapshotFragment(_)
+            | PeerMessage::Create(_)
+            | PeerMessage::CreateSized(..)
+            | PeerMessage::Request(Request {
+                op: Op::Peer(PeerOp::Capacity | PeerOp::Keep(_) | PeerOp::KeepForLeader(_)),
+                ..
+            }) if cx.env.disk_stall.must_go_silent() => {}
+            PeerMessage::Raft(message) => {
+                let Some(replica) = self.replicas.get_mut(&message.to) else { return };
+                replica.group.consensus.receive(from, message, &[], &mut cx.env);
+            }
+            PeerMessage::RaftWithBoots(message, boots) => {
+                let Some(replica) = self.replicas.get_mut(&message.to) else { return };
+                replica.group.consensus.receive(from, message, &boots, &mut cx.env);
+            }
+            PeerMessage::Unvouched { from, to } if from == to => {
+                for Replica { leader, group, .. } in self.replicas.values_mut() {
+                    leader.iter_mut().for_each(|leader| leader.first_member_refused(from, group));
+                }
+            }
+            PeerMessage::Unvouched { from, to } => {
+                let Some(leader) = self.replicas.get_mut(&to).and_then(|replica| replica.leader.as_mut()) else {
+                    return;
+                };
+                leader.refused_by(from, &cx.env);
+            }
+            PeerMessage::ReceiverMoved(handoff, roster) => {
+                let givers = self.replicas.values_mut().filter(|replica| replica.group.id == handoff.giver.group);
+                givers.for_each(|giver| giver.receiver_moved(*handoff, &roster, &mut cx.env));
+            }
+            PeerMessage::Absent { to, member, silence } => {
+                let Some(replica) = self.replicas.get_mut(&to) else { return };
+                replica.group.consensus.hear_of_absence(member, silence, &cx.env);
+            }
+            // The sender takes the silence for the end of its copy.
+            PeerMessage::Snapshot(_) | PeerMessage::SnapshotFragment(_) if cx.env.disk_stall.have_snapshots_hung() => {}
+            PeerMessage::Snapshot(slice) => self.replicas.receive_slice(from, *slice, false, cx),
+            PeerMessage::SnapshotFragment(slice) => self.replicas.receive_slice(from, *slice, true, cx),
+            PeerMessage::SnapshotAck { to, copy, next } => {
+                cx.links.hear(from, copy, cx.env.now);
+                let Some(replica) = self.replicas.get_mut(&to) else { return };
+                replica.snapshots.outgoing.iter_mut().for_each(|sending| sending.acknowledged(copy, next, &cx.env));
+            }
+            PeerMessage::Create(create) => self.replicas.create(from, *create, 0, cx),
+            PeerMessage::CreateSized(create, accounts) => self.replicas.create(from, *create, accounts, cx),
+            PeerMessage::Request(request) => self.admit(Caller::Node(from.clone(), request.id), request),
+            PeerMessage::ThisTime(question) => cx.clock.hear_answer(question),
+            PeerMessage::Response(response) => self.answered(from, response),
+            PeerMessage::Forward(envelope) => {
+                let Some(envelope) = cx.overlay.receive(from, envelope, &cx.env) else { return };
+                match envelope.payload {
+                    Payload::Request(request) => self.admit(Caller::Overlay(envelope.from, request.id), request),
+                    Payload::Response(response) => self.answered(&envelope.from, response),
+                    Payload::Probe => {}
+                }
+            }
+            PeerMessage::Join => {
+                let Some(cluster_config) = cx.env.cluster_config else { return };
+                cx.env.output.send(from, PeerMessage::Welcome(cluster_config));
+            }
+            PeerMessage::Welcome(cluster_config) => {
+                self.joining.welcomed(from, cluster_config, &mut cx.hints, &mut cx.env);
+            }
+            PeerMessage::WhatTime(question) => cx.clock.answer(from, question, &mut cx.env),
+            PeerMessage::Jumps(jumps) => cx.clock.hear_jumps(jumps),
+            PeerMessage::Fenced => self.fence = Some(Fence::seen(&self.cx.hints, &mut self.cx.env)),
+            PeerMessage::WhatLease(question) => cx.lease.hear_question(from, question),
+            PeerMessage::ThisLease { question, left, length } => {
+                cx.lease.hear_answer(question, left, length, &mut cx.hints)
+            }
+            PeerMessage::MemoryQuota(quota) => cx.quotas.hear(from, quota, &mut cx.env),
+            PeerMessage::LinkProbe(counts) => cx.load.health.hear_probe(from, counts, cx.env.now),
+            PeerMessage::WhichTokens(theirs) => self.tokens.note_request(from, theirs, &mut cx.hints, &mut cx.env),
+            PeerMessage::Tokens { tokens, .. } => tokens.into_iter().for_each(|it| self.tokens.learn(it, &mut cx.env)),
+            PeerMessage::DiskFates(fates) => fates.into_iter().for_each(|it| self.lost_disks.learn(it, &mut cx.env)),
+            PeerMessage::Gossip(gossip) => {
+                self.lost_disks.hear_gossip(&gossip, &mut cx.env);
+                cx.hints.hear_gossip(from, *gossip, &mut cx.env)
+            }
+        }
+    }
+}

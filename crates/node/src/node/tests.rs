@@ -1,0 +1,105 @@
+//! A power cut can leave two replicas with one anchor on a node. Random runs reach that once in about 100,000 seeds, and
+//! a seed takes another course whenever the code changes, so each case is staged here.
+
+use std::time::Duration;
+
+use ledger::{Epoch, GroupId, Handoff, Key, Marker, Prefix, Receiver};
+use wire::{Birth, Boot, ClusterConfig, ClusterId, Create, Member, RaftEntry, ReplicaId, Roster, Trust};
+
+use crate::{
+    Node, Recovery,
+    env::wal::{HardState, Record, encode},
+    testing,
+};
+
+fn trust_everything(node: &mut Node) -> u32 {
+    let trust = Trust { prefix: Prefix::ROOT, broken_logs: true, lost: Vec::new() };
+    node.replicas.trust(&trust, &mut node.lost_disks, &mut node.cx.env)
+}
+
+/// In an earlier boot, so that it starts unvouched.
+fn member(replica: u64) -> Member {
+    let name = format!("n{replica}");
+    let (addr, machine) = (name.as_str().into(), name.as_str().into());
+    let (replica, disk) = (ReplicaId(replica), testing::IDENTITY.disk);
+    Member { replica, name: name.into(), addr, machine, disk, boot: Boot(1) }
+}
+
+fn roster(version: u64, voters: [u64; 3], learner: Option<u64>) -> Roster {
+    Roster { version, learners: Vec::from_iter(learner.map(member)), ..Roster::of(voters.map(member).into()) }
+}
+
+/// The replica is the roster's first voter. A group is born in the epoch with its own number.
+fn replica(group: u64, roster: Roster) -> Create {
+    let giver = Marker { prefix: Prefix::ROOT, epoch: Epoch(group - 1), group: GroupId(0) };
+    let birth = Birth::Split(Handoff { giver, receiver: Receiver::New(GroupId(group)) });
+    Create { member: roster.voters[0].clone(), group: GroupId(group), roster, birth }
+}
+
+fn start(log: impl IntoIterator<Item = Record>) -> Node {
+    let mut recovery = Recovery::default();
+    let joined = Record::Joined(ClusterConfig::new(ClusterId(1), 3, 1));
+    [joined].into_iter().chain(log).for_each(|record| recovery.replay(&encode(&record)).unwrap());
+    testing::start(testing::config("n"), recovery).unwrap()
+}
+
+/// The replicas that are left on a node with no leader in sight, and whether `trust` has vouched for each.
+fn after_trust(replicas: [Create; 2]) -> Vec<(u64, bool)> {
+    let mut node = start(replicas.into_iter().flat_map(|create| {
+        let (replica, hard_state) = (create.member.replica, HardState { term: 2, vote: 0, commit: 0 });
+        let entries = vec![RaftEntry { term: 2, index: 2, data: Default::default(), changes_roster: false }];
+        [Record::Created(create), Record::Appended { replica, hard_state, entries }]
+    }));
+    let wal = &mut node.cx.env.wal;
+    wal.flush(false, &mut Vec::new());
+    wal.synced(wal.latest());
+    node.cx.env.now += Duration::from_secs(2);
+    node.replicas.drop_ended(&mut node.cx);
+    trust_everything(&mut node);
+    node.replicas.iter().map(|(id, replica)| (id.0, replica.group.consensus.is_vouched())).collect()
+}
+
+/// Earlier versions made such replicas for an earlier boot, so a folder may hold one that is no old copy.
+#[test]
+fn a_replica_that_remembers_nothing_is_gone_before_it_can_vote_or_be_trusted() {
+    let born = replica(1, roster(1, [1, 2, 3], None));
+    for birth in [born.birth, Birth::Blank { anchor: Key(0), epoch: Epoch(1) }] {
+        let create = Create { birth, ..born.clone() };
+        let mut node = start([Record::Created(create.clone())]);
+        assert_eq!(node.status().replicas, []);
+        node.replicas.create(&"n2".into(), create, 0, &mut node.cx);
+        node.cx.env.now += Duration::from_secs(2);
+        assert_eq!(trust_everything(&mut node), 0);
+    }
+}
+
+/// With no leader there is no route on which it could leave.
+#[test]
+fn a_replica_that_has_applied_its_own_removal_is_not_trusted() {
+    let listed = roster(1, [2, 3, 4], Some(1));
+    let create = Create { member: member(1), ..replica(1, listed) };
+    let data = encode(&roster(2, [2, 3, 4], None)).into();
+    let entries = vec![RaftEntry { term: 2, index: 2, data, changes_roster: true }];
+    let hard_state = HardState { term: 2, vote: 0, commit: 2 };
+    let mut node = start([Record::Created(create), Record::Appended { replica: ReplicaId(1), hard_state, entries }]);
+    node.cx.env.now += Duration::from_secs(2);
+    assert_eq!((trust_everything(&mut node), node.status().replicas.len()), (0, 1));
+}
+
+#[test]
+fn a_demoted_replica_is_not_trusted_with_its_replacement() {
+    let replicas = [replica(1, roster(1, [1, 2, 3], None)), replica(1, roster(4, [4, 2, 3], Some(1)))];
+    assert_eq!(after_trust(replicas), [(1, false), (4, true)]);
+}
+
+#[test]
+fn a_removed_replica_leaves_before_its_replacement_is_trusted() {
+    let replicas = [replica(1, roster(1, [1, 2, 3], None)), replica(1, roster(5, [4, 2, 3], None))];
+    assert_eq!(after_trust(replicas), [(4, true)]);
+}
+
+#[test]
+fn an_ended_group_leaves_before_a_later_one_with_its_anchor_is_trusted() {
+    let replicas = [replica(1, roster(1, [1, 2, 3], None)), replica(2, roster(1, [4, 5, 6], None))];
+    assert_eq!(after_trust(replicas), [(4, true)]);
+}

@@ -1,0 +1,65 @@
+//! Checkpoints, which keep the write-ahead log bounded.
+//!
+//! **Invariant:** the log is trimmed only when nothing before the trim is needed. A checkpoint first *restates*
+//! all that the node knows, except applied entries, in one write. It then snapshots each replica in turn, at or
+//! after the entry that it had applied at that moment. Once those snapshots are in the log, the older log can go.
+
+use std::collections::BTreeMap;
+
+use wire::{Note, ReplicaId};
+
+use super::set::Replicas;
+use crate::{Effect, Tokens, cluster::lost_disks::LostDisks, context::Context, env::wal::Record};
+
+#[derive(Default)]
+pub(crate) struct Checkpoint {
+    /// During a checkpoint, the replicas that still need a snapshot, and the index that each must reach.
+    needed: Option<BTreeMap<ReplicaId, u64>>,
+}
+
+impl Checkpoint {
+    /// Runs last in a turn, when everything that the replicas have is in the log.
+    pub fn advance(&mut self, replicas: &mut Replicas, tokens: &Tokens, lost_disks: &LostDisks, cx: &mut Context) {
+        let Some(needed) = &mut self.needed else {
+            // Checkpoint when the log is as large as the snapshots would be, so that about as many bytes go to each.
+            // The size of the last snapshots would mislead: a shard shrinks to a third once it has forgotten the
+            // opening of its accounts.
+            let snapshot_bytes = replicas.values().map(|replica| replica.group.shard.copy_bytes()).sum();
+            if cx.env.wal.bytes() > cx.env.config.limits.log_bytes.max(snapshot_bytes) {
+                self.restate(replicas, tokens, lost_disks, cx);
+            }
+            return;
+        };
+        needed.retain(|id, index| replicas.get(id).is_some_and(|replica| replica.snapshot_index() < *index));
+        if let Some(replica) = needed.keys().next().and_then(|id| replicas.get_mut(id)) {
+            replica.snapshots.save(&mut replica.group, &mut cx.budget.slots(&cx.delay), &mut cx.env);
+        } else {
+            self.needed = None;
+            cx.env.wal.after_sync(Effect::TrimLog);
+            cx.env.wal.after_sync(Effect::Note(Note::Checkpointed));
+        }
+    }
+
+    fn restate(&mut self, replicas: &Replicas, tokens: &Tokens, lost_disks: &LostDisks, cx: &mut Context) {
+        // A trim deletes everything before the last restating write. One that is still held back would mistake this
+        // write for its own, and delete too much.
+        if cx.env.wal.holds_effects() {
+            return;
+        }
+        cx.env.wal.flush(false, &mut cx.env.output.effects);
+        cx.env.wal.append(&Record::Format(cx.env.format));
+        let time = cx.clock.restate();
+        let joined = cx.env.cluster_config.map(Record::Joined).into_iter();
+        let joined = joined.chain(cx.quotas.restate());
+        let tokens = tokens.all().cloned().map(Record::Token);
+        let tombstones = replicas.tombstones().map(Record::Dropped).chain(lost_disks.restate(cx.env.format));
+        let states = replicas.values().flat_map(|replica| replica.restate(cx.env.identity.boot));
+        for record in joined.chain(time).chain(cx.hints.restate()).chain(tokens).chain(tombstones).chain(states) {
+            cx.env.wal.append(&record);
+        }
+        cx.env.wal.flush(true, &mut cx.env.output.effects);
+        let needed = replicas.iter().map(|(&id, replica)| (id, replica.group.applied.index));
+        self.needed = Some(needed.collect());
+        cx.env.wake_by(cx.env.now);
+    }
+}

@@ -1,0 +1,58 @@
+//! When a node takes a new replica.
+
+use wire::{Addr, Birth, Create, Intent, Note, PeerMessage};
+
+use super::Replicas;
+use crate::{
+    context::Context,
+    env::wal::Record,
+    replica::{
+        Replica,
+        replay::{Recovered, Replay},
+    },
+};
+
+impl Replicas {
+    /// Creates a replica, unless it exists, this node is full, released or may be released, or the replica may have existed before.
+    ///
+    /// **A replica is made once.** A tombstone shows that it was deleted, but an old copy of the folder lacks the
+    /// tombstone. So a replica is made only in the boot that it was meant for, in which the disk has forgotten nothing.
+    pub fn create(&mut self, from: &Addr, create: Create, accounts: u64, cx: &mut Context) {
+        let is_full = !self.contains_key(&create.member.replica) && !self.has_room_for(&create, accounts, &cx.env);
+        let (id, group) = (create.member.replica, create.group);
+        let is_too_late = create.member.boot != cx.env.identity.boot && !self.contains_key(&id);
+        let may_have_existed = is_too_late || self.tombstones.contains(&id);
+        // Its leader may have chosen it before the drain.
+        let is_drained = cx.hints.intent(&cx.env.config.addr) == Intent::Drain && !self.contains_key(&id);
+        let is_unwilling = is_full || cx.hints.refuses_replicas() || is_drained;
+        if create.member.disk != cx.env.identity.disk || may_have_existed || is_unwilling {
+            for member in create.roster.members().filter(|member| member.addr == *from) {
+                cx.env.output.send(from, PeerMessage::Unvouched { from: id, to: member.replica });
+            }
+            if matches!(create.birth, Birth::Split(_)) {
+                cx.env.output.send(from, PeerMessage::Unvouched { from: id, to: id });
+            }
+            return;
+        }
+        if self.contains_key(&id) || create.birth == Birth::Root {
+            return;
+        }
+        // It is invited again.
+        if !cx.archive.is_own(&cx.env) {
+            return;
+        }
+        cx.env.wal.append(&Record::Created(create.clone()));
+        let empty = Replay {
+            recovered: Recovered::new(create),
+            max_depth: cx.env.cluster_config().max_depth,
+            secret: cx.env.config.hash_secret,
+        };
+        let mut replica = Replica::start(empty.apply().expect("an empty log could not be replayed"), cx);
+        replica.reserved = accounts;
+        replica.campaign_if_first();
+        self.insert(replica);
+        cx.env.output.note(Note::Created { group, replica: id });
+        // A late `Create` may be for a group that has ended already.
+        cx.hints.owners_changed = true;
+    }
+}

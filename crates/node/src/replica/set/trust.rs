@@ -1,0 +1,121 @@
+//! The operator's last resort for a group that can elect nobody: to vouch for a disk on the operator's own word.
+//!
+//! Little here can check that the operator is right, so as few replicas as possible are trusted. A group that has a
+//! leader replaces its unvouched replicas instead, and none of those is trusted. Nor is one that the other voters have shown to
+//! be an old copy. One whose log ended in a broken record may have lost a payment that it acknowledged, which the operator
+//! cannot know, so it is trusted only on the further word that such a loss is accepted.
+//!
+//! An old copy may lie beside its own replacement, and the operator cannot name one without the other. So a replica is
+//! passed over once a later roster shows that it no longer votes. The node may have lost power before it learned of that
+//! roster, so it asks the group's other nodes. Their answers can only keep a replica from being trusted.
+
+use std::collections::BTreeSet;
+
+use ledger::Prefix;
+use routing::Target;
+use wire::{AdminOp, Answer, Op, ReplicaId, Roster, Trust};
+
+use super::Replicas;
+use crate::{
+    cluster::lost_disks::LostDisks,
+    consensus::Consensus,
+    context::{Network, RPC_TIMEOUT, RpcTag},
+    env::{Env, wal::Caveat},
+    replica::Replica,
+};
+
+const NEEDS_NAMES: &str =
+    "`trust` must name the disks that it gives up; run this node's version of `pennyrail trust --lost`";
+
+impl Replicas {
+    /// Vouches for the stranded replicas that are meant, and says how many there were.
+    pub fn trust(&mut self, trust: &Trust, lost_disks: &mut LostDisks, env: &mut Env) -> u32 {
+        let trusted = self.trustable(trust.prefix, trust.broken_logs, env);
+        if !trusted.is_empty() {
+            // Writes are synced in order, so this is durable before any vote that the replicas give.
+            trust.lost.iter().for_each(|&disk| lost_disks.give_up(disk, env));
+        }
+        for id in &trusted {
+            self.get_mut(id).expect("a replica vanished while it was being looked at").group.consensus.vouch();
+        }
+        trusted.len() as u32
+    }
+
+    pub fn refuse_trust_without_names(&self, prefix: Prefix, env: &Env) -> Answer {
+        if self.trustable(prefix, true, env).is_empty() {
+            Answer::Trusted(0)
+        } else {
+            Answer::Conflict(NEEDS_NAMES.into())
+        }
+    }
+
+    fn trustable(&self, prefix: Prefix, broken_logs: bool, env: &Env) -> Vec<ReplicaId> {
+        let needs_trust = |it: &Replica| {
+            prefix.contains(it.group.shard.anchor().0)
+                && it.group.consensus.is_stranded(env)
+                && !it.group.consensus.is_old_copy()
+                && (broken_logs || !it.group.consensus.has_broken_log())
+                && it.group.consensus.roster().member(it.group.consensus.id()).is_some()
+                && !self.is_demoted(it)
+        };
+        self.iter().filter(|(_, it)| needs_trust(it)).map(|(id, _)| *id).collect()
+    }
+
+    /// Lets the leaders under `prefix` that wait for the archive serve without it, and says how many there were.
+    pub fn trust_without_archive(&mut self, prefix: Prefix, env: &mut Env) -> u32 {
+        let led = self.values_mut().filter(|it| it.leader.is_some()).map(|it| &mut it.group);
+        let waiting = led.filter(|it| it.consensus.is_in_doubt() && !it.shard.is_outdated());
+        let mut count = 0;
+        for group in waiting.filter(|it| prefix.contains(it.shard.anchor().0)) {
+            group.consensus.settle_doubt(Caveat::Overruled, env);
+            count += 1;
+        }
+        count
+    }
+
+    /// Whether another replica of the same group has a later roster in which this one does not vote. This one may be the
+    /// very stale copy that was being replaced.
+    pub fn is_demoted(&self, replica: &Replica) -> bool {
+        replica.is_demoted_elsewhere || self.twins(replica).any(|twin| demotes(twin.roster(), &replica.group.consensus))
+    }
+
+    /// Asks for the status of the other voters' nodes, wherever `trust` would take two replicas of one group.
+    pub fn ask_about_twins(&self, net: &mut Network) {
+        let waits = |it: &&Replica| it.group.consensus.is_stranded(net.env) && !self.is_demoted(it);
+        let has_twin = |it: &&Replica| self.all_of(it.group.id).filter(waits).count() > 1;
+        let twins = self.values().filter(waits).filter(has_twin);
+        let nodes = twins.flat_map(|it| &it.group.consensus.roster().voters).map(|voter| voter.addr.clone());
+        let nodes = BTreeSet::from_iter(nodes);
+        for node in nodes.into_iter().filter(|node| *node != net.env.config.addr) {
+            let (now, routes) = (net.env.now, net.hints.routes());
+            net.calls.start(
+                now,
+                routes,
+                Op::Admin(AdminOp::Status),
+                Target::Node(node),
+                now + RPC_TIMEOUT,
+                RpcTag::Twins,
+            );
+        }
+    }
+
+    /// A roster that any replica has applied was committed. It says nothing against a learner, which may be promoted later.
+    pub fn heard_about_twins(&mut self, answer: Answer, env: &Env) {
+        let Answer::Status(status) = answer else { return };
+        let is_shown = |replica: &Replica| {
+            let own = &replica.group.consensus;
+            own.is_stranded(env)
+                && self.twins(replica).next().is_some()
+                && own.roster().voters.iter().any(|voter| voter.replica == own.id())
+                && status.replicas.iter().any(|it| it.group == replica.group.id && demotes(&it.roster, own))
+        };
+        let demoted = Vec::from_iter(self.iter().filter(|(_, it)| is_shown(it)).map(|(id, _)| *id));
+        for id in &demoted {
+            self.get_mut(id).expect("a replica vanished while it was being looked at").is_demoted_elsewhere = true;
+        }
+    }
+}
+
+fn demotes(roster: &Roster, replica: &Consensus) -> bool {
+    roster.version > replica.roster().version && roster.voters.iter().all(|voter| voter.replica != replica.id())
+}
