@@ -4,7 +4,7 @@
 
 **How it showed.** A node on a folder of format 1 stopped, and advised an upgrade "through the releases in between". One of format 2 would have done so from format 4 on.
 
-**Cause.** `disk/src/start.rs` asked whether the build could *write* the folder's format, though it only had to read it. The test of the samples gave its node a wider range of formats than any real build has, and so passed.
+**Cause.** `startup/src/lib.rs` asked whether the build could *write* the folder's format, though it only had to read it. The test of the samples gave its node a wider range of formats than any real build has, and so passed.
 
 **Fix.** A folder is refused only if its format is too late. An earlier one is [raised as the node starts](../decisions/old-formats.md).
 

@@ -22,6 +22,9 @@ A feature's durations are in its `timeouts.rs`, with compile-time assertions whe
 
 The later counts include the division of requests by audience, which was made at the same time and added files with `impl Node`.
 
+In a second step `Node` was left only the routing. Making, reserving room for, trusting and deleting a replica are methods of `Replicas`, which holds the
+tombstones, and a checkpoint is a type of its own. `node/mod.rs` fell from 668 lines to about 430, and `cluster`, `flow`, `context`, `replica` and `node` got their tables of timeouts.
+
 ## Options
 
 Only the chosen ones were built.
@@ -36,7 +39,7 @@ Only the chosen ones were built.
 
 ## Evidence that nothing changed
 
-`crates/sim/compare-traces` compared each of the four steps with the commit that it was built on: three seeds of every family of faults,
+`crates/sim/compare-traces` compared each of the five steps with the commit that it was built on: three seeds of every family of faults,
 39 or 42 in all, with every message. All were identical. Speed was not measured.
 
 ## Wrong guesses
@@ -47,10 +50,9 @@ Only the chosen ones were built.
 
 ## What is left
 
-- `node` does more than route. `trust`, `replica_gc`, `reservations`, `checkpoint` and the creation of a replica are still methods of `Node`.
-  They change the set of replicas, and belong on `Replicas`.
 - `Node` and `Context` have about as many fields as before. Nesting them would lower the count, and limit no access.
 - `Consensus` is one type whose methods lie in many files, and call each other. Its imports have no cycle only because its plain structs moved to
   `state.rs`, which opened their fields to the whole folder. The test does not see calls of methods.
-- `RpcTag` still names every feature's calls in one enum, in `context`.
-- `cluster`, `flow`, `context`, `replica` and `node` keep their durations beside the code.
+- `RpcTag` names every feature's calls in one enum, in `context`, and stays so. All calls share one `routing::Calls`, for its suspicions and throttles,
+  so they need one type of tag. A boxed tag for each feature would cost an allocation a call, and the compiler's proof that each answer has a taker.
+- `flow/batching.rs` keeps its four durations, which define the beat together.

@@ -62,4 +62,6 @@ The machine code was not read. With the chosen design a client's payment costs w
 - The log still holds a freeze at version `u64::MAX` where a probe needs a linearizable read. Making that a read changes a rule.
 - `PendingRequest` holds any `Op`, so the leader's functions unwrap their audience, and every request carries a payment's fields.
 - `AdminOp` keeps five operations of older programs, only to refuse them in words. `Import` and `CheckedImport` are still two.
-- Archive marks are still a false stream, and `NoOwner` still answers many unrelated waits. Both need new bytes.
+- Archive marks are still a false stream, which needs new bytes.
+- `NoOwner` still answers several waits: for a leader, for joining, for a lease, for a token's check and for an order's confirmation. Format 4 cannot divide them, since they
+  go to clients, and a client of 0.1.0 cannot read a new reason. Every caller does the same for all of them, which is to ask another node.

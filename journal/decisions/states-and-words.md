@@ -34,10 +34,10 @@ Two designs were rejected on reading, and not built:
 Nine cycles outside `node` were broken, each by moving a shared type, function or limit below the files that use it. The layers' test keeps them out.
 `http`, `monitor`, `check` and `placement` depend on `types` instead of `ledger`.
 
-Two things are left:
+`disk` builds no `Node`: the small crate `startup` joins the two. `disk` still imports the types of a node's writes.
 
-- Outside `node`, the test does not follow a parent's exports. Through those, cycles remain in `ledger` (the largest, around its store), `archive`, `types`, `placement`, `check`, `monitor`, `disk` and `drill`.
-- `crates/disk/src/start.rs` still builds a `Node`. The server, the simulator and the fuzzer share it, so it would need a crate of its own, and `disk` would still import the types of a node's writes.
+One thing is left. Outside `node`, the test does not follow a parent's exports. Through those, cycles remain in `ledger` (the largest, around its store), `archive`, `types`, `placement`, `check`, `monitor`, `disk` and `drill`.
+All eight were about to be redesigned, and moving their types first would only have caused conflicts.
 
 ## Evidence
 

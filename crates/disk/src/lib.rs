@@ -22,7 +22,6 @@ mod run;
 mod segments;
 mod shredder;
 mod snapshots;
-mod start;
 mod witness;
 
 pub use directory::{Directory, LocalFile};
@@ -34,5 +33,4 @@ pub use memory::{Memory, MemoryFile};
 pub use open::{Disk, Opened, Reader, Standing};
 pub use segments::Sizes;
 pub use snapshots::Snapshots;
-pub use start::OldFolder;
 pub use witness::KeptLease;

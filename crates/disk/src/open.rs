@@ -113,7 +113,7 @@ impl<F: Folder> Disk<F> {
     }
 
     /// The same, for a first write that names these snapshots. `first` must write them before it returns.
-    pub(crate) fn found_with_snapshots(
+    pub fn found_with_snapshots(
         self,
         entropy: u64,
         snapshots: Vec<SnapshotId>,

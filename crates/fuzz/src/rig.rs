@@ -41,9 +41,9 @@ impl Rig {
             let (folder, ram, config) = (Memory::default(), Memory::default(), config(index));
             if index == 0 {
                 let cluster_config = ClusterConfig::new(ClusterId(1), nodes, MAX_DEPTH);
-                disk(&folder, &ram).found(&config, cluster_config, Policy::default()).unwrap();
+                startup::found(disk(&folder, &ram), &config, cluster_config, Policy::default()).unwrap();
             }
-            let opened = disk(&folder, &ram).open(&config, None, now).unwrap();
+            let opened = startup::open(disk(&folder, &ram), &config, None, now).unwrap();
             (folder, opened)
         };
         Rig { nodes: (0..nodes.into()).map(start).collect(), now }

@@ -71,7 +71,8 @@ pub fn resealed_files(input: &[u8]) -> bool {
 }
 
 fn starts(disk: Disk<Memory>) -> bool {
-    disk.open(&rig::config(0), None, Now::default()).is_ok_and(|opened| opened.standing == Standing::Unvouched)
+    startup::open(disk, &rig::config(0), None, Now::default())
+        .is_ok_and(|opened| opened.standing == Standing::Unvouched)
 }
 
 fn disk(input: &[u8], change: fn(&mut [u8])) -> Disk<Memory> {

@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use access::Credentials;
 use client::Client;
-use disk::{Error, OldFolder};
+use disk::Error;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use node::Config;
+use startup::OldFolder;
 
 /// A node that is silent for this long is taken to have been stopped. A migration waits this long once on each node.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);

@@ -145,7 +145,7 @@ impl Successor<'_> {
             saved += 1;
             progress("shards written", saved, shards);
         };
-        disk.found_restored(self.config, cluster_config, &manifest, ledger, count)
+        startup::found_restored(disk, self.config, cluster_config, &manifest, ledger, count)
             .with_context(|| self.folder.unusable())?;
         Ok(wait)
     }

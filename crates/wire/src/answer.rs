@@ -153,6 +153,8 @@ const _: () = assert!(size_of::<Answer>() == 64);
 )]
 #[strum(serialize_all = "snake_case")]
 pub enum Unavailable {
+    /// This node cannot answer for the shard at present, and another may. Callers of every version act on that, so it also
+    /// answers for a node that has not joined, has no lease, cannot judge a token, or could not confirm an order.
     #[error("the shard has no leader just now, or its keys are being moved")]
     NoOwner,
     #[error("the node has more work than it can take")]

@@ -215,7 +215,7 @@ fn replay(folder: &Path) -> Node {
         limits: Limits::default(),
     };
     let folder = disk::Directory::from(fs::File::open(dir.path().join("copy")).unwrap());
-    let opened = Disk { folder, witness: None, sizes: Sizes::default() }.open(&config, None, Now::default());
+    let opened = startup::open(Disk { folder, witness: None, sizes: Sizes::default() }, &config, None, Now::default());
     let opened = opened.expect(ADVICE);
     assert_eq!(opened.standing, Standing::Unvouched, "{ADVICE}");
     opened.node

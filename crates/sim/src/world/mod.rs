@@ -157,7 +157,8 @@ impl World {
         world.hosts.iter_mut().for_each(|host| host.formats = formats);
         let Shape { replicas, max_depth, policy, .. } = world.shape;
         let (config, cluster_config) = (world.config(0), ClusterConfig::new(world.cluster, replicas, max_depth));
-        world.disk(0).found(&config, cluster_config, policy).map_err(|error| Failure::Stopped(error.to_string()))?;
+        startup::found(world.disk(0), &config, cluster_config, policy)
+            .map_err(|error| Failure::Stopped(error.to_string()))?;
         world.start_founded()
     }
 

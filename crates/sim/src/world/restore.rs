@@ -46,8 +46,14 @@ impl World {
         for fails_after in [Some(rng.random_range(0..40)), None] {
             let config = world.config(0);
             world.hosts[0].folder.fail_after(fails_after);
-            let founded =
-                world.disk(0).found_restored(&config, cluster_config, manifest, old.read_backup(name, rng)?, || {});
+            let founded = startup::found_restored(
+                world.disk(0),
+                &config,
+                cluster_config,
+                manifest,
+                old.read_backup(name, rng)?,
+                || {},
+            );
             world.hosts[0].mend();
             match founded {
                 Ok(()) => break,
@@ -62,7 +68,7 @@ impl World {
     fn check_half_made_folder(&mut self, name: BackupName, shards: usize, rng: &mut SmallRng) -> Result<(), Failure> {
         self.hosts[0].folder.lose_power(rng.random());
         let config = self.config(0);
-        let opened = self.disk(0).open(&config, None, node::Now::default());
+        let opened = startup::open(self.disk(0), &config, None, node::Now::default());
         let found = opened.map_err(|error| Failure::Stopped(error.to_string()))?.node.shards().count();
         self.hosts[0].folder = Memory::default();
         if found == 0 || found == shards {

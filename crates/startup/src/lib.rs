@@ -1,14 +1,13 @@
-//! Starting a node from a disk.
+//! Starting a node from a disk. It joins `disk` to `node`, for the server, the simulator and the fuzzer.
 //!
 //! **Invariant:** a folder of any format up to this build's newest opens. One of a format before its oldest is raised to that.
 
 use std::{collections::BTreeSet, thread};
 
+use disk::{Disk, Error, Fault, File, Folder, Opened, Reader};
 use ledger::{Restored, Shard};
 use node::{CaughtUp, Config, Damaged, Identity, Node, Now, Recovery, Replay, SnapshotId, SnapshotWrite};
 use wire::{Addr, Boot, ClusterConfig, ClusterId, Format, Manifest, Policy};
-
-use crate::{Disk, Error, Fault, File, Folder, Opened, Reader};
 
 /// A replica with fewer entries to replay is replayed on the thread that opens the disk.
 const MIN_ENTRIES_FOR_A_THREAD: usize = 256;
@@ -21,61 +20,69 @@ pub struct OldFolder {
     pub nodes: BTreeSet<Addr>,
 }
 
-impl<F: Folder> Disk<F> {
-    /// Makes a folder that was never used into the first node of a new cluster.
-    pub fn found(self, config: &Config, cluster_config: ClusterConfig, policy: Policy) -> Result<(), Error> {
-        self.found_with(config.entropy, |identity| node::found(config, identity, cluster_config, policy))
-    }
+/// Makes a folder that was never used into the first node of a new cluster.
+pub fn found<F: Folder>(
+    disk: Disk<F>,
+    config: &Config,
+    cluster_config: ClusterConfig,
+    policy: Policy,
+) -> Result<(), Error> {
+    disk.found_with(config.entropy, |identity| node::found(config, identity, cluster_config, policy))
+}
 
-    /// The same, with the shards of a backup. `saved` is called after each has been written.
-    pub fn found_restored(
-        self,
-        config: &Config,
-        cluster_config: ClusterConfig,
-        manifest: &Manifest,
-        restored: Restored,
-        mut saved: impl FnMut(),
-    ) -> Result<(), Error> {
-        let shards = restored.into_shards();
-        let groups = shards.iter().filter_map(Shard::marker).map(|marker| (marker.group, SnapshotId(marker.group.0)));
-        let groups = Vec::from_iter(groups);
-        let files = groups.iter().map(|&(_, file)| file).collect();
-        self.found_with_snapshots(config.entropy, files, |identity, mut snapshots| {
-            for (mut shard, &(_, file)) in shards.into_iter().zip(&groups) {
-                let (copy, mut is_whole) = (shard.start_copy(), false);
-                while !is_whole {
-                    let slice = shard.next_slice(copy, config.limits.slice_records);
-                    snapshots.write(file, SnapshotWrite::Append(slice.contents))?;
-                    is_whole = slice.last;
-                }
-                snapshots.write(file, SnapshotWrite::Finish)?;
-                saved();
+/// The same, with the shards of a backup. `saved` is called after each has been written.
+pub fn found_restored<F: Folder>(
+    disk: Disk<F>,
+    config: &Config,
+    cluster_config: ClusterConfig,
+    manifest: &Manifest,
+    restored: Restored,
+    mut saved: impl FnMut(),
+) -> Result<(), Error> {
+    let shards = restored.into_shards();
+    let groups = shards.iter().filter_map(Shard::marker).map(|marker| (marker.group, SnapshotId(marker.group.0)));
+    let groups = Vec::from_iter(groups);
+    let files = groups.iter().map(|&(_, file)| file).collect();
+    disk.found_with_snapshots(config.entropy, files, |identity, mut snapshots| {
+        for (mut shard, &(_, file)) in shards.into_iter().zip(&groups) {
+            let (copy, mut is_whole) = (shard.start_copy(), false);
+            while !is_whole {
+                let slice = shard.next_slice(copy, config.limits.slice_records);
+                snapshots.write(file, SnapshotWrite::Append(slice.contents))?;
+                is_whole = slice.last;
             }
-            Ok(node::found_restored(config, identity, cluster_config, manifest, &groups))
-        })
-    }
+            snapshots.write(file, SnapshotWrite::Finish)?;
+            saved();
+        }
+        Ok(node::found_restored(config, identity, cluster_config, manifest, &groups))
+    })
+}
 
-    /// Starts the node that the folder holds, or a new one. With `cluster`, a folder of any other is an error.
-    pub fn open(self, config: &Config, cluster: Option<ClusterId>, now: Now) -> Result<Opened<F, Node>, Error> {
-        self.open_guarded(config, cluster, now, &|_| Ok(()))
-    }
+/// Starts the node that the folder holds, or a new one. With `cluster`, a folder of any other is an error.
+pub fn open<F: Folder>(
+    disk: Disk<F>,
+    config: &Config,
+    cluster: Option<ClusterId>,
+    now: Now,
+) -> Result<Opened<F, Node>, Error> {
+    open_guarded(disk, config, cluster, now, &|_| Ok(()))
+}
 
-    /// The same, but `may_raise` is asked before an old folder is raised. If it fails, nothing has been written.
-    pub fn open_guarded(
-        self,
-        config: &Config,
-        cluster: Option<ClusterId>,
-        now: Now,
-        may_raise: &dyn Fn(&OldFolder) -> Result<(), Error>,
-    ) -> Result<Opened<F, Node>, Error> {
-        self.open_with(config.entropy, || Start {
-            recovery: Recovery::new(F::File::BLOCK_BYTES as u64),
-            config,
-            cluster,
-            now,
-            may_raise,
-        })
-    }
+/// The same, but `may_raise` is asked before an old folder is raised. If it fails, nothing has been written.
+pub fn open_guarded<F: Folder>(
+    disk: Disk<F>,
+    config: &Config,
+    cluster: Option<ClusterId>,
+    now: Now,
+    may_raise: &dyn Fn(&OldFolder) -> Result<(), Error>,
+) -> Result<Opened<F, Node>, Error> {
+    disk.open_with(config.entropy, || Start {
+        recovery: Recovery::new(F::File::BLOCK_BYTES as u64),
+        config,
+        cluster,
+        now,
+        may_raise,
+    })
 }
 
 struct Start<'a> {
@@ -95,7 +102,7 @@ impl Reader for Start<'_> {
         if let Some(format) = self.recovery.format() {
             self.config.formats.check_stored(format).map_err(|later| Fault::Stop(Error::Format(later)))?;
         }
-        replayed?;
+        replayed.map_err(rejected)?;
         match (self.recovery.cluster_config(), self.cluster) {
             (Some(ClusterConfig { cluster: found, .. }), Some(expected)) if found != expected => {
                 Err(Fault::Stop(Error::Foreign { found, expected }))
@@ -113,7 +120,7 @@ impl Reader for Start<'_> {
     }
 
     fn load(&mut self, id: SnapshotId, slice: &[u8]) -> Result<(), Fault> {
-        Ok(self.recovery.load(id, slice, self.config.hash_secret)?)
+        self.recovery.load(id, slice, self.config.hash_secret).map_err(rejected)
     }
 
     fn finish(self, identity: Identity) -> Result<Node, Fault> {
@@ -122,7 +129,7 @@ impl Reader for Start<'_> {
         {
             (self.may_raise)(&OldFolder { format, cluster, nodes: self.recovery.nodes() }).map_err(Fault::Stop)?;
         }
-        Ok(Node::start(self.config.clone(), identity, self.recovery, self.now, apply_side_by_side)?)
+        Node::start(self.config.clone(), identity, self.recovery, self.now, apply_side_by_side).map_err(rejected)
     }
 }
 
@@ -135,8 +142,6 @@ fn apply_side_by_side(backlogs: Vec<Replay>) -> Result<Vec<CaughtUp>, Damaged> {
     })
 }
 
-impl From<Damaged> for Fault {
-    fn from(damaged: Damaged) -> Fault {
-        Fault::Rejected(damaged.to_string())
-    }
+fn rejected(damaged: Damaged) -> Fault {
+    Fault::Rejected(damaged.to_string())
 }
