@@ -50,7 +50,7 @@ impl Rig {
     }
 
     pub fn request(&mut self, request: Request) {
-        self.nodes[0].1.node.handle(self.now, Event::Request(ClientId(1), request));
+        self.nodes[0].1.node.handle(self.now, Event::Requests(ClientId(1), vec![request]));
     }
 
     pub fn ask(&mut self, op: Op) {

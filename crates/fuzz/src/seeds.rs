@@ -81,7 +81,7 @@ impl Seeds {
     fn watch(&mut self, effect: &Effect, slices: &mut BTreeMap<SnapshotId, Vec<Vec<u8>>>) {
         match effect {
             Effect::Send(_, packet) => self.frames.push(frame(packet)),
-            Effect::Respond(_, response) => self.frames.push(frame(std::slice::from_ref(response))),
+            Effect::Respond(_, responses) => self.frames.push(frame(&responses[..])),
             Effect::Snapshot(id, SnapshotWrite::Append(slice)) => slices.entry(*id).or_default().push(slice.to_vec()),
             Effect::Snapshot(id, SnapshotWrite::Finish) => self.snapshots.push(slices[id].join(SEPARATOR)),
             _ => {}

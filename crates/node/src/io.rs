@@ -56,7 +56,8 @@ pub struct SnapshotId(pub u64);
 
 #[derive(Debug)]
 pub enum Event {
-    Request(ClientId, Request),
+    /// Requests that came together on one connection. Each names the token whose share it takes.
+    Requests(ClientId, Vec<Request>),
     Packet(Addr, Packet),
     /// The connection to this node broke, or could not be made. It is only a hint that the node has failed.
     Disconnected(Addr),
@@ -83,7 +84,7 @@ pub enum Event {
 
 #[derive(Debug)]
 pub enum Effect {
-    Respond(ClientId, Response),
+    Respond(ClientId, Vec<Response>),
     Send(Addr, Packet),
     Log(LogWrite),
     /// Deletes the log before the last write that `restates`, which has been synced.

@@ -5,7 +5,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use ledger::{Handoff, Outcome};
-use wire::{Answer, Counters, HandoffReport, Note, Response, Stage};
+use wire::{Answer, Counters, HandoffReport, Note, Stage};
 
 use crate::Effect;
 
@@ -42,8 +42,12 @@ impl Metrics {
     pub fn observe(&mut self, effects: &[Effect], now: Duration) {
         for effect in effects {
             match *effect {
-                Effect::Respond(_, Response { answer: Answer::Retry(reason), .. }) => {
-                    *self.counters.refusals.entry(reason).or_default() += 1
+                Effect::Respond(_, ref responses) => {
+                    for response in responses {
+                        if let Answer::Retry(reason) = response.answer {
+                            *self.counters.refusals.entry(reason).or_default() += 1
+                        }
+                    }
                 }
                 Effect::Note(Note::Handoff { handoff, stage }) => self.reach(handoff, stage, now),
                 Effect::Note(Note::Leads { .. }) => self.counters.elections_won += 1,

@@ -16,10 +16,11 @@ pub(crate) enum Caller {
     Overlay(Addr, u64),
 }
 
-pub(crate) struct ClientResponse {
+/// A turn's answers to one client, for one token.
+pub(crate) struct ClientFrame {
     pub client: ClientId,
     pub token: TokenId,
-    pub response: Response,
+    pub responses: Vec<Response>,
 }
 
 /// The most bulky messages in one packet. Entries, slices and parcels may be megabytes each, and this many seldom need
@@ -32,7 +33,11 @@ const PACKET_MESSAGES: usize = 1024;
 pub(crate) struct Output {
     pub effects: Vec<Effect>,
     messages: BTreeMap<Addr, Vec<PeerMessage>>,
-    pub responses: Vec<ClientResponse>,
+    pub frames: Vec<ClientFrame>,
+    /// The place of each in `frames`, and of the one that was last added to.
+    #[expect(clippy::disallowed_types, reason = "the node numbers its clients, and it makes their tokens")]
+    frame_places: rustc_hash::FxHashMap<(ClientId, TokenId), usize>,
+    last_frame: usize,
     overlay_responses: Vec<(Addr, Response)>,
 }
 
@@ -48,11 +53,21 @@ impl Output {
         self.messages.entry(to.clone()).or_default().extend(messages);
     }
 
+    #[inline]
+    fn frame(&mut self, client: ClientId, token: TokenId) -> &mut Vec<Response> {
+        if self.frames.get(self.last_frame).is_none_or(|frame| (frame.client, frame.token) != (client, token)) {
+            self.last_frame = *self.frame_places.entry((client, token)).or_insert_with(|| {
+                self.frames.push(ClientFrame { client, token, responses: Vec::new() });
+                self.frames.len() - 1
+            });
+        }
+        &mut self.frames[self.last_frame].responses
+    }
+
+    #[inline]
     pub fn answer(&mut self, caller: Caller, answer: Answer) {
         match caller {
-            Caller::Client(client, token, id) => {
-                self.responses.push(ClientResponse { client, token, response: Response::new(id, answer) })
-            }
+            Caller::Client(client, token, id) => self.frame(client, token).push(Response::new(id, answer)),
             Caller::Node(addr, id) => self.send(&addr, PeerMessage::Response(Response::new(id, answer))),
             Caller::Overlay(addr, id) => self.overlay_responses.push((addr, Response::new(id, answer))),
         }
@@ -64,7 +79,7 @@ impl Output {
             PeerMessage::Response(response) => Some(response),
             _ => None,
         });
-        let responses = self.responses.iter_mut().map(|it| &mut it.response).chain(to_nodes);
+        let responses = self.frames.iter_mut().flat_map(|frame| &mut frame.responses).chain(to_nodes);
         for Response { answer, .. } in responses.chain(self.overlay_responses.iter_mut().map(|it| &mut it.1)) {
             use Answer::{
                 Account, Audited, Found, HoldIsOpen, NotOpen, Opened, OpenerForgotten, Paid, Released, UnknownCurrency,
@@ -118,6 +133,8 @@ impl Output {
                 self.effects.push(Effect::Send(to.clone(), packet(&to, std::mem::replace(&mut messages, rest))));
             }
         }
-        self.effects.extend(self.responses.drain(..).map(|it| Effect::Respond(it.client, it.response)));
+        self.frame_places.clear();
+        let frames = self.frames.drain(..).filter(|frame| !frame.responses.is_empty());
+        self.effects.extend(frames.map(|frame| Effect::Respond(frame.client, frame.responses)));
     }
 }

@@ -40,8 +40,8 @@ impl BatchTimer {
         self.commit_time = (self.commit_time * 63 + took.min(MAX_COUNTED_COMMIT)) / 64;
     }
 
-    pub fn count_request(&mut self, now: Duration) {
-        self.drained_at = (self.drained_at.max(now) + BUSY_GAP).min(now + 2 * BURST * BUSY_GAP);
+    pub fn count_requests(&mut self, count: usize, now: Duration) {
+        self.drained_at = (self.drained_at.max(now) + BUSY_GAP * count as u32).min(now + 2 * BURST * BUSY_GAP);
     }
 
     pub fn is_busy(&self) -> bool {
@@ -80,9 +80,9 @@ mod tests {
     /// The beats, in microseconds, in 6 ms after a second of one request every `gap` microseconds from `start`.
     fn beats(start: u64, gap: usize, commit: Duration) -> Vec<u128> {
         let (mut timer, mut beats) = (BatchTimer::default(), Vec::new());
-        (0..1000).for_each(|_| timer.count_request(Duration::ZERO));
+        (0..1000).for_each(|_| timer.count_requests(1, Duration::ZERO));
         for now in (start..1_100_000).step_by(gap).map(Duration::from_micros) {
-            timer.count_request(now);
+            timer.count_requests(1, now);
             if timer.next(now) <= now {
                 timer.record_proposal(now);
                 timer.committed(commit);

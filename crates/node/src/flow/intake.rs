@@ -29,8 +29,8 @@ impl Intake {
         }
     }
 
-    pub fn count_request(&mut self) {
-        self.taken += 1;
+    pub fn count_requests(&mut self, count: usize) {
+        self.taken += count;
     }
 
     pub fn limit(&self) -> usize {
@@ -47,7 +47,7 @@ mod tests {
         let (mut intake, mut now) = (Intake::default(), Duration::ZERO);
         for _ in 0..3 {
             let limit = intake.limit();
-            (0..limit).for_each(|_| intake.count_request());
+            (0..limit).for_each(|_| intake.count_requests(1));
             now += cost * limit as u32;
             intake.begin_turn(now);
         }

@@ -17,7 +17,7 @@ use super::{
     delay::QueueingDelay,
     timeouts::{REACTION_TIME, SPACING_INTERVAL, TARGET_DELAY},
 };
-use crate::env::output::ClientResponse;
+use crate::env::output::ClientFrame;
 
 /// A frame with this many answers has nothing to gain by a pause. Admission control alone limits such callers.
 const FULL_FRAME: usize = 32;
@@ -58,7 +58,7 @@ struct Schedule {
 
 impl Pacing {
     /// Sets the pause in each of a turn's answers.
-    pub fn pace(&mut self, responses: &mut [ClientResponse], delay: &QueueingDelay, now: Duration) {
+    pub fn pace(&mut self, frames: &mut [ClientFrame], delay: &QueueingDelay, now: Duration) {
         if self.schedules.is_empty() {
             self.in_full_frames = 0.0;
             self.reviewed = now;
@@ -68,13 +68,12 @@ impl Pacing {
         } else if now >= self.reviewed + SPACING_INTERVAL {
             self.review(delay, now);
         }
-        responses.sort_by_key(|it| (it.client, it.token));
-        for frame in responses.chunk_by_mut(|one, other| (one.client, one.token) == (other.client, other.token)) {
-            if frame.len() >= FULL_FRAME {
-                self.in_full_frames += frame.len() as f32;
-            } else if delay.is_congested() || self.schedules.contains_key(&frame[0].token) {
-                let pause = self.schedules.entry(frame[0].token).or_default().book(frame.len(), now);
-                frame.iter_mut().for_each(|it| it.response.pause_ms = pause.as_millis() as u16);
+        for ClientFrame { token, responses, .. } in frames.iter_mut().filter(|frame| !frame.responses.is_empty()) {
+            if responses.len() >= FULL_FRAME {
+                self.in_full_frames += responses.len() as f32;
+            } else if delay.is_congested() || self.schedules.contains_key(token) {
+                let pause = self.schedules.entry(*token).or_default().book(responses.len(), now);
+                responses.iter_mut().for_each(|response| response.pause_ms = pause.as_millis() as u16);
             }
         }
     }

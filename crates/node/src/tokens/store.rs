@@ -235,7 +235,7 @@ impl Tokens {
             (_, &Caller::Client(client, _, id)) => {
                 self.learn(token, env);
                 let answer = Answer::TokenPut(hints.nodes().iter().filter(|_| is_news).cloned().collect());
-                return env.wal.after_sync(Effect::Respond(client, Response::new(id, answer)));
+                return env.wal.after_sync(Effect::Respond(client, vec![Response::new(id, answer)]));
             }
         };
         env.output.answer(caller, refusal);
@@ -415,9 +415,11 @@ mod tests {
             Op::Admin(AdminOp::PutTokenAt("n1".into(), token(2, false).into(), NodesDigest::default())),
         );
         let request = Request { token: token(1, true).fingerprint.into(), ..put };
-        node.handle(Now::default(), Event::Request(ClientId(1), request));
+        node.handle(Now::default(), Event::Requests(ClientId(1), vec![request]));
         let denial = Response::new(1, Answer::Denied(wire::Denial::Revoked));
-        assert!(node.turn(Now::default()).any(|effect| matches!(effect, Effect::Respond(_, it) if it == denial)));
+        assert!(
+            node.turn(Now::default()).any(|effect| matches!(effect, Effect::Respond(_, it) if it == [denial.clone()]))
+        );
         assert_eq!(node.tokens.all().count(), 1);
     }
 
@@ -468,14 +470,14 @@ mod tests {
                 NodesDigest::of(&["n1".into(), "n2".into()].into()),
             )),
         );
-        node.handle(Now::default(), Event::Request(ClientId(1), revoke));
-        let names_it = |effect: &Effect| matches!(effect, Effect::Respond(_, Response { answer: Answer::TokenPut(nodes), .. }) if nodes.contains(&"new".into()));
+        node.handle(Now::default(), Event::Requests(ClientId(1), vec![revoke]));
+        let names_it = |effect: &Effect| matches!(effect, Effect::Respond(_, it) if matches!(&it[..], [Response { answer: Answer::TokenPut(nodes), .. }] if nodes.contains(&"new".into())));
         assert!((0..2).any(|_| turn(&mut node, &mut Recovery::default()).iter().any(names_it)));
 
         let all = NodesDigest::of(&["n1", "n2", "new"].map(Addr::from).into());
         let revoke = Request::new(2, false, Op::Admin(AdminOp::PutTokenAt("n1".into(), token(2, true).into(), all)));
-        node.handle(Now::default(), Event::Request(ClientId(1), revoke));
-        let names_none = |effect: &Effect| matches!(effect, Effect::Respond(_, Response { answer: Answer::TokenPut(nodes), .. }) if nodes.is_empty());
+        node.handle(Now::default(), Event::Requests(ClientId(1), vec![revoke]));
+        let names_none = |effect: &Effect| matches!(effect, Effect::Respond(_, it) if matches!(&it[..], [Response { answer: Answer::TokenPut(nodes), .. }] if nodes.is_empty()));
         assert!((0..2).any(|_| turn(&mut node, &mut Recovery::default()).iter().any(names_none)));
     }
 

@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind};
 
 use access::{ConnectionPermit, Refusal, Tls, TokenState};
 use mio::{Interest, Registry, net::TcpStream};
-use node::{ClientId, Event};
+use node::ClientId;
 use wire::{
     Addr, AdminOp, Answer, Claim, ClusterId, DataOp, Denial, FrameError, Hello, Op, Request, RequestDecoder, Response,
     Scope, Unavailable,
@@ -156,8 +156,8 @@ impl Connection {
         self.reviews > REVIEWS_PER_FRAME || self.token().is_some_and(TokenState::must_disconnect)
     }
 
-    /// Delivers this connection's share of a pass, and returns how many bytes it decoded. After an error it must be closed.
-    pub fn receive(&mut self, auth: &Auth, buffer: &mut [u8], deliver: &mut impl FnMut(Event)) -> io::Result<usize> {
+    /// Adds this connection's share of a pass to `allowed`, and returns how many bytes it decoded. After an error it must be closed.
+    pub fn receive(&mut self, auth: &Auth, buffer: &mut [u8], allowed: &mut Vec<Request>) -> io::Result<usize> {
         let mut bytes = &[][..];
         if !self.has_backlog {
             bytes = self.unread.read(&self.socket, buffer)?;
@@ -175,6 +175,7 @@ impl Connection {
         let Caller::Client(permit) = &self.caller else { return Ok(0) };
         let (token, mut decoded, mut refusals) = (permit.token(), 0, 0);
         let is_unjudged = !requests.is_empty() && auth.keyring.cannot_judge(token);
+        allowed.reserve(requests.len());
         for (request, bytes) in requests {
             decoded += bytes;
             // A client must learn which cluster it has reached even when its token's rate is spent, so the first question is free.
@@ -187,7 +188,7 @@ impl Connection {
                 match token.permit(&request.op).and_then(|()| if is_free { Ok(()) } else { token.spend(weight) }) {
                     Ok(()) if is_unjudged && !request.op.is_for_recovery() => Answer::Retry(Unavailable::NoOwner),
                     Ok(()) => {
-                        deliver(Event::Request(self.id, Request { token: token.owner_of(&request), ..request }));
+                        allowed.push(Request { token: token.owner_of(&request), ..request });
                         continue;
                     }
                     Err(Denial::TooFast) => Answer::Retry(Unavailable::TooFast),

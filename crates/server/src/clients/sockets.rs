@@ -5,6 +5,7 @@
 //! has not. Either way a pass reads a bounded number of sockets, so clients cannot hold up a heartbeat.
 
 use std::{
+    collections::VecDeque,
     io,
     sync::{
         atomic::Ordering,
@@ -20,6 +21,7 @@ use wire::Response;
 use crate::{
     clients::{
         auth::Auth,
+        listener::Frame,
         worker::{Queues, Worker},
     },
     inbox::{Bell, InboxSender},
@@ -42,9 +44,9 @@ pub struct ClientSockets {
     /// None on a machine with one core.
     thread: Option<ClientThread>,
     queues: Queues,
-    /// The oldest batch of requests, once it has been seen.
-    next_batch: Option<Vec<Event>>,
-    unsent: Vec<(ClientId, Response)>,
+    /// What is left of the oldest batch of requests.
+    next_batch: VecDeque<Frame>,
+    unsent: Vec<(ClientId, Vec<Response>)>,
     /// The event loop's passes, in the present window.
     passes: Stopwatch,
     /// Its work for clients, since its utilization was last reported.
@@ -97,7 +99,7 @@ impl ClientSockets {
             worker: Some(Box::new(worker)),
             thread: (!has_one_core).then(|| ClientThread::spawn(to_loop)).transpose()?,
             queues,
-            next_batch: None,
+            next_batch: VecDeque::new(),
             unsent: Vec::new(),
             passes: Stopwatch::start(),
             inline: Stopwatch::start(),
@@ -129,24 +131,28 @@ impl ClientSockets {
 
     /// Whether requests have been read and not yet delivered.
     pub fn has_input(&mut self) -> bool {
-        self.next_batch = self.next_batch.take().or_else(|| self.queues.requests.try_recv().ok());
-        self.next_batch.is_some()
+        if self.next_batch.is_empty() {
+            self.next_batch = self.queues.requests.try_recv().unwrap_or_default().into();
+        }
+        !self.next_batch.is_empty()
     }
 
     /// Delivers one pass's requests, and no more than `limit`.
     pub fn deliver(&mut self, limit: usize, mut deliver: impl FnMut(Event)) {
         let mut taken = 0;
         while self.has_input() && taken < REQUESTS_PER_PASS.min(limit) {
-            let mut batch = self.next_batch.take().unwrap_or_default();
-            self.next_batch = (batch.len() > limit - taken).then(|| batch.split_off(limit - taken));
-            taken += batch.len();
-            batch.into_iter().for_each(&mut deliver);
+            let Some((client, mut requests)) = self.next_batch.pop_front() else { break };
+            if requests.len() > limit - taken {
+                self.next_batch.push_front((client, requests.split_off(limit - taken)));
+            }
+            taken += requests.len();
+            deliver(Event::Requests(client, requests));
         }
     }
 
-    /// Holds a response until [`ClientSockets::flush`].
-    pub fn respond(&mut self, client: ClientId, response: Response) {
-        self.unsent.push((client, response));
+    /// Holds responses until [`ClientSockets::flush`].
+    pub fn respond(&mut self, client: ClientId, responses: Vec<Response>) {
+        self.unsent.push((client, responses));
     }
 
     pub fn flush(&mut self) -> io::Result<()> {

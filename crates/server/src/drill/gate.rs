@@ -43,7 +43,7 @@ impl Gate {
 
     pub fn admit(&mut self, event: Event) -> Option<Event> {
         match event {
-            Event::Request(..) if self.faults.deaf_to_clients => None,
+            Event::Requests(..) if self.faults.deaf_to_clients => None,
             Event::Packet(from, _) if self.faults.deaf_to.contains(&from) => None,
             Event::Packet(from, packet) if self.faults.hold_replication => {
                 let (held, passed): (Vec<_>, _) = packet.messages.into_iter().partition(PeerMessage::is_replication);

@@ -419,7 +419,7 @@ impl World {
             (Party::Client(client), Party::Node(node), Message::Request(request)) => {
                 let request = Request { token: TokenId(client as u32 % TOKENS + 1), ..request };
                 if self.shape.capacity.frame_cost.is_zero() {
-                    self.hosts[node].tell(self.now, Event::Request(ClientId(client as u64), request));
+                    self.hosts[node].tell(self.now, Event::Requests(ClientId(client as u64), vec![request]));
                 } else {
                     self.hosts[node].fill_socket(self.now, ClientId(client as u64), request);
                 }

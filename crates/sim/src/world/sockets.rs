@@ -59,7 +59,7 @@ impl Sockets {
         let mut frames = 0;
         for (client, _) in self.ready.drain(..self.ready.len().min(READS_PER_TURN)) {
             let unread = self.unread.remove(&client).expect("a socket that is ready has input");
-            events.extend(unread.requests.into_iter().map(|request| Event::Request(client, request)));
+            events.extend(unread.requests.into_iter().map(|request| Event::Requests(client, vec![request])));
             frames += unread.frames;
         }
         frames
@@ -69,7 +69,7 @@ impl Sockets {
     pub fn hold_back(&mut self, limit: usize, since: Duration, events: &mut Vec<Event>) {
         let mut count = self.held.len();
         let is_behind = |event: &mut Event| {
-            let is_request = matches!(event, Event::Request(..));
+            let is_request = matches!(event, Event::Requests(..));
             count += usize::from(is_request);
             is_request && count > limit
         };
@@ -77,4 +77,18 @@ impl Sockets {
         events.splice(..0, self.held.drain(..self.held.len().min(limit)).map(|(event, _)| event));
         self.held.extend(behind.into_iter().map(|event| (event, since)));
     }
+}
+
+/// Until the node takes them, each request is an event of its own. This joins a client's payments and reads that follow each other.
+pub fn into_frames(events: impl Iterator<Item = Event>) -> Vec<Event> {
+    let mut events = Vec::from_iter(events);
+    events.dedup_by(|next, last| {
+        let (Event::Requests(client, frame), Event::Requests(next, more)) = (last, next) else { return false };
+        let joins = client == next && frame[0].op.is_routine() && more[0].op.is_routine();
+        if joins {
+            frame.append(more);
+        }
+        joins
+    });
+    events
 }
