@@ -196,7 +196,7 @@ impl Client {
         let routes = self.known_shards(STATUS_TIMEOUT.min(self.timeout)).await?;
         let members = BTreeSet::from_iter(routes.spans().flat_map(|(_, it)| it.roster.members()).map(|it| &it.addr));
         let (mut present, idle): (Vec<_>, Vec<_>) = others.iter().partition(|it| members.contains(&it.addr));
-        let machines = |nodes: &[&NodeRecord]| BTreeSet::from_iter(nodes.iter().map(|it| &it.machine)).len();
+        let machines = |nodes: &[&NodeRecord]| BTreeSet::from_iter(nodes.iter().map(|it| it.domain.machine())).len();
         if machines(&present) >= needed {
             return Ok(());
         }

@@ -12,7 +12,7 @@ pub fn config(index: usize) -> Config {
     let name = format!("n{index}");
     Config {
         addr: name[..].into(),
-        machine: name[..].into(),
+        domain: name[..].into(),
         name: name.into(),
         seeds: vec!["n0".into()],
         memory_bytes: 1 << 30,

@@ -23,6 +23,8 @@ pub struct Node {
     pub name: String,
     pub address: String,
     pub machine: String,
+    /// Its `--zone`, or null if it names none.
+    pub zone: Option<String>,
     /// `idle`: it holds nothing, and may be released. `draining`: it is drained, and not empty yet. `released`: it may be
     /// switched off, and serves again when it is next started. `dead`: it does not answer, which does no harm if it has no replicas.
     /// `withheld`: it runs, but cannot check your token, and so shows it nothing.
@@ -43,7 +45,8 @@ impl From<client::Node> for Node {
         Node {
             name: node.record.name.to_string(),
             address: node.record.addr.to_string(),
-            machine: node.record.machine.to_string(),
+            machine: node.record.domain.machine().into(),
+            zone: node.record.domain.zone().map(String::from),
             state: match node.state() {
                 NodeState::Serving => "serving",
                 NodeState::Idle => "idle",

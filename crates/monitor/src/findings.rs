@@ -346,9 +346,9 @@ fn short(status: &Status, survey: &Survey) -> Option<Finding> {
     let (short, missing) = (shards(status, is_short)?, names(status, is_short, |shard| shard.missing.clone())?);
     let running = survey.node_records.iter().filter(|record| survey.statuses.contains_key(&record.addr));
     let (drained, serving): (Vec<_>, Vec<_>) = running.partition(|record| record.intent == Intent::Drain);
-    let machines: HashSet<_> = serving.iter().map(|record| &record.machine).collect();
+    let machines: HashSet<_> = serving.iter().map(|record| record.domain.machine()).collect();
     let advice = if machines.len() < survey.cluster_config()?.replicas.into() {
-        let usable = drained.iter().filter(|record| !machines.contains(&record.machine));
+        let usable = drained.iter().filter(|record| !machines.contains(record.domain.machine()));
         match list(usable.map(|record| record.name.to_string()).collect()) {
             Some(drained) => {
                 format!("No machine is left to take a new copy. Undo the drain of {drained}, or add a machine.")
@@ -364,7 +364,7 @@ fn short(status: &Status, survey: &Survey) -> Option<Finding> {
 }
 
 fn shared_machines(status: &Status, survey: &Survey) -> Option<Finding> {
-    let machines: HashMap<&str, &str> = survey.up().map(|node| (&*node.name, &*node.machine)).collect();
+    let machines: HashMap<&str, &str> = survey.up().map(|node| (&*node.name, node.domain.machine())).collect();
     let shares = |shard: &Shard| {
         // A replica and its replacement may be on one node.
         let nodes = BTreeSet::from_iter(shard.replicas.iter().map(String::as_str));

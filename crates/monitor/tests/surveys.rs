@@ -41,7 +41,7 @@ async fn cluster(nodes: usize, off: usize, hints: Hints) -> (Client, Asked) {
             version: 1,
             intent: Intent::Serve,
             name: name.clone(),
-            machine: name,
+            domain: name[..].into(),
         });
         listeners.push(listener);
     }
@@ -105,7 +105,7 @@ fn status(node_record: &NodeRecord) -> NodeStatus {
         formats: wire::Formats::OF_THIS_BUILD,
         name: node_record.name.clone(),
         addr: node_record.addr.clone(),
-        machine: node_record.machine.clone(),
+        domain: node_record.domain.clone(),
         disk: DiskId(1),
         cluster_config: Some(ClusterConfig::new(ClusterId(1), 3, 14)),
         policy: Default::default(),
@@ -153,11 +153,11 @@ async fn a_crowd_of_impatient_viewers_costs_a_hundred_calls_a_second_and_an_empt
 
 /// To all keys, on the nodes after the first. Their replicas are numbered from `first_replica`.
 fn route(group: u64, epoch: u64, version: u64, first_replica: u64, node_records: &[NodeRecord]) -> Vec<Arc<Route>> {
-    let member = |(id, NodeRecord { name, addr, machine, .. })| Member {
+    let member = |(id, NodeRecord { name, addr, domain, .. })| Member {
         replica: ReplicaId(id),
         name,
         addr,
-        machine,
+        domain,
         disk: DiskId(1),
         boot: Boot(1),
     };

@@ -3,15 +3,15 @@
 use std::{sync::Arc, time::Duration};
 
 use ledger::HashSecret;
-use wire::{Addr, Boot, DiskId, Formats};
+use wire::{Addr, Boot, DiskId, FailureDomain, Formats};
 
 #[derive(Clone, Debug)]
 pub struct Config {
     pub name: Arc<str>,
     /// Where others reach this node.
     pub addr: Addr,
-    /// Nodes with the same label never hold two voters of one group.
-    pub machine: Arc<str>,
+    /// Its machine and its zone.
+    pub domain: FailureDomain,
     /// Nodes to join through.
     pub seeds: Vec<Addr>,
     /// The memory that this node may use.

@@ -27,11 +27,11 @@ pub fn packet(messages: Vec<PeerMessage>) -> Packet {
 }
 
 pub fn config(name: &str) -> Config {
-    let (name, addr, machine) = (name.into(), name.into(), name.into());
+    let (name, addr, domain) = (name.into(), name.into(), name.into());
     Config {
         name,
         addr,
-        machine,
+        domain,
         seeds: Vec::new(),
         memory_bytes: 0,
         entropy: 0,

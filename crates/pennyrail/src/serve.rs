@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use archive::Location;
 use node::{Config, Limits};
 use server::{ArchivePlace, DataFolder, Options};
-use wire::{Addr, ClusterId, Formats};
+use wire::{Addr, ClusterId, FailureDomain, Formats};
 
 use crate::typed;
 
@@ -100,6 +100,9 @@ pub struct Whereabouts {
     /// Nodes with the same label fail together, so they never hold two copies of a shard [default: the host's name]
     #[arg(long, value_name = "LABEL", value_parser = typed::word)]
     machine: Option<String>,
+    /// This node's zone. Given three zones, none holds most of the copies of any shard
+    #[arg(long, value_name = "NAME", value_parser = typed::zone)]
+    zone: Option<String>,
     /// Where history is kept, the same for every node: a shared folder, s3://BUCKET/PREFIX or
     /// http(s)://HOST/BUCKET/PREFIX, with credentials in AWS_* [default: a folder beside the data folder]
     #[arg(long, value_name = "PLACE", env = "PENNYRAIL_ARCHIVE", value_parser = typed::archive)]
@@ -135,7 +138,7 @@ impl Whereabouts {
         ensure!(!everywhere, "others cannot connect to {addr}; give --advertise this machine's name or address");
         Ok(Config {
             name: self.name.as_deref().unwrap_or(addr.as_str()).into(),
-            machine: self.machine.clone().unwrap_or_else(server::host_name).into(),
+            domain: FailureDomain::new(&self.machine.clone().unwrap_or_else(server::host_name), self.zone.as_deref()),
             addr,
             seeds: Vec::new(),
             memory_bytes: server::memory_bytes(),

@@ -22,6 +22,12 @@ pub fn word(text: &str) -> Result<String> {
     Ok(text.trim().into())
 }
 
+pub fn zone(text: &str) -> Result<String> {
+    let name = word(text)?;
+    ensure!(!name.contains(char::is_whitespace), "a zone's name has no spaces");
+    Ok(name)
+}
+
 pub fn address(text: &str) -> Result<Addr> {
     let text = text.trim();
     ensure!(!text.contains("://"), "an address is a host and a port, such as 10.0.0.1:7100, and not a URL");

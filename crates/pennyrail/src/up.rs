@@ -30,6 +30,9 @@ pub struct Args {
     /// Processes [default: 3, or as many as the backup has copies of each shard]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     nodes: Option<u16>,
+    /// Deal the nodes of a new cluster out in turn to the zones z1 to zN
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    zones: Option<u16>,
     /// Shards that a new cluster starts with
     #[arg(long, value_name = "K", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=1 << server::MAX_DEPTH))]
     shards: u16,
@@ -53,9 +56,10 @@ impl Args {
     pub fn run(self) -> Result<()> {
         let stop = server::stop_signal()?;
         let replicas = self.replicas()?;
-        let nodes = self.nodes.unwrap_or(NODES.max(replicas.into()));
+        let nodes = self.nodes.unwrap_or(NODES.max(replicas.into()).max(self.zones.unwrap_or(0)));
         let mut cluster = Cluster::start(&Plan {
             replicas,
+            zones: self.zones.unwrap_or(0),
             base_port: Some(self.base_port.unwrap_or(BASE_PORT)),
             archive: self.archive.clone(),
             restore: self.source.get(),
@@ -67,6 +71,11 @@ impl Args {
             self.nodes.is_none_or(|asked| nodes == usize::from(asked))
                 && self.base_port.is_none_or(|port| port == base_port),
             "this cluster was founded with --nodes {nodes} --base-port {base_port}; leave those out, or use a new folder"
+        );
+        ensure!(
+            self.zones.is_none_or(|asked| asked == cluster.zones()),
+            "this cluster was founded with {} zones; leave out --zones, or use a new folder",
+            cluster.zones()
         );
         if cluster.founded && self.source.get().is_some() {
             await_copies(&mut cluster, &stop)?;

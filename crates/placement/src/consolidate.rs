@@ -86,7 +86,7 @@ impl Consolidation {
                 && node.steady_heat.is_none_or(|heat| stays_cool(node, heat))
         };
         // Whatever the source leads will be led by one of the voters that stay.
-        let mut staying = others.iter().filter(|node| need.avoid.contains(&node.machine));
+        let mut staying = others.iter().filter(|node| need.avoid.contains(&node.domain));
         let can_be_led =
             source.leader_load == 0 || staying.any(|node| node.steady_heat.is_some_and(|heat| stays_cool(node, heat)));
         let fullest = others.iter().filter(has_room).max_by_key(|node| rank(node))?;

@@ -48,15 +48,16 @@ impl<'a> Copysets<'a> {
         routes.sort_by_key(|(span, _)| number(*span));
         for (_, route) in routes {
             let voters = route.roster.voters.iter().filter(|voter| Some(voter.replica) != route.roster.leaving);
-            let set: Vec<Node> =
-                voters.map(|voter| Node { addr: &voter.addr, machine: voter.present_machine(view.records) }).collect();
+            let set: Vec<Node> = voters
+                .map(|voter| Node { addr: &voter.addr, machine: voter.present_domain(view.records).machine() })
+                .collect();
             if set.len() == replicas && set.iter().all(|node| free.contains(node.addr)) {
                 set.iter().for_each(|node| _ = free.remove(node.addr));
                 sets.push(set);
             }
         }
 
-        let node = |addr: &'a Addr| Node { addr, machine: &view.records[addr].machine };
+        let node = |addr: &'a Addr| Node { addr, machine: view.records[addr].domain.machine() };
         let mut free = Vec::from_iter(free);
         if view.is_large() {
             free.sort_by_cached_key(|addr| addr.as_str().bytes().fold(0, |hash, byte| mix(hash ^ u64::from(byte))));
@@ -150,7 +151,7 @@ mod tests {
     fn nodes_on_one_machine_are_kept_apart() {
         let mut it = Fixture::new();
         it.world.join("ghi");
-        it.world.records.get_mut(&"e".into()).unwrap().machine = "d".into();
+        it.world.records.get_mut(&"e".into()).unwrap().domain = "d".into();
         assert_eq!(sets(&it), ["abc", "dfg", "ehi"]);
     }
 

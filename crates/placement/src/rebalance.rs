@@ -167,7 +167,7 @@ fn reason_to_vacate(voter: &Member, view: &View) -> Option<MoveReason> {
 
 /// A follower on another voter's machine, which it can be once a node has started with another label.
 fn sharing_a_machine<'a>(voters: &'a [Member], view: &View) -> Option<&'a Member> {
-    let machine = |voter: &'a Member| voter.present_machine(view.records).clone();
+    let machine = |voter: &'a Member| voter.present_domain(view.records).clone();
     let shares = |voter: &&'a Member| voters.iter().any(|other| other != *voter && machine(other) == machine(voter));
     voters.iter().filter(|voter| voter.addr != *view.addr).find(shares)
 }

@@ -3,7 +3,7 @@
 //!
 //! **Invariant:** no two chosen nodes share a machine with each other, or with a replica that the group keeps.
 
-use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use rand::{
     Rng,
@@ -24,8 +24,8 @@ use crate::{
 
 /// A new replica on `node`, under an id that has never been used.
 pub fn new_member(node: NodeCapacity, rng: &mut impl Rng) -> Member {
-    let NodeCapacity { name, addr, machine, disk, boot, .. } = node;
-    Member { replica: ReplicaId(rng.random_range(1..=u64::MAX)), name, addr, machine, disk, boot }
+    let NodeCapacity { name, addr, domain, disk, boot, .. } = node;
+    Member { replica: ReplicaId(rng.random_range(1..=u64::MAX)), name, addr, domain, disk, boot }
 }
 
 /// The candidates for the new group of a split.
@@ -156,7 +156,7 @@ pub struct Need {
     /// The accounts that it will hold.
     pub(crate) accounts: u64,
     /// The machines that hold the group's other replicas. It is empty for the leader of a new group.
-    pub(crate) avoid: Vec<Arc<str>>,
+    pub(crate) avoid: Vec<wire::FailureDomain>,
     /// Tiers of nodes, best first. A node in an earlier tier is chosen however much work it has.
     preferred: Vec<Vec<Addr>>,
 }
@@ -168,7 +168,7 @@ impl Need {
     /// prefers, in this order: its own copyset; a spare node that another of them has chosen already; the spare nodes,
     /// in address order from their own; and one other copyset, whose members share the load.
     pub fn replacement(staying: &[&Member], accounts: u64, view: &View) -> Need {
-        let avoid = staying.iter().map(|voter| voter.present_machine(view.records).clone()).collect();
+        let avoid = staying.iter().map(|voter| voter.present_domain(view.records).clone()).collect();
         let Some(anchor) = staying.iter().map(|voter| &voter.addr).min() else {
             return Need { accounts, avoid, preferred: Vec::new() };
         };
@@ -210,7 +210,7 @@ impl Need {
     }
 
     pub fn allows(&self, node: &NodeCapacity) -> bool {
-        node.condition != Condition::Leaving && !self.avoid.contains(&node.machine)
+        node.condition != Condition::Leaving && !self.avoid.contains(&node.domain)
     }
 
     pub fn fits(&self, node: &NodeCapacity) -> bool {
@@ -220,7 +220,7 @@ impl Need {
     /// Adds to `chosen` until it has `count` nodes, or no other is allowed.
     fn fill(mut self, mut chosen: Vec<NodeCapacity>, count: usize, answers: &[NodeCapacity]) -> Vec<NodeCapacity> {
         while chosen.len() < count {
-            self.avoid = chosen.iter().map(|node| node.machine.clone()).collect();
+            self.avoid = chosen.iter().map(|node| node.domain.clone()).collect();
             let Some(node) = self.choose(answers) else { break };
             chosen.push(node.clone());
         }
@@ -289,7 +289,7 @@ mod tests {
 
     #[test]
     fn replicas_never_share_a_machine_or_go_to_a_leaving_node() {
-        assert_eq!(split("abcd", only("c", |node| node.machine = "b".into())).unwrap(), "abd");
+        assert_eq!(split("abcd", only("c", |node| node.domain = "b".into())).unwrap(), "abd");
         assert_eq!(split("abcd", only("a", |node| node.condition = Condition::Leaving)).unwrap(), "bcd");
     }
 

@@ -43,7 +43,7 @@ pub fn capacity(name: &str) -> NodeCapacity {
     NodeCapacity {
         name: name.into(),
         addr: name.into(),
-        machine: name.into(),
+        domain: name.into(),
         disk: DiskId(0),
         boot: Boot(0),
         condition: Condition::Fit,
@@ -107,7 +107,7 @@ impl World {
     /// Adds a node for each letter, on a machine of its own.
     pub fn join(&mut self, nodes: &str) {
         for letter in nodes.chars() {
-            let NodeCapacity { addr, name, machine, .. } = capacity(&letter.to_string());
+            let NodeCapacity { addr, name, domain, .. } = capacity(&letter.to_string());
             self.nodes.insert(addr.clone());
             self.records.insert(
                 addr.clone(),
@@ -116,7 +116,7 @@ impl World {
                     version: 1,
                     intent: Intent::Serve,
                     name,
-                    machine,
+                    domain,
                     formats: wire::Formats::OF_THIS_BUILD,
                 },
             );

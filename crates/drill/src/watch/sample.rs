@@ -17,7 +17,14 @@ pub fn addr(node: u64) -> Addr {
 pub fn roster(nodes: RangeInclusive<u64>) -> Roster {
     let member = |node| {
         let (replica, disk, name) = (ReplicaId(node), DiskId(node), format!("n{node}"));
-        Member { replica, name: name.as_str().into(), addr: addr(node), machine: name.into(), disk, boot: Boot(node) }
+        Member {
+            replica,
+            name: name.as_str().into(),
+            addr: addr(node),
+            domain: name.as_str().into(),
+            disk,
+            boot: Boot(node),
+        }
     };
     Roster::of(nodes.map(member).collect())
 }
@@ -28,7 +35,7 @@ pub fn status(node: u64, disk: u64) -> Fact {
         formats: wire::Formats::OF_THIS_BUILD,
         name: format!("n{node}").into(),
         addr: addr(node),
-        machine: format!("n{node}").into(),
+        domain: format!("n{node}").as_str().into(),
         disk: DiskId(disk),
         cluster_config: None,
         policy: Policy::default(),

@@ -135,7 +135,7 @@ mod tests {
     fn accepts_invitation(mut node: Node, reaches_archive: bool) -> bool {
         let (disk, boot) = (testing::IDENTITY.disk, testing::IDENTITY.boot);
         let member =
-            Member { replica: ReplicaId(1), name: "n1".into(), addr: "n1".into(), machine: "n1".into(), disk, boot };
+            Member { replica: ReplicaId(1), name: "n1".into(), addr: "n1".into(), domain: "n1".into(), disk, boot };
         let (roster, birth) = (Roster::of(vec![member.clone()]), Birth::Blank { anchor: Key(0), epoch: Epoch(1) });
         let create = PeerMessage::Create(Box::new(Create { member, group: GroupId(1), roster, birth }));
         node.handle(
@@ -155,8 +155,8 @@ mod tests {
     #[test]
     fn a_member_that_knows_of_its_drain_takes_no_replica() {
         for intent in [Intent::Serve, Intent::Drain] {
-            let Config { addr, name, machine, formats, .. } = testing::config("n1");
-            let own = NodeRecord { addr, version: 1, intent, name, machine, formats };
+            let Config { addr, name, domain, formats, .. } = testing::config("n1");
+            let own = NodeRecord { addr, version: 1, intent, name, domain, formats };
             let node = member(&[encode(&Record::Node(own))], [ArchiveResult::Checked(Ok(()))]);
             assert_eq!(accepts_invitation(node, true), intent == Intent::Serve);
         }

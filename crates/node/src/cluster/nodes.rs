@@ -8,7 +8,7 @@
 //! creates no replica, whatever any record says. Nor does it while an offer to be released may still be accepted. So stopping
 //! a released node never takes a vote from any group.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::collections::BTreeSet;
 
 use wire::{Addr, Answer, Intent, Member, NodeRecord};
 
@@ -38,8 +38,8 @@ impl Hints {
         self.node_records().get(node).map_or(Intent::Serve, |node_record| node_record.intent)
     }
 
-    pub fn machine_of<'a>(&'a self, member: &'a Member) -> &'a Arc<str> {
-        member.present_machine(self.node_records())
+    pub fn machine_of<'a>(&'a self, member: &'a Member) -> &'a str {
+        member.present_domain(self.node_records()).machine()
     }
 
     pub fn current_node_records(&self) -> impl Iterator<Item = &NodeRecord> {
@@ -62,7 +62,7 @@ impl Hints {
                 Intent::Serve | Intent::Released | Intent::Removed => Intent::Serve,
             },
             name: config.name.clone(),
-            machine: config.machine.clone(),
+            domain: config.domain.clone(),
             formats: config.formats,
         };
         if known != Some(&node_record) {
@@ -147,9 +147,9 @@ impl Hints {
             BTreeSet::from_iter(self.routes().spans().flat_map(|(_, it)| it.roster.members()).map(|it| &it.addr));
         let serving = self.node_records().values().filter(|record| record.intent == Intent::Serve).cloned();
         let (busy, spares): (Vec<_>, Vec<_>) = serving.partition(|record| members.contains(&record.addr));
-        let mut machines = BTreeSet::from_iter(busy.into_iter().map(|record| record.machine));
+        let mut machines = BTreeSet::from_iter(busy.into_iter().map(|record| record.domain));
         for spare in spares {
-            if machines.len() < env.cluster_config().replicas.into() && machines.insert(spare.machine.clone()) {
+            if machines.len() < env.cluster_config().replicas.into() && machines.insert(spare.domain.clone()) {
                 self.adopt_node_record(NodeRecord { version: spare.version.max(least_version), ..spare }, env);
             }
         }
@@ -169,7 +169,7 @@ impl Hints {
             .node_records()
             .values()
             .filter(|other| other.intent == Intent::Serve && other.addr != node_record.addr);
-        let machines = others.map(|other| &other.machine).collect::<BTreeSet<_>>().len();
+        let machines = others.map(|other| other.domain.machine()).collect::<BTreeSet<_>>().len();
         let (name, replicas) = (&node_record.name, env.cluster_config().replicas);
         (machines < replicas.into()).then(|| {
             format!("each shard needs {replicas} machines, and without {name} there are {machines}; add one first")

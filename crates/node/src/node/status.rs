@@ -13,7 +13,7 @@ impl Node {
         NodeCapacity {
             name: config.name.clone(),
             addr: config.addr.clone(),
-            machine: config.machine.clone(),
+            domain: config.domain.clone(),
             disk: identity.disk,
             boot: identity.boot,
             // No leader then chooses it. It stays ready, and keeps the replicas that it has.
@@ -34,7 +34,7 @@ impl Node {
         NodeStatus {
             name: cx.env.config.name.clone(),
             addr: cx.env.config.addr.clone(),
-            machine: cx.env.config.machine.clone(),
+            domain: cx.env.config.domain.clone(),
             disk: cx.env.identity.disk,
             cluster_config: cx.env.cluster_config,
             format: cx.env.format,

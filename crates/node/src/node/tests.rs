@@ -20,9 +20,9 @@ fn trust_everything(node: &mut Node) -> u32 {
 /// In an earlier boot, so that it starts unvouched.
 fn member(replica: u64) -> Member {
     let name = format!("n{replica}");
-    let (addr, machine) = (name.as_str().into(), name.as_str().into());
+    let (addr, domain) = (name.as_str().into(), name.as_str().into());
     let (replica, disk) = (ReplicaId(replica), testing::IDENTITY.disk);
-    Member { replica, name: name.into(), addr, machine, disk, boot: Boot(1) }
+    Member { replica, name: name.into(), addr, domain, disk, boot: Boot(1) }
 }
 
 fn roster(version: u64, voters: [u64; 3], learner: Option<u64>) -> Roster {

@@ -54,7 +54,7 @@ fn founder(config: &Config, identity: Identity, rng: &mut SmallRng) -> Member {
         replica: ReplicaId(rng.random_range(1..=u64::MAX)),
         name: config.name.clone(),
         addr: config.addr.clone(),
-        machine: config.machine.clone(),
+        domain: config.domain.clone(),
         disk: identity.disk,
         boot: identity.boot,
     }

@@ -39,7 +39,7 @@ impl Members<'_> {
     }
 
     fn machine_of(&self, node: &Addr) -> Option<Arc<str>> {
-        Some(self.records.get(node)?.machine.clone())
+        Some(self.records.get(node)?.domain.machine().into())
     }
 }
 
@@ -95,7 +95,7 @@ impl Check {
 
     fn begin(others: BTreeSet<Addr>, is_wide: bool, members: &Members, env: &mut Env) -> Check {
         let mut panel = BTreeMap::from_iter(others.iter().map(|node| (node.clone(), members.machine_of(node))));
-        panel.insert(env.config.addr.clone(), Some(env.config.machine.clone()));
+        panel.insert(env.config.addr.clone(), Some(env.config.domain.machine().into()));
         let mut check = Check { began: env.now, is_wide, panel, asked: BTreeMap::new(), answers: BTreeMap::new() };
         others.iter().for_each(|node| check.ask(node, env));
         check
@@ -152,7 +152,7 @@ impl Check {
 
     /// The answers, and the node's own reading. Where the nodes of one machine say the same, only one of them counts.
     pub fn readings(&self, own: Reading, members: &Members, env: &Env) -> Vec<Reading> {
-        let mut distinct = vec![(own, Some(env.config.machine.clone()))];
+        let mut distinct = vec![(own, Some(env.config.domain.machine().into()))];
         for (node, answer) in &self.answers {
             let (new, machine) = (answer.at(own.wall.low), members.machine_of(node));
             let says_it = |other: &Reading| {

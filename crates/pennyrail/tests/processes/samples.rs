@@ -205,7 +205,7 @@ fn replay(folder: &Path) -> Node {
     let config = Config {
         name: "n1".into(),
         addr: "n1".into(),
-        machine: "n1".into(),
+        domain: "n1".into(),
         seeds: Vec::new(),
         memory_bytes: 1 << 30,
         entropy: 0,

@@ -59,7 +59,7 @@ pub fn route(term: u64, voters: [usize; 3]) -> Arc<Route> {
         replica: ReplicaId(node as u64 + 1),
         name: addr(node).as_str().into(),
         addr: addr(node),
-        machine: addr(node).as_str().into(),
+        domain: addr(node).as_str().into(),
         disk: DiskId(0),
         boot: Boot(0),
     };

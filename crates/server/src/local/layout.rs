@@ -24,6 +24,8 @@ const FILE: &str = "layout.json";
 pub struct Layout {
     cluster: u64,
     nodes: u16,
+    #[serde(default)]
+    pub zones: u16,
     pub replicas: u8,
     pub base_port: u16,
     /// With none, a folder beside the nodes' own, wherever those are now.
@@ -52,13 +54,15 @@ impl Layout {
             None => ports::reserve_any(nodes.saturating_mul(2))?,
         };
         let layout =
-            Layout { cluster: rand::random(), nodes, replicas, base_port, archive, restored_from }.checked()?;
+            Layout { cluster: rand::random(), nodes, zones: plan.zones, replicas, base_port, archive, restored_from }
+                .checked()?;
         ports::ensure_free(base_port..base_port + 2 * nodes)?;
         Ok((layout, reservation))
     }
 
     fn checked(self) -> Result<Layout> {
         ensure!(self.nodes > 0 && self.replicas > 0, "a cluster needs at least one node and one replica");
+        ensure!(self.zones <= self.nodes, "{} nodes cannot fill {} zones; give more --nodes", self.nodes, self.zones);
         ensure!(self.base_port > 0, "--base-port cannot be 0");
         let last_port = u32::from(self.base_port) + 2 * u32::from(self.nodes);
         ensure!(last_port < u16::MAX.into(), "the ports would run past 65535; use fewer nodes or a lower --base-port");
@@ -79,6 +83,7 @@ impl Layout {
             flag("data", data.display().to_string());
             flag("name", name.clone());
             flag("machine", name.clone());
+            self.zone(i).into_iter().for_each(|zone| flag("zone", zone));
             flag("listen", addr(i));
             flag("http", http.clone());
             flag("credentials", authority(dir).node().display().to_string());
@@ -89,9 +94,22 @@ impl Layout {
             flag("cluster", format!("{:016x}", self.cluster));
             (1..=self.nodes).filter(|&seed| seed != i).take(4).for_each(|seed| flag("join", addr(seed)));
             command.extend(plan.drill.then(|| "--drill".into()));
-            Process::new(name, Addr::from(&addr(i)[..]), format!("{scheme}://{http}"), data, command, own.clone())
+            Process::new(
+                name,
+                self.zone(i),
+                Addr::from(&addr(i)[..]),
+                format!("{scheme}://{http}"),
+                data,
+                command,
+                own.clone(),
+            )
         };
         (1..=self.nodes).map(process).collect()
+    }
+
+    /// That of the node with this number, counted from 1.
+    fn zone(&self, node: u16) -> Option<String> {
+        Some(format!("z{}", (node - 1).checked_rem(self.zones)? + 1))
     }
 
     fn archive(&self, dir: &Path) -> String {
@@ -121,6 +139,7 @@ impl Layout {
         let first = &nodes[0];
         let mut init = Command::new(&first.command[0]);
         init.args(["init", "--no-autoscale", "--name", &first.name, "--machine", &first.name])
+            .args(first.zone.iter().flat_map(|zone| ["--zone", zone]))
             .args(["--listen", first.addr.as_str(), "--replicas", &self.replicas.to_string()])
             .args(["--archive", &self.archive(dir)])
             .args(["--cluster", &format!("{:016x}", self.cluster), "--data"])

@@ -44,6 +44,8 @@ pub struct Plan {
     /// Holds the folders `n1`, `n2`, ... and the logs `n1.log`, `n2.log`, ...
     pub dir: PathBuf,
     pub nodes: usize,
+    /// The nodes are dealt out in turn to the zones `z1`, `z2`, ... With 0, they name no zone.
+    pub zones: u16,
     /// No more than `nodes` are used.
     pub replicas: u8,
     /// Each node takes two ports from here up: one for frames, and the next for HTTP. With none, any free ports.
@@ -70,6 +72,7 @@ impl Plan {
             program: program.into(),
             dir,
             nodes,
+            zones: 0,
             replicas: 3,
             base_port,
             archive,
@@ -158,12 +161,17 @@ impl Cluster {
         self.layout.base_port
     }
 
+    pub fn zones(&self) -> u16 {
+        self.layout.zones
+    }
+
     /// Writes `cluster.json`, and returns its path.
     pub fn announce(&self) -> Result<PathBuf> {
         let describe = |node: &Process| {
-            let Process { name, addr, http, data, log, command, .. } = node;
+            let Process { name, zone, addr, http, data, log, command, .. } = node;
             json!({
-                "name": name, "addr": addr, "http": http, "pid": node.pid(), "data": data, "log": log, "command": command
+                "name": name, "zone": zone, "addr": addr, "http": http, "pid": node.pid(),
+                "data": data, "log": log, "command": command
             })
         };
         let token = self.admin.secret().reveal();

@@ -20,6 +20,7 @@ use crate::{
 
 pub struct Process {
     pub name: String,
+    pub zone: Option<String>,
     pub addr: Addr,
     /// Like `http://127.0.0.1:7101`.
     pub http: String,
@@ -36,13 +37,14 @@ pub struct Process {
 impl Process {
     pub(super) fn new(
         name: String,
+        zone: Option<String>,
         addr: Addr,
         http: String,
         data: PathBuf,
         command: Vec<String>,
         credentials: Credentials,
     ) -> Process {
-        Process { name, addr, http, log: data.with_extension("log"), data, command, credentials, child: None }
+        Process { name, zone, addr, http, log: data.with_extension("log"), data, command, credentials, child: None }
     }
 
     /// None once it has been killed, or seen to have died.

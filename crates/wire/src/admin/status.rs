@@ -14,7 +14,8 @@ use crate::{
 pub struct NodeStatus {
     pub name: Arc<str>,
     pub addr: Addr,
-    pub machine: Arc<str>,
+    #[serde(rename = "machine")]
+    pub domain: crate::FailureDomain,
     pub disk: DiskId,
     /// None until it has joined.
     pub cluster_config: Option<ClusterConfig>,

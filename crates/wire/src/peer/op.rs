@@ -94,7 +94,8 @@ pub enum Order {
 pub struct NodeCapacity {
     pub name: Arc<str>,
     pub addr: Addr,
-    pub machine: Arc<str>,
+    #[serde(rename = "machine")]
+    pub domain: crate::FailureDomain,
     pub disk: DiskId,
     pub boot: Boot,
     pub condition: Condition,

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use types::Marker;
 
-use crate::NodeRecord;
+use crate::{FailureDomain, NodeRecord};
 
 /// Where a node listens, as `host:port`. A short one is held inline, since every forwarded message has two.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -69,16 +69,16 @@ pub struct Member {
     pub replica: ReplicaId,
     pub name: Arc<str>,
     pub addr: Addr,
-    /// No two voters of a group share a machine.
-    pub machine: Arc<str>,
+    #[serde(rename = "machine")]
+    pub domain: FailureDomain,
     pub disk: DiskId,
     pub boot: Boot,
 }
 
 impl Member {
-    /// The machine that its node names now. `machine` is the one that it named when the replica was made.
-    pub fn present_machine<'a>(&'a self, records: &'a BTreeMap<Addr, NodeRecord>) -> &'a Arc<str> {
-        records.get(&self.addr).map_or(&self.machine, |record| &record.machine)
+    /// The failure domain that its node names now. `domain` is the one that it named when the replica was made.
+    pub fn present_domain<'a>(&'a self, records: &'a BTreeMap<Addr, NodeRecord>) -> &'a FailureDomain {
+        records.get(&self.addr).map_or(&self.domain, |record| &record.domain)
     }
 }
 

@@ -1,6 +1,7 @@
 //! What is also written to logs, snapshots and backups. These types must read the bytes of every format that there has been.
 
 pub(crate) mod backup;
+pub(crate) mod failure_domain;
 pub(crate) mod format;
 pub(crate) mod member;
 pub(crate) mod node_record;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, Formats};
+use crate::{Addr, FailureDomain, Formats};
 
 /// Of two records for one address, the one that compares greater is the later.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -14,7 +14,8 @@ pub struct NodeRecord {
     pub version: u64,
     pub intent: Intent,
     pub name: Arc<str>,
-    pub machine: Arc<str>,
+    #[serde(rename = "machine")]
+    pub domain: FailureDomain,
     /// Those of the build that it last ran.
     pub formats: Formats,
 }

@@ -86,7 +86,7 @@ struct Group {
 pub(super) fn member(voter: usize) -> Member {
     let name = voter.to_string();
     let (replica, addr) = (ReplicaId(voter as u64 + 1), name.as_str().into());
-    Member { replica, addr, name: name.as_str().into(), machine: name.into(), disk: DiskId(0), boot: Boot(0) }
+    Member { replica, addr, name: name.as_str().into(), domain: name.as_str().into(), disk: DiskId(0), boot: Boot(0) }
 }
 
 fn place(replica: ReplicaId) -> usize {

@@ -103,7 +103,7 @@ impl Evidence {
             if !stands_with(replica, leader) || node.condition == Condition::Leaving || node.facts.lacks_lease() {
                 return Err(Verdict::Short);
             }
-            machines.insert(&node.machine);
+            machines.insert(node.domain.machine());
         }
         if machines.len() < replicas { Err(Verdict::Short) } else { Ok((addr, leader)) }
     }
@@ -137,16 +137,16 @@ mod tests {
         let mut voters = Vec::from_iter((1..).zip(["a", "b", "c", "d"]).map(|(id, name)| Member {
             replica: ReplicaId(id),
             addr: name.into(),
-            machine: name.into(),
+            domain: name.into(),
             ..first.roster.voters[0].clone()
         }));
         let roster = Roster { learners: voters.split_off(3), ..Roster::of(voters) };
         let roles = [Role::Leader, Role::Follower, Role::Follower, Role::Learner];
         let mut statuses = Vec::from_iter(roster.members().cloned().zip(roles).map(|(member, role)| {
-            let Member { replica, addr, machine, .. } = member;
+            let Member { replica, addr, domain, .. } = member;
             let replicas =
                 vec![ReplicaStatus { replica, role, roster: roster.clone(), vouched: true, ..first.clone() }];
-            NodeStatus { addr, machine, replicas, ..founder.clone() }
+            NodeStatus { addr, domain, replicas, ..founder.clone() }
         }));
         edit(&mut statuses);
 
@@ -165,7 +165,7 @@ mod tests {
         assert!(!is_whole(|nodes| nodes[1].replicas[0].term += 1));
         assert!(!is_whole(|nodes| nodes[1].replicas[0].roster.voters[2].replica = ReplicaId(9)));
         assert!(!is_whole(|nodes| nodes[1].condition = Condition::Leaving));
-        assert!(!is_whole(|nodes| nodes[1].machine = "a".into()));
+        assert!(!is_whole(|nodes| nodes[1].domain = "a".into()));
     }
 
     #[test]

@@ -328,11 +328,11 @@ mod tests {
 
     /// A copy whose first two slices have been acknowledged, and whose third has not.
     fn under_way() -> Sending {
-        let (replica, name, addr, machine) = (ReplicaId(2), "n2".into(), "n2".into(), "n2".into());
+        let (replica, name, addr, domain) = (ReplicaId(2), "n2".into(), "n2".into(), "n2".into());
         let (from, to, contents) = (ReplicaId(1), replica, Bytes::new());
         let slice = SnapshotSlice { from, to, term: 1, copy: NONCE, number: 2, contents, end: None };
         Sending {
-            to: Member { replica, name, addr, machine, disk: DiskId(0), boot: Boot(0) },
+            to: Member { replica, name, addr, domain, disk: DiskId(0), boot: Boot(0) },
             term: 1,
             copy: Shard::root(GroupId(1), 8, HashSecret::new(0)).start_copy(),
             index: None,
