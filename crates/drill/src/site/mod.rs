@@ -81,7 +81,7 @@ impl Site {
         ensure!(is_empty, "{} is not empty; a drill needs a folder of its own", dir.display());
         let (nodes, replicas) = (shape.nodes.into(), shape.replicas);
         let plan = Plan {
-            zones: 0,
+            zones: shape.zones.map_or(0, u16::from),
             restore: None,
             skips_history_check: false,
             program: program.into(),
