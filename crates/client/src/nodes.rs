@@ -168,7 +168,7 @@ impl Client {
         if (node.record.intent, intent) == (Intent::Serve, Intent::Drain)
             && let Some(cluster) = node.status.as_ref().and_then(|status| status.cluster_config)
         {
-            self.check_machines_without(&node.record, cluster.replicas.into()).await?;
+            self.check_machines_without(&node.record, cluster.replicas).await?;
         }
         if (node.record.intent, intent) == (Intent::Released, Intent::Released) {
             self.release_again(&node.record.addr, version).await?;
@@ -190,22 +190,23 @@ impl Client {
 
     /// The leader that makes a drain counts records, and cannot tell which nodes are gone. So the drain is refused here if it
     /// relies on one that is silent, and that no shard counts on.
-    async fn check_machines_without(&self, drained: &NodeRecord, needed: usize) -> Result<(), Error> {
+    async fn check_machines_without(&self, drained: &NodeRecord, replicas: u8) -> Result<(), Error> {
         let mut others = self.node_records().await?;
+        let spread = wire::Zones::from_iter(&others).spread_without(drained, replicas);
         others.retain(|it| it.intent == Intent::Serve && it.addr != drained.addr);
         let routes = self.known_shards(STATUS_TIMEOUT.min(self.timeout)).await?;
         let members = BTreeSet::from_iter(routes.spans().flat_map(|(_, it)| it.roster.members()).map(|it| &it.addr));
         let (mut present, idle): (Vec<_>, Vec<_>) = others.iter().partition(|it| members.contains(&it.addr));
-        let machines = |nodes: &[&NodeRecord]| BTreeSet::from_iter(nodes.iter().map(|it| it.domain.machine())).len();
-        if machines(&present) >= needed {
+        let machines = |nodes: &[&NodeRecord]| spread.places(nodes.iter().map(|it| &it.domain));
+        if machines(&present) >= spread.replicas {
             return Ok(());
         }
         let statuses = self.prompt_statuses(idle.iter().map(|it| it.addr.clone()).collect()).await;
         let (answering, silent): (Vec<_>, Vec<_>) = idle.into_iter().partition(|it| statuses.contains_key(&it.addr));
         present.extend(answering);
         match (silent.first(), machines(&present)) {
-            (Some(NodeRecord { name: silent, .. }), left) if left < needed => Err(Error::Conflict(format!(
-                "each shard needs {needed} machines, and without {} there are {left}, since {silent} does not answer; start it, or add one first",
+            (Some(NodeRecord { name: silent, .. }), left) if left < spread.replicas => Err(Error::Conflict(format!(
+                "each shard needs {spread}, and without {} there are {left}, since {silent} does not answer; start it, or add one first",
                 drained.name
             ))),
             _ => Ok(()),

@@ -5,7 +5,7 @@ import { h } from "./dom.js";
 import { compact, whole } from "./format.js";
 import { keySpace } from "./keyspace.js";
 import { lookUp } from "./lookup.js";
-import { audit, handoffs, nodes } from "./tables.js";
+import { audit, handoffs, nodes, zones } from "./tables.js";
 
 const HEALTH = { ok: "All is well", warning: "Needs attention", critical: "Payments are failing" };
 
@@ -59,7 +59,7 @@ function cluster(state) {
     keySpace(state),
     charts(state.status),
     lookUp(state),
-    h("div.columns", handoffs(state), h("div.stack", nodes(state), audit(state))),
+    h("div.columns", handoffs(state), h("div.stack", zones(state), nodes(state), audit(state))),
   ];
 }
 

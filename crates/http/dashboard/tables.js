@@ -1,4 +1,4 @@
-// Handoffs, nodes and the audit.
+// Handoffs, zones, nodes and the audit.
 
 import { card, h, table } from "./dom.js";
 import { star, time, whole } from "./format.js";
@@ -30,6 +30,23 @@ export function handoffs({ status }) {
   );
 }
 
+export function zones({ status }) {
+  const row = ({ name, nodes, up, replicas, leads, loss_stops_keys }) =>
+    h(
+      "tr",
+      { "data-key": name },
+      h("td", h("b", name)),
+      h("td", h(up > 0 ? "span.state.serving" : "span.state.dead", `${whole(up)} of ${whole(nodes)}`)),
+      h("td.number", whole(replicas)),
+      h("td.number", whole(leads)),
+      loss_stops_keys > 0
+        ? h("td.number.trouble", `${Math.ceil(100 * loss_stops_keys)}% of the keys`)
+        : h("td.number.quiet", "nothing"),
+    );
+  const headings = ["Name", "Nodes up", ">Replicas", ">Leads", ">Its loss would stop"];
+  return status.zones?.length > 0 && card("zones", "Zones", null, table(headings, status.zones.map(row)));
+}
+
 export function nodes({ status, isAdmin, pinned }) {
   const isMany = status.nodes.length > NODE_ROWS;
   const rank = (node) => (node.address === pinned ? -1 : URGENCY.indexOf(node.state));
@@ -50,7 +67,7 @@ export function nodes({ status, isAdmin, pinned }) {
     return h(
       "tr",
       { "data-key": node.address },
-      h("td", { title: node.address }, h("b", node.name)),
+      h("td", { title: node.address }, h("b", node.name), node.zone != null && h("span.quiet", ` ${node.zone}`)),
       h(
         "td",
         h(`span.state.${node.state}`, node.state, node.drained && node.state === "idle" && ", drained"),

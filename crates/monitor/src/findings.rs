@@ -9,9 +9,9 @@ use client::Contact;
 use serde::Serialize;
 use types::GroupId;
 use utoipa::ToSchema;
-use wire::{Addr, ClusterConfig, Intent, LeaseStatus, Member, NodeStatus, Stage};
+use wire::{Addr, Intent, LeaseStatus, Member, NodeStatus, Spread, Stage};
 
-use crate::{Node, NodeState, Shard, ShardState, Status, Survey};
+use crate::{Node, NodeState, Shard, ShardState, Status, Survey, zones};
 
 /// A sentence names this many, and counts the rest.
 const NAMED: usize = 5;
@@ -50,7 +50,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
     if survey.statuses.is_empty() && survey.asked() > 0 {
         return [no_status(survey), withheld(status), other_versions(status, survey)].into_iter().flatten().collect();
     }
-    let Some(cluster_config) = survey.cluster_config() else {
+    let Some(spread) = zones::spread(survey) else {
         let summary = "The node that answered has not joined a cluster yet.";
         let advice = "Ask another. If this lasts, check that its --join names a node that is up, and that both have \
                       the same credentials and reach the same archive. Only if there has never been a cluster, found one with `pennyrail init`.";
@@ -58,7 +58,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
     };
     let with_moves = |it: Finding| Finding { advice: it.advice + &if_receivers_have_moved(status, survey), ..it };
     let findings = [
-        forming(status, cluster_config),
+        forming(status, spread),
         outdated(status),
         disks_lost(status).map(with_moves),
         no_majority(status, survey).map(with_moves),
@@ -68,13 +68,15 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         leaderless(status),
         other_versions(status, survey),
         left_behind(status),
+        zones::out(status),
         dead(status, survey),
         out_of_reach(status, survey),
         withheld(status),
         cut_off(status, survey),
         parted(status, survey),
-        short(status, survey).or_else(|| short_receivers(survey)),
+        short(status, survey, spread).or_else(|| short_receivers(survey)),
         shared_machines(status, survey),
+        zones::crowded(status, survey),
         stuck_handoffs(status),
         archive(status),
         lost_files(survey),
@@ -85,6 +87,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         out_of_memory(status),
         http_saturated(status),
         untried(survey),
+        zones::too_few(status),
         upgrading(status),
         rehearsal(status),
         strained(status),
@@ -97,12 +100,10 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
     findings
 }
 
-fn forming(status: &Status, cluster_config: ClusterConfig) -> Option<Finding> {
+fn forming(status: &Status, spread: Spread) -> Option<Finding> {
     shards(status, |shard| shard.state == ShardState::Forming)?;
-    let summary =
-        format!("The cluster does not serve until it has {} copies of its first shard.", cluster_config.replicas);
-    let advice =
-        format!("Start nodes with --join until {} machines, by their --machine, have one.", cluster_config.replicas);
+    let summary = format!("The cluster does not serve until it has {} copies of its first shard.", spread.replicas);
+    let advice = format!("Start nodes with --join until {spread}, by their --machine, have one.");
     finding(Severity::Critical, "too_few_nodes", summary, advice)
 }
 
@@ -341,14 +342,14 @@ fn untried(survey: &Survey) -> Option<Finding> {
     )
 }
 
-fn short(status: &Status, survey: &Survey) -> Option<Finding> {
+fn short(status: &Status, survey: &Survey, spread: Spread) -> Option<Finding> {
     let is_short = |shard: &Shard| shard.state == ShardState::Short;
     let (short, missing) = (shards(status, is_short)?, names(status, is_short, |shard| shard.missing.clone())?);
     let running = survey.node_records.iter().filter(|record| survey.statuses.contains_key(&record.addr));
     let (drained, serving): (Vec<_>, Vec<_>) = running.partition(|record| record.intent == Intent::Drain);
-    let machines: HashSet<_> = serving.iter().map(|record| record.domain.machine()).collect();
-    let advice = if machines.len() < survey.cluster_config()?.replicas.into() {
-        let usable = drained.iter().filter(|record| !machines.contains(record.domain.machine()));
+    let places = spread.pick(serving.iter().map(|record| &record.domain), |domain| domain);
+    let advice = if places.len() < spread.replicas {
+        let usable = drained.iter().filter(|record| spread.admits(&record.domain, places.iter().copied()));
         match list(usable.map(|record| record.name.to_string()).collect()) {
             Some(drained) => {
                 format!("No machine is left to take a new copy. Undo the drain of {drained}, or add a machine.")
@@ -364,12 +365,11 @@ fn short(status: &Status, survey: &Survey) -> Option<Finding> {
 }
 
 fn shared_machines(status: &Status, survey: &Survey) -> Option<Finding> {
-    let machines: HashMap<&str, &str> = survey.up().map(|node| (&*node.name, node.domain.machine())).collect();
+    let domains = HashMap::<_, _>::from_iter(survey.up().map(|node| (&node.addr, &node.domain)));
     let shares = |shard: &Shard| {
         // A replica and its replacement may be on one node.
-        let nodes = BTreeSet::from_iter(shard.replicas.iter().map(String::as_str));
-        let mut seen = HashSet::new();
-        nodes.into_iter().filter_map(|name| machines.get(name)).any(|machine| !seen.insert(machine))
+        let nodes = Vec::from_iter(BTreeSet::from_iter(&shard.addresses).into_iter().filter_map(|it| domains.get(it)));
+        (0..nodes.len()).any(|at| nodes[..at].iter().any(|other| other.shares_machine(nodes[at])))
     };
     let summary = format!("Nodes with the same --machine hold two copies of {}.", shards(status, shares)?);
     let advice =
@@ -584,18 +584,23 @@ fn off(status: &Status, survey: &Survey) -> Option<Finding> {
     finding(Severity::Ok, "node_off", format!("Switched off or gone: {off}."), advice)
 }
 
-fn finding(severity: Severity, code: &'static str, summary: impl ToString, advice: impl ToString) -> Option<Finding> {
+pub(crate) fn finding(
+    severity: Severity,
+    code: &'static str,
+    summary: impl ToString,
+    advice: impl ToString,
+) -> Option<Finding> {
     Some(Finding { severity, code, summary: summary.to_string(), advice: advice.to_string() })
 }
 
 /// "shard 01*", or "shards 00* and 01*". None if no shard is such.
-fn shards(status: &Status, is_such: impl Fn(&Shard) -> bool) -> Option<String> {
+pub(crate) fn shards(status: &Status, is_such: impl Fn(&Shard) -> bool) -> Option<String> {
     let such = status.shards.iter().filter(|shard| is_such(shard));
     let names: Vec<_> = such.map(|shard| format!("{}*", shard.prefix)).collect();
     Some(format!("{} {}", if names.len() == 1 { "shard" } else { "shards" }, list(names)?))
 }
 
-fn nodes(status: &Status, is_such: impl Fn(&Node) -> bool) -> Option<String> {
+pub(crate) fn nodes(status: &Status, is_such: impl Fn(&Node) -> bool) -> Option<String> {
     list(status.nodes.iter().filter(|node| is_such(node)).map(|node| node.name.clone()).collect())
 }
 
@@ -610,7 +615,7 @@ fn names(status: &Status, is_such: impl Fn(&Shard) -> bool, nodes_of: fn(&Shard)
     list(BTreeSet::from_iter(such.flat_map(nodes_of)).into_iter().collect())
 }
 
-fn list(mut names: Vec<String>) -> Option<String> {
+pub(crate) fn list(mut names: Vec<String>) -> Option<String> {
     if names.len() > NAMED + 1 {
         let rest = names.drain(NAMED..).count();
         names.push(format!("{rest} more"));

@@ -15,6 +15,7 @@ mod shared;
 mod status;
 mod survey;
 mod trend;
+mod zones;
 
 pub use findings::{Finding, Severity};
 pub use fleet::Fleet;
@@ -27,6 +28,7 @@ pub use shared::Monitor;
 pub use status::{Backup, Status};
 pub use survey::Survey;
 pub use trend::Point;
+pub use zones::Zone;
 
 fn millis(time: std::time::Duration) -> f64 {
     time.as_micros() as f64 / 1e3

@@ -13,12 +13,14 @@ use crate::{Shard, Survey};
 pub struct Node {
     pub name: String,
     pub address: String,
+    /// Its `--zone`, or null if it names none.
+    pub zone: Option<String>,
     pub state: NodeState,
     /// Whether an operator has asked that it hold nothing.
     pub drained: bool,
     /// Whether it has had too much work for some seconds, or holds more than its memory should.
     pub strained: bool,
-    /// Whether it stalls, or loses packets, far more than its peers, or has done so in the last 30 seconds.
+    /// Whether it stalls, loses packets or lags behind other zones, far more than its peers, or has done so in the last 30 seconds.
     pub slow: bool,
     /// Whether it holds so many accounts that its shards refuse to open more.
     pub out_of_memory: bool,
@@ -78,6 +80,7 @@ impl Node {
         Node {
             name: node_record.name.to_string(),
             address: node_record.addr.to_string(),
+            zone: node_record.domain.zone().map(String::from),
             state: match (status, replicas) {
                 (None, 0) if node_record.intent == Intent::Released => NodeState::Released,
                 (None, 0) if are_all_placed => NodeState::Off,

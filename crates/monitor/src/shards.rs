@@ -23,6 +23,9 @@ pub struct Shard {
     /// Their addresses, since two nodes can have one name.
     #[serde(skip)]
     pub addresses: Vec<Addr>,
+    /// The same without a voter that is being replaced, each with whether it counts towards a majority just now.
+    #[serde(skip)]
+    pub staying: Vec<(Addr, bool)>,
     /// Those of them that are dead, have lost their disk, or do not keep up with the leader.
     pub missing: Vec<String>,
     /// Those of the missing that answer, but from another data folder than the one that held the replica.
@@ -198,6 +201,7 @@ impl Shard {
             }
             None => ShardState::Leaderless,
         };
+        let staying = voters.iter().filter(|voter| Some(voter.replica) != route.roster.leaving);
         let is_led = |hint: &Arc<Route>| hint.marker == route.marker && hint.term > 0;
         let latest = leader.or(replicas.iter().max_by_key(|replica| replica.applied));
         let latest = latest.filter(|_| prefix == route.marker.prefix);
@@ -208,6 +212,7 @@ impl Shard {
             leader: leader.and_then(|leader| leader.roster.member(leader.replica)).map(name),
             replicas: voters.iter().map(name).collect(),
             addresses: voters.iter().map(|voter| voter.addr.clone()).collect(),
+            staying: staying.map(|voter| (voter.addr.clone(), !is_missing(&voter))).collect(),
             missing,
             wiped: wiped.map(name).collect(),
             broken_logs: voters.iter().filter(has_broken_log).map(name).collect(),

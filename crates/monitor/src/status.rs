@@ -4,7 +4,10 @@ use serde::Serialize;
 use utoipa::ToSchema;
 use wire::Origin;
 
-use crate::{Finding, Fleet, Handoff, Node, Point, Severity, Shard, Survey, findings, handoffs, nodes, shards, shared};
+use crate::{
+    Finding, Fleet, Handoff, Node, Point, Severity, Shard, Survey, Zone, findings, handoffs, nodes, shards, shared,
+    zones,
+};
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Status {
@@ -26,6 +29,8 @@ pub struct Status {
     /// The format that the cluster writes. Null if no node that answered has joined it.
     pub format: Option<u8>,
     pub nodes: Vec<Node>,
+    /// By name. There are none unless some node names one.
+    pub zones: Vec<Zone>,
     pub fleet: Fleet,
     /// In key order. Every key is under exactly one.
     pub shards: Vec<Shard>,
@@ -47,6 +52,7 @@ pub struct Backup {
 impl Status {
     pub fn of(survey: &Survey) -> Status {
         let shards = shards::shards(survey);
+        let nodes = nodes::nodes(survey, &shards);
         let mut status = Status {
             health: Severity::Ok,
             findings: Vec::new(),
@@ -60,7 +66,8 @@ impl Status {
                 Origin::Empty | Origin::Replacement(_) => None,
             }),
             format: survey.up().filter(|node| node.cluster_config.is_some()).map(|node| node.format.0).max(),
-            nodes: nodes::nodes(survey, &shards),
+            zones: zones::zones(&nodes, &shards),
+            nodes,
             fleet: Fleet::of(survey),
             shards,
             handoffs: handoffs::handoffs(survey),

@@ -56,17 +56,24 @@ impl Consolidation {
 
         let voters = &shard.roster.voters;
         let rank = |addr: &Addr| (in_use.get(addr).copied(), addr.clone());
-        let from = voters.iter().min_by_key(|voter| rank(&voter.addr))?;
-        let is_candidate = |node: &&Addr| {
-            rank(node) > rank(&from.addr)
-                && view.intent(node) == Intent::Serve
-                && voters.iter().all(|voter| voter.addr != **node)
+        let candidates_for = |from: &Member| {
+            let staying = voters.iter().filter(|voter| *voter != from).map(|voter| view.domain_of(voter));
+            let is_candidate = |node: &&Addr| {
+                rank(node) > rank(&from.addr)
+                    && view.intent(node) == Intent::Serve
+                    && voters.iter().all(|voter| voter.addr != **node)
+                    && view.has_room_in_zone(node, staying.clone())
+            };
+            Vec::from_iter(in_use.keys().copied().filter(is_candidate).cloned())
         };
-        let candidates: Vec<Addr> = in_use.keys().copied().filter(is_candidate).cloned().collect();
+        // The voter on the emptiest node may be on the fullest of its zone, and have nowhere to go.
+        let mut ranked = Vec::from_iter(voters);
+        ranked.sort_by_key(|voter| rank(&voter.addr));
+        let (from, candidates) = ranked.into_iter().map(|it| (it, candidates_for(it))).find(|it| !it.1.is_empty())?;
         let candidates = candidates.into_iter().choose_multiple(rng, SURVEY_SIZE);
         let (max_accounts, light_ops) = (max_accounts(view), view.ops_here(LIGHT_OPS));
         let consolidation = Consolidation { peak_ops, peak_factor, max_accounts, light_ops };
-        (!candidates.is_empty()).then_some((consolidation, from, candidates))
+        Some((consolidation, from, candidates))
     }
 
     /// The fullest node that has room. If that node is in a copy the move waits, because from any other node the

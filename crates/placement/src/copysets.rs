@@ -6,7 +6,7 @@
 //! **Invariant:** placing a group on one of the copysets leaves them all as they were. So leaders that split at the
 //! same moment agree on them, with no coordinator and nothing stored. They follow from the routes and the list of nodes:
 //! 1. Each group's voters are a copyset, oldest shard first, unless one of them is in a copyset already.
-//! 2. The other nodes are taken in address order, as many at a time as a group has voters, on different machines. In a
+//! 2. The other nodes are taken in address order, as many at a time as a group has voters, as far apart as voters must be. In a
 //!    large cluster the order is that of a hash, since neighbouring addresses may share a rack or a host.
 //! 3. Each node that is left over joins one of those copysets.
 //!
@@ -16,20 +16,20 @@
 use std::collections::BTreeSet;
 
 use types::{Prefix, mix};
-use wire::{Addr, Intent};
+use wire::{Addr, FailureDomain, Intent, Spread};
 
 use crate::View;
 
 pub(crate) struct Copysets<'a> {
     /// The first shard's comes first, and the rest are in order of their lowest address.
     sets: Vec<Vec<Node<'a>>>,
-    replicas: usize,
+    spread: Spread,
 }
 
 #[derive(Clone, Copy)]
 struct Node<'a> {
     addr: &'a Addr,
-    machine: &'a str,
+    domain: &'a FailureDomain,
 }
 
 /// The first shard is 0, and the upper halves "1", "01", "11", "001" are 1, 2, 3, 4. A lower half keeps its parent's.
@@ -39,7 +39,7 @@ fn number(shard: Prefix) -> u64 {
 
 impl<'a> Copysets<'a> {
     pub fn of(view: &View<'a>) -> Copysets<'a> {
-        let replicas = usize::from(view.cluster.replicas);
+        let spread = view.spread;
         let serving = view.records.values().filter(|record| record.intent == Intent::Serve);
         let mut free: BTreeSet<&Addr> = serving.map(|record| &record.addr).collect();
         let mut sets: Vec<Vec<Node>> = Vec::new();
@@ -48,21 +48,20 @@ impl<'a> Copysets<'a> {
         routes.sort_by_key(|(span, _)| number(*span));
         for (_, route) in routes {
             let voters = route.roster.voters.iter().filter(|voter| Some(voter.replica) != route.roster.leaving);
-            let set: Vec<Node> = voters
-                .map(|voter| Node { addr: &voter.addr, machine: voter.present_domain(view.records).machine() })
-                .collect();
-            if set.len() == replicas && set.iter().all(|node| free.contains(node.addr)) {
+            let set: Vec<Node> =
+                voters.map(|voter| Node { addr: &voter.addr, domain: view.domain_of(voter) }).collect();
+            if set.len() == spread.replicas && set.iter().all(|node| free.contains(node.addr)) {
                 set.iter().for_each(|node| _ = free.remove(node.addr));
                 sets.push(set);
             }
         }
 
-        let node = |addr: &'a Addr| Node { addr, machine: view.records[addr].domain.machine() };
+        let node = |addr: &'a Addr| Node { addr, domain: &view.records[addr].domain };
         let mut free = Vec::from_iter(free);
         if view.is_large() {
             free.sort_by_cached_key(|addr| addr.as_str().bytes().fold(0, |hash, byte| mix(hash ^ u64::from(byte))));
         }
-        while let Some(set) = on_different_machines(replicas, free.iter().map(|addr| node(addr))) {
+        while let Some(set) = group_among(free.iter().map(|addr| node(addr)), spread) {
             free.retain(|&addr| set.iter().all(|node| node.addr != addr));
             sets.push(set);
         }
@@ -72,7 +71,7 @@ impl<'a> Copysets<'a> {
         for (addr, index) in free.into_iter().zip((0..sets.len()).rev().cycle()) {
             sets[index].push(node(addr));
         }
-        Copysets { sets, replicas }
+        Copysets { sets, spread }
     }
 
     pub fn all(&self) -> impl Iterator<Item = Vec<Addr>> {
@@ -90,7 +89,7 @@ impl<'a> Copysets<'a> {
             (0..).flat_map(|rank| self.sets.iter().filter(move |set| rank < set.len()).zip([rank].into_iter().cycle()));
         let (set, leader) = slots.nth(turn)?;
         let from_leader = set[leader..].iter().chain(&set[..leader]).copied();
-        on_different_machines(self.replicas, from_leader).map(|nodes| addrs(&nodes))
+        group_among(from_leader, self.spread).map(|nodes| addrs(&nodes))
     }
 
     /// The copyset that has this node, and the one after it, which takes replicas that the first has no place for.
@@ -100,11 +99,9 @@ impl<'a> Copysets<'a> {
     }
 }
 
-/// The first `count` of these nodes that share no machine, if there are so many.
-fn on_different_machines<'a>(count: usize, nodes: impl Iterator<Item = Node<'a>>) -> Option<Vec<Node<'a>>> {
-    let mut machines = BTreeSet::new();
-    let chosen: Vec<Node> = nodes.filter(|node| machines.insert(node.machine)).take(count).collect();
-    (chosen.len() == count).then_some(chosen)
+/// The first of these nodes that may hold a group together, if there are enough.
+fn group_among<'a>(nodes: impl Iterator<Item = Node<'a>>, spread: Spread) -> Option<Vec<Node<'a>>> {
+    Some(spread.pick(nodes, |node| node.domain)).filter(|chosen| chosen.len() == spread.replicas)
 }
 
 fn addrs(nodes: &[Node]) -> Vec<Addr> {

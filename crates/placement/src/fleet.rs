@@ -4,11 +4,12 @@
 //! it holds nothing before it agrees to be released. It assumes one node on each machine.
 //!
 //! Shards split in halves, so a node whose load is over its limit calls for two nodes, and then for four. Nodes are
-//! added in whole copysets, and are started in address order, which is how empty nodes form copysets.
+//! added in whole copysets, and are started in address order, which is how empty nodes form copysets. Each zone gets
+//! equally many.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use wire::{Addr, Intent, NodeRecord, NodeStatus};
+use wire::{Addr, Intent, NodeRecord, NodeStatus, Spread, Zones};
 
 use crate::params::FLEET_HORIZON;
 
@@ -38,10 +39,11 @@ impl<'a> FleetPlan<'a> {
         let members = rosters.flat_map(|roster| roster.members()).map(|member| &member.addr);
         let in_use: BTreeSet<&Addr> = holders.map(|node| &node.addr).chain(members).collect();
 
-        // A repair needs one node more than a group has. A node in use that is dead or drained is not on, so it counts
-        // as lacking.
+        let mut records = Vec::from_iter(records);
+        records.sort_by_key(|record| &record.addr);
         let copyset = usize::from(cluster.replicas);
-        let least = in_use.len().max(copyset + 1).max(policy.min_nodes as usize);
+        // A node in use that is dead or drained is not on, so it counts as lacking.
+        let least = least_for_repairs(&records, &in_use, cluster.replicas).max(policy.min_nodes as usize);
         let wanted_at = |growth| {
             let leaders: u32 = statuses.values().map(|node| wanted(node, growth)).sum();
             let more = (leaders as usize).saturating_sub(in_use.len()).next_multiple_of(copyset);
@@ -49,21 +51,59 @@ impl<'a> FleetPlan<'a> {
         };
         let (wanted, wanted_soon) = (wanted_at(1.0), wanted_at(growth(statuses.values())));
 
-        let mut records = Vec::from_iter(records);
-        records.sort_by_key(|record| &record.addr);
-        let on = records.iter().filter(|it| it.intent == Intent::Serve && statuses.contains_key(&it.addr));
-        let idle = on.clone().rev().filter(|record| !in_use.contains(&record.addr));
-        let released = records.iter().filter(|record| record.intent == Intent::Released);
-        let on = on.count();
+        let is_on = |record: &&NodeRecord| record.intent == Intent::Serve && statuses.contains_key(&record.addr);
+        let (busy, idle): (Vec<_>, Vec<_>) =
+            records.iter().copied().filter(is_on).partition(|it| in_use.contains(&it.addr));
+        let released = records.iter().copied().filter(|record| record.intent == Intent::Released);
+        let on = busy.len() + idle.len();
+        let mut spares = by_turns_of_zones(&busy, idle.iter().copied().chain(released));
+
+        // Nodes may not start in a zone that is out, so others are started as well.
+        let answering = BTreeSet::from_iter(statuses.values().filter_map(|node| node.domain.zone()));
+        let serving = records.iter().filter(|record| record.intent == Intent::Serve);
+        let out = &BTreeSet::from_iter(serving.filter_map(|record| record.domain.zone())) - &answering;
+        let mut lacking = wanted_soon.saturating_sub(busy.len());
+        let kept = spares.iter().take_while(|record| {
+            let is_kept = lacking > 0;
+            lacking -= usize::from(is_kept && record.domain.zone().is_none_or(|zone| !out.contains(zone)));
+            is_kept
+        });
+        let unneeded = spares.split_off(kept.count());
         FleetPlan {
             on,
             in_use: in_use.len(),
             wanted,
             wanted_soon,
-            start: released.take(wanted_soon.saturating_sub(on)).copied().collect(),
-            release: idle.take(on.saturating_sub(wanted_soon)).copied().collect(),
+            start: spares.into_iter().filter(|record| !is_on(record)).collect(),
+            release: unneeded.into_iter().rev().filter(is_on).take(on.saturating_sub(wanted_soon)).collect(),
         }
     }
+}
+
+/// The nodes in use, and enough more that a group could replace any one. Where each zone holds all the voters that it may, that
+/// takes a spare in each.
+fn least_for_repairs(records: &[&NodeRecord], in_use: &BTreeSet<&Addr>, replicas: u8) -> usize {
+    let zones = Zones::from_iter(records.iter().copied());
+    let Spread { replicas, max_per_zone } = zones.spread(replicas);
+    let mut used = BTreeMap::new();
+    for record in records.iter().filter(|record| record.intent != Intent::Removed) {
+        if let Some(zone) = record.domain.zone().filter(|_| zones.count() * max_per_zone <= replicas) {
+            *used.entry(zone).or_insert(0) += usize::from(in_use.contains(&record.addr));
+        }
+    }
+    let spares: usize = used.into_values().map(|used| (max_per_zone + 1).saturating_sub(used)).sum();
+    (in_use.len() + spares).max(replicas + 1)
+}
+
+/// Puts the `spares` in the order that keeps the zones even, as they are added to the `busy` nodes. Within a zone they keep theirs.
+fn by_turns_of_zones<'a>(busy: &[&'a NodeRecord], spares: impl Iterator<Item = &'a NodeRecord>) -> Vec<&'a NodeRecord> {
+    let mut counts = BTreeMap::new();
+    let mut count =
+        |record: &&'a NodeRecord| *counts.entry(record.domain.zone()).and_modify(|it| *it += 1).or_insert(0);
+    busy.iter().for_each(|record| _ = count(record));
+    let mut spares = Vec::from_iter(spares.map(|record| (count(&record), record)));
+    spares.sort_by_key(|&(turn, _)| turn);
+    spares.into_iter().map(|(_, record)| record).collect()
 }
 
 /// The nodes that it takes to lead what this one does, once that has grown by a factor.

@@ -4,12 +4,16 @@
 //! when every node is equally slow, a leader is not blamed for being busy, and a slow node still looks slow once its
 //! leads have gone. Latency and queue length would fail all three tests.
 //!
-//! There are two signals, which the driver samples ten times a second:
+//! These are the signals, which are sampled ten times a second:
 //! - **Stalls**: the share of time in which the process could not run at all, whatever work it had.
 //! - **Loss**: the share of packets lost on the node's median link, in the worse direction. One bad link does not say
 //!   which end is at fault, so a node that sees one probes it, and two other nodes, until it has enough to compare.
 //!   Only packets sent since then count. A lossy link delivers reports late, and a clean figure from before the
 //!   trouble would look like proof that the peer is spared.
+//! - **Distance**, among three zones or more: the round trip to the nearest other zone, less the node's own queueing. Packets
+//!   have no field for it, so it is published as stalls.
+//!
+//! The nodes of a zone tend to have their trouble together, so in every median a zone counts once.
 //!
 //! A slow disk is found in another way, by entries that other replicas commit first, and has the same probation.
 //!
@@ -21,19 +25,22 @@
 //! in BGP's flap damping, so only trouble that lasts or recurs is held against it for long.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
-use wire::{Addr, Condition, Health, PacketCounts};
+use wire::{Addr, Condition, Health, NodeRecord, PacketCounts};
 
 use crate::{
     Peers, View,
     params::{
         CONTROL_PROBES, DEGRADED_AFTER, HEALTH_PERIOD, HEALTH_SAMPLES, LOSS_MARGIN, LOSS_WINDOW, LOSSY_PROBES,
-        MAX_PROBATION, MIN_LINK_PACKETS, MIN_LOSS, MIN_STALLED, ONSET_WINDOW, PROBATION_FACTOR, SLOW_FACTOR,
+        MAX_PROBATION, MIN_LINK_PACKETS, MIN_LOSS, MIN_STALLED, ONSET_WINDOW, PROBATION_FACTOR, ROUND_TRIP_PERIOD,
+        ROUND_TRIP_WINDOW, SLOW_FACTOR, SLOW_ROUND_TRIP,
     },
 };
+
+type Records = BTreeMap<Addr, NodeRecord>;
 
 /// What the driver has measured since its last sample, about [`HEALTH_PERIOD`] ago.
 #[derive(Clone, Debug, Default)]
@@ -48,6 +55,9 @@ pub struct HealthSample {
 #[derive(Default)]
 pub struct HealthMonitor {
     links: BTreeMap<Addr, LinkLoss>,
+    /// The round trips to nodes in other zones, with when each ended.
+    round_trips: VecDeque<(Duration, Addr, Duration)>,
+    next_round_trip: Duration,
     /// Since when it has had a lossy link without a break.
     probing_since: Option<Duration>,
     /// When it last lost a packet that it had sent.
@@ -96,7 +106,7 @@ struct LinkLoss {
 
 impl HealthMonitor {
     /// Takes a sample, and compares this node with the peers that it has heard since the last one.
-    pub fn sample(&mut self, sample: HealthSample, leads: bool, peers: &dyn Peers, now: Duration) {
+    pub fn sample(&mut self, sample: HealthSample, leads: bool, peers: &dyn Peers, records: &Records, now: Duration) {
         for (peer, counts) in sample.links {
             self.last_loss = (counts.lost > 0).then_some(now).or(self.last_loss);
             self.links.entry(peer).or_default().outgoing.push_back((now, counts));
@@ -111,7 +121,10 @@ impl HealthMonitor {
         if self.recent.len() == HEALTH_SAMPLES {
             self.recent.pop_front();
         }
-        self.recent.push_back(Figures { at: now, stalled: sample.stalled, loss: self.median_loss() });
+        self.round_trips.retain(|(ended, ..)| now - *ended < ROUND_TRIP_WINDOW);
+        let stalled =
+            sample.stalled.max((MIN_STALLED * self.distance(records).div_duration_f32(SLOW_ROUND_TRIP)).min(1.0));
+        self.recent.push_back(Figures { at: now, stalled, loss: self.median_loss(records) });
         // An older figure that shows no loss is only vaguer than the latest, since it rests on fewer packets.
         let telling = |figures: &Figures| figures.loss.filter(|loss| loss.low > 0.0 || figures.at == now);
         self.published = Health {
@@ -120,12 +133,13 @@ impl HealthMonitor {
         };
 
         // An older report may be from before some trouble that all nodes share.
-        let fresh = peers.reports().into_iter().filter(|report| report.heard >= previous);
-        let fresh: Vec<Health> = fresh.map(|report| report.health).collect();
-        let stalls = self.stands_out(|it| Some(it.stalled), MIN_STALLED, fresh.iter().map(|it| it.stalled_percent));
-        let shared = self.recall_shared_loss(&fresh, now);
-        let peers_losses = fresh.iter().map(|it| Some(it.loss_percent?.max(shared)));
-        let loses = self.stands_out(|it| Some(it.loss?.low), MIN_LOSS, peers_losses);
+        let fresh = peers.reports().into_iter().filter(|(_, report)| report.heard >= previous);
+        let fresh = Vec::from_iter(fresh.map(|(peer, report)| (peer, report.health)));
+        let peers_stalls = fresh.iter().map(|(peer, it)| (peer, it.stalled_percent));
+        let stalls = self.stands_out(|it| Some(it.stalled), MIN_STALLED, peers_stalls, records);
+        let shared = self.recall_shared_loss(&fresh, records, now);
+        let peers_losses = fresh.iter().map(|(peer, it)| (peer, it.loss_percent.map(|percent| percent.max(shared))));
+        let loses = self.stands_out(|it| Some(it.loss?.low), MIN_LOSS, peers_losses, records);
         if stalls || loses && !self.has_loss_ended(now) {
             let spell = self.spell.get_or_insert_default();
             spell.add_verdict(now);
@@ -139,6 +153,27 @@ impl HealthMonitor {
         self.spell.get_or_insert_default().add_verdict(now);
     }
 
+    /// Whether it is time to measure the round trips to other zones again.
+    pub fn begin_round_trips(&mut self, now: Duration) -> bool {
+        let is_due = now >= self.next_round_trip;
+        if is_due {
+            self.next_round_trip = now + ROUND_TRIP_PERIOD;
+        }
+        is_due
+    }
+
+    pub fn note_round_trip(&mut self, peer: Addr, took: Duration, now: Duration) {
+        self.round_trips.retain(|(ended, ..)| now - *ended < ROUND_TRIP_WINDOW);
+        self.round_trips.push_back((now, peer, took));
+    }
+
+    /// It is zero unless two zones have answered, since one that is far away could be at fault itself.
+    fn distance(&self, records: &Records) -> Duration {
+        let zones =
+            BTreeSet::from_iter(self.round_trips.iter().filter_map(|(_, peer, _)| records.get(peer)?.domain.zone()));
+        self.round_trips.iter().map(|&(.., took)| took).min().filter(|_| zones.len() >= 2).unwrap_or_default()
+    }
+
     /// Takes a peer's count of what it has sent to this node.
     pub fn hear_probe(&mut self, from: &Addr, counts: PacketCounts, now: Duration) {
         self.links.entry(from.clone()).or_default().incoming = Some((now, counts));
@@ -150,7 +185,12 @@ impl HealthMonitor {
         let lossy = self.links.iter().filter(|(_, link)| link.is_lossy()).map(|(peer, _)| peer);
         let lossy: Vec<&Addr> = lossy.take(LOSSY_PROBES).collect();
         let ring = view.nodes.range(view.addr..).chain(view.nodes.range(..view.addr));
-        let controls = ring.filter(|node| !lossy.contains(node) && view.peers.report(node).is_some());
+        let mut controls =
+            Vec::from_iter(ring.filter(|node| !lossy.contains(node) && view.peers.report(node).is_some()));
+        // If it is the zone that loses packets, only a link to a third zone can tell which.
+        let is_in_zone_of = |node, other| view.zone_of(node).is_some() && view.zone_of(node) == view.zone_of(other);
+        controls.sort_by_key(|&node| lossy.iter().chain([&view.addr]).any(|&other| is_in_zone_of(node, other)));
+        let controls = controls.into_iter();
         let counts = |peer| self.links.get(peer).map_or_else(PacketCounts::default, |link| link.outgoing(since));
         let targets = lossy.iter().copied().chain(controls.take(CONTROL_PROBES));
         targets.map(|peer| (peer.clone(), counts(peer))).collect()
@@ -180,9 +220,10 @@ impl HealthMonitor {
 
     /// The worst loss that its peers have lately shared. If that comes back, their figures from the clean spell come late.
     /// Their first figures are left out, since those are vague enough to excuse a node that is alone in its trouble.
-    fn recall_shared_loss(&mut self, peers: &[Health], now: Duration) -> u8 {
+    fn recall_shared_loss(&mut self, peers: &[(Addr, Health)], records: &Records, now: Duration) -> u8 {
         if self.probing_since.is_some_and(|since| now - since >= 2 * LOSS_WINDOW) {
-            let typical = lower_median(peers.iter().filter_map(|it| Some(it.loss_percent?.into())));
+            let typical =
+                median_of_zones(peers.iter().filter_map(|(peer, it)| Some((peer, it.loss_percent?.into()))), records);
             self.shared_losses.extend(typical.map(|percent| (now, percent as u8)));
         }
         self.shared_losses.retain(|(at, _)| now - *at < 4 * LOSS_WINDOW);
@@ -190,11 +231,11 @@ impl HealthMonitor {
     }
 
     /// None unless it is probing and two links have carried enough packets. The loss on one could be the other end's fault.
-    fn median_loss(&self) -> Option<LossBounds> {
+    fn median_loss(&self, records: &Records) -> Option<LossBounds> {
         let since = self.probing_since?;
-        let links: Vec<LossBounds> = self.links.values().filter_map(|link| link.loss(since)).collect();
-        let low = lower_median(links.iter().map(|loss| loss.low))?;
-        let high = lower_median(links.iter().map(|loss| loss.high))?;
+        let links = Vec::from_iter(self.links.iter().filter_map(|(peer, link)| Some((peer, link.loss(since)?))));
+        let low = median_of_zones(links.iter().map(|&(peer, loss)| (peer, loss.low)), records)?;
+        let high = median_of_zones(links.iter().map(|&(peer, loss)| (peer, loss.high)), records)?;
         (links.len() >= 2).then_some(LossBounds { low, high })
     }
 
@@ -203,13 +244,15 @@ impl HealthMonitor {
     }
 
     /// Whether a signal has been at least `min`, and far above the median peer's, in every recent sample.
-    fn stands_out(
+    fn stands_out<'a>(
         &self,
         signal: impl Fn(&Figures) -> Option<f32>,
         min: f32,
-        peers_percent: impl Iterator<Item = Option<u8>>,
+        peers_percent: impl Iterator<Item = (&'a Addr, Option<u8>)>,
+        records: &Records,
     ) -> bool {
-        let Some(typical) = lower_median(peers_percent.flatten().map(|it| f32::from(it) / 100.0)) else { return false };
+        let shares = peers_percent.filter_map(|(peer, percent)| Some((peer, f32::from(percent?) / 100.0)));
+        let Some(typical) = median_of_zones(shares, records) else { return false };
         let limit = min.max(typical * SLOW_FACTOR);
         self.recent.len() == HEALTH_SAMPLES && self.recent.iter().all(|it| signal(it).is_some_and(|own| own >= limit))
     }
@@ -260,6 +303,15 @@ impl LossBounds {
     }
 }
 
+/// The median of the zones' medians. A node that names no zone counts by itself.
+fn median_of_zones<'a>(values: impl Iterator<Item = (&'a Addr, f32)>, records: &Records) -> Option<f32> {
+    let mut values =
+        Vec::from_iter(values.map(|(node, value)| (records.get(node).and_then(|it| it.domain.zone()), value)));
+    values.sort_by_key(|&(zone, _)| zone);
+    let zones = values.chunk_by(|one, other| one.0.is_some() && one.0 == other.0);
+    lower_median(zones.filter_map(|zone| lower_median(zone.iter().map(|&(_, value)| value))))
+}
+
 /// Of an even number of values, this takes the lower of the middle two.
 fn lower_median(values: impl Iterator<Item = f32>) -> Option<f32> {
     let mut values: Vec<f32> = values.collect();
@@ -291,7 +343,7 @@ mod tests {
             for peer in ["b", "c"] {
                 (it.world.peer(peer).heard, it.world.peer(peer).health) = (it.now, peers);
             }
-            it.world.node.sample_health(sample.clone(), &it.world.peers, it.now);
+            it.world.node.sample_health(sample.clone(), &it.world.peers, &it.world.records, it.now);
         }
         it.view().condition
     }

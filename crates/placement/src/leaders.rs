@@ -26,8 +26,6 @@ pub struct GroupView<'a> {
 
 pub struct VoterView<'a> {
     pub member: &'a Member,
-    /// How long ago the leader last heard from it.
-    pub silence: Duration,
     pub is_responsive: bool,
     /// The committed entries that it lacks.
     pub entries_behind: u64,
@@ -114,11 +112,6 @@ pub fn balance(
 ) -> Option<Handover> {
     // Leaders on several nodes see the same idle node. A coin keeps them from all moving there at once.
     if view.now < view.load.next_handover || group.is_handing_over || group.has_pending_change || rng.random_bool(0.5) {
-        return None;
-    }
-    // Before format 3 a successor would count a lost voter's silence from zero, and so replace it late.
-    let is_being_timed = |voter: &VoterView| !voter.is_responsive && voter.silence < 2 * view.limits.replace_after;
-    if group.voters.iter().any(is_being_timed) {
         return None;
     }
     // A snapshot on its way to a learner would start again.
@@ -208,13 +201,14 @@ mod tests {
     }
 
     #[test]
-    fn balance_passes_over_a_lagging_voter_and_waits_for_a_lost_one() {
+    fn balance_passes_over_a_lagging_voter_and_a_lost_one() {
         let it = Fixture::new();
         let mut group = it.world.group();
         group.voters[1].entries_behind = MAX_SUCCESSOR_LAG;
         assert_eq!(balanced_to(9_000, &group, &it).unwrap(), "c");
         group.voters[1].is_responsive = false;
-        assert_eq!(balanced_to(9_000, &group, &it), None);
+        group.voters[1].entries_behind = 0;
+        assert_eq!(balanced_to(9_000, &group, &it).unwrap(), "c");
     }
 
     #[test]

@@ -15,6 +15,7 @@
 //! | [`rebalance`], with `consolidate` | Should one of its replicas move? | [`MoveProposal`] |
 //! | [`leaders`] | Should another replica lead it? | [`Handover`] |
 //! | [`targets`], with `copysets` | Which nodes should hold new replicas? | [`wire::NodeCapacity`] |
+//! | [`zones`] | Should a replica wait for its own node, in a zone that returns? | [`ZoneReturn`] |
 //! | [`fleet`] | How many machines should be switched on, and which? | [`fleet::FleetPlan`] |
 //!
 //! Every threshold is in [`params`]. `docs/internals/placement.md` describes the whole.
@@ -35,6 +36,7 @@ pub mod targets;
 #[cfg(test)]
 mod testing;
 mod view;
+pub mod zones;
 
 pub use crate::{
     health::HealthSample,
@@ -46,4 +48,5 @@ pub use crate::{
     split::is_urgent as is_split_urgent,
     targets::{Need, NewGroup},
     view::{Limits, PeerReport, Peers, ShardView, View},
+    zones::ZoneReturn,
 };

@@ -6,9 +6,12 @@
 //! Some machines are busy at any load, because waking up costs more than the work. If the operator has stated a
 //! node's **capacity**, its heat is instead the share of that which it uses, and can be over 1.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
-use wire::{Condition, Intent, Policy};
+use wire::{Addr, Condition, Intent, NodeRecord, Policy};
 
 use crate::params::{
     APPLIED_PER_LED, BYTES_PER_ACCOUNT, HOT, IDLE_LEADER_LOAD, MAX_STEADY_REPORTS, MIN_BYTES_PER_ACCOUNT,
@@ -127,8 +130,14 @@ impl NodeLoad {
     }
 
     /// Takes a sample of stalls and packet loss, and judges whether the node is slower than its `peers`.
-    pub fn sample_health(&mut self, sample: HealthSample, peers: &dyn Peers, now: Duration) {
-        self.health.sample(sample, self.leader_load > 0, peers, now);
+    pub fn sample_health(
+        &mut self,
+        sample: HealthSample,
+        peers: &dyn Peers,
+        records: &BTreeMap<Addr, NodeRecord>,
+        now: Duration,
+    ) {
+        self.health.sample(sample, self.leader_load > 0, peers, records, now);
     }
 
     /// Adds up all of the node's replicas afresh.

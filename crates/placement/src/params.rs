@@ -186,6 +186,20 @@ pub const LEADER_LOAD_PER_REPLICA: u32 = 2_000;
 /// The same, on the node that is to lead a new group. Leading costs several times what following does.
 pub const LEADER_LOAD_PER_REPLICA_TO_LEAD: u32 = 500;
 
+// ---- Zones
+
+/// Once a zone has begun to return, a replica waits for its own node this many times as long as a silent node is waited for.
+/// By default that is 30 s, which leaves time to copy it elsewhere within a minute.
+pub const ZONE_RETURN_REPLACE_AFTERS: u32 = 3;
+/// Above this share of `split_above`, a shard is well clear of the third at which it may be consolidated.
+pub const HIGH_SHARE_OF_SPLIT_ABOVE: f32 = 0.4;
+/// How often a node that holds replicas times a round trip to each of two other zones.
+pub const ROUND_TRIP_PERIOD: Duration = Duration::from_millis(250);
+/// Its distance from them is the shortest round trip that has ended in this span.
+pub const ROUND_TRIP_WINDOW: Duration = Duration::from_millis(600);
+/// A node that is this far from the nearest other zone counts as stalled for [`MIN_STALLED`] of the time. Zones are 1 or 2 ms apart.
+pub const SLOW_ROUND_TRIP: Duration = Duration::from_millis(40);
+
 // ---- Moving leaders
 
 /// The least time between a node's handovers: long enough for both nodes' leader loads to show the last one.

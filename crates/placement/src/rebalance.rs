@@ -2,7 +2,8 @@
 //!
 //! A replica leaves a node that is drained, degraded, strained or short of headroom, or that a low load can do without
 //! (`consolidate`). A move copies a whole shard, so it waits until the two nodes that do the work are in no other
-//! copy. A move off a drained or degraded node, or off another voter's machine, is made even with autoscaling off, and any other gives way to a handoff.
+//! copy. A move off a drained or degraded node, or away from other voters, is made even with autoscaling off, as is one that
+//! evens out a zone. That one, like any other, gives way to a handoff.
 //!
 //! A move is decided in two steps. [`Rebalancer::look`] proposes a replica, the node surveys the candidates, and
 //! [`MoveProposal::target`] picks one from their answers.
@@ -17,6 +18,7 @@ use crate::{
     consolidate::{self, Consolidation},
     node_load::combined_heat,
     params::{MAX_LOOKING_SHARDS, MOVE_PAUSE_MS, STALE_CHANGE},
+    zones,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -24,6 +26,8 @@ enum MoveReason {
     Drain,
     Degraded,
     SharedMachine,
+    SharedZone,
+    Overfilled,
     Strain,
     Headroom,
     Consolidate(Consolidation),
@@ -45,7 +49,8 @@ impl MoveProposal {
         let need = &self.need;
         let (source, others): (Vec<_>, Vec<_>) = answers.iter().cloned().partition(|it| it.addr == self.from.addr);
         match self.reason {
-            MoveReason::Drain | MoveReason::SharedMachine => need.choose(&others).cloned(),
+            MoveReason::Drain | MoveReason::SharedMachine | MoveReason::SharedZone => need.choose(&others).cloned(),
+            MoveReason::Overfilled => zones::emptier_node(source.first()?, need, others),
             MoveReason::Degraded => need.choose(&others).cloned().filter(|it| it.condition == Condition::Fit),
             MoveReason::Strain => relief_target(source.first()?, need, others),
             MoveReason::Headroom => consolidate::headroom_target(source.first()?, need, others, view),
@@ -60,6 +65,8 @@ impl MoveProposal {
             MoveReason::Drain => format!("{name} is being drained"),
             MoveReason::Degraded => format!("{name} has stayed slow"),
             MoveReason::SharedMachine => format!("{name} is on the same machine as another voter"),
+            MoveReason::SharedZone => format!("the zone of {name} has too many of the voters"),
+            MoveReason::Overfilled => format!("{name} has more than its share of its zone's replicas"),
             MoveReason::Strain => format!("{name} has too much to carry"),
             MoveReason::Headroom => format!("{name} holds too many accounts to follow a rush"),
             MoveReason::Consolidate(_) => format!("the load is low, and {name} can be done without"),
@@ -93,8 +100,8 @@ impl Rebalancer {
 
         let voters = &shard.roster.voters;
         let unfit = voters.iter().find_map(|voter| Some((reason_to_vacate(voter, view)?, voter)));
-        let unfit = unfit.or_else(|| Some((MoveReason::SharedMachine, sharing_a_machine(voters, view)?)));
-        if view.load.copies > 0 || unfit.is_none() && !view.policy.autoscale {
+        let unfit = unfit.or_else(|| too_close(voters, view));
+        if view.load.copies > 0 || unfit.is_none() && !view.policy.autoscale && view.zone_of(view.addr).is_none() {
             return None;
         }
         let shards = view.rosters().count() as u32;
@@ -113,6 +120,10 @@ impl Rebalancer {
         };
         let (reason, from) = if let Some(unfit) = unfit {
             unfit
+        } else if let Some(full) = zones::overfilled(load, shard, view).filter(|it| !is_in_a_move(&it.addr)) {
+            (MoveReason::Overfilled, full)
+        } else if !view.policy.autoscale {
+            return None;
         } else if let Some(strained) = undisturbed().find(|voter| is_strained(voter, view)) {
             (MoveReason::Strain, strained)
         } else if let Some(full) = undisturbed().find(|voter| consolidate::lacks_headroom(voter, load, shard, view)) {
@@ -150,7 +161,11 @@ impl Rebalancer {
     /// Whether the move that it began should be given up. `is_giving` says that the shard has begun a handoff.
     pub fn should_abort(&self, is_giving: bool, load: &ShardLoad, view: &View) -> bool {
         match self.begun {
-            None | Some(MoveReason::Drain | MoveReason::Degraded | MoveReason::SharedMachine) => false,
+            None
+            | Some(MoveReason::Drain | MoveReason::Degraded | MoveReason::SharedMachine | MoveReason::SharedZone) => {
+                false
+            }
+            Some(MoveReason::Overfilled) => is_giving,
             Some(_) if is_giving || !view.policy.autoscale => true,
             Some(MoveReason::Strain | MoveReason::Headroom) => false,
             Some(MoveReason::Consolidate(consolidation)) => consolidation.is_outgrown(load),
@@ -165,11 +180,14 @@ fn reason_to_vacate(voter: &Member, view: &View) -> Option<MoveReason> {
     (view.condition_of(&voter.addr) == Some(Condition::Degraded)).then_some(MoveReason::Degraded)
 }
 
-/// A follower on another voter's machine, which it can be once a node has started with another label.
-fn sharing_a_machine<'a>(voters: &'a [Member], view: &View) -> Option<&'a Member> {
-    let machine = |voter: &'a Member| voter.present_domain(view.records).clone();
-    let shares = |voter: &&'a Member| voters.iter().any(|other| other != *voter && machine(other) == machine(voter));
-    voters.iter().filter(|voter| voter.addr != *view.addr).find(shares)
+/// A follower that is too close to other voters, which it can be once nodes have started with other labels.
+fn too_close<'a>(voters: &'a [Member], view: &View) -> Option<(MoveReason, &'a Member)> {
+    voters.iter().filter(|voter| voter.addr != *view.addr).find_map(|voter| {
+        let others = voters.iter().filter(|other| *other != voter).map(|other| view.domain_of(other));
+        let is_in_full_zone = !view.spread.has_room(view.domain_of(voter), others.clone());
+        let reason = if is_in_full_zone { MoveReason::SharedZone } else { MoveReason::SharedMachine };
+        (!view.spread.admits(view.domain_of(voter), others)).then_some((reason, voter))
+    })
 }
 
 /// A leader would take its heat with it from node to node, so its own replica leaves only for want of memory.

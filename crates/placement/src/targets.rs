@@ -1,7 +1,7 @@
 //! Chooses the nodes for new replicas. No node knows the whole cluster's load, so a leader surveys a few candidates,
 //! and then picks from those that answer. It keeps to copysets where it can, but takes any node rather than none.
 //!
-//! **Invariant:** no two chosen nodes share a machine with each other, or with a replica that the group keeps.
+//! **Invariant:** the cluster's [`Spread`] admits each chosen node, beside the others and the replicas that the group keeps.
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
@@ -10,7 +10,7 @@ use rand::{
     seq::{IteratorRandom, SliceRandom},
 };
 use types::Prefix;
-use wire::{Addr, Condition, Intent, Member, NodeCapacity, ReplicaId};
+use wire::{Addr, Condition, FailureDomain, Intent, Member, NodeCapacity, ReplicaId, Spread};
 
 use crate::{
     View,
@@ -42,7 +42,9 @@ pub struct NewGroup {
     copysets: Vec<Vec<Addr>>,
     /// Nodes from anywhere, in case no copyset is whole.
     others: Vec<Addr>,
-    replicas: usize,
+    spread: Spread,
+    /// The giver's voters that are in a zone and do not answer.
+    silent: Vec<Member>,
 }
 
 impl NewGroup {
@@ -75,7 +77,8 @@ impl NewGroup {
             fair_share: (shards * replicas).div_ceil(copysets.nodes().max(1)) as u32,
             copysets: emptiest.into_iter().chain(heard).collect(),
             others: heard_nodes(view, rng),
-            replicas,
+            spread: view.spread,
+            silent: Vec::new(),
         }
     }
 
@@ -94,6 +97,24 @@ impl NewGroup {
         self.home.iter().all(|node| answers.iter().any(|answer| answer.addr == *node))
     }
 
+    /// Takes the giver's voters that do not answer, with their present domains.
+    pub fn set_silent(&mut self, voters: impl Iterator<Item = Member>) {
+        self.silent = voters.filter(|voter| voter.domain.zone().is_some()).collect();
+    }
+
+    /// The giver's voters beside which the new group gets a [placeholder](Member::placeholder_in), because no node of their zone
+    /// has answered and the other zones may not hold all of its voters. They are always a minority.
+    pub fn placeholders(&self, answers: &[NodeCapacity]) -> Vec<&Member> {
+        let present = answers.iter().filter(|node| node.condition != Condition::Leaving).map(|node| &node.domain);
+        let lacking = self.spread.replicas - self.spread.places(present.clone());
+        let is_out = |voter: &&Member| {
+            present.clone().all(|other| !voter.domain.shares_zone(other) && !voter.domain.shares_machine(other))
+        };
+        let mut absent = self.spread.pick(self.silent.iter().filter(is_out), |voter| &voter.domain);
+        absent.truncate(lacking.min((self.spread.replicas - 1) / 2));
+        absent
+    }
+
     /// The nodes for a group of so many `accounts`, the one to lead first. Choices that are `acceptable` come first.
     ///
     /// Leaders that split at the same moment would all find the same copyset emptiest. So each goes to its own home,
@@ -104,18 +125,19 @@ impl NewGroup {
         answers: &[NodeCapacity],
         is_acceptable: impl Fn(&[NodeCapacity]) -> bool,
     ) -> Result<Vec<NodeCapacity>, String> {
-        let need = Need { accounts, avoid: Vec::new(), preferred: Vec::new() };
+        let need = Need { accounts, spread: self.spread, avoid: Vec::new(), preferred: Vec::new() };
+        let wanted = self.spread.replicas - self.placeholders(answers).len();
         let is_fit = |node: &NodeCapacity| node.condition == Condition::Fit && need.fits(node);
         let home: Vec<NodeCapacity> = answers_of(&self.home, answers).filter(is_fit).collect();
         // The machines of the home are known by hearsay, so they are checked against the nodes' own word.
-        let is_whole = need.clone().fill(Vec::new(), self.replicas, &home).len() == self.replicas;
+        let is_whole = need.clone().fill(Vec::new(), wanted, &home).len() == wanted;
         let traffic =
             |nodes: &[NodeCapacity]| leader_load(nodes.iter().map(|node| node.ops).fold(0, u32::saturating_add)) as f32;
         let has_room = is_whole && home[0].replicas < self.fair_share && is_acceptable(&home);
         if self.is_home_first {
             return if has_room { Ok(home) } else { Err("its home has no room".into()) };
         }
-        let emptiest = self.emptiest(&need, answers, &is_acceptable)?;
+        let emptiest = self.emptiest(&need, wanted, answers, &is_acceptable)?;
         let goes_home = has_room && traffic(&home) <= traffic(&emptiest) * UNEVEN_LOAD;
         Ok(if goes_home { home } else { emptiest })
     }
@@ -123,6 +145,7 @@ impl NewGroup {
     fn emptiest(
         &self,
         need: &Need,
+        wanted: usize,
         answers: &[NodeCapacity],
         is_acceptable: impl Fn(&[NodeCapacity]) -> bool,
     ) -> Result<Vec<NodeCapacity>, String> {
@@ -131,22 +154,22 @@ impl NewGroup {
             let members: Vec<NodeCapacity> = answers_of(set, answers).collect();
             let leader = need.clone().fill(Vec::new(), 1, &members);
             let within = Need { preferred: vec![set.clone()], ..need.clone() };
-            let chosen = (!leader.is_empty()).then(|| within.fill(leader, self.replicas, answers))?;
+            let chosen = (!leader.is_empty()).then(|| within.fill(leader, wanted, answers))?;
             let outsiders = chosen.iter().filter(|node| !set.contains(&node.addr)).count();
             Some((chosen, outsiders))
         });
         // The last resort ignores copysets. It is no reason to stop waiting for one to finish its copies.
-        let anywhere = (need.clone().fill(Vec::new(), self.replicas, answers), self.replicas);
+        let anywhere = (need.clone().fill(Vec::new(), wanted, answers), wanted);
         let cost = |(chosen, outsiders): &(Vec<NodeCapacity>, usize)| {
             let works = chosen.iter().enumerate().map(|(index, node)| u64::from(work(node, index == 0)));
             let unfit = chosen.iter().any(|node| !need.fits(node) || node.condition.is_slow());
             let work = works.sum::<u64>() + *outsiders as u64 * u64::from(REPLICAS_PER_OUTSIDER);
-            (unfit, *outsiders == self.replicas || !is_acceptable(chosen), work)
+            (unfit, *outsiders == wanted || !is_acceptable(chosen), work)
         };
         let answered = anywhere.0.len();
-        let whole = offers.chain([anywhere]).filter(|(chosen, _)| chosen.len() == self.replicas);
+        let whole = offers.chain([anywhere]).filter(|(chosen, _)| chosen.len() == wanted);
         let best = whole.min_by_key(cost).map(|(chosen, _)| chosen);
-        best.ok_or_else(|| format!("it needs nodes on {} machines, and {answered} answered", self.replicas))
+        best.ok_or_else(|| format!("it needs nodes on {}, and {answered} answered", self.spread))
     }
 }
 
@@ -155,8 +178,9 @@ impl NewGroup {
 pub struct Need {
     /// The accounts that it will hold.
     pub(crate) accounts: u64,
-    /// The machines that hold the group's other replicas. It is empty for the leader of a new group.
-    pub(crate) avoid: Vec<wire::FailureDomain>,
+    spread: Spread,
+    /// Where the group's other replicas are. It is empty for the leader of a new group.
+    pub(crate) avoid: Vec<FailureDomain>,
     /// Tiers of nodes, best first. A node in an earlier tier is chosen however much work it has.
     preferred: Vec<Vec<Addr>>,
 }
@@ -168,11 +192,12 @@ impl Need {
     /// prefers, in this order: its own copyset; a spare node that another of them has chosen already; the spare nodes,
     /// in address order from their own; and one other copyset, whose members share the load.
     pub fn replacement(staying: &[&Member], accounts: u64, view: &View) -> Need {
-        let avoid = staying.iter().map(|voter| voter.present_domain(view.records).clone()).collect();
+        let (spread, avoid) = (view.spread, Vec::from_iter(staying.iter().map(|voter| view.domain_of(voter).clone())));
         let Some(anchor) = staying.iter().map(|voter| &voter.addr).min() else {
-            return Need { accounts, avoid, preferred: Vec::new() };
+            return Need { accounts, spread, avoid, preferred: Vec::new() };
         };
-        let [own, backup] = Copysets::of(view).own_and_backup(anchor).unwrap_or_default();
+        let copysets = Copysets::of(view);
+        let [own, backup] = copysets.own_and_backup(anchor).unwrap_or_default();
         let held = view.replicas_by_node();
         let alike = view
             .rosters()
@@ -185,16 +210,39 @@ impl Need {
 
         let is_spare = |node: &&Addr| !held.contains_key(node) && view.intent(node) == Intent::Serve;
         let mut spares: Vec<&Addr> = view.nodes.iter().filter(is_spare).collect();
-        spares.sort_by_key(|node| *node < anchor);
+        spares.retain(|node| view.has_room_in_zone(node, &avoid));
+        if view.zone_of(anchor).is_none() {
+            spares.sort_by_key(|node| *node < anchor);
+        } else {
+            // A zone's addresses tend to be together, so every copyset would begin at the same one.
+            let first = copysets.all().position(|set| set == own).and_then(|index| index.checked_rem(spares.len()));
+            spares.rotate_left(first.unwrap_or(0));
+        }
         let spares = spares.into_iter().take(SURVEYED_SPARES).map(|node| vec![node.clone()]);
         let preferred = [near].into_iter().chain(spares).chain([[own, backup].concat()]).collect();
-        Need { accounts, avoid, preferred }
+        Need { accounts, spread, avoid, preferred }
+    }
+
+    /// Puts these nodes before all others.
+    pub fn prefer(&mut self, nodes: Vec<Addr>) {
+        self.preferred.splice(..0, (!nodes.is_empty()).then_some(nodes));
+    }
+
+    pub(crate) fn is_first_choice(&self, node: &Addr) -> bool {
+        self.preferred.first().is_some_and(|tier| tier.contains(node))
     }
 
     /// The nodes to survey: those that it prefers, and a random sample in case none of them will do.
     pub fn candidates(&self, view: &View, rng: &mut impl Rng) -> Vec<Addr> {
         let mut candidates = [self.preferred.concat(), heard_nodes(view, rng)].concat();
+        let is_allowed = |node: &Addr| view.has_room_in_zone(node, &self.avoid);
         candidates.extend(view.nodes.iter().cloned().choose_multiple(rng, SURVEY_SIZE));
+        candidates.retain(is_allowed);
+        if self.spread.max_per_zone < self.spread.replicas {
+            // A small zone may have no node in a sample of all.
+            let allowed = view.nodes.iter().filter(|node| is_allowed(node));
+            candidates.extend(allowed.cloned().choose_multiple(rng, SURVEYED_SPARES));
+        }
         candidates.retain(|node| view.intent(node) == Intent::Serve);
         candidates
     }
@@ -210,7 +258,7 @@ impl Need {
     }
 
     pub fn allows(&self, node: &NodeCapacity) -> bool {
-        node.condition != Condition::Leaving && !self.avoid.contains(&node.domain)
+        node.condition != Condition::Leaving && self.spread.admits(&node.domain, &self.avoid)
     }
 
     pub fn fits(&self, node: &NodeCapacity) -> bool {

@@ -139,7 +139,7 @@ impl World {
 
     /// Every voter answers, and has caught up.
     pub fn group(&self) -> GroupView<'_> {
-        let voter = |member| VoterView { member, silence: Duration::ZERO, is_responsive: true, entries_behind: 0 };
+        let voter = |member| VoterView { member, is_responsive: true, entries_behind: 0 };
         GroupView {
             leader: self.roster.voters[0].replica,
             roster: &self.roster,
@@ -158,6 +158,7 @@ impl World {
             load: &self.node,
             limits: Limits { capacity: self.capacity, ..LIMITS },
             cluster: ClusterConfig::new(ClusterId(1), 3, 12),
+            spread: wire::Zones::from_iter(self.records.values()).spread(3),
             policy: self.policy,
             nodes: &self.nodes,
             records: &self.records,
@@ -172,8 +173,8 @@ impl Peers for BTreeMap<Addr, PeerReport> {
         self.get(node).copied()
     }
 
-    fn reports(&self) -> Vec<PeerReport> {
-        self.values().copied().collect()
+    fn reports(&self) -> Vec<(Addr, PeerReport)> {
+        self.clone().into_iter().collect()
     }
 }
 

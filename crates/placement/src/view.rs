@@ -7,7 +7,7 @@ use std::{
 
 use routing::Routes;
 use types::{Epoch, Marker, Prefix};
-use wire::{Addr, ClusterConfig, Condition, Health, Intent, NodeRecord, Policy, Roster};
+use wire::{Addr, ClusterConfig, Condition, FailureDomain, Health, Intent, Member, NodeRecord, Policy, Roster, Spread};
 
 use crate::{
     NodeLoad,
@@ -24,6 +24,7 @@ pub struct View<'a> {
     pub load: &'a NodeLoad,
     pub limits: Limits,
     pub cluster: ClusterConfig,
+    pub spread: Spread,
     pub policy: Policy,
     /// Every node that has not been released or removed.
     pub nodes: &'a BTreeSet<Addr>,
@@ -63,7 +64,7 @@ pub struct PeerReport {
 /// The other nodes that have been heard in the last few seconds.
 pub trait Peers {
     fn report(&self, node: &Addr) -> Option<PeerReport>;
-    fn reports(&self) -> Vec<PeerReport>;
+    fn reports(&self) -> Vec<(Addr, PeerReport)>;
 }
 
 /// The shard that a decision is about, as its leader sees it.
@@ -78,7 +79,20 @@ pub struct ShardView<'a> {
     pub roster: &'a Roster,
 }
 
-impl View<'_> {
+impl<'a> View<'a> {
+    pub(crate) fn domain_of(&self, member: &'a Member) -> &'a FailureDomain {
+        member.present_domain(self.records)
+    }
+
+    pub(crate) fn zone_of(&self, node: &Addr) -> Option<&'a str> {
+        self.records.get(node)?.domain.zone()
+    }
+
+    /// Whether this node's zone may have a voter beside those `staying`.
+    pub(crate) fn has_room_in_zone(&self, node: &Addr, staying: impl IntoIterator<Item = &'a FailureDomain>) -> bool {
+        self.records.get(node).is_none_or(|record| self.spread.has_room(&record.domain, staying))
+    }
+
     pub(crate) fn intent(&self, node: &Addr) -> Intent {
         self.records.get(node).map_or(Intent::Serve, |record| record.intent)
     }
@@ -106,7 +120,7 @@ impl View<'_> {
 
     /// The median leader load of the peers that lead anything. With none, it is this node's own.
     pub(crate) fn typical_leader_load(&self) -> u32 {
-        let loads = self.peers.reports().into_iter().map(|report| report.leader_load);
+        let loads = self.peers.reports().into_iter().map(|(_, report)| report.leader_load);
         let mut loads: Vec<u32> = loads.filter(|&load| load > 0).collect();
         loads.sort_unstable();
         loads.get(loads.len() / 2).copied().unwrap_or(self.load.leader_load)

@@ -55,6 +55,7 @@ impl World {
             }
             self.run_for(POLL)?;
         }
+        self.enforce_zones();
         trusts.into_iter().try_for_each(|trust| self.check_count(trust))
     }
 
@@ -175,9 +176,8 @@ impl World {
     fn weakness(&self, marker: Marker, leader: Option<&ReplicaStatus>, census: &Census) -> Option<String> {
         let Some(leader) = leader else { return Some(format!("{marker:?} has no leader")) };
         let roster = &leader.roster;
-        let machines: BTreeSet<_> =
-            roster.voters.iter().map(|voter| self.machine(Party::node_at(&voter.addr))).collect();
-        if [machines.len(), roster.members().count()] != [usize::from(self.shape().replicas); 2] {
+        let is_spread = self.has_places(roster.voters.iter().map(|voter| Party::node_at(&voter.addr)));
+        if !is_spread || roster.members().count() != self.shape().replicas.into() {
             return Some(format!("{marker:?} is not at its strength: {roster:?}"));
         }
         let keeps_up = |it: &ReplicaStatus| it.vouched && it.roster == *roster && it.marker == leader.marker;

@@ -16,6 +16,8 @@ pub enum Failure {
     Diverged { group: GroupId, index: u64 },
     #[error("two leaders: {group:?} had both in term {term}")]
     TwoLeaders { group: GroupId, term: u64 },
+    #[error("zone {zone} has too many voters of {group:?}: {roster:?}")]
+    CrowdedZone { zone: usize, group: GroupId, roster: wire::Roster },
     #[error("a replica came back after its tombstone: {0:?}")]
     Revived(ReplicaId),
     #[error("a copy failed its digest, though no fault had changed it")]

@@ -1,7 +1,5 @@
 //! What an operator does in the calm. One who stepped in too readily would hide a cluster that cannot mend itself.
 
-use std::collections::BTreeSet;
-
 use client::{Ask, Reply};
 use ledger::{Key, Prefix};
 use wire::{Intent, Member, ReplicaStatus, Role};
@@ -75,7 +73,6 @@ impl World {
     /// An operator takes drains back only if too few machines are left, as when one has been destroyed since.
     fn drains_to_undo(&self) -> Vec<usize> {
         let (drained, others): (Vec<_>, Vec<_>) = self.nodes().partition(|node| self.is_leaving(*node));
-        let machines: BTreeSet<_> = others.iter().map(|node| node % self.shape().machines).collect();
-        if machines.len() < self.shape().replicas.into() { drained } else { Vec::new() }
+        if self.has_places(others) { Vec::new() } else { drained }
     }
 }

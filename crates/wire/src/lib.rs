@@ -42,7 +42,7 @@ pub use peer::packet::{
 };
 pub use request::{Op, Relay, Request, Response};
 pub use stored::backup::{BackupName, BackupProgress, BackupStatus, CopyProgress, Manifest, PartId, ShardCopy};
-pub use stored::failure_domain::{FailureDomain, Spread};
+pub use stored::failure_domain::{FailureDomain, Spread, Zones};
 pub use stored::format::{Format, Formats, Unsupported};
 pub use stored::member::{Addr, Boot, ClusterId, DiskId, Member, ReplicaId, Roster, Route, RouteVersion};
 pub use stored::node_record::{Condition, Intent, NodeRecord};

@@ -1,4 +1,4 @@
-//! The record of each node: its name, its machine, and whether an operator has drained, released or removed it.
+//! The record of each node: its name, its machine and zone, and whether an operator has drained, released or removed it.
 //!
 //! **Invariant:** a node record is replaced only by a later version, so records are hints like any other and merge in
 //! any order. Every node logs every record. A drain therefore survives the drained node's restart, and even the loss of
@@ -10,7 +10,7 @@
 
 use std::collections::BTreeSet;
 
-use wire::{Addr, Answer, Intent, Member, NodeRecord};
+use wire::{Addr, Answer, FailureDomain, Intent, Member, NodeRecord};
 
 use super::gossip::Hints;
 use crate::env::Env;
@@ -38,8 +38,8 @@ impl Hints {
         self.node_records().get(node).map_or(Intent::Serve, |node_record| node_record.intent)
     }
 
-    pub fn machine_of<'a>(&'a self, member: &'a Member) -> &'a str {
-        member.present_domain(self.node_records()).machine()
+    pub fn domain_of<'a>(&'a self, member: &'a Member) -> &'a FailureDomain {
+        member.present_domain(self.node_records())
     }
 
     pub fn current_node_records(&self) -> impl Iterator<Item = &NodeRecord> {
@@ -147,11 +147,10 @@ impl Hints {
             BTreeSet::from_iter(self.routes().spans().flat_map(|(_, it)| it.roster.members()).map(|it| &it.addr));
         let serving = self.node_records().values().filter(|record| record.intent == Intent::Serve).cloned();
         let (busy, spares): (Vec<_>, Vec<_>) = serving.partition(|record| members.contains(&record.addr));
-        let mut machines = BTreeSet::from_iter(busy.into_iter().map(|record| record.domain));
-        for spare in spares {
-            if machines.len() < env.cluster_config().replicas.into() && machines.insert(spare.domain.clone()) {
-                self.adopt_node_record(NodeRecord { version: spare.version.max(least_version), ..spare }, env);
-            }
+        let spread = self.zones.spread(env.cluster_config().replicas);
+        let needed = spread.pick(busy.iter().chain(&spares), |record| &record.domain);
+        for spare in needed.into_iter().filter(|record| spares.contains(record)).cloned() {
+            self.adopt_node_record(NodeRecord { version: spare.version.max(least_version), ..spare }, env);
         }
     }
 
@@ -169,11 +168,10 @@ impl Hints {
             .node_records()
             .values()
             .filter(|other| other.intent == Intent::Serve && other.addr != node_record.addr);
-        let machines = others.map(|other| other.domain.machine()).collect::<BTreeSet<_>>().len();
-        let (name, replicas) = (&node_record.name, env.cluster_config().replicas);
-        (machines < replicas.into()).then(|| {
-            format!("each shard needs {replicas} machines, and without {name} there are {machines}; add one first")
-        })
+        let spread = self.zones.spread_without(node_record, env.cluster_config().replicas);
+        let (name, machines) = (&node_record.name, spread.places(others.map(|other| &other.domain)));
+        (machines < spread.replicas)
+            .then(|| format!("each shard needs {spread}, and without {name} there are {machines}; add one first"))
     }
 
     pub fn is_member(&self, node: &Addr) -> bool {

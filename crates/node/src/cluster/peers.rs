@@ -61,7 +61,7 @@ impl placement::Peers for Peers {
         self.nodes.get(node).map(|node| node.report)
     }
 
-    fn reports(&self) -> Vec<PeerReport> {
-        self.nodes.values().map(|node| node.report).collect()
+    fn reports(&self) -> Vec<(Addr, PeerReport)> {
+        self.nodes.iter().map(|(addr, node)| (addr.clone(), node.report)).collect()
     }
 }

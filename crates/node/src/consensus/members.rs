@@ -67,10 +67,10 @@ impl Consensus {
         }
     }
 
-    /// Whether every voter has acknowledged an entry to this leader, and so remembers something.
-    pub fn have_all_started(&self) -> bool {
+    /// Whether every voter but a placeholder has acknowledged an entry to this leader, and so remembers something.
+    pub fn have_all_started(&self, group: ledger::GroupId) -> bool {
         let matched = |voter: &Member| self.raw.raft.prs().get(voter.replica.0).map_or(0, |progress| progress.matched);
-        self.roster.voters.iter().all(|voter| matched(voter) > GENESIS.index)
+        self.roster.voters.iter().all(|voter| matched(voter) > GENESIS.index || voter.is_placeholder_in(group))
     }
 
     /// Notes which members have entries to sync. One whose disk hangs still answers heartbeats, so only this shows it.

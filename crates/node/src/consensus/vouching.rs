@@ -16,7 +16,8 @@
 //! roster that its group has left behind, and the fault model no longer bounds the harm to those disks. So **a replica
 //! that remembers nothing never votes**: no node makes a replica for an earlier boot, and one that starts unvouched
 //! with no entry is deleted. A roster that has been left behind thus never gets a leader, and without a leader it has no
-//! route and no mark with which to displace, condemn or delete the live group.
+//! route and no mark with which to displace, condemn or delete the live group. The one exception is a
+//! [placeholder](wire::Member::placeholder_in), against which the fault model counts any old copy of its disk.
 //!
 //! Messages from before the reboot may still be in flight, so each step names a *run* of a replica:
 //! - A vote counts only for the run that asked for it.

@@ -98,6 +98,8 @@ pub(crate) enum RpcTag {
     Census(u64, CensusRpc),
     Audit,
     Backup,
+    /// A call that times the way to another zone, begun at this moment.
+    RoundTrip(std::time::Duration),
     /// The answer does not matter.
     Nobody,
     /// A copy of the operator's order with this id.

@@ -32,6 +32,7 @@ impl Placing<'_> {
             load: self.load,
             limits: limits(config),
             cluster,
+            spread: hints.zones.spread(cluster.replicas),
             policy: hints.policy(),
             nodes: hints.nodes(),
             records: hints.node_records(),

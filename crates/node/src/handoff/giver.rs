@@ -443,7 +443,7 @@ fn create_receiver(giving: &Giving, accounts: u64, env: &mut Env) {
     let handoff = giving.handoff();
     let Receiver::New(group) = handoff.receiver else { return };
     let roster = first_roster(giving);
-    for member in &roster.voters {
+    for member in roster.voters.iter().filter(|member| !member.is_placeholder_in(group)) {
         let create = Create { member: member.clone(), group, roster: roster.clone(), birth: Birth::Split(handoff) };
         send_invitation(create, accounts, env);
     }

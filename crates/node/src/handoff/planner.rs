@@ -5,7 +5,7 @@ use bytes::Bytes;
 use ledger::{GroupId, Handoff, Marker, Receiver, Refusal, Step};
 use placement::{Constraints, NewGroup, Reshard, ReshardPlan, params::HOME_TIMEOUT, targets::new_member};
 use rand::Rng;
-use wire::{AdminOp, Answer, NodeCapacity, Op, Roster, Unavailable};
+use wire::{AdminOp, Answer, Member, NodeCapacity, Op, Roster, Unavailable};
 
 use crate::{
     context::{PendingRequest, Placing},
@@ -175,7 +175,14 @@ impl Planner {
                 let check =
                     |receivers: &[NodeCapacity]| constraints.check(reshard, accounts, givers.clone(), receivers);
                 let choice = match new_group {
-                    Some(new_group) => new_group.choose(accounts / 2, answers, |nodes| check(nodes).is_ok()),
+                    Some(new_group) => {
+                        let silent =
+                            group.consensus.roster().voters.iter().filter(|it| !group.is_responsive(it, cx.net.env));
+                        new_group.set_silent(
+                            silent.map(|it| Member { domain: cx.net.hints.domain_of(it).clone(), ..it.clone() }),
+                        );
+                        new_group.choose(accounts / 2, answers, |nodes| check(nodes).is_ok())
+                    }
                     None => Ok(answers.iter().filter(|node| !is_member(node, group)).cloned().collect()),
                 };
                 if let Some(new_group) = new_group.as_mut().filter(|_| choice.is_err())
@@ -188,7 +195,8 @@ impl Planner {
                 let checked = receivers.and_then(|nodes| check(&nodes).map(|()| nodes).map_err(String::from));
                 match checked {
                     Ok(receivers) => {
-                        plan.state = decide(reshard, receivers, cx);
+                        let absent = new_group.as_ref().map_or_else(Vec::new, |it| it.placeholders(answers));
+                        plan.state = decide(reshard, receivers, &absent, cx);
                         cx.net.env.wake_by(cx.net.env.now);
                         return None;
                     }
@@ -223,15 +231,14 @@ fn is_member(node: &NodeCapacity, group: &Group) -> bool {
     group.consensus.roster().voters.iter().any(|voter| voter.addr == node.addr)
 }
 
-fn decide(reshard: Reshard, chosen: Vec<NodeCapacity>, cx: &mut Placing) -> State {
+fn decide(reshard: Reshard, chosen: Vec<NodeCapacity>, absent: &[&Member], cx: &mut Placing) -> State {
     match reshard {
         Reshard::Merge(sibling) => State::Decided { receiver: Receiver::Sibling(sibling), address: Bytes::new() },
         Reshard::Split => {
-            let roster = Roster::of(chosen.into_iter().map(|node| new_member(node, &mut cx.net.env.rng)).collect());
-            State::Decided {
-                receiver: Receiver::New(GroupId(cx.net.env.rng.random())),
-                address: encode(&roster).into(),
-            }
+            let mut voters = Vec::from_iter(chosen.into_iter().map(|node| new_member(node, &mut cx.net.env.rng)));
+            let group = GroupId(cx.net.env.rng.random());
+            voters.extend(absent.iter().map(|voter| voter.placeholder_in(group)));
+            State::Decided { receiver: Receiver::New(group), address: encode(&Roster::of(voters)).into() }
         }
     }
 }

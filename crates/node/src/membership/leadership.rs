@@ -46,7 +46,6 @@ pub(crate) fn group_view<'a>(group: &'a Group, env: &Env) -> GroupView<'a> {
     let consensus = &group.consensus;
     let voters = consensus.roster().voters.iter().map(|member| VoterView {
         member,
-        silence: consensus.silence(member.replica, env),
         is_responsive: group.is_responsive(member, env),
         entries_behind: consensus.progress(member.replica).entries_behind,
     });

@@ -17,19 +17,21 @@
 //! A copy that goes on is never begun again for being slow. Once the shard has outgrown it, it gives way only to another
 //! node that has answered, and could take its place. In a repair the same holds for a learner that stays behind.
 //!
+//! A repair waits for a place that the [`Spread`] admits, however long a zone is out. Both halves of a joint roster keep to it.
+//!
 //! A repair waits for a node that has the memory. A node whose room other groups have taken since it answered refuses its learner.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use placement::{Need, node_load::accounts_that_fit, targets::new_member};
-use wire::{Addr, Birth, Create, Format, Intent, Member, NodeCapacity, PeerMessage, ReplicaId, Roster};
+use placement::{Need, View, ZoneReturn, node_load::accounts_that_fit, targets::new_member};
+use wire::{Addr, Birth, Create, Format, Intent, Member, NodeCapacity, PeerMessage, ReplicaId, Roster, Spread};
 
 use super::{
     leadership::abdicate,
     survey::Survey,
-    timeouts::{MAX_LEARNER_LAG, REPAIR_RETRY_INTERVAL},
+    timeouts::{MAX_LEARNER_LAG, REPAIR_RETRY_INTERVAL, ZONE_RETRY_INTERVAL, ZONES_JOIN_TIMEOUT},
 };
-use crate::{cluster::gossip::Hints, context::Placing, env::Env, group::Group};
+use crate::{context::Placing, env::Env, group::Group};
 
 /// A learner will never get closer once so many of its rounds have taken as long as the one before.
 const MAX_SETBACKS: u32 = 5;
@@ -94,6 +96,10 @@ pub(crate) struct Repair {
     moving: Option<Move>,
     next_attempt: Duration,
     roster_version: u64,
+    zone_return: ZoneReturn,
+    next_survey: Duration,
+    /// While the group grows from its founder: how many nodes there are, and when the last of them joined.
+    joined: (usize, Duration),
 }
 
 impl Repair {
@@ -182,7 +188,8 @@ impl Repair {
     }
 
     fn is_lost(&self, member: &Member, group: &Group, env: &Env) -> bool {
-        let is_absent = group.consensus.absence(member.replica, env) > env.config.limits.replace_after;
+        let is_absent =
+            group.consensus.absence(member.replica, env) > env.config.limits.replace_after || is_unmade(member, group);
         // A new group's voter that refuses makes the giver abort, if it still can. It is replaced only once it is absent too.
         let may_abort = group.shard.marker().is_none() && group.consensus.roster().voters.contains(member);
         is_absent && !group.is_responsive(member, env) || !may_abort && self.has_refused(member, group, env)
@@ -230,7 +237,7 @@ impl Repair {
         cx: &mut Placing,
     ) -> Option<Result<Addr, ()>> {
         if self.survey.is_none() && may_ask {
-            self.survey = Some(survey_spares(staying, group, cx));
+            self.survey_spares(staying, group, cx);
         }
         let (survey, need) = self.survey.as_ref()?;
         let moved = self.moving.as_ref().and_then(|it| group.consensus.roster().member(it.from));
@@ -266,10 +273,36 @@ impl Repair {
         progress.entries_behind == 0 || length <= MAX_LEARNER_LAG || must_do && self.stays_behind(learner)
     }
 
+    /// Nodes that are started together join in any order, so a founder's groups do not take the first zones for all.
+    fn spread(&mut self, group: &Group, cx: &Placing) -> Spread {
+        let (env, hints) = (&*cx.net.env, cx.net.hints);
+        let replicas = env.cluster_config().replicas;
+        if self.joined.0 != hints.node_records().len() {
+            self.joined = (hints.node_records().len(), env.now);
+        }
+        let expects_zones = group.consensus.roster().voters.len() < replicas.into()
+            && env.config.domain.zone().is_some()
+            && env.now < self.joined.1 + ZONES_JOIN_TIMEOUT;
+        Spread::new(replicas, hints.zones.count().max(if expects_zones { Spread::MIN_ZONES } else { 0 }))
+    }
+
+    /// In a zone, a replica goes back to the node that lost it, since all others there may have lost theirs too.
+    fn survey_spares(&mut self, staying: &[&Member], group: &Group, cx: &mut Placing) {
+        let spread = self.spread(group, cx);
+        let (view, rng) = cx.view();
+        let view = View { spread, ..view };
+        let mut need = Need::replacement(staying, group.shard.size(), &view);
+        let lost = group.consensus.roster().voters.iter().filter(|it| !staying.contains(it) && !is_unmade(it, group));
+        let zoned = lost.filter(|voter| voter.present_domain(view.records).zone().is_some());
+        need.prefer(zoned.map(|voter| voter.addr.clone()).collect());
+        self.survey = Some((Survey::of(need.candidates(&view, rng), group, &mut cx.net), need));
+    }
+
     fn next_roster(&mut self, may_place: bool, group: &Group, cx: &mut Placing) -> Option<(Roster, String)> {
         let consensus = &group.consensus;
         let roster = consensus.roster();
-        let wanted = usize::from(cx.net.env.cluster_config().replicas);
+        let spread = self.spread(group, cx);
+        let wanted = spread.replicas;
         let sound = || roster.voters.iter().filter(|voter| !self.is_lost(voter, group, cx.net.env));
         let is_short = sound().count() < wanted;
         // While the first group grows, a newcomer takes nobody's place, and so not a lost voter's machine either.
@@ -290,8 +323,8 @@ impl Repair {
         if let Some(learner) = roster.learners.first() {
             let moved = self.moving.as_ref().map(|it| it.from).filter(|_| !is_short);
             let staying = Vec::from_iter(kept().filter(|voter| Some(voter.replica) != moved));
-            if !is_short && moved.is_none() || staying.iter().any(|voter| shares_machine(voter, learner, cx.net.hints))
-            {
+            let (hints, domain) = (cx.net.hints, cx.net.hints.domain_of(learner));
+            if !is_short && moved.is_none() || !spread.admits(domain, staying.iter().map(|it| hints.domain_of(it))) {
                 let reason = format!("remove the learner on {}: it is replaced or not needed", learner.name);
                 return Some((without(roster, learner), reason));
             }
@@ -331,24 +364,31 @@ impl Repair {
             self.given_up.clear();
             let mut promoted = without(roster, learner);
             promoted.voters.push(learner.clone());
-            // Of several lost voters, one on the learner's machine must go first.
+            // Of several lost voters, one on the learner's machine must go first, and then one in its zone.
             let lost = roster.voters.iter().filter(|voter| self.is_lost(voter, group, cx.net.env));
-            let replaced = lost.max_by_key(|voter| shares_machine(voter, learner, cx.net.hints));
+            let replaced = lost.max_by_key(|voter| {
+                (domain.shares_machine(hints.domain_of(voter)), domain.shares_zone(hints.domain_of(voter)))
+            });
             promoted.leaving = replaced.filter(|_| roster.voters.len() >= wanted).map(|voter| voter.replica).or(moved);
             return Some((promoted, format!("promote the learner on {}: it has caught up", learner.name)));
         }
 
         let staying: Vec<&Member> = kept().collect();
         if !is_short {
-            self.survey = None;
-        } else if self.survey.is_none() && may_place {
-            self.survey = Some(survey_spares(&staying, group, cx));
+            (self.survey, self.zone_return) = Default::default();
+        } else if self.survey.is_none() && may_place && cx.net.env.now >= self.next_survey {
+            self.survey_spares(&staying, group, cx);
         }
         let (survey, need) = self.survey.as_ref()?;
         let chosen = self.shunned.choose(&spares(survey, group, cx.net.env)?, |spares| need.choose(spares).cloned());
-        let chosen = survey.conclude(chosen.ok_or(()))?;
+        let chosen = survey.conclude(chosen.ok_or(()))?.ok();
+        let (answers, view) = (survey.answers(cx.net.env)?, cx.view().0);
+        let chosen = self.zone_return.review(chosen, need, answers, &survey.silent(), &view);
         self.survey = None;
-        let learner = new_member(chosen.ok()?, &mut cx.net.env.rng);
+        if self.zone_return.is_out() && spread.max_per_zone < wanted && roster.voters.len() >= wanted {
+            self.next_survey = cx.net.env.now + ZONE_RETRY_INTERVAL;
+        }
+        let learner = new_member(chosen?, &mut cx.net.env.rng);
         let reason = format!("add a learner on {}: {}", learner.name, self.shortfall(group, cx.net.env));
         Some((Roster { learners: vec![learner], ..roster.clone() }, reason))
     }
@@ -360,6 +400,7 @@ impl Repair {
             return format!("it has {} of {} voters", voters.len(), env.cluster_config().replicas);
         };
         match group.consensus.absence(lost.replica, env) {
+            _ if is_unmade(lost, group) => format!("the zone of {} was out when the shard was made", lost.name),
             silence if silence > env.config.limits.replace_after => {
                 format!("{} has been silent for {silence:.1?}", lost.name)
             }
@@ -374,10 +415,9 @@ fn must_keep_first_members(group: &Group) -> bool {
     group.shard.marker().is_none() && !has_imported
 }
 
-fn survey_spares(staying: &[&Member], group: &Group, cx: &mut Placing) -> (Survey, Need) {
-    let (view, rng) = cx.view();
-    let need = Need::replacement(staying, group.shard.size(), &view);
-    (Survey::of(need.candidates(&view, rng), group, &mut cx.net), need)
+/// Whether the member is a placeholder that this leader has not heard from.
+fn is_unmade(member: &Member, group: &Group) -> bool {
+    !group.consensus.progress(member.replica).has_started && member.is_placeholder_in(group.id)
 }
 
 /// The answers of the nodes that seem to have room for the replica. One that has a voter's disk counts the shard already.
@@ -392,10 +432,6 @@ fn spares(survey: &Survey, group: &Group, env: &mut Env) -> Option<Vec<NodeCapac
     Some(survey.answers(env)?.iter().filter(has_room).cloned().collect())
 }
 
-fn shares_machine(one: &Member, other: &Member, hints: &Hints) -> bool {
-    hints.machine_of(one) == hints.machine_of(other)
-}
-
 fn all_answer(group: &Group, env: &Env) -> bool {
     group.consensus.roster().voters.iter().all(|voter| group.is_responsive(voter, env))
 }
@@ -406,10 +442,11 @@ fn without(roster: &Roster, member: &Member) -> Roster {
 }
 
 /// Sends `Create` to the members that do not answer, in case they do not exist yet. A node that cannot hold the
-/// replica, because it has another disk, another boot, a tombstone or no room, answers `Unvouched`.
+/// replica, because it has another disk, another boot, a tombstone or no room, answers `Unvouched`. Only a candidate invites a
+/// placeholder.
 pub(crate) fn invite(group: &Group, env: &mut Env) {
     let (roster, (anchor, epoch)) = (group.consensus.roster(), group.shard.anchor());
-    for member in roster.members() {
+    for member in roster.members().filter(|it| !(group.consensus.leads() && it.is_placeholder_in(group.id))) {
         let is_new_learner = roster.learners.contains(member) && !group.consensus.progress(member.replica).has_started;
         if is_new_learner || !group.is_responsive(member, env) {
             let create = Create {

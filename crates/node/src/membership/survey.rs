@@ -16,6 +16,7 @@ use crate::{
 pub(crate) struct Survey {
     id: u64,
     started: Duration,
+    asked: BTreeSet<Addr>,
     unanswered: usize,
     answers: Vec<NodeCapacity>,
 }
@@ -25,8 +26,13 @@ impl Survey {
     pub fn of(others: Vec<Addr>, group: &Group, net: &mut Network) -> Survey {
         let own = group.consensus.roster().voters.iter().map(|voter| voter.addr.clone());
         let nodes: BTreeSet<Addr> = own.chain(others).collect();
-        let survey =
-            Survey { id: net.env.rng.random(), started: net.env.now, unanswered: nodes.len(), answers: vec![] };
+        let survey = Survey {
+            id: net.env.rng.random(),
+            started: net.env.now,
+            asked: nodes.clone(),
+            unanswered: nodes.len(),
+            answers: vec![],
+        };
         for node in nodes {
             group.call(PeerOp::Capacity, Target::Node(node), LeaderRpc::Survey(survey.id), net);
         }
@@ -45,6 +51,11 @@ impl Survey {
     /// The answers so far. None until every node has answered, or the slow ones have been given their time.
     pub fn answers(&self, env: &mut Env) -> Option<&[NodeCapacity]> {
         self.has_waited(SURVEY_TIMEOUT, env).then_some(&self.answers)
+    }
+
+    /// The nodes that have given no capacity so far.
+    pub fn silent(&self) -> Vec<&Addr> {
+        self.asked.iter().filter(|node| self.answers.iter().all(|answer| answer.addr != **node)).collect()
     }
 
     /// Whether every node has answered, or `timeout` has passed.

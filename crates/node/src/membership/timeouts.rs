@@ -6,6 +6,10 @@ use placement::params::SURVEY_TIMEOUT;
 
 /// The pause between `Create` messages to silent members, and between attempts to place a replacement.
 pub(super) const REPAIR_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// The pause between surveys of a zone in which there has been no place. While a zone is out, every group makes them.
+pub(super) const ZONE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A founder that names a zone expects three, until no node has joined for this long.
+pub(super) const ZONES_JOIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// A learner may be promoted once it has needed no longer than this for all that was committed. A count of entries would
 /// shut out one that is only far away.
 pub(super) const MAX_LEARNER_LAG: Duration = Duration::from_millis(500);

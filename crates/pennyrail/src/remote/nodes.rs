@@ -30,10 +30,11 @@ impl Action for List {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
         let nodes: Vec<Node> = client.nodes().await?.into_iter().map(Node::from).collect();
         let width = nodes.iter().map(|node| node.name.len()).max().unwrap_or(0);
-        let line = |Node { name, address, state, drained, replicas: held, leads, busy, .. }: &Node| {
+        let line = |Node { name, address, zone, state, drained, replicas: held, leads, busy, .. }: &Node| {
             let busy = busy.map_or(String::new(), |busy| format!(", {:.0}% busy", busy * 100.0));
             let drained = if *drained { ", drained" } else { "" };
-            format!("{name:width$}  {state:8}  {address}  {}, {leads} leading{busy}{drained}", replicas(*held))
+            let zone = zone.as_ref().map_or(String::new(), |zone| format!(", in zone {zone}"));
+            format!("{name:width$}  {state:8}  {address}  {}, {leads} leading{busy}{drained}{zone}", replicas(*held))
         };
         Ok(Report::new(nodes.iter().map(line).collect::<Vec<_>>().join("\n"), Nodes { nodes }))
     }

@@ -3,7 +3,7 @@
 use clap::Args;
 use client::Client;
 use http::Problem;
-use monitor::{Finding, Severity, Status, Survey};
+use monitor::{Finding, Severity, Status, Survey, Zone};
 
 use super::{Action, Report};
 
@@ -39,13 +39,24 @@ fn overview(status: &Status) -> String {
     let credits = if *receipts == 1 { "credit" } else { "credits" };
     let backup = status.backup.as_ref().map(|backup| format!("\nbackup    {}, {} s old", backup.name, backup.age_s));
     let format = status.format.map(|format| format!("\nformat    {format}"));
+    let zones = String::from_iter(status.zones.iter().map(zone));
     format!(
-        "nodes     {up} of {} up\nshards    {}, with {moving} splitting or merging\naccounts  {accounts}\n\
+        "nodes     {up} of {} up\n{zones}shards    {}, with {moving} splitting or merging\naccounts  {accounts}\n\
          load      {ops} transfers and reads a second, {receipts} {credits} in flight{}{}",
         nodes.len(),
         shards.len(),
         format.unwrap_or_default(),
         backup.unwrap_or_default(),
+    )
+}
+
+fn zone(Zone { name, nodes, up, replicas, leads, loss_stops_keys, .. }: &Zone) -> String {
+    let stopped = match (100.0 * loss_stops_keys).ceil() {
+        0.0 => "nothing".into(),
+        percent => format!("{percent}% of the keys"),
+    };
+    format!(
+        "zone      {name}: {up} of {nodes} up, {replicas} replicas, {leads} leading; its loss would stop {stopped}\n"
     )
 }
 

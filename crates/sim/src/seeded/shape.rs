@@ -53,6 +53,7 @@ pub fn healthy(rng: &mut SmallRng) -> Shape {
     Shape {
         nodes,
         machines: pick(rng, &[nodes, nodes, nodes, replicas.into()]),
+        zones: 0,
         clients: rng.random_range(2..=4),
         replicas,
         max_depth: pick(rng, &[1, 2, 2, 3]),

@@ -19,6 +19,7 @@ mod restore;
 mod sockets;
 mod traffic;
 mod trust;
+mod zones;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -64,6 +65,8 @@ pub struct Shape {
     pub nodes: usize,
     /// Node n has the label of machine n modulo this. Faults still strike single nodes.
     pub machines: usize,
+    /// Machine m is in zone m modulo this. With 0, nodes name no zone.
+    pub zones: usize,
     pub clients: usize,
     pub replicas: u8,
     pub max_depth: u8,
@@ -85,6 +88,7 @@ impl Shape {
         Shape {
             nodes,
             machines: nodes,
+            zones: 0,
             clients: 1,
             replicas: 3,
             max_depth: 4,
@@ -132,6 +136,8 @@ pub struct World {
     faults_injected: u64,
     /// The nodes whose clocks have ever been wrong.
     wrong_clocks: BTreeSet<usize>,
+    /// Whether a zone may hold too many voters, until the world next settles.
+    excuses_zones: bool,
     harm: Harm,
     invariants: Invariants,
     calls: Vec<Call>,
@@ -192,6 +198,7 @@ impl World {
             faults: Vec::new(),
             faults_injected: 0,
             wrong_clocks: BTreeSet::new(),
+            excuses_zones: false,
             harm: Harm::default(),
             invariants: Invariants::default(),
             calls: Vec::new(),

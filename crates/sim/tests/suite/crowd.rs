@@ -48,6 +48,7 @@ impl Crowd {
         let shape = Shape {
             nodes,
             machines: nodes,
+            zones: 0,
             clients,
             replicas: 3,
             max_depth,

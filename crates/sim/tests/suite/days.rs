@@ -29,6 +29,7 @@ fn small_machines(nodes: usize, capacity: Option<u32>) -> Shape {
     Shape {
         nodes,
         machines: nodes,
+        zones: 0,
         clients: 2,
         replicas: 3,
         max_depth: 10,

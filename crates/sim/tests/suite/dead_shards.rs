@@ -20,6 +20,7 @@ fn cluster(seed: u64, nodes: usize, splits: &[&str]) -> World {
     let shape = Shape {
         nodes,
         machines: nodes,
+        zones: 0,
         clients: CLIENTS,
         replicas: 3,
         max_depth: 4,

@@ -37,6 +37,7 @@ fn young_cluster(formats: Formats, seed: u64, nodes: usize) -> World {
     let shape = Shape {
         nodes,
         machines: nodes,
+        zones: 0,
         clients: 1,
         replicas: 3,
         max_depth: 1,

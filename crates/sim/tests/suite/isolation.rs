@@ -43,6 +43,7 @@ fn cluster_with_depth(max_depth: u8) -> World {
     let shape = Shape {
         nodes: 6,
         machines: 6,
+        zones: 0,
         clients: 1,
         replicas: 3,
         max_depth,

@@ -34,6 +34,7 @@ fn cluster() -> World {
     let shape = Shape {
         nodes: 12,
         machines: 12,
+        zones: 0,
         clients: 1,
         replicas: 3,
         max_depth: 2,

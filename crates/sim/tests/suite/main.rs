@@ -39,3 +39,4 @@ mod succession;
 mod upkeep;
 mod wide_area;
 mod work;
+mod zones;

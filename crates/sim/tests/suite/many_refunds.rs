@@ -20,6 +20,7 @@ fn cluster() -> World {
     let shape = Shape {
         nodes: 3,
         machines: 3,
+        zones: 0,
         clients: 1,
         replicas: 3,
         max_depth: 1,

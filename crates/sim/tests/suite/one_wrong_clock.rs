@@ -18,6 +18,7 @@ fn cluster(nodes: usize, depth: u8, seed: u64) -> World {
     let shape = Shape {
         nodes,
         machines: nodes,
+        zones: 0,
         clients: 1,
         replicas: 3,
         max_depth: depth,

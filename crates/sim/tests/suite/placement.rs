@@ -5,19 +5,21 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use client::{Ask, Wait};
-use disk::Sizes;
 use ledger::{AccountId, Key, Prefix, Transfer, TransferId};
-use node::Limits;
 use rand::{SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use rayon::prelude::*;
-use sim::{Capacity, Damage, Fault, Shape, World};
+use sim::{Damage, Fault, Shape, World};
 use wire::{Condition, Note, Policy, Role};
 
 const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
 
-struct Cluster {
-    world: World,
+pub fn shape(nodes: usize) -> Shape {
+    Shape { clients: 2, max_depth: 10, network_latency: MS / 5, disk_latency: MS / 4, ..Shape::plain(nodes) }
+}
+
+pub struct Cluster {
+    pub world: World,
     /// Pairs of funded accounts, each within one shard, so that nothing but replication passes between nodes.
     pairs: Vec<[AccountId; 2]>,
     payments: u128,
@@ -25,23 +27,12 @@ struct Cluster {
 }
 
 impl Cluster {
-    /// Makes its shards as `up` and `drill` do: it splits all of the widest at once, round after round.
     fn new(nodes: usize, shards: usize, seed: u64) -> Cluster {
-        let shape = Shape {
-            nodes,
-            machines: nodes,
-            clients: 2,
-            replicas: 3,
-            max_depth: 10,
-            policy: Policy { autoscale: false, ..Policy::default() },
-            memory_bytes: 1 << 30,
-            limits: Limits::default(),
-            sizes: Sizes::default(),
-            network_latency: MS / 5,
-            disk_latency: MS / 4,
-            event_cost: Duration::from_micros(2),
-            capacity: Capacity::default(),
-        };
+        Cluster::of(shape(nodes), shards, seed)
+    }
+
+    /// Makes its shards as `up` and `drill` do: it splits all of the widest at once, round after round.
+    pub fn of(shape: Shape, shards: usize, seed: u64) -> Cluster {
         let mut cluster = Cluster {
             world: World::new(shape, seed, 0).unwrap(),
             pairs: Vec::new(),
@@ -61,7 +52,7 @@ impl Cluster {
         cluster
     }
 
-    fn with_accounts(mut self) -> Cluster {
+    pub fn with_accounts(mut self) -> Cluster {
         let currency = "PNY".parse().unwrap();
         self.world.ask(0, Ask::Issue(currency, 1_000_000_000.try_into().unwrap())).unwrap();
         self.world.settle().unwrap();
@@ -80,11 +71,11 @@ impl Cluster {
         self
     }
 
-    fn run(&mut self, span: Duration) {
+    pub fn run(&mut self, span: Duration) {
         self.world.run_for(span).unwrap();
     }
 
-    fn shards(&self) -> Vec<Prefix> {
+    pub fn shards(&self) -> Vec<Prefix> {
         self.world.groups().values().filter_map(|group| Some(group.serving?.prefix)).collect()
     }
 
@@ -96,7 +87,7 @@ impl Cluster {
     }
 
     /// Pays within a random pair, `rate` times a second in all, until `is_done` or for `span`. Returns the time taken.
-    fn flood_until(&mut self, rate: u32, span: Duration, is_done: impl Fn(&Cluster) -> bool) -> Duration {
+    pub fn flood_until(&mut self, rate: u32, span: Duration, is_done: impl Fn(&Cluster) -> bool) -> Duration {
         let start = self.world.now();
         while self.world.now() < start + span && !is_done(self) {
             let [from, to] = *self.pairs.choose(&mut self.rng).unwrap();
@@ -107,7 +98,7 @@ impl Cluster {
     }
 
     /// The p99 latency of a flood of 1,000 payments a second.
-    fn p99(&mut self, span: Duration) -> Duration {
+    pub fn p99(&mut self, span: Duration) -> Duration {
         let first = self.world.calls().len();
         self.flood_until(1_000, span, |_| false);
         self.run(10 * MS);
@@ -117,19 +108,19 @@ impl Cluster {
         latencies[latencies.len() * 99 / 100]
     }
 
-    fn leads(&self, node: usize) -> usize {
+    pub fn leads(&self, node: usize) -> usize {
         self.world.replicas(node).iter().filter(|replica| replica.role == Role::Leader).count()
     }
 
     /// The other nodes with which this one shares a group.
-    fn partners(&self, node: usize) -> usize {
+    pub fn partners(&self, node: usize) -> usize {
         let replicas = self.world.replicas(node);
         let members = replicas.iter().flat_map(|replica| replica.roster.members());
         members.map(|member| &member.addr).collect::<BTreeSet<_>>().len().saturating_sub(1)
     }
 
     /// The least and the most, over all nodes.
-    fn range(&self, figure: impl Fn(&Cluster, usize) -> usize) -> (usize, usize) {
+    pub fn range(&self, figure: impl Fn(&Cluster, usize) -> usize) -> (usize, usize) {
         let figures: Vec<usize> = self.world.nodes().map(|node| figure(self, node)).collect();
         (*figures.iter().min().unwrap(), *figures.iter().max().unwrap())
     }

@@ -3,7 +3,7 @@
 //! **Invariant:** voters that a [`Spread`] admits share no machine, and no zone has more than its share of them. Given three zones
 //! and more than one voter, that share is never a majority.
 
-use std::{collections::BTreeSet, fmt, sync::Arc};
+use std::{collections::BTreeMap, fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -68,33 +68,30 @@ impl Spread {
     /// With fewer zones than this, one of them must hold a quorum, or be needed for one.
     pub const MIN_ZONES: usize = 3;
 
-    /// A zone may hold as many voters as a group can lose, or its even share of them if that is more.
+    /// A zone may hold as many voters as a group can lose, or its even share of them if that is more. Of two zones, each holds one at least.
     pub fn new(replicas: u8, zones: usize) -> Spread {
-        let replicas = usize::from(replicas);
-        Spread { replicas, max_per_zone: replicas.div_ceil(zones.max(1)).max(replicas.saturating_sub(1) / 2) }
-    }
-
-    /// That of the cluster with these nodes.
-    pub fn among<'a>(replicas: u8, records: impl IntoIterator<Item = &'a NodeRecord>) -> Spread {
-        Spread::new(replicas, Spread::zones(records).len())
-    }
-
-    /// A zone counts whether or not its nodes answer, until an operator has drained or removed them all. So no outage can
-    /// gather a quorum in another zone.
-    pub fn zones<'a>(records: impl IntoIterator<Item = &'a NodeRecord>) -> BTreeSet<&'a str> {
-        let counted = records.into_iter().filter(|record| matches!(record.intent, Intent::Serve | Intent::Released));
-        let mut zones = BTreeSet::new();
-        zones.extend(counted.filter_map(|record| record.domain.zone()));
-        zones
+        let (replicas, others) = (usize::from(replicas), usize::from(replicas.saturating_sub(1)));
+        let max_per_zone = match zones {
+            0 | 1 => replicas,
+            2 => others.max(1),
+            _ => replicas.div_ceil(zones).max(others / 2),
+        };
+        Spread { replicas, max_per_zone }
     }
 
     /// Whether a voter may be in `new`, beside voters in the `others`.
-    pub fn admits<'a>(self, new: &FailureDomain, others: impl IntoIterator<Item = &'a FailureDomain>) -> bool {
-        let mut in_zone = 1;
-        others.into_iter().all(|other| {
-            in_zone += usize::from(new.shares_zone(other));
-            in_zone <= self.max_per_zone && !new.shares_machine(other)
-        })
+    pub fn admits<'a>(
+        self,
+        new: &FailureDomain,
+        others: impl IntoIterator<Item = &'a FailureDomain, IntoIter: Clone>,
+    ) -> bool {
+        let mut others = others.into_iter();
+        self.has_room(new, others.clone()) && !others.any(|other| new.shares_machine(other))
+    }
+
+    /// The part of that which is about zones.
+    pub fn has_room<'a>(self, new: &FailureDomain, others: impl IntoIterator<Item = &'a FailureDomain>) -> bool {
+        others.into_iter().filter(|other| new.shares_zone(other)).count() < self.max_per_zone
     }
 
     /// Takes each of the `nodes` that is admitted beside those before it, until there are enough for a group.
@@ -112,10 +109,62 @@ impl Spread {
     pub fn places<'a>(self, domains: impl IntoIterator<Item = &'a FailureDomain>) -> usize {
         self.pick(domains, |domain| domain).len()
     }
+}
 
-    /// The same rule for machines, with none for zones.
-    pub fn ignoring_zones(self) -> Spread {
-        Spread { max_per_zone: self.replicas, ..self }
+/// What a group needs, such as "3 machines, at most 1 in a zone".
+impl fmt::Display for Spread {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} machines", self.replicas)?;
+        if self.max_per_zone < self.replicas { write!(f, ", at most {} in a zone", self.max_per_zone) } else { Ok(()) }
+    }
+}
+
+/// The zones of a cluster, counted from its nodes' records.
+///
+/// A zone counts whether or not its nodes answer, so no outage gathers a quorum in another. Nor does a drain take a cluster below
+/// three zones.
+#[derive(Clone, Debug, Default)]
+pub struct Zones {
+    /// How many nodes each zone has that have not been removed, and how many of those are not drained.
+    all: BTreeMap<Box<str>, usize>,
+    undrained: BTreeMap<Box<str>, usize>,
+}
+
+impl Zones {
+    /// Counts a node's new record, if it has one, in place of its old one.
+    pub fn replace(&mut self, old: Option<&NodeRecord>, new: Option<&NodeRecord>) {
+        for (record, change) in [(new, 1), (old, -1)] {
+            let Some(record) = record.filter(|record| record.intent != Intent::Removed) else { continue };
+            let Some(zone) = record.domain.zone() else { continue };
+            let undrained = (record.intent != Intent::Drain).then_some(&mut self.undrained);
+            for counts in undrained.into_iter().chain([&mut self.all]) {
+                let nodes = counts.remove(zone).unwrap_or(0).saturating_add_signed(change);
+                counts.extend((nodes > 0).then(|| (zone.into(), nodes)));
+            }
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        self.undrained.len().max(if self.all.len() < Spread::MIN_ZONES { 0 } else { Spread::MIN_ZONES })
+    }
+
+    pub fn spread(&self, replicas: u8) -> Spread {
+        Spread::new(replicas, self.count())
+    }
+
+    /// The same, once the node with this record has been drained.
+    pub fn spread_without(&self, node: &NodeRecord, replicas: u8) -> Spread {
+        let mut zones = self.clone();
+        zones.replace(Some(node), Some(&NodeRecord { intent: Intent::Drain, ..node.clone() }));
+        zones.spread(replicas)
+    }
+}
+
+impl<'a> FromIterator<&'a NodeRecord> for Zones {
+    fn from_iter<I: IntoIterator<Item = &'a NodeRecord>>(records: I) -> Zones {
+        let mut zones = Zones::default();
+        records.into_iter().for_each(|record| zones.replace(None, Some(record)));
+        zones
     }
 }
 
@@ -141,7 +190,7 @@ mod tests {
             assert!(2 * max_per_zone <= replicas && max_per_zone * zones >= replicas, "{replicas} in {zones}");
         }
         let shares = |replicas| [0, 1, 2, 3, 5].map(|zones| Spread::new(replicas, zones).max_per_zone);
-        assert_eq!([shares(3), shares(5)], [[3, 3, 2, 1, 1], [5, 5, 3, 2, 2]]);
+        assert_eq!([shares(3), shares(5)], [[3, 3, 2, 1, 1], [5, 5, 4, 2, 2]]);
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
-use types::Marker;
+use types::{GroupId, Marker};
 
 use crate::{FailureDomain, NodeRecord};
 
@@ -79,6 +79,23 @@ impl Member {
     /// The failure domain that its node names now. `domain` is the one that it named when the replica was made.
     pub fn present_domain<'a>(&'a self, records: &'a BTreeMap<Addr, NodeRecord>) -> &'a FailureDomain {
         records.get(&self.addr).map_or(&self.domain, |record| &record.domain)
+    }
+
+    /// A voter of a split's new `group` on this one's disk, whose zone is out, so that it cannot be made yet.
+    ///
+    /// It counts as a replica that has been on that disk all along, and has nothing in its log. So the new group outlasts whatever
+    /// its giver does. It is made only if a candidate asks for its vote, and a leader replaces it.
+    pub fn placeholder_in(&self, group: GroupId) -> Member {
+        Member { replica: self.placeholder_id(group), ..self.clone() }
+    }
+
+    pub fn is_placeholder_in(&self, group: GroupId) -> bool {
+        self.replica == self.placeholder_id(group)
+    }
+
+    /// It is as random as the group's id, and marks a placeholder in every format.
+    fn placeholder_id(&self, group: GroupId) -> ReplicaId {
+        ReplicaId(types::digest(&(group, self.disk)) | 1)
     }
 }
 

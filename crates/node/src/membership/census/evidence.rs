@@ -103,7 +103,7 @@ impl Evidence {
             if !stands_with(replica, leader) || node.condition == Condition::Leaving || node.facts.lacks_lease() {
                 return Err(Verdict::Short);
             }
-            machines.insert(node.domain.machine());
+            machines.insert(&node.domain);
         }
         if machines.len() < replicas { Err(Verdict::Short) } else { Ok((addr, leader)) }
     }

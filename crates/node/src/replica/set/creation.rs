@@ -17,14 +17,18 @@ impl Replicas {
     ///
     /// **A replica is made once.** A tombstone shows that it was deleted, but an old copy of the folder lacks the
     /// tombstone. So a replica is made only in the boot that it was meant for, in which the disk has forgotten nothing.
+    ///
+    /// A [placeholder](wire::Member::placeholder_in) counts as having been here all along, and its group may need its vote. So it is
+    /// made on a drained or full node too, and in any boot, though in another than its own it starts unvouched.
     pub fn create(&mut self, from: &Addr, create: Create, accounts: u64, cx: &mut Context) {
         let is_full = !self.contains_key(&create.member.replica) && !self.has_room_for(&create, accounts, &cx.env);
         let (id, group) = (create.member.replica, create.group);
-        let is_too_late = create.member.boot != cx.env.identity.boot && !self.contains_key(&id);
+        let is_placeholder = create.member.is_placeholder_in(group);
+        let is_too_late = create.member.boot != cx.env.identity.boot && !is_placeholder && !self.contains_key(&id);
         let may_have_existed = is_too_late || self.tombstones.contains(&id);
         // Its leader may have chosen it before the drain.
         let is_drained = cx.hints.intent(&cx.env.config.addr) == Intent::Drain && !self.contains_key(&id);
-        let is_unwilling = is_full || cx.hints.refuses_replicas() || is_drained;
+        let is_unwilling = is_full && !is_placeholder || cx.hints.refuses_replicas() || is_drained && !is_placeholder;
         if create.member.disk != cx.env.identity.disk || may_have_existed || is_unwilling {
             for member in create.roster.members().filter(|member| member.addr == *from) {
                 cx.env.output.send(from, PeerMessage::Unvouched { from: id, to: member.replica });

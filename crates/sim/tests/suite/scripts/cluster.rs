@@ -35,6 +35,7 @@ pub fn shape(command: &Command) -> Result<Shape> {
     let usual = Limits::default();
     let (autoscale, merge_below) = (split_above.is_some(), split_above.map(|ops| ops / 3));
     Ok(Shape {
+        zones: 0,
         nodes,
         machines: nodes,
         clients: 2,

@@ -1,0 +1,92 @@
+//! Zones, and the invariant that none has too many of a group's voters. The rule is written out again here, to check the nodes' own.
+
+use std::collections::BTreeSet;
+
+use ledger::GroupId;
+use wire::{FailureDomain, Note, ReplicaId, Roster};
+
+use super::{Parties, Party, World};
+use crate::Failure;
+
+impl World {
+    pub fn zone(&self, node: usize) -> Option<usize> {
+        self.machine(node).checked_rem(self.shape.zones)
+    }
+
+    pub fn nodes_in(&self, zone: usize) -> Vec<usize> {
+        self.nodes().filter(|&node| self.zone(node) == Some(zone)).collect()
+    }
+
+    pub fn parties_in(&self, zone: usize) -> Parties {
+        self.nodes_in(zone).into_iter().map(Party::Node).collect()
+    }
+
+    /// From its next start, each node names one of so many zones.
+    pub fn set_zones(&mut self, zones: usize) {
+        self.shape.zones = zones;
+        self.excuse_zones();
+    }
+
+    /// Until the world next settles, nodes may not know of every zone.
+    pub(crate) fn excuse_zones(&mut self) {
+        self.excuses_zones = true;
+    }
+
+    pub(crate) fn enforce_zones(&mut self) {
+        self.excuses_zones = false;
+    }
+
+    pub(super) fn domain(&self, node: usize) -> FailureDomain {
+        FailureDomain::new(
+            &format!("m{}", self.machine(node)),
+            self.zone(node).map(|zone| format!("z{zone}")).as_deref(),
+        )
+    }
+
+    /// The simulator's groups have an odd number of voters.
+    fn max_per_zone(&self) -> usize {
+        let replicas = usize::from(self.shape.replicas);
+        [replicas, replicas, replicas - 1].get(self.shape.zones).copied().unwrap_or(replicas / 2).max(1)
+    }
+
+    /// Whether a whole group could be placed on these nodes.
+    pub(crate) fn has_places(&self, nodes: impl IntoIterator<Item = usize>) -> bool {
+        let machines =
+            Vec::from_iter(BTreeSet::from_iter(nodes.into_iter().map(|it| (self.zone(it), self.machine(it)))));
+        let places = machines.chunk_by(|one, other| one.0 == other.0).map(|zone| zone.len().min(self.max_per_zone()));
+        places.sum::<usize>() >= self.shape.replicas.into()
+    }
+
+    pub(super) fn is_placeholder(&self, node: usize, replica: ReplicaId) -> bool {
+        self.replicas(node)
+            .iter()
+            .any(|it| it.roster.member(replica).is_some_and(|own| own.is_placeholder_in(it.group)))
+    }
+
+    /// Checks every roster under which a replica leads.
+    pub(super) fn check_zones(&self, node: usize, note: &Note) -> Result<(), Failure> {
+        match note {
+            _ if self.shape.zones == 0 || self.excuses_zones => Ok(()),
+            Note::Roster { group, roster } => self.check_roster(*group, roster),
+            Note::Leads { group, .. } => {
+                let mut led = self.replicas(node).into_iter().filter(|it| it.group == *group);
+                led.try_for_each(|replica| self.check_roster(*group, &replica.roster))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_roster(&self, group: GroupId, roster: &Roster) -> Result<(), Failure> {
+        let joining = roster.leaving.and(roster.voters.last()).map(|voter| voter.replica);
+        for (absent, zone) in
+            [roster.leaving, joining].into_iter().flat_map(|it| (0..self.shape.zones).map(move |zone| (it, zone)))
+        {
+            let voters = roster.voters.iter().filter(|voter| Some(voter.replica) != absent);
+            if voters.filter(|voter| self.zone(Party::node_at(&voter.addr)) == Some(zone)).count() > self.max_per_zone()
+            {
+                return Err(Failure::CrowdedZone { zone, group, roster: roster.clone() });
+            }
+        }
+        Ok(())
+    }
+}
