@@ -36,3 +36,18 @@ The test is `known_bug_54_...`.
 At leaders of this release, dates were over a second ahead only while the right clocks that answered were no majority. A monotonic clock that alone runs fast was checked only by reading.
 
 **Since [holds count time](../decisions/counting-time.md).** A node does not count its own leap, so its kept time tells a leap from a freeze of the leader. The proof above missed that the follower knows of its gap. The test is `a_follower_that_leaps_ahead_lengthens_no_hold_while_the_third_node_is_down`. A tie of two clocks is left, if neither node has counted through it, or both of one node's clocks run fast.
+
+**The end: a tie waits.** The proof above assumes that the shard must answer. A fault may cost time, so it need not. `time/ties.rs` drops a clock only on evidence, and otherwise the leader dates nothing.
+That deleted the guesses (the later clock within a minute, the earlier beyond it, and keys by the later) and the rule for stale counts. The tests are in `crates/sim/tests/suite/hold_clocks/ties.rs`.
+The seeds checked only that no date was early. They also check that none is late, and that no early key is taken.
+
+| option | verdict |
+| --- | --- |
+| A node that has counted beats one that has restarted. | Unsound: the first may have been frozen while the second was down. |
+| Two nodes that have each counted up to their own clocks are always tied. | Sound for any rate, but one frozen machine beside a dead node stops the shard, and three fault tests failed. |
+| A node whose count is within a second of the other clock has the wrong one. | Two of 3,000 seeds dated entries early: the count had lost a pause about as long as the other clock's error. It must match to 50 ms, and that clock must match its own count. |
+| A count proves that a quarter of it has passed. | Chosen. It refutes a clock that stood still, and leaves two clocks of different rates tied. It is wrong only if both clocks of a machine run over four times too fast. |
+
+**The price.** One dead node and one clock that came up wrong stop new transfers in a cluster of three, until either is mended. In a cluster of two nodes the clock alone does.
+
+**Found on the way.** Two of 1,000 seeds dated an entry 0.3 s early. A wall clock had just stepped back by that much, and fitted an answer that was as slow. A clock that has left the last date now counts only if that date fits too.

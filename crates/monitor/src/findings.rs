@@ -64,6 +64,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         no_majority(status, survey).map(with_moves),
         stranded(status).map(with_moves),
         lease(survey),
+        tied_clocks(survey),
         awaits_archive(status),
         leaderless(status),
         other_versions(status, survey),
@@ -472,6 +473,16 @@ fn receipts(status: &Status) -> Option<Finding> {
     let summary = format!("Receipts are piling up on {piled}: {} credits are in flight.", status.receipts);
     let advice = "No money is lost. The payees' shards are slow or do not serve, and are credited once they do.";
     finding(Severity::Warning, "receipts_piling_up", summary, advice)
+}
+
+fn tied_clocks(survey: &Survey) -> Option<Finding> {
+    let tied = list(survey.up().filter(|node| node.facts.are_clocks_tied).map(|node| node.name.to_string()).collect())?;
+    let summary = format!(
+        "The clocks in reach of {tied} differ, and nothing tells which is right, so no shard that is led there takes new transfers."
+    );
+    let advice =
+        "Set the wrong clock, or start another node. Balances can still be read, and known keys get their outcomes.";
+    finding(Severity::Critical, "clocks_tied", summary, advice)
 }
 
 fn clocks(status: &Status) -> Option<Finding> {

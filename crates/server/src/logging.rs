@@ -28,6 +28,12 @@ pub fn log(note: &Note) {
         Note::Restored { group, replica } => {
             info!(event = "restored", ?group, ?replica, "a replica here has taken its leader's snapshot")
         }
+        Note::ClocksTied(true) => warn!(
+            event = "clocks_tied",
+            "the clocks in reach differ, and nothing tells which is right; new transfers wait until the wrong one is set \
+             or another node is up"
+        ),
+        Note::ClocksTied(false) => info!(event = "clocks_untied", "the time is known again, and transfers go on"),
         Note::BackedUp { name, trouble: None } => info!(event = "backed_up", %name, "the backup is complete"),
         Note::BackedUp { name, trouble: Some(why) } => {
             warn!(event = "backup_failed", %name, why, "the backup is given up")

@@ -18,6 +18,9 @@ struct Records {
     marks: HashSet<Transfer>,
 }
 
+/// How far a key's date may be ahead of the time at which it is taken.
+const MAX_KEY_LEAD: Duration = Duration::from_secs(10);
+
 impl World {
     /// For a world that has finished. Its history has been checked, so the payers' answers are the truth.
     /// It must have archived everything `within` this time.
@@ -29,7 +32,8 @@ impl World {
         wrong.map_or(Ok(()), |call| Err(Failure::Misrecorded(format!("the archive disagrees with {call:?}"))))
     }
 
-    /// No outcome may be dated before the first call for it was made. A hold's lifetime counts from that date.
+    /// No outcome may be dated before the first call for it was made, nor after its answer, nor long before its key.
+    /// A hold's lifetime counts from that date.
     fn check_dates(&self, records: &Records) -> Result<(), Failure> {
         let mut seen = HashSet::new();
         for call in self.calls() {
@@ -43,6 +47,15 @@ impl World {
                 && record.at < earliest
             {
                 return Err(Failure::Misrecorded(format!("{record:?} is dated before {call:?} was made")));
+            }
+            let answered = call.reply.as_ref().filter(|_| call.paid().is_some());
+            if let Some((record, latest)) =
+                records.outcomes.get(&key).zip(answered.and_then(|it| self.latest_date(it.0)))
+                && record.at.max(key.1.date().minus(MAX_KEY_LEAD)) > latest
+            {
+                return Err(Failure::Misrecorded(format!(
+                    "{record:?} or its key is dated after {call:?} was answered"
+                )));
             }
         }
         Ok(())

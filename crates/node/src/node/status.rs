@@ -59,6 +59,7 @@ impl Node {
             facts: Facts {
                 lease: self.cluster().map(|_| self.cx.lease.status()),
                 unreached: self.unreached.shards(cx.env.now),
+                are_clocks_tied: cx.clock.is_tied(),
             },
         }
     }

@@ -6,7 +6,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use ledger::{AccountId, Collected, Command, Terms, Timestamp, Transfer};
+use ledger::{AccountId, Collected, Command, Shard, Terms, Timestamp, Transfer};
 
 use crate::{
     context::PendingRequest,
@@ -104,6 +104,20 @@ impl Proposals {
         self.len += 1;
     }
 
+    /// Takes back the queued commands that would write a date into the history, and gives their requests.
+    pub fn withdraw_dated(&mut self, shard: &Shard) -> Vec<PendingRequest> {
+        let mut withdrawn = Vec::new();
+        for (command, waiter) in std::mem::take(&mut self.commands) {
+            match waiter {
+                Waiter::Caller(request) if is_dated(&command, &request, shard) => withdrawn.push(request),
+                waiter => self.commands.push_back((command, waiter)),
+            }
+        }
+        self.len -= withdrawn.len();
+        self.due.take_if(|_| self.commands.is_empty() && self.steps.is_empty() && self.reads.is_empty());
+        withdrawn
+    }
+
     /// The callers' transfers that are not applied yet.
     pub fn payments(&self) -> impl Iterator<Item = (Transfer, &Terms)> {
         let proposed = self.in_flight.iter().flat_map(|proposal| &proposal.waiters);
@@ -146,7 +160,9 @@ impl Proposals {
             let (proposed, waiters) = (env.now, vec![Waiter::Expiry]);
             self.in_flight.push_back(Proposal { index, proposed, waiters, reads: Vec::new() });
         }
-        let (Some(due), Some(at)) = (self.due, clock.latest_time(env.now)) else { return };
+        // In a tie, `withdraw_dated` has left only commands that make no use of their entry's date.
+        let at = if clock.is_tied() { Some(clock.time(env.now)) } else { clock.latest_time(env.now) };
+        let (Some(due), Some(at)) = (self.due, at) else { return };
         let is_held_back = limit == 0 && self.steps.is_empty() && self.reads.is_empty();
         if is_held_back || self.in_flight.len() >= MAX_IN_FLIGHT || !group.consensus.can_propose() {
             return;
@@ -226,5 +242,16 @@ impl Proposals {
                 .filter_map(|waiter| if let Waiter::Caller(request) = waiter { Some(request) } else { None });
             callers.chain(reads.into_iter().map(|(_, request)| request))
         })
+    }
+}
+
+/// Whether the command may add a record to the history.
+fn is_dated(command: &Command, request: &PendingRequest, shard: &Shard) -> bool {
+    match *command {
+        Command::Deliver(_) => true,
+        Command::Issue { currency, .. } | Command::IssueAs { currency, .. } => {
+            shard.currency_of(AccountId::reserve(currency)).is_none()
+        }
+        _ => command.transfer().is_some_and(|transfer| shard.is_new(transfer.from, transfer.id, request.absence)),
     }
 }

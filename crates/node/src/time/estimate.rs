@@ -5,15 +5,16 @@
 //! because all have just started, and most clocks agree. Or the step has lasted, and then it is added to the [`Jumps`],
 //! which go wherever the kept time does, so that no hold from before the step expires by it.
 
-use std::{cmp::Reverse, time::Duration};
+use std::time::Duration;
 
 use ledger::Timestamp;
 use wire::{Format, Jumps};
 
 use super::{
     check::{Majority, Reading},
-    limits::{MAX_JITTER, MAX_OUTAGE, MAX_SKEW, MAX_TIE_LEAD, MIN_STEP_TIMEOUT, ROUNDING, STEP_TIMEOUT},
+    limits::{MAX_JITTER, MAX_OUTAGE, MAX_SKEW, MIN_STEP_TIMEOUT, ROUNDING, STEP_TIMEOUT},
     origin::{Bounds, Running, lead},
+    ties::{Known, without_losers},
 };
 use crate::env::Env;
 
@@ -34,6 +35,10 @@ pub(crate) enum Standing {
 
 pub(super) struct Estimate {
     pub standing: Standing,
+    /// Whether the last check ended in a [tie](super::ties). Only another check undoes that.
+    pub is_tied: bool,
+    /// A date that the clocks had agreed on. Unlike the kept time it does not run on, so no fast clock can take it ahead.
+    pub passed: Option<Timestamp>,
     /// Until `keeps_time`, it is only a time that has passed, such as the last one in the log.
     pub kept: Option<Running>,
     /// Whether the kept time has been carried over the node's own outage, so that it may vouch for it.
@@ -43,7 +48,7 @@ pub(super) struct Estimate {
     /// The earliest and the latest that the wall clocks allow.
     pub earliest: Running,
     pub latest: Running,
-    /// By how much the time may be later still: a clock that has lost a tie may be right, or every clock behind the log.
+    /// By how much the time may be later still: every clock may be behind the log.
     pub leeway: Duration,
     pub jumps: Jumps,
     /// What those would be with the step that is under way. A restart of every node makes the kept time follow it at once.
@@ -53,11 +58,13 @@ pub(super) struct Estimate {
 }
 
 impl Estimate {
-    pub fn new(own: Timestamp, logged: Option<Timestamp>, jumps: Jumps) -> Estimate {
+    pub fn new(own: Timestamp, now: Duration, logged: Option<Timestamp>, jumps: Jumps) -> Estimate {
         let wall = Running { origin: own, own };
         Estimate {
             standing: Standing::Unknown,
-            kept: logged.map(|origin| Running { origin, own }),
+            is_tied: false,
+            passed: logged,
+            kept: logged.map(|time| Running { origin: time.minus(now), own }),
             keeps_time: false,
             missed: Duration::from_millis(u64::MAX / 2),
             earliest: wall,
@@ -120,15 +127,33 @@ impl Estimate {
         self.kept = Some(Running { origin, own });
         self.latest = Running { origin: latest.max(disputed.unwrap_or_default()), own };
         self.leeway = if self.keeps_time { Duration::ZERO } else { MAX_OUTAGE };
+        (self.is_tied, self.passed) = (false, Some(origin.min(low).plus(env.now)));
     }
 
-    /// Goes by the clocks in reach, which may all be wrong.
-    pub fn make_do(&mut self, readings: &[Reading], own: Timestamp) {
-        let credible = &self.without_a_stale_count(readings, own);
-        let guess = self.guess(credible, own);
-        let borne_out = lower_median(credible.iter().filter(|it| is_borne_out(it, credible)).map(|it| it.wall.low));
-        // The node vouches for the time in its log, so that a peer whose count is behind that learns so.
-        self.keeps_time |= credible.iter().all(|it| it.kept.is_none()) && readings.iter().any(|it| it.kept.is_some());
+    /// Goes by the clocks in reach, which may all be wrong, unless they are tied. `asked` is when the check began.
+    pub fn make_do(&mut self, readings: &[Reading], own: Timestamp, asked: Duration) {
+        let expected = (self.keeps_time && !self.is_tied).then(|| self.latest.at(own));
+        let winners =
+            without_losers(readings, Known { passed: self.passed.unwrap_or_default().minus(asked), expected });
+        match &winners {
+            Some(winners) => self.go_by(winners, own),
+            None => {
+                self.latest = Running { origin: readings.iter().fold(own, |it, other| it.max(other.wall.high)), own }
+            }
+        }
+        // Either of a node's two times may be the right one. One that keeps none is held against this node's log.
+        let logged = self.kept(own).filter(|_| !self.keeps_time).unwrap_or_default();
+        let earliest = readings.iter().map(|it| it.wall.low.max(it.kept.map_or(logged, |kept| kept.low))).min();
+        self.earliest = Running { origin: earliest.unwrap_or(own), own };
+        let agreed = winners.iter().flatten().map(|it| it.wall.low).min();
+        let counted = winners.iter().flatten().map(|it| Some(it.kept?.low)).fold(self.kept(own), Option::max);
+        self.passed = self.passed.max(agreed.min(counted).map(|origin| origin.plus(asked)));
+        (self.standing, self.is_tied) = (Standing::Unconfirmed, winners.is_none());
+    }
+
+    fn go_by(&mut self, readings: &[Reading], own: Timestamp) {
+        let guess = self.guess(readings, own);
+        let borne_out = lower_median(readings.iter().filter(|it| is_borne_out(it, readings)).map(|it| it.wall.low));
         if let Some(time) = borne_out {
             // One peer may be wrong, so it carries the kept time no further than this node's wall clock has gone too.
             let reached = self.kept(own).map_or(own, |kept| kept.max(own)).min(time);
@@ -139,23 +164,9 @@ impl Estimate {
             }
         }
         let kept = self.kept(own).unwrap_or_default();
-        // Either of a node's two times may be the right one. One that keeps none is held against this node's log.
-        let logged = if self.keeps_time { Timestamp::default() } else { kept };
-        let earliest = readings.iter().map(|it| it.wall.low.max(it.kept.map_or(logged, |kept| kept.low))).min();
-        self.earliest = Running { origin: earliest.unwrap_or(own), own };
         self.latest = Running { origin: guess.max(kept), own };
-        // A key is taken if half of the clocks that may be right allow it.
-        let rivals = readings.iter().map(|it| it.wall.high).filter(|wall| wall.plus(MAX_SKEW) >= logged);
-        let leeway = lower_median(rivals.map(Reverse)).map_or(MAX_OUTAGE, |Reverse(rival)| lead(rival, guess));
-        (self.standing, self.leeway) = (Standing::Unconfirmed, borne_out.map_or(leeway, |_| Duration::ZERO));
-    }
-
-    /// Of two nodes, one whose count is behind the other's, or behind its log, may have been frozen, and bears nothing out.
-    fn without_a_stale_count(&self, readings: &[Reading], own: Timestamp) -> Vec<Reading> {
-        let logged = self.kept(own).filter(|&kept| kept <= own.plus(MAX_JITTER));
-        let passed = readings.iter().filter_map(|it| Some(it.kept?.low)).chain(logged).max();
-        let is_credible = |kept: &Bounds| readings.len() > 2 || Some(kept.high.plus(MAX_SKEW)) >= passed;
-        readings.iter().map(|it| Reading { kept: it.kept.filter(is_credible), ..*it }).collect()
+        let are_behind_the_log = !self.keeps_time && readings.iter().all(|it| it.wall.high.plus(MAX_SKEW) < kept);
+        self.leeway = if are_behind_the_log { MAX_OUTAGE } else { Duration::ZERO };
     }
 
     /// The likeliest time, where no majority decides it. A wall clock that a kept time bears out is better than one that
@@ -172,19 +183,17 @@ impl Estimate {
         }
         best.sort_by_key(|wall| wall.low);
         let Some(&median) = best.get(middle) else { return kept.high };
-        let near = |margin| readings.iter().map(|it| it.wall).filter(move |wall| wall.is_near(median, margin));
-        let is_counted =
-            self.step.is_none() && self.own_reading(own).kept.is_some_and(|it| it.is_near(median, MAX_JITTER));
-        let is_decided = is_counted || 2 * near(MAX_JITTER).count() > readings.len();
-        let walls = near(if is_decided { MAX_SKEW } else { MAX_TIE_LEAD });
+        let walls = readings.iter().map(|it| it.wall).filter(|wall| wall.is_near(median, MAX_SKEW));
         walls.map(|wall| self.closest(wall, own)).max().unwrap_or(median.high)
     }
 
     /// A date by these bounds. Their width is the delay of some answer, so the node's own times are better if they fit.
+    /// A wall clock that has left the last date may fit only because the answer was slow, so that date must fit too.
     fn closest(&self, bounds: Bounds, own: Timestamp) -> Timestamp {
         let fits = |time: &Timestamp| Bounds::exactly(*time).is_near(bounds, ROUNDING);
         let before =
             Some(self.latest.at(own).high).filter(|&it| !Bounds::exactly(it).is_near(Bounds::exactly(own), MAX_JITTER));
+        let before = before.map(|it| if fits(&it) { it } else { bounds.high });
         [own].into_iter().chain(before).filter(fits).max().unwrap_or(bounds.high)
     }
 }

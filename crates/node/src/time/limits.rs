@@ -10,8 +10,8 @@ pub(crate) const MAX_JITTER: Duration = Duration::from_millis(50);
 pub(crate) const MAX_SKEW: Duration = Duration::from_secs(1);
 /// A node has a turn at every tick. A longer span between two is a *gap*: either a pause, or a leap of its clocks.
 pub(super) const MAX_GAP: Duration = Duration::from_millis(250);
-/// Of two clocks that nothing decides between, the later dates entries only if it leads by no more than this.
-pub(super) const MAX_TIE_LEAD: Duration = Duration::from_secs(60);
+/// The slower of a machine's two clocks runs at most this many times too fast. A time daemon can speed them up by a tenth.
+pub(super) const MAX_RATE: u32 = 4;
 /// Clocks that are behind the log after a restart are wrong, and nothing says for how long the nodes were off. They take keys
 /// as if it had been for this long, so that a reboot which resets every clock stops no payment.
 pub(super) const MAX_OUTAGE: Duration = Duration::from_mins(15);
@@ -22,7 +22,7 @@ pub(super) const MAX_PANEL: usize = 31;
 pub(super) const CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 /// The least time between two checks, and between two questions to one node.
 pub(super) const URGENT_INTERVAL: Duration = Duration::from_millis(100);
-/// The time between the checks of a node whose leaders are opening or closing holds.
+/// The time between the checks of a node whose leaders are opening or closing holds, or that finds no majority.
 pub(super) const BUSY_INTERVAL: Duration = Duration::from_secs(1);
 /// The time between the checks of any other node.
 pub(super) const IDLE_INTERVAL: Duration = Duration::from_secs(3);

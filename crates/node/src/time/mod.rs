@@ -10,6 +10,7 @@ mod check;
 mod estimate;
 mod limits;
 mod origin;
+mod ties;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,7 +18,7 @@ use std::{
 };
 
 use ledger::Timestamp;
-use wire::{Addr, Format, Jumps, PeerMessage};
+use wire::{Addr, Format, Jumps, Note, PeerMessage};
 
 pub(crate) use self::{
     check::Members,
@@ -92,7 +93,7 @@ impl Clock {
             resumed_at: now.elapsed,
             // Gaps lower an origin, so this one leaves room below it.
             count: Running { origin: Timestamp(1 << 48), own },
-            estimate: Estimate::new(own, logged.map(|time| time.minus(now.elapsed)), jumps),
+            estimate: Estimate::new(own, now.elapsed, logged, jumps),
             arrived: Vec::new(),
             peers: BTreeMap::new(),
             check: None,
@@ -174,7 +175,7 @@ impl Clock {
 
     /// Runs early in each turn, once the node has joined a cluster.
     pub fn advance(&mut self, members: &Members, env: &mut Env) {
-        let has_answers = self.take_arrivals(env);
+        let (has_answers, was_tied) = (self.take_arrivals(env), self.is_tied());
         if self.check.as_ref().is_some_and(|check| has_answers || env.now >= check.began + CHECK_TIMEOUT) {
             self.conclude(members, env);
         }
@@ -182,6 +183,12 @@ impl Clock {
             self.begin_check(members, env);
             // The node may be the only one.
             self.conclude(members, env);
+        }
+        if self.is_tied() {
+            self.interval = self.interval.min(URGENT_INTERVAL);
+        }
+        if self.is_tied() != was_tied {
+            env.output.note(Note::ClocksTied(self.is_tied()));
         }
     }
 
@@ -259,7 +266,10 @@ impl Clock {
             let counted = self.counted();
             match majority {
                 Some(majority) => self.estimate.follow(majority, &readings, own, counted, env),
-                None => self.estimate.make_do(&readings, own),
+                None => {
+                    self.estimate.make_do(&readings, own, check.began);
+                    self.interval = self.interval.min(BUSY_INTERVAL);
+                }
             }
             // A node whose own clock is wrong dates entries ahead by up to the delay of the answers, so it tries for quicker ones.
             let is_vague = lead(self.estimate.latest.origin, self.estimate.earliest.origin) > MAX_JITTER / 2;
@@ -280,7 +290,7 @@ impl Clock {
             let have_all_started = readings.iter().all(|it| it.kept.is_none());
             if check.unanswered().all(is_down) || have_all_started && majority.is_some_and(|it| it.spread <= MAX_JITTER)
             {
-                self.estimate.make_do(&readings, own);
+                self.estimate.make_do(&readings, own, check.began);
             }
         }
     }
@@ -298,7 +308,7 @@ impl Clock {
             env.wal.append(&Record::Jumps(jumps));
         }
         if env.now + early >= self.next_record
-            && let Some(kept) = self.kept()
+            && let Some(kept) = self.time_to_log()
         {
             self.next_record = env.now + RECORD_INTERVAL;
             env.wal.append(&Record::Time(kept));
@@ -308,7 +318,12 @@ impl Clock {
     /// What the node's next run must know.
     pub fn restate(&self) -> impl Iterator<Item = Record> + use<> {
         let jumps = Some(self.logged_jumps).filter(|jumps| !jumps.sum.is_zero());
-        jumps.map(Record::Jumps).into_iter().chain(self.kept().map(Record::Time))
+        jumps.map(Record::Jumps).into_iter().chain(self.time_to_log().map(Record::Time))
+    }
+
+    /// The next run takes any clock that is behind this for a wrong one, so a restart must not decide a tie.
+    fn time_to_log(&self) -> Option<Timestamp> {
+        if self.is_tied() { self.estimate.passed } else { self.kept() }
     }
 
     /// Has the next check come soon, because holds depend on it.
@@ -329,6 +344,11 @@ impl Clock {
 
     pub fn standing(&self) -> Standing {
         self.estimate.standing
+    }
+
+    /// Whether the clocks in reach differ, and [nothing decides](ties) between them.
+    pub fn is_tied(&self) -> bool {
+        self.estimate.is_tied
     }
 
     /// The time that this run has seen pass, plus a constant.
@@ -356,9 +376,10 @@ impl Clock {
         self.estimate.earliest.at(self.own).high.plus(elapsed)
     }
 
-    /// The date for an entry. None while the node waits for a check.
+    /// The date for an entry. None while the node waits for a check, and in a tie.
     pub fn latest_time(&self, elapsed: Duration) -> Option<Timestamp> {
-        (self.standing() != Standing::Unknown).then(|| self.estimate.latest.at(self.own).high.plus(elapsed))
+        let is_known = self.standing() != Standing::Unknown && !self.is_tied();
+        is_known.then(|| self.estimate.latest.at(self.own).high.plus(elapsed))
     }
 
     /// A time that has passed by the wall clocks. None unless they have been checked lately.
@@ -376,7 +397,7 @@ impl Clock {
         with_gaps.map_or(latest, |time| time.min(latest)).plus(self.read_at)
     }
 
-    /// The latest date that a right clock may show. None while the node waits for a check.
+    /// The latest date that a right clock may show. None while the node waits for a check, and in a tie.
     pub fn latest_possible(&self) -> Option<Timestamp> {
         self.latest_time(self.read_at).map(|time| time.plus(self.estimate.leeway))
     }

@@ -570,3 +570,16 @@ fn a_clone_that_is_gone_does_not_make_its_original_dead() {
     assert_eq!(twin_in(&well).unwrap()["replicas"], 0);
     bench.pay(1);
 }
+
+#[test]
+#[ignore = "long"]
+fn it_names_clocks_that_nothing_decides_between() {
+    let bench = Bench::start(4);
+    let skew = |node: usize, skew_ms| {
+        bench.cluster.nodes[node].remote().set_faults(&Faults { skew_ms, ..Faults::default() }).unwrap()
+    };
+    (0..4).for_each(|node| skew(node, (node as i64 + 1) * 3_600_000));
+    eventually(|| status(&bench, &[]).1.contains("The clocks in reach of n1, n2, n3 and n4 differ").then_some(()));
+    (0..4).for_each(|node| skew(node, 0));
+    expect(&bench, &[]);
+}

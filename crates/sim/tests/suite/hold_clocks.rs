@@ -1,6 +1,7 @@
 //! A minority of wrong clocks must not close a hold early, nor date an entry before it was sent.
 
 mod out_of_reach;
+mod ties;
 
 use std::{ops::RangeInclusive, time::Duration};
 
@@ -80,6 +81,18 @@ fn tap_out(world: &mut World, hold: TransferId) -> Outcome {
     let transfer = Transfer { id, from: RIDER.into(), to: GATE.into(), amount };
     let terms = Terms { hold: Some(HoldTerm::Capture(hold)), ..Terms::default() };
     outcome(world, Ask::pay(Instruction { transfer, terms }, Wait::Committed))
+}
+
+/// Sends a payment of 1 with a key of this date, and gives its call.
+fn send(world: &mut World, date: Timestamp, hold: Option<HoldTerm>) -> usize {
+    let (id, amount) = (TransferId::new(date, world.calls().len() as u128), 1.try_into().unwrap());
+    let transfer = Transfer { id, from: RIDER.into(), to: GATE.into(), amount };
+    let instruction = Instruction { transfer, terms: Terms { hold, ..Terms::default() } };
+    world.ask(0, Ask::pay(instruction, Wait::Committed)).unwrap()
+}
+
+fn is_paid(world: &World, call: usize) -> bool {
+    world.calls()[call].paid().is_some_and(|paid| matches!(paid.outcome, Outcome::Committed { .. }))
 }
 
 fn kill(node: usize) -> Fault {

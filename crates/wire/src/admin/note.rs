@@ -55,6 +55,8 @@ pub enum Note {
         name: BackupName,
         trouble: Option<String>,
     },
+    /// The clocks in reach have come to differ with nothing to decide between them, or that has ended.
+    ClocksTied(bool),
 }
 
 /// How far a handoff has got.

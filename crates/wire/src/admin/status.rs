@@ -55,6 +55,8 @@ pub struct Facts {
     pub lease: Option<crate::LeaseStatus>,
     /// Some of the shards to which its checks of payees or its deliveries have lately timed out.
     pub unreached: Vec<Prefix>,
+    /// Whether the clocks in its reach differ and nothing decides between them, so that its leaders date no entry.
+    pub are_clocks_tied: bool,
 }
 
 impl Facts {

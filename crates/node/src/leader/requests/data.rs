@@ -96,6 +96,8 @@ impl Leader {
         let (date, latest) = (transfer.id.date().minus(FUTURE_TOLERANCE), cx.clock.latest_possible());
         let reason = if latest.is_some_and(|latest| date > latest) {
             Unavailable::FutureId
+        } else if cx.clock.is_tied() {
+            Unavailable::Crowded
         } else if latest.is_none() && Some(date) > cx.clock.kept() {
             Unavailable::NoOwner
         } else if awaits_expiry(transfer, terms, &self.proposals, shard, &cx.clock) {

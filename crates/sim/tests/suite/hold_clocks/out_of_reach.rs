@@ -19,18 +19,6 @@ fn step_all(world: &mut World, skew_ms: i64) {
     set_clocks(world, &Vec::from_iter(world.nodes()), skew_ms);
 }
 
-/// Sends a payment of 1 with a key of this date, and gives its call.
-fn send(world: &mut World, date: Timestamp, hold: Option<HoldTerm>) -> usize {
-    let (id, amount) = (TransferId::new(date, world.calls().len() as u128), 1.try_into().unwrap());
-    let transfer = Transfer { id, from: RIDER.into(), to: GATE.into(), amount };
-    let instruction = Instruction { transfer, terms: Terms { hold, ..Terms::default() } };
-    world.ask(0, Ask::pay(instruction, Wait::Committed)).unwrap()
-}
-
-fn is_paid(world: &World, call: usize) -> bool {
-    world.calls()[call].paid().is_some_and(|paid| matches!(paid.outcome, Outcome::Committed { .. }))
-}
-
 /// Every clock jumps 12 seconds ahead, and the other nodes have followed that by the time that the shard is back.
 fn assert_whole_after_a_jump_during(outage: fn(&mut World) -> Vec<FaultId>) {
     for (jump, restarts) in [step_all, leap_all].into_iter().zip([false, true]) {
@@ -255,18 +243,4 @@ fn known_bug_174_a_hold_that_has_kept_its_timer_is_on_time_after_a_later_outage(
     restart_all(&mut world, |_| ());
     world.run_for(5 * SECOND).unwrap();
     assert_eq!(held(&mut world), 0, "the hold is long");
-}
-
-/// To those two this looks just like a right key, one right clock, and one that is behind.
-#[test]
-#[should_panic(expected = "the key was paid")]
-fn known_bug_54_one_clock_of_the_two_that_are_left_gets_no_future_key_paid() {
-    let mut world = cluster(0, 3);
-    world.inject(Fault::Crash { node: 2, loses_power: true, damage: Some(Damage::Destroy) }).unwrap();
-    restart_all(&mut world, |world| set_clocks(world, &[0], HOUR_MS));
-    world.run_for(5 * SECOND).unwrap();
-    let date = world.date().plus(3600 * SECOND);
-    let call = send(&mut world, date, None);
-    world.run_for(5 * SECOND).unwrap();
-    assert!(!is_paid(&world, call), "the key was paid");
 }

@@ -1,0 +1,69 @@
+//! Which of the clocks in reach to go by, where no majority of the cluster's agrees.
+//!
+//! **Invariant:** a clock loses only to evidence, never to a guess. Either it contradicts a time that is known, or more
+//! clocks contradict it than agree with it. Anything else is a *tie*, in which the node dates nothing.
+//!
+//! A node's count is no proof of its own wall clock, since both may have been frozen or fast together. It proves only that some
+//! share of that time has passed, which is enough to refute a clock that stood still meanwhile.
+
+use ledger::Timestamp;
+
+use super::{
+    check::Reading,
+    limits::{MAX_JITTER, MAX_RATE, MAX_SKEW},
+    origin::{Bounds, lead},
+};
+
+/// What a node knew of the time before a check. Both are [origins](super::origin).
+#[derive(Clone, Copy)]
+pub(super) struct Known {
+    /// No right clock is behind this.
+    pub passed: Timestamp,
+    /// Where its clocks have taken the last time that it went by.
+    pub expected: Option<Bounds>,
+}
+
+/// Gives the readings without the clocks that have lost, or None in a tie. The first reading is the node's own.
+pub(super) fn without_losers(readings: &[Reading], known: Known) -> Option<Vec<Reading>> {
+    let is_behind = |it: &Reading| {
+        let has_outrun_it = |count: Bounds| {
+            !agree(count, it.wall) && lead(count.low, known.passed) / MAX_RATE > lead(it.wall.high, known.passed)
+        };
+        readings.iter().filter_map(|other| other.kept).any(has_outrun_it)
+            || it.wall.high.plus(MAX_SKEW) < it.kept.map_or(known.passed, |kept| kept.low.max(known.passed))
+    };
+    // A count that has lost a pause may be near a wrong clock by chance, so it must match one that nothing speaks against.
+    let is_sound = |it: &&Reading| !is_behind(it) && it.kept.is_none_or(|kept| kept.is_near(it.wall, MAX_JITTER));
+    let is_refuted = |place: usize, it: &Reading| {
+        let sides_with_another = |count: Bounds| {
+            let mut sound = readings.iter().filter(is_sound);
+            !count.is_near(it.wall, MAX_JITTER)
+                && sound.any(|other| count.is_near(other.wall, MAX_JITTER) && !agree(other.wall, it.wall))
+        };
+        is_behind(it) || it.kept.into_iter().chain(known.expected.filter(|_| place == 0)).any(sides_with_another)
+    };
+    let credible = readings.iter().enumerate().filter(|&(place, it)| !is_refuted(place, it));
+    let credible = Vec::from_iter(credible.map(|(_, it)| it.wall));
+    let votes = |wall: Bounds| credible.iter().filter(|&&other| agree(wall, other)).count();
+    // If every clock is known to be wrong, the node goes by the kept time.
+    let Some(&winner) = credible.iter().max_by_key(|&&wall| votes(wall)) else { return Some(readings.to_vec()) };
+
+    // Clocks that nobody has counted up to cannot outvote one that somebody has, nor can earlier ones this node's own count.
+    let is_counted = |wall| readings.iter().filter_map(|it| it.kept).any(|kept| agree(kept, wall));
+    let is_own_count = |wall| readings[0].kept.is_some_and(|kept| kept.is_near(wall, MAX_JITTER));
+    let holds_out =
+        |wall: Bounds| is_counted(wall) && !is_counted(winner) || is_own_count(wall) && wall.low > winner.high;
+    if 2 * votes(winner) <= credible.len() || credible.iter().any(|&wall| !agree(wall, winner) && holds_out(wall)) {
+        return None;
+    }
+    // The count of a node whose wall clock has lost may still bear the winner out.
+    let mended = |it: &Reading| match agree(it.wall, winner) {
+        true => Some(*it),
+        false => it.kept.is_some_and(|kept| agree(kept, winner)).then_some(Reading { wall: winner, ..*it }),
+    };
+    Some(readings.iter().filter_map(mended).collect())
+}
+
+fn agree(one: Bounds, other: Bounds) -> bool {
+    one.is_near(other, MAX_SKEW)
+}
