@@ -19,7 +19,7 @@ mod timeline;
 mod totals;
 mod verdict;
 
-use std::{borrow::Borrow, collections::BTreeMap, convert::Infallible};
+use std::{collections::BTreeMap, convert::Infallible};
 
 use types::AccountId;
 
@@ -33,14 +33,14 @@ pub use crate::{
 
 /// Checks every operation.
 pub fn check(history: &History, run: &Run) -> Verdict {
-    let Ok(verdict) = check_in_slices(run, 1, &history.audits, |_| Ok::<_, Infallible>(history));
+    let Ok(verdict) = check_in_slices(run, 1, &history.audits, |_| Ok::<_, Infallible>(std::slice::from_ref(history)));
     verdict
 }
 
 /// Checks every operation, holding only one of `count` slices at a time. For each, `load` gives at least the payments
 /// that it [needs](Slice::needs), the reads of its accounts, all opens, and the final reads of what it
-/// [touched](Slice::touched).
-pub fn check_in_slices<H: Borrow<History>, E>(
+/// [touched](Slice::touched). They may be in any number of parts, which are gone through side by side.
+pub fn check_in_slices<H: AsRef<[History]>, E>(
     run: &Run,
     count: u32,
     audits: &[Audit],
@@ -49,22 +49,13 @@ pub fn check_in_slices<H: Borrow<History>, E>(
     let (mut ranges, mut gains) = (Ranges::new(run), Gains::default());
     let mut verdict = Verdict::default();
     for slice in (0..count).map(|index| Slice { index, count }) {
-        let history = load(slice)?;
-        let history = history.borrow();
-        ranges.go_back_through(history.payments.iter().filter(|payment| slice.has_end(payment, run)));
-        isolation::judge(history, slice, run, &mut verdict);
-        let fates = judge_ids(&history.payments, slice, run, &mut verdict);
-        gains.absorb(judge_accounts(history, &fates, slice, run, &mut verdict));
-
-        let reads = history.reads.iter().filter(|it| it.answer.is_none() && slice.has_account(it.account));
-        let opens = history.opens.iter().filter(|it| it.answer.is_none() && slice.has_account(it.account));
-        let freezes = history.freezes.iter().filter(|it| it.answer.is_none() && !it.is_overtaken);
-        let freezes = freezes.filter(|it| slice.has_account(it.change.account));
-        let releases = history.releases.iter().filter(|it| it.answer.is_none() && slice.has_account(it.account));
-        let changes = freezes.map(Mention::Freeze).chain(releases.map(Mention::Release));
-        for mention in reads.map(Mention::Read).chain(opens.map(Mention::Open)).chain(changes) {
-            verdict.report(Violation::new(Promise::Answered, "a request was left unanswered".into(), [mention]));
-        }
+        let parts = load(slice)?;
+        let parts = parts.as_ref();
+        ranges.go_back_through(parts, |payment| slice.has_end(payment, run));
+        let judged = spread::map(parts, spread::size(parts), |part| judge_calls(part, slice, run));
+        judged.into_iter().for_each(|piece| verdict.absorb(piece));
+        let fates = judge_ids(parts, slice, run, &mut verdict);
+        gains.absorb(judge_accounts(parts, &fates, slice, run, &mut verdict));
     }
     if run.unreadable.is_empty() {
         gains.judge(&mut verdict);
@@ -75,53 +66,51 @@ pub fn check_in_slices<H: Borrow<History>, E>(
     Ok(all)
 }
 
-/// Gives the fates that bear on the slice's accounts.
-fn judge_ids<'a>(payments: &'a [Payment], slice: Slice, run: &Run, verdict: &mut Verdict) -> Vec<Fate<'a>> {
-    let attempts = payments.iter().filter(|payment| slice.has_any_account(payment));
-    let mut attempts: Vec<_> = attempts.map(|it| ((it.transfer.from, it.transfer.id), it)).collect();
+/// Judges what each call shows by itself.
+fn judge_calls(history: &History, slice: Slice, run: &Run) -> Verdict {
+    let mut verdict = Verdict::default();
+    isolation::judge(history, slice, run, &mut verdict);
+    let reads = history.reads.iter().filter(|it| it.answer.is_none() && slice.has_account(it.account));
+    let opens = history.opens.iter().filter(|it| it.answer.is_none() && slice.has_account(it.account));
+    let freezes = history.freezes.iter().filter(|it| it.answer.is_none() && !it.is_overtaken);
+    let freezes = freezes.filter(|it| slice.has_account(it.change.account));
+    let releases = history.releases.iter().filter(|it| it.answer.is_none() && slice.has_account(it.account));
+    let changes = freezes.map(Mention::Freeze).chain(releases.map(Mention::Release));
+    for mention in reads.map(Mention::Read).chain(opens.map(Mention::Open)).chain(changes) {
+        verdict.report(Violation::new(Promise::Answered, "a request was left unanswered".into(), [mention]));
+    }
+    verdict
+}
+
+/// Gives the fates that bear on the slice's accounts, in pieces.
+fn judge_ids<'a>(parts: &'a [History], slice: Slice, run: &Run, verdict: &mut Verdict) -> Vec<Vec<Fate<'a>>> {
+    let mut attempts = spread::gather(parts, spread::size(parts), |part| {
+        let attempts = part.payments.iter().filter(|payment| slice.has_any_account(payment));
+        attempts.map(|it| ((it.transfer.from, it.transfer.id), it))
+    });
     spread::sort_by_key(&mut attempts, |(id, _)| *id);
     let pieces = spread::fold_groups(&attempts, |(fates, verdict): &mut (Vec<_>, Verdict), (payer, _), attempts| {
         let verdict = if slice.has_account(payer) { verdict } else { &mut Verdict::default() };
         attempts::judge(attempts, run.clock_error, fates, verdict);
     });
-    let mut all = Vec::with_capacity(attempts.len());
-    for (fates, piece) in pieces {
-        all.extend(fates);
-        verdict.absorb(piece);
-    }
-    all
+    let (fates, judged): (_, Vec<_>) = pieces.into_iter().unzip();
+    judged.into_iter().for_each(|piece| verdict.absorb(piece));
+    fates
 }
 
-fn judge_accounts(history: &History, fates: &[Fate], slice: Slice, run: &Run, verdict: &mut Verdict) -> Gains {
-    let payers = fates.iter().map(|fate| (fate.payment.transfer.from, Mention::Payer(fate)));
-    let payees = fates.iter().map(|fate| (fate.payment.transfer.to, Mention::Payee(fate)));
-    let fee_payees = fates.iter().flat_map(|fate| {
-        fate.payment.terms().fees.iter().zip(0..).map(move |(fee, place)| (fee.to, Mention::FeePayee(fate, place)))
-    });
-    let reads = history.reads.iter().map(|read| (read.account, Mention::Read(read)));
-    let opens = history.opens.iter().map(|open| (open.account, Mention::Open(open)));
-    let statements = history.statements.iter().map(|read| (read.account, Mention::Statement(read)));
-    let freezes = history.freezes.iter().map(|freeze| (freeze.change.account, Mention::Freeze(freeze)));
-    let releases = history.releases.iter().map(|release| (release.account, Mention::Release(release)));
-    let finals = history.finals.iter().map(|account| (account.id, Mention::Final(account)));
-    let mentions = payers
-        .chain(payees)
-        .chain(fee_payees)
-        .chain(reads)
-        .chain(statements)
-        .chain(freezes)
-        .chain(releases)
-        .chain(opens)
-        .chain(finals);
-    let mut mentions: Vec<_> = mentions.filter(|(id, _)| slice.has_account(*id)).collect();
+fn judge_accounts(parts: &[History], fates: &[Vec<Fate>], slice: Slice, run: &Run, verdict: &mut Verdict) -> Gains {
+    let (size, is_own) = (spread::size(parts), |(id, _): &(AccountId, Mention)| slice.has_account(*id));
+    let mut mentions = spread::gather(fates, size, |fates| fates.iter().flat_map(Mention::of_fate).filter(is_own));
+    mentions.extend(spread::gather(parts, size, |part| Mention::of_other_calls(part).filter(is_own)));
     spread::sort_by_key(&mut mentions, |(id, _)| *id);
 
-    let mut newcomers: BTreeMap<AccountId, _> = history.opens.iter().map(|open| (open.account, None)).collect();
-    for account in &history.finals {
+    let opens = Vec::from_iter(parts.iter().flat_map(|part| &part.opens).copied());
+    let mut newcomers: BTreeMap<AccountId, _> = opens.iter().map(|open| (open.account, None)).collect();
+    for account in parts.iter().flat_map(|part| &part.finals) {
         newcomers.entry(account.id).and_modify(|currency| *currency = Some(account.currency));
     }
     let currency_of = |id| (run.opening)(id).map(|account| account.currency).or_else(|| *newcomers.get(&id)?);
-    let opened = existence::first_opened(&history.opens, run.clock_error);
+    let opened = existence::first_opened(&opens, run.clock_error);
 
     let pieces = spread::fold_groups(&mentions, |(gains, verdict): &mut (Gains, Verdict), id, mentions| {
         for violation in mentions.clone().filter_map(|mention| existence::judge_currencies(mention, currency_of)) {

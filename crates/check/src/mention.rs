@@ -2,9 +2,9 @@
 
 use std::fmt;
 
-use types::Account;
+use types::{Account, AccountId};
 
-use crate::{Freeze, Open, Read, Release, Time, attempts::Fate};
+use crate::{Freeze, History, Open, Read, Release, Time, attempts::Fate};
 
 #[derive(Clone, Copy)]
 pub enum Mention<'a> {
@@ -20,7 +20,25 @@ pub enum Mention<'a> {
     Final(&'a Account),
 }
 
-impl Mention<'_> {
+impl<'a> Mention<'a> {
+    /// Each account that a transfer bears on.
+    pub fn of_fate(fate: &'a Fate<'a>) -> impl Iterator<Item = (AccountId, Mention<'a>)> {
+        let (transfer, fees) = (fate.payment.transfer, fate.payment.terms().fees.iter().zip(0..));
+        let fee_payees = fees.map(move |(fee, place)| (fee.to, Mention::FeePayee(fate, place)));
+        [(transfer.from, Mention::Payer(fate)), (transfer.to, Mention::Payee(fate))].into_iter().chain(fee_payees)
+    }
+
+    /// Every operation but the payments, with its account.
+    pub fn of_other_calls(history: &'a History) -> impl Iterator<Item = (AccountId, Mention<'a>)> {
+        let reads = history.reads.iter().map(|read| (read.account, Mention::Read(read)));
+        let opens = history.opens.iter().map(|open| (open.account, Mention::Open(open)));
+        let statements = history.statements.iter().map(|read| (read.account, Mention::Statement(read)));
+        let freezes = history.freezes.iter().map(|freeze| (freeze.change.account, Mention::Freeze(freeze)));
+        let releases = history.releases.iter().map(|release| (release.account, Mention::Release(release)));
+        let finals = history.finals.iter().map(|account| (account.id, Mention::Final(account)));
+        reads.chain(statements).chain(freezes).chain(releases).chain(opens).chain(finals)
+    }
+
     /// The operation took effect, if at all, between these times. Final reads follow everything.
     pub fn span(self) -> (Time, Time) {
         match self {

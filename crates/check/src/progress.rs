@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use types::{AccountId, Key, Prefix};
 
-use crate::{Outage, Payment, Promise, Run, Time, TimedHandoff, Verdict, Violation, spread};
+use crate::{History, Outage, Payment, Promise, Run, Time, TimedHandoff, Verdict, Violation, spread};
 
 const LIMIT: Duration = Duration::from_secs(2);
 /// The limit for a majority that has just come back.
@@ -36,16 +36,23 @@ struct Followed {
     prefix: Prefix,
     lives: Vec<Range<Time>>,
     moving: Vec<Range<Time>>,
-    waiting: Option<Waiting>,
+    waiting: Option<Waiting<Payment>>,
     verdict: Verdict,
 }
 
 /// Going back in time, the writes seen so far are those that wait, if they have started, for the next answer.
 #[derive(Clone)]
-struct Waiting {
+struct Waiting<P> {
     first_start: Time,
-    first_due: (Time, Payment),
-    first_end: (Time, Payment),
+    first_due: (Time, P),
+    first_end: (Time, P),
+}
+
+impl<P> Waiting<P> {
+    fn map<'a, Q>(&'a self, convert: impl Fn(&'a P) -> Q) -> Waiting<Q> {
+        let [first_due, first_end] = [&self.first_due, &self.first_end].map(|(time, it)| (*time, convert(it)));
+        Waiting { first_start: self.first_start, first_due, first_end }
+    }
 }
 
 impl<'a> Ranges<'a> {
@@ -59,27 +66,29 @@ impl<'a> Ranges<'a> {
         Ranges { run, outages, ranges: lifetimes(run).into_iter().map(follow).collect() }
     }
 
-    /// These payments must have ended before all that it has been given so far.
-    pub fn go_back_through<'p>(&mut self, payments: impl Iterator<Item = &'p Payment>) {
-        let mut writes: Vec<_> = payments.map(|payment| Write::of(payment, self.run, &self.outages)).collect();
+    /// The payments that it takes must have ended before all that it has taken so far.
+    pub fn go_back_through(&mut self, parts: &[History], takes: impl Fn(&&Payment) -> bool + Sync) {
+        let mut writes = spread::gather(parts, spread::size(parts), |part| {
+            part.payments.iter().filter(&takes).map(|payment| Write::of(payment, self.run, &self.outages))
+        });
         spread::sort_by_key(&mut writes, |write| write.key);
         self.ranges = spread::map(&self.ranges, writes.len(), |range| {
+            let mut waiting = range.waiting.as_ref().map(|waiting| waiting.map(|payment| payment));
             let (mut range, prefix) = (range.clone(), range.prefix);
             let before = writes.partition_point(|write| write.key < prefix.first());
-            let own = writes[before..].iter().take_while(|write| prefix.contains(write.key));
-            let mut own = Vec::from_iter(own.map(|write| (write.end, write)));
-            own.sort_unstable_by_key(|&(end, _)| end);
+            let own = &writes[before..writes.partition_point(|write| write.key <= prefix.last())];
+            let mut own = Vec::from_iter(own.iter().map(|write| (write.end, write)));
+            spread::sort_by_key(&mut own, |&(end, _)| end);
             for (_, write) in own.into_iter().rev() {
-                range.judge_silence(write.end, self.run, &self.outages);
-                let (first_due, first_end) =
-                    (|| (write.due, write.payment.clone()), || (write.end, write.payment.clone()));
-                let alone = || Waiting { first_start: write.start, first_due: first_due(), first_end: first_end() };
-                let waiting = range.waiting.get_or_insert_with(alone);
-                (waiting.first_start, waiting.first_end) = (waiting.first_start.min(write.start), first_end());
+                waiting.iter().for_each(|waiting| range.judge_silence(waiting, write.end, self.run, &self.outages));
+                let (first_due, first_end) = ((write.due, write.payment), (write.end, write.payment));
+                let waiting = waiting.get_or_insert(Waiting { first_start: write.start, first_due, first_end });
+                (waiting.first_start, waiting.first_end) = (waiting.first_start.min(write.start), first_end);
                 if write.due < waiting.first_due.0 {
-                    waiting.first_due = first_due();
+                    waiting.first_due = first_due;
                 }
             }
+            range.waiting = waiting.map(|waiting| waiting.map(|&payment| payment.clone()));
             range
         });
     }
@@ -87,7 +96,9 @@ impl<'a> Ranges<'a> {
     pub fn finish(self) -> Verdict {
         let mut verdict = Verdict::default();
         for mut range in self.ranges {
-            range.judge_silence(Time(0), self.run, &self.outages);
+            if let Some(waiting) = range.waiting.take() {
+                range.judge_silence(&waiting.map(|payment| payment), Time(0), self.run, &self.outages);
+            }
             verdict.absorb(range.verdict);
         }
         verdict
@@ -142,10 +153,8 @@ fn lifetimes(run: &Run) -> BTreeMap<Prefix, Vec<Range<Time>>> {
 
 impl Followed {
     /// Judges the time from one answer to the next.
-    fn judge_silence(&mut self, last_answer: Time, run: &Run, outages: &[Outage]) {
-        let Some(Waiting { first_start, first_due: (due, longest), first_end: (end, answered) }) = &self.waiting else {
-            return;
-        };
+    fn judge_silence(&mut self, waiting: &Waiting<&Payment>, last_answer: Time, run: &Run, outages: &[Outage]) {
+        let Waiting { first_start, first_due: (due, longest), first_end: (end, answered) } = waiting;
         let overlap = |a: &Range<Time>, b: &Range<Time>| a.start <= b.end && b.start <= a.end;
         let (prefix, verdict) = (self.prefix, &mut self.verdict);
 

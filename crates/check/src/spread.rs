@@ -4,6 +4,8 @@ use std::{iter::Map, slice::Iter};
 
 use rayon::prelude::*;
 
+use crate::History;
+
 /// Items in one piece of work.
 const PIECE: usize = 1 << 16;
 
@@ -38,4 +40,18 @@ pub fn fold_groups<K: Copy + Eq + Sync, V: Copy + Sync, S: Default + Send>(
 /// `size` is how many items the tasks read.
 pub fn map<T: Sync, R: Send>(tasks: &[T], size: usize, work: impl Fn(&T) -> R + Sync + Send) -> Vec<R> {
     if size <= PIECE { tasks.iter().map(work).collect() } else { tasks.par_iter().map(work).collect() }
+}
+
+/// Like [`map`], for tasks that each give many results.
+pub fn gather<'a, T: Sync, I: Iterator<Item: Send>>(
+    tasks: &'a [T],
+    size: usize,
+    work: impl Fn(&'a T) -> I + Sync + Send,
+) -> Vec<I::Item> {
+    if size <= PIECE { tasks.iter().flat_map(work).collect() } else { tasks.par_iter().flat_map_iter(work).collect() }
+}
+
+/// About how many items these hold.
+pub fn size(parts: &[History]) -> usize {
+    parts.iter().map(|part| part.payments.len() + part.reads.len() + part.finals.len()).sum()
 }

@@ -52,6 +52,11 @@ pub fn seconds(time: Time) -> f64 {
     time.0 as f64 / 1e6
 }
 
+/// What this process has used.
+pub fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().expect("CPU time is never negative")
+}
+
 fn monotonic() -> Duration {
     clock_gettime(ClockId::Monotonic).try_into().expect("the monotonic clock is never negative")
 }

@@ -15,28 +15,27 @@ pub struct Percentiles {
     pub count: u64,
 }
 
-/// Waits in microseconds, each rounded up by a thousandth at most.
-#[derive(Clone)]
-pub struct Latencies(Histogram<u64>);
-
-impl Default for Latencies {
-    fn default() -> Self {
-        Latencies(Histogram::new(3).expect("3 digits are allowed"))
-    }
-}
+/// Waits in microseconds, each rounded up by a thousandth at most. An empty one takes no memory.
+#[derive(Clone, Default)]
+pub struct Latencies(Option<Histogram<u64>>);
 
 impl Latencies {
     pub fn record(&mut self, wait: Duration) {
-        self.0.record(Time::from(wait).0).expect("the histogram grows as needed");
+        self.histogram().record(Time::from(wait).0).expect("the histogram grows as needed");
     }
 
     pub fn add(&mut self, other: &Latencies) {
-        self.0 += &other.0;
+        other.0.iter().for_each(|other| *self.histogram() += other);
+    }
+
+    fn histogram(&mut self) -> &mut Histogram<u64> {
+        self.0.get_or_insert_with(|| Histogram::new(3).expect("3 digits are allowed"))
     }
 
     pub fn in_ms(&self) -> Percentiles {
-        let at = |quantile| self.0.value_at_quantile(quantile) as f64 / 1e3;
-        Percentiles { p50: at(0.5), p99: at(0.99), p999: at(0.999), max: at(1.0), count: self.0.len() }
+        let Some(histogram) = &self.0 else { return Percentiles::default() };
+        let at = |quantile| histogram.value_at_quantile(quantile) as f64 / 1e3;
+        Percentiles { p50: at(0.5), p99: at(0.99), p999: at(0.999), max: at(1.0), count: histogram.len() }
     }
 
     pub fn sum<'a>(parts: impl IntoIterator<Item = &'a Latencies>) -> Latencies {

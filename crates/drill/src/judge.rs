@@ -1,38 +1,41 @@
-//! Puts the recordings together, reads every account that they touched, and has the whole checked.
+//! Puts the recordings together with the final balances, and has the whole checked.
 
-use std::{sync::Mutex, thread, time::Duration};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use check::{History, Promise, Run, Slice, Time, TimedHandoff};
-use client::Credentials;
-use ledger::{AccountId, Prefix};
 use rayon::prelude::*;
 use sysinfo::System;
-use wire::Stage;
+use wire::{Addr, Stage};
 
 use crate::{
-    CALM, clock,
-    fleet::Packed,
+    CALM,
+    balances::Balances,
+    clock,
+    fleet::{Batch, Packed},
     load::{Book, SUPPLY},
-    operator::Operator,
     outside::Outside,
     play::{Heading, Recording},
     report::{Findings, Report, Tally},
-    scenario::{Action, Event, Fault},
+    scenario::{Action, Event, Fault, Source},
     watch::{self, Picture, Progress},
 };
 
 /// What the checker needs for each operation that it holds.
 const BYTES_AN_OPERATION: u64 = 320;
 
+/// The checker holds no more than about this. More slices cost less time than a virtual machine takes to give it more.
+const MAX_BYTES: u64 = 16 << 30;
+
 /// Nodes go by each other's clocks, which they take to agree within this. So a hold may be closed this much early.
 const CLOCK_TOLERANCE: Duration = Duration::from_secs(1);
 
+/// `balances` is called once the recordings are known to fit together, with their scenario and their nodes.
 pub fn judge(
     recordings: Vec<Recording>,
     outside: &Outside,
     clock_error: Duration,
-    credentials: Credentials,
+    balances: impl FnOnce(&Source, Vec<Addr>) -> Result<Balances>,
 ) -> Result<Report> {
     let (headings, batches): (Vec<_>, Vec<_>) = recordings.into_iter().map(|it| (it.heading, it.batches)).unzip();
     let Heading { source, start, nodes, watched, .. } = first_of_all(headings)?;
@@ -40,6 +43,13 @@ pub fn judge(
     let (book, end) = (Book::new(&scenario), Time::from(scenario.end() + CALM));
 
     let faults = outside.entries(start, &watched.log, clock_error)?;
+    let Balances { reading, batches: finals } = balances(&source, nodes.clone())?;
+    ensure!(
+        source == Source { http: source.http, ..reading.source },
+        "the balances and the histories differ in scenario, --scale or --seed"
+    );
+    ensure!(reading.began + clock_error >= start + scenario.end(), "the balances were read before the load had ended");
+    let began = Instant::now();
     watched.log.extend(faults);
     watched.log.sort_by_key(|entry| entry.at);
     let mut picture = Picture::new(&nodes, &watched.markers);
@@ -49,7 +59,7 @@ pub fn judge(
     // Only the drill's own nodes are known to share its clock.
     let is_skew = |event: &Event| matches!(event.action, Action::Fault { fault: Fault::Clock { .. }, .. });
     let has_true_clocks = watched.usage.is_some() && !scenario.events.iter().any(is_skew);
-    let mut run = Run {
+    let run = Run {
         opening: &book.opening(),
         supplies: vec![(book.currency, SUPPLY.get())],
         clock_error,
@@ -59,39 +69,21 @@ pub fn judge(
         handoffs: picture.handoffs.iter().map(timed).collect(),
         outages,
         owes_isolation: scenario.expect.isolation,
-        unreadable: Vec::new(),
+        unreadable: reading.unreadable,
     };
-    let operations = batches.iter().map(|batch| u64::from(batch.operations)).sum();
-    let (count, operator) = (slices(operations), Operator::new(nodes, credentials)?);
+    let [operations, accounts] =
+        [&batches, &finals].map(|batches| batches.iter().map(|batch| u64::from(batch.operations)).sum::<u64>());
+    // A final read is small, and is in only one slice.
+    let count = slices(operations + accounts / 4);
     eprintln!("Checking {operations} operations{}", if count > 1 { format!(" in {count} slices") } else { "".into() });
-    let expected = operations.min(3 * operations / u64::from(count)) as usize;
-    let (verdict, mut tally) = thread::scope(|scope| {
-        // A batch that cannot be unpacked fails the check.
-        let tally = scope.spawn(|| {
-            Tally::of(
-                batches.iter().flat_map(Packed::unpack),
-                &picture.handoffs,
-                &watched.occurrences,
-                scenario.end(),
-                end,
-            )
-        });
-        let verdict = loop {
-            let verdict = check::check_in_slices(&run, count, &watched.audits.answered, |slice| {
-                let mut history = history(&batches, slice, &run, expected).map_err(Unchecked::Damaged)?;
-                let readable = slice.touched(&history).into_iter().filter(|&id| run.is_readable(id));
-                history.finals = operator.read_all(readable.collect()).map_err(Unchecked::Unread)?;
-                Ok(history)
-            });
-            match verdict {
-                Ok(verdict) => break Ok(verdict),
-                Err(Unchecked::Damaged(error)) => break Err(error.context("a history is damaged")),
-                Err(Unchecked::Unread(id)) => run.unreadable.push(lost_range(id, &run)),
-            }
-        };
-        (verdict, tally.join().expect("it does not panic"))
-    });
-    let mut verdict = verdict?;
+    let load = |slice| batches.par_iter().chain(&finals).map(|it| Ok(share(it.unpack()?, slice, &run))).collect();
+    let verdict: Result<_> = check::check_in_slices::<Vec<_>, _>(&run, count, &watched.audits.answered, load);
+    let mut verdict = verdict.context("a history is damaged")?;
+    let tally = |batches: &[Packed]| {
+        Tally::of(batches.iter().flat_map(Packed::unpack), &picture.handoffs, &watched.occurrences, scenario.end(), end)
+    };
+    let shares = batches.par_chunks(batches.len().div_ceil(rayon::current_num_threads()).max(1));
+    let mut tally = shares.map(tally).reduce_with(Tally::join).unwrap_or_else(|| tally(&[]));
     if run.unreadable.is_empty() {
         tally.exercised.note_final_sum();
     } else {
@@ -101,20 +93,9 @@ pub fn judge(
         *verdict.broken.entry(promise).or_default() += 1;
     }
     let findings = Findings { verdict, tally, picture, outages: run.outages, watched };
-    Ok(Report::new(&scenario, &source, findings))
-}
-
-/// Why a check was broken off.
-enum Unchecked {
-    Damaged(anyhow::Error),
-    /// This account's final read got no answer.
-    Unread(AccountId),
-}
-
-/// The range that has lost its majority for good, and holds this account. If there is none, any read may be as slow.
-fn lost_range(account: AccountId, run: &Run) -> Prefix {
-    let lost = run.outages.iter().find(|outage| outage.until == Time::NEVER && outage.prefix.contains(account.key()));
-    lost.map_or(Prefix::ROOT, |outage| outage.prefix)
+    let report = Report::new(&scenario, &source, findings);
+    eprintln!("Checked in {:.1} s", began.elapsed().as_secs_f64());
+    Ok(report)
 }
 
 /// A missing part would look like money out of nowhere, so every part of one run must be there, once.
@@ -139,32 +120,29 @@ fn slices(operations: u64) -> u32 {
     let mut system = System::new();
     system.refresh_memory();
     let memory = system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory);
-    match (operations * BYTES_AN_OPERATION).div_ceil(memory / 2) {
+    match (operations * BYTES_AN_OPERATION).div_ceil(MAX_BYTES.min(memory / 2)) {
         0 | 1 => 1,
         times => 3 * times as u32,
     }
 }
 
-/// Room for the `expected` payments is made at once, as growing would hold two copies.
-fn history(batches: &[Packed], slice: Slice, run: &Run, expected: usize) -> Result<History> {
-    let history = Mutex::new(History { payments: Vec::with_capacity(expected), ..History::default() });
-    batches.par_iter().try_for_each(|batch| {
-        let batch = batch.unpack()?;
-        let payments =
-            batch.payments.into_iter().map(|(payment, _)| payment).filter(|it| slice.needs(it, run)).collect();
-        let reads = batch.reads.into_iter().filter(|read| slice.has_account(read.account)).collect();
-        let freezes = batch.freezes.into_iter().filter(|freeze| slice.has_account(freeze.change.account)).collect();
-        let releases = batch.releases.into_iter().filter(|release| slice.has_account(release.account)).collect();
-        history.lock().expect("a thread panicked while it held this lock").append(History {
-            payments,
-            reads,
-            freezes,
-            releases,
-            ..History::default()
-        });
-        anyhow::Ok(())
-    })?;
-    Ok(history.into_inner().expect("a thread panicked while it held this lock"))
+/// What a slice needs of a batch.
+fn share(batch: Batch, slice: Slice, run: &Run) -> History {
+    fn kept<T>(all: impl IntoIterator<Item = T>, keeps: impl Fn(&T) -> bool) -> Vec<T> {
+        let mut kept = Vec::from_iter(all.into_iter().filter(keeps));
+        // This one still has the room of them all, and the allocator would not shrink it.
+        let mut exact = Vec::with_capacity(kept.len());
+        exact.append(&mut kept);
+        exact
+    }
+    History {
+        payments: kept(batch.payments.into_iter().map(|(payment, _)| payment), |it| slice.needs(it, run)),
+        reads: kept(batch.reads, |read| slice.has_account(read.account)),
+        freezes: kept(batch.freezes, |freeze| slice.has_account(freeze.change.account)),
+        releases: kept(batch.releases, |release| slice.has_account(release.account)),
+        finals: kept(batch.finals, |account| slice.has_account(account.id) && run.is_readable(account.id)),
+        ..History::default()
+    }
 }
 
 fn timed(progress: &Progress) -> TimedHandoff {

@@ -8,12 +8,13 @@
 //! | `watch`, `conduct`, `audits` | what the nodes say, the events, and the audits |
 //! | `scheduler` | stops the nodes that the ledger releases, and starts those that it wants |
 //! | `play`, `clock`, `view` | a run, its time line, and what a person sees meanwhile |
-//! | `judge`, `outside`, `report` | its check, the faults that others caused, and its figures |
+//! | `balances`, `judge`, `outside`, `report` | its final accounts, its check, the faults that others caused, and its figures |
 //! | `bench` | not a scenario: the most transfers that a cluster will take |
 
 #![expect(clippy::disallowed_types, reason = "no caller reaches the drill's own tables")]
 
 mod audits;
+mod balances;
 mod bench;
 mod clock;
 mod conduct;
@@ -52,6 +53,7 @@ pub use scenario::Source;
 pub use site::{Cores, SiteOptions};
 
 use crate::{
+    balances::Balances,
     load::Schedule,
     operator::Operator,
     play::{Play, Recording},
@@ -85,7 +87,7 @@ pub fn demo(program: &Path) -> Result<Report> {
 /// Gives a running cluster the scenario's shards and accounts. `urls` are the HTTP ports of all its nodes.
 pub fn prepare(source: &Source, urls: &[String], credentials: Credentials) -> Result<()> {
     let (scenario, nodes) = (read_for_others(source)?, operator::find_nodes(urls, &credentials)?);
-    Operator::new(nodes.keys().cloned().collect(), credentials)?.prepare(&scenario, &nodes)
+    Operator::new(nodes.keys().cloned().collect(), credentials)?.prepare(&scenario, &nodes).map(drop)
 }
 
 /// Plays one part of the load on a running cluster, and writes its history.
@@ -106,18 +108,38 @@ pub fn play(
     play.run(&mut Lines::default())?.write(file).with_context(|| format!("cannot write {}", history.display()))
 }
 
-/// Reads the accounts of a running cluster, and checks the histories of all the parts together.
-pub fn judge(
-    histories: &[PathBuf],
-    outside: &Outside,
-    clock_error: Duration,
-    credentials: Credentials,
-) -> Result<Report> {
+/// Once every part has ended: reads the scenario's accounts from a running cluster, and writes them to a file.
+pub fn save_balances(source: &Source, urls: &[String], credentials: Credentials, path: &Path) -> Result<()> {
+    read_for_others(source)?;
+    let file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
+    let nodes = operator::find_nodes(urls, &credentials)?;
+    let balances = Balances::fetch(source, &Operator::new(nodes.into_keys().collect(), credentials)?)?;
+    balances.reading.unreadable.iter().for_each(|range| eprintln!("The accounts under {range:?} could not be read"));
+    balances.write(file).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Where the judge finds the final balances.
+pub enum Finals {
+    /// In the running cluster.
+    Live(Credentials),
+    /// In a file of [`save_balances`].
+    Saved(PathBuf),
+}
+
+/// Checks the histories of all the parts together.
+pub fn judge(histories: &[PathBuf], outside: &Outside, clock_error: Duration, finals: Finals) -> Result<Report> {
     let read = |path: &PathBuf| {
         let recording = File::open(path).map_err(Into::into).and_then(Recording::read);
         recording.with_context(|| format!("cannot read the history {}", path.display()))
     };
-    judge::judge(histories.iter().map(read).collect::<Result<_>>()?, outside, clock_error, credentials)
+    judge::judge(histories.iter().map(read).collect::<Result<_>>()?, outside, clock_error, |source, nodes| match finals
+    {
+        Finals::Live(credentials) => Balances::fetch(source, &Operator::new(nodes, credentials)?),
+        Finals::Saved(path) => {
+            let balances = File::open(&path).map_err(Into::into).and_then(Balances::read);
+            balances.with_context(|| format!("cannot read the balances {}", path.display()))
+        }
+    })
 }
 
 fn run_with(program: &Path, source: &Source, options: &SiteOptions, view: &mut dyn View) -> Result<Report> {
@@ -126,11 +148,17 @@ fn run_with(program: &Path, source: &Source, options: &SiteOptions, view: &mut d
     // The clients share the nodes' machine. Real ones would not be held up by the nodes' disk.
     server::avoid_disk_interrupts(&site.dir);
     let report = operator::find_nodes(&site.urls(), site.credentials()).and_then(|nodes| {
+        ensure!(nodes.len() == usize::from(scenario.cluster.nodes), "a node stopped before the drill began");
         let operator = &Operator::new(nodes.keys().cloned().collect(), site.credentials().clone())?;
-        operator.prepare(&scenario, &nodes)?;
+        let opened_per_s = Some(operator.prepare(&scenario, &nodes)?);
         let play = Play { program, source, part: Part::WHOLE, start: None, nodes: &nodes, operator, site: Some(&site) };
-        let recording = site::on_cores(options.client_cores, || play.run(view))?;
-        judge::judge(vec![recording], &Outside::default(), Duration::ZERO, site.credentials().clone())
+        let (recording, slow_causes) =
+            site.slow_causes_during(|| site::on_cores(options.client_cores, || play.run(view)));
+        let report = judge::judge(vec![recording?], &Outside::default(), Duration::ZERO, |source, _| {
+            // The judge gets the nodes' cores and memory.
+            Balances::fetch(source, operator).inspect(|_| drop(site.stop()))
+        })?;
+        Ok(Report { opened_per_s, slow_causes, ..report })
     });
     drop(site.close(!report.as_ref().is_ok_and(|report| report.passed))?);
     report

@@ -10,10 +10,10 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use client::{Client, Credentials};
 use indicatif::{ProgressBar, ProgressStyle};
-use ledger::{Account, AccountId, Amount, Marker};
+use ledger::{AccountId, Amount, Marker};
 use server::drill::Remote;
-use tokio::{runtime::Runtime, task::JoinSet};
-use wire::{Addr, NodeStatus, Policy, Role};
+use tokio::runtime::Runtime;
+use wire::{Addr, Policy, Role};
 
 use crate::{
     load::{Book, CASHIER_BALANCE, SUPPLY},
@@ -26,14 +26,10 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 const REST_WITHIN: Duration = Duration::from_secs(60);
 
 /// Bulk work is shared among this many clients at most, each with its own thread's worth of work.
-const BULK_CLIENTS: usize = 4;
+const BULK_CLIENTS: usize = 12;
 
 /// Nodes whose status is asked for at once.
 const ASKING_THREADS: usize = 32;
-
-/// Reads in one batch, and batches under way for each client.
-const READ_BATCH: usize = 4096;
-const READ_WINDOW: usize = 4;
 
 pub struct Operator {
     runtime: Runtime,
@@ -41,7 +37,7 @@ pub struct Operator {
     pub credentials: Credentials,
 }
 
-/// Asks each node's HTTP port for the address that clients use.
+/// Asks each node's HTTP port for the address that clients use. Those that do not answer are passed over.
 pub fn find_nodes(urls: &[String], credentials: &Credentials) -> Result<BTreeMap<Addr, Remote>> {
     let find = |url: &String| {
         let remote = Remote::new(url, credentials.clone());
@@ -49,11 +45,16 @@ pub fn find_nodes(urls: &[String], credentials: &Credentials) -> Result<BTreeMap
             remote.status().with_context(|| format!("{url} is not the HTTP port of a node run with --drill"))?;
         Ok((status.addr, remote))
     };
-    ask_each(urls, find).map(BTreeMap::from_iter)
+    let answers: Vec<Result<_>> = ask_each(urls, find);
+    if answers.iter().all(Result::is_err) {
+        return answers.into_iter().collect();
+    }
+    let found = answers.into_iter().flat_map(|it| it.inspect_err(|error| eprintln!("Passing over a node: {error:#}")));
+    Ok(found.collect())
 }
 
 /// Asks several nodes at a time, since a thousand in turn would take seconds.
-fn ask_each<N: Sync, T: Send>(nodes: &[N], ask: impl Fn(&N) -> Result<T> + Sync) -> Result<Vec<T>> {
+fn ask_each<N: Sync, T: Send>(nodes: &[N], ask: impl Fn(&N) -> T + Sync) -> Vec<T> {
     thread::scope(|scope| {
         let shares = nodes.chunks(nodes.len().div_ceil(ASKING_THREADS).max(1));
         let threads = Vec::from_iter(shares.map(|share| scope.spawn(|| Vec::from_iter(share.iter().map(&ask)))));
@@ -72,9 +73,9 @@ pub fn turned_away(node: &Addr) -> String {
 pub fn shards_at_rest(nodes: &BTreeMap<Addr, Remote>) -> Result<Vec<Marker>> {
     let began = Instant::now();
     loop {
-        let status = |&(node, remote): &(&Addr, &Remote)| remote.status().with_context(|| turned_away(node));
-        let statuses: Vec<NodeStatus> = ask_each(&Vec::from_iter(nodes), status)?;
-        let leaders = statuses.iter().flat_map(|status| &status.replicas).filter(|it| it.role == Role::Leader);
+        let statuses = ask_each(&Vec::from_iter(nodes.values()), |remote| remote.status());
+        let leaders =
+            statuses.iter().flatten().flat_map(|status| &status.replicas).filter(|it| it.role == Role::Leader);
         let markers: Option<Vec<_>> =
             leaders.map(|it| it.marker.filter(|_| it.handoff.is_none() && it.receipts == 0)).collect();
         let keys = |markers: &Vec<Marker>| markers.iter().map(|it| 1u128 << (64 - it.prefix.depth())).sum::<u128>();
@@ -103,7 +104,8 @@ impl Operator {
     }
 
     /// Stops the cluster from scaling, splits it to the scenario's shards, and opens and funds the accounts.
-    pub fn prepare(&self, scenario: &Scenario, nodes: &BTreeMap<Addr, Remote>) -> Result<()> {
+    /// Gives how many of those it opened a second.
+    pub fn prepare(&self, scenario: &Scenario, nodes: &BTreeMap<Addr, Remote>) -> Result<f64> {
         self.set_policy(Policy { autoscale: false, ..scenario.policy() })?;
         let (book, wanted) = (Book::new(scenario), scenario.cluster.shards as usize);
         let mut grown = (0, Instant::now());
@@ -137,59 +139,32 @@ impl Operator {
         self.open_accounts(book)
     }
 
-    fn open_accounts(&self, book: Book) -> Result<()> {
+    fn open_accounts(&self, book: Book) -> Result<f64> {
         let (first, count) = (book.first_id(), u64::from(book.numbers(Pool::Reserve).start));
         let (bar, currency, book) = (progress_bar("Opening accounts", count), book.currency, Arc::new(book));
         let balance = move |id: u64| Amount::try_from(book.opening_balance((id - first) as u32)).ok();
         self.block_on(self.client.load_each(first..first + count, currency, balance, |done| bar.set_position(done)))?;
         finish(&bar);
-        Ok(())
+        Ok(count as f64 / bar.elapsed().as_secs_f64())
     }
 
-    /// Gives the accounts that were found. It gives up at the first read that gets no answer, and names that account.
-    pub fn read_all(&self, mut ids: Vec<AccountId>) -> Result<Vec<Account>, AccountId> {
-        // In order of key, each batch is for few shards.
-        ids.sort_by_cached_key(|id| id.key());
-        let bar = progress_bar("Reading accounts", ids.len() as u64);
-        let found = self.block_on(async {
-            let clients: Vec<_> = (0..bulk_clients()).map(|_| self.client.twin()).collect();
-            let (share, mut reads) = (ids.len().div_ceil(clients.len() * READ_WINDOW).max(1), JoinSet::new());
-            for (ids, client) in ids.chunks(share).zip(clients.iter().cycle()) {
-                reads.spawn(read_share(client.clone(), ids.to_vec(), bar.clone()));
-            }
-            let mut found = Vec::with_capacity(ids.len());
-            while let Some(share) = reads.join_next().await {
-                found.extend(share.expect("a task that read accounts panicked")?);
-            }
-            Ok(found)
-        });
-        finish(&bar);
-        found
+    /// Each has its own connections, and a thread's worth of work.
+    pub fn bulk_clients(&self) -> Vec<Client> {
+        self.block_on(async { (0..bulk_clients()).map(|_| self.client.twin()).collect() })
     }
-}
-
-async fn read_share(client: Client, ids: Vec<AccountId>, bar: ProgressBar) -> Result<Vec<Account>, AccountId> {
-    let mut found = Vec::with_capacity(ids.len());
-    for batch in ids.chunks(READ_BATCH) {
-        for (answer, &id) in client.account_batch(batch).await.into_iter().zip(batch) {
-            found.extend(answer.map_err(|_| id)?);
-        }
-        bar.inc(batch.len() as u64);
-    }
-    Ok(found)
 }
 
 fn bulk_clients() -> usize {
-    thread::available_parallelism().map_or(1, |cores| (cores.get() / 4).clamp(1, BULK_CLIENTS))
+    thread::available_parallelism().map_or(1, |cores| (cores.get() / 2).clamp(1, BULK_CLIENTS))
 }
 
-fn progress_bar(title: &'static str, length: u64) -> ProgressBar {
+pub fn progress_bar(title: &'static str, length: u64) -> ProgressBar {
     let style = ProgressStyle::with_template("{msg} {wide_bar} {human_pos}/{human_len}, {eta} left");
     ProgressBar::new(length).with_message(title).with_style(style.expect("the template is valid"))
 }
 
 /// Leaves a plain line, which a log that is no terminal gets too.
-fn finish(bar: &ProgressBar) {
+pub fn finish(bar: &ProgressBar) {
     bar.finish_and_clear();
     eprintln!("{}: {} in {:.1} s", bar.message(), bar.position(), bar.elapsed().as_secs_f64());
 }

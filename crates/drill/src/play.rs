@@ -3,14 +3,13 @@
 use std::{
     collections::BTreeMap,
     fs::File,
-    io::{BufWriter, Read, Write},
     path::Path,
-    sync::{Arc, Mutex},
+    sync::Mutex,
     thread,
     time::{Duration, SystemTime},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail};
 use ledger::Marker;
 use serde::{Deserialize, Serialize};
 use server::drill::Remote;
@@ -21,7 +20,7 @@ use crate::{
     audits::{self, Audits},
     clock::Clock,
     conduct::{Conductor, Occurrence},
-    fleet::{Fleet, Packed},
+    fleet::{Fleet, Packed, read_file, write_file},
     load::{Book, Part},
     operator::{self, Operator},
     scenario::Source,
@@ -118,7 +117,7 @@ impl Play<'_> {
                 _ = operator.set_policy(Policy { autoscale: false, ..scenario.policy() });
                 anyhow::Ok(())
             });
-            let (mut seen, mut calm_pulses) = (0, 0);
+            let mut calm_pulses = 0;
             // A status may be an interval old, so one calm picture is not enough.
             let enough = 3 + watch.state().status_interval().div_duration_f32(PULSE) as u32;
             for time in (0..).map(|pulse| PULSE * pulse).take_while(|time| *time <= end + CALM) {
@@ -130,7 +129,7 @@ impl Play<'_> {
                     }
                 }
                 let (picture, occurrences) = (watch.state().picture.clone(), conductor.occurrences().clone());
-                let glimpse = Glimpse::new(time, &fleet.batches(), &mut seen, &picture, &occurrences);
+                let glimpse = Glimpse::new(time, fleet.take_latencies(), &picture, &occurrences);
                 view.show(scenario, &glimpse);
                 let is_over = fleet.is_done() && events.is_finished() && policy.is_finished();
                 calm_pulses = if is_over && picture.leftovers().is_empty() { calm_pulses + 1 } else { 0 };
@@ -150,27 +149,12 @@ impl Play<'_> {
     }
 }
 
-/// A history file is the heading with the number of batches, and then those. So one that was cut short is never taken
-/// for whole.
 impl Recording {
     pub fn write(self, file: File) -> Result<()> {
-        let (mut file, mut heading) = (BufWriter::new(file), Vec::new());
-        wire::encode(&(self.heading, self.batches.len()), &mut heading);
-        file.write_all(&heading)?;
-        self.batches.iter().try_for_each(|batch| batch.write(&mut file))?;
-        Ok(file.flush()?)
+        write_file(file, &self.heading, &self.batches)
     }
 
-    pub fn read(mut file: File) -> Result<Recording> {
-        const BROKEN: &str = "it is not a whole history";
-        let mut length = [0; 4];
-        file.read_exact(&mut length).context(BROKEN)?;
-        let mut frame = length.to_vec();
-        (&file).take(u32::from_le_bytes(length).into()).read_to_end(&mut frame)?;
-        let (heading, count): (_, usize) = wire::decode(&mut &frame[..], u32::MAX as usize)?.context(BROKEN)?;
-        let (file, mut offset) = (Arc::new(file), frame.len() as u64);
-        let batches = (0..count).map(|_| Packed::locate(&file, &mut offset).context(BROKEN)).collect::<Result<_>>()?;
-        ensure!(offset == file.metadata()?.len(), BROKEN);
-        Ok(Recording { heading, batches })
+    pub fn read(file: File) -> Result<Recording> {
+        read_file(file).map(|(heading, batches)| Recording { heading, batches })
     }
 }

@@ -9,7 +9,6 @@ use wire::Stage;
 
 use crate::{
     conduct::Occurrence,
-    fleet::Packed,
     histogram::Latencies,
     scenario::Scenario,
     watch::{Picture, Progress},
@@ -29,20 +28,7 @@ pub struct Glimpse<'a> {
 }
 
 impl<'a> Glimpse<'a> {
-    /// `seen` counts the batches that earlier glimpses have had.
-    pub fn new(
-        time: Duration,
-        batches: &[Packed],
-        seen: &mut usize,
-        picture: &'a Picture,
-        occurrences: &'a [Occurrence],
-    ) -> Self {
-        let mut latencies = Latencies::default();
-        let payments = batches[*seen..].iter().flat_map(Packed::unpack).flat_map(|batch| batch.payments);
-        for (payment, _) in payments.filter(|(_, attempt)| attempt.is_first()) {
-            payment.answer.into_iter().for_each(|paid| latencies.record(paid.at.since(payment.start)));
-        }
-        *seen = batches.len();
+    pub fn new(time: Duration, latencies: Latencies, picture: &'a Picture, occurrences: &'a [Occurrence]) -> Self {
         Glimpse { time, latencies, picture, occurrences }
     }
 

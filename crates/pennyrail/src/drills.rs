@@ -11,7 +11,7 @@ use access::read_text;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use client::Credentials;
-use drill::{Outside, Part, Report, Source};
+use drill::{Finals, Outside, Part, Report, Source};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -78,6 +78,15 @@ enum Step {
         #[arg(long, value_name = "FILE")]
         history: PathBuf,
     },
+    /// Optionally, once every part has ended: save the accounts, so that the cluster can go before it is judged
+    Balances {
+        #[command(flatten)]
+        scenario: Scenario,
+        #[command(flatten)]
+        cluster: Cluster,
+        #[arg(long, value_name = "FILE")]
+        save: PathBuf,
+    },
     /// Last: read the accounts, and check all the histories together
     Judge {
         #[arg(required = true)]
@@ -85,6 +94,9 @@ enum Step {
         /// How far apart the machines' clocks may have been, such as 2ms
         #[arg(long, value_name = "TIME", value_parser = crate::typed::duration)]
         clock_error: Duration,
+        /// What `drill balances` saved [default: read them from the cluster]
+        #[arg(long, value_name = "FILE")]
+        balances: Option<PathBuf>,
         /// The faults that were caused from outside
         #[arg(long, value_name = "FILE.toml")]
         faults: Option<PathBuf>,
@@ -155,9 +167,16 @@ impl Drill {
                     &history,
                 )
             }
-            Some(Step::Judge { histories, clock_error, faults, report }) => {
+            Some(Step::Balances { scenario, cluster, save }) => {
+                drill::save_balances(&scenario.source()?, &cluster.nodes, Credentials::from_env()?, &save)
+            }
+            Some(Step::Judge { histories, clock_error, balances, faults, report }) => {
                 let outside = faults.map(|path| Outside::read(&read_text(&path)?)).transpose()?.unwrap_or_default();
-                conclude(report, || drill::judge(&histories, &outside, clock_error, Credentials::from_env()?))
+                let finals = match balances {
+                    Some(path) => Finals::Saved(path),
+                    None => Finals::Live(Credentials::from_env()?),
+                };
+                conclude(report, || drill::judge(&histories, &outside, clock_error, finals))
             }
         }
     }

@@ -64,7 +64,8 @@ pub fn check_both_ways(history: &History, run: &Run) -> Verdict {
             part.reads.retain(|read| slice.has_account(read.account));
             let touched = slice.touched(&part);
             part.finals.retain(|account| touched.binary_search(&account.id).is_ok());
-            Ok::<_, ()>(part)
+            let payments = part.payments.split_off(part.payments.len() / 2);
+            Ok::<_, ()>([part, History { payments, ..History::default() }])
         });
         // Of two commits of one id either may be taken for the true one, and what else that breaks is chance.
         let is_twice = |it: &Verdict| it.violations.iter().any(|it| it.what == "one id was committed in two ways");

@@ -219,7 +219,9 @@ fn check(operator: &Operator, book: &Book, logs: Vec<Log>) -> Result<()> {
 
     let ids: Vec<_> = (0..book.numbers(Pool::Reserve).start).map(|number| book.id(number)).collect();
     let opening: Vec<_> = ids.iter().copied().filter_map(book.opening()).collect();
-    let mut closing = operator.read_all(ids).map_err(|id| anyhow::anyhow!("account {id} could not be read"))?;
+    let (batches, unreadable) = crate::balances::read_accounts(ids, operator)?;
+    ensure!(unreadable.is_empty(), "the accounts under {unreadable:?} could not be read");
+    let mut closing = Vec::from_iter(batches.iter().flat_map(|batch| batch.unpack()).flat_map(|batch| batch.finals));
     closing.sort_unstable_by_key(|account| account.id);
     reconcile::check(&opening, logs.into_iter().flat_map(|log| log.payments).collect(), &closing)
 }

@@ -40,6 +40,7 @@ const NOTES_ARRIVE_WITHIN: Duration = Duration::from_millis(20);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Occurrence {
     pub title: String,
+    pub is_fault: bool,
     pub due: Time,
     /// When it had landed.
     pub fired: Option<Time>,
@@ -124,6 +125,7 @@ impl<'a> Conductor<'a> {
             let (title, detail) = (event.title.clone(), detail.into());
             self.occurrences().push(Occurrence {
                 title,
+                is_fault: matches!(event.action, Action::Fault { .. }),
                 due: due.into(),
                 fired: None,
                 caught: None,

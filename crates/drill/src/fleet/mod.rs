@@ -10,7 +10,7 @@ mod sockets;
 mod worker;
 
 use std::{
-    io::{Read, Write},
+    io::{BufRead, BufReader, Read, Write},
     os::unix::process::CommandExt,
     path::Path,
     process::{Child, Command, Stdio},
@@ -19,17 +19,19 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use check::Time;
 use client::Credentials;
 use rustix::process::{Resource, getrlimit};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 use wire::Addr;
 
-pub use packed::Packed;
+pub use packed::{Packed, read_file, write_file};
 pub use recorder::Batch;
 pub use worker::work;
 
 use crate::{
     clock::Clock,
+    histogram::Latencies,
     load::Part,
     scenario::{Scenario, Source},
 };
@@ -55,7 +57,13 @@ struct Orders {
 pub struct Fleet {
     processes: Vec<Child>,
     readers: Vec<JoinHandle<Result<()>>>,
-    batches: Arc<Mutex<Vec<Packed>>>,
+    heard: Arc<Mutex<Heard>>,
+}
+
+#[derive(Default)]
+struct Heard {
+    batches: Vec<Packed>,
+    latencies: Latencies,
 }
 
 impl Fleet {
@@ -67,7 +75,7 @@ impl Fleet {
         nodes: &[Addr],
         credentials: &Credentials,
     ) -> Result<Fleet> {
-        let mut fleet = Fleet { processes: Vec::new(), readers: Vec::new(), batches: Arc::default() };
+        let mut fleet = Fleet { processes: Vec::new(), readers: Vec::new(), heard: Arc::default() };
         let mut readiness = Vec::new();
         let scenario = source.read()?;
         let connections = if source.http { http::connections(scenario.clients.gather) } else { nodes.len() };
@@ -76,7 +84,7 @@ impl Fleet {
             // In a group of its own, it leaves Ctrl-C to the drill.
             command.arg(WORKER_COMMAND).stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0);
             let mut process = command.spawn().with_context(|| format!("cannot run {}", program.display()))?;
-            let (output, batches) = (process.stdout.take().expect("it is piped"), fleet.batches.clone());
+            let (output, heard) = (process.stdout.take().expect("it is piped"), fleet.heard.clone());
             let orders =
                 Orders { source: source.clone(), part, nodes: nodes.to_vec(), credentials: credentials.clone() };
             let told = tell(&mut process, &orders);
@@ -87,11 +95,12 @@ impl Fleet {
             let mut ready = Some(ready);
             readiness.push(is_ready);
             fleet.readers.push(thread::spawn(move || {
-                read_frames(output, |batch| match ready.take() {
+                read_batches(output, |waits, batch| match ready.take() {
                     Some(ready) => ready.send(()).unwrap_or_default(),
                     None => {
-                        let packed = Packed::new(&batch);
-                        batches.lock().expect("a thread panicked while it held this lock").push(packed);
+                        let mut heard = heard.lock().expect("a thread panicked while it held this lock");
+                        waits.into_iter().for_each(|wait| heard.latencies.record(wait.since(Time(0))));
+                        heard.batches.push(batch);
                     }
                 })
             }));
@@ -106,9 +115,13 @@ impl Fleet {
         self.processes.iter_mut().try_for_each(|process| tell(process, &clock))
     }
 
-    /// All that the clients have recorded so far.
-    pub fn batches(&self) -> MutexGuard<'_, Vec<Packed>> {
-        self.batches.lock().expect("a thread panicked while it held this lock")
+    /// Of the transfers that have been answered since the last call.
+    pub fn take_latencies(&self) -> Latencies {
+        std::mem::take(&mut self.heard().latencies)
+    }
+
+    fn heard(&self) -> MutexGuard<'_, Heard> {
+        self.heard.lock().expect("a thread panicked while it held this lock")
     }
 
     /// Whether every operation has been answered or given up.
@@ -122,7 +135,7 @@ impl Fleet {
             let status = process.wait()?;
             ensure!(status.success(), "a process of clients failed ({status}), so the history is incomplete");
         }
-        Ok(std::mem::take(&mut self.batches()))
+        Ok(std::mem::take(&mut self.heard().batches))
     }
 }
 
@@ -153,20 +166,12 @@ fn tell(process: &mut Child, message: &impl Serialize) -> Result<()> {
     writeln!(input, "{}", serde_json::to_string(message)?).context("a process of clients has stopped")
 }
 
-/// Passes on each frame of a pipe, until its end.
-fn read_frames<T: DeserializeOwned>(mut input: impl Read, mut each: impl FnMut(T)) -> Result<()> {
-    let (mut unread, mut scratch) = (Vec::new(), vec![0; 1 << 20]);
-    loop {
-        let bytes = input.read(&mut scratch)?;
-        if bytes == 0 {
-            ensure!(unread.is_empty(), "the history stops in the middle of a record");
-            return Ok(());
-        }
-        unread.extend_from_slice(&scratch[..bytes]);
-        let mut rest = &unread[..];
-        while let Some(frame) = wire::decode(&mut rest, u32::MAX as usize)? {
-            each(frame);
-        }
-        unread.drain(..unread.len() - rest.len());
+/// Passes on each batch of a pipe, with its waits, until its end.
+fn read_batches(input: impl Read, mut each: impl FnMut(Vec<Time>, Packed)) -> Result<()> {
+    const BROKEN: &str = "the history stops in the middle of a record";
+    let mut input = BufReader::new(input);
+    while !input.fill_buf()?.is_empty() {
+        each(packed::read_frame(&mut input).context(BROKEN)?, Packed::read(&mut input).context(BROKEN)?);
     }
+    Ok(())
 }

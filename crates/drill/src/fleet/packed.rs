@@ -3,12 +3,13 @@
 
 use std::{
     fs::File,
-    io::{self, Write},
+    io::{self, BufWriter, Read, Write},
     os::unix::fs::FileExt,
     sync::Arc,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use serde::{Serialize, de::DeserializeOwned};
 
 use super::Batch;
 
@@ -27,8 +28,7 @@ impl Packed {
         let mut frame = Vec::new();
         wire::encode(batch, &mut frame);
         let bytes = zstd::bulk::compress(&frame, 1).expect("anything can be compressed");
-        let operations = (batch.payments.len() + batch.reads.len() + batch.freezes.len() + batch.releases.len()) as u32;
-        Packed { operations, bytes: Bytes::Held(bytes.as_slice().into()) }
+        Packed { operations: batch.operations() as u32, bytes: Bytes::Held(bytes.as_slice().into()) }
     }
 
     pub fn unpack(&self) -> Result<Batch> {
@@ -44,8 +44,18 @@ impl Packed {
         })
     }
 
+    /// Reads what [`Packed::write`] wrote.
+    pub fn read(input: &mut impl Read) -> io::Result<Packed> {
+        let mut header = [[0; 4]; 2];
+        input.read_exact(header.as_flattened_mut())?;
+        let [length, operations] = header.map(u32::from_le_bytes);
+        let mut bytes = vec![0; length as usize].into_boxed_slice();
+        input.read_exact(&mut bytes)?;
+        Ok(Packed { operations, bytes: Bytes::Held(bytes) })
+    }
+
     /// The batch that was written at `offset`, which it moves on to the next.
-    pub fn locate(file: &Arc<File>, offset: &mut u64) -> io::Result<Packed> {
+    fn locate(file: &Arc<File>, offset: &mut u64) -> io::Result<Packed> {
         let mut header = [[0; 4]; 2];
         file.read_exact_at(header.as_flattened_mut(), *offset)?;
         let ([length, operations], start) = (header.map(u32::from_le_bytes), *offset + size_of_val(&header) as u64);
@@ -63,4 +73,30 @@ impl Packed {
             }
         }
     }
+}
+
+/// A file is a heading with the number of batches, and then those. So one that was cut short is never taken for whole.
+pub fn write_file(file: File, heading: &impl Serialize, batches: &[Packed]) -> Result<()> {
+    let (mut file, mut frame) = (BufWriter::new(file), Vec::new());
+    wire::encode(&(heading, batches.len()), &mut frame);
+    file.write_all(&frame)?;
+    batches.iter().try_for_each(|batch| batch.write(&mut file))?;
+    Ok(file.flush()?)
+}
+
+pub fn read_file<H: DeserializeOwned>(mut file: File) -> Result<(H, Vec<Packed>)> {
+    const BROKEN: &str = "it is cut short, or is another kind of file";
+    let (heading, count): (_, usize) = read_frame(&mut file).context(BROKEN)?;
+    let (mut offset, file) = (io::Seek::stream_position(&mut file)?, Arc::new(file));
+    let batches = (0..count).map(|_| Packed::locate(&file, &mut offset).context(BROKEN)).collect::<Result<_>>()?;
+    ensure!(offset == file.metadata()?.len(), BROKEN);
+    Ok((heading, batches))
+}
+
+pub(super) fn read_frame<T: DeserializeOwned>(input: &mut impl Read) -> Result<T> {
+    let mut length = [0; 4];
+    input.read_exact(&mut length)?;
+    let mut frame = length.to_vec();
+    input.take(u32::from_le_bytes(length).into()).read_to_end(&mut frame)?;
+    wire::decode(&mut &frame[..], u32::MAX as usize)?.context("a frame is cut short")
 }

@@ -11,10 +11,11 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use check::Time;
 use mio::Events;
 use serde::de::DeserializeOwned;
 
-use super::{Batch, Orders, binary::BinaryClients, clients::Clients, http::HttpClients, recorder::Recorder};
+use super::{Batch, Orders, Packed, binary::BinaryClients, clients::Clients, http::HttpClients, recorder::Recorder};
 use crate::{
     clock::{self, Clock},
     load::{Part, Schedule},
@@ -28,30 +29,35 @@ const QUEUED_BATCHES: usize = 600;
 /// A process that has fallen behind reads its answers after starting this many.
 const STARTS_PER_TURN: usize = 256;
 
+/// The same for clients that gather. Their calls cost a tenth as much, and less the more of them go together.
+const GATHERED_STARTS_PER_TURN: usize = 2048;
+
 /// Turns are at least this far apart, which saves a timer and a wake-up for each operation. The delay counts in the waits.
 const TURN_INTERVAL: Duration = Duration::from_micros(200);
 
-/// Takes `Orders` and then a `Clock` from standard input, and writes `Batch`es to standard output. The first
-/// is empty, and says that it is ready for the clock.
+/// Takes `Orders` and then a `Clock` from standard input, and writes batches to standard output, each after its
+/// waits. The first is empty, and says that it is ready for the clock.
 pub fn work() -> Result<()> {
     let Orders { source, part, nodes, credentials } = read_line()?;
     let scenario = source.read()?;
     let schedule = Schedule::new(&scenario, part)?;
+    let starts_per_turn = if scenario.clients.gather { GATHERED_STARTS_PER_TURN } else { STARTS_PER_TURN };
     if source.http {
-        play(HttpClients::connect(&scenario, part, &nodes, credentials)?, schedule, part)
+        play(HttpClients::connect(&scenario, part, &nodes, credentials)?, schedule, part, starts_per_turn)
     } else {
-        play(BinaryClients::connect(&scenario, part, &nodes, credentials)?, schedule, part)
+        play(BinaryClients::connect(&scenario, part, &nodes, credentials)?, schedule, part, starts_per_turn)
     }
 }
 
-fn play(clients: impl Clients, mut schedule: Schedule, part: Part) -> Result<()> {
+fn play(clients: impl Clients, mut schedule: Schedule, part: Part, starts_per_turn: usize) -> Result<()> {
     let (batches, queue) = mpsc::sync_channel(QUEUED_BATCHES);
     let writer = std::thread::spawn(move || queue.into_iter().try_for_each(write_batch));
-    batches.send(Batch::default())?;
+    let mut recorder = Recorder::default();
+    batches.send(recorder.take(Time(0)))?;
     let clock: Clock = read_line()?;
     schedule.set_date(clock::date(clock.start()));
 
-    let mut worker = Worker { clock, clients, recorder: Recorder::default() };
+    let mut worker = Worker { clock, clients, recorder, starts_per_turn };
     worker.run(schedule.peekable(), |client| part.position(client), batches)?;
     match writer.join().expect("the writer does not panic") {
         // The drill was interrupted, and has said so itself.
@@ -67,7 +73,8 @@ fn read_line<T: DeserializeOwned>() -> Result<T> {
 
 fn write_batch(batch: Batch) -> io::Result<()> {
     let (mut frame, mut out) = (Vec::new(), io::stdout().lock());
-    wire::encode(&batch, &mut frame);
+    wire::encode(&batch.waits(), &mut frame);
+    Packed::new(&batch).write(&mut frame)?;
     out.write_all(&frame)?;
     out.flush()
 }
@@ -76,6 +83,7 @@ struct Worker<C> {
     clock: Clock,
     clients: C,
     recorder: Recorder,
+    starts_per_turn: usize,
 }
 
 impl<C: Clients> Worker<C> {
@@ -98,7 +106,7 @@ impl<C: Clients> Worker<C> {
                 self.clients.turn(self.clock.elapsed(), event)?;
                 self.record();
             }
-            for _ in 0..STARTS_PER_TURN {
+            for _ in 0..self.starts_per_turn {
                 let now = self.clock.elapsed();
                 let Some(planned) = schedule.next_if(|planned| planned.at <= now) else { break };
                 let client = position(planned.client);
@@ -108,14 +116,14 @@ impl<C: Clients> Worker<C> {
             let now = self.clock.elapsed();
             self.clients.tick(now);
             self.record();
-            if next_batch <= now {
-                if batches.send(self.recorder.take()).is_err() {
+            if next_batch <= now || self.recorder.is_full() {
+                if batches.send(self.recorder.take(now.into())).is_err() {
                     return Ok(());
                 }
                 next_batch = now + BATCH_EVERY;
             }
         }
-        Ok(batches.send(self.recorder.take())?)
+        Ok(batches.send(self.recorder.take(self.clock.now()))?)
     }
 
     fn record(&mut self) {

@@ -54,6 +54,12 @@ impl Book {
         }
     }
 
+    /// Of every account, the cashiers included.
+    pub fn ids(&self) -> impl Iterator<Item = AccountId> {
+        let cashiers = AccountId::cashiers(self.currency).filter(|_| self.has_cashiers);
+        (0..self.numbers(Pool::Reserve).end).map(|number| self.id(number)).chain(cashiers)
+    }
+
     /// The id of account 0. The others follow it.
     pub fn first_id(&self) -> u64 {
         (self.seed % SEEDS_APART) << 32

@@ -23,6 +23,10 @@ impl Exercised {
         self.0.extend(paid.replayed.then_some(Promise::SameOutcome));
     }
 
+    pub fn add(&mut self, other: Exercised) {
+        self.0.extend(other.0);
+    }
+
     /// Every account could be read in the end, so the money was added up.
     pub fn note_final_sum(&mut self) {
         self.0.insert(Promise::Conserved);

@@ -69,6 +69,12 @@ impl Failover {
         }
     }
 
+    pub fn add(&mut self, other: &Failover) {
+        self.own.add(&other.own);
+        self.others.add(&other.others);
+        self.others_before.add(&other.others_before);
+    }
+
     fn elected_after(&self, log: &[Entry]) -> Option<Duration> {
         let window = log.iter().filter(|entry| (self.at..self.at.plus(WINDOW)).contains(&entry.at));
         let wins = window.filter_map(|entry| match entry.fact {
@@ -104,6 +110,7 @@ mod tests {
         let (due, fired) = (ms(10_000).into(), Some(ms(10_000).into()));
         let occurrence = Occurrence {
             title: "".into(),
+            is_fault: true,
             due,
             fired,
             caught: None,

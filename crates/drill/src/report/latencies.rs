@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// A gate that has waited this long has missed the tap.
-const TAP: Duration = Duration::from_millis(300);
+pub const TAP: Duration = Duration::from_millis(300);
 
 const AFTER_ACTIVATION: Duration = Duration::from_secs(2);
 const AROUND_SEAL: Duration = Duration::from_secs(1);
@@ -33,9 +33,10 @@ pub struct Tally {
     pub failovers: Vec<Failover>,
     /// The part of `commit` that was late resends, and first attempts with aged keys.
     pub late: Latencies,
-    pub settle: Latencies,
     pub read: Latencies,
-    pub lag: Latencies,
+    /// The longest that any transfer waited for its commit or its rejection.
+    pub longest_wait: Duration,
+    pub generator_cpu: Duration,
     /// Of the transfers whose payer was moving, in any handoff: see [`Moving::whole`] and [`Moving::seal`].
     pub whole: Latencies,
     pub seal: Latencies,
@@ -53,6 +54,8 @@ pub struct Second {
     pub commit: Latencies,
     /// The part of `commit` that was first attempts with keys dated now.
     pub fresh: Latencies,
+    pub settle: Latencies,
+    pub lag: Latencies,
 }
 
 /// One handoff's part.
@@ -99,13 +102,48 @@ impl Tally {
             for read in &batch.reads {
                 tally.read.record(read.answer.map_or(end, |(at, _)| at).since(read.start));
             }
-            batch.lags.iter().for_each(|lag| tally.lag.record(Duration::from_micros((*lag).into())));
+            for lag in batch.lags.iter().map(|&lag| Time(lag.into())) {
+                tally.second(batch.ended.since(lag).into()).lag.record(lag.since(Time(0)));
+            }
+            tally.generator_cpu += batch.cpu;
         }
         tally
     }
 
+    /// Adds the tally of other batches of the same run.
+    pub fn join(mut self, other: Tally) -> Tally {
+        for (own, other) in self.seconds.iter_mut().zip(other.seconds) {
+            let Second { offered, committed, commit, fresh, settle, lag } = other;
+            own.offered += offered;
+            own.committed += committed;
+            own.commit.add(&commit);
+            own.fresh.add(&fresh);
+            own.settle.add(&settle);
+            own.lag.add(&lag);
+        }
+        for (own, other) in self.handoffs.iter_mut().zip(other.handoffs) {
+            own.commit.add(&other.commit);
+            own.writes.extend(other.writes);
+        }
+        self.failovers.iter_mut().zip(&other.failovers).for_each(|(own, other)| own.add(other));
+        self.late.add(&other.late);
+        self.read.add(&other.read);
+        self.whole.add(&other.whole);
+        self.seal.add(&other.seal);
+        self.exercised.add(other.exercised);
+        self.longest_wait = self.longest_wait.max(other.longest_wait);
+        self.generator_cpu += other.generator_cpu;
+        self.missed_taps += other.missed_taps;
+        self
+    }
+
+    /// One kind of wait, over every second.
+    pub fn overall(&self, kind: impl Fn(&Second) -> &Latencies) -> Percentiles {
+        Latencies::sum(self.seconds.iter().map(kind)).in_ms()
+    }
+
     pub fn commit(&self) -> Percentiles {
-        Latencies::sum(self.seconds.iter().map(|second| &second.commit)).in_ms()
+        self.overall(|second| &second.commit)
     }
 
     pub fn commit_in(&self, seconds: Range<usize>) -> Percentiles {
@@ -113,7 +151,7 @@ impl Tally {
     }
 
     pub fn fresh(&self) -> Percentiles {
-        Latencies::sum(self.seconds.iter().map(|second| &second.fresh)).in_ms()
+        self.overall(|second| &second.fresh)
     }
 
     /// The worse of the two windows, figure by figure.
@@ -158,17 +196,19 @@ impl Tally {
         let (start, answered, key) = (payment.start, self.answered(payment), payment.transfer.from.key());
         let (wait, is_commit) = (answered.since(start), payment.settlement == Settlement::NotAsked);
         let is_rejected = payment.answer.is_some_and(|paid| matches!(paid.outcome, Outcome::Rejected(_)));
+        let end = self.end;
         match payment.settlement {
             Settlement::NotAsked => self.second(start).commit.record(wait),
-            Settlement::Known(at) => self.settle.record(at.since(start)),
-            Settlement::Awaited if is_rejected => self.settle.record(wait),
-            Settlement::Awaited => self.settle.record(self.end.since(start)),
+            Settlement::Known(at) => self.second(start).settle.record(at.since(start)),
+            Settlement::Awaited if is_rejected => self.second(start).settle.record(wait),
+            Settlement::Awaited => self.second(start).settle.record(end.since(start)),
         }
         match attempt {
             Attempt::Fresh if is_commit => self.second(start).fresh.record(wait),
             Attempt::Aged | Attempt::LateResend if is_commit => self.late.record(wait),
             _ => {}
         }
+        self.longest_wait = self.longest_wait.max(wait);
         self.missed_taps += u64::from(is_commit && wait > TAP);
         self.failovers.iter_mut().for_each(|failover| failover.time(payment, wait));
 
@@ -256,8 +296,12 @@ mod tests {
                 Attempt::Fresh,
             )
         };
-        let batch = Batch { payments: writes.into_iter().map(payment).collect(), ..Batch::default() };
-        Tally::of([batch], &[Progress { handoff, stages, accounts: 0 }], &[], Duration::from_secs(40), ms(70_000))
+        let handoffs = [Progress { handoff, stages, accounts: 0 }];
+        let tally = |payments: &[_]| {
+            let batch = Batch { payments: payments.to_vec(), ..Batch::default() };
+            Tally::of([batch], &handoffs, &[], Duration::from_secs(40), ms(70_000))
+        };
+        Vec::from_iter(writes.into_iter().map(payment)).chunks(70).map(tally).reduce(Tally::join).unwrap()
     }
 
     #[test]

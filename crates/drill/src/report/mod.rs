@@ -5,10 +5,12 @@ mod exercised;
 mod failovers;
 mod latencies;
 mod occupancy;
+mod recoveries;
 mod slow_nodes;
 mod summary;
 
 use check::{Outage, Promise, Time, Verdict};
+use rayon::prelude::*;
 use serde::Serialize;
 use wire::Stage;
 
@@ -16,6 +18,7 @@ use backups::BackedUp;
 use exercised::Exercised;
 use failovers::FailedOver;
 pub use latencies::Tally;
+use recoveries::{Recovery, recoveries};
 use slow_nodes::{SlowNode, slow_nodes};
 
 use crate::{
@@ -25,6 +28,7 @@ use crate::{
     histogram::{Latencies, Percentiles},
     play::Watched,
     scenario::Scenario,
+    site::SlowCauses,
     watch::{Picture, Progress},
 };
 
@@ -73,6 +77,7 @@ pub struct Report {
     pub handoff_seal_ms: Percentiles,
     pub worst_window_p99_ms: f64,
     pub missed_taps_per_million: f64,
+    pub longest_wait_ms: f64,
     pub longest_gap_ms: f64,
     pub splits: usize,
     pub merges: usize,
@@ -83,9 +88,13 @@ pub struct Report {
     pub nodes_end: usize,
     pub server_cpu_s: Option<f64>,
     pub server_peak_rss_mb: Option<f64>,
+    pub opened_per_s: Option<f64>,
+    pub slow_causes: SlowCauses,
     pub generator_lag_ms: Percentiles,
+    pub generator_cpu_s: f64,
     pub events: Vec<Fired>,
     pub failovers: Vec<FailedOver>,
+    pub recoveries: Vec<Recovery>,
     pub backups: Vec<BackedUp>,
     pub slow_nodes: Vec<SlowNode>,
     pub handoffs: Vec<Moved>,
@@ -149,7 +158,10 @@ pub struct Point {
     pub committed: u64,
     pub p50_ms: f64,
     pub p99_ms: f64,
+    pub max_ms: f64,
     pub fresh_ms: Percentiles,
+    pub settle_p99_ms: f64,
+    pub generator_lag_p99_ms: f64,
     pub shards: usize,
     pub nodes: usize,
     pub machines_off: usize,
@@ -163,6 +175,7 @@ impl Report {
         let (promises, violations) =
             judgements(&verdict, &tally.exercised, stays_up.into_iter().chain([(TIDY, picture.leftovers())]));
         let backups = watched.occurrences.iter().filter_map(|it| BackedUp::of(it, &tally)).collect();
+        let recoveries = recoveries(&watched.occurrences, &tally);
         let events: Vec<_> = watched.occurrences.into_iter().map(|it| Fired::new(it, &picture)).collect();
         let events_missed: Vec<_> = events.iter().filter(|event| event.missed).cloned().collect();
 
@@ -198,10 +211,11 @@ impl Report {
         let moved = |(progress, moving): (&Progress, &mut latencies::Moving)| {
             Moved::new(progress, moving.gap().as_secs_f64() * 1e3, moving.commit.in_ms())
         };
-        let handoffs = picture.handoffs.iter().zip(&mut tally.handoffs).map(moved).collect();
+        let handoffs = picture.handoffs.par_iter().zip(&mut tally.handoffs).map(moved).collect();
         let nodes = occupancy::nodes_in_use(&watched.log, tally.seconds.len());
-        let point = |(second, latencies::Second { offered, committed, commit, fresh }): (usize, &latencies::Second)| {
-            let (Percentiles { p50, p99, .. }, shards) =
+        let point = |(second, waits): (usize, &latencies::Second)| {
+            let latencies::Second { offered, committed, commit, fresh, settle, lag } = waits;
+            let (Percentiles { p50, p99, max, .. }, shards) =
                 (commit.in_ms(), shards(Time((second as u64 + 1) * 1_000_000)));
             Point {
                 second,
@@ -209,7 +223,10 @@ impl Report {
                 committed: *committed,
                 p50_ms: p50,
                 p99_ms: p99,
+                max_ms: max,
                 fresh_ms: fresh.in_ms(),
+                settle_p99_ms: settle.in_ms().p99,
+                generator_lag_p99_ms: lag.in_ms().p99,
                 shards,
                 nodes: nodes[second],
                 machines_off: watched.machines_off.get(second).copied().unwrap_or(0),
@@ -235,13 +252,14 @@ impl Report {
             commit_ms: tally.commit(),
             fresh_ms: tally.fresh(),
             late_ms: tally.late.in_ms(),
-            settle_ms: tally.settle.in_ms(),
+            settle_ms: tally.overall(|second| &second.settle),
             read_ms: tally.read.in_ms(),
             handoff_ms: tally.handoff(),
             handoff_whole_ms: tally.whole.in_ms(),
             handoff_seal_ms: tally.seal.in_ms(),
             worst_window_p99_ms: tally.worst_window_p99_ms(),
             missed_taps_per_million: tally.missed_taps_per_million(),
+            longest_wait_ms: tally.longest_wait.as_micros() as f64 / 1e3,
             longest_gap_ms: verdict.longest_gap.as_micros() as f64 / 1e3,
             splits,
             merges,
@@ -257,9 +275,13 @@ impl Report {
             nodes_end: nodes.last().copied().unwrap_or(0),
             server_cpu_s: watched.usage.as_ref().map(|usage| usage.cpu_ms as f64 / 1e3),
             server_peak_rss_mb: watched.usage.as_ref().map(|usage| (usage.peak_rss_bytes >> 20) as f64),
-            generator_lag_ms: tally.lag.in_ms(),
+            opened_per_s: None,
+            slow_causes: SlowCauses::new(),
+            generator_lag_ms: tally.overall(|second| &second.lag),
+            generator_cpu_s: tally.generator_cpu.as_secs_f64(),
             events,
             failovers,
+            recoveries,
             backups,
             slow_nodes,
             handoffs,

@@ -1,16 +1,24 @@
 //! The report, for people.
 
-use std::fmt::{self, Display, Formatter};
+use std::{
+    cmp::Reverse,
+    fmt::{self, Display, Formatter},
+};
 
 use indicatif::HumanCount;
 
-use super::{BackedUp, FailedOver, Percentiles, Report};
+use super::{BackedUp, FailedOver, Percentiles, Recovery, Report};
+
+/// The p99 of each second is shown in rows of this many, unless that would take more than the most rows.
+const SECONDS_IN_A_ROW: usize = 15;
+const MAX_ROWS: usize = 20;
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let protocol = if self.http { ", over HTTP" } else { "" };
         writeln!(f, "\n{} (seed {}, scale {}{protocol})", self.name, self.seed, self.scale)?;
         self.story(f)?;
+        self.series(f)?;
         self.figures(f)?;
         self.verdict(f)
     }
@@ -27,6 +35,13 @@ impl Report {
         for FailedOver { at, prefixes, own_ms, others_ms, others_before_ms, .. } in &self.failovers {
             write!(f, "  {at:7.2} s  of {} shards, whose payers waited up to {:.0} ms; ", prefixes.len(), own_ms.max)?;
             writeln!(f, "the others' p99 went from {:.1} to {:.1} ms", others_before_ms.p99, others_ms.p99)?;
+        }
+        heading(f, "Recoveries", &self.recoveries)?;
+        for Recovery { second, p99_before_ms, under_300_ms_after_s, within_twice_after_s } in &self.recoveries {
+            let [tap, twice] = [under_300_ms_after_s, within_twice_after_s]
+                .map(|after| after.map_or("at no time".into(), |seconds| format!("from {seconds} s on")));
+            write!(f, "  {second:7} s  the p99 stayed under 300 ms {tap}, ")?;
+            writeln!(f, "and within twice its {p99_before_ms:.1} ms {twice}")?;
         }
         heading(f, "Backups", &self.backups)?;
         for BackedUp { name, at, seconds, during_ms, before_ms } in &self.backups {
@@ -52,6 +67,19 @@ impl Report {
         Ok(())
     }
 
+    fn series(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        if self.series.len() > MAX_ROWS * SECONDS_IN_A_ROW {
+            return Ok(());
+        }
+        writeln!(f, "\nCommit p99 of each second, in ms")?;
+        for row in self.series.chunks(SECONDS_IN_A_ROW) {
+            write!(f, "  {:7} s ", row[0].second)?;
+            row.iter().try_for_each(|point| write!(f, "{:6.0}", point.p99_ms))?;
+            writeln!(f)?;
+        }
+        Ok(())
+    }
+
     fn figures(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(f, "\n{:<22}{:>9}{:>9}{:>9}{:>9}{:>13}", "Waits, in ms", "p50", "p99", "p99.9", "max", "count")?;
         for (name, Percentiles { p50, p99, p999, max, count }) in [
@@ -69,16 +97,31 @@ impl Report {
             [self.offered, self.committed, self.rejected, self.unanswered].map(HumanCount);
         writeln!(f, "\nTransfers  {offered}: {committed} committed, {rejected} rejected, {unanswered} unanswered")?;
         write!(f, "Worst      p99 in 10 s {:.1} ms, gap {:.1} ms, ", self.worst_window_p99_ms, self.longest_gap_ms)?;
-        writeln!(f, "{:.0} missed taps a million", self.missed_taps_per_million)?;
+        writeln!(
+            f,
+            "wait {:.1} ms, {:.0} in a million over 300 ms",
+            self.longest_wait_ms, self.missed_taps_per_million
+        )?;
         write!(f, "Shards     {} splits, {} merges; ", self.splits, self.merges)?;
         writeln!(f, "{} at the peak, {} at the end", self.shards_peak, self.shards_end)?;
         write!(f, "In use     {} node-seconds; ", self.node_seconds)?;
         writeln!(f, "{} nodes at the peak, {} at the end", self.nodes_peak, self.nodes_end)?;
         writeln!(f, "Audits     {} answered, {} not", self.audits, self.audits_unanswered)?;
+        let cpu_time = |seconds: f64| {
+            let each = seconds * 1e6 / self.generator_lag_ms.count.max(1) as f64;
+            format!("{seconds:.1} s of CPU ({each:.1} µs an operation)")
+        };
         if let Some((cpu, rss)) = self.server_cpu_s.zip(self.server_peak_rss_mb) {
-            writeln!(f, "Nodes      {cpu:.1} s of CPU, {rss} MiB at the peak")?;
+            writeln!(f, "Nodes      {}, {rss} MiB at the peak", cpu_time(cpu))?;
         }
-        Ok(())
+        writeln!(f, "Generator  {}", cpu_time(self.generator_cpu_s))?;
+        if let Some(rate) = self.opened_per_s {
+            writeln!(f, "Opening    {} accounts a second", HumanCount(rate as u64))?;
+        }
+        let mut causes = Vec::from_iter(&self.slow_causes);
+        causes.sort_by_key(|&(_, count)| Reverse(count));
+        heading(f, "Slow moments that the nodes logged", &causes)?;
+        causes.iter().try_for_each(|(cause, count)| writeln!(f, "  {count:7}  {cause}"))
     }
 
     fn verdict(&self, f: &mut Formatter<'_>) -> fmt::Result {

@@ -3,6 +3,7 @@
 mod cores;
 mod disks;
 mod old_copies;
+mod slow_causes;
 mod usage;
 
 use std::{
@@ -22,6 +23,7 @@ use wire::Addr;
 pub use cores::{Cores, on_cores};
 pub use disks::corrupt;
 pub use old_copies::OldCopies;
+pub use slow_causes::SlowCauses;
 pub use usage::Usage;
 
 use crate::scenario::{self, Scenario};
@@ -132,11 +134,16 @@ impl Site {
         Ok(pid.map_or(Ok(()), |pid| kill_process(pid, Signal::KILL))?)
     }
 
-    /// Ends the processes, and removes their witnesses and whatever is not to be kept.
-    /// While the guards are held, no node can be started again.
-    pub fn close(&self, has_failed: bool) -> Result<Vec<MutexGuard<'_, Process>>> {
+    /// Ends the processes. While the guards are held, no node can be started again.
+    pub fn stop(&self) -> Vec<MutexGuard<'_, Process>> {
         let mut nodes: Vec<_> = self.nodes.keys().map(|node| self.node(node)).collect();
         nodes.iter_mut().for_each(|node| node.kill());
+        nodes
+    }
+
+    /// Stops the processes, and removes their witnesses and whatever is not to be kept.
+    pub fn close(&self, has_failed: bool) -> Result<Vec<MutexGuard<'_, Process>>> {
+        let mut nodes = self.stop();
         nodes.iter().try_for_each(|node| node.remove_witness())?;
         if !self.keep && !has_failed {
             fs::remove_dir_all(&self.dir).with_context(|| format!("cannot remove {}", self.dir.display()))?;

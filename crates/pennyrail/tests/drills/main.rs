@@ -66,6 +66,63 @@ fn the_wallets_operations_keep_their_promises_through_faults_and_handoffs() {
     assert_eq!(not_exercised(&report(dir.path(), "wallet.toml", true)), [""; 0]);
 }
 
+#[test]
+#[ignore = "long"]
+fn the_wallets_operations_keep_their_promises_over_http_from_clients_that_gather() {
+    let (dir, wallet) = (tempfile::tempdir().unwrap(), include_str!("../../../../scenarios/wallet.toml"));
+    let wallet = wallet.replace("[clients]", "[clients]\ngather = true\nconnect = 'on-demand'");
+    fs::write(dir.path().join("wallet.toml"), wallet).unwrap();
+    assert_eq!(not_exercised(&report(dir.path(), "wallet.toml --http", true)), [""; 0]);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_commit_takes_a_round_trip_between_zones_and_an_event_can_hit_a_whole_zone() {
+    let dir = tempfile::tempdir().unwrap();
+    let (load, _) = SHORT.split_once("[[event]]").unwrap();
+    let load = load.replace("duration = 12", "duration = 5").replace("splits = 1\nmerges = 1", "");
+    let load = load.replace("nodes = 5", "nodes = 4\nzones = 3\nzone_round_trip_ms = 20");
+    let load = load.replace("[clients]", "[clients]\nconnect = 'on-demand'");
+    let isolate = "[[event]]\nat = 2\ndo = 'isolate'\non = 'zone:1'\nfor = 1";
+    fs::write(dir.path().join("zones.toml"), load + isolate).unwrap();
+    let report = report(dir.path(), "zones.toml", true);
+
+    assert!(report["commit_ms"]["p50"].as_f64() > Some(20.0), "{report}");
+    assert_eq!(report["events"][0]["detail"], "n1, n4");
+}
+
+#[test]
+#[ignore = "long"]
+fn a_cluster_that_has_lost_nodes_and_then_a_shard_is_judged_after_it_has_gone() {
+    let temporary = tempfile::tempdir().unwrap();
+    let (dir, (load, _)) = (temporary.path(), SHORT.split_once("[[event]]").unwrap());
+    let load = load.replace("duration = 12", "duration = 2").replace("splits = 1\nmerges = 1", "");
+    fs::write(dir.join("short.toml"), load).unwrap();
+    let mut cluster = Cluster::start(&Plan { drill: true, ..Plan::new(PROGRAM, dir.join("nodes"), 7) }).unwrap();
+    let voters = cluster.wait_until_serving(Duration::from_secs(30)).unwrap().remove(0).roster.voters;
+    let urls: Vec<_> = cluster.nodes.iter().map(|node| node.http.as_str()).collect();
+    let (scenario, token) = (format!("short.toml --nodes {}", urls.join(",")), cluster.admin.secret().clone());
+    let step = |step: &str, flags: &str| {
+        let mut command = drill(dir, format!("{step} {scenario} {flags}").trim());
+        let output = command.env("PENNYRAIL_TOKEN", token.reveal()).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr).into_owned();
+        assert!(output.status.success() && said.contains("Passing over a node"), "{said}");
+    };
+
+    cluster.nodes.iter_mut().find(|node| voters.iter().all(|voter| voter.addr != node.addr)).unwrap().kill();
+    step("prepare", "");
+    step("play", &format!("--history 1 --start {}", SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 4));
+    let shards = cluster.wait_until_serving(Duration::from_secs(30)).unwrap();
+    let has = |shard: usize, node: &wire::Addr| shards[shard].roster.voters.iter().any(|voter| voter.addr == *node);
+    cluster.nodes.iter_mut().filter(|node| has(1, &node.addr) && !has(0, &node.addr)).for_each(|node| node.kill());
+    step("balances", "--save balances");
+    cluster.destroy().unwrap();
+
+    let report = report(dir, "judge 1 --clock-error 0ms --balances balances", false);
+    let [violation] = &report["violations"].as_array().unwrap()[..] else { panic!("{report}") };
+    assert!(violation["what"].as_str().unwrap().contains("under [1*] could not be read"), "{violation}");
+}
+
 fn not_exercised(report: &Value) -> Vec<&str> {
     let promises = report["promises"].as_array().unwrap().iter();
     promises.filter(|it| it["exercised"] != true).map(|it| it["promise"].as_str().unwrap()).collect()
@@ -217,6 +274,7 @@ fn two_parts_drive_a_secured_cluster_and_are_judged_together() {
     let prepared = prepare();
     assert!(prepared.status.success(), "{}", String::from_utf8_lossy(&prepared.stderr));
     assert!(String::from_utf8_lossy(&prepare().stderr).contains("give another --seed"));
+    assert!(drill(dir, &format!("balances {scenario} --save early")).output().unwrap().status.success());
     let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 4;
     let play = |part| drill(dir, &format!("play {scenario} --start {start} --part {part}/2 --history {part}")).spawn();
     for part in [1, 2].map(play) {
@@ -229,7 +287,14 @@ fn two_parts_drive_a_secured_cluster_and_are_judged_together() {
     let report = report_of(dir, drill(dir, "judge 1 2 --clock-error 5ms"), true);
     assert!((2_500..3_100).contains(&report["offered"].as_u64().unwrap()), "{report}");
     assert!(!report["promises"].to_string().contains("stays_up"), "it did not watch the processes");
+
+    let saved = drill(dir, &format!("balances {scenario} --save balances")).output().unwrap();
+    assert!(saved.status.success(), "{}", String::from_utf8_lossy(&saved.stderr));
     cluster.destroy().unwrap();
+    let later = self::report(dir, "judge 1 2 --clock-error 5ms --balances balances", true);
+    assert_eq!(later["promises"], report["promises"]);
+    let early = drill(dir, "judge 1 2 --clock-error 5ms --balances early").output().unwrap();
+    assert!(String::from_utf8_lossy(&early.stderr).contains("before the load had ended"));
 }
 
 #[test]
