@@ -13,7 +13,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use ledger::{AccountId, Amount, Marker};
 use server::drill::Remote;
 use tokio::runtime::Runtime;
-use wire::{Addr, Policy, Role};
+use wire::{Addr, NodeStatus, Policy, Role};
 
 use crate::{
     load::{Book, CASHIER_BALANCE, SUPPLY},
@@ -69,13 +69,17 @@ pub fn turned_away(node: &Addr) -> String {
     )
 }
 
+/// Of the nodes that answer.
+pub fn statuses(nodes: &BTreeMap<Addr, Remote>) -> Vec<NodeStatus> {
+    ask_each(&Vec::from_iter(nodes.values()), |remote| remote.status()).into_iter().flatten().collect()
+}
+
 /// Waits until every key has a leader, and there is no handoff and no receipt. Gives the shards.
 pub fn shards_at_rest(nodes: &BTreeMap<Addr, Remote>) -> Result<Vec<Marker>> {
     let began = Instant::now();
     loop {
-        let statuses = ask_each(&Vec::from_iter(nodes.values()), |remote| remote.status());
-        let leaders =
-            statuses.iter().flatten().flat_map(|status| &status.replicas).filter(|it| it.role == Role::Leader);
+        let statuses = statuses(nodes);
+        let leaders = statuses.iter().flat_map(|status| &status.replicas).filter(|it| it.role == Role::Leader);
         let markers: Option<Vec<_>> =
             leaders.map(|it| it.marker.filter(|_| it.handoff.is_none() && it.receipts == 0)).collect();
         let keys = |markers: &Vec<Marker>| markers.iter().map(|it| 1u128 << (64 - it.prefix.depth())).sum::<u128>();

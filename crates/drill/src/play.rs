@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs::File,
+    num::NonZero,
     path::Path,
     sync::Mutex,
     thread,
@@ -80,25 +81,42 @@ impl Play<'_> {
         let nodes: Vec<_> = self.nodes.keys().cloned().collect();
         let ports = if self.source.http { self.nodes.values().map(Remote::addr).collect() } else { nodes.clone() };
         let mut fleet = Fleet::muster(self.program, self.source, self.part, &ports, &self.operator.credentials)?;
-        let markers = (self.part.index == 0).then(|| operator::shards_at_rest(self.nodes)).transpose()?;
+        let survey = (self.part.index == 0).then(|| self.survey()).transpose()?;
         let start = self.start.unwrap_or(SystemTime::now() + LEAD);
         if let Ok(late) = start.elapsed() {
             bail!("the clients were ready {late:.1?} after the start; give a later --start");
         }
         let clock = Clock::starting(start);
         fleet.start(clock)?;
-        let watched = markers.map(|markers| self.lead(clock, &fleet, markers, view)).transpose()?;
+        let watched = survey.map(|(markers, picture)| self.lead(clock, &fleet, markers, picture, view)).transpose()?;
         let heading = Heading { source: self.source.clone(), part: self.part, start, nodes, watched };
         Ok(Recording { heading, batches: fleet.finish()? })
     }
 
-    fn lead(&self, clock: Clock, fleet: &Fleet, markers: Vec<Marker>, view: &mut dyn View) -> Result<Watched> {
-        let scenario = &self.source.read()?;
+    /// The shards and the nodes before the load. Zones are numbered in the order of their names, the shorter first.
+    fn survey(&self) -> Result<(Vec<Marker>, Picture)> {
+        let markers = operator::shards_at_rest(self.nodes)?;
         let mut picture = Picture::new(&Vec::from_iter(self.nodes.keys().cloned()), &markers);
-        for (node, zone) in picture.nodes.values_mut().zip((1..=scenario.cluster.zones.map_or(0, u16::from)).cycle()) {
-            node.zone = zone.try_into().ok();
+        let (statuses, mut zones) = (operator::statuses(self.nodes), BTreeMap::<_, Vec<_>>::new());
+        for (zone, node) in statuses.iter().filter_map(|status| Some((status.domain.zone()?, &status.addr))) {
+            zones.entry((zone.len(), zone)).or_default().push(node);
         }
-        let watch = &Watch::start(clock, self.nodes, picture, scenario.zone_delay());
+        for (nodes, number) in zones.into_values().zip(1..) {
+            nodes.into_iter().for_each(|it| picture.nodes.entry(it.clone()).or_default().zone = NonZero::new(number));
+        }
+        Ok((markers, picture))
+    }
+
+    fn lead(
+        &self,
+        clock: Clock,
+        fleet: &Fleet,
+        markers: Vec<Marker>,
+        picture: Picture,
+        view: &mut dyn View,
+    ) -> Result<Watched> {
+        let scenario = &self.source.read()?;
+        let watch = &Watch::start(clock, self.nodes, picture, scenario.zone_delay())?;
         let (operator, site, end) = (self.operator, self.site, scenario.end());
         let conductor =
             Conductor { scenario, watch, operator, site, occurrences: Mutex::default(), failure: Mutex::default() };

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -38,7 +39,7 @@ pub struct Faults {
     pub delay: Duration,
     /// Added to what it sends to the nodes that are not in `own_zone`.
     pub zone_delay: Duration,
-    pub own_zone: BTreeSet<Addr>,
+    pub own_zone: Arc<BTreeSet<Addr>>,
     /// Entries and snapshots that arrive wait until this is unset. Heartbeats still pass.
     pub hold_replication: bool,
     /// Added to its wall clock.

@@ -27,6 +27,8 @@ use wire::Addr;
 
 pub use packed::{Packed, read_file, write_file};
 pub use recorder::Batch;
+#[cfg(test)]
+pub use recorder::Recorder;
 pub use worker::work;
 
 use crate::{

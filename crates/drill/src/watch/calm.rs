@@ -1,5 +1,7 @@
 //! What a cluster that has come to rest must not have left behind.
 
+use std::collections::BTreeSet;
+
 use wire::Role;
 
 use super::Picture;
@@ -7,7 +9,7 @@ use super::Picture;
 impl Picture {
     /// Empty once every node that should be up is, and all its replicas are idle members of live groups.
     pub fn leftovers(&self) -> Vec<String> {
-        let mut leftovers = Vec::new();
+        let (mut leftovers, owners) = (Vec::new(), BTreeSet::from_iter(self.shards.values()));
         for (addr, node) in self.nodes.iter().filter(|(_, node)| !node.is_down()) {
             let Some(status) = &node.status else {
                 leftovers.push(format!("{addr} does not answer"));
@@ -15,7 +17,7 @@ impl Picture {
             };
             for replica in &status.replicas {
                 let roster = self.groups.get(&replica.group).map(|group| &group.roster);
-                let trouble = if !self.shards.values().any(|group| *group == replica.group) {
+                let trouble = if !owners.contains(&replica.group) {
                     "belongs to a group that owns nothing".into()
                 } else if roster.is_none_or(|roster| roster.member(replica.replica).is_none()) {
                     "is not in its group's roster".into()
@@ -30,12 +32,10 @@ impl Picture {
             }
         }
         // Only a leader's count of receipts is known to be current.
-        for (prefix, group) in &self.shards {
-            let mut replicas = self.nodes.values().flat_map(|node| &node.status).flat_map(|status| &status.replicas);
-            if !replicas.any(|replica| replica.group == *group && replica.role == Role::Leader) {
-                leftovers.push(format!("shard {prefix:?} has no leader"));
-            }
-        }
+        let replicas = self.nodes.values().flat_map(|node| &node.status).flat_map(|status| &status.replicas);
+        let led = BTreeSet::from_iter(replicas.filter(|it| it.role == Role::Leader).map(|it| it.group));
+        let leaderless = self.shards.iter().filter(|(_, group)| !led.contains(group));
+        leftovers.extend(leaderless.map(|(prefix, _)| format!("shard {prefix:?} has no leader")));
         leftovers
     }
 }

@@ -10,13 +10,19 @@ use check::{Outage, Time};
 use ledger::{GroupId, Prefix};
 use wire::{Addr, Member};
 
-use super::{Ailment, Entry, Picture, picture::Node};
+use super::{Ailment, Entry, Fact, Picture, picture::Node, tending::outline};
 
 /// Replays `entries`, which are in order of time, and leaves `picture` as it was after the last.
 pub fn outages(picture: &mut Picture, entries: &[Entry]) -> Vec<Outage> {
     let (mut outages, mut open) = (Vec::<Outage>::new(), BTreeMap::new());
     for entry in entries {
+        // Most entries are statuses in which only counts have changed.
+        let last = picture.nodes.get(&entry.node).and_then(|node| node.status.as_ref());
+        let is_news = !matches!(&entry.fact, Fact::Status(status) if last.map(outline) == Some(outline(status)));
         picture.observe(entry);
+        if !is_news {
+            continue;
+        }
         let lacking = picture.lacking();
         for (_, index) in open.extract_if(.., |range, _| !lacking.contains(range)) {
             let outage: &mut Outage = &mut outages[index];
@@ -120,7 +126,7 @@ mod tests {
 
     use super::*;
     use crate::watch::{
-        Fact, Loss,
+        Loss,
         sample::{ROOT, addr, picture, roster, status},
     };
 

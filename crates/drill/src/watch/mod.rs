@@ -9,12 +9,19 @@ pub mod sample;
 mod tending;
 
 use std::{
-    collections::BTreeMap,
-    sync::{Arc, Condvar, Mutex, MutexGuard, mpsc::SyncSender},
+    collections::{BTreeMap, BTreeSet},
+    io,
+    num::NonZeroU16,
+    sync::{Arc, Condvar, Mutex, MutexGuard},
+    thread,
     time::Duration,
 };
 
 use server::drill::Remote;
+use tokio::{
+    runtime,
+    sync::{mpsc, oneshot},
+};
 use wire::{Addr, Failpoint};
 
 pub use majority::outages;
@@ -30,6 +37,8 @@ const OBEY_WITHIN: Duration = Duration::from_millis(500);
 #[derive(Clone)]
 pub struct Watch {
     pub clock: Clock,
+    /// One thread tends all the nodes.
+    runtime: runtime::Handle,
     shared: Arc<(Mutex<State>, Condvar)>,
 }
 
@@ -40,20 +49,33 @@ pub struct State {
     log: Vec<Entry>,
     holds: Vec<Failpoint>,
     zone_delay: Duration,
+    /// The nodes of each zone, which all of their controls share.
+    zones: BTreeMap<NonZeroU16, Arc<BTreeSet<Addr>>>,
     /// What each node is known to have in force.
     obeyed: BTreeMap<Addr, Controls>,
-    /// Wakes the thread that tends a node. Dropping it ends that thread.
-    nudges: BTreeMap<Addr, SyncSender<()>>,
+    /// Wakes the task that tends a node.
+    nudges: BTreeMap<Addr, mpsc::Sender<()>>,
+    /// Dropping it ends the tasks and their thread.
+    tending: Option<oneshot::Sender<()>>,
 }
 
 impl Watch {
-    pub fn start(clock: Clock, nodes: &BTreeMap<Addr, Remote>, picture: Picture, zone_delay: Duration) -> Watch {
-        let state = State { picture, zone_delay, ..State::default() };
-        let watch = Watch { clock, shared: Arc::new((Mutex::new(state), Condvar::new())) };
-        for (node, remote) in nodes {
-            tending::start(&watch, node, remote);
-        }
-        watch
+    pub fn start(
+        clock: Clock,
+        nodes: &BTreeMap<Addr, Remote>,
+        picture: Picture,
+        zone_delay: Duration,
+    ) -> io::Result<Watch> {
+        let zones = BTreeSet::from_iter(picture.nodes.values().filter_map(|node| node.zone));
+        let zones = zones.into_iter().map(|zone| (zone, Arc::new(picture.zone(zone).cloned().collect()))).collect();
+        let (runtime, (tending, ended)) =
+            (runtime::Builder::new_current_thread().enable_all().build()?, oneshot::channel());
+        let state = State { picture, zone_delay, zones, tending: Some(tending), ..State::default() };
+        let watch =
+            Watch { clock, runtime: runtime.handle().clone(), shared: Arc::new((Mutex::new(state), Condvar::new())) };
+        nodes.iter().for_each(|(node, remote)| tending::start(&watch, node, remote));
+        thread::spawn(move || runtime.block_on(ended));
+        Ok(watch)
     }
 
     pub fn state(&self) -> MutexGuard<'_, State> {
@@ -77,9 +99,13 @@ impl Watch {
 
     /// Waits until every node that is awake has its faults and holds in force.
     pub fn sync(&self) {
+        let mut awaited = Vec::from_iter(self.state().picture.nodes.keys().cloned());
         self.wait(OBEY_WITHIN, |state| {
-            let mut awake = state.picture.nodes.iter().filter(|(_, node)| node.is_awake());
-            awake.all(|(addr, _)| state.obeyed.get(addr) == Some(&state.controls(addr)))
+            let is_ready = |node: &Addr| {
+                !state.picture.nodes[node].is_awake() || state.obeyed.get(node) == Some(&state.controls(node))
+            };
+            while awaited.pop_if(|node| is_ready(node)).is_some() {}
+            awaited.is_empty()
         });
     }
 
@@ -92,7 +118,7 @@ impl Watch {
     /// Gives the log, which ends with each node's last status.
     pub fn stop(&self) -> Vec<Entry> {
         let (mut state, at) = (self.state(), self.clock.now());
-        state.nudges.clear();
+        state.tending = None;
         let mut log = std::mem::take(&mut state.log);
         for (addr, node) in &state.picture.nodes {
             let last = node.status.clone().map(|status| Fact::Status(Box::new(status)));

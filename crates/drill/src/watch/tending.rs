@@ -1,24 +1,24 @@
-//! The two threads that attend each node: one reads its notes, the other sets its controls and asks its status.
+//! The two tasks that attend each node: one reads its notes, the other sets its controls and asks its status.
 
-use std::{
-    sync::mpsc::{self, Receiver, RecvTimeoutError},
-    thread,
-    time::{Duration, SystemTime},
-};
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use server::drill::{Faults, Nodes, Noted, Remote};
+use server::drill::{ControlLink, Faults, Nodes, Noted, Remote};
+use tokio::{
+    sync::mpsc::{self, Receiver},
+    time::{sleep, timeout},
+};
 use wire::{Addr, Failpoint, NodeStatus, Note};
 
 use super::{Ailment, Entry, Fact, State, Watch, picture::Node};
 
 const STATUS_EVERY: Duration = Duration::from_millis(100);
 
-/// A large cluster's nodes are asked less often, as each status takes a connection. Notes come at once all the same.
+/// A large cluster's nodes are asked less often. Notes come at once all the same.
 const STATUSES_A_SECOND: u32 = 500;
 
-/// How soon a node that does not answer is tried again.
-const RETRY_EVERY: Duration = Duration::from_millis(10);
+/// A node that does not answer is tried so many times as often as one that does.
+const RETRIES_FOR_A_STATUS: u32 = 10;
 
 /// A status in which only counts have changed is logged no more often than this.
 const LOG_EVERY: Duration = Duration::from_secs(1);
@@ -62,7 +62,7 @@ impl State {
         let links = self.picture.nodes.iter().filter_map(|(addr, peer)| Some((own_loss.max(loss_at(peer))?, addr)));
         faults.loss_percent = links.map(|(percent, peer)| (peer.clone(), percent)).collect();
         if let Some(zone) = self.picture.nodes[node].zone.filter(|_| !self.zone_delay.is_zero()) {
-            (faults.zone_delay, faults.own_zone) = (self.zone_delay, self.picture.zone(zone).cloned().collect());
+            (faults.zone_delay, faults.own_zone) = (self.zone_delay, self.zones[&zone].clone());
         }
         Controls { faults, holds: self.holds.clone() }
     }
@@ -76,34 +76,42 @@ struct Tender {
 }
 
 pub fn start(watch: &Watch, node: &Addr, remote: &Remote) {
-    let (nudge, nudged) = mpsc::sync_channel(1);
+    let (nudge, nudged) = mpsc::channel(1);
     watch.state().nudges.insert(node.clone(), nudge);
     let tender = Tender { watch: watch.clone(), node: node.clone(), remote: remote.clone() };
     let listener = tender.clone();
-    thread::spawn(move || tender.tend(nudged));
-    thread::spawn(move || listener.listen());
+    watch.runtime.spawn(async move { tender.tend(nudged).await });
+    watch.runtime.spawn(async move {
+        loop {
+            _ = listener.listen().await;
+            sleep(listener.status_interval() / RETRIES_FOR_A_STATUS).await;
+        }
+    });
 }
 
 impl Tender {
-    fn listen(&self) {
-        while self.watch.state().nudges.contains_key(&self.node) {
-            for Noted { micros, note } in self.remote.notes().into_iter().flatten() {
-                let wall = SystemTime::UNIX_EPOCH + Duration::from_micros(micros);
-                let at = wall.duration_since(self.watch.clock.start()).unwrap_or_default().into();
-                // Only a status tells who is in a new group.
-                if matches!(note, Note::Created { .. }) {
-                    self.watch.nudge(&self.node);
-                }
-                self.watch.observe(Entry { at, node: self.node.clone(), fact: Fact::Note(note) }, true);
-            }
-            thread::sleep(RETRY_EVERY);
-        }
+    fn status_interval(&self) -> Duration {
+        self.watch.state().status_interval()
     }
 
-    fn tend(&self, nudged: Receiver<()>) {
-        let (mut pause, mut logged) = (Duration::ZERO, None);
-        while nudged.recv_timeout(pause) != Err(RecvTimeoutError::Disconnected) {
-            pause = self.watch.state().status_interval();
+    async fn listen(&self) -> Result<()> {
+        let mut notes = self.remote.connect().await?.notes().await?;
+        while let Some(Noted { micros, note }) = notes.next().await {
+            let wall = SystemTime::UNIX_EPOCH + Duration::from_micros(micros);
+            let at = wall.duration_since(self.watch.clock.start()).unwrap_or_default().into();
+            // Only a status tells who is in a new group.
+            if matches!(note, Note::Created { .. }) {
+                self.watch.nudge(&self.node);
+            }
+            self.watch.observe(Entry { at, node: self.node.clone(), fact: Fact::Note(note) }, true);
+        }
+        Ok(())
+    }
+
+    async fn tend(&self, mut nudged: Receiver<()>) {
+        let (mut pause, mut logged, mut link) = (Duration::ZERO, None, None);
+        while timeout(pause, nudged.recv()).await != Ok(None) {
+            pause = self.status_interval();
             let (is_out, is_absent) = {
                 let node = &self.watch.state().picture.nodes[&self.node];
                 (node.is_down() || node.ailments.contains(&Ailment::Paused), node.is_absent)
@@ -111,8 +119,9 @@ impl Tender {
             if is_out {
                 continue;
             }
-            match self.set_controls(is_absent).and_then(|()| self.remote.status()) {
-                Ok(status) => {
+            match self.visit(link.take().filter(|_| !is_absent)).await {
+                Ok((used, status)) => {
+                    link = Some(used);
                     let at = self.watch.clock.now();
                     let news = Some((outline(&status), at.0 / LOG_EVERY.as_micros() as u64));
                     let keep = is_absent || news != logged;
@@ -122,33 +131,39 @@ impl Tender {
                 Err(_) => {
                     // It may come back as a new process, which has no controls in force.
                     self.watch.state().obeyed.remove(&self.node);
-                    pause = RETRY_EVERY;
+                    pause /= RETRIES_FOR_A_STATUS;
                 }
             }
         }
     }
 
-    fn set_controls(&self, is_new_process: bool) -> Result<()> {
+    /// Sets the controls and asks for the status. With no link, the node may be a new process, which has none in force.
+    async fn visit(&self, link: Option<ControlLink>) -> Result<(ControlLink, NodeStatus)> {
+        let (mut link, is_new) = match link {
+            Some(link) => (link, false),
+            None => (self.remote.connect().await?, true),
+        };
         let (wanted, obeyed) = {
             let state = self.watch.state();
-            (state.controls(&self.node), state.obeyed.get(&self.node).filter(|_| !is_new_process).cloned())
+            (state.controls(&self.node), state.obeyed.get(&self.node).filter(|_| !is_new).cloned())
         };
         // Faults first: a hold is lifted only once the fault that it waited for is in force.
         if obeyed.as_ref().is_none_or(|obeyed| obeyed.faults != wanted.faults) {
-            self.remote.set_faults(&wanted.faults)?;
+            link.set_faults(&wanted.faults).await?;
         }
         if obeyed.as_ref().is_none_or(|obeyed| obeyed.holds != wanted.holds) {
-            self.remote.set_holds(&wanted.holds)?;
+            link.set_holds(&wanted.holds).await?;
         }
         self.watch.state().obeyed.insert(self.node.clone(), wanted);
         self.watch.shared.1.notify_all();
-        Ok(())
+        let status = link.status().await?;
+        Ok((link, status))
     }
 }
 
 /// A status without its counts.
-fn outline(status: &NodeStatus) -> impl PartialEq + use<> {
+pub(super) fn outline(status: &NodeStatus) -> impl PartialEq + use<> {
     let replicas = status.replicas.iter();
     let replicas = replicas.map(|it| (it.replica, it.marker, it.roster.version, it.role, it.vouched, it.handoff));
-    (status.condition, Vec::from_iter(replicas))
+    (status.condition, status.disk, Vec::from_iter(replicas))
 }

@@ -293,7 +293,7 @@ fn two_parts_drive_a_secured_cluster_and_are_judged_together() {
     cluster.destroy().unwrap();
     let later = self::report(dir, "judge 1 2 --clock-error 5ms --balances balances", true);
     assert_eq!(later["promises"], report["promises"]);
-    let early = drill(dir, "judge 1 2 --clock-error 5ms --balances early").output().unwrap();
+    let early = self::drill(dir, "judge 1 2 --clock-error 5ms --balances early").output().unwrap();
     assert!(String::from_utf8_lossy(&early.stderr).contains("before the load had ended"));
 }
 

@@ -15,7 +15,7 @@ mod remote;
 mod routes;
 
 pub(crate) use gate::Gate;
-pub use remote::Remote;
+pub use remote::{ControlLink, Notes, Remote};
 pub(crate) use routes::router;
 use serde::{Deserialize, Serialize};
 use wire::Note;

@@ -2,9 +2,13 @@
 //!
 //! Each has its own pool of connections, spread over the nodes. A call takes the one that has been idle longest, and
 //! queues if all are busy. After a timeout, a broken connection or an answer that is not
-//! final, the same request goes to another node. A client that gathers sends all the transfers that have queued as one batch.
+//! final, the same request goes to another node.
+//!
+//! A client that gathers does so as the packages in `clients/` do. A transfer leaves at once, unless a request has only
+//! just left. It then waits for the next moment, and goes in one batch with those that have come by then.
 
 mod call;
+mod exchange;
 mod requests;
 mod responses;
 
@@ -20,18 +24,20 @@ use client::{Ask, Credentials, Reply, Wait};
 use ledger::AccountId;
 use mio::{Events, event::Event};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rustc_hash::FxHashMap;
 use slab::Slab;
 use wire::Addr;
 
 use self::{
     call::Call,
+    exchange::{Exchange, Heard},
     requests::Writer,
     responses::{Answer, Response},
 };
 use super::{
     clients::Clients,
     recorder::Ticket,
-    sockets::{OPENED_AT_ONCE, Sockets},
+    sockets::{Connection, OPENED_AT_ONCE, Sockets},
 };
 use crate::{
     CALM,
@@ -40,11 +46,14 @@ use crate::{
     scenario::{Connect, Scenario},
 };
 
-/// The requests that a client has under way at once. One that gathers has as many batches for each kind of wait.
+/// The requests that a client has under way at once.
 const MAX_REQUESTS: usize = 8;
 
-/// A client that gathers is an application server, which makes many reads at once, and those cannot be batched.
-const MAX_SINGLES_OF_A_SERVER: usize = 64;
+/// The same, in each of its lanes, for a client that gathers. That is an application server, with many callers.
+const MAX_REQUESTS_OF_A_SERVER: usize = 128;
+
+/// A client that gathers sends transfers this far apart for each request of transfers that it has under way.
+const SPACING: Duration = Duration::from_micros(250);
 
 /// The most transfers that a node takes in one batch.
 const MAX_BATCH: usize = 1000;
@@ -61,7 +70,7 @@ const BACKOFF: [Duration; 2] = [Duration::from_millis(5), Duration::from_secs(1)
 
 /// The most connections that one client opens.
 pub fn connections(gathers: bool) -> usize {
-    if gathers { MAX_SINGLES_OF_A_SERVER + 2 * MAX_REQUESTS } else { MAX_REQUESTS }
+    if gathers { KINDS.len() * MAX_REQUESTS_OF_A_SERVER } else { MAX_REQUESTS }
 }
 
 pub struct HttpClients {
@@ -73,6 +82,8 @@ pub struct HttpClients {
     pools: Vec<Pool>,
     calls: Slab<Call>,
     timers: BinaryHeap<Reverse<(Duration, Timer)>>,
+    /// When a client's next batch leaves.
+    departures: BinaryHeap<Reverse<(Duration, usize)>>,
     last_tick: Duration,
     /// All that arrived before this has been read. Only timers up to it fire: a process that ran late would otherwise
     /// close connections whose answers were waiting, and run later still for the handshakes of new ones.
@@ -92,19 +103,27 @@ enum Timer {
 struct Purpose {
     client: usize,
     node: usize,
-    /// Those of the request that is under way. There are none while it is idle.
-    calls: Vec<usize>,
-    times_out: Option<Duration>,
+    /// None while it is idle.
+    request: Option<UnderWay>,
+}
+
+struct UnderWay {
+    kind: Kind,
+    exchange: Exchange,
+    times_out: Duration,
 }
 
 /// A call's kind of wait if it may be batched. Calls queue only behind those of their own kind.
 type Kind = Option<Wait>;
+const KINDS: [Kind; 3] = [None, Some(Wait::Committed), Some(Wait::Settled)];
 
 #[derive(Default)]
 struct Pool {
     idle: VecDeque<usize>,
     open: usize,
-    lanes: [Lane; 3],
+    /// When its last request of gathered transfers left.
+    last_left: Duration,
+    lanes: [Lane; KINDS.len()],
     /// Where its next new connection goes.
     next_node: usize,
 }
@@ -113,8 +132,9 @@ struct Pool {
 struct Lane {
     /// Its requests that are under way, each on a connection.
     busy: usize,
-    /// The calls that wait for one of those to end.
+    /// The calls that wait for one of those to end, or for the time at which they may leave.
     queue: VecDeque<usize>,
+    leaves: Duration,
 }
 
 impl Pool {
@@ -136,12 +156,17 @@ impl HttpClients {
             pools: part.clients(scenario.clients.count).map(pool).collect(),
             calls: Slab::new(),
             timers: BinaryHeap::new(),
+            departures: BinaryHeap::new(),
             last_tick: Duration::ZERO,
             heard_until: Duration::ZERO,
             replies: Vec::new(),
             rng: SmallRng::seed_from_u64(part.index.into()),
         };
-        let each = if scenario.clients.connect == Connect::Ahead { connections(clients.gathers) } else { 1 };
+        let each = if scenario.clients.connect == Connect::Ahead {
+            connections(clients.gathers).min(MAX_REQUESTS_OF_A_SERVER)
+        } else {
+            1
+        };
         let owners = Vec::from_iter((0..clients.pools.len()).flat_map(|client| std::iter::repeat_n(client, each)));
         owners.chunks(OPENED_AT_ONCE).try_for_each(|owners| clients.warm_up(owners))?;
         Ok(clients)
@@ -174,7 +199,7 @@ impl HttpClients {
         let (next, count) = (&mut self.pools[client].next_node, self.nodes.len());
         let node = if Some(*next) == to_avoid { (*next + 1) % count } else { *next };
         *next = (node + 1) % count;
-        Purpose { client, node, calls: Vec::new(), times_out: None }
+        Purpose { client, node, request: None }
     }
 
     fn kind(&self, id: usize) -> Kind {
@@ -183,14 +208,22 @@ impl HttpClients {
 
     fn enqueue(&mut self, now: Duration, id: usize) {
         let (client, kind) = (self.calls[id].client, self.kind(id));
-        self.pools[client].lane(kind).queue.push_back(id);
+        let pool = &mut self.pools[client];
+        if kind.is_some() && pool.lane(kind).queue.is_empty() {
+            let under_way: usize = pool.lanes[1..].iter().map(|lane| lane.busy).sum();
+            let leaves = pool.last_left + SPACING * under_way as u32;
+            pool.lane(kind).leaves = leaves;
+            self.departures.extend((leaves > now).then_some(Reverse((leaves, client))));
+        }
+        pool.lane(kind).queue.push_back(id);
         self.serve_queue(now, client, kind);
     }
 
     fn serve_queue(&mut self, now: Duration, client: usize, kind: Kind) {
-        let max_busy = if self.gathers && kind.is_none() { MAX_SINGLES_OF_A_SERVER } else { MAX_REQUESTS };
-        while let Lane { busy, queue } = self.pools[client].lane(kind)
+        let max_busy = if self.gathers { MAX_REQUESTS_OF_A_SERVER } else { MAX_REQUESTS };
+        while let Lane { busy, queue, leaves } = self.pools[client].lane(kind)
             && *busy < max_busy
+            && *leaves <= now
             && let Some(id) = queue.pop_front()
         {
             if now >= self.deadline {
@@ -216,11 +249,14 @@ impl HttpClients {
     /// Sends a call, with those that have queued behind it if they may be batched.
     fn send(&mut self, now: Duration, key: usize, kind: Kind, first: usize) {
         let connection = &mut self.sockets[key];
-        let (node, mut ids) = (connection.purpose.node, std::mem::take(&mut connection.purpose.calls));
-        let lane = self.pools[connection.purpose.client].lane(kind);
-        lane.busy += 1;
-        ids.push(first);
-        ids.extend(lane.queue.drain(..kind.map_or(0, |_| lane.queue.len().min(MAX_BATCH - 1))));
+        let (node, pool) = (connection.purpose.node, &mut self.pools[connection.purpose.client]);
+        pool.lane(kind).busy += 1;
+        let mut exchange = Exchange::Single(first);
+        if kind.is_some() {
+            pool.last_left = now;
+            exchange = gather(first, &mut pool.lane(kind).queue, &self.calls);
+        }
+        let ids = exchange.calls();
         ids.iter().for_each(|&id| self.calls[id].last_node = Some(node));
 
         let (addr, Call { ask, failures, .. }) = (&self.nodes[node], &self.calls[first]);
@@ -230,7 +266,7 @@ impl HttpClients {
         });
         let settling = SETTLE_TIMEOUT * matches!(ask.payment(), Some((.., Wait::Settled))).into();
         let times_out = self.deadline.min(now + settling + TIMEOUT * (1 << MAX_DOUBLINGS.min(*failures)));
-        (connection.purpose.calls, connection.purpose.times_out) = (ids, Some(times_out));
+        connection.purpose.request = Some(UnderWay { kind, exchange, times_out });
         match sent {
             Ok(()) => self.timers.push(Reverse((times_out, Timer::Request(key)))),
             Err(_) => _ = self.close(now, key),
@@ -251,37 +287,31 @@ impl HttpClients {
 
     /// Its calls, if it has any, are tried again. Gives their kind, for which the client then has room.
     fn close(&mut self, now: Duration, key: usize) -> Option<Kind> {
-        let Purpose { client, calls, .. } = self.sockets.close(key);
+        let Purpose { client, request, .. } = self.sockets.close(key);
         self.pools[client].open -= 1;
         self.pools[client].idle.retain(|idle| *idle != key);
-        let kind = self.kind(*calls.first()?);
+        let UnderWay { kind, exchange, .. } = request?;
         self.pools[client].lane(kind).busy -= 1;
-        calls.into_iter().for_each(|id| self.retry(now, id, None));
+        exchange.calls().into_iter().for_each(|id| self.retry(now, id, None));
         Some(kind)
     }
 
-    /// Takes in the connection's response, if that is whole. Gives the kind of its calls, as `close` does.
+    /// Takes in what has come of the connection's response. At its end it gives the kind of its calls, as `close` does.
     fn hear(&mut self, now: Duration, key: usize, must_close: &mut bool) -> Result<Option<Kind>> {
-        let connection = &mut self.sockets[key];
-        let (client, ids) = (connection.purpose.client, &connection.purpose.calls);
-        let Some((&first, response)) = ids.first().zip(Response::parse(&connection.unread)?) else { return Ok(None) };
-        let asks = ids.iter().map(|&id| &self.calls[id].ask);
-        let answers = match ids.len() {
-            1 => response.answer_to(&self.calls[first].ask).map(|answer| vec![answer]),
-            _ => response.answers_to(asks.clone()),
-        };
-        let answers = answers.with_context(|| {
-            format!("{:?} was answered with {}", Vec::from_iter(asks), String::from_utf8_lossy(&connection.unread))
+        let Connection { purpose: Purpose { client, request, .. }, unread, .. } = &mut self.sockets[key];
+        let Some(UnderWay { exchange, .. }) = request else { return Ok(None) };
+        let Heard { answers, is_over, is_last } = exchange.hear(unread, &self.calls).with_context(|| {
+            let asks = Vec::from_iter(exchange.calls().into_iter().map(|id| &self.calls[id].ask));
+            format!("{asks:?} was answered with {}", String::from_utf8_lossy(unread))
         })?;
-        *must_close |= response.is_last;
-        connection.unread.clear();
-        connection.purpose.times_out = None;
-        let (mut ids, kind) = (std::mem::take(&mut connection.purpose.calls), self.kind(first));
-        self.pools[client].idle.push_back(key);
-        self.pools[client].lane(kind).busy -= 1;
-        ids.drain(..).zip(answers).try_for_each(|(id, answer)| self.answered(now, id, answer))?;
-        self.sockets[key].purpose.calls = ids;
-        Ok(Some(kind))
+        let ended = request.take_if(|_| is_over).map(|request| request.kind);
+        if let Some(kind) = ended {
+            *must_close |= is_last;
+            self.pools[*client].idle.push_back(key);
+            self.pools[*client].lane(kind).busy -= 1;
+        }
+        answers.into_iter().try_for_each(|(id, answer)| self.answered(now, id, answer))?;
+        Ok(ended)
     }
 
     fn answered(&mut self, now: Duration, id: usize, answer: Answer) -> Result<()> {
@@ -298,6 +328,17 @@ impl HttpClients {
         }
         Ok(())
     }
+}
+
+/// Takes the transfers that go with `first` from its queue. Outcomes are known by their keys, so no key goes twice.
+fn gather(first: usize, queue: &mut VecDeque<usize>, calls: &Slab<Call>) -> Exchange {
+    let key = |id: usize| calls[id].ask.payment().expect("a call that is no transfer was to be batched").0.id;
+    let mut open = FxHashMap::with_capacity_and_hasher(MAX_BATCH.min(1 + queue.len()), Default::default());
+    open.insert(key(first), first);
+    while let Some(id) = queue.pop_front_if(|id| open.len() < MAX_BATCH && !open.contains_key(&key(*id))) {
+        open.insert(key(id), id);
+    }
+    if open.len() == 1 { Exchange::Single(first) } else { Exchange::Batch { open, line: None } }
 }
 
 impl Clients for HttpClients {
@@ -325,10 +366,18 @@ impl Clients for HttpClients {
 
     fn tick(&mut self, now: Duration) {
         self.last_tick = now;
+        while let Some(&Reverse((_, client))) = self.departures.peek().filter(|Reverse((time, _))| *time <= now) {
+            self.departures.pop();
+            KINDS.into_iter().for_each(|kind| self.serve_queue(now, client, kind));
+        }
         while let Some(&Reverse((time, timer))) = self.timers.peek() {
             // A timer that is not needed goes early, so that the process does not wake for it.
             let is_needed = match timer {
-                Timer::Request(key) => self.sockets.get(key).is_some_and(|it| it.purpose.times_out == Some(time)),
+                Timer::Request(key) => self
+                    .sockets
+                    .get(key)
+                    .and_then(|it| it.purpose.request.as_ref())
+                    .is_some_and(|it| it.times_out == time),
                 Timer::Pause(_) => true,
             };
             if is_needed && time > self.heard_until {
@@ -347,7 +396,8 @@ impl Clients for HttpClients {
     }
 
     fn next_tick(&self) -> Option<Duration> {
-        self.timers.peek().map(|Reverse((time, _))| *time)
+        let timer = self.timers.peek().map(|Reverse((time, _))| *time);
+        timer.into_iter().chain(self.departures.peek().map(|Reverse((time, _))| *time)).min()
     }
 
     fn replies(&mut self) -> impl Iterator<Item = (Ticket, Reply)> {

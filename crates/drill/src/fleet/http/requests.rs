@@ -9,8 +9,8 @@ use client::{Ask, Wait};
 use ledger::{Hold, SetFrozen, Terms, Transfer};
 use wire::{Addr, Secret};
 
-/// What a common library would send besides.
-const USUAL_HEADERS: &str = "User-Agent: pennyrail-drill\r\nAccept: application/json\r\n";
+/// What a common library would send besides. The first type has a batch's outcomes sent as they become ready.
+const USUAL_HEADERS: &str = "User-Agent: pennyrail-drill\r\nAccept: application/x-ndjson, application/json\r\n";
 
 pub struct Writer {
     token: Secret,

@@ -6,10 +6,12 @@ use anyhow::{Context, Result, bail, ensure};
 use client::{Ask, Commit, Held, PayError, Reply};
 use ledger::{
     Account, AccountId, Amount, Fee, Hold, HoldTerm, Key, ReceiptId, Reference, Rejection, SetFrozen, Stream, Terms,
-    Transfer,
+    Transfer, TransferId,
 };
 use serde::Deserialize;
+use slab::Slab;
 
+use super::call::Call;
 use crate::clock;
 
 /// HTTP does not name receipts. This one tells the checker that the credit may come later than the answer.
@@ -29,7 +31,11 @@ pub struct Response<'a> {
     retry_after: Option<Duration>,
     /// The node closes the connection after it.
     pub is_last: bool,
-    body: &'a [u8],
+    /// Its body follows in chunks, and is not part of this.
+    pub is_chunked: bool,
+    pub body: &'a [u8],
+    /// Of its head and its body.
+    pub length: usize,
 }
 
 #[derive(Deserialize)]
@@ -107,14 +113,17 @@ impl<'a> Response<'a> {
             str::from_utf8(header.value).ok()
         };
         let length = header("content-length").and_then(|length| length.parse().ok());
-        let length = length.or((head.code == Some(204)).then_some(0));
+        let is_chunked = header("transfer-encoding") == Some("chunked");
+        let length = length.or((is_chunked || head.code == Some(204)).then_some(0));
         let length: usize = length.ok_or_else(|| io::Error::other("a response has no Content-Length"))?;
         Ok(bytes.get(start..start + length).map(|body| Response {
             status: head.code.unwrap_or_default(),
             replayed: header("idempotent-replayed") == Some("true"),
             retry_after: header("retry-after").and_then(|seconds| seconds.parse().ok()).map(Duration::from_secs),
             is_last: header("connection") == Some("close"),
+            is_chunked,
             body,
+            length: start + length,
         }))
     }
 
@@ -144,35 +153,45 @@ impl<'a> Response<'a> {
         }))
     }
 
-    /// The answer to each transfer of a batch.
-    pub fn answers_to<'c>(&self, asks: impl ExactSizeIterator<Item = &'c Ask>) -> Result<Vec<Answer>> {
-        if self.status != 200 {
-            return Ok(asks.map(|_| self.not_final()).collect());
-        }
-        let BatchBody { outcomes } = self.json()?;
-        ensure!(outcomes.len() == asks.len(), "it has another number of outcomes");
-        let answer = |(outcome, (transfer, terms, _)): (OutcomeBody, (Transfer, &Terms, _))| {
-            ensure!(outcome.id.parse() == Ok(transfer.id), "its outcomes are in another order");
-            Ok(Answer::Final(Reply::Paid(match outcome.status {
-                201 => {
-                    Ok(outcome.transfer.context("a 201 has no transfer")?.commit(transfer, terms, outcome.replayed)?)
-                }
-                422 => {
-                    let problem = outcome.problem.context("a 422 has no problem")?;
-                    Err(problem.rejection(terms.total(transfer.amount), outcome.replayed)?)
-                }
-                _ => return Ok(self.not_final()),
-            })))
-        };
-        outcomes.into_iter().zip(asks.filter_map(Ask::payment)).map(answer).collect()
+    pub fn is_ok(&self) -> bool {
+        self.status == 200
     }
 
-    fn not_final(&self) -> Answer {
+    pub fn not_final(&self) -> Answer {
         Answer::NotFinal { retry_after: self.retry_after }
     }
 
     fn json<T: Deserialize<'a>>(&self) -> Result<T> {
         Ok(serde_json::from_str(str::from_utf8(self.body)?)?)
+    }
+}
+
+/// The answers in these lines of a batch's response. `take` gives the call that a key is for, once.
+pub fn outcomes(
+    lines: &[u8],
+    mut take: impl FnMut(TransferId) -> Option<usize>,
+    calls: &Slab<Call>,
+) -> Result<Vec<(usize, Answer)>> {
+    let mut answers = Vec::new();
+    for line in serde_json::Deserializer::from_str(str::from_utf8(lines)?).into_iter::<BatchBody>() {
+        for outcome in line?.outcomes {
+            let id = take(outcome.id.parse()?).with_context(|| format!("no outcome of {} is awaited", outcome.id))?;
+            let ask = &calls[id].ask;
+            answers.push((id, outcome.answer_to(ask).with_context(|| format!("in the outcome of {ask:?}"))?));
+        }
+    }
+    Ok(answers)
+}
+
+impl OutcomeBody<'_> {
+    fn answer_to(self, ask: &Ask) -> Result<Answer> {
+        let (transfer, terms, _) = ask.payment().expect("a batch has a call that is no transfer");
+        let total = terms.total(transfer.amount);
+        Ok(Answer::Final(Reply::Paid(match self.status {
+            201 => Ok(self.transfer.context("it has no transfer")?.commit(transfer, terms, self.replayed)?),
+            422 => Err(self.problem.context("it has no problem")?.rejection(total, self.replayed)?),
+            _ => return Ok(Answer::NotFinal { retry_after: None }),
+        })))
     }
 }
 

@@ -1,5 +1,8 @@
 //! Puts the recordings together with the final balances, and has the whole checked.
 
+#[cfg(test)]
+mod tests;
+
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
