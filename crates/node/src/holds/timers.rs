@@ -141,11 +141,22 @@ fn kept_before_a_step(clock: &Clock, env: &Env) -> Option<Timestamp> {
     clock.kept().filter(|_| clock.standing() == Standing::SteppedForward && env.format >= Format::V4)
 }
 
+/// The kept time, if most clocks are behind it and nothing else shows that it has passed. It dates entries and makes holds
+/// overdue, but only a timer can close them.
+fn kept_beyond_the_clocks(clock: &Clock) -> Option<Timestamp> {
+    let kept = clock.kept().filter(|_| clock.standing() == Standing::SteppedBack)?;
+    (kept > clock.earliest()?.plus(MAX_SKEW)).then_some(kept)
+}
+
 /// Timers for some of the holds that have none and need one.
 fn new_timers(shard: &Shard, clock: &Clock, env: &Env) -> impl Iterator<Item = (AccountId, TransferId, Timing)> {
     let (stepped, time) = (kept_before_a_step(clock, env), clock.time(env.now));
     let lags = clock.standing() == Standing::Unconfirmed && clock.kept() < Some(time.minus(MAX_SKEW));
-    let until = if stepped.is_some() { Some(Timestamp(u64::MAX)) } else { lags.then_some(time) };
+    let until = if stepped.is_some() {
+        Some(Timestamp(u64::MAX))
+    } else {
+        lags.then_some(time).or(kept_beyond_the_clocks(clock))
+    };
     until.into_iter().flat_map(|time| shard.expired_holds(time)).take(MAX_HOLDS).map(move |(account, hold)| {
         (
             account,
@@ -173,6 +184,10 @@ fn judge(hold: &TimedHold, age: Duration, earliest: Option<Timestamp>, clock: &C
     let callers_time = hold.id.date().plus(age).minus(left.map_or(FUTURE_TOLERANCE, |_| Duration::ZERO));
     let has_witness = clock.kept().unwrap_or_default().max(callers_time) >= hold.expires;
     if has_witness && earliest >= Some(hold.expires) && left.is_none_or(|left| left.is_zero()) {
+        return Some(Timing::Expired);
+    }
+    let is_counted_out = left.map_or(callers_time >= hold.expires, |left| left.is_zero());
+    if is_counted_out && kept_beyond_the_clocks(clock) >= Some(hold.expires) {
         return Some(Timing::Expired);
     }
     let time = clock.latest_time(env.now).filter(|_| clock.standing() == Standing::Confirmed)?;

@@ -53,6 +53,8 @@ pub(super) struct Estimate {
     pub jumps: Jumps,
     /// What those would be with the step that is under way. A restart of every node makes the kept time follow it at once.
     pub pending_jumps: Jumps,
+    /// Whether the node itself knows a step back to be one. A kept time that it has only inherited may be from a fast clock.
+    pub has_seen_step: bool,
     /// The step that most clocks have made, and the node's count of time when it found that.
     step: Option<(Standing, Duration)>,
 }
@@ -72,6 +74,7 @@ impl Estimate {
             leeway: Duration::ZERO,
             jumps,
             pending_jumps: jumps,
+            has_seen_step: false,
             step: None,
         }
     }
@@ -103,6 +106,9 @@ impl Estimate {
         let disputed = kept.filter(|_| !is_vouched(most.time, readings)).filter(|&kept| {
             let step = if kept < low { Standing::SteppedForward } else { Standing::SteppedBack };
             let since = self.step.filter(|it| it.0 == step).map_or(counted, |it| it.1);
+            if self.step.is_none_or(|it| it.0 != step) {
+                self.has_seen_step = self.has_lately_passed(high.plus(MAX_SKEW), own, env.now);
+            }
             (self.standing, self.step) = (step, Some((step, since)));
             // Format 3 cannot give an open hold a timer for the rest of its lifetime.
             let is_harmless = step == Standing::SteppedForward && env.format >= Format::V4;
@@ -128,6 +134,13 @@ impl Estimate {
         self.latest = Running { origin: latest.max(disputed.unwrap_or_default()), own };
         self.leeway = if self.keeps_time { Duration::ZERO } else { MAX_OUTAGE };
         (self.is_tied, self.passed) = (false, Some(origin.min(low).plus(env.now)));
+    }
+
+    /// Whether the clocks had agreed on a later time than this, and the others cannot have followed a step since.
+    fn has_lately_passed(&self, origin: Timestamp, own: Timestamp, now: Duration) -> bool {
+        let passed = self.passed.unwrap_or_default();
+        let away = self.own_reading(own).kept.map(|kept| lead(kept.high.plus(now), passed) + self.missed);
+        passed > origin.plus(now) && away.is_none_or(|away| away < STEP_TIMEOUT)
     }
 
     /// Goes by the clocks in reach, which may all be wrong, unless they are tied. `asked` is when the check began.

@@ -382,10 +382,11 @@ impl Clock {
         is_known.then(|| self.estimate.latest.at(self.own).high.plus(elapsed))
     }
 
-    /// A time that has passed by the wall clocks. None unless they have been checked lately.
+    /// A time that has passed by the wall clocks, but for a step back that the node has seen. None unless they have been checked lately.
     pub fn earliest(&self) -> Option<Timestamp> {
         let is_fresh = self.standing() != Standing::Unknown && self.read_at < self.checked_at + IDLE_INTERVAL;
-        let time = self.estimate.earliest.at(self.own).low.plus(self.read_at).minus(ROUNDING);
+        let unstepped = self.kept().filter(|_| self.standing() == Standing::SteppedBack && self.estimate.has_seen_step);
+        let time = unstepped.unwrap_or(self.estimate.earliest.at(self.own).low.plus(self.read_at)).minus(ROUNDING);
         // Both of this machine's clocks may be fast, so another's must have shown that time too.
         is_fresh.then(|| self.peers.values().map(|peer| peer.shown).max().map_or(time, |shown| shown.min(time)))
     }

@@ -1,6 +1,7 @@
 //! A minority of wrong clocks must not close a hold early, nor date an entry before it was sent.
 
 mod out_of_reach;
+mod steps_back;
 mod ties;
 
 use std::{ops::RangeInclusive, time::Duration};
@@ -556,6 +557,15 @@ fn a_minority_that_is_ahead_lengthens_no_hold_just_after_every_node_has_restarte
         restart_all(&mut world, |world| set_clocks(world, &wrong, HOUR_MS));
         assert!(surplus_ms(&mut world, 10) < HOUR_MS / 2, "the hold is long");
     }
+}
+
+/// It lasts for 30 seconds, and leaves the node's wall clock that far ahead.
+fn run_both_clocks_twice_as_fast(world: &mut World, node: usize) {
+    for step in 0..1500 {
+        let fault = world.inject(Fault::Clock { node, skew_ms: step * 20, rate: 200 });
+        fault.and_then(|_| world.run_for(20 * MS)).unwrap();
+    }
+    set_clocks(world, &[node], 30_000);
 }
 
 fn leap_an_hour_ahead(world: &mut World, node: usize) {

@@ -29,11 +29,7 @@ fn freeze_while_the_other_is_down(world: &mut World, node: usize) {
 
 /// The node restarts afterwards, and must not take the time in its log for proof.
 fn run_twice_as_fast(world: &mut World, node: usize) {
-    for step in 0..1500 {
-        let fault = world.inject(Fault::Clock { node, skew_ms: step * 20, rate: 200 });
-        fault.and_then(|_| world.run_for(20 * MS)).unwrap();
-    }
-    set_clocks(world, &[node], 30_000);
+    run_both_clocks_twice_as_fast(world, node);
     restart(world, node, MS);
 }
 

@@ -1,0 +1,55 @@
+//! Holds that fall due while most clocks are behind the time that the nodes have kept.
+
+use super::*;
+
+/// Opens a hold while every node takes clocks that are an hour ahead for right, and then sets them right.
+fn open_in_a_wrong_time(world: &mut World, key_lead: Duration, seconds: u64) -> TransferId {
+    restart_all(world, |world| set_clocks(world, &[0, 1, 2], HOUR_MS));
+    world.run_for(15 * SECOND).unwrap();
+    let (id, amount) = (TransferId::new(world.date().plus(key_lead), 1), 900.try_into().unwrap());
+    outcome(world, Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in: seconds.try_into().unwrap() }));
+    set_clocks(world, &[0, 1, 2], 0);
+    id
+}
+
+#[test]
+fn a_hold_from_a_wrong_time_is_closed_on_time_after_the_clocks_are_set_right() {
+    for restarts_leader in [false, true] {
+        for mut world in [cluster(0, 3), cluster_of_format_3(3)] {
+            let hold = open_in_a_wrong_time(&mut world, Duration::ZERO, 60);
+            if restarts_leader {
+                let node = leader(&world);
+                restart(&mut world, node, MS);
+            }
+            world.run_for(57_900 * MS).unwrap();
+            assert_eq!(held(&mut world), 900, "the hold is short");
+            world.run_for(400 * MS).unwrap();
+            assert_eq!(held(&mut world), 0, "the hold is long");
+            assert_eq!(tap_out(&mut world, hold), Outcome::Rejected(Rejection::HoldNotOpen));
+        }
+    }
+}
+
+#[test]
+fn a_hold_from_a_wrong_time_is_counted_out_if_every_node_restarts_as_the_clocks_are_set_right() {
+    for mut world in [cluster(0, 3), cluster_of_format_3(3)] {
+        let hold = open_in_a_wrong_time(&mut world, 3600 * SECOND, 3);
+        bounce(&mut world);
+        world.run_for(20 * SECOND).unwrap();
+        assert_eq!(tap_out(&mut world, hold), Outcome::Rejected(Rejection::HoldNotOpen));
+    }
+}
+
+/// The other two inherit that node's count, so to all three it looks as if every clock had stepped back.
+#[test]
+fn a_count_that_ran_fast_while_the_others_were_down_closes_no_hold() {
+    for fast in 0..3 {
+        let story = |world: &mut World| {
+            let outages = [1, 2].map(|place| world.inject(kill((fast + place) % 3)).unwrap());
+            run_both_clocks_twice_as_fast(world, fast);
+            set_clocks(world, &[fast], 0);
+            outages.into_iter().for_each(|outage| world.heal(outage).unwrap());
+        };
+        assert_lasted(time_a_hold(&mut cluster(0, 3), Duration::ZERO, story), 60..=62);
+    }
+}
