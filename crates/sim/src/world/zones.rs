@@ -57,10 +57,8 @@ impl World {
         places.sum::<usize>() >= self.shape.replicas.into()
     }
 
-    pub(super) fn is_placeholder(&self, node: usize, replica: ReplicaId) -> bool {
-        self.replicas(node)
-            .iter()
-            .any(|it| it.roster.member(replica).is_some_and(|own| own.is_placeholder_in(it.group)))
+    pub(super) fn is_placeholder(&self, node: usize, group: GroupId, replica: ReplicaId) -> bool {
+        self.status(node).is_some_and(|status| replica == ReplicaId::of_placeholder(group, status.disk))
     }
 
     /// Checks every roster under which a replica leads.

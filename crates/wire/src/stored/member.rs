@@ -57,6 +57,13 @@ pub struct Boot(pub u64);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ReplicaId(pub u64);
 
+impl ReplicaId {
+    /// It is as random as the group's id, and marks a [placeholder](Member::placeholder_in) in every format.
+    pub fn of_placeholder(group: GroupId, disk: DiskId) -> ReplicaId {
+        ReplicaId(types::digest(&(group, disk)) | 1)
+    }
+}
+
 impl fmt::Debug for ReplicaId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "r{:06x}", self.0 >> 40)
@@ -86,16 +93,11 @@ impl Member {
     /// It counts as a replica that has been on that disk all along, and has nothing in its log. So the new group outlasts whatever
     /// its giver does. It is made only if a candidate asks for its vote, and a leader replaces it.
     pub fn placeholder_in(&self, group: GroupId) -> Member {
-        Member { replica: self.placeholder_id(group), ..self.clone() }
+        Member { replica: ReplicaId::of_placeholder(group, self.disk), ..self.clone() }
     }
 
     pub fn is_placeholder_in(&self, group: GroupId) -> bool {
-        self.replica == self.placeholder_id(group)
-    }
-
-    /// It is as random as the group's id, and marks a placeholder in every format.
-    fn placeholder_id(&self, group: GroupId) -> ReplicaId {
-        ReplicaId(types::digest(&(group, self.disk)) | 1)
+        self.replica == ReplicaId::of_placeholder(group, self.disk)
     }
 }
 
