@@ -72,6 +72,8 @@ pub enum Timing {
     Expired,
     /// It must stay open for this much longer, and gets a timer for that unless it has one with a lifetime. Since format 4.
     Left(Duration),
+    /// `Dated`, but it sets only the hold's deadline, so the hold is still overdue from its own date. Since format 4.
+    Due(Timestamp),
 }
 
 impl Command {

@@ -7,7 +7,7 @@
 //! A closed hold leaves no trace but the outcome of its opening. That is enough: a duplicate of the opening finds that
 //! outcome, in memory or in the archive, and is only a replay.
 //!
-//! A hold expires by its date, unless it has a *timer*. That counts for how long the hold has surely been open, and only
+//! A hold expires by its deadline, unless it has a *timer*. That counts for how long the hold has surely been open, and only
 //! the leader's word closes such a hold.
 
 use std::time::Duration;
@@ -24,6 +24,7 @@ use crate::{
 pub struct TimedHold {
     pub account: AccountId,
     pub id: TransferId,
+    /// Its [deadline](OpenHold::deadline).
     pub expires: Timestamp,
     /// The age that it must reach. None if `expires` is known to cover its lifetime.
     pub lifetime: Option<Lifetime>,
@@ -40,7 +41,9 @@ impl Books<'_> {
         lifetime: Lifetime,
     ) -> Outcome {
         let (current, expires) = (self.store.restrictions(payer), lifetime.end(self.at));
-        let holds = [&current.holds[..], &[OpenHold { id: transfer.id, amount: transfer.amount, expires }]].concat();
+        let holds =
+            [&current.holds[..], &[OpenHold { id: transfer.id, amount: transfer.amount, expires, delay_ms: 0 }]]
+                .concat();
         let restrictions = Restrictions { holds, timers: current.timers.clone(), ..*current };
         let mut editor = self.store.edit(payer.key);
         editor.restrict(payer, restrictions);
@@ -76,6 +79,10 @@ impl Books<'_> {
                         let new = Timer { id, lifetime: Some(lifetime), age };
                         timers.push(timer.filter(|timer| timer.lifetime.is_some()).unwrap_or(new));
                     }
+                    Timing::Due(end) => {
+                        let hold = &mut holds[place];
+                        hold.delay_ms = hold.delay_ms.max(end.0.saturating_sub(hold.expires.0));
+                    }
                     Timing::Expired => _ = holds.remove(place),
                 }
             });
@@ -102,7 +109,7 @@ impl Books<'_> {
         let (served, now) = (self.served, self.at);
         for &account in accounts.iter().filter(|account| served.contains(account.key())) {
             self.change_restrictions(account, |Restrictions { holds, timers, .. }| {
-                holds.retain(|hold| hold.expires > now || timers.iter().any(|timer| timer.id == hold.id))
+                holds.retain(|hold| hold.deadline() > now || timers.iter().any(|timer| timer.id == hold.id))
             });
         }
         Ok(Applied::Done)

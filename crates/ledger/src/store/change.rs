@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Header, Openers, Restrictions, Store, StoredAccount, StoredRecord, Timer,
     accounts::{MAX_DATE, MAX_NUMBER},
+    restrictions::Delay,
 };
 use crate::{AccountId, Amount, Currency, Invalid, Key, Link, Prefix, Receipt, Stream, Terms, Timestamp};
 
@@ -35,6 +36,8 @@ pub(super) enum Change {
     TimedRestrictions(AccountId, Box<Restrictions>, Vec<Timer>),
     /// Replaces the openers of this key's bucket. Since format 3.
     Openers(Key, Openers),
+    /// `TimedRestrictions`, with the delays of the account's holds too. Since format 4.
+    DelayedRestrictions(AccountId, Box<Restrictions>, Box<(Vec<Timer>, Vec<Delay>)>),
 }
 
 impl Change {
@@ -44,7 +47,8 @@ impl Change {
             Change::Supply(currency, _) => AccountId::reserve(currency).key(),
             Change::Account(StoredAccount { id, .. })
             | Change::Restrictions(id, _)
-            | Change::TimedRestrictions(id, ..) => id.key(),
+            | Change::TimedRestrictions(id, ..)
+            | Change::DelayedRestrictions(id, ..) => id.key(),
             Change::Record(_, ref record) => record.account().key(),
             Change::Terms(key, ..) | Change::Openers(key, _) => key,
             Change::Stream(stream, _) | Change::Receipt(stream, ..) | Change::Acknowledged(stream, _) => stream.0,
@@ -71,9 +75,12 @@ impl Store {
             },
             Change::Record(_, ref record) => _ = self.edit(key).append(record),
             Change::Terms(_, position, ref terms) => self.edit(key).set_terms(position, terms.clone()),
-            Change::Restrictions(id, ref restrictions) => self.copy_restrictions(id, restrictions, &[])?,
+            Change::Restrictions(id, ref restrictions) => self.copy_restrictions(id, restrictions, &[], &[])?,
             Change::TimedRestrictions(id, ref restrictions, ref timers) => {
-                self.copy_restrictions(id, restrictions, timers)?
+                self.copy_restrictions(id, restrictions, timers, &[])?
+            }
+            Change::DelayedRestrictions(id, ref restrictions, ref times) => {
+                self.copy_restrictions(id, restrictions, &times.0, &times.1)?
             }
             Change::Stream(_, last) => self.edit(key).set_last(last),
             Change::Receipt(_, receipt, ref terms) => self.edit(key).put_receipt(receipt, terms.clone()),
@@ -84,9 +91,20 @@ impl Store {
         Ok(())
     }
 
-    fn copy_restrictions(&mut self, id: AccountId, rest: &Restrictions, timers: &[Timer]) -> Result<(), Invalid> {
+    fn copy_restrictions(
+        &mut self,
+        id: AccountId,
+        rest: &Restrictions,
+        timers: &[Timer],
+        delays: &[Delay],
+    ) -> Result<(), Invalid> {
         let account = self.find(id).ok_or(Invalid("restrictions belong to no account"))?;
-        self.edit(account.key).restrict(&account, Restrictions { timers: timers.to_vec(), ..rest.clone() });
+        let mut restrictions = Restrictions { timers: timers.to_vec(), ..rest.clone() };
+        for delay in delays {
+            let hold = restrictions.holds.iter_mut().find(|hold| hold.id == delay.id);
+            hold.ok_or(Invalid("a delay belongs to no hold"))?.delay_ms = delay.ms;
+        }
+        self.edit(account.key).restrict(&account, restrictions);
         Ok(())
     }
 
@@ -102,12 +120,17 @@ impl Store {
             {
                 "a number is larger than any ledger makes"
             }
-            Change::Restrictions(_, ref restrictions) | Change::TimedRestrictions(_, ref restrictions, _)
+            Change::Restrictions(_, ref restrictions)
+            | Change::TimedRestrictions(_, ref restrictions, _)
+            | Change::DelayedRestrictions(_, ref restrictions, _)
                 if !restrictions.is_possible() =>
             {
                 "a number is larger than any ledger makes"
             }
             Change::TimedRestrictions(_, ref restrictions, ref timers) if !restrictions.may_have(timers) => {
+                "a timer belongs to no hold"
+            }
+            Change::DelayedRestrictions(_, ref restrictions, ref times) if !restrictions.may_have(&times.0) => {
                 "a timer belongs to no hold"
             }
             Change::Openers(_, ref openers) if !openers.is_possible() => "a number is larger than any ledger makes",

@@ -38,12 +38,30 @@ pub(crate) struct Timer {
     pub age: Duration,
 }
 
+/// A hold's `delay_ms`, as it is copied and digested.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Delay {
+    pub id: TransferId,
+    pub ms: u64,
+}
+
 /// A hold as its account stores it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OpenHold {
     pub id: TransferId,
     pub amount: Amount,
+    /// It is overdue from this date.
     pub expires: Timestamp,
+    /// By how many milliseconds its lifetime may outlast that date. Format 3 has none, so it is copied and digested beside the rest.
+    #[serde(skip)]
+    pub(crate) delay_ms: u64,
+}
+
+impl OpenHold {
+    /// The date by which it may be closed.
+    pub fn deadline(&self) -> Timestamp {
+        Timestamp(self.expires.0.saturating_add(self.delay_ms))
+    }
 }
 
 static NONE: Restrictions = Restrictions { frozen: false, version: 0, nonce: 0, holds: Vec::new(), timers: Vec::new() };
@@ -62,10 +80,17 @@ impl Restrictions {
         self.holds.iter().filter(|hold| self.timers.iter().all(|timer| timer.id != hold.id))
     }
 
+    /// The holds whose deadlines are later than their dates, and by how many milliseconds.
+    pub(super) fn delays(&self) -> impl Iterator<Item = Delay> {
+        self.holds.iter().filter(|hold| hold.delay_ms > 0).map(|hold| Delay { id: hold.id, ms: hold.delay_ms })
+    }
+
     /// The change that gives a copy of the account these restrictions.
     pub(super) fn to_change(&self, account: AccountId) -> Change {
         let rest = Box::new(Restrictions { holds: self.holds.clone(), timers: Vec::new(), ..*self });
-        if self.timers.is_empty() {
+        if self.delays().next().is_some() {
+            Change::DelayedRestrictions(account, rest, Box::new((self.timers.clone(), self.delays().collect())))
+        } else if self.timers.is_empty() {
             Change::Restrictions(account, rest)
         } else {
             Change::TimedRestrictions(account, rest, self.timers.clone())
@@ -91,7 +116,7 @@ impl Restrictions {
     }
 
     fn first_expiry(&self) -> Option<Timestamp> {
-        self.dated_holds().map(|hold| hold.expires).min()
+        self.dated_holds().map(OpenHold::deadline).min()
     }
 }
 
@@ -183,7 +208,7 @@ impl Store {
         served.filter_map(|&(_, account)| self.find(account)).flat_map(|found| {
             let (account, restrictions) = (found.account.id, self.restrictions(&found));
             restrictions.timers.iter().filter_map(move |&Timer { id, lifetime, age }| {
-                Some(TimedHold { account, id, expires: restrictions.hold(id)?.expires, lifetime, age })
+                Some(TimedHold { account, id, expires: restrictions.hold(id)?.deadline(), lifetime, age })
             })
         })
     }

@@ -237,6 +237,31 @@ fn timers_move_with_their_accounts_at_any_moment_of_a_handoff() {
     }
 }
 
+#[test]
+fn a_deadline_leaves_a_hold_its_date_and_moves_with_it_at_any_moment_of_a_handoff() {
+    let riders: Vec<_> = (0..2).map(|nth| under("11", nth)).collect();
+    for parcels in 0..15 {
+        let mut giver = funded(&riders);
+        riders.iter().for_each(|&rider| timed_hold(&mut giver, 1, rider, 10));
+        timed_hold(&mut giver, 2, riders[0], 5);
+        time(&mut giver, riders[0], 1, Timing::Due(after(50_000)));
+        let undelayed = giver.digest();
+        time(&mut giver, riders[0], 1, Timing::Due(after(70_000)));
+        assert_ne!(giver.digest(), undelayed);
+        let (_, mut receiver) = begin_split(&mut giver, 2);
+        (0..parcels).for_each(|_| _ = giver.pack(2));
+        [70_000, 65_000].into_iter().for_each(|end| time(&mut giver, riders[1], 1, Timing::Due(after(end))));
+        finish(&mut giver, &mut receiver);
+
+        assert!(riders.iter().all(|&rider| receiver.open_holds(rider)[0].expires == after(60_000)));
+        for (now, due, held) in [(69_999, 0, [15, 10]), (70_000, 2, [5, 0])] {
+            assert_eq!(receiver.with_expired_holds(after(now)).count(), due);
+            receiver.apply(after(now), Command::ExpireHolds(riders.clone())).unwrap();
+            assert_eq!([0, 1].map(|nth| funds(&receiver, riders[nth]).1), held);
+        }
+    }
+}
+
 /// A payment's command and its result are moved many times, so nothing that holds and freezes need may enlarge them.
 #[test]
 fn a_plain_payment_is_no_larger_for_them() {

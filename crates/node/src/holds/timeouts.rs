@@ -10,6 +10,9 @@ pub(super) const LAP: Duration = Duration::from_secs(5);
 pub(super) const LOG_INTERVAL: Duration = Duration::from_secs(1);
 /// Among many holds it is logged this much less often for each, so that a shard logs a thousand ages a second at most.
 pub(super) const LOG_INTERVAL_PER_HOLD: Duration = Duration::from_millis(1);
+/// A deadline may follow a hold's date by what is left of its lifetime, and this much more. A hold that is later still keeps
+/// its timer, since the clocks may all be ahead, and it would then stay open for years after they were set right.
+pub(super) const MAX_EXTRA_DELAY: Duration = Duration::from_secs(10);
 
 const _: () = {
     // Only a pass logs an age, or ends a lap.

@@ -4,8 +4,8 @@
 //! Its age is what leaders have counted since they saw it open, by their own clocks or their peers', whichever ran slower.
 //! Time that none has counted, as in an outage, is lost, which only makes the hold last longer.
 //!
-//! Every hold is opened with a timer, and keeps it until a check of the clocks has confirmed its date. A machine that has been
-//! frozen with both of its clocks cannot tell by itself that a date is early, and a later leader cannot tell at all.
+//! Every hold is opened with a timer, since a machine that has been frozen with both of its clocks cannot tell that a date is
+//! early. Once a check has confirmed the time, any leader replaces the timer by a *deadline*: the date at which it would run out.
 //! A hold gets a timer again if most clocks step forward, or if it seems due to a node that can confirm no time.
 //! Such a node has one other witness: the caller's clock dated the hold's key, and has since run on by the hold's age at least.
 
@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, time::Duration};
 use ledger::{AccountId, Command, Lifetime, Shard, TimedHold, Timestamp, Timing, TransferId};
 use wire::Format;
 
-use super::timeouts::{LAP, LOG_INTERVAL, LOG_INTERVAL_PER_HOLD, PASS_INTERVAL};
+use super::timeouts::{LAP, LOG_INTERVAL, LOG_INTERVAL_PER_HOLD, MAX_EXTRA_DELAY, PASS_INTERVAL};
 use crate::{
     context::PendingRequest,
     env::Env,
@@ -109,6 +109,10 @@ impl Timers {
             timings
                 .extend(judge(&hold, age, earliest, clock, env).or(aged).map(|timing| (hold.account, hold.id, timing)));
         }
+        // A hold that moves with its timer loses the age that has not been logged.
+        if shard.giving().is_some() && !self.met.is_empty() {
+            clock.want_urgent_check();
+        }
         self.from = holds.next().map(|hold| hold.account);
         if self.from.is_none() {
             (self.met_before, self.next_pass) = (std::mem::take(&mut self.met), env.now + PASS_INTERVAL);
@@ -193,6 +197,10 @@ fn judge(hold: &TimedHold, age: Duration, earliest: Option<Timestamp>, clock: &C
     let time = clock.latest_time(env.now).filter(|_| clock.standing() == Standing::Confirmed)?;
     let end = left.map_or(hold.expires, |left| time.plus(left));
     let is_checked = env.now - clock.checked_at() < age && jumps_since(hold.id, clock, env).is_none();
-    // A later date than that would hide that the hold is overdue.
-    (is_checked && end <= hold.expires.plus(MAX_JITTER)).then_some(Timing::Dated(end))
+    // Format 3 has only the hold's date to put it in, and a much later one would hide that the hold is overdue.
+    let (timing, max_delay) = match env.format >= Format::V4 {
+        true => (Timing::Due(end), left.unwrap_or_default() + MAX_EXTRA_DELAY),
+        false => (Timing::Dated(end), MAX_JITTER),
+    };
+    (is_checked && end <= hold.expires.plus(max_delay)).then_some(timing)
 }

@@ -136,7 +136,7 @@ impl Clock {
         }
         if span > MAX_GAP || has_moved(self.count.own) {
             self.count = Running { origin: self.count.at(own).low, own };
-            self.interval = self.interval.min(URGENT_INTERVAL);
+            self.want_urgent_check();
         }
         if span > MAX_SKEW || has_moved(self.own) {
             self.begin_afresh();
@@ -185,7 +185,7 @@ impl Clock {
             self.conclude(members, env);
         }
         if self.is_tied() {
-            self.interval = self.interval.min(URGENT_INTERVAL);
+            self.want_urgent_check();
         }
         if self.is_tied() != was_tied {
             env.output.note(Note::ClocksTied(self.is_tied()));
@@ -217,7 +217,7 @@ impl Clock {
         if surprise > MAX_GAP {
             self.begin_afresh();
         } else if surprise > MAX_JITTER {
-            self.interval = self.interval.min(URGENT_INTERVAL);
+            self.want_urgent_check();
         }
         has_answers
     }
@@ -331,7 +331,11 @@ impl Clock {
         self.interval = self.interval.min(BUSY_INTERVAL);
     }
 
-    /// The same for a new hold, which a power cut or a new leader makes late until its date is confirmed.
+    pub fn want_urgent_check(&mut self) {
+        self.interval = self.interval.min(URGENT_INTERVAL);
+    }
+
+    /// Has the next check come soon for a new hold, which a power cut or a new leader makes late until its date is confirmed.
     /// The nodes of a small cluster write to each other all the time, so more questions cost them next to nothing.
     pub fn want_confirmation(&mut self, nodes: usize, env: &Env) {
         self.interval = self.interval.min(if nodes <= narrow_size(env) { URGENT_INTERVAL } else { BUSY_INTERVAL });

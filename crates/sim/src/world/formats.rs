@@ -16,7 +16,9 @@ fn since(message: &PeerMessage) -> Format {
         postcard::from_bytes::<(Timestamp, Vec<Command>)>(&entry.data).expect("a log entry could not be decoded").1
     });
     let since = |command| match command {
-        Command::TimeHolds(timings) if timings.iter().any(|it| matches!(it.2, Timing::Left(_))) => Format::V4,
+        Command::TimeHolds(timings) if timings.iter().any(|it| matches!(it.2, Timing::Left(_) | Timing::Due(_))) => {
+            Format::V4
+        }
         _ => Format::V3,
     };
     commands.map(since).fold(own, Format::max)

@@ -1,5 +1,6 @@
 //! A minority of wrong clocks must not close a hold early, nor date an entry before it was sent.
 
+mod deadlines;
 mod out_of_reach;
 mod steps_back;
 mod ties;

@@ -232,8 +232,7 @@ fn a_hold_that_is_opened_a_quarter_of_a_second_before_an_outage_is_on_time() {
 
 /// The first restart comes before any check of the hold's date, and costs its timer only a moment.
 #[test]
-#[should_panic(expected = "the hold is long")]
-fn known_bug_174_a_hold_that_has_kept_its_timer_is_on_time_after_a_later_outage() {
+fn a_hold_that_has_kept_its_timer_is_on_time_after_a_later_outage() {
     let mut world = cluster(0, 3);
     let (id, amount) = (TransferId::new(world.date(), 1), 900.try_into().unwrap());
     world.ask(0, Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in: 30.try_into().unwrap() })).unwrap();
