@@ -13,7 +13,6 @@ use std::{
 
 use access::Credentials;
 use routing::Routes;
-use rustc_hash::FxHashMap;
 use slab::Slab;
 use tokio::{
     sync::{mpsc, oneshot},
@@ -209,16 +208,13 @@ impl Driver {
                 self.refusals.insert(node.clone(), (denial, now + REFUSAL_LASTS));
             }
             Heard::Responses(responses) => {
-                for response in responses {
-                    // Neither a wrong clock nor a full memory mends within a timeout, so the caller had better hear now.
-                    let is_hopeless =
-                        matches!(response.answer, Answer::Retry(Unavailable::FutureId | Unavailable::OutOfMemory));
-                    let id = response.id;
-                    self.session.handle(now, node, response);
-                    if is_hopeless {
-                        self.session.give_up(now, id);
-                    }
-                }
+                // Neither a wrong clock nor a full memory mends within a timeout, so the caller had better hear now.
+                let is_hopeless = |it: &&Response| {
+                    matches!(it.answer, Answer::Retry(Unavailable::FutureId | Unavailable::OutOfMemory))
+                };
+                let hopeless = Vec::from_iter(responses.iter().filter(is_hopeless).map(|response| response.id));
+                self.session.handle_all(now, node, responses);
+                hopeless.into_iter().for_each(|id| self.session.give_up(now, id));
             }
             Heard::Broken => {
                 self.links.remove(node);
@@ -236,11 +232,7 @@ impl Driver {
     }
 
     fn send_requests(&mut self) {
-        let mut by_node: FxHashMap<Addr, Vec<Request>> = FxHashMap::default();
-        for (node, request) in self.session.requests() {
-            by_node.entry(node).or_default().push(request);
-        }
-        for (node, requests) in by_node {
+        for (node, requests) in self.session.frames(self.now()) {
             if let Some(&(denial, _)) = self.refusals.get(&node).filter(|(_, until)| self.now() < *until) {
                 let refuse = |Request { id, .. }| Response::new(id, Answer::Denied(denial));
                 self.hear(&node, Heard::Responses(requests.into_iter().map(refuse).collect()));
@@ -255,14 +247,15 @@ impl Driver {
     }
 
     fn return_replies(&mut self) {
-        for ((key, place), reply) in self.session.replies() {
+        let replies = self.session.replies();
+        self.unanswered.fetch_sub(replies.len(), Relaxed);
+        for ((key, place), reply) in replies {
             let batch = &mut self.batches[key];
             batch.replies[place] = Some(reply);
             batch.missing -= 1;
-            self.unanswered.fetch_sub(1, Relaxed);
             if batch.missing == 0 {
                 let Batch { replies, caller, .. } = self.batches.remove(key);
-                _ = caller.send(replies.into_iter().flatten().collect());
+                _ = caller.send(replies.into_iter().map(|reply| reply.expect("a call got two replies")).collect());
             }
         }
     }

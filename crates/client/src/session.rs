@@ -1,7 +1,7 @@
 //! The client's protocol, with no sockets and no clock, so that the simulator runs what applications run.
 //!
 //! To drive it: feed it calls, responses and broken connections, `tick` it by `next_tick`, and after any of those
-//! drain `requests` and `replies`. A connection opens with `Hello::Client`, then carries `Vec<Request>` frames.
+//! drain `frames` and `replies`. A connection opens with `Hello::Client`, then carries `Vec<Request>` frames.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -298,7 +298,9 @@ impl<T: Clone> Session<T> {
         self.start_for(TokenId::NONE, now, ask, deadline, tag);
     }
 
-    pub(crate) fn start_for(&mut self, token: TokenId, now: Duration, ask: Ask, deadline: Duration, tag: T) {
+    /// Like [`Session::start`], for a call that takes this token's share of each node's queues. Nodes heed that only from the
+    /// nodes' secret.
+    pub fn start_for(&mut self, token: TokenId, now: Duration, ask: Ask, deadline: Duration, tag: T) {
         let mut follow_up = None;
         if let Some((transfer, terms, wait)) = ask.payment() {
             // The first check keeps out the opening of a hold, which has another kind of reply.
@@ -339,7 +341,23 @@ impl<T: Clone> Session<T> {
 
     /// Takes in a response that arrived from the node `from`.
     pub fn handle(&mut self, now: Duration, from: &Addr, response: Response) {
-        let Some((pending, answer)) = self.calls.handle(now, &mut self.routes, from, response) else { return };
+        self.handle_all(now, from, [response]);
+    }
+
+    /// Takes in responses that arrived together, which is cheaper than one by one.
+    pub fn handle_all(&mut self, now: Duration, from: &Addr, responses: impl IntoIterator<Item = Response>) {
+        let mut unfinished = Vec::new();
+        self.calls.handle_all(now, &mut self.routes, from, responses, |pending, answer| match pending {
+            Pending { follow_up: Some(_), .. } | Pending { kind: Kind::Routes, .. } => {
+                unfinished.push((pending, answer))
+            }
+            Pending { tag, kind, .. } => self.replies.push((tag, kind.answered(answer))),
+        });
+        unfinished.into_iter().for_each(|(pending, answer)| self.follow_up(now, pending, answer));
+    }
+
+    /// Takes an answer that may lead to more than a reply.
+    fn follow_up(&mut self, now: Duration, pending: Pending<T>, answer: Answer) {
         let Pending { tag, kind, started, node, follow_up } = pending;
         let settling = match follow_up.map(|follow_up| *follow_up) {
             Some(FollowUp::Release(work, deadline)) if answer == Answer::HoldIsOpen => {
@@ -453,13 +471,20 @@ impl<T: Clone> Session<T> {
         self.calls.next_tick()
     }
 
-    /// What to send. Any of it may be dropped: it will be sent again.
+    /// The frames to send now. Any of them may be dropped: its calls will be sent again.
+    ///
+    /// While a node owes many answers, payments and reads for it wait up to 3 ms to share a frame. So call this after each tick too.
+    pub fn frames(&mut self, now: Duration) -> Vec<(Addr, Vec<Request>)> {
+        self.calls.frames(now)
+    }
+
+    /// In place of [`Session::frames`]: all that is to be sent, one request at a time, with none held back.
     pub fn requests(&mut self) -> impl Iterator<Item = (Addr, Request)> {
         self.calls.drain()
     }
 
     /// Takes the replies that are ready, each with its call's tag.
-    pub fn replies(&mut self) -> impl Iterator<Item = (T, Reply)> {
+    pub fn replies(&mut self) -> impl ExactSizeIterator<Item = (T, Reply)> {
         self.replies.drain(..)
     }
 

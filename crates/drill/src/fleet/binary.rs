@@ -2,7 +2,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BinaryHeap},
+    collections::BinaryHeap,
     hash::{BuildHasher, RandomState},
     io,
     time::Duration,
@@ -111,7 +111,7 @@ impl BinaryClients {
                 is_broken = true;
                 break;
             };
-            responses.into_iter().for_each(|response| session.handle(now, node, response));
+            session.handle_all(now, node, responses);
         }
         connection.unread.drain(..connection.unread.len() - rest.len());
         if is_broken {
@@ -129,13 +129,11 @@ impl BinaryClients {
     fn flush(&mut self, client: usize, now: Duration) {
         let session = &mut self.sessions[client];
         loop {
-            // As the library does, a client sends all that it has for one node at once.
-            let mut frames: BTreeMap<Addr, Vec<Request>> = BTreeMap::new();
-            session.requests().for_each(|(node, request)| frames.entry(node).or_default().push(request));
-            frames.retain(|node, requests| {
+            let mut frames = session.frames(now);
+            frames.retain(|(node, requests)| {
                 requests.chunks(FRAME_REQUESTS).any(|frame| self.links.send(client, node, frame).is_err())
             });
-            let broken: Vec<_> = frames.into_keys().collect();
+            let broken: Vec<_> = frames.into_iter().map(|(node, _)| node).collect();
             if broken.is_empty() {
                 break;
             }

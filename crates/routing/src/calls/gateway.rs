@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use types::Key;
-use wire::{Addr, DataOp, Op, Request, RouteVersion};
+use wire::{Addr, DataOp, Op, Request, Route, RouteVersion};
 
 use super::{Call, Calls, call::Attempt, suspicion::Path};
 use crate::Routes;
@@ -49,15 +49,21 @@ impl<T> Calls<T> {
         if call.was_sent || !call.may_gather() {
             return None;
         }
+        self.gateway_for(now, routes, call.route.as_deref())
+    }
+
+    /// The same, for any first attempt by this route that may go through one.
+    pub(super) fn gateway_for(&self, now: Duration, routes: &Routes, route: Option<&Route>) -> Option<Addr> {
         if self.gathering.is_on() {
             return owner(routes, self.gateway_key).cloned();
         }
-        match self.suspicions.get(&call.route_id()?) {
+        let (route, leader) = (route?, &route?.leader()?.addr);
+        match self.suspicions.get(&(route.marker.prefix, route.version())) {
             Some(suspicion) if suspicion.path != Path::Direct => return None,
-            None if self.spill.is_diverted(now, call.leader()?) => return owner(routes, self.gateway_key).cloned(),
+            None if self.spill.is_diverted(now, leader) => return owner(routes, self.gateway_key).cloned(),
             _ => {}
         }
-        self.spill.relay(now, routes, call.route.as_ref()?, self.gateway_key.0 as u16 as usize).cloned()
+        self.spill.relay(now, routes, route, self.gateway_key.0 as u16 as usize).cloned()
     }
 
     /// The timer of a call that is with a gateway has fired. The gateway sees to the leader's failures itself.

@@ -52,22 +52,33 @@ pub(super) struct Gathering {
     state: State,
     window: Window,
     fastest: Duration,
+    /// Whether no answer of the latest frame has been counted.
+    is_new_frame: bool,
 }
 
 impl Gathering {
     pub fn new() -> Gathering {
-        Gathering { state: State::Direct { congested_windows: 0 }, window: Window::default(), fastest: Duration::MAX }
+        Gathering {
+            state: State::Direct { congested_windows: 0 },
+            window: Window::default(),
+            fastest: Duration::MAX,
+            is_new_frame: false,
+        }
     }
 
     pub fn is_on(&self) -> bool {
         matches!(self.state, State::Gathering { .. })
     }
 
+    pub fn begin_frame(&mut self) {
+        self.is_new_frame = true;
+    }
+
     /// A leader has answered. `latency` includes the pause that it asked for.
-    pub fn count_answer(&mut self, latency: Duration, is_new_frame: bool) {
+    pub fn count_answer(&mut self, latency: Duration) {
         self.fastest = self.fastest.min(latency);
         self.window.answers += 1;
-        self.window.frames += u32::from(is_new_frame);
+        self.window.frames += u32::from(std::mem::take(&mut self.is_new_frame));
         self.window.queued += u32::from(latency >= self.fastest + MAX_QUEUEING);
     }
 
@@ -117,7 +128,7 @@ mod tests {
         /// It has seen an answer in 3 ms.
         fn new() -> Caller {
             let mut gathering = Gathering::new();
-            gathering.count_answer(3 * MS, true);
+            gathering.count_answer(3 * MS);
             Caller { gathering, now: Duration::ZERO }
         }
 
@@ -128,7 +139,10 @@ mod tests {
                 self.now += 1_000 * MS / rate;
                 self.gathering.count_call(self.now, MIN_SHARDS, rng);
                 let latency = if call * 37 % 100 < slow_percent { 30 * MS } else { 5 * MS };
-                self.gathering.count_answer(latency, call % calls_a_frame == 0);
+                if call % calls_a_frame == 0 {
+                    self.gathering.begin_frame();
+                }
+                self.gathering.count_answer(latency);
             }
             self.gathering.is_on()
         }

@@ -6,9 +6,12 @@
 //! It holds because a call has one owner. It is in `open`, under its timer, or else a step has taken it out, and each
 //! step either ends it or hands it to `park`. `send` chooses a node, `retry` deals with all that is not an answer,
 //! `throttled` with an overloaded node, `gateway` with a way round it, `suspicion` with a leader that may have failed, and
-//! `outage` with a shard that keeps failing.
+//! `outage` with a shard that keeps failing. A payment or a read comes to `open` only if its first attempt meets with
+//! any of those. Until then it is in `first_attempts`, and its request leaves by way of `frames`.
 
 mod call;
+mod first_attempts;
+mod frames;
 mod gateway;
 mod gathering;
 mod outage;
@@ -30,6 +33,8 @@ use wire::{Addr, Answer, Op, Relay, Request, Response, Share, TokenId, Unavailab
 
 use self::{
     call::{Call, RouteId},
+    first_attempts::{Answered, FirstAttempts},
+    frames::Frames,
     gathering::Gathering,
     outage::{Outage, OutageId},
     spill::Spill,
@@ -57,6 +62,8 @@ impl From<Op> for Work {
 
 /// Calls under way. `T` is the caller's tag for each.
 pub struct Calls<T> {
+    first_attempts: FirstAttempts<T>,
+    frames: Frames,
     /// Boxed, because calls are large and move often.
     open: TimerQueue<Box<Call<T>>>,
     /// No call that has an attempt has a later timer.
@@ -91,6 +98,8 @@ impl<T> Calls<T> {
         let mut rng = SmallRng::seed_from_u64(entropy);
         let last_id = rng.random::<u64>() >> 1;
         Calls {
+            first_attempts: FirstAttempts::new(),
+            frames: Frames::default(),
             open: TimerQueue::new(),
             attempts_due_by: Duration::ZERO,
             health: PeerHealth::default(),
@@ -129,11 +138,18 @@ impl<T> Calls<T> {
         deadline: Duration,
         tag: T,
     ) -> u64 {
-        let call = self.new_call(work.into(), target, deadline, tag);
-        let id = call.id;
-        if call.may_gather() {
+        let work = work.into();
+        if work.op.is_routine() {
             self.review_gathering(now, routes);
         }
+        if matches!(target, Target::Owner)
+            && deadline >= now + timeouts::SILENCE
+            && let Some(route) = self.clear_route(now, routes, &work)
+        {
+            return self.send_first(now, route, work, deadline, tag);
+        }
+        let call = self.new_call(work, target, deadline, tag);
+        let id = call.id;
         self.begin(now, routes, call);
         id
     }
@@ -163,7 +179,45 @@ impl<T> Calls<T> {
         from: &Addr,
         response: Response,
     ) -> Option<(T, Answer)> {
-        let is_new_frame = self.health.hear(now, from);
+        let mut ended = None;
+        self.handle_all(now, routes, from, [response], |tag, answer| ended = Some((tag, answer)));
+        ended
+    }
+
+    /// Like `handle`, for responses that came together. It gives `end` each call that they end.
+    pub fn handle_all(
+        &mut self,
+        now: Duration,
+        routes: &mut Routes,
+        from: &Addr,
+        responses: impl IntoIterator<Item = Response>,
+        mut end: impl FnMut(T, Answer),
+    ) {
+        if self.health.hear(now, from) {
+            self.gathering.begin_frame();
+        }
+        let mut answered = Answered::default();
+        for response in responses {
+            if let Some(tag) = self.end_first(now, routes, from, &response, &mut answered) {
+                end(tag, response.answer);
+                continue;
+            }
+            self.note_answered(now, from, std::mem::take(&mut answered));
+            self.single_out(response.id);
+            if let Some((tag, answer)) = self.handle_singly(now, routes, from, response) {
+                end(tag, answer);
+            }
+        }
+        self.note_answered(now, from, answered);
+    }
+
+    fn handle_singly(
+        &mut self,
+        now: Duration,
+        routes: &mut Routes,
+        from: &Addr,
+        response: Response,
+    ) -> Option<(T, Answer)> {
         if let Answer::Redirect(route) = &response.answer {
             // The outages that this ends are then reviewed at the next tick, which is due at once.
             if routes.learn(route.clone()) {
@@ -194,7 +248,7 @@ impl<T> Calls<T> {
                     self.health.note_latency(now, round_trip);
                 } else if call.op.payment().is_some() {
                     let pause = Duration::from_millis(response.pause_ms.into());
-                    self.gathering.count_answer(round_trip + pause, is_new_frame);
+                    self.gathering.count_answer(round_trip + pause);
                 }
             }
         }
@@ -232,6 +286,8 @@ impl<T> Calls<T> {
 
     /// The connection to `node` broke, or could not be made.
     pub fn unreachable(&mut self, now: Duration, routes: &Routes, node: &Addr) {
+        self.frames.discard(node);
+        self.single_out_asking(node);
         self.leave_gateway(now, routes, node);
         self.suspicions.values_mut().for_each(|suspicion| suspicion.forget_question(node));
         for id in self.find_asking(node, |_| true) {
@@ -242,6 +298,7 @@ impl<T> Calls<T> {
 
     /// Brings a call's deadline forward to `now`.
     pub fn give_up(&mut self, now: Duration, id: u64) {
+        self.single_out(id);
         if let Some(call) = self.open.remove(id) {
             self.abandon(now, call);
         }
@@ -249,6 +306,7 @@ impl<T> Calls<T> {
 
     /// Sends again what is due. Returns the calls that are past their deadline, each with the last reason given.
     pub fn tick(&mut self, now: Duration, routes: &Routes) -> Vec<(T, Option<Unavailable>)> {
+        self.single_out_due(now);
         self.review_suspicions(now, routes);
         let mut expired = Vec::new();
         while let Some(call) = self.open.pop_due(now) {
@@ -265,12 +323,25 @@ impl<T> Calls<T> {
 
     pub fn next_tick(&self) -> Option<Duration> {
         let trials = self.throttles.values().map(Throttle::due);
-        trials.chain(self.next_outage_review()).chain(self.open.next_due()).min()
+        let timers =
+            [self.next_outage_review(), self.open.next_due(), self.first_attempts.next_due(), self.frames.next_due()];
+        trials.chain(timers.into_iter().flatten()).min()
     }
 
-    /// The requests to send.
+    /// Takes every request that is to be sent, one by one.
     pub fn drain(&mut self) -> impl Iterator<Item = (Addr, Request)> {
-        self.outgoing.drain(..).chain(self.route_fetch.take())
+        let frames = self.frames.take_due(Duration::MAX).into_iter();
+        let first =
+            frames.flat_map(|(node, requests)| requests.into_iter().map(move |request| (node.clone(), request)));
+        self.outgoing.drain(..).chain(first).chain(self.route_fetch.take())
+    }
+
+    /// Takes the frames that are to be sent now, at most one for each node. Others may linger until `next_tick`.
+    pub fn frames(&mut self, now: Duration) -> Vec<(Addr, Vec<Request>)> {
+        for (node, request) in self.outgoing.drain(..).chain(self.route_fetch.take()) {
+            self.frames.push_urgent(now, &node, request);
+        }
+        self.frames.take_due(now)
     }
 
     /// The furthest that any leader has lately been said to run behind.
@@ -279,7 +350,7 @@ impl<T> Calls<T> {
     }
 
     pub fn len(&self) -> usize {
-        self.open.len()
+        self.first_attempts.len() + self.open.len()
     }
 
     pub fn is_empty(&self) -> bool {

@@ -81,8 +81,8 @@ fn version(routes: &Routes, key: Key) -> Option<RouteVersion> {
     routes.get(key).map(|route| route.version())
 }
 
-fn outage_id<T>(routes: &Routes, call: &Call<T>) -> Option<OutageId> {
-    Some((routes.span_of(call.key?), Need::of(&call.op)?))
+fn outage_id(routes: &Routes, key: Option<Key>, op: &Op) -> Option<OutageId> {
+    Some((routes.span_of(key?), Need::of(op)?))
 }
 
 impl<T> Calls<T> {
@@ -104,7 +104,7 @@ impl<T> Calls<T> {
 
     /// The call's shard was silent, hung up, or had no leader to offer. `refuser` is the node that said so.
     pub(super) fn note_failure(&mut self, now: Duration, routes: &Routes, refuser: Option<&Addr>, call: &mut Call<T>) {
-        let Some(which @ (span, _)) = outage_id(routes, call) else { return };
+        let Some(which @ (span, _)) = outage_id(routes, call.key, &call.op) else { return };
         let route = version(routes, span.first());
         let outage = self.outages.entry(which).or_insert_with(|| {
             let (is_denied, trial, held, stalled) = Default::default();
@@ -164,11 +164,14 @@ impl<T> Calls<T> {
     }
 
     fn current_outage(&self, now: Duration, routes: &Routes, call: &Call<T>) -> Option<OutageId> {
-        if self.outages.is_empty() {
-            return None;
-        }
-        outage_id(routes, call)
-            .filter(|which| self.outages.get(which).is_some_and(|it| it.is_current(now, routes, which.0)))
+        self.meets_outage(now, routes, &call.op).then(|| outage_id(routes, call.key, &call.op))?
+    }
+
+    /// Whether the owner of this operation's key has an outage that concerns it.
+    pub(super) fn meets_outage(&self, now: Duration, routes: &Routes, op: &Op) -> bool {
+        !self.outages.is_empty()
+            && outage_id(routes, op.key(), op)
+                .is_some_and(|which| self.outages.get(&which).is_some_and(|it| it.is_current(now, routes, which.0)))
     }
 
     /// The call's shard has answered it, or has refused it as only a working shard does.

@@ -90,7 +90,7 @@ impl<T> Calls<T> {
         self.wait_for(now, node, relay, call);
     }
 
-    fn wait_for(&mut self, now: Duration, node: Addr, relay: Relay, mut call: Box<Call<T>>) {
+    pub(super) fn wait_for(&mut self, now: Duration, node: Addr, relay: Relay, mut call: Box<Call<T>>) {
         call.attempt = Some(Attempt { node, sent: now, relay });
         call.was_sent = true;
         self.park(now + SILENCE, call);

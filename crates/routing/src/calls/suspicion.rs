@@ -107,6 +107,9 @@ impl<T> Calls<T> {
     /// Suspects the call's leader, if it has one, and asks about it unless that has just been done.
     pub(super) fn suspect(&mut self, now: Duration, routes: &Routes, call: &Call<T>) -> Option<&mut Suspicion> {
         let (which, key, route) = (call.route_id()?, call.key?, call.route.as_ref()?);
+        if !self.suspicions.contains_key(&which) {
+            self.single_out_asking(call.leader()?);
+        }
         self.suspicions.entry(which).or_insert_with(|| {
             self.last_id += 1;
             let (id, route) = (self.last_id, route.clone());

@@ -8,6 +8,9 @@ use rand::{Rng, rngs::SmallRng};
 /// leader's followers give up on it at about the same time.
 pub(super) const SILENCE: Duration = Duration::from_millis(120);
 
+/// The longest that a request waits for others to share its frame. It is about the time between a busy node's entries.
+pub(super) const MAX_LINGER: Duration = Duration::from_millis(3);
+
 /// The first and the longest pause after "try again".
 pub(super) const BACKOFF: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(100)];
 

@@ -108,12 +108,15 @@ impl World {
     }
 
     pub(super) fn drain_client(&mut self, client: usize) -> Result<(), Failure> {
+        let frames = self.clients[client].frames(self.now);
         let ((by_client, in_order), due) =
             (&mut self.client_ticks, self.clients[client].next_tick().unwrap_or(Duration::MAX));
         in_order.remove(&(std::mem::replace(&mut by_client[client], due), client));
         in_order.insert((due, client));
-        for (to, request) in self.clients[client].requests().collect::<Vec<_>>() {
-            self.send(Party::Client(client), Party::Node(Party::node_at(&to)), Message::Request(request));
+        for (to, requests) in frames {
+            for request in requests {
+                self.send(Party::Client(client), Party::Node(Party::node_at(&to)), Message::Request(request));
+            }
         }
         for (call, reply) in self.clients[client].replies().collect::<Vec<_>>() {
             self.trace(|| format!("c{client} hears #{call}: {reply:?}"));
