@@ -28,6 +28,11 @@ pub(crate) struct PendingRequest {
 }
 
 impl PendingRequest {
+    pub fn new(caller: Caller, token: TokenId, claim: Option<Claim>, op: Op, relay: Relay, arrival: Duration) -> Self {
+        let (deadline, absence) = (arrival + PENDING_TIMEOUT, Absence::default());
+        PendingRequest { caller, token, claim, op, relay, deadline, checked: None, absence, findings: None }
+    }
+
     pub fn arrival(&self) -> Duration {
         self.deadline - PENDING_TIMEOUT
     }

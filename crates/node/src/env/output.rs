@@ -53,6 +53,11 @@ impl Output {
         self.messages.entry(to.clone()).or_default().extend(messages);
     }
 
+    /// Makes room for so many answers to this client.
+    pub fn expect_answers(&mut self, client: ClientId, token: TokenId, count: usize) {
+        self.frame(client, token).reserve(count);
+    }
+
     #[inline]
     fn frame(&mut self, client: ClientId, token: TokenId) -> &mut Vec<Response> {
         if self.frames.get(self.last_frame).is_none_or(|frame| (frame.client, frame.token) != (client, token)) {

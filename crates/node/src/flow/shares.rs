@@ -13,8 +13,14 @@ pub(crate) struct Shares(BTreeMap<TokenId, Share>);
 impl Shares {
     /// Takes one place, unless none is free or the token is beyond its share. `taken` counts all tokens' places.
     pub fn claim(&mut self, token: TokenId, taken: usize, limit: usize) -> Option<Claim> {
+        let (share, room) = self.room(token, taken, limit);
+        (room > 0).then(|| share.claim(1))
+    }
+
+    /// The token's share, and how many more places it may claim of that.
+    pub fn room(&mut self, token: TokenId, taken: usize, limit: usize) -> (&Share, usize) {
         let free = Share::capacity_for(limit).saturating_sub(taken);
         let share = self.0.entry(token).or_default();
-        (free > 0 && share.is_within(free)).then(|| share.claim(1))
+        (share, share.room(free))
     }
 }

@@ -9,10 +9,10 @@ use placement::{MoveProposal, Rebalancer, ScaleAction, Scaler, ShardLoad, Siblin
 use routing::Target;
 #[expect(clippy::disallowed_types, reason = "among the recent reads, a collision only overwrites one slot")]
 use rustc_hash::FxBuildHasher;
-use wire::{Answer, Op, PeerOp};
+use wire::{Answer, PeerOp};
 
 use crate::{
-    context::{LeaderRpc, PendingRequest, Placing},
+    context::{LeaderRpc, Placing},
     env::{Env, output::Caller},
     group::Group,
     handoff::{giver::Giver, planner::Planner},
@@ -51,11 +51,8 @@ impl Placement {
 
     /// Every attempt at a read carries the same id, unless it took a detour, which a first attempt seldom does.
     /// What a gateway relays comes through the overlay, and is a first attempt.
-    pub fn count_read(&mut self, key: Key, request: &PendingRequest) {
-        let is_relayed = matches!(request.caller, Caller::Node(..)) && !matches!(request.op, Op::Peer(_));
-        if !is_relayed {
-            self.load.count_read(key, FxBuildHasher.hash_one(&request.caller));
-        }
+    pub fn count_read(&mut self, key: Key, caller: &Caller) {
+        self.load.count_read(key, FxBuildHasher.hash_one(caller));
     }
 
     /// The answer to a sibling that is considering a merge.

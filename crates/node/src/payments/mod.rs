@@ -1,5 +1,6 @@
 //! A payment's way into its shard's log.
 
+pub(crate) mod bundle;
 pub(crate) mod payees;
 pub(crate) mod proposals;
 pub(crate) mod refunds;

@@ -6,8 +6,9 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use ledger::{AccountId, Collected, Command, Shard, Terms, Timestamp, Transfer};
+use ledger::{Absence, AccountId, Collected, Command, Shard, Terms, Timestamp, Transfer};
 
+use super::bundle::{Bundle, Call, Pay, Read};
 use crate::{
     context::PendingRequest,
     env::{Env, wal::encode},
@@ -28,6 +29,8 @@ const CHANGES_PER_COMMAND: u64 = 6;
 /// Who is told the result of a command.
 pub(crate) enum Waiter {
     Caller(PendingRequest),
+    /// The callers of several commands in a row.
+    Payers(Bundle<Pay>),
     /// This leader's own step of a handoff. The giver reads the result from the shard's state.
     Step,
     /// `Archiving` counts these two kinds, to limit how many are outstanding.
@@ -44,20 +47,49 @@ pub(crate) enum Waiter {
     Nobody,
 }
 
+impl Waiter {
+    /// How many commands it waits for.
+    pub fn commands(&self) -> usize {
+        if let Waiter::Payers(payments) = self { payments.calls.len() } else { 1 }
+    }
+
+    fn payments(&self) -> impl Iterator<Item = (Transfer, &Terms)> {
+        let (single, bundled) = match self {
+            Waiter::Caller(request) => (request.op.payment(), &[][..]),
+            Waiter::Payers(payments) => (None, &payments.calls[..]),
+            _ => (None, &[][..]),
+        };
+        single.into_iter().chain(bundled.iter().map(|call| (call.ask.transfer, Terms::NONE)))
+    }
+}
+
+/// The reads that are attached to one entry.
+#[derive(Default)]
+pub(crate) struct Reads {
+    pub bundles: Vec<Bundle<Read>>,
+    pub singles: Vec<(AccountId, PendingRequest)>,
+    len: usize,
+}
+
+/// [`Waiter::Payers`] has no command of its own, since its commands are made from its calls.
+type Queued = (Option<Command>, Waiter);
+
 pub(crate) struct Proposal {
     index: u64,
     proposed: Duration,
-    /// One waiter for each command in the entry, in order.
+    /// The waiters of the entry's commands, in order.
     pub waiters: Vec<Waiter>,
-    pub reads: Vec<(AccountId, PendingRequest)>,
+    pub reads: Reads,
 }
 
 #[derive(Default)]
 pub(crate) struct Proposals {
     /// Handoff steps have priority over other commands, because a split is what relieves an overloaded shard.
-    steps: VecDeque<(Command, Waiter)>,
-    commands: VecDeque<(Command, Waiter)>,
-    reads: Vec<(AccountId, PendingRequest)>,
+    steps: VecDeque<Queued>,
+    commands: VecDeque<Queued>,
+    /// How many commands those two queues stand for.
+    queued: usize,
+    reads: Reads,
     /// Accounts with holds that were due by that time.
     expired: Option<(Vec<AccountId>, Timestamp)>,
     /// The earliest deadline of any queued command or read. None if nothing is queued.
@@ -82,21 +114,41 @@ impl Proposals {
         self.due = Some(self.due.map_or(due, |other| other.min(due)));
         self.own_steps += u64::from(matches!(waiter, Waiter::Step));
         let queue = if matches!(command, Command::Handoff(_)) { &mut self.steps } else { &mut self.commands };
-        queue.push_back((command, waiter));
+        queue.push_back((Some(command), waiter));
+        self.queued += 1;
         self.len += 1;
+    }
+
+    pub fn push_payments(&mut self, payments: Bundle<Pay>) {
+        if !payments.calls.is_empty() {
+            self.due = Some(Duration::ZERO);
+            self.queued += payments.calls.len();
+            self.len += payments.calls.len();
+            self.commands.push_back((None, Waiter::Payers(payments)));
+        }
+    }
+
+    pub fn push_reads(&mut self, reads: Bundle<Read>) {
+        self.count_reads(reads.calls.len());
+        self.reads.bundles.push(reads);
     }
 
     /// Makes the next entry due now, if it would otherwise wait and any of its commands has become urgent.
     pub fn hasten_if(&mut self, is_urgent: impl Fn(&Command) -> bool) {
-        if self.due > Some(Duration::ZERO) && self.commands.iter().any(|(command, _)| is_urgent(command)) {
+        if self.due > Some(Duration::ZERO) && self.commands.iter().flat_map(|(command, _)| command).any(is_urgent) {
             self.due = Some(Duration::ZERO);
         }
     }
 
     pub fn read(&mut self, account: AccountId, request: PendingRequest) {
-        self.reads.push((account, request));
+        self.count_reads(1);
+        self.reads.singles.push((account, request));
+    }
+
+    fn count_reads(&mut self, count: usize) {
         self.due = Some(Duration::ZERO);
-        self.len += 1;
+        self.reads.len += count;
+        self.len += count;
     }
 
     pub fn expire_holds(&mut self, accounts: Vec<AccountId>, passed: Timestamp) {
@@ -109,12 +161,21 @@ impl Proposals {
         let mut withdrawn = Vec::new();
         for (command, waiter) in std::mem::take(&mut self.commands) {
             match waiter {
-                Waiter::Caller(request) if is_dated(&command, &request, shard) => withdrawn.push(request),
+                Waiter::Caller(request) if command.as_ref().is_some_and(|it| is_dated(it, &request, shard)) => {
+                    withdrawn.push(request)
+                }
+                Waiter::Payers(mut payments) => {
+                    payments.retain(&mut withdrawn, |Pay { transfer, .. }| {
+                        !shard.is_new(transfer.from, transfer.id, Absence::default())
+                    });
+                    self.commands.extend((!payments.calls.is_empty()).then_some((None, Waiter::Payers(payments))));
+                }
                 waiter => self.commands.push_back((command, waiter)),
             }
         }
+        self.queued -= withdrawn.len();
         self.len -= withdrawn.len();
-        self.due.take_if(|_| self.commands.is_empty() && self.steps.is_empty() && self.reads.is_empty());
+        self.due.take_if(|_| self.commands.is_empty() && self.steps.is_empty() && self.reads.len == 0);
         withdrawn
     }
 
@@ -122,7 +183,7 @@ impl Proposals {
     pub fn payments(&self) -> impl Iterator<Item = (Transfer, &Terms)> {
         let proposed = self.in_flight.iter().flat_map(|proposal| &proposal.waiters);
         let waiters = proposed.chain(self.commands.iter().map(|(_, waiter)| waiter));
-        waiters.filter_map(|waiter| if let Waiter::Caller(request) = waiter { request.op.payment() } else { None })
+        waiters.flat_map(Waiter::payments)
     }
 
     /// This leader's own steps that are not applied yet.
@@ -158,16 +219,16 @@ impl Proposals {
             self.copy.spend(accounts.len() as u64 * CHANGES_PER_COMMAND);
             let index = group.consensus.propose(&encode(&Batch { at, commands: vec![Command::ExpireHolds(accounts)] }));
             let (proposed, waiters) = (env.now, vec![Waiter::Expiry]);
-            self.in_flight.push_back(Proposal { index, proposed, waiters, reads: Vec::new() });
+            self.in_flight.push_back(Proposal { index, proposed, waiters, reads: Reads::default() });
         }
         // In a tie, `withdraw_dated` has left only commands that make no use of their entry's date.
         let at = if clock.is_tied() { Some(clock.time(env.now)) } else { clock.latest_time(env.now) };
         let (Some(due), Some(at)) = (self.due, at) else { return };
-        let is_held_back = limit == 0 && self.steps.is_empty() && self.reads.is_empty();
+        let is_held_back = limit == 0 && self.steps.is_empty() && self.reads.len == 0;
         if is_held_back || self.in_flight.len() >= MAX_IN_FLIGHT || !group.consensus.can_propose() {
             return;
         }
-        let may_linger = self.steps.is_empty() && self.commands.len() < env.config.limits.batch_commands;
+        let may_linger = self.steps.is_empty() && self.queued < env.config.limits.batch_commands;
         if may_linger && !env.is_due(batch_timer.next(env.now).max(due)) {
             return;
         }
@@ -181,26 +242,12 @@ impl Proposals {
         }
         // Anything queued may have been caused after another shard took this cut, so the cut goes first.
         if std::mem::replace(&mut self.cut, latest_cut) < latest_cut {
-            self.commands.push_front((Command::Cut(latest_cut), Waiter::Nobody));
+            self.commands.push_front((Some(Command::Cut(latest_cut)), Waiter::Nobody));
+            self.queued += 1;
             self.len += 1;
             ahead += 1;
         }
-        let room = self.commands.len().min(limit);
-        let (mut commands, mut waiters, mut work) = (Vec::with_capacity(room), Vec::with_capacity(room), 0);
-        while let Some((command, waiter)) = self.commands.pop_front_if(|_| commands.len() < ahead || work < limit) {
-            work += match &command {
-                Command::Deliver(delivery) => 1 + delivery.receipts.len(),
-                Command::PayWith { instruction, .. } => 1 + instruction.terms.fees.len(),
-                Command::Archived(_, Collected { spans, .. }) | Command::Forget(spans) => {
-                    spans.iter().map(|span| (span.end - span.start) as usize).sum()
-                }
-                Command::TimeHolds(timings) => timings.len(),
-                Command::Cut(_) | Command::Handoff(_) => 0,
-                _ => 1,
-            };
-            commands.push(command);
-            waiters.push(waiter);
-        }
+        let (commands, waiters, work) = self.take_commands(ahead, limit);
         let index = group.consensus.propose(&encode(&Batch { at, commands }));
         self.in_flight.push_back(Proposal {
             index,
@@ -217,6 +264,30 @@ impl Proposals {
         }
     }
 
+    /// Takes the first `ahead` commands, and more until they come to `limit`. Returns them, their waiters and their work.
+    fn take_commands(&mut self, ahead: usize, limit: usize) -> (Vec<Command>, Vec<Waiter>, usize) {
+        let (mut commands, mut waiters, mut work) = (Vec::with_capacity(self.queued.min(ahead + limit)), Vec::new(), 0);
+        while let Some((command, mut waiter)) = self.commands.pop_front_if(|_| commands.len() < ahead || work < limit) {
+            if let Waiter::Payers(payments) = &mut waiter {
+                if payments.calls.len() > limit - work {
+                    self.commands.push_front((None, Waiter::Payers(payments.split_off(limit - work))));
+                }
+                work += payments.calls.len();
+                let pay = |&Call { ask: Pay { transfer, payee }, .. }| Command::Pay {
+                    transfer,
+                    payee,
+                    absence: Absence::default(),
+                };
+                commands.extend(payments.calls.iter().map(pay));
+            }
+            work += command.as_ref().map_or(0, work_of);
+            commands.extend(command);
+            waiters.push(waiter);
+        }
+        self.queued -= commands.len();
+        (commands, waiters, work)
+    }
+
     /// Takes the proposal for the entry just applied. Every batch that a `Leader` applies is its own, since it is
     /// created only after an entry of its term has been applied.
     pub fn applied(&mut self, index: u64, batch_timer: &mut BatchTimer, env: &mut Env) -> Proposal {
@@ -225,7 +296,7 @@ impl Proposals {
         batch_timer.committed(env.now - proposal.proposed);
         env.profiler.committed(env.now - proposal.proposed);
         self.own_steps -= proposal.waiters.iter().filter(|waiter| matches!(waiter, Waiter::Step)).count() as u64;
-        self.len -= proposal.waiters.len() + proposal.reads.len();
+        self.len -= proposal.waiters.iter().map(Waiter::commands).sum::<usize>() + proposal.reads.len;
         proposal
     }
 
@@ -236,12 +307,33 @@ impl Proposals {
             waiters: self.steps.into_iter().chain(self.commands).map(|(_, waiter)| waiter).collect(),
             reads: self.reads,
         };
-        self.in_flight.into_iter().chain([queued]).flat_map(|Proposal { waiters, reads, .. }| {
-            let callers = waiters
-                .into_iter()
-                .filter_map(|waiter| if let Waiter::Caller(request) = waiter { Some(request) } else { None });
-            callers.chain(reads.into_iter().map(|(_, request)| request))
-        })
+        let mut requests = Vec::new();
+        for Proposal { waiters, reads, .. } in self.in_flight.into_iter().chain([queued]) {
+            for waiter in waiters {
+                match waiter {
+                    Waiter::Caller(request) => requests.push(request),
+                    Waiter::Payers(payments) => requests.extend(payments.into_requests()),
+                    _ => {}
+                }
+            }
+            requests.extend(reads.bundles.into_iter().flat_map(Bundle::into_requests));
+            requests.extend(reads.singles.into_iter().map(|(_, request)| request));
+        }
+        requests.into_iter()
+    }
+}
+
+/// About how long a command takes to apply, in payments.
+fn work_of(command: &Command) -> usize {
+    match command {
+        Command::Deliver(delivery) => 1 + delivery.receipts.len(),
+        Command::PayWith { instruction, .. } => 1 + instruction.terms.fees.len(),
+        Command::Archived(_, Collected { spans, .. }) | Command::Forget(spans) => {
+            spans.iter().map(|span| (span.end - span.start) as usize).sum()
+        }
+        Command::TimeHolds(timings) => timings.len(),
+        Command::Cut(_) | Command::Handoff(_) => 0,
+        _ => 1,
     }
 }
 

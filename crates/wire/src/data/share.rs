@@ -65,6 +65,11 @@ impl Share {
         self.held() <= Share::max_held(free)
     }
 
+    /// How much more the token may take, a unit at a time, while so much is free.
+    pub fn room(&self, free: usize) -> usize {
+        Share::max_held(free).checked_sub(self.held()).map_or(0, |spare| free.min(spare / (HELD_PER_FREE + 1) + 1))
+    }
+
     pub fn claim(&self, amount: usize) -> Claim {
         self.0.fetch_add(amount, Relaxed);
         Claim { held: self.0.clone(), amount }
@@ -78,6 +83,20 @@ pub struct Claim {
     amount: usize,
 }
 
+impl Claim {
+    pub fn grow_to(&mut self, amount: usize) {
+        if amount > self.amount {
+            self.held.fetch_add(amount - std::mem::replace(&mut self.amount, amount), Relaxed);
+        }
+    }
+
+    /// Moves a part of it into a claim of its own.
+    pub fn split_off(&mut self, amount: usize) -> Claim {
+        self.amount -= amount;
+        Claim { held: self.held.clone(), amount }
+    }
+}
+
 impl Drop for Claim {
     fn drop(&mut self) {
         self.held.fetch_sub(self.amount, Relaxed);
@@ -89,6 +108,20 @@ mod tests {
     use std::collections::VecDeque;
 
     use super::*;
+
+    #[test]
+    fn the_room_is_what_a_token_would_get_by_asking_for_one_place_at_a_time() {
+        for (held, free) in (0..200).flat_map(|held| (0..40).map(move |free| (held, free))) {
+            let share = Share::default();
+            let (mut claim, room, mut taken) = (share.claim(held), share.room(free), 0);
+            while taken < free && share.is_within(free - taken) {
+                taken += 1;
+                claim.grow_to(held + taken);
+            }
+            drop(claim.split_off(held));
+            assert_eq!((room, share.held()), (taken, taken));
+        }
+    }
 
     #[test]
     fn one_token_gets_nearly_all_and_a_latecomer_then_gets_as_much_as_it() {

@@ -3,6 +3,7 @@
 use ledger::{AccountId, Applied, Cut, Giving, Outcome, Prefix, Query, Refusal, Transfer};
 use wire::{Answer, DataOp, Note, Op, PeerOp, Stage, Unavailable};
 
+use super::bundles::answer_reads;
 use crate::{
     context::{Context, LongRead, PendingRequest},
     env::Env,
@@ -19,8 +20,14 @@ impl Leader {
     pub fn applied(&mut self, results: Vec<Result<Applied, Refusal>>, group: &mut Group, cx: &mut Context) {
         let has_credited = results.iter().any(|result| matches!(result, Ok(Applied::Delivered(_))));
         let proposal = self.proposals.applied(group.applied.index, &mut cx.batch_timer, &mut cx.env);
-        assert_eq!(proposal.waiters.len(), results.len());
-        for (waiter, result) in proposal.waiters.into_iter().zip(results) {
+        assert_eq!(proposal.waiters.iter().map(Waiter::commands).sum::<usize>(), results.len());
+        let mut results = results.into_iter();
+        for waiter in proposal.waiters {
+            if let Waiter::Payers(payments) = waiter {
+                self.answer_payments(payments, &mut results, group, cx);
+                continue;
+            }
+            let result = results.next().expect("a command has no result");
             match waiter {
                 Waiter::Mark => self.archiving.write_marked_file(&group.shard, &mut cx.env),
                 Waiter::Expiry => self.expiry.applied(),
@@ -50,7 +57,8 @@ impl Leader {
                 }
             }
         }
-        proposal.reads.into_iter().for_each(|(account, request)| answer_read(account, request, group, cx));
+        proposal.reads.bundles.into_iter().for_each(|reads| answer_reads(reads, group, cx));
+        proposal.reads.singles.into_iter().for_each(|(account, request)| answer_read(account, request, group, cx));
         self.review_awaited_credits(has_credited, group, cx);
     }
 
@@ -74,7 +82,7 @@ impl Leader {
 }
 
 /// Turns the result of a command into its caller's answer.
-fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Group, cx: &mut Context) {
+pub(super) fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Group, cx: &mut Context) {
     let answer = match (result, &request.op) {
         (Ok(Applied::Paid { outcome, replayed }), _) => {
             cx.load.record_payment(cx.callers_wait() + (cx.env.now - request.arrival()));

@@ -83,7 +83,7 @@ impl Leader {
     }
 
     /// Why a transfer must be tried again later. A repeat never must: it adds no receipt and no history.
-    fn reason_to_defer(
+    pub(super) fn reason_to_defer(
         &mut self,
         transfer: Transfer,
         terms: &Terms,

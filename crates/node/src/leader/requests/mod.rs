@@ -4,10 +4,12 @@
 //! moment that it is applied. A leader that has been deposed without knowing it can commit nothing, so it can answer
 //! nothing. What is said without an entry is "try again", "go on", or a fact that stays true once it is.
 //!
-//! `data`, `admin` and `peer` each take the requests of one audience, and `answers` answers them all.
+//! `data`, `admin` and `peer` each take the requests of one audience, and `answers` answers them all. `bundles` does both for
+//! plain payments and reads.
 
 mod admin;
 mod answers;
+mod bundles;
 mod data;
 mod peer;
 
@@ -17,7 +19,7 @@ use wire::{Answer, Op, Unavailable};
 use super::Leader;
 use crate::{
     context::{Context, PendingRequest},
-    env::Env,
+    env::{Env, output::Caller},
     group::Group,
     payments::proposals::Waiter,
 };
@@ -25,9 +27,7 @@ use crate::{
 impl Leader {
     /// Takes a request that the routes say this shard owns. Ownership is checked for real when the entry is applied.
     pub fn take(&mut self, request: PendingRequest, group: &mut Group, cx: &mut Context) {
-        // Only a founder's groups are ever short of voters: a replacement is promoted before any leaves.
-        let is_short = group.consensus.roster().voters.len() < cx.env.cluster_config().replicas.into();
-        if let Some(reason) = self.objection(group).or(is_short.then_some(Unavailable::TooFewNodes)) {
+        if let Some(reason) = self.reason_to_refuse(group, &cx.env) {
             return cx.env.output.answer(request.caller, Answer::Retry(reason));
         }
         match request.op {
@@ -35,6 +35,13 @@ impl Leader {
             Op::Admin(_) => self.take_admin(request, group, cx),
             Op::Peer(_) => self.take_peer(request, group, cx),
         }
+    }
+
+    /// Why it can take no request just now.
+    pub fn reason_to_refuse(&self, group: &Group, env: &Env) -> Option<Unavailable> {
+        // Only a founder's groups are ever short of voters: a replacement is promoted before any leaves.
+        let is_short = group.consensus.roster().voters.len() < env.cluster_config().replicas.into();
+        self.objection(group).or(is_short.then_some(Unavailable::TooFewNodes))
     }
 
     /// An `Err` is an answer that needs no entry.
@@ -47,7 +54,10 @@ impl Leader {
 
     /// Has the account read when the next entry is applied.
     fn read(&mut self, account: AccountId, request: PendingRequest) {
-        self.placement.count_read(account.key(), &request);
+        let is_relayed = matches!(request.caller, Caller::Node(..)) && !matches!(request.op, Op::Peer(_));
+        if !is_relayed {
+            self.placement.count_read(account.key(), &request.caller);
+        }
         self.proposals.read(account, request);
     }
 }

@@ -2,15 +2,9 @@
 //!
 //! **Invariant:** a node holds a bounded number of requests, and one that it refuses has changed nothing.
 
-use ledger::Absence;
 use wire::{Answer, Op, Relay, Request, TokenId};
 
-use crate::{
-    Node,
-    context::{PENDING_TIMEOUT, PendingRequest},
-    env::output::Caller,
-    node::timeouts::OVERLOAD_DURATION,
-};
+use crate::{Node, context::PendingRequest, env::output::Caller, node::timeouts::OVERLOAD_DURATION};
 
 /// Who has sent a request, and whether it may be passed on.
 pub(super) struct Sender {
@@ -65,17 +59,6 @@ impl Node {
             }
         };
         self.waiting.open += 1;
-        let (deadline, absence) = (now + PENDING_TIMEOUT, Absence::default());
-        self.dispatch(PendingRequest {
-            caller,
-            token,
-            claim,
-            op,
-            relay,
-            deadline,
-            checked: None,
-            absence,
-            findings: None,
-        });
+        self.dispatch(PendingRequest::new(caller, token, claim, op, relay, now));
     }
 }

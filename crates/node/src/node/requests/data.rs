@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     Node,
-    context::{LongRead, PendingRequest, View, network},
+    context::{Context, LongRead, PendingRequest, View, network},
 };
 
 impl Node {
@@ -37,7 +37,7 @@ impl Node {
         };
         // A retry that the archive answers needs neither its payee nor the log, so a flood of them costs little.
         if let Some((Transfer { from: payer, id, .. }, _)) = request.op.payment()
-            && id.date() < self.cx.clock.time(self.cx.env.now).minus(self.cx.env.config.limits.retry_window)
+            && is_late(&self.cx)(id)
             && group.shard.needs_look_up(payer, id, request.absence)
         {
             return self.cx.search(Query::Outcome { payer, id }, request, &group.shard);
@@ -50,6 +50,12 @@ impl Node {
             None => self.hand_to_leader(group.id, request),
         }
     }
+}
+
+/// Tells whether an id is older than the retry window.
+pub(super) fn is_late(cx: &Context) -> impl Fn(TransferId) -> bool + use<> {
+    let window_began = cx.clock.time(cx.env.now).minus(cx.env.config.limits.retry_window);
+    move |id| id.date() < window_began
 }
 
 /// Why the operation could never succeed.

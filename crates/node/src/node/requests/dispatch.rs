@@ -81,9 +81,7 @@ impl Node {
     }
 
     pub(super) fn hand_to_leader(&mut self, group: GroupId, request: PendingRequest) {
-        let Some(Replica { leader: Some(leader), group, .. }) = self.replicas.leader_mut(group) else {
-            unreachable!("a request was handed to a group that this node does not lead")
-        };
+        let (leader, group) = self.replicas.leading(group);
         leader.take(request, group, &mut self.cx);
     }
 

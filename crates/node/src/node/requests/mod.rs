@@ -5,6 +5,7 @@
 
 mod admin;
 mod admission;
+mod bundles;
 mod data;
 mod dispatch;
 mod peer;

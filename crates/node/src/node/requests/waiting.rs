@@ -5,15 +5,19 @@ use std::time::Duration;
 use ledger::Query;
 use wire::{Answer, Claim, DataOp, Op, PeerOp, TokenId, Unavailable};
 
+use super::bundles::Arrivals;
 use crate::{
     context::PendingRequest,
     env::{Env, output::Caller},
     flow::{shares::Shares, waits::Wait},
     node::timeouts::RELAY_ANSWER_INTERVAL,
+    payments::bundle::{Pay, Read},
 };
 
 #[derive(Default)]
 pub(crate) struct Waiting {
+    pub(super) payments: Arrivals<Pay>,
+    pub(super) reads: Arrivals<Read>,
     /// Requests that have nowhere to go just now.
     pub(super) requests: Vec<(PendingRequest, Option<Wait>)>,
     /// Requests that have been passed on to another node.
@@ -23,7 +27,7 @@ pub(crate) struct Waiting {
     next_answers: Duration,
     /// Roughly how many requests the whole node holds unanswered. The node's own calls do not count.
     pub(super) open: usize,
-    shares: Shares,
+    pub(super) shares: Shares,
     /// The shares of the look-ups that other nodes ask for.
     look_ups: Shares,
 }

@@ -83,15 +83,24 @@ impl Payees {
     /// Takes this turn's checks, each with its account's currency if this node knows that.
     pub fn take_unchecked(&mut self, groups: &impl Groups) -> Zip<IntoIter<Check>, IntoIter<Option<Currency>>> {
         let checks = std::mem::take(&mut self.unchecked);
-        self.cache.prefetch(checks.iter().map(|&(account, _)| account));
-        let mut known = Vec::from_iter(checks.iter().map(|&(account, _)| self.cache.get(account)));
-        let uncached = checks.iter().zip(&known).filter(|(_, cached)| cached.is_none());
-        let uncached = Vec::from_iter(uncached.map(|(&(account, _), _)| account));
+        let known = self.known(&Vec::from_iter(checks.iter().map(|&(account, _)| account)), groups);
+        checks.into_iter().zip(known)
+    }
+
+    /// The currency of each account, if this node has it in its cache or in a replica.
+    pub fn known(&mut self, accounts: &[AccountId], groups: &impl Groups) -> Vec<Option<Currency>> {
+        self.cache.prefetch(accounts.iter().copied());
+        let mut known = Vec::from_iter(accounts.iter().map(|&account| self.cache.get(account)));
+        let uncached = accounts.iter().zip(&known).filter(|(_, cached)| cached.is_none());
+        let uncached = Vec::from_iter(uncached.map(|(&account, _)| account));
+        if uncached.is_empty() {
+            return known;
+        }
         let mut held = currencies_held_here(&uncached, groups).into_iter();
-        for (&(account, _), currency) in checks.iter().zip(&mut known).filter(|(_, cached)| cached.is_none()) {
+        for (&account, currency) in accounts.iter().zip(&mut known).filter(|(_, cached)| cached.is_none()) {
             *currency = held.next().flatten().or_else(|| self.deduce_reserve(account, groups));
         }
-        checks.into_iter().zip(known)
+        known
     }
 
     /// Asks each owner one question.

@@ -18,6 +18,7 @@ use crate::{
     consensus::Consensus,
     flow::budget::Job,
     group::{Group, Groups},
+    leader::Leader,
 };
 
 #[derive(Default)]
@@ -74,6 +75,14 @@ impl Replicas {
     /// If there are two, the one that leads or knows a leader is chosen.
     pub fn of(&self, group: GroupId) -> Option<&Replica> {
         self.all_of(group).max_by_key(|replica| (replica.leader.is_some(), replica.group.consensus.leader().is_some()))
+    }
+
+    /// The node must lead this group.
+    pub fn leading(&mut self, group: GroupId) -> (&mut Leader, &mut Group) {
+        let Some(Replica { leader: Some(leader), group, .. }) = self.leader_mut(group) else {
+            unreachable!("a request was handed to a group that this node does not lead")
+        };
+        (leader, group)
     }
 
     pub fn leader_mut(&mut self, group: GroupId) -> Option<&mut Replica> {

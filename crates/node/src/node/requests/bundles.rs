@@ -1,0 +1,139 @@
+//! Admits a client's frame. Its plain payments and reads join [bundles](crate::payments::bundle), which go to their leaders in the
+//! next turn. Any other request is admitted by itself.
+
+use ledger::{Key, Payee, Prefix};
+use wire::{DataOp, Op, Request, TokenId};
+
+use super::data::is_late;
+use crate::{
+    ClientId, Node,
+    context::{Context, PendingRequest},
+    env::output::Caller,
+    group::Group,
+    payments::bundle::{Bundle, Call, Origin, Pay, Read},
+    replica::{Replica, set::Replicas},
+};
+
+/// A call joins one of the latest so many bundles, or begins another. Few nodes lead more shards than this.
+const MAX_OPEN_BUNDLES: usize = 8;
+
+/// The bundles of one kind that have been admitted since the last turn.
+pub(super) struct Arrivals<A>(Vec<Bundle<A>>);
+
+impl<A> Default for Arrivals<A> {
+    fn default() -> Self {
+        Arrivals(Vec::new())
+    }
+}
+
+impl<A> Arrivals<A> {
+    /// The place of the first bundle that a call may still join.
+    fn first_open(&self) -> usize {
+        self.0.len().saturating_sub(MAX_OPEN_BUNDLES)
+    }
+
+    fn add(&mut self, token: TokenId, key: Key, call: Call<A>, begin: impl FnOnce(Key) -> (Prefix, Origin)) {
+        let mut open = self.0.iter_mut().rev().take(MAX_OPEN_BUNDLES);
+        match open.find(|bundle| bundle.origin.token == token && bundle.span.contains(key)) {
+            Some(bundle) => bundle.calls.push(call),
+            None => {
+                let (span, origin) = begin(key);
+                self.0.push(Bundle { span, origin, calls: vec![call] })
+            }
+        }
+    }
+
+    /// Gives each call in these bundles its place in its token's share.
+    fn claim_from(&mut self, first: usize) {
+        self.0[first..].iter_mut().for_each(|bundle| bundle.origin.claim.grow_to(bundle.calls.len()));
+    }
+}
+
+impl Node {
+    pub(crate) fn admit_frame(&mut self, client: ClientId, mut requests: Vec<Request>) {
+        // Only another node's HTTP port sends frames for several tokens.
+        if requests.windows(2).any(|pair| pair[0].token != pair[1].token) {
+            requests.sort_by_key(|request| request.token);
+        }
+        let mut requests = requests.into_iter();
+        while let Some(&Request { token, .. }) = requests.as_slice().first() {
+            let count = requests.as_slice().partition_point(|request| request.token == token);
+            for request in self.bundle(client, token, requests.by_ref().take(count)) {
+                self.admit(Caller::Client(client, token, request.id), request);
+            }
+        }
+    }
+
+    /// Returns the requests that have joined no bundle.
+    fn bundle(&mut self, client: ClientId, token: TokenId, requests: impl Iterator<Item = Request>) -> Vec<Request> {
+        if self.tokens.is_revoked(token) || self.cx.env.cluster_config.is_none() {
+            return requests.collect();
+        }
+        let (Context { env, hints, .. }, waiting) = (&self.cx, &mut self.waiting);
+        let (share, room) = waiting.shares.room(token, waiting.open, env.config.limits.open_requests);
+        let begin = |key| (hints.routes().span_of(key), Origin { token, arrival: env.now, claim: share.claim(0) });
+        let (payments, reads) = (&mut waiting.payments, &mut waiting.reads);
+        let (first_open, mut taken, mut others) = ([payments.first_open(), reads.first_open()], 0, Vec::new());
+        for request in requests {
+            let Request { id, relay, .. } = request;
+            match request.op {
+                Op::Data(DataOp::Pay(transfer)) if taken < room && transfer.validate().is_ok() => {
+                    let ask = Pay { transfer, payee: Payee::Unchecked };
+                    payments.add(token, transfer.from.key(), Call { client, id, relay, ask }, begin)
+                }
+                Op::Data(DataOp::Read(account)) if taken < room => {
+                    reads.add(token, account.key(), Call { client, id, relay, ask: Read(account) }, begin)
+                }
+                _ => {
+                    others.push(request);
+                    continue;
+                }
+            }
+            taken += 1;
+        }
+        payments.claim_from(first_open[0]);
+        reads.claim_from(first_open[1]);
+        waiting.open += taken;
+        others
+    }
+
+    /// Hands each new bundle to its leader. What that cannot take as it is, is dispatched singly.
+    pub(crate) fn dispatch_bundles(&mut self) {
+        let mut singles = Vec::new();
+        for payments in std::mem::take(&mut self.waiting.payments.0) {
+            self.dispatch_payments(payments, &mut singles);
+        }
+        for reads in self.waiting.reads.0.drain(..) {
+            match serving_all(reads.span, &self.replicas, &self.cx) {
+                Some(&Group { id, .. }) => self.replicas.leading(id).0.take_reads(reads),
+                None => singles.extend(reads.into_requests()),
+            }
+        }
+        singles.into_iter().for_each(|request| self.dispatch(request));
+    }
+
+    fn dispatch_payments(&mut self, mut payments: Bundle<Pay>, singles: &mut Vec<PendingRequest>) {
+        let Some(group) = serving_all(payments.span, &self.replicas, &self.cx) else {
+            return singles.extend(payments.into_requests());
+        };
+        let is_elsewhere = |payee: &ledger::AccountId| !group.shard.serves(payee.key());
+        let payees = Vec::from_iter(payments.calls.iter().map(|call| call.ask.transfer.to).filter(is_elsewhere));
+        let (mut currencies, is_late) = (self.payees.known(&payees, &self.replicas).into_iter(), is_late(&self.cx));
+        payments.retain(singles, |Pay { transfer, payee }| {
+            if is_elsewhere(&transfer.to) {
+                let Some(currency) = currencies.next().flatten() else { return false };
+                *payee = Payee::Holds(currency);
+            }
+            !is_late(transfer.id)
+        });
+        let (leader, group) = self.replicas.leading(group.id);
+        leader.take_payments(payments, singles, group, &self.cx);
+    }
+}
+
+/// The group that serves every key of this span, if this node leads it and it takes requests.
+fn serving_all<'a>(span: Prefix, replicas: &'a Replicas, cx: &Context) -> Option<&'a Group> {
+    let Replica { leader, group, .. } = replicas.of(cx.hints.owner(span.first())?)?;
+    let takes_requests = leader.as_ref()?.reason_to_refuse(group, &cx.env).is_none() && cx.lease.is_held();
+    (takes_requests && group.shard.served()?.covers(span)).then_some(group)
+}

@@ -1,0 +1,101 @@
+//! Plain payments, or reads, that pass through a node together.
+//!
+//! A *bundle* holds those that one token's clients have sent for one shard in one turn. It is admitted, dispatched, proposed and
+//! answered as a whole, and a lone call is a bundle of one.
+//!
+//! **Invariant:** a call in a bundle gets no answer but the result of its entry. For anything else it is *singled out*: it becomes a
+//! [`PendingRequest`], which keeps its arrival and its place in its token's share. So no rule for a refusal is repeated here.
+
+use std::time::Duration;
+
+use ledger::{AccountId, Payee, Prefix, Transfer};
+use wire::{Claim, DataOp, Op, Relay, TokenId};
+
+use crate::{ClientId, context::PendingRequest, env::output::Caller};
+
+pub(crate) struct Bundle<A> {
+    /// It contains the key of every call.
+    pub span: Prefix,
+    pub origin: Origin,
+    pub calls: Vec<Call<A>>,
+}
+
+/// What the calls of a bundle have in common.
+pub(crate) struct Origin {
+    pub token: TokenId,
+    pub arrival: Duration,
+    /// Their places in that token's share of the open requests.
+    pub claim: Claim,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Call<A> {
+    pub client: ClientId,
+    pub id: u64,
+    pub relay: Relay,
+    pub ask: A,
+}
+
+/// What a call in a bundle may ask.
+pub(crate) trait Ask: Copy {
+    /// Its operation, and what has been found of its payee.
+    fn unpack(self) -> (DataOp, Option<Payee>);
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Pay {
+    pub transfer: Transfer,
+    /// `Unchecked` until it has been looked up, and if the payer's shard serves it.
+    pub payee: Payee,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Read(pub AccountId);
+
+impl Ask for Pay {
+    fn unpack(self) -> (DataOp, Option<Payee>) {
+        (DataOp::Pay(self.transfer), Some(self.payee).filter(|&payee| payee != Payee::Unchecked))
+    }
+}
+
+impl Ask for Read {
+    fn unpack(self) -> (DataOp, Option<Payee>) {
+        (DataOp::Read(self.0), None)
+    }
+}
+
+impl Origin {
+    pub fn caller<A>(&self, call: &Call<A>) -> Caller {
+        Caller::Client(call.client, self.token, call.id)
+    }
+
+    #[cold]
+    pub fn single_out(&mut self, call: Call<impl Ask>) -> PendingRequest {
+        let ((op, checked), claim) = (call.ask.unpack(), Some(self.claim.split_off(1)));
+        let request =
+            PendingRequest::new(self.caller(&call), self.token, claim, Op::Data(op), call.relay, self.arrival);
+        PendingRequest { checked, ..request }
+    }
+}
+
+impl<A: Ask> Bundle<A> {
+    /// Singles out the calls that do not stay, and adds them to `singles`. It visits each call once, in order.
+    pub fn retain(&mut self, singles: &mut Vec<PendingRequest>, mut stays: impl FnMut(&mut A) -> bool) {
+        let leaving = self.calls.extract_if(.., |call| !stays(&mut call.ask));
+        singles.extend(leaving.map(|call| self.origin.single_out(call)));
+    }
+
+    pub fn into_requests(mut self) -> impl Iterator<Item = PendingRequest> {
+        self.calls.into_iter().map(move |call| self.origin.single_out(call))
+    }
+
+    /// Keeps the first `count` calls, and returns the rest.
+    pub fn split_off(&mut self, count: usize) -> Bundle<A> {
+        let calls = self.calls.split_off(count);
+        Bundle {
+            span: self.span,
+            origin: Origin { claim: self.origin.claim.split_off(calls.len()), ..self.origin },
+            calls,
+        }
+    }
+}
