@@ -108,7 +108,10 @@ impl World {
     }
 
     pub(super) fn drain_client(&mut self, client: usize) -> Result<(), Failure> {
-        let frames = self.clients[client].frames(self.now);
+        let frames = match self.clients_linger {
+            true => self.clients[client].frames(self.now),
+            false => self.clients[client].requests().map(|(to, request)| (to, vec![request])).collect(),
+        };
         let ((by_client, in_order), due) =
             (&mut self.client_ticks, self.clients[client].next_tick().unwrap_or(Duration::MAX));
         in_order.remove(&(std::mem::replace(&mut by_client[client], due), client));

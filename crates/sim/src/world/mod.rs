@@ -115,6 +115,8 @@ pub struct World {
     seeds: Vec<Addr>,
     hosts: Hosts,
     clients: Vec<Client>,
+    /// Whether calls wait to share frames, as one application's do. Otherwise a client stands for many callers, who share none.
+    pub clients_linger: bool,
     /// When each client must next be ticked, by client and in order of time.
     client_ticks: (Vec<Duration>, BTreeSet<(Duration, usize)>),
     network: Network,
@@ -176,6 +178,7 @@ impl World {
             skipped: Duration::ZERO,
             hosts: Hosts::new(shape.nodes),
             clients: (0..shape.clients).map(|_| Session::new(rng.random(), addrs.clone())).collect(),
+            clients_linger: false,
             client_ticks: (
                 vec![Duration::MAX; shape.clients],
                 (0..shape.clients).map(|it| (Duration::MAX, it)).collect(),
