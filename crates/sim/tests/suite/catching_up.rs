@@ -250,6 +250,18 @@ fn known_bug_118_a_copy_that_gets_on_is_kept_though_its_first_window_takes_secon
 /// copy. With some of these delays, its leader hears both in one tick.
 #[test]
 fn a_copy_that_has_arrived_is_not_taken_for_lost() {
+    assert_no_copy_is_wasted((320..360).step_by(2));
+}
+
+/// With some of these delays, the last slice comes again while the member's report still waits for its log.
+#[test]
+#[ignore = "long"]
+fn a_copy_that_is_installed_and_not_yet_reported_is_not_taken_for_lost() {
+    assert_no_copy_is_wasted(100..900);
+}
+
+/// Replaces a voter with a spare whose disk has each of these delays, in milliseconds.
+fn assert_no_copy_is_wasted(delays: impl Iterator<Item = u32>) {
     let is_wasted = |&delay: &u32| {
         let mut cluster = Cluster::new(Shape::plain(4), &[]);
         let world = &mut cluster.world;
@@ -258,7 +270,7 @@ fn a_copy_that_has_arrived_is_not_taken_for_lost() {
         world.inject(Fault::Crash { node: lost, loses_power: true, damage: None }).unwrap();
         learners_until_replaced(&mut cluster, lost, 20).is_none_or(|learners| learners > 1)
     };
-    assert_eq!(Vec::from_iter((320..360).step_by(2).filter(is_wasted)), [0; 0]);
+    assert_eq!(Vec::from_iter(delays.filter(is_wasted)), [0; 0]);
 }
 
 #[test]

@@ -62,7 +62,10 @@ impl Snapshots {
         if let Some(saved) = self.saving.take_if(|saving| saving.file() == file).and_then(Saving::finish) {
             self.adopt(saved, false, group, env);
         }
-        self.incoming.finish(file).is_some_and(|received| self.install(received, group, env))
+        let mut incoming = std::mem::take(&mut self.incoming);
+        let is_used = incoming.finish(file, env, |received, env| self.install(received, group, env));
+        self.incoming = incoming;
+        is_used
     }
 
     /// Returns whether the snapshot was used.

@@ -66,6 +66,14 @@ impl Received {
 #[derive(Default)]
 pub(crate) struct Incoming {
     receiving: Option<Receiving>,
+    installed: Option<Installed>,
+}
+
+/// A copy that is whole. Its leader hears so only once this write to the log is synced, and must not take it for lost before.
+struct Installed {
+    nonce: u64,
+    last_slice: u64,
+    write: u64,
 }
 
 impl Incoming {
@@ -120,7 +128,10 @@ impl Incoming {
             }
         }
         let Some(receiving) = self.receiving.as_mut().filter(|receiving| receiving.nonce == slice.copy) else {
-            return env.output.send(from, PeerMessage::SnapshotAck { to: slice.from, copy: slice.copy, next: 0 });
+            let unreported =
+                self.installed.as_ref().filter(|it| it.nonce == slice.copy && !env.wal.is_synced(it.write));
+            let next = unreported.map_or(0, |installed| installed.last_slice);
+            return env.output.send(from, PeerMessage::SnapshotAck { to: slice.from, copy: slice.copy, next });
         };
         receiving.heard_at = env.now;
         let restore = match &mut receiving.state {
@@ -157,13 +168,21 @@ impl Incoming {
         }
     }
 
-    /// The snapshot whose file has been synced, if it is this one.
-    pub(super) fn finish(&mut self, file: SnapshotId) -> Option<Received> {
-        let Receiving { sender, term, file, state, .. } = self.receiving.take_if(|it| it.file.id == file)?;
+    /// If the file that has been synced is this snapshot's, gives that to `install`, and returns whether it was used.
+    pub(super) fn finish(
+        &mut self,
+        file: SnapshotId,
+        env: &mut Env,
+        install: impl FnOnce(Received, &mut Env) -> bool,
+    ) -> bool {
+        let Some(receiving) = self.receiving.take_if(|it| it.file.id == file) else { return false };
+        let Receiving { sender, term, file, state, nonce, taken, .. } = receiving;
         let State::Syncing(shard, end) = state else {
             unreachable!("a snapshot file was finished before its last slice")
         };
-        Some(Received { leader: sender.0, term, file, shard, end })
+        let is_used = install(Received { leader: sender.0, term, file, shard, end }, env);
+        self.installed = Some(Installed { nonce, last_slice: taken - 1, write: env.wal.latest() });
+        is_used
     }
 
     pub(super) fn appended(&mut self, file: SnapshotId, env: &mut Env) {
