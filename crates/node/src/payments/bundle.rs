@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use ledger::{AccountId, Payee, Prefix, Transfer};
+use ledger::{AccountId, Key, Payee, Prefix, Transfer};
 use wire::{Claim, DataOp, Op, Relay, TokenId};
 
 use crate::{ClientId, context::PendingRequest, env::output::Caller};
@@ -97,5 +97,40 @@ impl<A: Ask> Bundle<A> {
             origin: Origin { claim: self.origin.claim.split_off(calls.len()), ..self.origin },
             calls,
         }
+    }
+}
+
+/// A call joins one of the latest so many bundles, or begins another. Few nodes lead more shards than this.
+const MAX_OPEN_BUNDLES: usize = 8;
+
+/// The bundles of one kind that have been admitted since the last turn.
+pub(crate) struct Arrivals<A>(pub Vec<Bundle<A>>);
+
+impl<A> Default for Arrivals<A> {
+    fn default() -> Self {
+        Arrivals(Vec::new())
+    }
+}
+
+impl<A> Arrivals<A> {
+    /// The place of the first bundle that a call may still join.
+    pub fn first_open(&self) -> usize {
+        self.0.len().saturating_sub(MAX_OPEN_BUNDLES)
+    }
+
+    pub fn add(&mut self, token: TokenId, key: Key, call: Call<A>, begin: impl FnOnce(Key) -> (Prefix, Origin)) {
+        let mut open = self.0.iter_mut().rev().take(MAX_OPEN_BUNDLES);
+        match open.find(|bundle| bundle.origin.token == token && bundle.span.contains(key)) {
+            Some(bundle) => bundle.calls.push(call),
+            None => {
+                let (span, origin) = begin(key);
+                self.0.push(Bundle { span, origin, calls: vec![call] })
+            }
+        }
+    }
+
+    /// Gives each call in these bundles its place in its token's share.
+    pub fn claim_from(&mut self, first: usize) {
+        self.0[first..].iter_mut().for_each(|bundle| bundle.origin.claim.grow_to(bundle.calls.len()));
     }
 }

@@ -3,13 +3,15 @@
 use ledger::{AccountId, Applied, Cut, Giving, Outcome, Prefix, Query, Refusal, Transfer};
 use wire::{Answer, DataOp, Note, Op, PeerOp, Stage, Unavailable};
 
-use super::bundles::answer_reads;
 use crate::{
     context::{Context, LongRead, PendingRequest},
     env::Env,
     group::Group,
     leader::Leader,
-    payments::proposals::Waiter,
+    payments::{
+        bundle::{Bundle, Call, Pay, Read},
+        proposals::Waiter,
+    },
 };
 
 /// An audit is sent a list of a cut's receipts up to the outbox's limit divided by this, which is about a megabyte.
@@ -62,6 +64,33 @@ impl Leader {
         self.review_awaited_credits(has_credited, group, cx);
     }
 
+    /// Takes one result for each payment.
+    fn answer_payments(
+        &mut self,
+        Bundle { mut origin, calls, .. }: Bundle<Pay>,
+        results: &mut impl Iterator<Item = Result<Applied, Refusal>>,
+        group: &Group,
+        cx: &mut Context,
+    ) {
+        let latency = cx.env.now - origin.arrival;
+        let whole_wait = cx.callers_wait() + latency;
+        for frame in calls.chunk_by(|one, next| one.client == next.client) {
+            cx.env.output.expect_answers(frame[0].client, origin.token, frame.len());
+            for (call, result) in frame.iter().zip(&mut *results) {
+                let Ok(Applied::Paid { outcome, replayed }) = result else {
+                    answer(origin.single_out(*call), result, group, cx);
+                    continue;
+                };
+                if !replayed {
+                    self.placement.load.count_transfer(call.ask.transfer.from.key(), origin.arrival);
+                }
+                cx.load.record_payment(whole_wait);
+                cx.env.metrics.paid(outcome, replayed, latency);
+                cx.env.output.answer(origin.caller(call), Answer::Paid { outcome, replayed });
+            }
+        }
+    }
+
     /// Hands back the requests whose payee has moved, and answers those whose credit has come.
     fn review_awaited_credits(&mut self, has_credited: bool, group: &Group, cx: &mut Context) {
         if group.shard.giving().is_some_and(Giving::is_sealed) {
@@ -82,7 +111,7 @@ impl Leader {
 }
 
 /// Turns the result of a command into its caller's answer.
-pub(super) fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Group, cx: &mut Context) {
+fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Group, cx: &mut Context) {
     let answer = match (result, &request.op) {
         (Ok(Applied::Paid { outcome, replayed }), _) => {
             cx.load.record_payment(cx.callers_wait() + (cx.env.now - request.arrival()));
@@ -125,6 +154,15 @@ pub(super) fn answer(request: PendingRequest, result: Result<Applied, Refusal>, 
         (Err(refusal), _) => Answer::Conflict(refusal.to_string()),
     };
     cx.env.output.answer(request.caller, answer);
+}
+
+fn answer_reads(Bundle { mut origin, calls, .. }: Bundle<Read>, group: &Group, cx: &mut Context) {
+    for call @ Call { ask: Read(account), .. } in calls {
+        match group.shard.account(account) {
+            Ok(account) => cx.env.output.answer(origin.caller(&call), Answer::Account(account)),
+            Err(_) => cx.returned.push(origin.single_out(call)),
+        }
+    }
 }
 
 fn answer_read(account: AccountId, request: PendingRequest, group: &Group, cx: &mut Context) {

@@ -8,7 +8,10 @@ use crate::{
     group::Group,
     holds::expiry::awaits_expiry,
     leader::Leader,
-    payments::timeouts::FUTURE_TOLERANCE,
+    payments::{
+        bundle::{Bundle, Pay, Read},
+        timeouts::FUTURE_TOLERANCE,
+    },
 };
 
 impl Leader {
@@ -49,6 +52,30 @@ impl Leader {
         self.propose_or_answer(command, request, &mut cx.env);
     }
 
+    /// Queues the payments that need nothing but an entry, and adds the others to `singles`.
+    pub fn take_payments(
+        &mut self,
+        mut payments: Bundle<Pay>,
+        singles: &mut Vec<PendingRequest>,
+        group: &Group,
+        cx: &Context,
+    ) {
+        payments.retain(singles, |&mut Pay { transfer, .. }| {
+            // Whether a hold defers a payment depends on the payer's others, so each of those must be queued before the next is judged.
+            group.shard.open_holds(transfer.from).is_empty()
+                && transfer.id.validate().is_ok()
+                && self.reason_to_defer(transfer, Terms::NONE, Absence::default(), group, cx).is_none()
+        });
+        self.proposals.push_payments(payments);
+    }
+
+    pub fn take_reads(&mut self, reads: Bundle<Read>) {
+        for call in &reads.calls {
+            self.placement.count_read(call.ask.0.key(), &reads.origin.caller(call));
+        }
+        self.proposals.push_reads(reads);
+    }
+
     fn pay(
         &mut self,
         transfer: Transfer,
@@ -83,7 +110,7 @@ impl Leader {
     }
 
     /// Why a transfer must be tried again later. A repeat never must: it adds no receipt and no history.
-    pub(super) fn reason_to_defer(
+    fn reason_to_defer(
         &mut self,
         transfer: Transfer,
         terms: &Terms,

@@ -4,12 +4,10 @@
 //! moment that it is applied. A leader that has been deposed without knowing it can commit nothing, so it can answer
 //! nothing. What is said without an entry is "try again", "go on", or a fact that stays true once it is.
 //!
-//! `data`, `admin` and `peer` each take the requests of one audience, and `answers` answers them all. `bundles` does both for
-//! plain payments and reads.
+//! `data`, `admin` and `peer` each take the requests of one audience, and `answers` answers them all.
 
 mod admin;
 mod answers;
-mod bundles;
 mod data;
 mod peer;
 

@@ -1,7 +1,7 @@
 //! Admits a client's frame. Its plain payments and reads join [bundles](crate::payments::bundle), which go to their leaders in the
 //! next turn. Any other request is admitted by itself.
 
-use ledger::{Key, Payee, Prefix};
+use ledger::{AccountId, Payee, Prefix};
 use wire::{DataOp, Op, Request, TokenId};
 
 use super::data::is_late;
@@ -13,41 +13,6 @@ use crate::{
     payments::bundle::{Bundle, Call, Origin, Pay, Read},
     replica::{Replica, set::Replicas},
 };
-
-/// A call joins one of the latest so many bundles, or begins another. Few nodes lead more shards than this.
-const MAX_OPEN_BUNDLES: usize = 8;
-
-/// The bundles of one kind that have been admitted since the last turn.
-pub(super) struct Arrivals<A>(Vec<Bundle<A>>);
-
-impl<A> Default for Arrivals<A> {
-    fn default() -> Self {
-        Arrivals(Vec::new())
-    }
-}
-
-impl<A> Arrivals<A> {
-    /// The place of the first bundle that a call may still join.
-    fn first_open(&self) -> usize {
-        self.0.len().saturating_sub(MAX_OPEN_BUNDLES)
-    }
-
-    fn add(&mut self, token: TokenId, key: Key, call: Call<A>, begin: impl FnOnce(Key) -> (Prefix, Origin)) {
-        let mut open = self.0.iter_mut().rev().take(MAX_OPEN_BUNDLES);
-        match open.find(|bundle| bundle.origin.token == token && bundle.span.contains(key)) {
-            Some(bundle) => bundle.calls.push(call),
-            None => {
-                let (span, origin) = begin(key);
-                self.0.push(Bundle { span, origin, calls: vec![call] })
-            }
-        }
-    }
-
-    /// Gives each call in these bundles its place in its token's share.
-    fn claim_from(&mut self, first: usize) {
-        self.0[first..].iter_mut().for_each(|bundle| bundle.origin.claim.grow_to(bundle.calls.len()));
-    }
-}
 
 impl Node {
     pub(crate) fn admit_frame(&mut self, client: ClientId, mut requests: Vec<Request>) {
@@ -116,7 +81,7 @@ impl Node {
         let Some(group) = serving_all(payments.span, &self.replicas, &self.cx) else {
             return singles.extend(payments.into_requests());
         };
-        let is_elsewhere = |payee: &ledger::AccountId| !group.shard.serves(payee.key());
+        let is_elsewhere = |payee: &AccountId| !group.shard.serves(payee.key());
         let payees = Vec::from_iter(payments.calls.iter().map(|call| call.ask.transfer.to).filter(is_elsewhere));
         let (mut currencies, is_late) = (self.payees.known(&payees, &self.replicas).into_iter(), is_late(&self.cx));
         payments.retain(singles, |Pay { transfer, payee }| {

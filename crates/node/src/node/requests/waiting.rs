@@ -5,13 +5,12 @@ use std::time::Duration;
 use ledger::Query;
 use wire::{Answer, Claim, DataOp, Op, PeerOp, TokenId, Unavailable};
 
-use super::bundles::Arrivals;
 use crate::{
     context::PendingRequest,
     env::{Env, output::Caller},
     flow::{shares::Shares, waits::Wait},
     node::timeouts::RELAY_ANSWER_INTERVAL,
-    payments::bundle::{Pay, Read},
+    payments::bundle::{Arrivals, Pay, Read},
 };
 
 #[derive(Default)]

@@ -1,0 +1,64 @@
+//! How full a caller's frames are, and how long its calls wait for that.
+
+use std::{collections::VecDeque, time::Duration};
+
+use routing::Target;
+use wire::{Answer, DataOp, Op, Response};
+
+use crate::world::{World, addr};
+
+const MS: Duration = Duration::from_millis(1);
+const STEP: Duration = Duration::from_micros(100);
+
+/// For a second, reads at this interval from a leader that is so far away. Gives the calls for each frame, and their longest wait to leave.
+fn read_steadily(interval: Duration, round_trip: Duration) -> (usize, Duration) {
+    let World { mut calls, mut routes, .. } = World::new(0);
+    let (mut unsent, mut arriving) = (VecDeque::new(), VecDeque::<(Duration, Vec<Response>)>::new());
+    let (mut ended, mut frames, mut longest) = (0, 0, Duration::ZERO);
+    for now in (0..10_000).map(|step| step * STEP) {
+        let mut is_fed = calls.next_tick().is_some_and(|due| due <= now);
+        if let Some((_, responses)) = arriving.pop_front_if(|(due, _)| *due <= now) {
+            calls.handle_all(now, &mut routes, &addr(0), responses, |_, _| ended += 1);
+            (frames, is_fed) = (frames + 1, true);
+        }
+        if now.as_micros().is_multiple_of(interval.as_micros()) {
+            calls.start(now, &routes, Op::Data(DataOp::Read(1.into())), Target::Owner, now + 1_000 * MS, 0);
+            unsent.push_back(now);
+            is_fed = true;
+        }
+        for (_, requests) in if is_fed { calls.frames(now) } else { Vec::new() } {
+            longest = unsent.drain(..requests.len()).map(|started| now - started).fold(longest, Duration::max);
+            let responses = requests.iter().map(|request| Response::new(request.id, Answer::Account(None)));
+            arriving.push_back((now + round_trip, responses.collect()));
+        }
+    }
+    (ended / frames, longest)
+}
+
+#[test]
+fn a_caller_with_few_open_calls_sends_each_at_once() {
+    assert_eq!(read_steadily(2 * MS, 6 * MS), (1, Duration::ZERO));
+}
+
+#[test]
+fn a_busy_caller_fills_its_frames_in_half_of_a_round_trip() {
+    let (calls, wait) = read_steadily(STEP, 4 * MS);
+    assert!(calls >= 10 && wait <= 2 * MS, "{calls} calls in a frame, after {wait:?}");
+}
+
+#[test]
+fn no_call_waits_over_3_ms_for_its_frame_however_slow_its_node() {
+    assert_eq!(read_steadily(MS, 100 * MS).1, 3 * MS);
+}
+
+#[test]
+fn a_call_that_may_not_linger_takes_the_others_along() {
+    let mut world = World::new(0);
+    (0..30).for_each(|_| world.call(Target::Owner));
+    let lengths = |world: &mut World| Vec::from_iter(world.calls.frames(Duration::ZERO).iter().map(|it| it.1.len()));
+    assert_eq!(lengths(&mut world), [30]);
+    world.call(Target::Owner);
+    assert_eq!(lengths(&mut world), [0; 0]);
+    world.call(Target::Node(addr(0)));
+    assert_eq!(lengths(&mut world), [2]);
+}
