@@ -1,18 +1,19 @@
 """Makes the calls that `crates/pennyrail/tests/clients/packages` asks for, with the installed package.
 
-The argument is the client's settings. Each line of input is a list of calls, which are made at once, and each line
+The last argument is the client's settings. Each line of input is a list of calls, which are made at once, and each line
 of output is the list of their results. The TypeScript package has a driver that speaks the same JSON.
 """
 
+import asyncio
 import json
 import sys
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Awaitable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from typing import Any, assert_never
 
 import pennyrail
-from pennyrail import Client, Committed, Conflict, NoAnswer, Outcome, Refused, Rejected, Unknown
+from pennyrail import AsyncClient, Client, Committed, Conflict, NoAnswer, Outcome, Refused, Rejected, Unknown
 
 
 def describe_error(error: NoAnswer | Refused) -> str:
@@ -39,7 +40,7 @@ def unchecked_outcomes_are_type_errors(outcome: Outcome[object]) -> None:
         print(outcome.code)  # type: ignore[union-attr]
 
 
-def perform(client: Client, name: str, *args: Any) -> object:
+def begin(client: Client | AsyncClient, name: str, *args: Any) -> object:
     match name, args:
         case "new_key", ():
             return pennyrail.new_key()
@@ -47,21 +48,20 @@ def perform(client: Client, name: str, *args: Any) -> object:
             return pennyrail.key_for(order, datetime.fromisoformat(created))
         case "entries", (account, page_size, *times):
             period = dict(zip(["since", "until"], map(datetime.fromisoformat, times)))
-            result = client.entries(account, page_size=page_size, **period)
-        case _:
-            result = getattr(client, name)(*args)
+            return client.entries(account, page_size=page_size, **period)
+    return getattr(client, name)(*args)
+
+
+def as_json(result: object) -> object:
     if isinstance(result, Committed | Rejected | Conflict | Unknown):
         return describe(result)
     return list(result) if isinstance(result, Iterator) else result
 
 
-def main() -> None:
-    settings = json.loads(sys.argv[1])
-    client = Client(settings["nodes"], settings["token"], timeout=settings["timeout_ms"] / 1000)
-
+def serve_with_threads(client: Client) -> None:
     def attempt(call: list[Any]) -> object:
         try:
-            return perform(client, *call)
+            return as_json(begin(client, *call))
         except (NoAnswer, Refused) as error:
             return {"error": describe_error(error)}
 
@@ -70,5 +70,25 @@ def main() -> None:
             print(json.dumps(list(threads.map(attempt, json.loads(line)))), flush=True)
 
 
+async def serve_with_asyncio(client: AsyncClient) -> None:
+    async def attempt(call: list[Any]) -> object:
+        try:
+            result = begin(client, *call)
+            if isinstance(result, AsyncIterator):
+                return [entry async for entry in result]
+            return as_json(await result if isinstance(result, Awaitable) else result)
+        except (NoAnswer, Refused) as error:
+            return {"error": describe_error(error)}
+
+    async with client:
+        while line := await asyncio.to_thread(sys.stdin.readline):
+            print(json.dumps(await asyncio.gather(*map(attempt, json.loads(line)))), flush=True)
+
+
 if __name__ == "__main__":
-    main()
+    settings = json.loads(sys.argv[-1])
+    nodes, token, timeout = settings["nodes"], settings["token"], settings["timeout_ms"] / 1000
+    if "--asyncio" in sys.argv:
+        asyncio.run(serve_with_asyncio(AsyncClient(nodes, token, timeout=timeout)))
+    else:
+        serve_with_threads(Client(nodes, token, timeout=timeout))

@@ -1,10 +1,12 @@
 /** The calls that a wallet makes. */
 
 import { NoAnswer, Refused } from "./errors.js";
+import { Gatherer } from "./gathering.js";
+import type { Answer, Form } from "./judging.js";
 import { newKey } from "./keys.js";
 import * as models from "./models.js";
 import type { Outcome } from "./outcomes.js";
-import { type Form, type Options, RefusedRetry, Transport } from "./transport.js";
+import { type Options, RefusedRetry, Transport } from "./transport.js";
 
 /** A node that changes a token waits up to 2 s for a shard that is down, and as long again for a node that is. */
 const TOKEN_WAIT_MS = 4_000;
@@ -16,7 +18,6 @@ const HOLD = ["id", "account", "amount", "expires_at"];
 const PAST_TRANSFER = ["id", "status", "from", "to", "amount", "time"];
 const STATEMENT = ["entries"];
 const TOKEN_CHANGE = ["id", "revoked", "unconfirmed"];
-const TRANSFER = ["id", "status", "from", "to", "amount", "balance", "sequence"];
 
 export interface EntriesOptions {
   /** The earliest time, inclusive. */
@@ -30,19 +31,21 @@ export interface EntriesOptions {
 /** A handle to a cluster. Each call goes first to the node that last answered, and then to the others in turn. */
 export class Client {
   readonly #transport: Transport;
+  readonly #gatherer: Gatherer;
 
   constructor(nodes: readonly string[], token: string, options: Options = {}) {
     this.#transport = new Transport(nodes, token, options);
+    this.#gatherer = new Gatherer(this.#transport);
   }
 
-  /** Pays, at most once for this payer and key, however often it is called. */
+  /** Pays, at most once for this payer and key, however often it is called. Transfers travel together when they are many. */
   transfer(key: string, transfer: models.NewTransfer): Promise<Outcome<models.Transfer>> {
-    return this.#once("/v1/transfers", TRANSFER, key, transfer);
+    return this.#once(this.#gatherer.send(key, transfer));
   }
 
   /** Reserves money, at most once for this account and key. A transfer whose `hold` is this key captures it. */
   hold(key: string, hold: models.NewHold): Promise<Outcome<models.Hold>> {
-    return this.#once("/v1/holds", HOLD, key, hold);
+    return this.#once(this.#transport.send("POST", "/v1/holds", HOLD, hold, key));
   }
 
   /** Frees what the hold reserves, if it is still open. After `hold_not_found` this call will free nothing. */
@@ -129,9 +132,9 @@ export class Client {
   }
 
   /** Only a success or a rejection is final. Any other error may have followed an attempt that was paid. */
-  async #once<T>(path: string, form: Form, key: string, body: object): Promise<Outcome<T>> {
+  async #once<T>(sending: Promise<Answer<T>>): Promise<Outcome<T>> {
     try {
-      const answer = await this.#transport.send<T>("POST", path, form, body, key);
+      const answer = await sending;
       return { kind: "committed", value: answer.body, replayed: answer.replayed };
     } catch (error) {
       if (error instanceof NoAnswer) return { kind: "unknown", cause: error };

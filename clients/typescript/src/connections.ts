@@ -10,10 +10,12 @@ import { lookup } from "node:dns/promises";
 import * as http from "node:http";
 import * as https from "node:https";
 import type { LookupFunction } from "node:net";
-import { text } from "node:stream/consumers";
 
 /** A node closes a connection that has been idle for long. This is well short of that. */
-const KEEP_ALIVE_MS = 5_000;
+export const KEEP_ALIVE_MS = 5_000;
+
+/** The type of an answer that comes a line at a time. */
+export const LINES = "application/x-ndjson";
 
 /**
  * An answer is reused for this many times as long as it took. That covers the pause between attempts, and with a quick
@@ -23,9 +25,15 @@ const REUSE_FACTOR = 2;
 
 export interface HttpRequest {
   method: string;
-  headers: Headers;
+  headers: Record<string, string>;
   body?: string;
-  signal: AbortSignal;
+  /** It is given each line of an answer of the type `LINES` as it arrives. The response then has only what follows the last. */
+  onLine?: (line: string) => void;
+}
+
+export interface Limits {
+  /** For the whole answer. */
+  timeoutMs: number;
   /** How long each of a name's addresses but the last is given to connect. */
   addressTimeoutMs: number;
 }
@@ -57,15 +65,39 @@ const plainAgent = new http.Agent(options);
 const tlsAgent = new https.Agent(options);
 
 /** Gives the whole answer, or throws. It follows no redirect. */
-export async function exchange(url: string, { method, headers, body, signal, addressTimeoutMs }: HttpRequest): Promise<HttpResponse> {
-  const [request, agent] = url.startsWith("https:") ? [https.request, tlsAgent] : [http.request, plainAgent];
-  const response = await new Promise<http.IncomingMessage>((resolve, reject) => {
-    const settings = { method, headers: Object.fromEntries(headers), agent, signal, autoSelectFamilyAttemptTimeout: addressTimeoutMs };
-    // A request can close with neither an answer nor an error, and its signal then does nothing.
-    const onClose = () => reject(new Error("the connection closed without an answer"));
-    request(url, settings, resolve).on("error", reject).on("close", onClose).end(body);
+export function exchange(url: string, { method, headers, body, onLine }: HttpRequest, limits: Limits): Promise<HttpResponse> {
+  const [begin, agent] = url.startsWith("https:") ? [https.request, tlsAgent] : [http.request, plainAgent];
+  return new Promise((resolve, reject) => {
+    const settings = { method, headers, agent, autoSelectFamilyAttemptTimeout: limits.addressTimeoutMs };
+    const request = begin(url, settings);
+    const fail = (error: unknown): void => {
+      reject(error);
+      request.destroy();
+    };
+    const timer = setTimeout(() => fail(new Error(`no whole answer in ${limits.timeoutMs} ms`)), limits.timeoutMs);
+    // A request can close with neither an answer nor an error.
+    const onEarlyClose = (): void => reject(new Error("the connection closed without an answer"));
+    request.on("error", reject).on("close", onEarlyClose).on("close", () => clearTimeout(timer));
+    request.on("response", (response) => {
+      request.off("close", onEarlyClose);
+      read(response, onLine).then(resolve, fail);
+    });
+    request.end(body);
   });
-  return { status: response.statusCode ?? 0, headers: response.headers, text: await text(response) };
+}
+
+async function read(response: http.IncomingMessage, onLine?: (line: string) => void): Promise<HttpResponse> {
+  const { statusCode: status = 0, headers } = response;
+  let text = "";
+  for await (const chunk of response.setEncoding("utf8")) {
+    text += chunk;
+    if (onLine && status === 200 && headers["content-type"] === LINES && chunk.includes("\n")) {
+      const lines = text.split("\n");
+      text = lines.pop() ?? "";
+      for (const line of lines) onLine(line);
+    }
+  }
+  return { status, headers, text };
 }
 
 /** Whether `exchange` threw this before it had a connection. The code cannot tell: an open one may end in `ECONNREFUSED` too. */

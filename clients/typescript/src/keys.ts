@@ -1,10 +1,12 @@
 /** Idempotency keys. A caller either stores a random one before it pays, or derives one from what it has stored. */
 
-import { createHash, randomBytes } from "node:crypto";
+import { createHash, randomUUID } from "node:crypto";
 
 /** A fresh key. Make one for each payment, and store it before the first attempt. */
 export function newKey(): string {
-  return uuidV7(new Date(), randomBytes(16));
+  // A random UUID already has the variant, and takes its bits from a pool, which is far cheaper than `randomBytes`.
+  const time = Date.now().toString(16).padStart(12, "0");
+  return `${time.slice(0, 8)}-${time.slice(8)}-7${randomUUID().slice(15)}`;
 }
 
 /**

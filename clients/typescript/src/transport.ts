@@ -1,20 +1,16 @@
 /**
  * Sends a request to one node after another, until one of them answers it.
  *
- * Invariant: every attempt has the same key and the same bytes, and only what has the ledger's own form counts as an
- * answer: a success with its call's fields, or a problem with a known code and that code's status. So a proxy's own
- * page is never taken for a success or a rejection, and neither is a later version's code or the outcome of another key.
- * A refusal says whether an earlier attempt may have reached a node, which may act on it yet.
+ * Invariant: every attempt has the same key and the same contents. A refusal says whether an earlier attempt may have
+ * reached a node, which may act on it yet.
  */
 
+import { validateHeaderValue } from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { exchange, type HttpRequest, type HttpResponse, isConnectError } from "./connections.js";
+import { exchange, type Limits } from "./connections.js";
 import { NoAnswer, Refused } from "./errors.js";
-import { type Problem, STATUSES } from "./models.js";
-
-/** The statuses after which another node, or the same one later, may answer differently. */
-const TRANSIENT = [408, 429, 503];
+import { type Answer, failureOf, type Form, judge, type Result } from "./judging.js";
 
 /** The bounds of the exponential backoff between rounds over the nodes. */
 const MIN_BACKOFF_MS = 50;
@@ -34,21 +30,6 @@ export interface Options {
   attemptTimeoutMs?: number;
 }
 
-export interface Answer<T> {
-  body: T;
-  replayed: boolean;
-}
-
-/** The fields that a call's success has, or null if it has no body. */
-export type Form = readonly string[] | null;
-
-interface Failure {
-  reason: string;
-  retryAfterMs: number;
-  wasNotSent?: boolean;
-  isFromNode?: boolean;
-}
-
 interface Expectations {
   /** Whether a success must have the key as its id. */
   isNamed?: boolean;
@@ -56,6 +37,10 @@ interface Expectations {
   nodeWaitMs?: number;
   /** Whether an earlier attempt may be the reason why the token is refused, which is then no answer. */
   mayEndToken?: boolean;
+  /** When the call began, by `performance.now`. */
+  began?: number;
+  /** A node that is asked first, and whose answer does not draw other calls to it. */
+  chosen?: string;
 }
 
 /** A refusal that came after an attempt which may have taken effect, or may yet. */
@@ -72,7 +57,7 @@ export class Transport {
    * first node last. They are chosen by chance, so that no pattern of calls keeps in step with the choice.
    */
   #suspectsFirst = false;
-  readonly #token: string;
+  readonly headers: Record<string, string>;
   readonly #timeoutMs: number;
   readonly #attemptTimeoutMs: number;
 
@@ -81,21 +66,33 @@ export class Transport {
       throw new TypeError("give a list of one or more nodes, each like http://127.0.0.1:7101");
     }
     this.#nodes = nodes.map((node) => node.trim().replace(/\/+$/, ""));
-    this.#token = token.trim();
+    // Some firewalls refuse a request that names no user agent.
+    this.headers = { Authorization: `Bearer ${token.trim()}`, "Content-Type": "application/json", "User-Agent": "pennyrail" };
     this.#timeoutMs = timeoutMs;
     this.#attemptTimeoutMs = attemptTimeoutMs;
   }
 
-  /** Returns a success, or throws `Refused` or `NoAnswer`. */
-  async send<T>(method: string, path: string, form: Form, body?: object, key?: string, expected: Expectations = {}): Promise<Answer<T>> {
-    const { isNamed = true, nodeWaitMs = 0, mayEndToken = false } = expected;
-    const headers = new Headers({ Authorization: `Bearer ${this.#token}`, "Content-Type": "application/json" });
-    // Some firewalls refuse a request that names no user agent.
-    headers.set("User-Agent", "pennyrail");
-    if (key !== undefined) headers.set("Idempotency-Key", key);
-    const request = { method, headers, body: JSON.stringify(body) };
+  get nodes(): readonly string[] {
+    return this.#nodes;
+  }
 
-    const deadline = performance.now() + this.#timeoutMs;
+  /** Makes one call, as `retry` does. */
+  async send<T>(method: string, path: string, form: Form, body?: object, key?: string, expected: Expectations = {}): Promise<Answer<T>> {
+    const headers = key === undefined ? this.headers : { ...this.headers, "Idempotency-Key": key.trim() };
+    const request = { method, headers, body: JSON.stringify(body) };
+    const named = expected.isNamed === false ? undefined : key;
+    for (const [name, value] of Object.entries(headers)) validateHeaderValue(name, value);
+    const attempt = (node: string, limits: Limits): Promise<Result<T>> =>
+      exchange(node + path, request, limits)
+        .then((response) => judge<T>(response, form, named))
+        .catch(failureOf);
+    return this.retry(attempt, expected);
+  }
+
+  /** Makes attempts until one is a success, or throws `Refused` or `NoAnswer`. */
+  async retry<T>(attempt: (node: string, limits: Limits) => Promise<Result<T>>, expected: Expectations): Promise<Answer<T>> {
+    const { nodeWaitMs = 0, mayEndToken = false, began = performance.now(), chosen } = expected;
+    const deadline = began + this.#timeoutMs;
     let attemptTimeoutMs = this.#attemptTimeoutMs + nodeWaitMs;
     let backoffMs = MIN_BACKOFF_MS;
     let addressTimeoutMs = MIN_ADDRESS_TIMEOUT_MS;
@@ -109,14 +106,15 @@ export class Transport {
       let retryAfterMs = 0;
       let unauthorized: Refused | undefined;
       let isUnsure = false;
-      for (const node of [...this.#nodes.slice(skipped), ...this.#nodes.slice(0, skipped)]) {
+      const order = chosen ? [chosen, ...this.#others(chosen)] : [...this.#nodes.slice(skipped), ...this.#nodes.slice(0, skipped)];
+      for (const node of order) {
         const leftMs = deadline - performance.now();
         if (leftMs <= 0) {
           this.#suspectsFirst ||= isBrief;
           throw new NoAnswer(`no answer in ${this.#timeoutMs} ms; ${withExcuse(reason, excuse)}`);
         }
-        const signal = AbortSignal.timeout(Math.ceil(Math.min(attemptTimeoutMs, leftMs, MAX_TIMER_MS)));
-        const result = await attempt<T>(node + path, { ...request, signal, addressTimeoutMs }, form, isNamed ? key : undefined);
+        const timeoutMs = Math.ceil(Math.min(attemptTimeoutMs, leftMs, MAX_TIMER_MS));
+        const result = await attempt(node, { timeoutMs, addressTimeoutMs });
         if ("reason" in result) {
           if (!result.isFromNode && node !== this.#nodes[0]) this.#nodes = [...this.#others(node), node];
           reason = `${node}: ${result.reason}`;
@@ -129,8 +127,7 @@ export class Transport {
           unauthorized = result;
           reason = `${node}: ${result.message}`;
         } else {
-          this.#nodes = [node, ...this.#others(node)];
-          this.#suspectsFirst = false;
+          if (node !== chosen) [this.#nodes, this.#suspectsFirst] = [[node, ...this.#others(node)], false];
           if (result instanceof Refused) throw isRetry ? new RefusedRetry(result.problem, result.replayed) : result;
           return result;
         }
@@ -153,56 +150,6 @@ export class Transport {
   }
 }
 
-async function attempt<T>(url: string, request: HttpRequest, form: Form, key?: string): Promise<Answer<T> | Refused | Failure> {
-  let response: HttpResponse;
-  let body: unknown;
-  try {
-    response = await exchange(url, request);
-    body = response.status === 204 ? {} : JSON.parse(response.text);
-  } catch (error) {
-    // The error of a name with several addresses has no message of its own.
-    const cause = error instanceof AggregateError ? error.errors : error;
-    return { reason: String(request.signal.reason ?? cause), retryAfterMs: 0, wasNotSent: isConnectError(error) };
-  }
-
-  const replayed = response.headers["idempotent-replayed"] === "true";
-  if (isObject(body) && isSuccess(body, response.status, form) && isAbout(key, body.id)) {
-    return { body: body as T, replayed };
-  }
-  // The nodes of earlier versions name no key in a rejection.
-  const named = response.headers["idempotency-key"] ?? key;
-  if (!isProblem(body, response.status) || !isAbout(key, named)) {
-    return { reason: `a ${response.status} that is not the ledger's`, retryAfterMs: 0 };
-  }
-  const isKnown = STATUSES[body.code] === response.status;
-  const reason = isKnown ? body.detail : `a ${response.status} with the unknown code ${body.code}: ${body.detail}`;
-  if (TRANSIENT.includes(response.status)) {
-    return { reason, retryAfterMs: 1_000 * (Number(response.headers["retry-after"]) || 0), isFromNode: isKnown };
-  }
-  return isKnown ? new Refused(body, replayed) : { reason, retryAfterMs: 0 };
-}
-
 function withExcuse(reason: string, excuse?: string): string {
   return excuse === undefined || excuse === reason ? reason : `${reason}; before that, ${excuse}`;
-}
-
-function isAbout(key: string | undefined, named: unknown): boolean {
-  return key === undefined || (typeof named === "string" && digits(named) === digits(key));
-}
-
-/** A node takes a key in any of the ways to write a UUID, and names it in one. */
-function digits(key: string): string {
-  return key.toLowerCase().replace(/urn:uuid:|[-{}"\s]/g, "");
-}
-
-function isObject(body: unknown): body is Record<string, unknown> {
-  return typeof body === "object" && body !== null && !Array.isArray(body);
-}
-
-function isSuccess(body: object, status: number, form: Form): boolean {
-  return form === null ? status === 204 : [200, 201].includes(status) && form.every((field) => Object.hasOwn(body, field));
-}
-
-function isProblem(body: unknown, status: number): body is Problem {
-  return isObject(body) && body.status === status && typeof body.code === "string" && typeof body.detail === "string";
 }

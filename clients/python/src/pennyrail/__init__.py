@@ -1,11 +1,12 @@
-"""The Python client of Pennyrail. Start at `Client`. Requests and answers are typed in `pennyrail.models`."""
+"""The Python client of Pennyrail. Start at `Client` or `AsyncClient`. `pennyrail.models` types requests and answers."""
 
-from .client import Client
+from .client import AsyncClient, Client
 from .errors import Error, NoAnswer, Refused
 from .keys import key_for, new_key
 from .outcomes import Committed, Conflict, Outcome, Rejected, Unknown
 
 __all__ = [
+    "AsyncClient",
     "Client",
     "Committed",
     "Conflict",

@@ -1,128 +1,135 @@
 """Keeps HTTP connections open from one request to the next.
 
-Invariant: a request ends by its deadline however slowly its answer arrives, and no two processes share a connection.
+Invariant: a request ends by its deadline however slowly its answer arrives, and a connection is used again only
+after a whole answer.
 """
 
-import os
-import selectors
-import socket
 import ssl
 import time
-from collections.abc import Mapping
-from contextvars import ContextVar
-from typing import Any
+from collections import deque
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
+from dataclasses import dataclass
+from urllib.parse import urlsplit
 
-import httpcore
+import h11
 
-from ._dial import Dialler
+from ._runtime import Runtime, Stream
 
 # What a request can end in, besides an answer. An `OSError` includes a `TimeoutError` and an `SSLError`.
-ERRORS = (httpcore.TimeoutException, httpcore.NetworkError, httpcore.ProtocolError, OSError)
-
-# Those that come before any of the request has been sent.
-CONNECT_ERRORS = (httpcore.ConnectError,)
+ERRORS = (h11.ProtocolError, OSError)
 
 # A node closes a connection that has been idle for long. This many seconds is well short of that.
-_KEEP_ALIVE = 5.0
-_MAX_CONNECTIONS = 100
+KEEP_ALIVE = 5.0
 
-# It takes one system call for any descriptor. Windows lacks it.
-_Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
-
-# When the current request must end, by `time.monotonic`.
-_deadline = ContextVar[float]("deadline")
+# The type of an answer that comes a line at a time.
+LINES = "application/x-ndjson"
 
 
-def _time_left() -> float:
-    left = _deadline.get() - time.monotonic()
-    if left <= 0:
-        raise TimeoutError("timed out")
-    return left
+class ConnectError(OSError):
+    """A failure that came before any of the request was sent."""
 
 
-class _Stream(httpcore.NetworkStream):
-    """The timeouts of httpcore are for each read. This gives each only the time that is left."""
-
-    def __init__(self, connection: socket.socket) -> None:
-        self._socket = connection
-
-    def read(self, max_bytes: int, timeout: float | None = None) -> bytes:
-        self._socket.settimeout(_time_left())
-        return self._socket.recv(max_bytes)
-
-    def write(self, buffer: bytes, timeout: float | None = None) -> None:
-        self._socket.settimeout(_time_left())
-        try:
-            if buffer:
-                self._socket.sendall(buffer)
-        except OSError as error:
-            # After this error httpcore still reads an answer, which may say why the request was cut short.
-            raise httpcore.WriteError(error) from error
-
-    def close(self) -> None:
-        self._socket.close()
-
-    def start_tls(
-        self, ssl_context: ssl.SSLContext, server_hostname: str | None = None, timeout: float | None = None
-    ) -> httpcore.NetworkStream:
-        try:
-            self._socket.settimeout(_time_left())
-            return _Stream(ssl_context.wrap_socket(self._socket, server_hostname=server_hostname))
-        except OSError as error:
-            self.close()
-            raise httpcore.ConnectError(error) from error
-
-    def get_extra_info(self, info: str) -> Any:
-        """The pool asks whether an idle connection is readable, which means that the node has closed it."""
-        if info != "is_readable":
-            return None
-        with _Selector() as selector:
-            try:
-                selector.register(self._socket, selectors.EVENT_READ)
-            except ValueError:
-                return True  # Another thread has closed it.
-            return bool(selector.select(0))
+@dataclass(frozen=True)
+class Request:
+    method: str
+    path: str
+    headers: Mapping[str, str]
+    content: bytes | None
+    # It is given each line of an answer of the type `LINES` as it arrives. The response then has only what follows the last.
+    on_line: Callable[[bytes], None] | None = None
 
 
-class _Backend(httpcore.NetworkBackend):
-    def __init__(self) -> None:
-        self._dialler = Dialler()
+@dataclass
+class Response:
+    status: int
+    # The names are in lower case.
+    headers: dict[str, str]
+    content: bytes = b""
 
-    def connect_tcp(self, host: str, port: int, *args: Any, **options: Any) -> httpcore.NetworkStream:
-        try:
-            return _Stream(self._dialler.connect(host, port, _time_left))
-        except OSError as error:
-            raise httpcore.ConnectError(error) from error
+
+class _Connection:
+    def __init__(self, stream: Stream) -> None:
+        self.stream = stream
+        self.idle_until = 0.0
+        self._http = h11.Connection(h11.CLIENT)
+
+    async def exchange(self, host: str, target: str, request: Request, deadline: float) -> Response:
+        headers = [("Host", host), *request.headers.items()]
+        if request.content is not None:
+            headers.append(("Content-Length", str(len(request.content))))
+        head = h11.Request(method=request.method, target=target, headers=headers)
+        data = self._http.send(head) + self._http.send(h11.Data(request.content or b""))
+        # An answer may say why the request was cut short.
+        with suppress(OSError):
+            await self.stream.write(data + self._http.send(h11.EndOfMessage()), deadline)
+
+        response = Response(0, {})
+        while not isinstance(event := self._http.next_event(), h11.EndOfMessage):
+            if event is h11.NEED_DATA:
+                self._http.receive_data(await self.stream.read(deadline))
+            elif isinstance(event, h11.Data):
+                response.content += event.data
+                if request.on_line and (response.status, response.headers.get("content-type")) == (200, LINES):
+                    *lines, response.content = response.content.split(b"\n")
+                    for line in lines:
+                        request.on_line(line)
+            elif isinstance(event, h11.Response):
+                fields = {name.decode("latin-1"): value.decode("latin-1") for name, value in event.headers}
+                response = Response(event.status_code, fields)
+            elif not isinstance(event, h11.InformationalResponse):
+                raise ConnectionError("the connection closed without an answer")
+        return response
+
+    def prepare_for_next(self) -> bool:
+        """Returns whether it can carry another request."""
+        if self._http.their_state is not h11.DONE or self._http.our_state is not h11.DONE or any(self._http.trailing_data):
+            return False
+        self._http.start_next_cycle()
+        self.idle_until = time.monotonic() + KEEP_ALIVE
+        return True
 
 
 class Connections:
-    def __init__(self, ca: str | None) -> None:
-        self._tls = ssl.create_default_context(cafile=ca)
-        self._owned = (os.getpid(), self._new_pool())
+    def __init__(self, runtime: Runtime, nodes: Iterable[str], tls: ssl.SSLContext) -> None:
+        self._runtime = runtime
+        self._tls = tls
+        # The most recently used is last. Threads share these, so a connection is taken out before it is looked at.
+        self._idle = {node: deque[_Connection]() for node in nodes}
 
-    def request(
-        self, method: str, url: str, headers: Mapping[str, str], content: bytes | None, timeout: float
-    ) -> httpcore.Response:
+    async def request(self, node: str, request: Request, timeout: float) -> Response:
         """Returns the whole answer, or raises one of `ERRORS`."""
-        _deadline.set(time.monotonic() + timeout)
-        extensions = {"timeout": {"pool": timeout}}
-        return self._pool().request(method, url, headers=list(headers.items()), content=content, extensions=extensions)
+        deadline, url = time.monotonic() + timeout, urlsplit(node)
+        async with self._runtime.request_slot:
+            connection = self._take_idle(node) or await self._connect(node, deadline)
+            try:
+                return await connection.exchange(url.netloc.rpartition("@")[2], url.path + request.path, request, deadline)
+            finally:
+                if connection.prepare_for_next():
+                    self._idle[node].append(connection)
+                else:
+                    connection.stream.close()
 
     def close(self) -> None:
-        self._pool().close()
+        for idle in self._idle.values():
+            with suppress(IndexError):
+                while True:
+                    idle.pop().stream.close()
 
-    def _pool(self) -> httpcore.ConnectionPool:
-        """A fork inherits its parent's sockets, on which it would read the answers to others' requests."""
-        owner, pool = self._owned
-        if owner != os.getpid():
-            pool = self._new_pool()
-            self._owned = (os.getpid(), pool)
-        return pool
+    def _take_idle(self, node: str) -> _Connection | None:
+        idle, now = self._idle[node], time.monotonic()
+        with suppress(IndexError):
+            while idle[0].idle_until <= now:
+                idle.popleft().stream.close()
+            while (connection := idle.pop()).stream.has_ended():
+                connection.stream.close()
+            return connection
+        return None
 
-    def _new_pool(self) -> httpcore.ConnectionPool:
-        return httpcore.ConnectionPool(
-            ssl_context=self._tls,
-            max_connections=_MAX_CONNECTIONS,
-            keepalive_expiry=_KEEP_ALIVE,
-            network_backend=_Backend(),
-        )
+    async def _connect(self, node: str, deadline: float) -> _Connection:
+        url = urlsplit(node)
+        tls, usual_port = (self._tls, 443) if url.scheme == "https" else (None, 80)
+        try:
+            return _Connection(await self._runtime.connect(url.hostname or "", url.port or usual_port, tls, deadline))
+        except OSError as error:
+            raise ConnectError(error) from error

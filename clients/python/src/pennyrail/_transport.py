@@ -1,6 +1,6 @@
 """Sends a request to one node after another, until one of them answers it.
 
-Invariant: every attempt has the same key and the same bytes, and only what has the ledger's own form counts as an
+Invariant: every attempt has the same key and the same contents, and only what has the ledger's own form counts as an
 answer: a success with its call's fields, or a problem with a known code and that code's status. So a proxy's own
 page is never taken for a success or a rejection, and neither is a later version's code or the outcome of another key.
 A refusal says whether an earlier attempt may have reached a node, which may act on it yet.
@@ -9,17 +9,19 @@ A refusal says whether an earlier attempt may have reached a node, which may act
 import json
 import random
 import re
+import ssl
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeAlias, TypeGuard
 
-from ._connections import CONNECT_ERRORS, ERRORS, Connections
+from ._connections import ERRORS, ConnectError, Connections, Request, Response
+from ._runtime import Runtime
 from .errors import NoAnswer, Refused
 from .models import STATUSES, Problem
 
 # The statuses after which another node, or the same one later, may answer differently.
-_TRANSIENT = {408, 429, 503}
+_TRANSIENT = (408, 429, 503)
 
 # The bounds, in seconds, of the exponential backoff between rounds over the nodes.
 _MIN_BACKOFF = 0.05
@@ -32,18 +34,26 @@ _MAX_ATTEMPT = 86_400.0
 Form: TypeAlias = set[str] | None
 
 
-@dataclass(frozen=True)
+@dataclass(slots=True)
 class Answer:
     body: Any
     replayed: bool
 
 
 @dataclass(frozen=True)
-class _Failure:
+class Failure:
     reason: str
     retry_after: float = 0
     may_have_arrived: bool = True
     is_from_node: bool = False
+
+    @staticmethod
+    def of(error: Exception) -> "Failure":
+        return Failure(repr(error), may_have_arrived=not isinstance(error, ConnectError))
+
+
+# What came of asking one node.
+Result: TypeAlias = Answer | Refused | Failure
 
 
 class RefusedRetry(Refused):
@@ -52,27 +62,25 @@ class RefusedRetry(Refused):
 
 class Transport:
     def __init__(
-        self, nodes: Sequence[str], token: str, timeout: float, attempt_timeout: float, ca: str | None
+        self, runtime: Runtime, nodes: Sequence[str], token: str, timeout: float, attempt_timeout: float, tls: ssl.SSLContext
     ) -> None:
         nodes = [node.strip() for node in nodes]
         if not nodes or not all(re.fullmatch(r"https?://[^\s,?#]+", node) for node in nodes):
             raise ValueError("give a list of one or more nodes, each like http://127.0.0.1:7101")
         # The node that last answered, and then the others in the order in which they are asked. It keeps its place when it is
         # silent, since the request may be what is slow. Threads share the list, so it is replaced, and never changed in place.
-        self._nodes = [node.rstrip("/") for node in nodes]
+        self.nodes = [node.rstrip("/") for node in nodes]
         # Whether a call with no time for two nodes has run out of it since the last answer. Half of the calls then ask the
         # first node last. They are chosen by chance, so that no pattern of calls keeps in step with the choice.
         self._suspects_first = False
         self._timeout = timeout
         self._attempt_timeout = attempt_timeout
         token = token.removeprefix("\ufeff").strip()
-        self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
-        self._connections = Connections(ca)
+        self.headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        self.runtime = runtime
+        self.connections = Connections(runtime, self.nodes, tls)
 
-    def close(self) -> None:
-        self._connections.close()
-
-    def send(
+    async def send(
         self,
         method: str,
         path: str,
@@ -83,15 +91,36 @@ class Transport:
         is_named: bool = True,
         node_wait: float = 0,
         may_end_token: bool = False,
+        began: float | None = None,
     ) -> Answer:
-        """Returns a success, or raises `Refused` or `NoAnswer`.
+        """Makes one call, as `retry` does. With `is_named`, a success must have the key as its id."""
+        headers = self.headers if key is None else self.headers | {"Idempotency-Key": key}
+        request = Request(method, path, headers, None if body is None else json.dumps(body).encode())
 
-        With `is_named`, a success must have the key as its id. `node_wait` is how long a sound node may itself wait.
-        With `may_end_token`, an earlier attempt may be the reason why the token is refused, so that is no answer.
+        async def attempt(node: str, timeout: float) -> Result:
+            try:
+                return judge(await self.connections.request(node, request, timeout), form, key if is_named else None)
+            except (*ERRORS, ValueError) as error:
+                return Failure.of(error)
+
+        return await self.retry(attempt, began or time.monotonic(), node_wait=node_wait, may_end_token=may_end_token)
+
+    async def retry(
+        self,
+        attempt: Callable[[str, float], Awaitable[Result]],
+        began: float,
+        *,
+        chosen: str | None = None,
+        node_wait: float = 0,
+        may_end_token: bool = False,
+    ) -> Answer:
+        """Calls `attempt` with a node and its seconds until there is a success, or raises `Refused` or `NoAnswer`.
+
+        A `chosen` node is asked first, and its answer does not draw other calls to it. `node_wait` is how long a sound
+        node may itself wait. With `may_end_token`, an earlier attempt may be the reason why the token is refused, so
+        that is no answer.
         """
-        headers = self._headers if key is None else self._headers | {"Idempotency-Key": key}
-        content = None if body is None else json.dumps(body).encode()
-        deadline = time.monotonic() + self._timeout
+        deadline = began + self._timeout
         attempt_timeout, backoff = self._attempt_timeout + node_wait, _MIN_BACKOFF
         is_brief, passes_first = self._timeout < 2 * attempt_timeout, self._suspects_first and random.random() < 0.5
         reason, is_retry = "no node was asked", False
@@ -99,17 +128,16 @@ class Transport:
         excuse: str | None = None
         while True:
             retry_after, unauthorized, is_unsure = 0.0, None, False
-            first, *others = self._nodes
-            for node in [*others, first] if passes_first else [first, *others]:
+            first, *others = self.nodes if chosen is None else [chosen, *self._others(chosen)]
+            for node in [*others, first] if passes_first and chosen is None else [first, *others]:
                 left = deadline - time.monotonic()
                 if left <= 0:
                     self._suspects_first |= is_brief
                     raise NoAnswer(f"no answer in {self._timeout} s; {_with_excuse(reason, excuse)}")
-                url, timeout = node + path, min(attempt_timeout, left, _MAX_ATTEMPT)
-                result = self._attempt(method, url, form, headers, content, key if is_named else None, timeout)
-                if isinstance(result, _Failure):
-                    if not result.is_from_node and node != self._nodes[0]:
-                        self._nodes = [*self._others(node), node]
+                result = await attempt(node, min(attempt_timeout, left, _MAX_ATTEMPT))
+                if isinstance(result, Failure):
+                    if not result.is_from_node and node != self.nodes[0]:
+                        self.nodes = [*self._others(node), node]
                     reason = f"{node}: {result.reason}"
                     excuse = reason if result.is_from_node else excuse
                     retry_after = max(retry_after, result.retry_after)
@@ -119,7 +147,8 @@ class Transport:
                     # A node that is cut off may not have heard of a new token.
                     unauthorized, reason = result, f"{node}: {result}"
                 else:
-                    self._nodes, self._suspects_first = [node, *self._others(node)], False
+                    if node != chosen:
+                        self.nodes, self._suspects_first = [node, *self._others(node)], False
                     if isinstance(result, Refused):
                         raise RefusedRetry(result.problem, result.replayed) if is_retry else result
                     return result
@@ -128,44 +157,37 @@ class Transport:
                     raise NoAnswer(f"an attempt may have taken effect; {_with_excuse(str(unauthorized), excuse)}")
                 raise unauthorized
             pause = retry_after + random.uniform(0, backoff)
-            time.sleep(max(0, min(pause, deadline - time.monotonic())))
+            await self.runtime.sleep(max(0, min(pause, deadline - time.monotonic())))
             backoff = min(2 * backoff, _MAX_BACKOFF)
             # If every node was too slow, the request itself may need longer.
             attempt_timeout = min(2 * attempt_timeout, self._timeout)
 
     def _others(self, node: str) -> list[str]:
-        return [other for other in self._nodes if other != node]
+        return [other for other in self.nodes if other != node]
 
-    def _attempt(
-        self,
-        method: str,
-        url: str,
-        form: Form,
-        headers: Mapping[str, str],
-        content: bytes | None,
-        key: str | None,
-        timeout: float,
-    ) -> Answer | Refused | _Failure:
-        try:
-            response = self._connections.request(method, url, headers, content, timeout)
-            body = {} if response.status == 204 else json.loads(response.content)
-        except (*ERRORS, ValueError) as error:
-            return _Failure(repr(error), may_have_arrived=not isinstance(error, CONNECT_ERRORS))
 
-        status = response.status
-        fields = {name.decode("latin-1").lower(): value.decode("latin-1") for name, value in response.headers}
-        replayed = fields.get("idempotent-replayed") == "true"
-        if _is_success(body, status, form) and _is_about(key, body.get("id")):
-            return Answer(body, replayed)
-        # The nodes of earlier versions name no key in a rejection.
-        if not _is_problem(body, status) or not _is_about(key, fields.get("idempotency-key", key)):
-            return _Failure(f"a {status} that is not the ledger's")
-        is_known = STATUSES.get(body["code"]) == status
-        reason = body["detail"] if is_known else f"a {status} with the unknown code {body['code']}: {body['detail']}"
-        if status in _TRANSIENT:
-            retry_after = fields.get("retry-after", "")
-            return _Failure(reason, int(retry_after) if retry_after.isdecimal() else 0, is_from_node=is_known)
-        return Refused(body, replayed) if is_known else _Failure(reason)
+def judge(response: Response, form: Form, key: str | None) -> Result:
+    """Raises a `ValueError` if it is not JSON."""
+    status, fields = response.status, response.headers
+    body = {} if status == 204 else json.loads(response.content)
+    replayed = fields.get("idempotent-replayed") == "true"
+    if is_success(body, status, form) and _is_about(key, body.get("id")):
+        return Answer(body, replayed)
+    # Only a rejection names its key.
+    if not _is_about(key, fields.get("idempotency-key", key)):
+        return Failure(f"a {status} that is about another key")
+    retry_after = fields.get("retry-after", "")
+    return judge_problem(body, status, replayed, int(retry_after) if retry_after.isdecimal() else 0)
+
+
+def judge_problem(body: Any, status: int, replayed: bool, retry_after: float) -> Refused | Failure:
+    if not _is_problem(body, status):
+        return Failure(f"a {status} that is not the ledger's")
+    is_known = STATUSES.get(body["code"]) == status
+    reason = body["detail"] if is_known else f"a {status} with the unknown code {body['code']}: {body['detail']}"
+    if status in _TRANSIENT:
+        return Failure(reason, retry_after, is_from_node=is_known)
+    return Refused(body, replayed) if is_known else Failure(reason)
 
 
 def _with_excuse(reason: str, excuse: str | None) -> str:
@@ -181,7 +203,7 @@ def _digits(key: str) -> str:
     return re.sub(r'urn:uuid:|[-{}"\s]', "", key.lower())
 
 
-def _is_success(body: Any, status: int, form: Form) -> bool:
+def is_success(body: Any, status: int, form: Form) -> bool:
     if form is None:
         return status == 204
     return status in (200, 201) and isinstance(body, dict) and form <= body.keys()

@@ -1,32 +1,51 @@
-"""The calls that a wallet makes."""
+"""The client for threads, and the client for asyncio."""
 
-from collections.abc import Iterator, Mapping, Sequence
+import os
+import ssl
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from datetime import UTC, datetime
-from typing import Any, Self, cast
-from urllib.parse import quote, urlencode
+from datetime import datetime
+from typing import Self
 
 from . import models
-from ._transport import Form, RefusedRetry, Transport
-from .errors import NoAnswer, Refused
-from .keys import new_key
-from .outcomes import Committed, Conflict, Outcome, Rejected, Unknown
+from ._calls import Calls
+from ._runtime import Asyncio, Threads, run_blocking
+from ._transport import Transport
+from .outcomes import Outcome
 
-# A node that changes a token waits up to 2 s for a shard that is down, and as long again for a node that is.
-_TOKEN_WAIT = 4.0
 
-# The fields by which each success is told from a proxy's own JSON.
-_ACCOUNT = {"id", "currency", "key"}
-_CURRENCY = {"code", "supply", "reserve"}
-_HOLD = {"id", "account", "amount", "expires_at"}
-_PAST_TRANSFER = {"id", "status", "from", "to", "amount", "time"}
-_STATEMENT = {"entries"}
-_TOKEN_CHANGE = {"id", "revoked", "unconfirmed"}
-_TRANSFER = {"id", "status", "from", "to", "amount", "balance", "sequence"}
+class AsyncClient(Calls):
+    """A `Client` whose calls are awaited. The tasks of one event loop may share one.
+
+    A call that is cancelled may still take effect, like one whose outcome is `Unknown`.
+    """
+
+    def __init__(
+        self,
+        nodes: Sequence[str],
+        token: str,
+        *,
+        timeout: float = 10,
+        attempt_timeout: float = 2,
+        ca: str | None = None,
+    ) -> None:
+        self._runtime = Asyncio()
+        tls = ssl.create_default_context(cafile=ca)
+        super().__init__(Transport(self._runtime, nodes, token, timeout, attempt_timeout, tls))
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        await self._runtime.cancel_tasks()
+        self._transport.connections.close()
 
 
 class Client:
-    """A handle to a cluster. Threads may share one.
+    """A handle to a cluster. Threads may share one, and their transfers then travel together when they are many.
 
     Each call goes first to the node that last answered, and then to the others in turn, for up to `timeout` seconds.
     A node is at first given `attempt_timeout` seconds. `ca` is the path of the cluster's `ca.pem`, for HTTPS.
@@ -41,7 +60,8 @@ class Client:
         attempt_timeout: float = 2,
         ca: str | None = None,
     ) -> None:
-        self._transport = Transport(nodes, token, timeout, attempt_timeout, ca)
+        self._settings = (list(nodes), token, timeout, attempt_timeout, ssl.create_default_context(cafile=ca))
+        self._start()
 
     def __enter__(self) -> Self:
         return self
@@ -50,118 +70,63 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        self._transport.close()
+        self._transport.connections.close()
 
     def transfer(self, key: str, transfer: models.NewTransfer) -> Outcome[models.Transfer]:
         """Pays, at most once for this payer and key, however often it is called."""
-        return self._once("/v1/transfers", _TRANSFER, key, transfer)
+        return run_blocking(self._calls().transfer(key, transfer))
 
     def hold(self, key: str, hold: models.NewHold) -> Outcome[models.Hold]:
         """Reserves money, at most once for this account and key. A transfer whose `hold` is this key captures it."""
-        return self._once("/v1/holds", _HOLD, key, hold)
+        return run_blocking(self._calls().hold(key, hold))
 
     def release_hold(self, account: str, key: str) -> None:
         """Frees what the hold reserves, if it is still open. After `hold_not_found` this call will free nothing."""
-        try:
-            self._call("DELETE", _path("accounts", account, "holds", key), form=None)
-        except RefusedRetry as refusal:
-            if refusal.problem["status"] == 404:
-                raise _unanswered(refusal) from refusal
-            raise
+        run_blocking(self._calls().release_hold(account, key))
 
     def look_up(self, payer: str, key: str) -> models.PastTransfer | None:
         """What became of a key. None is not final: an attempt may still be on its way."""
-        path = _path("accounts", payer, "transfers", key)
-        return cast(models.PastTransfer | None, self._find(path, _PAST_TRANSFER, "transfer_not_found"))
+        return run_blocking(self._calls().look_up(payer, key))
 
     def account(self, id: str) -> models.Account | None:
         """A linearizable read. None if there is no such account."""
-        return cast(models.Account | None, self._find(_path("accounts", id), _ACCOUNT, "account_not_found"))
+        return run_blocking(self._calls().account(id))
 
     def open_account(self, id: str, currency: str) -> models.Account:
         """Opens an empty account, unless it exists with this currency."""
-        return cast(models.Account, self._call("PUT", _path("accounts", id), _ACCOUNT, {"currency": currency}))
+        return run_blocking(self._calls().open_account(id, currency))
 
     def set_frozen(self, id: str, frozen: bool, version: int) -> models.Account:
         """Freezes or thaws an account that has this version. After `version_mismatch` this call changes nothing."""
-        path, change = _path("accounts", id), {"frozen": frozen, "version": version}
-        try:
-            answer = self._transport.send("PATCH", path, _ACCOUNT, change, new_key(), is_named=False)
-            return cast(models.Account, answer.body)
-        except RefusedRetry as refusal:
-            if refusal.problem["status"] not in (404, 409):
-                raise
-            # Only the opposite change, from that very version, shows that no attempt has taken effect or ever will.
-            account = None
-            with suppress(Refused):
-                account = self.account(id)
-            if account is not None and (account["frozen"], account["version"]) == (not frozen, version + 1):
-                raise
-            raise _unanswered(refusal) from refusal
+        return run_blocking(self._calls().set_frozen(id, frozen, version))
+
+    def create_currency(self, code: str, supply: int) -> models.Currency:
+        """Creates a currency, unless it exists with this supply."""
+        return run_blocking(self._calls().create_currency(code, supply))
+
+    def create_token(self, token: models.NewToken) -> models.TokenChange:
+        """Makes a token. If an answer is lost, the retry makes a second, and nobody has the secret of the first."""
+        return run_blocking(self._calls().create_token(token))
+
+    def revoke_token(self, id: str) -> models.TokenChange:
+        """Revokes the token with this id, for good. After `NoAnswer` some nodes may still take it."""
+        return run_blocking(self._calls().revoke_token(id))
 
     def entries(
         self, account: str, *, since: datetime | None = None, until: datetime | None = None, page_size: int = 100
     ) -> Iterator[models.Entry]:
         """An account's entries, newest first, from `since` up to but not including `until`. It pages as needed."""
-        path, query = _path("accounts", account, "entries"), {"limit": str(page_size)}
-        query |= {name: _rfc3339(time) for name, time in [("since", since), ("until", until)] if time is not None}
-        while True:
-            page: models.Statement = self._call("GET", f"{path}?{urlencode(query)}", _STATEMENT)
-            yield from page["entries"]
-            if (cursor := page.get("next")) is None:
-                return
-            query["cursor"] = cursor
+        entries = self._calls().entries(account, since=since, until=until, page_size=page_size)
+        with suppress(StopAsyncIteration):
+            while True:
+                yield run_blocking(entries.asend(None))
 
-    def create_currency(self, code: str, supply: int) -> models.Currency:
-        """Creates a currency, unless it exists with this supply."""
-        return cast(models.Currency, self._call("PUT", _path("currencies", code), _CURRENCY, {"supply": supply}))
+    def _start(self) -> None:
+        self._transport = Transport(Threads(), *self._settings)
+        self._owned = (os.getpid(), Calls(self._transport))
 
-    def create_token(self, token: models.NewToken) -> models.TokenChange:
-        """Makes a token. If an answer is lost, the retry makes a second, and nobody has the secret of the first."""
-        answer = self._transport.send("POST", "/v1/tokens", _TOKEN_CHANGE, token, node_wait=_TOKEN_WAIT)
-        return cast(models.TokenChange, answer.body)
-
-    def revoke_token(self, id: str) -> models.TokenChange:
-        """Revokes the token with this id, for good. After `NoAnswer` some nodes may still take it."""
-        path = _path("tokens", id)
-        answer = self._transport.send("DELETE", path, _TOKEN_CHANGE, node_wait=_TOKEN_WAIT, may_end_token=True)
-        return cast(models.TokenChange, answer.body)
-
-    def _call(self, method: str, path: str, form: Form, body: Mapping[str, object] | None = None) -> Any:
-        return self._transport.send(method, path, form, body).body
-
-    def _find(self, path: str, form: Form, missing: models.Code) -> Any:
-        try:
-            return self._call("GET", path, form)
-        except Refused as refusal:
-            if refusal.code == missing:
-                return None
-            raise
-
-    def _once(self, path: str, form: Form, key: str, body: Mapping[str, object]) -> Outcome[Any]:
-        """Only a success or a rejection is final. Any other error may have followed an attempt that was paid."""
-        try:
-            answer = self._transport.send("POST", path, form, body, key)
-        except NoAnswer as silence:
-            return Unknown(silence)
-        except Refused as refusal:
-            if refusal.code == "idempotency_conflict":
-                return Conflict(refusal.problem)
-            if refusal.code not in models.REJECTIONS:
-                return Unknown(refusal)
-            return Rejected(refusal.code, refusal.problem, refusal.replayed)
-        return Committed(answer.body, answer.replayed)
-
-
-def _unanswered(refusal: Refused) -> NoAnswer:
-    return NoAnswer(f"one attempt had no answer, and may take effect; a later one got {refusal}")
-
-
-def _path(*segments: str) -> str:
-    return "/v1/" + "/".join(quote(segment, safe="") for segment in segments)
-
-
-def _rfc3339(time: datetime) -> str:
-    if time.utcoffset() is None:
-        raise ValueError(f"{time} has no time zone")
-    return time.astimezone(UTC).isoformat().replace("+00:00", "Z")
+    def _calls(self) -> Calls:
+        """A fork inherits its parent's sockets and unsent transfers, and must use neither."""
+        if self._owned[0] != os.getpid():
+            self._start()
+        return self._owned[1]

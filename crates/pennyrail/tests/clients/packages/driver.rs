@@ -24,6 +24,7 @@ pub fn wait_for_build() {
 #[derive(Clone, Copy)]
 pub enum Language {
     Python,
+    Asyncio,
     TypeScript,
 }
 
@@ -50,6 +51,11 @@ impl Driver {
     pub fn start(language: Language, nodes: &[&str], token: &str, timeout: Duration) -> Driver {
         let mut command = match language {
             Language::Python => python("clients/python/tests/driver.py"),
+            Language::Asyncio => {
+                let mut python = python("clients/python/tests/driver.py");
+                python.arg("--asyncio");
+                python
+            }
             Language::TypeScript => {
                 let mut node = Command::new("node");
                 node.arg("--expose-gc").arg(format!("{}/node/driver.mjs", *INSTALLED));

@@ -22,6 +22,26 @@ const LONG: Duration = Duration::from_secs(60);
 /// For calls that cannot get one.
 const SHORT: Duration = Duration::from_millis(500);
 
+/// The answers after which every package must ask again, for a transfer alone and for a batch.
+const SPOILED: [Reply; 12] = [
+    Reply::Lost,
+    Reply::Withheld,
+    Reply::Truncated,
+    Reply::Crossed,
+    UNAVAILABLE,
+    Reply::Forged(429, r#"{"status": 429, "code": "over_limit", "detail": "too fast"}"#),
+    Reply::Forged(502, "<h1>Bad Gateway</h1>"),
+    Reply::Forged(422, r#"{"message": "a proxy's own error"}"#),
+    Reply::Forged(201, r#"{"id": "019b76da-a800-7dd0-9bde-2f27314e02e2", "status": "settled"}"#),
+    Reply::Forged(200, r#"{"outcomes": []}"#),
+    Reply::Forged(200, r#"{"outcomes": [null, 7, {"id": [], "status": 201}]}"#),
+    Reply::Forged(
+        200,
+        r#"{"outcomes": [{"id": "019b76da-a800-7dd0-9bde-2f27314e02e2", "status": 422,
+            "problem": {"status": 422, "code": "insufficient_funds", "detail": "another's"}}]}"#,
+    ),
+];
+
 macro_rules! in_each_language {
     ($($test:ident),* $(,)?) => {$(
         mod $test {
@@ -33,12 +53,20 @@ macro_rules! in_each_language {
 
             #[test]
             #[ignore = "needs Python and Node.js"]
+            fn asyncio() {
+                super::$test(super::Language::Asyncio);
+            }
+
+            #[test]
+            #[ignore = "needs Python and Node.js"]
             fn typescript() {
                 super::$test(super::Language::TypeScript);
             }
         }
     )*};
 }
+
+mod gathering;
 
 in_each_language![
     keys_are_those_of_the_rust_library,
@@ -264,17 +292,7 @@ fn a_node_that_does_not_know_the_token_is_passed_over(language: Language) {
 fn spoiled_answers_are_never_taken_for_rejections(language: Language) {
     let up = Up::with_accounts(2, 2);
     let mut balance = 100;
-    for reply in [
-        Reply::Lost,
-        Reply::Withheld,
-        Reply::Truncated,
-        Reply::Crossed,
-        UNAVAILABLE,
-        Reply::Forged(429, r#"{"status": 429, "code": "over_limit", "detail": "too fast"}"#),
-        Reply::Forged(502, "<h1>Bad Gateway</h1>"),
-        Reply::Forged(422, r#"{"message": "a proxy's own error"}"#),
-        Reply::Forged(201, r#"{"id": "019b76da-a800-7dd0-9bde-2f27314e02e2", "status": "settled"}"#),
-    ] {
+    for reply in SPOILED {
         let (key, spoiler) = (new_key(), proxy(up.url(0), move |_| reply));
         assert_eq!(
             Driver::start(language, &[&spoiler], &up.token, SHORT).call(pay(&key, 1, 2, 1)),

@@ -1,0 +1,147 @@
+"""The calls that a wallet makes, for `Client` and `AsyncClient` alike."""
+
+from collections.abc import AsyncGenerator, Awaitable, Mapping
+from contextlib import suppress
+from datetime import UTC, datetime
+from typing import Any, cast
+from urllib.parse import quote, urlencode
+
+from . import models
+from ._gathering import Gatherer
+from ._transport import Answer, Form, RefusedRetry, Transport
+from .errors import NoAnswer, Refused
+from .keys import new_key
+from .outcomes import Committed, Conflict, Outcome, Rejected, Unknown
+
+# A node that changes a token waits up to 2 s for a shard that is down, and as long again for a node that is.
+_TOKEN_WAIT = 4.0
+
+# The fields by which each success is told from a proxy's own JSON.
+_ACCOUNT = {"id", "currency", "key"}
+_CURRENCY = {"code", "supply", "reserve"}
+_HOLD = {"id", "account", "amount", "expires_at"}
+_PAST_TRANSFER = {"id", "status", "from", "to", "amount", "time"}
+_STATEMENT = {"entries"}
+_TOKEN_CHANGE = {"id", "revoked", "unconfirmed"}
+
+
+class Calls:
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
+        self._gatherer = Gatherer(transport)
+
+    async def transfer(self, key: str, transfer: models.NewTransfer) -> Outcome[models.Transfer]:
+        """Pays, at most once for this payer and key, however often it is called."""
+        return await _outcome(self._gatherer.send(key, transfer))
+
+    async def hold(self, key: str, hold: models.NewHold) -> Outcome[models.Hold]:
+        """Reserves money, at most once for this account and key. A transfer whose `hold` is this key captures it."""
+        return await _outcome(self._transport.send("POST", "/v1/holds", _HOLD, hold, key))
+
+    async def release_hold(self, account: str, key: str) -> None:
+        """Frees what the hold reserves, if it is still open. After `hold_not_found` this call will free nothing."""
+        try:
+            await self._call("DELETE", _path("accounts", account, "holds", key), form=None)
+        except RefusedRetry as refusal:
+            if refusal.problem["status"] == 404:
+                raise _unanswered(refusal) from refusal
+            raise
+
+    async def look_up(self, payer: str, key: str) -> models.PastTransfer | None:
+        """What became of a key. None is not final: an attempt may still be on its way."""
+        path = _path("accounts", payer, "transfers", key)
+        return cast(models.PastTransfer | None, await self._find(path, _PAST_TRANSFER, "transfer_not_found"))
+
+    async def account(self, id: str) -> models.Account | None:
+        """A linearizable read. None if there is no such account."""
+        return cast(models.Account | None, await self._find(_path("accounts", id), _ACCOUNT, "account_not_found"))
+
+    async def open_account(self, id: str, currency: str) -> models.Account:
+        """Opens an empty account, unless it exists with this currency."""
+        return cast(models.Account, await self._call("PUT", _path("accounts", id), _ACCOUNT, {"currency": currency}))
+
+    async def set_frozen(self, id: str, frozen: bool, version: int) -> models.Account:
+        """Freezes or thaws an account that has this version. After `version_mismatch` this call changes nothing."""
+        path, change = _path("accounts", id), {"frozen": frozen, "version": version}
+        try:
+            answer = await self._transport.send("PATCH", path, _ACCOUNT, change, new_key(), is_named=False)
+            return cast(models.Account, answer.body)
+        except RefusedRetry as refusal:
+            if refusal.problem["status"] not in (404, 409):
+                raise
+            # Only the opposite change, from that very version, shows that no attempt has taken effect or ever will.
+            account = None
+            with suppress(Refused):
+                account = await self.account(id)
+            if account is not None and (account["frozen"], account["version"]) == (not frozen, version + 1):
+                raise
+            raise _unanswered(refusal) from refusal
+
+    async def entries(
+        self, account: str, *, since: datetime | None = None, until: datetime | None = None, page_size: int = 100
+    ) -> AsyncGenerator[models.Entry, None]:
+        """An account's entries, newest first, from `since` up to but not including `until`. It pages as needed."""
+        path, query = _path("accounts", account, "entries"), {"limit": str(page_size)}
+        query |= {name: _rfc3339(time) for name, time in [("since", since), ("until", until)] if time is not None}
+        while True:
+            page: models.Statement = await self._call("GET", f"{path}?{urlencode(query)}", _STATEMENT)
+            for entry in page["entries"]:
+                yield entry
+            if (cursor := page.get("next")) is None:
+                return
+            query["cursor"] = cursor
+
+    async def create_currency(self, code: str, supply: int) -> models.Currency:
+        """Creates a currency, unless it exists with this supply."""
+        return cast(models.Currency, await self._call("PUT", _path("currencies", code), _CURRENCY, {"supply": supply}))
+
+    async def create_token(self, token: models.NewToken) -> models.TokenChange:
+        """Makes a token. If an answer is lost, the retry makes a second, and nobody has the secret of the first."""
+        answer = await self._transport.send("POST", "/v1/tokens", _TOKEN_CHANGE, token, node_wait=_TOKEN_WAIT)
+        return cast(models.TokenChange, answer.body)
+
+    async def revoke_token(self, id: str) -> models.TokenChange:
+        """Revokes the token with this id, for good. After `NoAnswer` some nodes may still take it."""
+        path = _path("tokens", id)
+        answer = await self._transport.send("DELETE", path, _TOKEN_CHANGE, node_wait=_TOKEN_WAIT, may_end_token=True)
+        return cast(models.TokenChange, answer.body)
+
+    async def _call(self, method: str, path: str, form: Form, body: Mapping[str, object] | None = None) -> Any:
+        return (await self._transport.send(method, path, form, body)).body
+
+    async def _find(self, path: str, form: Form, missing: models.Code) -> Any:
+        try:
+            return await self._call("GET", path, form)
+        except Refused as refusal:
+            if refusal.code == missing:
+                return None
+            raise
+
+
+async def _outcome(sending: Awaitable[Answer]) -> Outcome[Any]:
+    """Only a success or a rejection is final. Any other error may have followed an attempt that was paid."""
+    try:
+        answer = await sending
+    except NoAnswer as silence:
+        return Unknown(silence)
+    except Refused as refusal:
+        if refusal.code == "idempotency_conflict":
+            return Conflict(refusal.problem)
+        if refusal.code not in models.REJECTIONS:
+            return Unknown(refusal)
+        return Rejected(refusal.code, refusal.problem, refusal.replayed)
+    return Committed(answer.body, answer.replayed)
+
+
+def _unanswered(refusal: Refused) -> NoAnswer:
+    return NoAnswer(f"one attempt had no answer, and may take effect; a later one got {refusal}")
+
+
+def _path(*segments: str) -> str:
+    return "/v1/" + "/".join(quote(segment, safe="") for segment in segments)
+
+
+def _rfc3339(time: datetime) -> str:
+    if time.utcoffset() is None:
+        raise ValueError(f"{time} has no time zone")
+    return time.astimezone(UTC).isoformat().replace("+00:00", "Z")

@@ -1,0 +1,178 @@
+"""The two ways to wait: by blocking a thread, and on asyncio.
+
+All else is written once, as coroutines that wait only through a `Runtime`. On `Threads` they never suspend, so
+`run_blocking` runs one to its end with no event loop.
+"""
+
+import asyncio
+import selectors
+import socket
+import ssl
+import threading
+import time
+from collections.abc import Awaitable, Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractAsyncContextManager, nullcontext
+from queue import SimpleQueue
+from typing import Any, Protocol, TypeVar, cast
+
+from ._dial import Dialler
+
+T = TypeVar("T")
+
+# Tasks cost so little that a program may have more of them than it may have open files.
+_MAX_ASYNCIO_REQUESTS = 256
+
+# It takes one system call for any descriptor. Windows lacks it.
+_Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
+
+
+class Stream(Protocol):
+    """A connection. Deadlines are by `time.monotonic`, and every failure is an `OSError`."""
+
+    async def read(self, deadline: float) -> bytes: ...
+
+    async def write(self, data: bytes, deadline: float) -> None: ...
+
+    def has_ended(self) -> bool:
+        """Whether the node has closed it while it was idle."""
+
+    def close(self) -> None: ...
+
+
+class Runtime(Protocol):
+    # Held for the length of each request.
+    request_slot: AbstractAsyncContextManager[object, None]
+
+    async def connect(self, host: str, port: int, tls: ssl.SSLContext | None, deadline: float) -> Stream: ...
+
+    async def sleep(self, seconds: float) -> None: ...
+
+    def spawn(self, work: Coroutine[Any, Any, None]) -> None: ...
+
+    def promise(self) -> tuple[Callable[[Any], None], Awaitable[Any]]:
+        """A function that is to be called once, and what waits for its argument."""
+
+
+def run_blocking(work: Coroutine[Any, Any, T]) -> T:
+    try:
+        work.send(None)
+    except StopIteration as end:
+        return cast(T, end.value)
+    raise AssertionError("a coroutine suspended on a runtime that blocks")
+
+
+def _time_left(deadline: float) -> float:
+    left = deadline - time.monotonic()
+    if left <= 0:
+        raise TimeoutError("timed out")
+    return left
+
+
+class _BlockingStream:
+    def __init__(self, connection: socket.socket) -> None:
+        self._socket = connection
+
+    async def read(self, deadline: float) -> bytes:
+        self._socket.settimeout(_time_left(deadline))
+        return self._socket.recv(1 << 16)
+
+    async def write(self, data: bytes, deadline: float) -> None:
+        self._socket.settimeout(_time_left(deadline))
+        self._socket.sendall(data)
+
+    def has_ended(self) -> bool:
+        with _Selector() as selector:
+            selector.register(self._socket, selectors.EVENT_READ)
+            return bool(selector.select(0))
+
+    def close(self) -> None:
+        self._socket.close()
+
+
+class Threads:
+    def __init__(self) -> None:
+        self.request_slot: AbstractAsyncContextManager[object, None] = nullcontext()
+        self._dialler = Dialler()
+
+    async def connect(self, host: str, port: int, tls: ssl.SSLContext | None, deadline: float) -> Stream:
+        connection = self._dialler.connect(host, port, lambda: _time_left(deadline))
+        if tls is None:
+            return _BlockingStream(connection)
+        # Wrapping takes the descriptor over, so this closes it only after a failure.
+        with connection:
+            connection.settimeout(_time_left(deadline))
+            return _BlockingStream(tls.wrap_socket(connection, server_hostname=host))
+
+    async def sleep(self, seconds: float) -> None:
+        time.sleep(seconds)
+
+    def spawn(self, work: Coroutine[Any, Any, None]) -> None:
+        try:
+            threading.Thread(target=run_blocking, args=(work,), daemon=True).start()
+        except RuntimeError:
+            # The process is at its limit of threads, or is running its exit handlers.
+            run_blocking(work)
+
+    def promise(self) -> tuple[Callable[[Any], None], Awaitable[Any]]:
+        box: SimpleQueue[Any] = SimpleQueue()
+
+        async def wait() -> Any:
+            return box.get()
+
+        return box.put, wait()
+
+
+class _AsyncioStream:
+    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        self._reader, self._writer = reader, writer
+
+    async def read(self, deadline: float) -> bytes:
+        async with asyncio.timeout(_time_left(deadline)):
+            return await self._reader.read(1 << 20)
+
+    async def write(self, data: bytes, deadline: float) -> None:
+        # The transport keeps what the socket has no room for, and the read that follows has the deadline.
+        _time_left(deadline)
+        self._writer.write(data)
+
+    def has_ended(self) -> bool:
+        return self._reader.at_eof() or self._writer.is_closing()
+
+    def close(self) -> None:
+        if not self._writer.is_closing():
+            self._writer.transport.abort()
+
+
+class Asyncio:
+    def __init__(self) -> None:
+        self.request_slot: AbstractAsyncContextManager[object, None] = asyncio.Semaphore(_MAX_ASYNCIO_REQUESTS)
+        self._dialler = Dialler()
+        # In the loop's own executor, dialling a silent node would hold up the rest of the program.
+        self._dialling = ThreadPoolExecutor(_MAX_ASYNCIO_REQUESTS)
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    async def connect(self, host: str, port: int, tls: ssl.SSLContext | None, deadline: float) -> Stream:
+        async with asyncio.timeout(_time_left(deadline)):
+            dialled = self._dialling.submit(self._dialler.connect, host, port, lambda: _time_left(deadline))
+            connection, name = await asyncio.wrap_future(dialled), host if tls else None
+            return _AsyncioStream(*await asyncio.open_connection(sock=connection, ssl=tls, server_hostname=name))
+
+    async def sleep(self, seconds: float) -> None:
+        await asyncio.sleep(seconds)
+
+    def spawn(self, work: Coroutine[Any, Any, None]) -> None:
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    def promise(self) -> tuple[Callable[[Any], None], Awaitable[Any]]:
+        future = asyncio.get_running_loop().create_future()
+        return lambda value: None if future.cancelled() else future.set_result(value), future
+
+    async def cancel_tasks(self) -> None:
+        # A task that is cancelled before its first step would not tell its callers.
+        await asyncio.sleep(0)
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)

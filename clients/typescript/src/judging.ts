@@ -1,0 +1,77 @@
+/**
+ * Says what an answer means.
+ *
+ * Invariant: only what has the ledger's own form counts as an answer: a success with its call's fields, or a problem
+ * with a known code and that code's status. So a proxy's own page is never taken for a success or a rejection, and
+ * neither is a later version's code or the outcome of another key.
+ */
+
+import { type HttpResponse, isConnectError } from "./connections.js";
+import { Refused } from "./errors.js";
+import { type Problem, STATUSES } from "./models.js";
+
+/** The statuses after which another node, or the same one later, may answer differently. */
+const TRANSIENT = [408, 429, 503];
+
+export interface Answer<T> {
+  body: T;
+  replayed: boolean;
+}
+
+/** The fields that a call's success has, or null if it has no body. */
+export type Form = readonly string[] | null;
+
+export interface Failure {
+  reason: string;
+  retryAfterMs: number;
+  wasNotSent?: boolean;
+  isFromNode?: boolean;
+}
+
+/** What came of asking one node. */
+export type Result<T> = Answer<T> | Refused | Failure;
+
+export function failureOf(error: unknown): Failure {
+  // The error of a name with several addresses has no message of its own.
+  const cause = error instanceof AggregateError ? error.errors : error;
+  return { reason: String(cause), retryAfterMs: 0, wasNotSent: isConnectError(error) };
+}
+
+/** It throws if the answer is not JSON. */
+export function judge<T>({ status, headers, text }: HttpResponse, form: Form, key?: string): Result<T> {
+  const body: unknown = status === 204 ? {} : JSON.parse(text);
+  const replayed = headers["idempotent-replayed"] === "true";
+  if (isObject(body) && isSuccess(body, status, form) && isAbout(key, body.id)) return { body: body as T, replayed };
+  // Only a rejection names its key.
+  if (!isAbout(key, headers["idempotency-key"] ?? key)) return { reason: `a ${status} that is about another key`, retryAfterMs: 0 };
+  return judgeProblem(body, status, replayed, 1_000 * (Number(headers["retry-after"]) || 0));
+}
+
+export function judgeProblem(body: unknown, status: number, replayed: boolean, retryAfterMs: number): Refused | Failure {
+  if (!isProblem(body, status)) return { reason: `a ${status} that is not the ledger's`, retryAfterMs: 0 };
+  const isKnown = STATUSES[body.code] === status;
+  const reason = isKnown ? body.detail : `a ${status} with the unknown code ${body.code}: ${body.detail}`;
+  if (TRANSIENT.includes(status)) return { reason, retryAfterMs, isFromNode: isKnown };
+  return isKnown ? new Refused(body, replayed) : { reason, retryAfterMs: 0 };
+}
+
+function isAbout(key: string | undefined, named: unknown): boolean {
+  return key === undefined || (typeof named === "string" && digits(named) === digits(key));
+}
+
+/** A node takes a key in any of the ways to write a UUID, and names it in one. */
+function digits(key: string): string {
+  return key.toLowerCase().replace(/urn:uuid:|[-{}"\s]/g, "");
+}
+
+export function isObject(body: unknown): body is Record<string, unknown> {
+  return typeof body === "object" && body !== null && !Array.isArray(body);
+}
+
+export function isSuccess(body: object, status: number, form: Form): boolean {
+  return form === null ? status === 204 : [200, 201].includes(status) && form.every((field) => Object.hasOwn(body, field));
+}
+
+function isProblem(body: unknown, status: number): body is Problem {
+  return isObject(body) && body.status === status && typeof body.code === "string" && typeof body.detail === "string";
+}
