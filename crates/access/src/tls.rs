@@ -66,6 +66,10 @@ struct Buffers {
     held: Vec<u8>,
     /// For the socket.
     outgoing: Vec<u8>,
+    /// The other end has said that it will send no more.
+    has_ended: bool,
+    /// This end is to say so, after what it sends next.
+    is_ending: bool,
 }
 
 /// What rustls adds to a record, and the most that it puts in one.
@@ -101,6 +105,16 @@ impl Tls {
     /// Whether [`Tls::seal`] has something of its own to send: a step of the handshake, or why it failed.
     pub fn has_output(&self) -> bool {
         !self.0.1.outgoing.is_empty()
+    }
+
+    /// Whether the other end has said that it will send no more. It may still be sent to.
+    pub fn has_ended(&self) -> bool {
+        self.0.1.has_ended
+    }
+
+    /// Makes the next [`Tls::seal`] the last, which tells the other end that nothing has been cut off.
+    pub fn end(&mut self) {
+        self.0.1.is_ending = true;
     }
 
     /// Takes bytes from the socket, and appends what they say to `plain`.
@@ -194,8 +208,12 @@ impl Buffers {
                     let room = plain.len() + plain.len() / RECORD_BYTES * RECORD_OVERHEAD + SPARE_BYTES;
                     self.append(room, |room| traffic.encrypt(plain, room))?;
                 }
+                if std::mem::take(&mut self.is_ending) {
+                    self.append(SPARE_BYTES, |room| traffic.queue_close_notify(room))?;
+                }
                 return Ok((used, true));
             }
+            ConnectionState::PeerClosed => self.has_ended = true,
             _ => return Err(ErrorKind::UnexpectedEof.into()),
         }
         Ok((used, false))

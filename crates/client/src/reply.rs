@@ -54,7 +54,7 @@ pub enum Reply {
 
 impl Reply {
     /// Leaves out the balances that [`Answer::conceal_from`] does.
-    pub(crate) fn conceal_balance(&mut self) {
+    pub fn conceal_balance(&mut self) {
         match self {
             Reply::Paid(Err(PayError::Rejected { reason, .. }))
             | Reply::Held(Err(PayError::Rejected { reason, .. })) => reason.conceal_balance(),

@@ -3,26 +3,33 @@
 //! Invariant: each outcome means what the answer to that transfer alone would have meant. A problem with the request
 //! as a whole is no outcome: some of its transfers may have been made by an earlier one.
 
-use axum::{Extension, Json};
-use client::{Commit, PayError, Unknown, Wait};
+use access::TokenState;
+use axum::http::StatusCode;
+use client::{PayError, Reply, Unknown};
 use serde::Serialize;
-use types::Instruction;
 use utoipa::ToSchema;
-use wire::{Op, Unavailable};
+use wire::{Claim, Op, Unavailable};
 
 use crate::{
-    Body, LagMonitor, Problem,
-    guard::{Caller, CallersClient},
-    limits::{MAX_BATCH_BYTES, MAX_TRANSFER_BYTES, MAX_TRANSFERS},
-    money::is_replayed,
+    Answer, Load, Problem,
+    fast_path::Calls,
+    framing::Head,
+    limits::{MAX_BATCH_BYTES, MAX_TRANSFER_BYTES},
+    load::OVERLOADED,
+    money::Payment,
     parse,
     problem::MEDIA_TYPE,
     view,
 };
 
-/// The unanswered calls that all tokens share. A token that is alone gets 32 full batches, and a batch beyond its
-/// token's share is refused. It is less than a client keeps open, so single requests never queue behind batches.
-const MAX_UNANSWERED: usize = 35 * MAX_TRANSFERS;
+/// The media type of an answer that comes a line at a time.
+pub(crate) const LINES: &str = "application/x-ndjson";
+
+/// Whether the caller has asked for [`LINES`], and can be sent chunks.
+pub(crate) fn wants_lines(head: &Head) -> bool {
+    let mut types = head.values("accept").flat_map(|list| list.split(|&byte| byte == b','));
+    !head.is_http_10 && types.any(|media_type| media_type.trim_ascii().eq_ignore_ascii_case(LINES.as_bytes()))
+}
 
 #[derive(Serialize, ToSchema)]
 pub(crate) struct Outcomes {
@@ -50,9 +57,9 @@ struct Outcome {
 }
 
 impl Outcome {
-    fn new(instruction: Instruction, wait: Wait, result: Result<Commit, PayError>) -> Outcome {
-        let (id, replayed) = (instruction.transfer.id.to_string(), is_replayed(&result));
-        match result.map(|commit| view::Transfer::new(instruction, wait, commit)).map_err(Problem::from) {
+    fn new(payment: &Payment) -> Outcome {
+        let (id, replayed) = (payment.instruction.transfer.id.to_string(), payment.is_replayed());
+        match payment.view() {
             Ok(transfer) => Outcome { id, status: 201, replayed, transfer: Some(transfer), problem: None },
             Err(problem) => Outcome { id, status: problem.status, replayed, transfer: None, problem: Some(problem) },
         }
@@ -61,21 +68,23 @@ impl Outcome {
 
 /// Why no transfer has an outcome, if none has and a shard is out. The batch is then refused as a whole. That costs little,
 /// and brings a `Retry-After`, without which a caller might send it again as fast as it is refused.
-fn outage_of_all(results: &[Result<Commit, PayError>]) -> Option<Unknown> {
-    let reason = |result: &Result<Commit, PayError>| match *result {
+fn outage_of_all(payments: &[Payment]) -> Option<Unknown> {
+    let reason = |payment: &Payment| match payment.outcome {
         Err(PayError::Unknown(why @ Unknown::Unavailable(Unavailable::NoOwner | Unavailable::Unreachable))) => {
             Some(why)
         }
         Err(PayError::Unknown(Unknown::Silence)) => Some(Unknown::Silence),
         _ => None,
     };
-    let reasons: Vec<Unknown> = results.iter().map(reason).collect::<Option<_>>()?;
+    let reasons: Vec<Unknown> = payments.iter().map(reason).collect::<Option<_>>()?;
     reasons.into_iter().find(|&why| why != Unknown::Silence)
 }
 
 /// Pay many
 ///
 /// Each transfer stands alone: they are not atomic, and may be applied in any order. Only an outcome can be final.
+/// With `Accept: application/x-ndjson` the answer is streamed, so that a slow transfer holds up no other. Each line then has
+/// the outcomes that have become ready, in any order.
 #[utoipa::path(
     post, path = "/v1/transfers/batch",
     request_body = parse::NewBatch,
@@ -85,36 +94,76 @@ fn outage_of_all(results: &[Result<Commit, PayError>]) -> Option<Unknown> {
         (status = "default", description = "Every outcome is unknown", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub(crate) async fn post_batch(
-    CallersClient(client): CallersClient,
-    caller: Caller,
-    lag: Option<Extension<LagMonitor>>,
-    body: Body,
-) -> Result<Json<Outcomes>, Problem> {
+pub(crate) fn post_batch(
+    caller: &TokenState,
+    body: Result<&[u8], Problem>,
+    is_streamed: bool,
+    load: &mut Load,
+    mut call: impl Calls,
+) -> Result<Batch, Problem> {
     // Reading and parsing take time by the byte, so the size is paid for first, and the rest once it is known.
     let bytes = body.as_ref().map_or(MAX_BATCH_BYTES, |body| body.len());
     let prepaid = bytes.div_ceil(MAX_TRANSFER_BYTES).max(1);
     caller.spend(prepaid as u32)?;
-    let is_late = lag.as_ref().is_some_and(|lag| lag.is_late());
-    let free = if is_late { 0 } else { MAX_UNANSWERED.saturating_sub(client.unanswered()) };
-    let has_room = caller.unanswered_transfers.is_within(free);
-    let overloaded = || Err(PayError::Unknown(Unknown::Unavailable(Unavailable::Overloaded)).into());
+    let has_room = caller.unanswered_transfers.is_within(load.free_for_batches());
     // A caller should not be told to repeat a batch that can never succeed. But in a flood, parsing would add to the overload.
-    if !has_room && !lag.is_some_and(|lag| lag.afford_validation(bytes)) {
-        return overloaded();
+    if !has_room && !load.afford_validation(bytes) {
+        return Err(PayError::Unknown(OVERLOADED).into());
     }
-    let (transfers, wait) = parse::batch(&body?)?;
+    let (transfers, wait) = parse::batch(body?)?;
     let payees: usize = transfers.iter().map(|transfer| 1 + transfer.terms.fees.len()).sum();
     caller.spend_more(payees.saturating_sub(prepaid) as u32);
     transfers.iter().try_for_each(|transfer| caller.permit(&Op::pay(transfer.clone())))?;
     if !has_room {
-        return overloaded();
+        return Err(PayError::Unknown(OVERLOADED).into());
     }
-    let _claim = caller.unanswered_transfers.claim(transfers.len());
-    let results = client.transfer_batch(&transfers, wait).await;
-    if let Some(why) = outage_of_all(&results) {
-        return Err(PayError::Unknown(why).into());
+    let (open, _claim) = (transfers.len(), caller.unanswered_transfers.claim(transfers.len()));
+    let payments = transfers.into_iter().zip(0..).map(|(it, place)| Payment::start(place, it, wait, &mut call));
+    Ok(Batch { payments: payments.collect(), open, has_outcome: false, unsent: is_streamed.then(Vec::new), _claim })
+}
+
+pub(crate) struct Batch {
+    payments: Vec<Payment>,
+    /// How many of them are not done.
+    open: usize,
+    /// Whether any has been committed or rejected.
+    has_outcome: bool,
+    /// If the answer is streamed: the places of those that are done, and in no line yet.
+    unsent: Option<Vec<u16>>,
+    _claim: Claim,
+}
+
+impl Batch {
+    pub fn hear(&mut self, place: u16, reply: Reply, call: impl Calls) {
+        let payment = &mut self.payments[usize::from(place)];
+        payment.hear(place, reply, call);
+        if payment.is_done() {
+            self.open -= 1;
+            self.unsent.iter_mut().for_each(|unsent| unsent.push(place));
+        }
+        self.has_outcome |= !matches!(payment.outcome, Err(PayError::Unknown(_) | PayError::Invalid(_)));
     }
-    let outcomes = transfers.into_iter().zip(results).map(|(transfer, result)| Outcome::new(transfer, wait, result));
-    Ok(Json(Outcomes { outcomes: outcomes.collect() }))
+
+    pub fn is_done(&self) -> bool {
+        self.open == 0
+    }
+
+    /// No line goes while the batch may yet be refused as a whole.
+    pub fn has_line(&self) -> bool {
+        self.has_outcome && self.unsent.as_ref().is_some_and(|unsent| !unsent.is_empty())
+    }
+
+    pub fn answer(&mut self, json: &mut Vec<u8>) -> Answer {
+        if !self.has_outcome
+            && let Some(why) = outage_of_all(&self.payments)
+        {
+            return Answer::refusing(PayError::Unknown(why).into(), json);
+        }
+        let outcomes = match &mut self.unsent {
+            Some(unsent) => unsent.drain(..).map(|place| Outcome::new(&self.payments[usize::from(place)])).collect(),
+            None => self.payments.iter().map(Outcome::new).collect(),
+        };
+        let answer = Answer::new(StatusCode::OK, Ok(Outcomes { outcomes }), json);
+        if self.unsent.is_some() { answer.into_line(json) } else { answer }
+    }
 }

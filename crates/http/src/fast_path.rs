@@ -1,19 +1,29 @@
-//! Serves the two requests that make up nearly all load, a transfer and a read of a balance, without the router.
+//! The requests that make up nearly all load: transfers, batches, holds and reads of a balance. They have no task and no
+//! socket of their own. A server takes one through these steps, and leaves every other request to the router.
 //!
-//! The router's layers and extractors allocate and copy more than these handlers do.
-//!
-//! **Invariant:** it is only a shortcut. It runs the same guard and the same handlers, and leaves any request that is
-//! at all unusual to the router, which has both routes too.
+//! 1. [`FastPath::of`] and [`FastPath::admit`], with its head.
+//! 2. [`Admitted::start`], with its body. That names the calls to make of the cluster.
+//! 3. [`Job::hear`], with the reply to each, and then [`Job::answer`].
 
-use axum::{
-    body::{Body, Bytes, HttpBody, to_bytes},
-    http::{Method, Request},
-    response::{IntoResponse, Response},
+use std::{sync::Arc, time::Duration};
+
+use access::TokenState;
+use axum::http::StatusCode;
+use client::{Ask, Reply};
+use serde::Serialize;
+use types::{AccountId, TransferId};
+use wire::{Scope, TokenId};
+
+use crate::{
+    BATCH, ConnectionAuth, HOLDS, Load, MAX_BODY_BYTES, Problem, TRANSFERS,
+    batch::{self, Batch},
+    framing::{Head, ResponseWriter},
+    holds::{self, Holding},
+    limits::MAX_BATCH_BYTES,
+    money::{self, Payment, REPLAYED, Reading},
+    parse,
+    problem::{self, MEDIA_TYPE},
 };
-use client::Client;
-use types::AccountId;
-
-use crate::{ConnectionAuth, MAX_BODY_BYTES, Problem, TRANSFERS, guard, money, timeouts};
 
 pub(crate) const ACCOUNT: &str = "/v1/accounts/{id}";
 
@@ -21,39 +31,195 @@ pub(crate) const ACCOUNT: &str = "/v1/accounts/{id}";
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum FastPath {
     Pay,
+    Batch,
+    Hold,
     Read(AccountId),
 }
 
 impl FastPath {
-    pub fn of(request: &Request<impl HttpBody>) -> Option<FastPath> {
-        match (request.method(), request.uri().path()) {
-            (&Method::POST, TRANSFERS) => {
-                (request.body().size_hint().exact()? <= MAX_BODY_BYTES as u64).then_some(FastPath::Pay)
-            }
-            (&Method::GET, path) => path.strip_prefix("/v1/accounts/")?.parse().ok().map(FastPath::Read),
+    pub fn of(method: &str, path: &str) -> Option<FastPath> {
+        match (method, path) {
+            ("POST", TRANSFERS) => Some(FastPath::Pay),
+            ("POST", BATCH) => Some(FastPath::Batch),
+            ("POST", HOLDS) => Some(FastPath::Hold),
+            ("GET", path) => path.strip_prefix("/v1/accounts/")?.parse().ok().map(FastPath::Read),
             _ => None,
         }
     }
 
-    pub async fn serve<B>(self, client: &Client, connection: &ConnectionAuth, request: Request<B>) -> Response
-    where
-        B: HttpBody<Data = Bytes, Error: Into<axum::BoxError>> + Send + 'static,
-    {
-        let (head, body) = request.into_parts();
-        let route = if self == FastPath::Pay { TRANSFERS } else { ACCOUNT };
-        let response = async {
-            let caller = guard::authorize(connection, &head.method, Some(route), &head.headers).await?;
-            let caller = caller.ok_or(wire::Denial::NoToken)?;
-            let client = client.on_behalf_of(&caller);
-            match self {
-                FastPath::Pay => {
-                    let body = timeouts::arrive_in_time(to_bytes(Body::new(body), MAX_BODY_BYTES)).await?;
-                    money::pay(&client, &caller, &head.headers, &body.map_err(|_| Problem::incomplete())?).await
-                }
-                FastPath::Read(account) => Ok(money::read(&client, account).await?.into_response()),
-            }
+    pub fn max_body_bytes(self) -> usize {
+        if self == FastPath::Batch { MAX_BATCH_BYTES } else { MAX_BODY_BYTES }
+    }
+
+    /// Charges the request to its token. None if the node cannot yet tell which tokens are valid: ask again after
+    /// [`TOKENS_POLL`](crate::TOKENS_POLL), and say how long the request has `waited`.
+    pub fn admit(
+        self,
+        connection: &ConnectionAuth,
+        head: &Head,
+        waited: Duration,
+    ) -> Option<Result<Admitted, Problem>> {
+        let route = match self {
+            FastPath::Pay => TRANSFERS,
+            FastPath::Batch => BATCH,
+            FastPath::Hold => HOLDS,
+            FastPath::Read(_) => ACCOUNT,
         };
-        guard::charge_refusal(connection, response.await.into_response()).await
+        let key = || parse::key(head.values("idempotency-key"));
+        let admitted = |caller| {
+            let request = match self {
+                FastPath::Pay => Request::Pay(key()),
+                FastPath::Batch => Request::Batch { is_streamed: batch::wants_lines(head) },
+                FastPath::Hold => Request::Hold(key()),
+                FastPath::Read(account) => Request::Read(account),
+            };
+            Admitted { caller, request }
+        };
+        Some(connection.authorize(head, route, waited)?.map(admitted))
+    }
+}
+
+/// A request whose token has been accepted.
+pub struct Admitted {
+    caller: Arc<TokenState>,
+    request: Request,
+}
+
+/// What its head has said.
+enum Request {
+    Pay(Result<TransferId, Problem>),
+    Batch { is_streamed: bool },
+    Hold(Result<TransferId, Problem>),
+    Read(AccountId),
+}
+
+/// Takes each call that a job makes, with the place that its reply must name.
+pub trait Calls: FnMut(u16, Ask) {}
+
+impl<F: FnMut(u16, Ask)> Calls for F {}
+
+impl Admitted {
+    /// The token whose share the calls take.
+    pub fn token(&self) -> TokenId {
+        self.caller.id
+    }
+
+    /// A request that is refused has made no call.
+    pub fn start(self, body: Result<&[u8], Problem>, load: &mut Load, call: impl Calls) -> Result<Job, Problem> {
+        let Admitted { caller, request } = self;
+        let work = match request {
+            Request::Pay(key) => Work::Pay(money::post_transfer(&caller, body?, key?, load, call)?),
+            Request::Batch { is_streamed } => Work::Batch(batch::post_batch(&caller, body, is_streamed, load, call)?),
+            Request::Hold(key) => Work::Hold(holds::post_hold(&caller, body?, key?, load, call)?),
+            Request::Read(account) => Work::Read(Reading::start(account, load, call)?),
+        };
+        Ok(Job { token: caller.id, may_read: caller.grant.has(Scope::Read), work })
+    }
+}
+
+/// A request that waits for the cluster. It counts against its token's share until it is dropped, so keep it until it is
+/// done, even if its caller has hung up.
+pub struct Job {
+    pub token: TokenId,
+    may_read: bool,
+    work: Work,
+}
+
+enum Work {
+    Pay(Payment),
+    Batch(Batch),
+    Hold(Holding),
+    Read(Reading),
+}
+
+impl Job {
+    pub fn hear(&mut self, place: u16, mut reply: Reply, call: impl Calls) {
+        if !self.may_read {
+            reply.conceal_balance();
+        }
+        match (&mut self.work, reply) {
+            (Work::Pay(payment), reply) => payment.hear(place, reply, call),
+            (Work::Batch(batch), reply) => batch.hear(place, reply, call),
+            (Work::Hold(holding), Reply::Held(outcome)) => holding.outcome = Some(outcome),
+            (Work::Read(reading), Reply::Read(found)) => reading.found = Some(found),
+            (_, other) => unreachable!("each ask has its own kind of reply, but got {other:?}"),
+        }
+    }
+
+    /// Whether every call has had its reply.
+    pub fn is_done(&self) -> bool {
+        match &self.work {
+            Work::Pay(payment) => payment.is_done(),
+            Work::Batch(batch) => batch.is_done(),
+            Work::Hold(holding) => holding.outcome.is_some(),
+            Work::Read(reading) => reading.found.is_some(),
+        }
+    }
+
+    /// Whether a line of a streamed answer is ready.
+    pub fn has_line(&self) -> bool {
+        matches!(&self.work, Work::Batch(batch) if batch.has_line())
+    }
+
+    /// Appends the answer's body to `json` once it is done, or else its next line.
+    pub fn answer(&mut self, json: &mut Vec<u8>) -> Answer {
+        match &mut self.work {
+            Work::Pay(payment) => payment.answer(json),
+            Work::Batch(batch) => batch.answer(json),
+            Work::Hold(holding) => holding.answer(json),
+            Work::Read(reading) => reading.answer(json),
+        }
+    }
+}
+
+/// What the head of a response says.
+#[derive(Clone, Copy)]
+pub struct Answer {
+    pub status: StatusCode,
+    media_type: &'static str,
+    is_replayed: bool,
+    /// A success has its key in its body. With this in a header, a caller can tell that a rejection is its own too.
+    key: Option<TransferId>,
+}
+
+impl Answer {
+    /// Appends the problem to `json`.
+    pub fn refusing(problem: Problem, json: &mut Vec<u8>) -> Answer {
+        Answer::new(StatusCode::OK, Err::<(), _>(problem), json)
+    }
+
+    pub(crate) fn new(success: StatusCode, view: Result<impl Serialize, Problem>, json: &mut Vec<u8>) -> Answer {
+        let media_type = if view.is_ok() { "application/json" } else { MEDIA_TYPE };
+        let status = match view {
+            Ok(view) => serde_json::to_writer(json, &view).map(|()| success),
+            Err(problem) => serde_json::to_writer(json, &problem).map(|()| problem.code.status()),
+        };
+        Answer {
+            status: status.expect("a view could not be written as JSON"),
+            media_type,
+            is_replayed: false,
+            key: None,
+        }
+    }
+
+    pub(crate) fn into_line(self, json: &mut Vec<u8>) -> Answer {
+        json.push(b'\n');
+        Answer { media_type: batch::LINES, ..self }
+    }
+
+    /// Makes it the answer to a request with this idempotency key.
+    pub(crate) fn keyed(self, key: TransferId, is_replayed: bool) -> Answer {
+        Answer { is_replayed, key: (!self.status.is_success()).then_some(key), ..self }
+    }
+
+    pub fn write_headers(&self, response: &mut ResponseWriter) {
+        response.header("content-type", self.media_type);
+        for (name, value) in problem::advice(self.status).into_iter().chain(self.is_replayed.then_some(REPLAYED)) {
+            response.header(name, value);
+        }
+        if let Some(key) = self.key {
+            response.header("idempotency-key", key.to_string());
+        }
     }
 }
 
@@ -63,14 +229,10 @@ mod tests {
 
     #[test]
     fn anything_unusual_is_left_to_the_router() {
-        let of = |method: &str, path: &str, bytes: usize| {
-            FastPath::of(&Request::builder().method(method).uri(path).body(Body::from(vec![0; bytes])).unwrap())
-        };
-        assert_eq!(of("POST", "/v1/transfers", MAX_BODY_BYTES), Some(FastPath::Pay));
-        assert_eq!(of("GET", "/v1/accounts/7?x", 0), Some(FastPath::Read(7.into())));
-        assert_eq!(of("POST", "/v1/transfers", MAX_BODY_BYTES + 1), None);
+        assert_eq!(FastPath::of("POST", "/v1/transfers"), Some(FastPath::Pay));
+        assert_eq!(FastPath::of("GET", "/v1/accounts/7"), Some(FastPath::Read(7.into())));
         for (method, path) in [
-            ("POST", "/v1/transfers/batch"),
+            ("POST", "/v1/transfers/"),
             ("GET", "/v1/transfers"),
             ("PUT", "/v1/accounts/7"),
             ("HEAD", "/v1/accounts/7"),
@@ -78,7 +240,7 @@ mod tests {
             ("GET", "/v1/accounts/%37"),
             ("GET", "/v1/accounts/"),
         ] {
-            assert_eq!(of(method, path, 0), None, "{method} {path}");
+            assert_eq!(FastPath::of(method, path), None, "{method} {path}");
         }
     }
 }

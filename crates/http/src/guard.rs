@@ -27,11 +27,12 @@ use utoipa::openapi::{
 };
 use wire::{Denial, Fingerprint, Op, Scope, Secret};
 
-use crate::{Problem, problem::MEDIA_TYPE, timeouts::answer_in_time};
-
-/// A node that has just started hears of the cluster's tokens within moments, so a request waits that long for them.
-const TOKENS_TIMEOUT: Duration = Duration::from_millis(500);
-const TOKENS_POLL: Duration = Duration::from_millis(10);
+use crate::{
+    Arrival, Problem,
+    framing::Head,
+    problem::MEDIA_TYPE,
+    timeouts::{TOKENS_POLL, TOKENS_TIMEOUT, answer_in_time},
+};
 
 /// An answer to a read counts against its token's rate as one request for each of these, if that is more than its weight.
 /// At the default rate that is 40 MB of JSON a second, or about a tenth of a core.
@@ -59,8 +60,8 @@ enum Need {
     Scope(Scope),
 }
 
-fn need(method: &Method, path: &str) -> Need {
-    match (if method == Method::HEAD { "GET" } else { method.as_str() }, path) {
+fn need(method: &str, path: &str) -> Need {
+    match (if method == "HEAD" { "GET" } else { method }, path) {
         ("GET", "/" | "/dashboard/{file}" | "/healthz" | "/readyz" | "/servez" | "/openapi.json") => Need::Nothing,
         ("GET", "/v1/accounts/{id}" | "/v1/accounts/{id}/entries") => Need::Scope(Scope::Read),
         ("GET", "/v1/shards" | "/v1/audit" | "/v1/status" | "/metrics") => Need::Scope(Scope::Read),
@@ -80,11 +81,11 @@ fn is_for_recovery(path: &str) -> bool {
 }
 
 /// How many requests it counts as, against its token's rate.
-fn weight(need: &Need, path: Option<&str>) -> u32 {
+fn weight(need: &Need, path: &str) -> u32 {
     match (need, path) {
         // The handler of a batch or a refill spends for all its transfers at once: a part spent here could leave nothing for the rest.
-        (Need::Token, Some("/v1/transfers/batch")) | (Need::Scope(Scope::Reserve), _) => 0,
-        (Need::Scope(Scope::Read), path) if path != Some("/v1/accounts/{id}") => Op::HEAVY,
+        (Need::Token, "/v1/transfers/batch") | (Need::Scope(Scope::Reserve), _) => 0,
+        (Need::Scope(Scope::Read), path) if path != "/v1/accounts/{id}" => Op::HEAVY,
         (Need::Nothing, _) => Op::HEAVY,
         _ => 1,
     }
@@ -107,7 +108,7 @@ impl utoipa::Modify for Description {
             let methods = [Method::GET, Method::PUT, Method::POST, Method::PATCH, Method::DELETE];
             let operations = [&mut item.get, &mut item.put, &mut item.post, &mut item.patch, &mut item.delete];
             for (method, operation) in methods.iter().zip(operations) {
-                let (operation, scope) = match (operation, need(method, path)) {
+                let (operation, scope) = match (operation, need(method.as_str(), path)) {
                     (None, _) | (_, Need::Nothing) => continue,
                     (Some(operation), Need::Token) => (operation, None),
                     (Some(operation), Need::Scope(scope)) => (operation, Some(scope.to_string())),
@@ -122,13 +123,16 @@ impl utoipa::Modify for Description {
     }
 }
 
-/// Every request must come with its connection's [`ConnectionAuth`], in an `Arc`, as an extension.
+/// Every request must come with its connection's [`ConnectionAuth`], in an `Arc`, and its [`Arrival`] as extensions.
 pub fn guarded(routes: Router) -> Router {
     routes.layer(middleware::from_fn(guard))
 }
 
 async fn guard(mut request: Request, next: Next) -> Response {
-    let Some(connection) = request.extensions().get::<Arc<ConnectionAuth>>().cloned() else {
+    let extensions = request.extensions();
+    let (Some(connection), Some(&arrival)) =
+        (extensions.get::<Arc<ConnectionAuth>>().cloned(), extensions.get::<Arrival>())
+    else {
         return Problem::from(Denial::NoToken).into_response();
     };
     let path = request.extensions().get::<MatchedPath>().cloned();
@@ -140,7 +144,7 @@ async fn guard(mut request: Request, next: Next) -> Response {
                 request.extensions_mut().insert(caller);
             }
             let is_read = matches!(*request.method(), Method::GET | Method::HEAD);
-            let response = answer_in_time(route, next.run(request)).await.into_response();
+            let response = answer_in_time(arrival, next.run(request)).await.into_response();
             connection.is_revoking_itself.store(false, SeqCst);
             if let Some(token) = connection.token().filter(|_| is_read) {
                 let requests = response.body().size_hint().lower() / ANSWER_BYTES_PER_REQUEST;
@@ -149,49 +153,44 @@ async fn guard(mut request: Request, next: Next) -> Response {
             response
         }
     };
-    charge_refusal(&connection, response).await
-}
-
-/// Every response must pass through this.
-pub(crate) async fn charge_refusal(connection: &ConnectionAuth, response: Response) -> Response {
-    let refusals = [StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN, StatusCode::TOO_MANY_REQUESTS];
-    if refusals.contains(&response.status())
-        && let Some(token) = connection.token()
-    {
-        // A connection's next request is not read until this one is answered, so the delay is backpressure.
-        token.count_refusal(1);
-        let delay = token.refusal_delay();
-        if !delay.is_zero() {
-            tokio::time::sleep(delay).await;
-        }
+    let delay = connection.charge_refusal(response.status());
+    if !delay.is_zero() {
+        tokio::time::sleep(delay).await;
     }
     response
 }
 
 /// Charges the request to its token. Gives that token, unless the route needs none.
-pub(crate) async fn authorize(
+async fn authorize(
     connection: &ConnectionAuth,
     method: &Method,
     route: Option<&str>,
     headers: &HeaderMap,
 ) -> Result<Option<Arc<TokenState>>, Problem> {
     // With no route, there is only a 404 to be had.
-    let need = route.map_or(Need::Nothing, |route| need(method, route));
-    let token = match need {
-        Need::Nothing => connection.token(),
-        Need::Token | Need::Scope(_) => Some(connection.admit(bearer(headers), route).await?),
-    };
-    let Some(token) = token else { return Ok(None) };
-    token.spend(weight(&need, route))?;
-    match need {
-        Need::Nothing => Ok(None),
-        Need::Scope(scope) if !token.grant.has(scope) => Err(Denial::Forbidden.into()),
-        Need::Token | Need::Scope(_) => Ok(Some(token)),
+    let (need, route) = route.map_or((Need::Nothing, ""), |route| (need(method.as_str(), route), route));
+    if let Need::Nothing = need {
+        return connection.token().map_or(Ok(None), |token| charge(token, &need, route).map(|_| None));
+    }
+    let (secret, began) = (bearer(headers.get(AUTHORIZATION).map(|value| value.as_bytes())), Instant::now());
+    loop {
+        match connection.admit(&secret, route, began.elapsed()) {
+            Some(token) => return charge(token?, &need, route).map(Some),
+            None => tokio::time::sleep(TOKENS_POLL).await,
+        }
     }
 }
 
-fn bearer(headers: &HeaderMap) -> Secret {
-    let words = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+fn charge(token: Arc<TokenState>, need: &Need, route: &str) -> Result<Arc<TokenState>, Problem> {
+    token.spend(weight(need, route))?;
+    match *need {
+        Need::Scope(scope) if !token.grant.has(scope) => Err(Denial::Forbidden.into()),
+        _ => Ok(token),
+    }
+}
+
+fn bearer(authorization: Option<&[u8]>) -> Secret {
+    let words = authorization.and_then(|value| str::from_utf8(value).ok().filter(|it| it.is_ascii())?.split_once(' '));
     words.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map_or("", |(_, token)| token).into()
 }
 
@@ -238,20 +237,44 @@ impl ConnectionAuth {
         self.permit().as_ref().map(|(_, permit)| permit.token().clone())
     }
 
-    async fn admit(&self, secret: Secret, route: Option<&str>) -> Result<Arc<TokenState>, Problem> {
-        let began = Instant::now();
-        loop {
-            let shown = self.show(&secret);
-            let is_unjudged = shown.as_ref().is_ok_and(|token| self.keyring.cannot_judge(token));
-            match shown {
-                Ok(token) if token.is_revoked() => return Err(Denial::Revoked.into()),
-                Ok(token) if !is_unjudged => return Ok(token),
-                Err(Refusal::Denied(denial)) => return Err(denial.into()),
-                _ if began.elapsed() < TOKENS_TIMEOUT => tokio::time::sleep(TOKENS_POLL).await,
-                Ok(token) if route.is_some_and(is_for_recovery) => return Ok(token),
-                Ok(_) | Err(Refusal::CannotTell) => return Err(Problem::not_enrolled()),
-            }
+    /// Takes note of the token in a request to the API, ahead of its body. It is judged with the request.
+    pub fn glance_at(&self, head: &Head) {
+        if head.uri.path().starts_with("/v1/") {
+            _ = self.show(&bearer(head.values("authorization").next()));
         }
+    }
+
+    /// Every response must pass through this, and then wait for as long as it says. A connection's next request is not
+    /// read until this one is answered, so the delay is backpressure.
+    pub fn charge_refusal(&self, status: StatusCode) -> Duration {
+        let refusals = [StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN, StatusCode::TOO_MANY_REQUESTS];
+        let Some(token) = refusals.contains(&status).then(|| self.token()).flatten() else { return Duration::ZERO };
+        token.count_refusal(1);
+        token.refusal_delay()
+    }
+
+    /// Charges a request of the fast path to its token. None if it must wait for the node to hear of the tokens.
+    pub(crate) fn authorize(
+        &self,
+        head: &Head,
+        route: &str,
+        waited: Duration,
+    ) -> Option<Result<Arc<TokenState>, Problem>> {
+        let token = self.admit(&bearer(head.values("authorization").next()), route, waited)?;
+        Some(token.and_then(|token| charge(token, &need(head.method, route), route)))
+    }
+
+    fn admit(&self, secret: &Secret, route: &str, waited: Duration) -> Option<Result<Arc<TokenState>, Problem>> {
+        let shown = self.show(secret);
+        let is_unjudged = shown.as_ref().is_ok_and(|token| self.keyring.cannot_judge(token));
+        Some(match shown {
+            Ok(token) if token.is_revoked() => Err(Denial::Revoked.into()),
+            Ok(token) if !is_unjudged => Ok(token),
+            Err(Refusal::Denied(denial)) => Err(denial.into()),
+            _ if waited < TOKENS_TIMEOUT => return None,
+            Ok(token) if is_for_recovery(route) => Ok(token),
+            Ok(_) | Err(Refusal::CannotTell) => Err(Problem::not_enrolled()),
+        })
     }
 
     fn show(&self, secret: &Secret) -> Result<Arc<TokenState>, Refusal> {

@@ -1,19 +1,18 @@
 //! Opens and releases holds. A transfer captures one.
 
+use access::TokenState;
 use axum::{
-    Json,
     extract::{Path, rejection::PathRejection},
-    http::{HeaderMap, StatusCode},
-    response::{IntoResponse, Response},
+    http::StatusCode,
 };
-use client::{Held, PayError};
-use types::UsedKey;
+use client::{Ask, Held, PayError, Unknown};
+use types::{Hold, TransferId, UsedKey};
 use wire::{DataOp, Op};
 
 use crate::{
-    Body, Problem,
+    Answer, Load, Problem,
+    fast_path::Calls,
     guard::{Caller, CallersClient},
-    money::{REPLAYED, idempotency_keys, naming},
     parse,
     problem::MEDIA_TYPE,
     schema, view,
@@ -36,22 +35,33 @@ use crate::{
         (status = "default", description = "The outcome is unknown", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub async fn post_hold(
-    CallersClient(client): CallersClient,
-    caller: Caller,
-    headers: HeaderMap,
-    body: Body,
-) -> Result<Response, Problem> {
-    let hold = parse::hold(&idempotency_keys(&headers), &body?)?;
+pub(crate) fn post_hold(
+    caller: &TokenState,
+    body: &[u8],
+    key: TransferId,
+    load: &Load,
+    mut call: impl Calls,
+) -> Result<Holding, Problem> {
+    let hold = parse::keyed_hold(key, body)?;
     caller.permit(&Op::pay(hold.into()))?;
-    let outcome = client.hold(hold).await;
-    let is_replayed =
-        matches!(outcome, Ok(Held { replayed: true, .. }) | Err(PayError::Rejected { replayed: true, .. }));
-    let mark = is_replayed.then_some(REPLAYED);
-    Ok(match outcome {
-        Ok(held) => (StatusCode::CREATED, mark, Json(view::Hold::new(hold, held))).into_response(),
-        Err(error) => (mark, naming(hold.id), Problem::from(error)).into_response(),
-    })
+    let refusal = load.check_room_for_one().map(|()| call(0, Ask::Hold(hold))).err();
+    Ok(Holding { hold, outcome: refusal.map(|why| Err(PayError::Unknown(why))) })
+}
+
+/// The opening of a hold, on its way to an outcome.
+pub(crate) struct Holding {
+    hold: Hold,
+    pub outcome: Option<Result<Held, PayError>>,
+}
+
+impl Holding {
+    pub fn answer(&self, json: &mut Vec<u8>) -> Answer {
+        let outcome = self.outcome.clone().unwrap_or(Err(PayError::Unknown(Unknown::Silence)));
+        let is_replayed =
+            matches!(outcome, Ok(Held { replayed: true, .. }) | Err(PayError::Rejected { replayed: true, .. }));
+        let view = outcome.map(|held| view::Hold::new(self.hold, held)).map_err(Problem::from);
+        Answer::new(StatusCode::CREATED, view, json).keyed(self.hold.id, is_replayed)
+    }
 }
 
 /// Release a hold

@@ -4,14 +4,14 @@ use access::TokenState;
 use axum::{
     Json,
     http::{HeaderMap, HeaderValue, StatusCode},
-    response::{IntoResponse, Response},
 };
-use client::{Client, Commit, Opened, PayError};
-use types::{AccountId, TransferId};
+use client::{Ask, Commit, Error, Opened, PayError, Reply, Unknown, Wait};
+use types::{Account, AccountId, Instruction, TransferId};
 use wire::{DataOp, Op};
 
 use crate::{
-    Body, Problem, Segment,
+    Answer, Body, Load, Problem, Segment,
+    fast_path::Calls,
     guard::{Caller, CallersClient},
     parse,
     problem::MEDIA_TYPE,
@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// The header of an answer whose outcome an earlier attempt had.
-pub(crate) const REPLAYED: [(&str, &str); 1] = [("idempotent-replayed", "true")];
+pub(crate) const REPLAYED: (&str, &str) = ("idempotent-replayed", "true");
 
 /// Create a currency
 #[utoipa::path(
@@ -89,12 +89,31 @@ pub async fn put_account(
     )
 )]
 pub async fn get_account(CallersClient(client): CallersClient, id: Segment) -> Result<Json<view::Account>, Problem> {
-    read(&client, parse::text("id", &id?)?).await
+    let id = parse::text("id", &id?)?;
+    view_of(id, client.account(id).await).map(Json)
 }
 
-pub(crate) async fn read(client: &Client, id: AccountId) -> Result<Json<view::Account>, Problem> {
-    let account = client.account(id).await?.ok_or_else(|| Problem::no_such_account(id))?;
-    Ok(Json(account.into()))
+fn view_of(id: AccountId, found: Result<Option<Account>, Error>) -> Result<view::Account, Problem> {
+    Ok(found?.ok_or_else(|| Problem::no_such_account(id))?.into())
+}
+
+/// [`get_account`] on the fast path.
+pub(crate) struct Reading {
+    id: AccountId,
+    pub found: Option<Result<Option<Account>, Error>>,
+}
+
+impl Reading {
+    pub fn start(id: AccountId, load: &Load, mut call: impl Calls) -> Result<Reading, Problem> {
+        load.check_room_for_one().map_err(Error::Unknown)?;
+        call(0, Ask::Read(id));
+        Ok(Reading { id, found: None })
+    }
+
+    pub fn answer(&self, json: &mut Vec<u8>) -> Answer {
+        let found = self.found.clone().unwrap_or(Err(Unknown::Silence.into()));
+        Answer::new(StatusCode::OK, view_of(self.id, found), json)
+    }
 }
 
 /// Pay
@@ -114,45 +133,81 @@ pub(crate) async fn read(client: &Client, id: AccountId) -> Result<Json<view::Ac
         (status = "default", description = "The outcome is unknown", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub async fn post_transfer(
-    CallersClient(client): CallersClient,
-    caller: Caller,
-    headers: HeaderMap,
-    body: Body,
-) -> Result<Response, Problem> {
-    pay(&client, &caller, &headers, &body?).await
-}
-
-pub(crate) async fn pay(
-    client: &Client,
+pub(crate) fn post_transfer(
     caller: &TokenState,
-    headers: &HeaderMap,
     body: &[u8],
-) -> Result<Response, Problem> {
-    let (transfer, wait) = parse::transfer(&idempotency_keys(headers), body)?;
+    key: TransferId,
+    load: &Load,
+    call: impl Calls,
+) -> Result<Payment, Problem> {
+    let (transfer, wait) = parse::keyed_transfer(key, body)?;
     caller.permit(&Op::pay(transfer.clone()))?;
     if !transfer.terms.fees.is_empty() {
         caller.spend_more(transfer.terms.fees.len() as u32);
     }
-    let outcome = client.transfer(transfer.clone(), wait).await;
-    let mark = is_replayed(&outcome).then_some(REPLAYED);
-    Ok(match outcome {
-        Ok(commit) => (StatusCode::CREATED, mark, Json(view::Transfer::new(transfer, wait, commit))).into_response(),
-        Err(error) => (mark, naming(transfer.transfer.id), Problem::from(error)).into_response(),
+    Ok(match load.check_room_for_one() {
+        Ok(()) => Payment::start(0, transfer, wait, call),
+        Err(why) => Payment { instruction: transfer, wait, outcome: Err(PayError::Unknown(why)), calls: 0, credits: 0 },
     })
 }
 
-/// A success has its key in its body. With this header a caller can tell that a rejection is its own too.
-pub(crate) fn naming(key: TransferId) -> [(&'static str, String); 1] {
-    [("idempotency-key", key.to_string())]
+/// One transfer, alone or in a batch, on its way to an outcome.
+pub(crate) struct Payment {
+    pub instruction: Instruction,
+    wait: Wait,
+    pub outcome: Result<Commit, PayError>,
+    /// Its calls that have had no reply.
+    calls: u8,
+    /// The payees that are awaited, and not known to be credited.
+    credits: u8,
+}
+
+impl Payment {
+    pub fn start(place: u16, instruction: Instruction, wait: Wait, mut call: impl Calls) -> Payment {
+        call(place, Ask::pay(instruction.clone(), Wait::Committed));
+        Payment { instruction, wait, outcome: Err(PayError::Unknown(Unknown::Silence)), calls: 1, credits: 0 }
+    }
+
+    pub fn hear(&mut self, place: u16, reply: Reply, mut call: impl Calls) {
+        self.calls -= 1;
+        match (reply, &mut self.outcome) {
+            (Reply::Paid(outcome), _) => {
+                if let (&Ok(Commit { receipt: Some(first), .. }), Wait::Settled) = (&outcome, self.wait) {
+                    let Instruction { transfer, terms } = &self.instruction;
+                    for (payee, receipt) in terms.receipts(*transfer, first) {
+                        call(place, Ask::Settle { payee, receipt });
+                        self.calls += 1;
+                    }
+                }
+                (self.outcome, self.credits) = (outcome, self.calls);
+            }
+            (Reply::Settled(credit), Ok(commit)) => {
+                self.credits -= u8::from(credit.is_ok());
+                commit.settled = self.credits == 0;
+            }
+            (other, _) => unreachable!("each ask has its own kind of reply, but got {other:?}"),
+        }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.calls == 0
+    }
+
+    pub fn is_replayed(&self) -> bool {
+        matches!(self.outcome, Ok(Commit { replayed: true, .. }) | Err(PayError::Rejected { replayed: true, .. }))
+    }
+
+    pub fn view(&self) -> Result<view::Transfer, Problem> {
+        Ok(view::Transfer::new(self.instruction.clone(), self.wait, self.outcome.clone()?))
+    }
+
+    pub fn answer(&self, json: &mut Vec<u8>) -> Answer {
+        Answer::new(StatusCode::CREATED, self.view(), json).keyed(self.instruction.transfer.id, self.is_replayed())
+    }
 }
 
 pub(crate) fn idempotency_keys(headers: &HeaderMap) -> Vec<&[u8]> {
     headers.get_all("idempotency-key").iter().map(HeaderValue::as_bytes).collect()
-}
-
-pub(crate) fn is_replayed(outcome: &Result<Commit, PayError>) -> bool {
-    matches!(outcome, Ok(Commit { replayed: true, .. }) | Err(PayError::Rejected { replayed: true, .. }))
 }
 
 fn status_of(opened: Opened) -> StatusCode {

@@ -146,12 +146,15 @@ pub fn prefix(body: &[u8]) -> Result<Prefix, Problem> {
 
 /// The `Idempotency-Key` headers and the body of `POST /v1/transfers`.
 pub fn transfer(keys: &[&[u8]], body: &[u8]) -> Result<(Instruction, Wait), Problem> {
-    keyed_transfer(key(keys)?, body).map_err(Problem::of_transfer)
+    keyed_transfer(key(keys.iter().copied())?, body)
 }
 
 /// The `Idempotency-Key` headers and the body of `POST /v1/holds`.
 pub fn hold(keys: &[&[u8]], body: &[u8]) -> Result<Hold, Problem> {
-    let id = key(keys)?;
+    keyed_hold(key(keys.iter().copied())?, body)
+}
+
+pub(crate) fn keyed_hold(id: TransferId, body: &[u8]) -> Result<Hold, Problem> {
     let read = || {
         let fields: NewHold = object(body, r#"{"account": "1001", "amount": 900, "expires_in_s": 7200}"#)?;
         // Whatever is not a whole number is out of range, as 0 is.
@@ -167,8 +170,8 @@ pub fn hold(keys: &[&[u8]], body: &[u8]) -> Result<Hold, Problem> {
     read().map_err(Problem::of_transfer)
 }
 
-fn key(keys: &[&[u8]]) -> Result<TransferId, Problem> {
-    let [header] = keys else {
+pub(crate) fn key<'a>(mut headers: impl Iterator<Item = &'a [u8]>) -> Result<TransferId, Problem> {
+    let (Some(header), None) = (headers.next(), headers.next()) else {
         return Err(Problem::invalid(
             "send one Idempotency-Key header, with the UUIDv7 that is stored for this payment",
         )
@@ -187,11 +190,14 @@ fn key(keys: &[&[u8]]) -> Result<TransferId, Problem> {
     })
 }
 
-fn keyed_transfer(id: TransferId, body: &[u8]) -> Result<(Instruction, Wait), Problem> {
-    let fields: NewTransfer = object(body, r#"{"from": "1001", "to": "1002", "amount": 250}"#)?;
-    let instruction = fields.instruction(id)?;
-    instruction.terms.validate(instruction.transfer).map_err(Problem::invalid)?;
-    Ok((instruction, wait(fields.wait)?))
+pub(crate) fn keyed_transfer(id: TransferId, body: &[u8]) -> Result<(Instruction, Wait), Problem> {
+    let read = || {
+        let fields: NewTransfer = object(body, r#"{"from": "1001", "to": "1002", "amount": 250}"#)?;
+        let instruction = fields.instruction(id)?;
+        instruction.terms.validate(instruction.transfer).map_err(Problem::invalid)?;
+        Ok((instruction, wait(fields.wait)?))
+    };
+    read().map_err(Problem::of_transfer)
 }
 
 /// The body of `POST /v1/transfers/batch`.

@@ -6,7 +6,7 @@
 use axum::{
     Json,
     extract::rejection::{BytesRejection, PathRejection},
-    http::{HeaderValue, StatusCode, header},
+    http::{StatusCode, header},
     response::{IntoResponse, Response},
 };
 use client::{Error, PayError, Unknown};
@@ -125,7 +125,12 @@ impl Problem {
         Problem::new(Code::TokenNotFound, detail)
     }
 
-    pub(crate) fn incomplete() -> Problem {
+    pub fn too_large() -> Problem {
+        let detail = format!("a body has {MAX_BODY_BYTES} bytes at most, and a batch {MAX_BATCH_BYTES}; send less");
+        Problem::new(Code::BodyTooLarge, detail)
+    }
+
+    pub fn incomplete() -> Problem {
         Problem::new(Code::BodyIncomplete, "the body did not arrive whole; send it again")
     }
 
@@ -225,24 +230,23 @@ impl From<PathRejection> for Problem {
 
 impl From<BytesRejection> for Problem {
     fn from(rejection: BytesRejection) -> Problem {
-        if rejection.status() == StatusCode::PAYLOAD_TOO_LARGE {
-            let detail = format!("a body has {MAX_BODY_BYTES} bytes at most, and a batch {MAX_BATCH_BYTES}; send less");
-            Problem::new(Code::BodyTooLarge, detail)
-        } else {
-            Problem::incomplete()
-        }
+        if rejection.status() == StatusCode::PAYLOAD_TOO_LARGE { Problem::too_large() } else { Problem::incomplete() }
+    }
+}
+
+/// The header that tells a caller what to do after this status.
+pub(crate) fn advice(status: StatusCode) -> Option<(&'static str, &'static str)> {
+    match status {
+        StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS => Some(("retry-after", "1")),
+        StatusCode::UNAUTHORIZED => Some(("www-authenticate", "Bearer")),
+        _ => None,
     }
 }
 
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         let status = self.code.status();
-        let mut response = (status, [(header::CONTENT_TYPE, MEDIA_TYPE)], Json(self)).into_response();
-        if matches!(status, StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS) {
-            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from(1));
-        } else if status == StatusCode::UNAUTHORIZED {
-            response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
-        }
-        response
+        (status, [(header::CONTENT_TYPE, MEDIA_TYPE)], advice(status).map(|header| [header]), Json(self))
+            .into_response()
     }
 }

@@ -3,50 +3,42 @@
 //! **Invariant:** only a request whose body has not arrived gets a 408, and nothing has been done for it. One that is cut
 //! short later may have taken effect, and gets the 503 that says so.
 
-use std::{ops::Deref, time::Duration};
+use std::time::{Duration, Instant};
 
-use axum::{
-    body::Bytes,
-    extract::{FromRequest, Request},
-};
-use client::{Error, PayError, Unknown};
-use tokio::time::timeout;
+use client::{Ask, Error, Unknown};
+use tokio::time::timeout_at;
 
-use crate::{Problem, TRANSFERS};
+use crate::Problem;
 
-const BODY_TIMEOUT: Duration = Duration::from_secs(20);
+/// From the end of one request to the end of the next one's head.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// For a body to arrive and be answered. It leaves the slowest body time for one call to the cluster, which gives up after 5 s.
+pub const BODY_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// For a body to arrive and be answered. It leaves the slowest body time for one call to the cluster.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(25);
 
-/// A body that has arrived in time.
-pub(crate) struct WholeBody(Bytes);
+/// Outlasts any failover or handoff in which the shards keep their majorities.
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
-impl Deref for WholeBody {
-    type Target = [u8];
+/// From a transfer's commit to its credits. After that it is answered as committed.
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(1);
 
-    fn deref(&self) -> &[u8] {
-        &self.0
-    }
+/// A node that has just started hears of the cluster's tokens within moments, so a request waits that long for them.
+pub(crate) const TOKENS_TIMEOUT: Duration = Duration::from_millis(500);
+pub const TOKENS_POLL: Duration = Duration::from_millis(10);
+
+/// When a request's head arrived. The router needs it as an extension of each request.
+#[derive(Clone, Copy)]
+pub struct Arrival(pub Instant);
+
+/// How long a call of the fast path may take.
+pub fn call_timeout(ask: &Ask) -> Duration {
+    if let Ask::Settle { .. } = ask { SETTLE_TIMEOUT } else { CALL_TIMEOUT }
 }
 
-impl<S: Send + Sync> FromRequest<S> for WholeBody {
-    type Rejection = Problem;
-
-    async fn from_request(request: Request, state: &S) -> Result<WholeBody, Problem> {
-        Ok(WholeBody(arrive_in_time(Bytes::from_request(request, state)).await??))
-    }
-}
-
-pub(crate) async fn arrive_in_time<T>(body: impl Future<Output = T>) -> Result<T, Problem> {
-    timeout(BODY_TIMEOUT, body).await.map_err(|_| Problem::incomplete())
-}
-
-pub(crate) async fn answer_in_time<T>(route: Option<&str>, handler: impl Future<Output = T>) -> Result<T, Problem> {
-    timeout(REQUEST_TIMEOUT, handler).await.map_err(|_| match route {
-        Some(TRANSFERS | "/v1/transfers/batch" | "/v1/holds") => PayError::Unknown(Unknown::Silence).into(),
-        _ => Error::Unknown(Unknown::Silence).into(),
-    })
+pub(crate) async fn answer_in_time<T>(arrival: Arrival, handler: impl Future<Output = T>) -> Result<T, Problem> {
+    timeout_at((arrival.0 + REQUEST_TIMEOUT).into(), handler).await.map_err(|_| Error::Unknown(Unknown::Silence).into())
 }
 
 #[cfg(test)]
@@ -56,8 +48,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_handler_that_is_cut_short_has_an_unknown_outcome() {
-        for (route, code) in [(TRANSFERS, Code::OutcomeUnknown), ("/v1/policy", Code::Unavailable)] {
-            assert_eq!(answer_in_time(Some(route), std::future::pending::<()>()).await.unwrap_err().code, code);
-        }
+        let cut_short = answer_in_time(Arrival(Instant::now()), std::future::pending::<()>());
+        assert_eq!(cut_short.await.unwrap_err().code, Code::Unavailable);
     }
 }

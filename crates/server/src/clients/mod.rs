@@ -1,11 +1,30 @@
-//! Incoming connections: the binary protocol on the client thread or the event loop, and the HTTP API on threads of its own.
+//! The *edge*: callers' connections, in the binary protocol and over HTTP alike.
+//!
+//! The `door` accepts a connection, shakes hands and checks its first token, on a thread of its own. It then passes to one of
+//! the *workers*, each of which owns its sockets and works in passes. The event loop runs the first worker while it has time to
+//! spare, and threads take over as the load grows.
+//!
+//! | module | |
+//! | --- | --- |
+//! | `sockets`, `staffing` | the event loop's end of all this; how many threads work |
+//! | `worker`, `desk`, `edge` | one pass; what its connections borrow; what all threads share |
+//! | `door`, `handshakes`, `unauthenticated` | the listeners; whose handshake goes next; how many may wait |
+//! | `connection`, `frames`, `http` | one connection; its two protocols |
+//! | `relay`, `leader_link` | takes the calls of HTTP's fast path to their leaders |
+//! | `router` | serves every other HTTP request |
 
 pub mod auth;
 mod connection;
+mod desk;
+mod door;
+pub mod edge;
+mod frames;
 mod handshakes;
-pub mod http;
-pub mod http_thread;
-mod listener;
+mod http;
+mod leader_link;
+mod relay;
+pub mod router;
 pub mod sockets;
+pub mod staffing;
 mod unauthenticated;
 mod worker;

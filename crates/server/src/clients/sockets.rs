@@ -1,56 +1,69 @@
-//! Who reads and writes the clients' sockets: the event loop itself, or a thread of their own.
-//!
-//! A second thread nearly doubles what a node can carry, if there is a second core. But its wake-ups add up to a third to
-//! what the node costs. So the event loop does the work while it has time to spare, and lends it to the client thread while it
-//! has not. Either way a pass reads a bounded number of sockets, so clients cannot hold up a heartbeat.
+//! The event loop's end of the edge. It takes the workers' requests, mails them the node's responses, and runs the first
+//! worker itself while no thread does. Either way a pass reads a bounded number of sockets, so clients cannot hold up a heartbeat.
 
 use std::{
     collections::VecDeque,
-    io,
+    io, mem,
+    net::TcpListener,
     sync::{
-        atomic::Ordering,
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
         mpsc::{self, Receiver, Sender},
     },
     thread,
     time::{Duration, Instant},
 };
 
+use access::Credentials;
+use mio::{Poll, Waker};
 use node::{ClientId, Event};
-use wire::Response;
+use wire::{Addr, Histogram, HttpStatus, Request, Response};
 
 use crate::{
     clients::{
         auth::Auth,
-        listener::Frame,
-        worker::{Queues, Worker},
+        door::Door,
+        edge::{DOOR, Edge, FIRST, Mail, Meter, Post, Requests, Responses, Shutdown, WorkerId, address_of},
+        relay::Relay,
+        router::Router,
+        staffing::{Staffing, WINDOW},
+        worker::Worker,
     },
-    inbox::{Bell, InboxSender},
-    net::poller::Poller,
+    inbox::{Bell, InboxSender, Message},
+    net::{fd_budget::max_links, poller::Poller, source::Source},
 };
 
-/// The event loop takes no further batch in a pass once it has this many requests, so that heartbeats wait for few.
+/// The event loop takes no further connection's requests in a pass once it has this many, so that heartbeats wait for few.
 const REQUESTS_PER_PASS: usize = 1024;
 
-/// The event loop lends the work out once it has been busy for this share of a window. Beyond it, queues grow quickly.
-const LEND_ABOVE: f32 = 0.75;
-/// It takes the work back once the two threads' shares add up to less than this.
-const RECALL_BELOW: f32 = 0.65;
-/// Short, so that a burst or a copy soon gets the second core. Changing threads costs one wake-up.
-const WINDOW: Duration = Duration::from_millis(50);
+/// The passes of each worker whose requests may wait for the event loop. Beyond this, requests wait in their sockets.
+const QUEUED_BATCHES: usize = 4;
+
+/// A worker takes two file descriptors, so a process that may open few files has few workers.
+const LINKS_PER_WORKER: usize = 32;
+
+const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct ClientSockets {
-    /// None while the client thread has it.
+    edge: Arc<Edge>,
+    /// The first worker. None while its thread has it.
     worker: Option<Box<Worker>>,
     /// None on a machine with one core.
     thread: Option<ClientThread>,
-    queues: Queues,
-    /// What is left of the oldest batch of requests.
-    next_batch: VecDeque<Frame>,
-    unsent: Vec<(ClientId, Vec<Response>)>,
+    staffing: Staffing,
+    requests: Receiver<Requests>,
+    /// What is left of the oldest batch of requests, once it has been seen.
+    next_batch: VecDeque<(ClientId, Vec<Request>)>,
+    /// By worker.
+    unsent: Vec<Responses>,
     /// The event loop's passes, in the present window.
-    passes: Stopwatch,
+    passes: Duration,
     /// Its work for clients, since its utilization was last reported.
-    inline: Stopwatch,
+    inline: Duration,
+    /// The workers' time: in the present window; on frames, since the last report of utilization; on HTTP, since the last status.
+    window: Stopwatch,
+    for_frames: Stopwatch,
+    for_http: Stopwatch,
 }
 
 struct ClientThread {
@@ -58,21 +71,26 @@ struct ClientThread {
     returned: Receiver<Box<Worker>>,
 }
 
-/// Adds up the time that is spent on something.
+/// Follows one of the totals in the serving workers' meters.
 struct Stopwatch {
+    read: fn(&Meter) -> Duration,
     since: Instant,
-    spent: Duration,
+    totals: Vec<Duration>,
 }
 
 impl Stopwatch {
-    fn start() -> Stopwatch {
-        Stopwatch { since: Instant::now(), spent: Duration::ZERO }
+    fn new(edge: &Edge, read: fn(&Meter) -> Duration) -> Stopwatch {
+        Stopwatch { read, since: Instant::now(), totals: vec![Duration::ZERO; edge.posts.len() - usize::from(FIRST)] }
     }
 
-    /// Starts again, and returns the share of the time until now that was spent.
-    fn take_share(&mut self) -> f32 {
-        let ended = std::mem::replace(self, Stopwatch::start());
-        ended.spent.div_duration_f32(self.since - ended.since).min(1.0)
+    /// Starts again. Returns the time until now, and each worker's share of it.
+    fn take_shares(&mut self, edge: &Edge) -> (Duration, Vec<f32>) {
+        let span = mem::replace(&mut self.since, Instant::now()).elapsed();
+        let shares = edge.posts[FIRST.into()..].iter().zip(&mut self.totals).map(|(post, total)| {
+            let before = mem::replace(total, (self.read)(&post.meter()));
+            total.saturating_sub(before).div_duration_f32(span).min(1.0)
+        });
+        (span, shares.collect())
     }
 }
 
@@ -92,23 +110,77 @@ impl ClientThread {
 }
 
 impl ClientSockets {
-    pub fn new(listener: std::net::TcpListener, auth: Auth, to_loop: InboxSender) -> io::Result<ClientSockets> {
-        let (worker, queues) = Worker::new(listener, auth, to_loop.clone())?;
-        let has_one_core = thread::available_parallelism().is_ok_and(|cores| cores.get() == 1);
+    /// `listeners` are the binary protocol's and HTTP's. `controls` is served beside the HTTP API.
+    pub fn new(
+        listeners: [TcpListener; 2],
+        max_threads: usize,
+        auth: Auth,
+        (own, credentials): (Addr, Credentials),
+        controls: axum::Router,
+        to_loop: InboxSender,
+    ) -> io::Result<ClientSockets> {
+        let max_threads =
+            if crate::machine::cores() == 1 { 0 } else { max_threads.min(max_links() / LINKS_PER_WORKER).max(1) };
+        let (mut posts, mut ends) = (Vec::new(), Vec::new());
+        for _ in 0..usize::from(FIRST) + max_threads.max(1) {
+            let (poll, (mail, mailbox)) = (Poll::new()?, mpsc::channel());
+            posts.push(Post {
+                mail,
+                waker: Waker::new(poll.registry(), Source::Inbox.into())?,
+                meter: Default::default(),
+            });
+            ends.push((Poller::new(poll), mailbox));
+        }
+        let (request_sender, requests) = mpsc::sync_channel(QUEUED_BATCHES * max_threads.max(1));
+        let edge = Arc::new(Edge {
+            auth,
+            router: Router::spawn(&own, &credentials, controls)?,
+            posts,
+            serving: AtomicUsize::new(1),
+            requests: request_sender,
+            to_loop: to_loop.clone(),
+            bell: Bell::default(),
+            is_recalled: false.into(),
+            buffered_bytes: Default::default(),
+            http_connections: Default::default(),
+            open_calls: 0.into(),
+            stalled_calls: 0.into(),
+            stopping_since: Default::default(),
+        });
+
+        let worker = |((poller, mailbox), id): (_, WorkerId)| Box::new(Worker::new(id, edge.clone(), poller, mailbox));
+        let mut workers = Vec::from_iter(ends.into_iter().zip(0..).map(worker));
+        let door = &mut workers[usize::from(DOOR)];
+        door.door = Some(Door::new(listeners, door.poller.registry(), &edge)?);
+        let mut first = workers.remove(FIRST.into());
+        first.relay = Some(Relay::new(own, credentials));
+        for mut worker in workers {
+            let name = if worker.door.is_some() { "door" } else { "clients" };
+            thread::Builder::new().name(name.into()).spawn(move || worker.run())?;
+        }
         Ok(ClientSockets {
-            worker: Some(Box::new(worker)),
-            thread: (!has_one_core).then(|| ClientThread::spawn(to_loop)).transpose()?,
-            queues,
+            worker: Some(first),
+            thread: (max_threads > 0).then(|| ClientThread::spawn(to_loop)).transpose()?,
+            staffing: Staffing::new(max_threads),
+            requests,
             next_batch: VecDeque::new(),
-            unsent: Vec::new(),
-            passes: Stopwatch::start(),
-            inline: Stopwatch::start(),
+            unsent: vec![Vec::new(); edge.posts.len()],
+            passes: Duration::ZERO,
+            inline: Duration::ZERO,
+            window: Stopwatch::new(&edge, |meter| meter.worked),
+            for_frames: Stopwatch::new(&edge, |meter| meter.worked.saturating_sub(meter.for_http)),
+            for_http: Stopwatch::new(&edge, |meter| meter.for_http),
+            edge,
         })
     }
 
-    /// Rung when the client thread has read requests.
+    pub fn shutdown(&self) -> Shutdown {
+        Shutdown(self.edge.clone())
+    }
+
+    /// Rung when a thread has read requests.
     pub fn bell(&self) -> &Bell {
-        &self.queues.gauges.bell
+        &self.edge.bell
     }
 
     /// The clients' sockets, while it is for the event loop to wait for them.
@@ -118,21 +190,21 @@ impl ClientSockets {
 
     /// How long the event loop may sleep for their sake. None if an event will wake it.
     pub fn next_pass(&self) -> Option<Duration> {
-        self.worker.as_ref()?.next_pass()
+        self.worker.as_ref().map(|worker| worker.next_pass())
     }
 
     /// Reads a pass's worth of sockets, if that is the event loop's job.
-    pub fn read(&mut self, now: Instant) -> io::Result<()> {
+    pub fn read(&mut self, _now: Instant) -> io::Result<()> {
         if let (None, Some(thread)) = (&self.worker, &self.thread) {
             self.worker = thread.returned.try_recv().ok();
         }
-        self.work(|worker| worker.poller.take_events().map(|()| _ = worker.read(now))).unwrap_or(Ok(()))
+        self.work(|worker| worker.poller.take_events().map(|()| _ = worker.read())).unwrap_or(Ok(()))
     }
 
     /// Whether requests have been read and not yet delivered.
     pub fn has_input(&mut self) -> bool {
         if self.next_batch.is_empty() {
-            self.next_batch = self.queues.requests.try_recv().unwrap_or_default().into();
+            self.next_batch = self.requests.try_recv().unwrap_or_default().into();
         }
         !self.next_batch.is_empty()
     }
@@ -140,8 +212,10 @@ impl ClientSockets {
     /// Delivers one pass's requests, and no more than `limit`.
     pub fn deliver(&mut self, limit: usize, mut deliver: impl FnMut(Event)) {
         let mut taken = 0;
-        while self.has_input() && taken < REQUESTS_PER_PASS.min(limit) {
-            let Some((client, mut requests)) = self.next_batch.pop_front() else { break };
+        while taken < REQUESTS_PER_PASS.min(limit)
+            && self.has_input()
+            && let Some((client, mut requests)) = self.next_batch.pop_front()
+        {
             if requests.len() > limit - taken {
                 self.next_batch.push_front((client, requests.split_off(limit - taken)));
             }
@@ -152,54 +226,79 @@ impl ClientSockets {
 
     /// Holds responses until [`ClientSockets::flush`].
     pub fn respond(&mut self, client: ClientId, responses: Vec<Response>) {
-        self.unsent.push((client, responses));
+        self.unsent[usize::from(address_of(client).0)].push((client, responses));
     }
 
     pub fn flush(&mut self) -> io::Result<()> {
-        let has_queued =
-            !self.unsent.is_empty() && self.queues.responses.send(std::mem::take(&mut self.unsent)).is_ok();
-        // The worker writes even if this pass has queued nothing, since the client thread may have left responses behind.
-        if self.work(Worker::write).is_none() && has_queued {
-            self.queues.waker.wake()?;
+        for (responses, id) in self.unsent.iter_mut().zip(0..).filter(|(responses, _)| !responses.is_empty()) {
+            let (post, mail) = (self.edge.post(id), Mail::Responses(mem::take(responses)));
+            if id == FIRST && self.worker.is_some() { post.leave(mail) } else { post.send(mail) }
         }
+        self.work(Worker::write);
         Ok(())
     }
 
     /// Counts a pass of the event loop, and at the end of a window chooses who serves the clients in the next.
     pub fn end_pass(&mut self, began: Instant) {
-        let (Some(thread), now) = (&self.thread, Instant::now()) else { return };
-        self.passes.spent += now - began;
-        if now < self.passes.since + WINDOW {
-            return;
+        let now = Instant::now();
+        self.passes += now - began;
+        if now >= self.for_http.since + STATUS_INTERVAL {
+            self.report_http();
         }
-        let (busy, gauges) = (self.passes.take_share(), &self.queues.gauges);
-        if let Some(worker) = self.worker.take_if(|_| busy > LEND_ABOVE) {
-            gauges.is_recalled.store(false, Ordering::Relaxed);
-            *gauges.busy() = None;
+        let Some(thread) = self.thread.as_ref().filter(|_| now >= self.window.since + WINDOW) else { return };
+        let (span, workers) = self.window.take_shares(&self.edge);
+        self.staffing.review(mem::take(&mut self.passes).div_duration_f32(span), &workers);
+        self.edge.serving.store(self.staffing.threads.max(1), Relaxed);
+        self.edge.is_recalled.store(self.staffing.threads == 0, Relaxed);
+        if let Some(worker) = self.worker.take_if(|_| self.staffing.threads > 0) {
             thread.lent.send(worker).expect("the client thread has stopped");
-        } else if gauges.busy().is_some_and(|lent| busy + lent < RECALL_BELOW) {
-            gauges.is_recalled.store(true, Ordering::Relaxed);
         }
     }
 
-    /// How near the node is to its limit, given the event loop's utilization since the last call. With a second core
-    /// the limit is the busier of two threads, whether or not the second is at work yet.
+    fn report_http(&mut self) {
+        let (_, shares) = self.for_http.take_shares(&self.edge);
+        let mut status = HttpStatus {
+            threads: self.staffing.threads.max(1) as u32,
+            busy: shares.into_iter().fold(0.0, f32::max),
+            // The listener is counted among them.
+            connections: self.edge.http_connections.held().saturating_sub(1) as u32,
+            ..HttpStatus::default()
+        };
+        for meter in self.edge.posts.iter().map(Post::meter) {
+            status.responses.iter_mut().zip(meter.responses).for_each(|(sum, count)| *sum += count);
+            status.latency.add_growth(&Histogram::default(), &meter.latency);
+        }
+        self.edge.to_loop.post(Message::Event(Event::HttpStatus(Box::new(status))));
+    }
+
+    /// How near the node is to its limit, given the event loop's utilization since the last call. The limit is that of the
+    /// event loop or of all the threads that could serve frames, whether or not they are at work yet. HTTP does not count,
+    /// since no split relieves it.
     pub fn busy(&mut self, event_loop: f32) -> f32 {
-        let lendable = if self.thread.is_some() { self.inline.take_share() } else { 0.0 };
-        let lent = self.queues.gauges.busy().filter(|_| self.worker.is_none());
-        (event_loop - lendable).max(lendable).max(lent.unwrap_or(0.0))
+        let (span, shares) = self.for_frames.take_shares(&self.edge);
+        let (own, frames) =
+            (event_loop - mem::take(&mut self.inline).div_duration_f32(span), shares.iter().sum::<f32>());
+        match self.staffing.max_threads {
+            0 => own + frames,
+            threads => own.max(frames / threads as f32),
+        }
     }
 
     /// How long requests wait in their sockets, beyond what the event loop's own input waits.
     pub fn waited(&self) -> Duration {
-        self.queues.gauges.unread_since().map_or(Duration::ZERO, |since| since.elapsed())
+        let serving = &self.edge.posts[FIRST.into()..][..self.staffing.threads.max(1)];
+        serving
+            .iter()
+            .filter_map(|post| post.meter().unread_since)
+            .min()
+            .map_or(Duration::ZERO, |since| since.elapsed())
     }
 
-    /// None while the client thread has the worker.
+    /// None while a thread has the first worker.
     fn work<T>(&mut self, work: impl FnOnce(&mut Worker) -> T) -> Option<T> {
         let (worker, began) = (self.worker.as_mut()?, Instant::now());
         let result = work(worker);
-        self.inline.spent += began.elapsed();
+        self.inline += began.elapsed();
         Some(result)
     }
 }

@@ -24,7 +24,8 @@ pub const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 /// Connections go by numbers, which must rise.
 pub struct Unauthenticated {
     capacity: usize,
-    waiting: BTreeMap<u64, (IpAddr, Instant)>,
+    /// Each one's address, when it came, and how often it has had input.
+    waiting: BTreeMap<u64, (IpAddr, Instant, u32)>,
     by_address: HashMap<IpAddr, BTreeSet<u64>>,
 }
 
@@ -37,12 +38,12 @@ impl Unauthenticated {
     pub fn is_open(&self, now: Instant) -> bool {
         let grace = GRACE_PER_PLACE * self.capacity as u32;
         self.waiting.len() < self.capacity
-            || self.waiting.values().next().is_none_or(|&(_, since)| now >= since + grace)
+            || self.waiting.values().next().is_none_or(|&(_, since, _)| now >= since + grace)
     }
 
     /// Returns the connection to close, if one must make way. An address with over half of the places loses its own.
     pub fn enter(&mut self, connection: u64, from: IpAddr, now: Instant) -> Option<u64> {
-        self.waiting.insert(connection, (from, now));
+        self.waiting.insert(connection, (from, now, 0));
         let same_address = self.by_address.entry(from).or_default();
         same_address.insert(connection);
         if self.waiting.len() <= self.capacity {
@@ -56,8 +57,18 @@ impl Unauthenticated {
         Some(oldest)
     }
 
+    pub fn contains(&self, connection: u64) -> bool {
+        self.waiting.contains_key(&connection)
+    }
+
+    /// Gives the connection's address, and how many steps it had taken before this one.
+    pub fn count_step(&mut self, connection: u64) -> Option<(IpAddr, u32)> {
+        let (from, _, steps) = self.waiting.get_mut(&connection)?;
+        Some((*from, std::mem::replace(steps, steps.saturating_add(1))))
+    }
+
     pub fn leave(&mut self, connection: u64) {
-        let Some((from, _)) = self.waiting.remove(&connection) else { return };
+        let Some((from, ..)) = self.waiting.remove(&connection) else { return };
         let same_address = self.by_address.get_mut(&from).expect("a connection is missing from its address's list");
         same_address.remove(&connection);
         if same_address.is_empty() {
@@ -67,7 +78,7 @@ impl Unauthenticated {
 
     /// The next connection to close because its time is up.
     pub fn overdue(&mut self, now: Instant) -> Option<u64> {
-        let (&oldest, _) = self.waiting.first_key_value().filter(|(_, (_, since))| now > *since + AUTH_TIMEOUT)?;
+        let (&oldest, _) = self.waiting.first_key_value().filter(|(_, (_, since, _))| now > *since + AUTH_TIMEOUT)?;
         self.leave(oldest);
         Some(oldest)
     }

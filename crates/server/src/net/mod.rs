@@ -7,4 +7,5 @@ pub mod peer_connection;
 pub mod poller;
 pub mod socket;
 pub mod source;
+pub mod stream;
 pub mod tcp_info;

@@ -1,0 +1,79 @@
+//! Tells whether there is room for a request's calls: among all that the node has open, and on the thread that serves it.
+//!
+//! When the thread is what is overloaded, requests queue for it and not for the cluster, so no count of calls shows them.
+//! A batch that will be refused in any case is validated only within a budget, which is a few percent of the thread's time.
+
+use std::time::{Duration, Instant};
+
+use client::Unknown;
+use wire::Unavailable;
+
+use crate::limits::MAX_TRANSFERS;
+
+/// The unanswered calls that all tokens' batches share. A token that is alone gets 32 full batches.
+const MAX_BATCHED_CALLS: usize = 35 * MAX_TRANSFERS;
+/// The same for single requests. It is more, so that they are never refused for the sake of batches.
+const MAX_CALLS: usize = 50_000;
+
+/// A request needs several turns, and each would wait this long.
+const LATE: Duration = Duration::from_millis(750);
+
+/// The bytes of refused batches that are parsed in each `VALIDATION_INTERVAL`: about ten full ones.
+const VALIDATION_BUDGET: usize = 1 << 20;
+const VALIDATION_INTERVAL: Duration = Duration::from_millis(250);
+
+pub(crate) const OVERLOADED: Unknown = Unknown::Unavailable(Unavailable::Overloaded);
+
+/// One thread's view. Its server sets the public fields before it starts each request.
+pub struct Load {
+    pub now: Instant,
+    /// The node's calls that have no reply yet, except those that wait for a shard in trouble.
+    pub unanswered: usize,
+    /// How long this request's connection has waited for its turn.
+    pub waited: Duration,
+    renewed: Instant,
+    bytes_left: usize,
+}
+
+impl Load {
+    pub fn new(now: Instant) -> Load {
+        Load { now, unanswered: 0, waited: Duration::ZERO, renewed: now, bytes_left: VALIDATION_BUDGET }
+    }
+
+    pub(crate) fn check_room_for_one(&self) -> Result<(), Unknown> {
+        if self.unanswered < MAX_CALLS { Ok(()) } else { Err(OVERLOADED) }
+    }
+
+    pub(crate) fn free_for_batches(&self) -> usize {
+        if self.waited > LATE { 0 } else { MAX_BATCHED_CALLS.saturating_sub(self.unanswered) }
+    }
+
+    /// Takes so many bytes from the budget for validation, if it has them.
+    pub(crate) fn afford_validation(&mut self, bytes: usize) -> bool {
+        if self.now >= self.renewed + VALIDATION_INTERVAL {
+            (self.renewed, self.bytes_left) = (self.now, VALIDATION_BUDGET);
+        }
+        self.bytes_left.checked_sub(bytes).map(|left| self.bytes_left = left).is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batches_have_no_room_only_while_the_thread_is_late() {
+        let mut load = Load { waited: 2 * LATE, ..Load::new(Instant::now()) };
+        assert_eq!((load.free_for_batches(), load.check_room_for_one()), (0, Ok(())));
+        load.waited = LATE / 2;
+        assert_eq!(load.free_for_batches(), MAX_BATCHED_CALLS);
+    }
+
+    #[test]
+    fn the_budget_for_validation_runs_out_until_it_is_renewed() {
+        let mut load = Load::new(Instant::now());
+        assert!(load.afford_validation(VALIDATION_BUDGET) && !load.afford_validation(1));
+        load.now += VALIDATION_INTERVAL;
+        assert!(load.afford_validation(VALIDATION_BUDGET / 2));
+    }
+}

@@ -1,0 +1,121 @@
+//! What a worker lends to each connection while it works on it, and where the connection leaves what it has read.
+
+use std::{
+    cmp::Reverse,
+    collections::BinaryHeap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant, SystemTime},
+};
+
+use client::Reply;
+use http::{Admitted, Job, Load, Problem};
+use slab::Slab;
+use wire::Request;
+
+use crate::clients::edge::{Call, Edge, Meter, Requests, Serial, Tag, WorkerId, client_id};
+
+/// An outcome waits this long for others to share its line of a streamed answer. A line costs both ends a packet.
+const LINE_INTERVAL: Duration = Duration::from_millis(2);
+
+/// How far a response's `Date` may be behind.
+const DATE_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct Desk {
+    pub edge: Arc<Edge>,
+    pub worker: WorkerId,
+    /// When this part of the pass began.
+    pub now: Instant,
+    /// For a socket, and for an answer's body. Both are empty between connections.
+    pub output: Vec<u8>,
+    pub json: Vec<u8>,
+    /// Read, and not yet queued for the node, and how many they are in all.
+    pub requests: Requests,
+    pub request_count: usize,
+    /// Not yet mailed to the relay.
+    pub calls: Vec<Call>,
+    /// A job outlives a connection that closes.
+    pub jobs: Slab<OpenJob>,
+    pub timers: BinaryHeap<Reverse<(Instant, Timer)>>,
+    pub load: Load,
+    pub meter: Meter,
+    date: (Instant, String),
+}
+
+pub struct OpenJob {
+    pub job: Job,
+    pub connection: Serial,
+    /// When its next line is to go, if it has one.
+    pub line_due: Option<Instant>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Timer {
+    Resume(Serial),
+    Line { job: usize },
+}
+
+impl Desk {
+    pub fn new(edge: Arc<Edge>, worker: WorkerId) -> Desk {
+        let (now, (output, json, requests, request_count, calls, jobs, timers, meter)) =
+            (Instant::now(), Default::default());
+        let (load, date) = (Load::new(now), (now, String::new()));
+        Desk { edge, worker, now, output, json, requests, request_count, calls, jobs, timers, load, meter, date }
+    }
+
+    pub fn deliver(&mut self, from: Serial, requests: Vec<Request>) {
+        if !requests.is_empty() {
+            self.request_count += requests.len();
+            self.requests.push((client_id(self.worker, from), requests));
+        }
+    }
+
+    pub fn set_timer(&mut self, after: Duration, timer: Timer) {
+        self.timers.push(Reverse((self.now + after, timer)));
+    }
+
+    /// Gives the job back if it is done already.
+    pub fn start(
+        &mut self,
+        connection: Serial,
+        request: Admitted,
+        body: Result<&[u8], Problem>,
+    ) -> Result<Option<Job>, Problem> {
+        let open = self.edge.open_calls.load(Relaxed) + self.calls.len();
+        (self.load.now, self.load.unanswered) = (self.now, open.saturating_sub(self.edge.stalled_calls.load(Relaxed)));
+        let (worker, job, token) = (self.worker, self.jobs.vacant_key() as u32, request.token());
+        let call = |place, ask| self.calls.push(Call { tag: Tag { worker, job, place }, token, ask });
+        let job = request.start(body, &mut self.load, call)?;
+        if job.is_done() {
+            return Ok(Some(job));
+        }
+        self.jobs.insert(OpenJob { job, connection, line_due: None });
+        Ok(None)
+    }
+
+    /// Gives the job that this reply ends, if any.
+    pub fn hear(&mut self, tag: Tag, reply: Reply) -> Option<OpenJob> {
+        let key = tag.job as usize;
+        let OpenJob { job, line_due, .. } = &mut self.jobs[key];
+        let token = job.token;
+        job.hear(tag.place, reply, |place, ask| self.calls.push(Call { tag: Tag { place, ..tag }, token, ask }));
+        if job.is_done() {
+            return Some(self.jobs.remove(key));
+        }
+        if line_due.is_none() && job.has_line() {
+            *line_due = Some(self.now + LINE_INTERVAL);
+            self.set_timer(LINE_INTERVAL, Timer::Line { job: key });
+        }
+        None
+    }
+
+    /// The buffer for a response, and its `Date`.
+    pub fn output_and_date(&mut self) -> (&mut Vec<u8>, &str) {
+        if self.now >= self.date.0 {
+            self.date = (
+                self.now + DATE_INTERVAL,
+                httpdate::fmt_http_date(SystemTime::UNIX_EPOCH + crate::clock::since_1970()),
+            );
+        }
+        (&mut self.output, &self.date.1)
+    }
+}

@@ -1,0 +1,317 @@
+//! The binary protocol on one connection: bytes in, requests out, and responses back.
+//!
+//! **Invariant:** nothing reaches the node from a caller that has not shown who it is. Only a node's connection becomes a
+//! link, and a client's yields only the requests that its token allows at that moment. A pass decodes a bounded
+//! number of a connection's bytes, and its token pays for each of them, whether the request is allowed or not.
+
+use std::io::{self, ErrorKind};
+
+use access::{ConnectionPermit, Refusal, Tls, TokenState};
+use wire::{
+    Addr, AdminOp, Answer, Claim, ClusterId, DataOp, Denial, FrameError, Hello, Op, Request, RequestDecoder, Response,
+    Scope, Unavailable,
+};
+
+use crate::{
+    clients::{
+        auth::Auth,
+        connection::SHARE_BYTES,
+        desk::Desk,
+        edge::{Edge, Serial},
+    },
+    net::stream::{ReadBuffers, Stream},
+};
+
+const HELLO_BYTES: usize = 1 << 10;
+const RESPONSES_PER_FRAME: usize = 4096;
+
+/// The most requests in one connection's share of a pass.
+const SHARE_REQUESTS: usize = 4096;
+
+/// No valid payment is longer than this. A request counts as one more for every [`EXCESS_BYTES_PER_REQUEST`] beyond it,
+/// so that a token at the default rate can have a node decode only a few long ones a second.
+const USUAL_REQUEST_BYTES: usize = 512;
+const EXCESS_BYTES_PER_REQUEST: usize = 8;
+/// A refused request counts as one refusal for each of these, which is about the size of a plain payment.
+const BYTES_PER_REFUSAL: usize = 32;
+
+/// A client has this many reviews, a second apart, to finish a frame that it has begun.
+const REVIEWS_PER_FRAME: u8 = 10;
+
+/// A client that leaves this much unread is closed.
+const MAX_UNSENT_BYTES: usize = 16 << 20;
+
+/// The limit on all clients' buffers together. A connection that holds more than `SMALL_BUFFER_BYTES` is closed
+/// if its token is beyond its share of this.
+const MAX_BUFFERED_BYTES: usize = 256 << 20;
+const SMALL_BUFFER_BYTES: usize = 16 << 10;
+
+#[derive(Default)]
+enum Caller {
+    #[default]
+    Unknown,
+    Client(ConnectionPermit),
+    Node(Addr),
+}
+
+#[derive(Default)]
+pub struct Frames {
+    caller: Caller,
+    /// The only cluster that the caller will use, if it has said.
+    cluster: Option<ClusterId>,
+    has_asked_cluster: bool,
+    /// It asked before the node had joined one. It is closed once the node has, so that its client asks again.
+    was_told_no_cluster: bool,
+    /// Read and not yet decoded, and the reviews that have found a frame in it unfinished.
+    partial: Vec<u8>,
+    reviews: u8,
+    decoder: RequestDecoder,
+    /// Whether its last share of a pass ended before `partial` did. Nothing more is read until that is decoded.
+    has_backlog: bool,
+    responses: Vec<Response>,
+    /// What it was last found to hold, as a part of its token's share and of all buffers.
+    buffer_claims: Option<[Claim; 2]>,
+}
+
+/// Why a connection must close, as its caller is told.
+struct CloseReason(Response);
+
+impl From<Answer> for CloseReason {
+    fn from(answer: Answer) -> CloseReason {
+        CloseReason(Response::new(0, answer))
+    }
+}
+
+impl From<FrameError> for CloseReason {
+    fn from(error: FrameError) -> CloseReason {
+        match error {
+            FrameError::OnlyForNodes { id } => CloseReason(Response::new(id, Answer::Denied(Denial::Forbidden))),
+            _ => Answer::Invalid(error.to_string()).into(),
+        }
+    }
+}
+
+impl Frames {
+    pub fn token(&self) -> Option<&TokenState> {
+        match &self.caller {
+            Caller::Client(permit) => Some(permit.token()),
+            Caller::Unknown | Caller::Node(_) => None,
+        }
+    }
+
+    /// The caller, if it is another node.
+    pub fn node(&self) -> Option<&Addr> {
+        if let Caller::Node(node) = &self.caller { Some(node) } else { None }
+    }
+
+    /// What a node has sent after its hello.
+    pub fn take_unread(&mut self) -> Vec<u8> {
+        std::mem::take(&mut self.partial)
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.has_backlog
+    }
+
+    pub fn has_responses(&self) -> bool {
+        !self.responses.is_empty()
+    }
+
+    /// Whether it is not to be read for now, because its token has been refused too often.
+    pub fn must_wait(&self) -> bool {
+        self.token().is_some_and(|token| !token.refusal_delay().is_zero())
+    }
+
+    /// Brings its token's share of the buffers up to date. Returns whether it may go on holding what it does.
+    pub fn claim_buffers(&mut self, stream: &Stream, edge: &Edge) -> bool {
+        let held = stream.unsent_bytes() + self.partial.len();
+        self.buffer_claims = None;
+        let Some(token) = self.token().filter(|_| held > 0) else { return true };
+        let claims = [&token.buffered_bytes, &edge.buffered_bytes].map(|share| share.claim(held));
+        let is_within_share =
+            token.buffered_bytes.is_within(MAX_BUFFERED_BYTES.saturating_sub(edge.buffered_bytes.held()));
+        self.buffer_claims = Some(claims);
+        stream.unsent_bytes() <= MAX_UNSENT_BYTES && (is_within_share || held <= SMALL_BUFFER_BYTES)
+    }
+
+    /// Once a second. Fails if it is too slow to send a frame, or its token has been revoked.
+    pub fn review(&mut self) -> io::Result<()> {
+        self.reviews = self.reviews.saturating_add(u8::from(!self.partial.is_empty() && !self.has_backlog));
+        let must_close = self.reviews > REVIEWS_PER_FRAME || self.token().is_some_and(TokenState::must_disconnect);
+        if must_close { Err(ErrorKind::TimedOut.into()) } else { Ok(()) }
+    }
+
+    /// Delivers this connection's share of a pass, and returns how many bytes it decoded. After an error it must be closed.
+    pub fn receive(
+        &mut self,
+        serial: Serial,
+        stream: &mut Stream,
+        buffers: &mut ReadBuffers,
+        desk: &mut Desk,
+    ) -> io::Result<usize> {
+        let (auth, bytes) = (&desk.edge.auth, if self.has_backlog { &[][..] } else { stream.read(buffers)? });
+        let mut requests = Vec::new();
+        if let Err(CloseReason(response)) = self.absorb((auth, stream), bytes, &mut requests) {
+            if let Some(token) = self.token() {
+                let decoded = requests.iter().map(|(_, bytes)| bytes).sum::<usize>() + wire::MAX_REQUEST_BYTES;
+                token.count_refusal((decoded / BYTES_PER_REFUSAL) as u32);
+            }
+            self.responses.push(response);
+            return self.send(stream, &mut desk.output).and(Err(ErrorKind::InvalidData.into()));
+        }
+        let Caller::Client(permit) = &self.caller else { return Ok(0) };
+        let (token, mut decoded, mut refusals) = (permit.token(), 0, 0);
+        let is_unjudged = !requests.is_empty() && auth.keyring.cannot_judge(token);
+        let mut allowed = Vec::with_capacity(requests.len());
+        for (request, bytes) in requests {
+            decoded += bytes;
+            // A client must learn which cluster it has reached even when its token's rate is spent, so the first question is free.
+            let is_free = matches!(request.op, Op::Data(DataOp::Cluster))
+                && !std::mem::replace(&mut self.has_asked_cluster, true);
+            self.was_told_no_cluster |= is_free && auth.cluster.get().is_none();
+            let excess = bytes.saturating_sub(usual_bytes(&request.op)) / EXCESS_BYTES_PER_REQUEST;
+            let weight = request.op.weight() + excess as u32;
+            let answer =
+                match token.permit(&request.op).and_then(|()| if is_free { Ok(()) } else { token.spend(weight) }) {
+                    Ok(()) if is_unjudged && !request.op.is_for_recovery() => Answer::Retry(Unavailable::NoOwner),
+                    Ok(()) => {
+                        allowed.push(Request { token: token.owner_of(&request), ..request });
+                        continue;
+                    }
+                    Err(Denial::TooFast) => Answer::Retry(Unavailable::TooFast),
+                    Err(denial) => Answer::Denied(denial),
+                };
+            self.responses.push(Response::new(request.id, answer));
+            refusals += (bytes / BYTES_PER_REFUSAL).max(1) + excess;
+        }
+        desk.deliver(serial, allowed);
+        if refusals > 0 {
+            token.count_refusal(refusals as u32);
+            self.send(stream, &mut desk.output)?;
+        }
+        Ok(decoded)
+    }
+
+    /// Keeps responses until [`Frames::respond`]. Returns whether they are the first.
+    pub fn hold(&mut self, mut responses: Vec<Response>) -> bool {
+        let is_first = self.responses.is_empty();
+        if is_first {
+            self.responses = responses
+        } else {
+            self.responses.append(&mut responses)
+        }
+        is_first
+    }
+
+    /// Sends the node's responses, unless it has joined a cluster since their requests were read, which the client must learn
+    /// first. After an error it must be closed.
+    pub fn respond(&mut self, stream: &mut Stream, desk: &mut Desk) -> io::Result<()> {
+        let Err(CloseReason(reason)) = self.check_cluster(&desk.edge.auth) else {
+            return self.send(stream, &mut desk.output);
+        };
+        self.responses = vec![reason];
+        self.send(stream, &mut desk.output).and(Err(ErrorKind::InvalidData.into()))
+    }
+
+    /// Writes all of a pass's responses at once.
+    fn send(&mut self, stream: &mut Stream, buffer: &mut Vec<u8>) -> io::Result<()> {
+        if let Caller::Client(permit) = &self.caller
+            && let token = permit.token()
+            && !token.grant.has(Scope::Read)
+        {
+            self.responses.iter_mut().for_each(|response| response.answer.conceal_from(&token.grant));
+        }
+        std::mem::take(&mut self.responses).chunks(RESPONSES_PER_FRAME).for_each(|frame| wire::encode(frame, buffer));
+        stream.send(buffer)
+    }
+
+    /// Takes whole frames straight from the shared buffer, and keeps only what is left over. Adds each request to
+    /// `requests`, with its size in bytes.
+    fn absorb(
+        &mut self,
+        from: (&Auth, &Stream),
+        bytes: &[u8],
+        requests: &mut Vec<(Request, usize)>,
+    ) -> Result<(), CloseReason> {
+        if self.partial.is_empty() {
+            self.partial = self.take_share(from, bytes, requests)?.to_vec();
+        } else {
+            let mut joined = std::mem::take(&mut self.partial);
+            joined.extend_from_slice(bytes);
+            let rest = self.take_share(from, &joined, requests)?;
+            (self.partial, self.reviews) =
+                if rest.len() == joined.len() { (joined, self.reviews) } else { (rest.to_vec(), 0) };
+        }
+        Ok(())
+    }
+
+    fn check_cluster(&self, auth: &Auth) -> Result<(), CloseReason> {
+        match self.cluster.zip(auth.cluster.get()) {
+            Some((wanted, &ours)) if wanted != ours => Err(Answer::Denied(Denial::OtherCluster).into()),
+            _ if self.was_told_no_cluster && auth.cluster.get().is_some() => {
+                Err(Answer::Retry(Unavailable::NoOwner).into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the bytes that it has left.
+    fn take_share<'a>(
+        &mut self,
+        (auth, stream): (&Auth, &Stream),
+        mut bytes: &'a [u8],
+        requests: &mut Vec<(Request, usize)>,
+    ) -> Result<&'a [u8], CloseReason> {
+        // The node may have joined a cluster since the hello.
+        self.check_cluster(auth)?;
+        let offered = bytes.len();
+        loop {
+            let before = bytes.len();
+            match &self.caller {
+                Caller::Unknown => match wire::decode(&mut bytes, HELLO_BYTES)? {
+                    Some(hello) => {
+                        self.cluster = if let Hello::ClientOf(cluster, _) = hello { Some(cluster) } else { None };
+                        self.check_cluster(auth)?;
+                        self.caller = identify(hello, auth, stream.tls.as_ref())?;
+                        // The rest is left for the thread that the connection now moves to.
+                        self.has_backlog = !bytes.is_empty();
+                        return Ok(bytes);
+                    }
+                    None => return Ok(bytes),
+                },
+                Caller::Client(_) => {
+                    self.has_backlog = requests.len() == SHARE_REQUESTS || offered - before >= SHARE_BYTES;
+                    let request = if self.has_backlog { None } else { self.decoder.next(&mut bytes)? };
+                    let Some(request) = request else { return Ok(bytes) };
+                    requests.push((request, before - bytes.len()));
+                }
+                Caller::Node(_) => return Ok(bytes),
+            }
+        }
+    }
+}
+
+/// How long a request may be before it counts as more than one. A valid token can be longer than any payment.
+fn usual_bytes(op: &Op) -> usize {
+    match op {
+        Op::Admin(AdminOp::PutTokenAt(_, token, _)) if token.grant.validate().is_ok() => wire::MAX_REQUEST_BYTES,
+        _ => USUAL_REQUEST_BYTES,
+    }
+}
+
+/// A node must have the cluster's secret, and over TLS its certificate too.
+fn identify(hello: Hello, auth: &Auth, tls: Option<&Tls>) -> Result<Caller, Answer> {
+    let (keyring, free) = (&auth.keyring, auth.fds.free_for_clients());
+    match hello {
+        Hello::Node(addr, secret) if keyring.is_nodes_secret(&secret) && tls.is_none_or(Tls::is_from_a_node) => {
+            Ok(Caller::Node(addr))
+        }
+        Hello::Node(..) => Err(Answer::Denied(Denial::NotAMember)),
+        Hello::Client(secret) | Hello::ClientOf(_, secret) => {
+            keyring.admit(&secret, free).map(Caller::Client).map_err(|refusal| match refusal {
+                Refusal::Denied(denial) => Answer::Denied(denial),
+                Refusal::CannotTell => Answer::Retry(Unavailable::NoOwner),
+            })
+        }
+    }
+}

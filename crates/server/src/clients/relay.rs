@@ -1,0 +1,191 @@
+//! Takes the calls of all workers' HTTP requests to their leaders. It is one client of the cluster for the whole node, with one
+//! link to each other leader. Calls for this node's own leaders go straight into the event loop's queue.
+//!
+//! A frame costs both of its ends far more than a call in it. So after each round of frames the relay lets calls gather, for
+//! a time in proportion to that round. A lone call is not delayed, and frames take a bounded share of a core at any load.
+
+#![expect(clippy::disallowed_types, reason = "the keys are nodes' addresses, which no caller chooses")]
+
+use std::{
+    collections::VecDeque,
+    io::{self, ErrorKind},
+    sync::atomic::Ordering::Relaxed,
+    time::{Duration, Instant},
+};
+
+use access::Credentials;
+use client::{Reply, Session};
+use mio::{Registry, event::Event};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+use wire::{Addr, Answer, Denial, FrameError, Request, Response, Unavailable};
+
+use crate::{
+    clients::{
+        desk::Desk,
+        edge::{Call, Edge, FIRST, Mail, RELAY, Tag},
+        leader_link::{LeaderLink, MAX_QUEUED_REQUESTS, STALL_TIMEOUT},
+    },
+    net::{socket::send_unpaced, source::Source, stream::ReadBuffers},
+};
+
+/// Calls gather for this long for each frame of the last round, up to `MAX_GATHERING`.
+const GATHERING_PER_FRAME: Duration = Duration::from_micros(150);
+const MAX_GATHERING: Duration = Duration::from_millis(2);
+
+/// A frame with this many requests gains nothing by waiting for more.
+const FULL_FRAME: usize = 64;
+
+/// The most requests that one pass gives to this node. A connection to its binary port may bring as many.
+const MAX_OWN_REQUESTS: usize = 4096;
+
+pub struct Relay {
+    own: Addr,
+    credentials: Credentials,
+    started: Instant,
+    session: Session<Tag>,
+    links: Slab<LeaderLink>,
+    slots: FxHashMap<Addr, usize>,
+    /// The requests for this node.
+    queue: VecDeque<Request>,
+    next_round: Instant,
+}
+
+impl Relay {
+    pub fn new(own: Addr, credentials: Credentials) -> Relay {
+        let (mut session, started) = (Session::new(rand::random(), vec![own.clone()]), Instant::now());
+        session.fail_fast();
+        let (links, slots, queue) = Default::default();
+        Relay { own, credentials, started, session, links, slots, queue, next_round: started }
+    }
+
+    /// When there is more to do, if no event comes first. `has_room` says whether the node can be given requests.
+    pub fn next_pass(&self, now: Instant, has_room: bool) -> Option<Instant> {
+        if has_room && !self.queue.is_empty() || self.links.iter().any(|(_, link)| link.has_input()) {
+            return Some(now);
+        }
+        let round = self.links.iter().any(|(_, link)| link.has_output()).then_some(self.next_round);
+        round.into_iter().chain(self.session.next_tick().map(|tick| self.started + tick)).min()
+    }
+
+    pub fn start(&mut self, now: Instant, calls: Vec<Call>) {
+        let now = now - self.started;
+        for Call { tag, token, ask } in calls {
+            let deadline = now + http::call_timeout(&ask);
+            self.session.start_for(token, now, ask, deadline, tag);
+        }
+    }
+
+    pub fn wake(&mut self, now: Instant, slot: usize, event: &Event) {
+        if let Some(Err(error)) = self.links.get_mut(slot).and_then(|link| Some(link.stream.as_mut()?.wake(event))) {
+            self.close(now, slot, &error);
+        }
+    }
+
+    pub fn dialled(&mut self, slot: usize, socket: io::Result<std::net::TcpStream>, registry: &Registry, desk: &Desk) {
+        let opened = socket.and_then(|socket| {
+            let cluster = *desk.edge.auth.cluster.get().ok_or(ErrorKind::NotConnected)?;
+            send_unpaced((&socket).into());
+            self.links[slot].open(socket, (cluster, &self.credentials), (registry, Source::PeerLink(slot)))
+        });
+        opened.unwrap_or_else(|error| self.close(desk.now, slot, &error));
+    }
+
+    /// Takes in this node's own responses.
+    pub fn hear_own(&mut self, now: Instant, responses: Vec<Response>) {
+        hear(&mut self.session, now - self.started, &self.own, responses.into_iter());
+    }
+
+    /// Reads each link that has input, once.
+    pub fn receive(&mut self, now: Instant, buffers: &mut ReadBuffers) {
+        let (mut responses, mut broken) = (Vec::new(), Vec::new());
+        for (slot, link) in self.links.iter_mut().filter(|(_, link)| link.has_input()) {
+            let received = link.receive(buffers, &mut responses).and_then(|()| match responses[..] {
+                [Response { id: 0, answer: Answer::Denied(denial), .. }] => Err(io::Error::other(denial)),
+                _ => Ok(()),
+            });
+            hear(&mut self.session, now - self.started, &link.node, responses.drain(..));
+            broken.extend(received.err().map(|error| (slot, error)));
+        }
+        broken.into_iter().for_each(|(slot, error)| self.close(now, slot, &error));
+    }
+
+    /// Retries and ends the calls that are due. All that has arrived must have been heard, or its sender would seem silent.
+    pub fn tick(&mut self, now: Instant, edge: &Edge) {
+        self.session.tick(now - self.started);
+        edge.stalled_calls.store(self.session.stalled_calls(), Relaxed);
+    }
+
+    /// Sends the frames that are due.
+    pub fn send(&mut self, desk: &mut Desk) {
+        for (node, request) in self.session.requests() {
+            if node == self.own {
+                self.queue.extend((self.queue.len() < MAX_QUEUED_REQUESTS).then_some(request));
+            } else {
+                let slot = *self.slots.entry(node).or_insert_with_key(|node| dial(node, &mut self.links, desk));
+                let queue = &mut self.links[slot].queue;
+                queue.extend((queue.len() < MAX_QUEUED_REQUESTS).then_some(request));
+            }
+        }
+        let (now, is_round, mut frames, mut broken) = (desk.now, desk.now >= self.next_round, 0, Vec::new());
+        for (slot, link) in self.links.iter_mut() {
+            if link.has_output() && (is_round || link.queue.len() >= FULL_FRAME) {
+                frames += 1;
+                broken.extend(link.send(now, &mut desk.output).err().map(|error| (slot, error)));
+            }
+        }
+        if is_round {
+            self.next_round = now + (GATHERING_PER_FRAME * frames).min(MAX_GATHERING);
+        }
+        broken.into_iter().for_each(|(slot, error)| self.close(now, slot, &error));
+    }
+
+    /// Gives this node its share of a pass.
+    pub fn deliver(&mut self, desk: &mut Desk) {
+        desk.deliver(RELAY, self.queue.drain(..self.queue.len().min(MAX_OWN_REQUESTS)).collect());
+    }
+
+    pub fn replies(&mut self) -> impl Iterator<Item = (Tag, Reply)> {
+        self.session.replies()
+    }
+
+    pub fn review(&mut self, now: Instant) {
+        let lag = self.session.feared_lag(now - self.started);
+        let unwanted = self.links.iter().filter(|(_, link)| link.is_stalled(now, lag) || link.is_idle(now));
+        for slot in Vec::from_iter(unwanted.map(|(slot, _)| slot)) {
+            self.close(now, slot, &ErrorKind::TimedOut.into());
+        }
+    }
+
+    fn close(&mut self, now: Instant, slot: usize, error: &io::Error) {
+        let (now, LeaderLink { node, .. }, cause) = (now - self.started, self.links.remove(slot), error.get_ref());
+        self.slots.remove(&node);
+        match (cause.and_then(|it| it.downcast_ref()), cause.and_then(|it| it.downcast_ref())) {
+            (Some(&FrameError::Version(version)), _) => self.session.other_version(now, &node, version),
+            (_, Some(Denial::OtherCluster)) => self.session.other_cluster(now, &node),
+            _ => self.session.unreachable(now, &node),
+        }
+    }
+}
+
+fn hear(session: &mut Session<Tag>, now: Duration, node: &Addr, responses: impl Iterator<Item = Response>) {
+    for response in responses {
+        // Neither a wrong clock nor a full memory mends within a timeout, so the caller had better hear now.
+        let is_hopeless = matches!(response.answer, Answer::Retry(Unavailable::FutureId | Unavailable::OutOfMemory));
+        let id = response.id;
+        session.handle(now, node, response);
+        if is_hopeless {
+            session.give_up(now, id);
+        }
+    }
+}
+
+/// Gives the slot of a new link, which keeps it until the socket or the failure has come by mail.
+fn dial(node: &Addr, links: &mut Slab<LeaderLink>, desk: &Desk) -> usize {
+    let (slot, node, edge) = (links.insert(LeaderLink::new(node.clone(), desk.now)), node.clone(), desk.edge.clone());
+    desk.edge.router.runtime.spawn(async move {
+        let socket = dial::connect(node.as_str(), STALL_TIMEOUT).await.and_then(|socket| socket.into_std());
+        edge.post(FIRST).send(Mail::Dialled(slot, socket));
+    });
+    slot
+}

@@ -1,0 +1,94 @@
+//! Serves the HTTP requests that the fast path does not, on a thread of their own, so that a long statement or a status
+//! delays no payment. Its handlers are ordinary clients of the cluster. They authenticate there with the nodes' secret, so the
+//! HTTP API itself must check each caller's token.
+
+use std::{
+    future::poll_fn,
+    io,
+    sync::{Arc, Weak},
+    thread,
+    time::Instant,
+};
+
+use access::Credentials;
+use axum::{
+    body::{Body, Bytes, HttpBody},
+    http::{HeaderMap, Request, StatusCode, header::CONTENT_LENGTH, request::Parts},
+};
+use client::Client;
+use http::{Arrival, ConnectionAuth, framing::Head};
+use tokio::{
+    runtime::{Builder, Handle},
+    task::AbortHandle,
+};
+use tokio_stream::StreamExt;
+use tower_service::Service;
+use wire::Addr;
+
+use crate::clients::edge::{Edge, Mail, Serial, WorkerId};
+
+pub struct Router {
+    pub runtime: Handle,
+    routes: axum::Router,
+}
+
+/// A response, or the next part of one.
+pub struct Piece {
+    /// In the first. The length is that of the whole body, if it is known.
+    pub head: Option<(StatusCode, Option<usize>, Box<HeaderMap>)>,
+    pub body: Bytes,
+    pub is_last: bool,
+}
+
+impl Router {
+    /// `controls` is served beside the API. The thread runs for as long as the process does.
+    pub fn spawn(node: &Addr, credentials: &Credentials, controls: axum::Router) -> io::Result<Router> {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let api =
+            runtime.block_on(async { http::router(Client::failing_fast(vec![node.clone()], credentials.clone())) });
+        let router = Router { runtime: runtime.handle().clone(), routes: http::guarded(api.merge(controls)) };
+        thread::Builder::new().name("http".into()).spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+        Ok(router)
+    }
+}
+
+/// None if the head holds something that is not HTTP.
+pub fn request(head: &Head, auth: &Arc<ConnectionAuth>, arrived: Instant) -> Option<Parts> {
+    let request = Request::builder().method(head.method).uri(head.uri.clone());
+    let request = head.headers.iter().fold(request, |request, header| request.header(header.name, header.value));
+    Some(request.extension(auth.clone()).extension(Arrival(arrived)).body(()).ok()?.into_parts().0)
+}
+
+/// Mails the response to the connection's worker. `body` is None if it did not arrive whole.
+///
+/// A request runs to its end even if its caller hangs up. Its calls to the cluster go on in any case, and must count against
+/// the token's share for as long as they do.
+pub fn serve(edge: &Arc<Edge>, (worker, serial): (WorkerId, Serial), head: Parts, body: Option<&[u8]>) -> AbortHandle {
+    let broken =
+        || Body::from_stream(tokio_stream::once(Err::<Bytes, _>(io::Error::from(io::ErrorKind::UnexpectedEof))));
+    let connection = head.extensions.get::<Arc<ConnectionAuth>>().map_or_else(Weak::new, Arc::downgrade);
+    let request = Request::from_parts(head, body.map_or_else(broken, |body| Bytes::copy_from_slice(body).into()));
+    let (Router { runtime, routes }, edge) = (&edge.router, edge.clone());
+    let mut routes = routes.clone();
+    let task = runtime.spawn(async move {
+        let send = |head, body, is_last| edge.post(worker).send(Mail::Routed(serial, Piece { head, body, is_last }));
+        let Ok(()) = poll_fn(|context| Service::<Request<Body>>::poll_ready(&mut routes, context)).await;
+        let Ok(response) = routes.call(request).await;
+        let (mut head, body) = response.into_parts();
+        // The answer to `HEAD` states a length, and has no body.
+        let stated = head.headers.remove(CONTENT_LENGTH).and_then(|length| length.to_str().ok()?.parse().ok());
+        if body.size_hint().exact().is_some() {
+            let body = axum::body::to_bytes(body, usize::MAX).await.unwrap_or_default();
+            return send(Some((head.status, stated.or(Some(body.len())), head.headers.into())), body, true);
+        }
+        send(Some((head.status, None, head.headers.into())), Bytes::new(), false);
+        let mut chunks = body.into_data_stream();
+        while let Some(Ok(chunk)) = chunks.next().await
+            && connection.strong_count() > 0
+        {
+            send(None, chunk, false);
+        }
+        send(None, Bytes::new(), true);
+    });
+    task.abort_handle()
+}

@@ -1,0 +1,92 @@
+//! A socket with or without TLS, for a thread that lends it buffers. It holds no memory while nothing is on its way.
+
+use std::{
+    io::{self, ErrorKind},
+    net::Shutdown,
+};
+
+use access::Tls;
+use mio::{Interest, Registry, event::Event, net::TcpStream};
+
+use crate::net::{
+    socket::{Unread, Unsent},
+    source::Source,
+};
+
+pub struct Stream {
+    pub socket: TcpStream,
+    pub tls: Option<Tls>,
+    unread: Unread,
+    unsent: Unsent,
+}
+
+/// What one read brings, before and after it is decrypted.
+pub struct ReadBuffers {
+    sealed: Vec<u8>,
+    plain: Vec<u8>,
+}
+
+impl ReadBuffers {
+    pub fn new(bytes: usize) -> ReadBuffers {
+        ReadBuffers { sealed: vec![0; bytes], plain: Vec::new() }
+    }
+}
+
+impl Stream {
+    pub fn new(socket: TcpStream, tls: Option<Tls>) -> io::Result<Stream> {
+        socket.set_nodelay(true)?;
+        Ok(Stream { socket, tls, unread: Unread::default(), unsent: Unsent::default() })
+    }
+
+    /// The poller then announces whatever has come already.
+    pub fn register(&mut self, registry: &Registry, source: Source) -> io::Result<()> {
+        registry.register(&mut self.socket, source.into(), Interest::READABLE | Interest::WRITABLE)
+    }
+
+    pub fn wake(&mut self, event: &Event) -> io::Result<()> {
+        self.unread.wake(event);
+        if event.is_writable() && self.unsent.len() > 0 { self.unsent.flush(&self.socket) } else { Ok(()) }
+    }
+
+    pub fn has_input(&self) -> bool {
+        self.unread.may_exist() || self.has_ended()
+    }
+
+    pub fn unsent_bytes(&self) -> usize {
+        self.unsent.len()
+    }
+
+    /// Gives what has come, which may be nothing. The end of the stream is an error.
+    pub fn read<'a>(&mut self, ReadBuffers { sealed, plain }: &'a mut ReadBuffers) -> io::Result<&'a [u8]> {
+        if self.has_ended() {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+        let bytes = self.unread.read(&self.socket, sealed)?;
+        let Some(tls) = &mut self.tls else { return Ok(bytes) };
+        plain.clear();
+        let opened = tls.open(bytes, plain);
+        if tls.has_output() {
+            self.send(&mut Vec::new())?;
+        }
+        opened.map(|()| &plain[..])
+    }
+
+    /// Leaves `bytes` empty.
+    pub fn send(&mut self, bytes: &mut Vec<u8>) -> io::Result<()> {
+        let sealed = self.tls.as_mut().map_or(Ok(()), |tls| tls.seal(bytes, 0));
+        let sent = sealed.and_then(|()| self.unsent.send(&self.socket, bytes));
+        bytes.clear();
+        sent
+    }
+
+    /// Tells the other end that it has been sent everything. Nothing may be unsent.
+    pub fn end(&mut self) -> io::Result<()> {
+        self.tls.iter_mut().for_each(Tls::end);
+        self.send(&mut Vec::new())?;
+        self.socket.shutdown(Shutdown::Write)
+    }
+
+    fn has_ended(&self) -> bool {
+        self.tls.as_ref().is_some_and(Tls::has_ended)
+    }
+}
