@@ -21,6 +21,7 @@ pub mod edge;
 mod frames;
 mod handshakes;
 mod http;
+mod in_passes;
 mod leader_link;
 mod relay;
 pub mod router;
