@@ -212,15 +212,6 @@ impl Answer {
         Answer { is_replayed, key: (!self.status.is_success()).then_some(key), ..self }
     }
 
-    pub fn response(&self, body: Vec<u8>) -> axum::response::Response {
-        let head = axum::http::Response::builder()
-            .status(self.status)
-            .header(axum::http::header::CONTENT_TYPE, axum::http::HeaderValue::from_static(self.media_type));
-        let head = self.key.iter().fold(head, |head, key| head.header("idempotency-key", key.to_string()));
-        let others = problem::advice(self.status).into_iter().chain(self.is_replayed.then_some(REPLAYED));
-        others.fold(head, |head, (name, value)| head.header(name, value)).body(body.into()).unwrap()
-    }
-
     pub fn write_headers(&self, response: &mut ResponseWriter) {
         response.header("content-type", self.media_type);
         for (name, value) in problem::advice(self.status).into_iter().chain(self.is_replayed.then_some(REPLAYED)) {

@@ -118,8 +118,6 @@ enum Part {
 pub struct MalformedBody;
 
 impl BodyReader {
-    pub const EMPTY: BodyReader = BodyReader { part: Part::Whole(0), extra_bytes: 0, trailers: 0 };
-
     /// Takes the body off the front of `input` without copying it, if all of it is there in one piece.
     pub fn take_whole<'a>(&self, input: &mut &'a [u8]) -> Option<&'a [u8]> {
         let Part::Whole(length) = self.part else { return None };

@@ -21,7 +21,6 @@ pub mod edge;
 mod frames;
 mod handshakes;
 mod http;
-mod in_passes;
 mod leader_link;
 mod relay;
 pub mod router;
