@@ -3,6 +3,7 @@
 //! `cargo test -p fuzz` mutates a real cluster's traffic and files for a few seconds. `crates/fuzz/run` starts from the same
 //! seeds and is guided by coverage.
 
+mod http_framing;
 mod rig;
 mod seeds;
 mod targets;
@@ -16,13 +17,14 @@ pub struct Target {
     pub seeds: fn(Seeds) -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 6] = [
+pub const TARGETS: [Target; 7] = [
     Target { name: "frames", run: targets::frames, seeds: |seeds| seeds.frames },
     Target { name: "requests", run: targets::requests, seeds: |seeds| seeds.requests },
     Target { name: "files", run: targets::files, seeds: |seeds| seeds.folders },
     Target { name: "resealed-files", run: targets::resealed_files, seeds: |seeds| seeds.folders },
     Target { name: "snapshot", run: targets::snapshot, seeds: |seeds| seeds.snapshots },
     Target { name: "http", run: targets::http, seeds: |seeds| seeds.http },
+    Target { name: "http-framing", run: http_framing::compare, seeds: |_| http_framing::SEEDS.map(Vec::from).into() },
 ];
 
 /// Separates the parts of one input. Unlike a length, it survives a mutation that makes a part longer.

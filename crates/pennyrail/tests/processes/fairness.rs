@@ -56,7 +56,7 @@ fn batch(transfers: usize) -> String {
     batch_of(&Vec::from_iter((0..transfers).map(|_| top_up())))
 }
 
-fn batch_of(transfers: &[Transfer]) -> String {
+pub fn batch_of(transfers: &[Transfer]) -> String {
     let view = |Transfer { id, from, to, .. }: &Transfer| json!({ "id": id.to_string(), "from": from.to_string(), "to": to.to_string(), "amount": 1 });
     json!({ "transfers": Vec::from_iter(transfers.iter().map(view)) }).to_string()
 }

@@ -58,7 +58,7 @@ impl Bench {
         Bench::start_as(&Plan::new(program, dir.path().into(), nodes), dir)
     }
 
-    fn start_as(plan: &Plan, dir: TempDir) -> Bench {
+    pub fn start_as(plan: &Plan, dir: TempDir) -> Bench {
         let mut cluster = Cluster::start(plan).unwrap();
         cluster.wait_until_serving(TEST_TIMEOUT).unwrap();
         let bench = Bench::around(cluster, dir);

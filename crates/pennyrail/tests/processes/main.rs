@@ -9,6 +9,7 @@ mod clones;
 mod controls;
 mod dashboard;
 mod disks;
+mod edge;
 mod fairness;
 mod faulty_disk;
 mod freezes;

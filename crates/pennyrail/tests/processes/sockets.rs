@@ -27,13 +27,13 @@ pub fn hello(bench: &Bench) -> Vec<u8> {
     bytes
 }
 
-fn frame(ids: std::ops::Range<u64>, op: &Op) -> Vec<u8> {
+pub fn frame(ids: std::ops::Range<u64>, op: &Op) -> Vec<u8> {
     let mut bytes = Vec::new();
     wire::encode(&ids.map(|id| Request::new(id, false, op.clone())).collect::<Vec<_>>(), &mut bytes);
     bytes
 }
 
-fn responses(socket: &mut TcpStream, count: usize) -> Vec<Response> {
+pub fn responses(socket: &mut TcpStream, count: usize) -> Vec<Response> {
     let (mut bytes, mut responses) = (Vec::new(), Vec::new());
     while responses.len() < count {
         let mut buffer = [0; 64 << 10];
