@@ -45,6 +45,17 @@ impl Outbox {
         self.pages.get(&(number / PAGE))?.get(number)
     }
 
+    /// Those of these receipts that it has. Neighbours in the list share the search for their page.
+    pub fn pick(&self, numbers: impl Iterator<Item = u64>) -> impl Iterator<Item = &Receipt> {
+        let mut current = (u64::MAX, None);
+        numbers.filter_map(move |number| {
+            if current.0 != number / PAGE {
+                current = (number / PAGE, self.pages.get(&(number / PAGE)));
+            }
+            current.1?.get(number)
+        })
+    }
+
     /// In ascending order.
     pub fn after(&self, number: u64) -> impl Iterator<Item = &Receipt> {
         let open = self

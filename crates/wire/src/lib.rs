@@ -35,6 +35,7 @@ pub use frame::{
     FrameError, Hello, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, RequestDecoder, VERSION, decode, encode, encode_packet,
 };
 pub use peer::health::{Health, PacketCounts};
+pub use peer::mail::{DeliveryId, Letter, NodeTag, ShortEnvelope};
 pub use peer::op::{NodeCapacity, Order, PeerOp};
 pub use peer::packet::{
     Birth, Create, Envelope, Gossip, Jumps, LatestBoot, MemoryQuota, Packet, Payload, PeerMessage, RaftEntry,

@@ -11,6 +11,12 @@ pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// A neighbour that returns no probe for this long is routed around, until it returns one.
 pub(super) const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
 
+/// How often a node sends packets for letters and probes alone. Nobody waits for those.
+pub(super) const POST_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The overlay's graph is kept this long for each shard, however routes change. Building it takes about a thousandth of that.
+pub(super) const GRAPH_LIFE_PER_SHARD: Duration = Duration::from_millis(1);
+
 /// A round of the overlay takes this long for each neighbour.
 pub(super) const ROUND_PER_NEIGHBOUR: Duration = Duration::from_micros(750);
 

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use wire::{Addr, Answer, Note, Packet, PeerMessage, Response, TokenId};
+use wire::{Addr, Answer, DeliveryId, Letter, Note, Packet, PeerMessage, Response, TokenId};
 
 use crate::{ClientId, Effect, SnapshotId, SnapshotWrite};
 
@@ -14,6 +14,8 @@ pub(crate) enum Caller {
     Node(Addr, u64),
     /// A node whose request came through the overlay. The answer returns that way.
     Overlay(Addr, u64),
+    /// A node whose delivery came as a letter.
+    Mail(Box<(Addr, DeliveryId)>),
 }
 
 /// A turn's answers to one client, for one token.
@@ -39,6 +41,7 @@ pub(crate) struct Output {
     frame_places: rustc_hash::FxHashMap<(ClientId, TokenId), usize>,
     last_frame: usize,
     overlay_responses: Vec<(Addr, Response)>,
+    pub letters: Vec<(Addr, Letter)>,
 }
 
 impl Output {
@@ -75,7 +78,17 @@ impl Output {
             Caller::Client(client, token, id) => self.frame(client, token).push(Response::new(id, answer)),
             Caller::Node(addr, id) => self.send(&addr, PeerMessage::Response(Response::new(id, answer))),
             Caller::Overlay(addr, id) => self.overlay_responses.push((addr, Response::new(id, answer))),
+            Caller::Mail(sender) => {
+                let (addr, delivery) = *sender;
+                let is_credited = matches!(answer, Answer::Delivered(part) if part == delivery.prefix);
+                self.post(addr, if is_credited { Letter::Credited(delivery) } else { Letter::Returned(delivery) })
+            }
         }
+    }
+
+    /// The overlay takes it at the end of the turn.
+    pub fn post(&mut self, to: Addr, letter: Letter) {
+        self.letters.push((to, letter));
     }
 
     /// Turns every answer about money that has not left yet into "try again".

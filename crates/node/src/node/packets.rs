@@ -1,6 +1,6 @@
 //! Hands each message from another node to the part of this one that it is for.
 
-use wire::{Addr, Op, Packet, Payload, PeerMessage, PeerOp, Request};
+use wire::{Addr, Envelope, Op, Packet, Payload, PeerMessage, PeerOp, Request};
 
 use crate::{Node, backup::fence::Fence, env::output::Caller, membership::upgrade::follow_format, replica::Replica};
 
@@ -86,12 +86,10 @@ impl Node {
             PeerMessage::Request(request) => self.admit(Caller::Node(from.clone(), request.id), request),
             PeerMessage::ThisTime(question) => cx.clock.hear_answer(question),
             PeerMessage::Response(response) => self.answered(from, response),
-            PeerMessage::Forward(envelope) => {
-                let Some(envelope) = cx.overlay.receive(from, envelope, &cx.env) else { return };
-                match envelope.payload {
-                    Payload::Request(request) => self.admit(Caller::Overlay(envelope.from, request.id), request),
-                    Payload::Response(response) => self.answered(&envelope.from, response),
-                    Payload::Probe => {}
+            PeerMessage::Forward(envelope) => self.receive_envelope(from, envelope),
+            PeerMessage::Mail(envelopes) => {
+                for envelope in envelopes {
+                    self.cx.overlay.lengthen(envelope).into_iter().for_each(|it| self.receive_envelope(from, it));
                 }
             }
             PeerMessage::Join => {
@@ -117,6 +115,16 @@ impl Node {
                 self.lost_disks.hear_gossip(&gossip, &mut cx.env);
                 cx.hints.hear_gossip(from, *gossip, &mut cx.env)
             }
+        }
+    }
+
+    fn receive_envelope(&mut self, neighbour: &Addr, envelope: Envelope) {
+        let Some(envelope) = self.cx.overlay.receive(neighbour, envelope, &self.cx.env) else { return };
+        match envelope.payload {
+            Payload::Request(request) => self.admit(Caller::Overlay(envelope.from, request.id), request),
+            Payload::Response(response) => self.answered(&envelope.from, response),
+            Payload::Letter(letter) => self.read_letter(envelope.from, letter),
+            Payload::Probe => {}
         }
     }
 }

@@ -64,6 +64,11 @@ impl DeliveryRate {
         (self.next_round, self.has_others) = (now + round, false);
     }
 
+    /// Lets a call follow at once on the letters that it replaces, if its share allows.
+    pub fn take_back(&mut self) {
+        (self.next_round, self.has_others) = (Duration::ZERO, true);
+    }
+
     pub fn max_receipts(&self, limits: &Limits) -> usize {
         limits.delivery_receipts.min(self.window.unwrap_or(usize::MAX))
     }

@@ -14,11 +14,11 @@ use std::collections::VecDeque;
 use ledger::Command;
 use wire::{Answer, DataOp, Op, PeerOp, Unavailable};
 
-use super::timeouts::CREDIT_WITHIN;
+use super::timeouts::{CREDIT_LETTER_WITHIN, CREDIT_WITHIN};
 use crate::{
     cluster::quotas::MemoryQuotas,
     context::PendingRequest,
-    env::Env,
+    env::{Env, output::Caller},
     group::Group,
     payments::proposals::{Proposals, Waiter},
 };
@@ -62,7 +62,8 @@ impl IncomingDeliveries {
         while let Some(request) = self.waiting.pop_front_if(|_| self.unapplied < limit) {
             let Op::Peer(PeerOp::Deliver(delivery)) = &request.op else { unreachable!("it is not a delivery") };
             self.unapplied += delivery.receipts.len();
-            proposals.push_by(env.now + CREDIT_WITHIN, Command::Deliver(delivery.clone()), Waiter::Caller(request));
+            let wait = if let Caller::Mail(_) = request.caller { CREDIT_LETTER_WITHIN } else { CREDIT_WITHIN };
+            proposals.push_by(env.now + wait, Command::Deliver(delivery.clone()), Waiter::Caller(request));
         }
         let is_awaited = |stream| {
             awaiting

@@ -3,5 +3,7 @@
 pub(crate) mod delivery_rate;
 pub(crate) mod incoming;
 pub(crate) mod levelling;
+mod queue;
+pub(crate) mod reminders;
 pub(crate) mod sender;
 mod timeouts;

@@ -5,8 +5,8 @@
 //! It holds because there is a queue for each shard, which is filled in the stream's order from its start, and sent in that
 //! order. When the division of the key space changes, the stream is sorted again for the queues that are new.
 //!
-//! Deliveries are pipelined, as in Go-Back-N: each continues from the last one that is in flight, the receiver refuses one
-//! that would leave a gap, and after any failure the queue is sent again from its front.
+//! In a large cluster a delivery first goes as a *letter*, which waits for packets and entries that go anyway. It goes as a
+//! call, at once and with retries, if it is large, if a caller waits for one of its receipts, or if its letter has failed.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -14,11 +14,14 @@ use std::{
     time::Duration,
 };
 
-use ledger::{AccountId, Command, Currency, Delivery, Key, Marker, Outbox, Prefix, Shard, Stream};
+use ledger::{AccountId, Command, Currency, Delivery, Key, Marker, Outbox, Prefix, ReceiptId, Shard, Stream};
 use routing::Target;
-use wire::{Answer, PeerOp, Unavailable};
+use wire::{Answer, DeliveryId, Letter, PeerOp, Unavailable};
 
-use super::{delivery_rate::DeliveryRate, timeouts::ACKNOWLEDGE_WITHIN};
+use super::{
+    queue::DeliveryQueue,
+    timeouts::{ACKNOWLEDGE_WITHIN, LETTER_TIMEOUT},
+};
 use crate::{
     cluster::gossip::Hints,
     context::{LeaderRpc, Network},
@@ -28,8 +31,10 @@ use crate::{
     payments::proposals::{Proposals, Waiter},
 };
 
-/// Deliveries in flight for one queue: about a round trip through the overlay, at one delivery a round.
-const MAX_IN_FLIGHT: usize = 8;
+/// A queue with more receipts than this sends no letters. They would be held up by its window, and a call costs each little.
+const MAX_POSTED_RECEIPTS: usize = 128;
+/// Letters keep receipts in the outbox for longer, so none is sent once it holds one part in this many of its limit.
+const POSTED_SHARE: u64 = 64;
 /// Receipts sorted in one turn, so that a long backlog cannot hold the thread.
 const SORTED_PER_TURN: usize = 16_384;
 
@@ -39,8 +44,8 @@ pub(crate) struct ReceiptSender {
     layout: (u64, Option<Marker>),
     prefixes: Vec<Prefix>,
     streams: BTreeMap<Stream, StreamQueues>,
-    /// Credited, and still to be dropped from the outbox.
-    credited: BTreeMap<Stream, Vec<u64>>,
+    /// The letters of the last [`LETTER_TIMEOUT`], answered or not, with their times of sending.
+    posted: VecDeque<(Duration, DeliveryId)>,
     next_acknowledgement: Duration,
     /// For each of `prefixes`.
     backpressure: BTreeMap<Prefix, Backpressure>,
@@ -55,23 +60,8 @@ struct StreamQueues {
     by_prefix: BTreeMap<Prefix, DeliveryQueue>,
     /// The queues that may have something to send. Among a thousand shards, nearly all of the others are empty.
     pending: BTreeSet<Prefix>,
-}
-
-#[derive(Default)]
-struct DeliveryQueue {
-    numbers: VecDeque<u64>,
-    /// The last number that was put in it.
-    filled: u64,
-    /// In the order sent.
-    in_flight: Vec<Sent>,
-    rate: DeliveryRate,
-}
-
-/// The range of numbers in one delivery.
-#[derive(PartialEq)]
-struct Sent {
-    after: u64,
-    through: u64,
+    /// Credited, and still to be dropped from the outbox.
+    credited: Vec<u64>,
 }
 
 impl ReceiptSender {
@@ -85,7 +75,8 @@ impl ReceiptSender {
         if group.shard.receipts() == 0 {
             return;
         }
-        if !self.credited.is_empty() && net.env.is_due_on_beat(self.next_acknowledgement) {
+        if self.streams.values().any(|it| !it.credited.is_empty()) && net.env.is_due_on_beat(self.next_acknowledgement)
+        {
             self.next_acknowledgement = net.env.now + net.overlay.round();
             self.acknowledge(proposals, net.env);
         }
@@ -93,6 +84,8 @@ impl ReceiptSender {
 
         let (round, shards) = (net.overlay.round(), self.prefixes.len());
         let own = Stream(group.shard.anchor().0);
+        let may_post = net.overlay.takes_letters(net.env)
+            && group.shard.receipts() <= net.env.config.limits.outbox_receipts / POSTED_SHARE;
         self.streams.retain(|&stream, queues| {
             let Some(outbox) = group.shard.outbox(stream) else { return stream == own };
             if queues.sort(outbox, &self.prefixes, inherited_payees) {
@@ -100,12 +93,27 @@ impl ReceiptSender {
             }
             queues.pending.retain(|&prefix| {
                 let Some(queue) = queues.by_prefix.get_mut(&prefix) else { return false };
+                let leader = net.hints.routes().get(prefix.first()).and_then(|route| route.leader());
+                let addressee = leader.filter(|_| may_post && queue.len() <= MAX_POSTED_RECEIPTS);
+                // A large delivery would overtake the letters, and be refused.
+                if addressee.is_none() {
+                    queue.hurry(outbox.last());
+                }
                 while queue.has_unsent() && queue.rate.is_due(shards, net.env) {
                     let limit = queue.rate.max_receipts(&net.env.config.limits);
-                    let Some(delivery) = queue.next_delivery(stream, prefix, outbox, limit) else { return false };
+                    let addressee = addressee.filter(|_| !queue.is_hurried());
+                    let Some(delivery) = queue.next_delivery((stream, prefix), outbox, limit, addressee.is_some())
+                    else {
+                        return false;
+                    };
                     queue.rate.delivered(round, shards, net.env.now);
                     let delivery = Arc::new(delivery);
-                    group.call(PeerOp::Deliver(delivery.clone()), Target::Owner, LeaderRpc::Deliver(delivery), net);
+                    if let Some(leader) = addressee {
+                        self.posted.push_back((net.env.now, DeliveryId::of(&delivery)));
+                        net.env.output.post(leader.addr.clone(), Letter::Deliver(delivery));
+                    } else {
+                        group.call(PeerOp::Deliver(delivery.clone()), Target::Owner, LeaderRpc::Deliver(delivery), net);
+                    }
                 }
                 queue.has_unsent()
             });
@@ -115,8 +123,8 @@ impl ReceiptSender {
     }
 
     fn acknowledge(&mut self, proposals: &mut Proposals, env: &Env) {
-        for (stream, numbers) in std::mem::take(&mut self.credited) {
-            let command = Command::acknowledge_gaps(stream, numbers);
+        for (&stream, queues) in self.streams.iter_mut().filter(|(_, queues)| !queues.credited.is_empty()) {
+            let command = Command::acknowledge_gaps(stream, std::mem::take(&mut queues.credited));
             proposals.push_by(env.now + ACKNOWLEDGE_WITHIN, command, Waiter::Nobody);
         }
     }
@@ -145,7 +153,7 @@ impl ReceiptSender {
             return if in_outbox < bounds.hard() { Ok(()) } else { Err(Unavailable::Unreachable) };
         };
         let queues = self.streams.values().filter_map(|queues| queues.by_prefix.get(&prefix));
-        let backlog = queues.map(|queue| queue.numbers.len() as u64).sum();
+        let backlog = queues.map(|queue| queue.len() as u64).sum();
         let backpressure = self.backpressure.entry(prefix).or_default();
         match backpressure.admits(1, backlog, bounds, env.now) {
             true => Ok(()),
@@ -155,21 +163,64 @@ impl ReceiptSender {
     }
 
     pub fn answered(&mut self, delivery: &Delivery, answer: Answer, env: &Env) {
-        let part = if let Answer::Delivered(part) = answer { Some(part) } else { None };
-        let receipts =
-            delivery.receipts.iter().filter(|receipt| part.is_some_and(|part| part.contains(receipt.to.key())));
-        let credited: Vec<u64> = receipts.map(|receipt| receipt.number).collect();
-        if let Some(StreamQueues { by_prefix, pending, .. }) = self.streams.get_mut(&delivery.stream)
-            && let Some(queue) = by_prefix.get_mut(&delivery.prefix)
-        {
-            queue.answered(delivery, &credited);
+        self.change_queue(delivery.stream, delivery.prefix, env, |queue, credited| {
             queue.rate.answered(delivery.receipts.len(), &answer);
-            pending.extend(queue.has_unsent().then_some(delivery.prefix));
-            self.backpressure.entry(delivery.prefix).or_default().drained(credited.len() as u64, env.now);
+            match answer {
+                Answer::Delivered(part) if part == delivery.prefix => queue.credit_through(delivery.through, credited),
+                Answer::Delivered(part) => {
+                    let receipts = delivery.receipts.iter().filter(|receipt| part.contains(receipt.to.key()));
+                    let numbers = Vec::from_iter(receipts.map(|receipt| receipt.number));
+                    queue.failed(delivery, &numbers);
+                    credited.extend(numbers);
+                }
+                _ => queue.failed(delivery, &[]),
+            }
+        });
+    }
+
+    pub fn read_letter(&mut self, letter: &Letter, shard: &Shard, env: &Env) {
+        match *letter {
+            Letter::Credited(DeliveryId { stream, prefix, through }) => {
+                self.change_queue(stream, prefix, env, |queue, credited| queue.credit_through(through, credited))
+            }
+            Letter::Returned(delivery) => self.hurry(delivery, env),
+            Letter::Awaited(ReceiptId { stream, number }) => {
+                if let Some(receipt) = shard.outbox(stream).and_then(|outbox| outbox.get(number))
+                    && let Some(prefix) = prefix_of(receipt.to.key(), &self.prefixes)
+                {
+                    self.hurry(DeliveryId { stream, prefix, through: number }, env)
+                }
+            }
+            Letter::Deliver(_) => unreachable!("a delivery was handed to a sender"),
         }
-        if !credited.is_empty() {
-            self.credited.entry(delivery.stream).or_default().extend(credited);
+    }
+
+    /// Follows each letter that has timed out with a call.
+    pub fn tick(&mut self, env: &Env) {
+        while let Some((_, delivery)) = self.posted.pop_front_if(|(sent, _)| *sent + LETTER_TIMEOUT <= env.now) {
+            self.hurry(delivery, env);
         }
+    }
+
+    fn hurry(&mut self, DeliveryId { stream, prefix, through }: DeliveryId, env: &Env) {
+        self.change_queue(stream, prefix, env, |queue, _| queue.hurry(through));
+    }
+
+    /// `change` adds the numbers that have been credited to a list. If the layout has done away with the queue, its
+    /// successors deliver those receipts again.
+    fn change_queue(
+        &mut self,
+        stream: Stream,
+        prefix: Prefix,
+        env: &Env,
+        change: impl FnOnce(&mut DeliveryQueue, &mut Vec<u64>),
+    ) {
+        let Some(StreamQueues { by_prefix, pending, credited, .. }) = self.streams.get_mut(&stream) else { return };
+        let Some(queue) = by_prefix.get_mut(&prefix) else { return };
+        let before = credited.len();
+        change(queue, credited);
+        pending.extend(queue.has_unsent().then_some(prefix));
+        self.backpressure.entry(prefix).or_default().drained((credited.len() - before) as u64, env.now);
     }
 }
 
@@ -191,10 +242,7 @@ impl StreamQueues {
             self.sorted = receipt.number;
             if let Some(prefix) = prefix_of(receipt.to.key(), prefixes) {
                 let queue = self.by_prefix.entry(prefix).or_default();
-                if receipt.number > queue.filled {
-                    queue.filled = receipt.number;
-                    queue.numbers.push_back(receipt.number);
-                    queue.rate.count(receipt.to);
+                if queue.push(receipt) {
                     self.pending.insert(prefix);
                     payees.extend((receipt.number <= self.inherited).then_some((receipt.to, receipt.currency)));
                 }
@@ -214,38 +262,4 @@ fn gone(before: &[Prefix], after: &[Prefix]) -> Vec<Prefix> {
     let same_at_end = changed.iter().rev().zip(after.iter().rev()).take_while(|(old, new)| old == new).count();
     let is_gone = |prefix: &Prefix| prefix_of(prefix.first(), after) != Some(*prefix);
     changed[..changed.len() - same_at_end].iter().copied().filter(is_gone).collect()
-}
-
-impl DeliveryQueue {
-    fn has_unsent(&self) -> bool {
-        self.numbers.back().copied() > self.in_flight.last().map(|delivery| delivery.through)
-    }
-
-    fn next_delivery(&mut self, stream: Stream, prefix: Prefix, outbox: &Outbox, limit: usize) -> Option<Delivery> {
-        if self.in_flight.len() == MAX_IN_FLIGHT {
-            return None;
-        }
-        // An earlier leader, or a queue of an earlier layout, may have had some credited meanwhile.
-        while self.numbers.pop_front_if(|&mut number| outbox.get(number).is_none()).is_some() {}
-        let after = self.in_flight.last().map_or(0, |delivery| delivery.through);
-        let unsent = self.numbers.range(self.numbers.partition_point(|&number| number <= after)..);
-        let receipts = Vec::from_iter(unsent.filter_map(|&number| outbox.get(number).copied()).take(limit));
-        let through = receipts.last()?.number;
-        self.in_flight.push(Sent { after, through });
-        Some(Delivery { stream, prefix, after, through, terms: outbox.terms_of(&receipts), receipts })
-    }
-
-    /// `credited` is in ascending order.
-    fn answered(&mut self, delivery: &Delivery, credited: &[u64]) {
-        let sent = Sent { after: delivery.after, through: delivery.through };
-        if credited.len() == delivery.receipts.len() {
-            self.in_flight.retain(|other| *other != sent);
-        } else if self.in_flight.contains(&sent) {
-            self.in_flight.clear();
-        }
-        let carried = self.numbers.partition_point(|&number| number <= delivery.through);
-        let uncredited =
-            Vec::from_iter(self.numbers.drain(..carried).filter(|number| credited.binary_search(number).is_err()));
-        uncredited.into_iter().rev().for_each(|number| self.numbers.push_front(number));
-    }
 }

@@ -7,6 +7,15 @@ use crate::context::{PENDING_TIMEOUT, RPC_TIMEOUT};
 /// How long a delivery that no caller waits for may wait for an entry that goes anyway.
 pub(super) const CREDIT_WITHIN: Duration = Duration::from_millis(10);
 
+/// The same for a letter, whose sender is in no hurry for the answer.
+pub(super) const CREDIT_LETTER_WITHIN: Duration = Duration::from_millis(100);
+
+/// A letter that has had no answer for this long is followed by a call. Among 1,000 quiet nodes, answers take half a second.
+pub(super) const LETTER_TIMEOUT: Duration = Duration::from_millis(1_500);
+
+/// In a busy overlay a letter is as fast as a call, so its sender is reminded only if it has not come in this time.
+pub(super) const BUSY_REMINDER_DELAY: Duration = Duration::from_millis(40);
+
 /// Nobody waits for credited receipts to be dropped, so that may wait this long for an entry that goes anyway.
 pub(super) const ACKNOWLEDGE_WITHIN: Duration = Duration::from_millis(200);
 

@@ -228,7 +228,9 @@ impl Tokens {
     pub(crate) fn put(&mut self, caller: Caller, token: Arc<Token>, is_news: bool, hints: &Hints, env: &mut Env) {
         let refusal = match (token.grant.validate(), &caller) {
             (Err(problem), _) => Answer::Invalid(problem.into()),
-            (_, Caller::Node(..) | Caller::Overlay(..)) => Answer::Invalid("a token cannot be relayed".into()),
+            (_, Caller::Node(..) | Caller::Overlay(..) | Caller::Mail(_)) => {
+                Answer::Invalid("a token cannot be relayed".into())
+            }
             _ if self.known.len() >= MAX_TOKENS && !self.known.contains_key(&token.fingerprint) => {
                 Answer::Conflict(format!("a cluster can make {MAX_TOKENS} tokens in its life, and this one has"))
             }

@@ -246,7 +246,10 @@ impl PeerConnection {
 }
 
 fn is_direct(packet: &Packet) -> bool {
-    !packet.messages.iter().all(|message| matches!(message, PeerMessage::Forward(_) | PeerMessage::Gossip(_)))
+    !packet
+        .messages
+        .iter()
+        .all(|message| matches!(message, PeerMessage::Forward(_) | PeerMessage::Mail(_) | PeerMessage::Gossip(_)))
 }
 
 /// A node that was dialled first says its name, or else why it refuses the link.

@@ -8,6 +8,8 @@ use crate::Failure;
 /// The format that introduced a message, or the latest command that it carries.
 fn since(message: &PeerMessage) -> Format {
     let own = match message {
+        PeerMessage::Mail(_) => Format::V4,
+        PeerMessage::Forward(envelope) if matches!(envelope.payload, wire::Payload::Letter(_)) => Format::V4,
         PeerMessage::DiskFates(_) | PeerMessage::Jumps(_) | PeerMessage::CreateSized(..) => Format::V4,
         _ => Format::V3,
     };

@@ -22,6 +22,7 @@ pub struct Sent {
 
 /// By kind. Each message counts under `all`, under its own name, such as `request`, and for some under a closer one, such
 /// as `request.import`. The node's turns are the messages of the kind `turn`, and its writes to the log those of `log`.
+/// Each letter counts as a message of the kind `forward`.
 pub type Traffic = BTreeMap<String, Sent>;
 
 impl World {
@@ -49,13 +50,23 @@ impl World {
     pub(super) fn count_packet(&mut self, from: usize, to: usize, packet: &Packet, is_cold: bool) {
         let Some(nodes) = &mut self.traffic else { return };
         let mut messages = BTreeMap::<String, (u64, u64)>::new();
-        for message in &packet.messages {
-            let mut encoded = Vec::new();
-            wire::encode(message, &mut encoded);
-            for kind in kinds(message).chain(["all".to_owned()]) {
+        let mut add = |kinds: Vec<String>, size: usize| {
+            for kind in kinds.into_iter().chain(["all".to_owned()]) {
                 let (count, bytes) = messages.entry(kind).or_default();
                 *count += 1;
-                *bytes += encoded.len() as u64;
+                *bytes += size as u64;
+            }
+        };
+        for message in &packet.messages {
+            if let PeerMessage::Mail(envelopes) = message {
+                for envelope in envelopes {
+                    let size = postcard::to_allocvec(envelope).expect("a letter could not be encoded").len();
+                    add(vec![format!("forward.{}", <&str>::from(&envelope.letter)), "forward".into()], size);
+                }
+            } else {
+                let mut encoded = Vec::new();
+                wire::encode(message, &mut encoded);
+                add(kinds(message).collect(), encoded.len());
             }
         }
         for (kind, (count, bytes)) in messages {

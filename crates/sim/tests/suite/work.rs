@@ -3,10 +3,10 @@
 //! Each test prints what it measured. To count a node's work at another size or load:
 //! `NODES=128 SHARDS=128 RATE=2500 cargo test --release -p sim --test suite among_many -- --nocapture`
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use client::{Ask, Wait};
-use ledger::{AccountId, Currency, Prefix, Transfer, TransferId};
+use ledger::{AccountId, Currency, Hold, Prefix, Transfer, TransferId};
 use node::Limits;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use sim::{Capacity, Sent, Shape, World};
@@ -18,6 +18,8 @@ const PAYERS: usize = 16;
 const MERCHANTS: usize = 16;
 /// One transfer in this many goes to an account that has never been paid, and waits to settle.
 const FRIEND_EVERY: usize = 10;
+/// What a packet takes besides its messages: its own fields, and the headers of TCP and IP.
+const HEADER_BYTES: u64 = 100;
 
 fn setting(name: &str, default: usize) -> usize {
     std::env::var(name).map_or(default, |text| text.parse().expect("a setting is a number"))
@@ -83,6 +85,12 @@ impl Cluster {
         self.world.ask(0, Ask::Pay(Transfer { id, from, to, amount: amount.try_into().unwrap() }, wait)).unwrap();
     }
 
+    fn hold(&mut self, account: AccountId) {
+        let id = TransferId::new(self.world.date(), self.world.calls().len() as u128);
+        let hold = Hold { id, account, amount: 1.try_into().unwrap(), expires_in: 5.try_into().unwrap() };
+        self.world.ask(0, Ask::Hold(hold)).unwrap();
+    }
+
     /// Their shares follow Zipf's law, with an exponent of 0.9. The largest of 32,000 gets a twentieth of the payments.
     fn merchant(&mut self) -> AccountId {
         let rank =
@@ -111,7 +119,7 @@ impl Cluster {
 
     /// The median and the p99 of the transfers from `first` on that waited for this.
     fn latency(&self, first: usize, wait: Wait) -> [Duration; 2] {
-        let calls = self.world.calls()[first..].iter().filter(|call| call.ask.payment().unwrap().2 == wait);
+        let calls = self.world.calls()[first..].iter().filter(|call| matches!(call.ask, Ask::Pay(_, it) if it == wait));
         let mut times =
             Vec::from_iter(calls.map(|call| call.settled.unwrap_or(call.reply.as_ref().unwrap().0) - call.start));
         times.sort();
@@ -209,4 +217,41 @@ fn a_delivery_gets_an_entry_of_its_own_only_if_a_caller_waits_for_it() {
     });
     println!("appends and p99: {alone:?} if nobody waits, and {awaited:?} if everybody does");
     assert!(alone.0 < awaited.0 - awaited.0 / 8 && awaited.1 < alone.1 + 10 * MS);
+}
+
+/// An average node's turns, packets and bytes in a second, when it is paid 20 times and opens two holds.
+fn quiet_work(nodes: usize) -> [u64; 3] {
+    const SECONDS: usize = 4;
+    let tenths = 2 * nodes * SECONDS;
+    let mut cluster = Cluster::new(small_machines(nodes, nodes), 3 * tenths);
+    let mut first = 0;
+    // The first two parts teach the nodes who the merchants are.
+    for _ in 0..3 {
+        first = cluster.world.calls().len();
+        cluster.world.count_traffic();
+        for tenth in 0..tenths {
+            cluster.load(FRIEND_EVERY, 20 * nodes);
+            cluster.hold(cluster.payers[tenth % cluster.payers.len()]);
+        }
+    }
+    let each_second = |kind: &str, of| cluster.mean(kind, of) / SECONDS as u64;
+    for kind in BTreeSet::from_iter(cluster.world.nodes().flat_map(|node| cluster.world.traffic(node).unwrap().keys()))
+    {
+        let counts: [fn(&Sent) -> u64; 3] = [|it| it.messages, |it| it.packets, |it| it.bytes];
+        println!("{nodes} nodes: messages, packets and bytes of {kind}: {:?}", counts.map(|of| each_second(kind, of)));
+    }
+    let packets = each_second("all", |it| it.packets);
+    let work =
+        [each_second("turn", |it| it.messages), packets, each_second("all", |it| it.bytes) + HEADER_BYTES * packets];
+    cluster.run([]);
+    let [commit, settle] = [Wait::Committed, Wait::Settled].map(|wait| cluster.latency(first, wait));
+    println!("{nodes} nodes: {work:?}; p50 and p99 of {commit:.1?} to commit and {settle:.1?} to settle");
+    work
+}
+
+#[test]
+#[ignore = "long"]
+fn a_quiet_node_among_256_sends_at_most_a_quarter_more_than_one_among_32() {
+    let (small, large) = (quiet_work(32), quiet_work(setting("NODES", 256)));
+    assert!(small.iter().zip(large).all(|(small, large)| large <= small + small / 4), "{small:?} and {large:?}");
 }

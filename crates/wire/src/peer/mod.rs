@@ -1,5 +1,6 @@
 //! What only nodes say to each other.
 
 pub(crate) mod health;
+pub(crate) mod mail;
 pub(crate) mod op;
 pub(crate) mod packet;

@@ -110,6 +110,8 @@ pub enum PeerMessage {
     CreateSized(Box<Create>, u64),
     /// It goes with each `ThisTime`, if there have been any. Since [`Format::V4`].
     Jumps(Jumps),
+    /// Since [`Format::V4`].
+    Mail(Vec<crate::ShortEnvelope>),
 }
 
 /// The jumps forward of most clocks that the cluster has taken into its time, though no node saw that time pass.
@@ -156,6 +158,8 @@ pub enum Payload {
     Response(Response),
     /// A node sends this to itself through a neighbour, to see whether that one forwards.
     Probe,
+    /// Since [`Format::V4`].
+    Letter(crate::Letter),
 }
 
 impl PeerMessage {

@@ -133,7 +133,7 @@ impl Graph {
 }
 
 /// FNV-1a and a final mix. Every node must compute the same order, whichever compiler built it.
-fn ring_position(ring: u32, node: &Addr) -> u64 {
+pub(super) fn ring_position(ring: u32, node: &Addr) -> u64 {
     let bytes = node.as_str().bytes().chain(ring.to_le_bytes());
     let hash =
         bytes.fold(0xcbf2_9ce4_8422_2325, |hash: u64, byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3));

@@ -2,54 +2,102 @@
 
 use std::time::Duration;
 
-use wire::Envelope;
+use wire::{Addr, Answer, Envelope, Format, Letter, Op, Payload, PeerMessage, PeerOp, Request, Response};
 
+use super::tags::Tags;
 use crate::{
-    cluster::timeouts::{PROBE_INTERVAL, PROBE_TIMEOUT},
+    cluster::timeouts::{POST_INTERVAL, PROBE_INTERVAL, PROBE_TIMEOUT},
     env::Env,
 };
 
 /// A link may send this many packets in a round for payee checks, since payments wait for those.
 const URGENT_PACKETS_PER_ROUND: u32 = 4;
+/// So many letters are worth a packet of their own.
+pub(super) const LETTERS_PER_PACKET: usize = 12;
+
+/// How soon an envelope gets a packet of its own.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Urgency {
+    #[default]
+    NextPost,
+    NextRound,
+    /// A payment waits for it before it can commit.
+    Urgent,
+}
 
 #[derive(Default)]
 pub(super) struct OverlayLink {
-    pub queue: Vec<Envelope>,
-    /// Whether a payment waits for something in the queue before it can commit.
-    pub is_urgent: bool,
-    pub last_packet: Duration,
+    queue: Vec<Envelope>,
+    /// The highest in the queue.
+    urgency: Urgency,
+    last_packet: Duration,
     next_probe: Duration,
-    /// When the oldest probe that has not come back was sent.
-    unanswered_since: Option<Duration>,
+    /// When the oldest probe that has not come back must have.
+    probe_deadline: Option<Duration>,
 }
 
 impl OverlayLink {
-    /// Whether it may send a packet of its own. A payee check goes in any turn, but does not wake a busy node before its beat.
-    pub fn is_due(&self, round: Duration, env: &mut Env) -> bool {
-        let due = self.last_packet + if self.is_urgent { round / URGENT_PACKETS_PER_ROUND } else { round };
-        self.is_urgent && due <= env.now || env.is_due_on_beat(due)
+    pub fn push(&mut self, envelope: Envelope, env: &Env) {
+        self.urgency = self.urgency.max(match envelope.payload {
+            Payload::Request(Request { op: Op::Peer(PeerOp::CurrenciesOf(_)), .. })
+            | Payload::Response(Response { answer: Answer::Currencies { .. }, .. }) => Urgency::Urgent,
+            _ if self.queue.len() >= LETTERS_PER_PACKET => Urgency::NextRound,
+            Payload::Letter(Letter::Deliver(_) | Letter::Credited(_)) => Urgency::NextPost,
+            Payload::Probe if env.format >= Format::V4 => Urgency::NextPost,
+            _ => Urgency::NextRound,
+        });
+        self.queue.push(envelope);
     }
 
-    /// Whether a probe is due. If so, it is counted as sent.
-    pub fn take_probe(&mut self, now: Duration) -> bool {
-        let is_due = now >= self.next_probe;
-        if is_due {
-            self.next_probe = now + PROBE_INTERVAL;
-            self.unanswered_since.get_or_insert(now);
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    /// Whether it may send a packet of its own. A payee check goes in any turn, but does not wake a busy node before its beat.
+    pub fn is_due(&self, round: Duration, env: &mut Env) -> bool {
+        match self.urgency {
+            Urgency::NextPost => false,
+            Urgency::NextRound => env.is_due_on_beat(self.last_packet + round),
+            Urgency::Urgent => {
+                let due = self.last_packet + round / URGENT_PACKETS_PER_ROUND;
+                due <= env.now || env.is_due_on_beat(due)
+            }
         }
-        is_due
+    }
+
+    pub fn send(&mut self, to: &Addr, tags: &Tags, env: &mut Env) {
+        let mut mail = Vec::new();
+        self.queue.retain(|envelope| tags.shorten(envelope).map(|short| mail.push(short)).is_none());
+        if !mail.is_empty() {
+            env.output.send(to, PeerMessage::Mail(mail));
+        }
+        if self.queue.iter().any(|it| it.payload == Payload::Probe && it.from == env.config.addr) {
+            let wait = if env.format >= Format::V4 { POST_INTERVAL } else { Duration::ZERO };
+            self.probe_deadline.get_or_insert(env.now + wait + PROBE_TIMEOUT);
+            self.next_probe = env.now + PROBE_INTERVAL;
+        }
+        env.output.send_all(to, self.queue.drain(..).map(PeerMessage::Forward));
+        (self.urgency, self.last_packet) = (Urgency::NextPost, env.now);
+    }
+
+    /// Queues a probe, if one is due.
+    pub fn probe(&mut self, env: &Env) {
+        if env.now >= self.next_probe {
+            self.next_probe = Duration::MAX;
+            self.push(Envelope::new(env.config.addr.clone(), env.config.addr.clone(), Payload::Probe), env);
+        }
     }
 
     pub fn probe_returned(&mut self) {
-        self.unanswered_since = None;
+        self.probe_deadline = None;
     }
 
     pub fn forwards(&self, now: Duration) -> bool {
-        self.unanswered_since.is_none_or(|sent| now < sent + PROBE_TIMEOUT)
+        self.probe_deadline.is_none_or(|deadline| now < deadline)
     }
 
     /// Whether it holds nothing that a new link would not.
     pub fn is_idle(&self, now: Duration) -> bool {
-        self.queue.is_empty() && self.unanswered_since.is_none() && now >= self.last_packet + PROBE_INTERVAL
+        self.queue.is_empty() && self.probe_deadline.is_none() && now >= self.last_packet + PROBE_INTERVAL
     }
 }

@@ -7,23 +7,27 @@
 //!
 //! An envelope leaves with the next packet that goes to that neighbour anyway. Failing that, a link sends once a round, and
 //! a round is longer the more neighbours a node has, so that its rate of packets is bounded. It sends on a beat, when a busy
-//! node is awake and sending anyway.
+//! node is awake and sending anyway. A few letters are not worth a packet, so they wait for the node's next *post*.
 
 mod graph;
 mod link;
+mod tags;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use placement::Peers;
-use wire::{Addr, Answer, DataOp, Envelope, Op, Payload, PeerMessage, PeerOp, Relay, Request, Response};
+use wire::{
+    Addr, Answer, DataOp, Envelope, Format, Op, Payload, PeerMessage, PeerOp, Relay, Request, Route, ShortEnvelope,
+};
 
 use self::{
     graph::{Graph, Paths},
-    link::OverlayLink,
+    link::{LETTERS_PER_PACKET, OverlayLink},
+    tags::Tags,
 };
 use super::gossip::Hints;
 use crate::{
-    cluster::timeouts::{ANSWER_TIMEOUT, ROUND_PER_NEIGHBOUR},
+    cluster::timeouts::{ANSWER_TIMEOUT, GRAPH_LIFE_PER_SHARD, POST_INTERVAL, ROUND_PER_NEIGHBOUR},
     env::Env,
 };
 
@@ -33,6 +37,8 @@ const MAX_GATHERED_ITEMS: usize = 256;
 const MAX_GATHERED_AUDIT_RECEIPTS: usize = 1024;
 /// Nodes whose routes differ can pass an envelope in a circle. After this many hops it goes straight to its destination.
 const MAX_HOPS: u8 = 16;
+/// The overlay is busy if its links have filled so many packets between two reviews: one each in about 12 ms.
+const BUSY_PACKETS: usize = 100;
 
 #[derive(Default)]
 pub(crate) struct Overlay {
@@ -44,8 +50,14 @@ pub(crate) struct Overlay {
     detours: Paths,
     links: BTreeMap<Addr, OverlayLink>,
     round: Duration,
-    /// Whether it has sent or forwarded more than probes since the last review.
-    has_carried: bool,
+    /// The envelopes, other than probes, that it has sent or forwarded since the last review.
+    carried: usize,
+    is_busy: bool,
+    next_post: Duration,
+    tags: Tags,
+    /// The routes and the number of nodes from which `graph` and `tags` were built, and when they may be built again.
+    built_from: (Vec<Arc<Route>>, usize),
+    next_build: Duration,
     /// The id of the latest call. Ids rise, so a request with no higher id is a retry.
     latest_call: u64,
     /// The ids of the calls that this node has begun in this turn as a client's gateway or for a refund, in order.
@@ -58,18 +70,20 @@ pub(crate) struct Overlay {
 impl Overlay {
     /// Follows changes in the routes. Nodes need not agree on them: a difference costs only extra hops.
     pub fn review(&mut self, hints: &Hints, peers: &impl Peers, holds_replicas: bool, env: &Env) {
+        let (routes, nodes) = &self.built_from;
+        let present = hints.routes().spans().map(|(_, route)| Arc::as_ptr(route));
+        if env.now >= self.next_build && (*nodes != hints.nodes().len() || !present.eq(routes.iter().map(Arc::as_ptr)))
+        {
+            self.build(hints, env);
+        }
         let own = &env.config.addr;
-        let graph = Graph::new(hints.routes(), own);
-        let is_small = graph.holders() <= env.config.limits.direct_nodes;
-        let neighbours =
-            if is_small { graph.holders().min(hints.routes().spans().count()) } else { graph.neighbours(own).count() };
-        self.round = ROUND_PER_NEIGHBOUR * neighbours.max(1) as u32;
-        self.graph = if is_small { Graph::default() } else { graph };
-        self.paths = self.graph.paths(own, &[]);
         let is_slow = |node: &&Addr| peers.report(node).is_some_and(|report| report.condition.is_slow());
         self.avoided = self.graph.neighbours(own).filter(is_slow).cloned().collect();
-        self.detours = self.graph.paths(own, &self.avoided);
-        let is_in_use = std::mem::take(&mut self.has_carried);
+        if !self.avoided.is_empty() {
+            self.detours = self.graph.paths(own, &self.avoided);
+        }
+        self.is_busy = self.carried >= BUSY_PACKETS * LETTERS_PER_PACKET;
+        let is_in_use = std::mem::take(&mut self.carried) > 0;
         self.links.retain(|node, link| !link.is_idle(env.now) && hints.nodes().contains(node));
         self.unanswered_since.retain(|node, _| hints.nodes().contains(node));
         // A new shard's first payments all check their payees, so its connections are opened while it is being copied.
@@ -79,6 +93,33 @@ impl Overlay {
         for neighbour in Vec::from_iter(to_probe.cloned()) {
             self.forwards(&neighbour, env);
         }
+    }
+
+    fn build(&mut self, hints: &Hints, env: &Env) {
+        let (own, shards) = (&env.config.addr, hints.routes().spans().len());
+        let graph = Graph::new(hints.routes(), own);
+        let is_small = graph.holders() <= env.config.limits.direct_nodes;
+        let neighbours = if is_small { graph.holders().min(shards) } else { graph.neighbours(own).count() };
+        self.round = ROUND_PER_NEIGHBOUR * neighbours.max(1) as u32;
+        self.graph = if is_small { Graph::default() } else { graph };
+        self.paths = self.graph.paths(own, &[]);
+        self.tags = Tags::new(hints.nodes());
+        self.built_from = (hints.routes().spans().map(|(_, route)| route.clone()).collect(), hints.nodes().len());
+        self.next_build = env.now + GRAPH_LIFE_PER_SHARD * shards as u32;
+    }
+
+    /// In a small cluster a delivery takes one hop, and mostly shares a packet as it is.
+    pub fn takes_letters(&self, env: &Env) -> bool {
+        !self.graph.is_empty() && env.format >= Format::V4
+    }
+
+    /// Whether letters fill packets so fast that they hardly wait.
+    pub fn is_busy(&self) -> bool {
+        self.is_busy
+    }
+
+    pub fn lengthen(&self, envelope: ShortEnvelope) -> Option<Envelope> {
+        self.tags.lengthen(envelope)
     }
 
     /// How often a link sends a packet of its own, at most.
@@ -111,7 +152,7 @@ impl Overlay {
             let relay =
                 if is_large && is_first_attempt && request.op.is_routine() { Relay::Detour } else { request.relay };
             let request = Request { relay, ..request };
-            self.enqueue(Envelope::new(env.config.addr.clone(), to, Payload::Request(request)), env);
+            self.enqueue(Envelope::new(env.config.addr.clone(), to, Payload::Request(request)), None, env);
         } else {
             env.output.send(&to, PeerMessage::Request(request));
         }
@@ -127,13 +168,13 @@ impl Overlay {
     /// Takes an envelope from a neighbour. Returns it if it is for this node, and forwards it if not.
     pub fn receive(&mut self, neighbour: &Addr, envelope: Envelope, env: &Env) -> Option<Envelope> {
         if envelope.to != env.config.addr {
-            self.enqueue(Envelope { hops: envelope.hops.saturating_add(1), ..envelope }, env);
+            self.enqueue(Envelope { hops: envelope.hops.saturating_add(1), ..envelope }, Some(neighbour), env);
             return None;
         }
         match envelope.payload {
             Payload::Probe => self.links.get_mut(neighbour).into_iter().for_each(OverlayLink::probe_returned),
             Payload::Response(_) => _ = self.unanswered_since.remove(&envelope.from),
-            Payload::Request(_) => {}
+            Payload::Request(_) | Payload::Letter(_) => {}
         }
         Some(envelope)
     }
@@ -146,36 +187,42 @@ impl Overlay {
             {
                 env.output.send(&to, PeerMessage::Response(response));
             } else {
-                self.enqueue(Envelope::new(env.config.addr.clone(), to, Payload::Response(response)), env);
+                self.enqueue(Envelope::new(env.config.addr.clone(), to, Payload::Response(response)), None, env);
             }
         }
-        for (node, link) in self.links.iter_mut().filter(|(_, link)| !link.queue.is_empty()) {
-            if env.output.has_messages_for(node) || link.is_due(self.round, env) {
-                env.output.send_all(node, link.queue.drain(..).map(PeerMessage::Forward));
-                link.is_urgent = false;
-                link.last_packet = env.now;
+        for (to, letter) in std::mem::take(&mut env.output.letters) {
+            let envelope = Envelope::new(env.config.addr.clone(), to, Payload::Letter(letter));
+            if envelope.to == env.config.addr {
+                env.output.send(&env.config.addr, PeerMessage::Forward(envelope));
+            } else {
+                self.enqueue(envelope, None, env);
+            }
+        }
+        let is_post = self.links.values().any(|link| !link.is_empty()) && env.is_due(self.next_post);
+        if is_post {
+            self.next_post = env.now + POST_INTERVAL;
+        }
+        for (node, link) in self.links.iter_mut().filter(|(_, link)| !link.is_empty()) {
+            if is_post || env.output.has_messages_for(node) || link.is_due(self.round, env) {
+                link.send(node, &self.tags, env);
             }
         }
     }
 
-    fn enqueue(&mut self, mut envelope: Envelope, env: &Env) {
-        let hop = self.choose_hop(&mut envelope, env).unwrap_or_else(|| envelope.to.clone());
-        self.has_carried |= envelope.payload != Payload::Probe;
-        let link = self.links.entry(hop).or_default();
-        link.is_urgent |= matches!(
-            envelope.payload,
-            Payload::Request(Request { op: Op::Peer(PeerOp::CurrenciesOf(_)), .. })
-                | Payload::Response(Response { answer: Answer::Currencies { .. }, .. })
-        );
-        link.queue.push(envelope);
+    fn enqueue(&mut self, mut envelope: Envelope, came_from: Option<&Addr>, env: &Env) {
+        let hop = self.choose_hop(&mut envelope, came_from, env).unwrap_or_else(|| envelope.to.clone());
+        self.carried += usize::from(envelope.payload != Payload::Probe);
+        self.links.entry(hop).or_default().push(envelope, env);
     }
 
     /// The next node on the envelope's way. With none, it goes straight to its destination.
-    fn choose_hop(&mut self, envelope: &mut Envelope, env: &Env) -> Option<Addr> {
+    fn choose_hop(&mut self, envelope: &mut Envelope, came_from: Option<&Addr>, env: &Env) -> Option<Addr> {
         if envelope.hops >= MAX_HOPS || envelope.payload == Payload::Probe {
             return None;
         }
-        let known = envelope.detour.pop().or_else(|| self.graph.first_hop(&self.paths, &envelope.to).cloned());
+        // A neighbour whose graph differs would pass it straight back, unless it is given the whole way.
+        let first_hop = || self.graph.first_hop(&self.paths, &envelope.to).filter(|&hop| Some(hop) != came_from);
+        let known = envelope.detour.pop().or_else(|| first_hop().cloned());
         let mut hop = known.unwrap_or_else(|| follow(self.graph.path_back_from(&self.paths, &envelope.to), envelope));
         // Other nodes may not know of the failure, so the envelope carries the whole way round it (source routing).
         while hop != envelope.to && !self.forwards(&hop, env) {
@@ -191,9 +238,7 @@ impl Overlay {
     /// Whether a neighbour can be relied on to forward. Asking is what has it probed.
     fn forwards(&mut self, neighbour: &Addr, env: &Env) -> bool {
         let link = self.links.entry(neighbour.clone()).or_default();
-        if link.take_probe(env.now) {
-            link.queue.push(Envelope::new(env.config.addr.clone(), env.config.addr.clone(), Payload::Probe));
-        }
+        link.probe(env);
         link.forwards(env.now) && !self.avoided.contains(neighbour)
     }
 }

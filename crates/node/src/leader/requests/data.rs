@@ -22,7 +22,10 @@ impl Leader {
             DataOp::Pay(transfer) => self.pay(transfer, Terms::NONE, &request, group, cx),
             DataOp::PayWith(ref it) => self.pay(it.transfer, &it.terms, &request, group, cx),
             DataOp::AwaitCredit { payee, receipt } if shard.is_credited(payee, receipt) => Err(Answer::Done),
-            DataOp::AwaitCredit { .. } => return self.awaiting_credit.push(request),
+            DataOp::AwaitCredit { payee, receipt } => {
+                self.reminders.push(payee, receipt, cx.env.now);
+                return self.awaiting_credit.push(request);
+            }
             DataOp::Read(account) | DataOp::ReadHold { account, .. } => return self.read(account, request),
             DataOp::Search(query) => return self.read(query.account(), request),
             DataOp::Open { account, currency } => {

@@ -171,7 +171,7 @@ impl Payees {
         }
         let popular = match asker {
             Caller::Node(node, _) | Caller::Overlay(node, _) => popular.news_for(node),
-            Caller::Client(..) => Vec::new(),
+            Caller::Client(..) | Caller::Mail(_) => Vec::new(),
         };
         Answer::Currencies { held, popular }
     }
