@@ -19,7 +19,7 @@ use rand::{Rng, seq::IteratorRandom};
 use routing::Target;
 use wire::{Addr, AdminOp, Answer, NodeRecord, NodeStatus, Op, Order, PeerOp, ReplicaStatus, Roster, TokensVersion};
 
-use super::timeouts::ENROLMENT_INTERVAL;
+use super::timeouts::{DRAW_INTERVAL, ENROLMENT_INTERVAL};
 use crate::{
     Tokens,
     cluster::gossip::Hints,
@@ -27,6 +27,10 @@ use crate::{
     env::Env,
     group::Groups,
 };
+
+/// A list of more nodes' records than this is fetched only from a voter that has shown a vouched replica. After a power cut
+/// none has, and every node would fetch the list many times a second.
+const MAX_CHEAP_RECORDS: usize = 32;
 
 pub(crate) enum Enrolment {
     /// The node has no credentials, and asks nobody for a token.
@@ -39,6 +43,9 @@ pub(crate) enum Enrolment {
 pub(crate) struct Asking {
     rounds: u32,
     next_round: Duration,
+    /// The key of the other shard that it asks, and when it draws another.
+    drawn: u64,
+    next_draw: Duration,
     voters: BTreeMap<Addr, Voter>,
 }
 
@@ -46,6 +53,8 @@ pub(crate) struct Asking {
 struct Voter {
     /// The record of this node that it is being asked to keep, while a call to it is open.
     offered: Option<NodeRecord>,
+    /// Whether that call only asks if it has a vouched replica.
+    is_screened: bool,
     /// That of its latest packet.
     heard: TokensVersion,
     /// Its tokens and its vouched replicas, as they were at some time after it had synced the record.
@@ -89,17 +98,23 @@ impl Enrolment {
             *self = Enrolment::Done;
         } else if net.env.now >= asking.next_round {
             asking.rounds = asking.rounds.saturating_add(1);
-            asking.next_round =
-                net.env.now + ENROLMENT_INTERVAL[0].saturating_mul(asking.rounds).min(ENROLMENT_INTERVAL[1]);
+            let nodes = net.hints.node_records().len();
+            let pause = ENROLMENT_INTERVAL[0].saturating_mul(asking.rounds).min(ENROLMENT_INTERVAL[1]);
+            asking.next_round = net.env.now + pause;
+            // Each other shard that is asked costs three connections.
+            if nodes <= MAX_CHEAP_RECORDS || net.env.now >= asking.next_draw {
+                (asking.drawn, asking.next_draw) = (net.env.rng.random(), net.env.now + DRAW_INTERVAL);
+            }
             net.hints.introduce(net.env);
             let record = net.hints.node_records()[&net.env.config.addr].clone();
 
-            let rosters = draw_rosters(groups, Key(net.env.rng.random()), net.hints, net.env);
+            let rosters = draw_rosters(groups, Key(asking.drawn), net.hints, net.env);
             for addr in rosters.into_iter().flat_map(|it| it.voters).map(|voter| voter.addr) {
                 let voter = asking.voters.entry(addr.clone()).or_default();
                 if voter.offered.is_none() {
                     voter.offered = Some(record.clone());
-                    ask(addr, Op::Peer(PeerOp::Keep(Box::new(Order::Node(record.clone())))), net);
+                    voter.is_screened = nodes > MAX_CHEAP_RECORDS;
+                    ask(addr, if voter.is_screened { Op::Admin(AdminOp::Status) } else { keep(&record) }, net);
                 }
             }
         }
@@ -109,7 +124,13 @@ impl Enrolment {
     pub fn heard_from_voter(&mut self, addr: Addr, answer: Answer, tokens: &Tokens, net: &mut NetworkMut) {
         let Enrolment::Asking(asking) = self else { return };
         let Some(voter) = asking.voters.get_mut(&addr) else { return };
+        let is_screened = std::mem::take(&mut voter.is_screened);
         match answer {
+            Answer::Status(status) if is_screened => {
+                if let Some(record) = voter.offered.as_ref().filter(|_| !vouched_replicas(*status).is_empty()) {
+                    return ask(addr, keep(record), net);
+                }
+            }
             Answer::Done | Answer::Conflict(_) => return ask(addr, Op::Admin(AdminOp::NodeRecords), net),
             Answer::NodeRecords(records) => {
                 // It may have a later record, which says that this node is off.
@@ -127,6 +148,10 @@ impl Enrolment {
         }
         voter.offered = None;
     }
+}
+
+fn keep(record: &NodeRecord) -> Op {
+    Op::Peer(PeerOp::Keep(Box::new(Order::Node(record.clone()))))
 }
 
 fn ask(voter: Addr, op: Op, net: &mut NetworkMut) {

@@ -6,6 +6,8 @@ use crate::context::RPC_TIMEOUT;
 
 /// The least and the most time between two rounds of an enrolment. The first rounds are quick, since callers may be waiting.
 pub(super) const ENROLMENT_INTERVAL: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(200)];
+/// In a large cluster, an enrolment keeps asking the same other shard for this long.
+pub(super) const DRAW_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The least time between two rounds of token checks. One round serves every request that came before it.
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(20);
