@@ -10,6 +10,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{Key, Prefix, Stream};
 
@@ -17,9 +18,9 @@ use crate::{Key, Prefix, Stream};
 pub struct Cursors(BTreeMap<Stream, Steps>);
 
 /// A number for every key: that of the last step at or below it, or 0. The steps are in order of key, and none repeats
-/// the number before it.
+/// the number before it. The usual two are inline, since every audit copies a cursor for each shard of the cluster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Steps(Vec<Step>);
+struct Steps(SmallVec<[Step; 2]>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename = "CursorStep")] // The recorded schema goes by name, and a handoff has a `Step` too.
@@ -32,6 +33,11 @@ struct Step {
 impl Cursors {
     pub fn get(&self, stream: Stream, key: Key) -> u64 {
         self.0.get(&stream).map_or(0, |steps| steps.get(key))
+    }
+
+    /// How many streams have a cursor.
+    pub fn streams(&self) -> usize {
+        self.0.len()
     }
 
     /// The lowest of the cursors under `prefix`.
@@ -125,7 +131,7 @@ impl Steps {
         steps.sort_by_key(|step| step.from);
         let mut before = 0;
         steps.retain(|step| std::mem::replace(&mut before, step.number) != step.number);
-        Steps(steps)
+        Steps(SmallVec::from_slice(&steps))
     }
 }
 

@@ -17,6 +17,9 @@ use crate::{
     payments::proposals::{Proposals, Waiter},
 };
 
+/// A look takes time for each stream, so with more streams than this the looks are rarer in proportion.
+const STREAMS_PER_INTERVAL: usize = 256;
+
 #[derive(Default)]
 pub(crate) struct Levelling {
     next: Duration,
@@ -27,7 +30,7 @@ impl Levelling {
         if now < self.next {
             return;
         }
-        self.next = now + LEVELLING_INTERVAL;
+        self.next = now + LEVELLING_INTERVAL * (1 + shard.credited_streams() / STREAMS_PER_INTERVAL) as u32;
         shard.drained_streams().for_each(|watermark| hints.learn_watermark(watermark));
 
         let levels = shard.uneven_cursors().filter_map(|(stream, highest)| {
