@@ -181,6 +181,7 @@ table! {
         13 CheckedImport { handoff: Box<Handoff>, parcel: Box<Parcel>, is_sealed: bool, checksum: u64 } in PeerOp,
         14 Release { record: Box<NodeRecord>, is_withdrawn: bool } in PeerOp,
         15 Census(prefix: Prefix) in PeerOp,
+        16 Lull(key: Key) in PeerOp,
     }
     write {
         PeerOp::KeepForLeader(order) => Flat::Keep(order),

@@ -11,12 +11,15 @@
 //! reached before any other has been put to work. Rounds follow until one's cuts cover every key. The
 //! audit then asks the payees' shards for the cursors that tell which of the unacknowledged receipts are in flight. A shard
 //! with too many to list is shown those cursors, and answers with a sum.
+//!
+//! Among hundreds of shards, some range may be sealed at every moment. So an audit that has lost two cuts asks for a
+//! [lull](super::lull). That round ends when every key is served, and no seal follows it.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use ledger::{GroupId, Prefix, Stream, Sums, Tally};
 use routing::{Routes, Target};
-use wire::{Answer, Claim, PeerOp, TokenId, Unavailable};
+use wire::{Answer, Claim, Format, PeerOp, TokenId, Unavailable};
 
 use super::coverage::{gaps, shards_in};
 use crate::{
@@ -28,6 +31,8 @@ use crate::{
 /// An audit gives up after this many rounds. A round fails only if it meets a sealed range, the end of a merge, a
 /// replica restored from a snapshot.
 const MAX_ROUNDS: u32 = 8;
+/// The round that asks for a lull, in a large cluster.
+const LULL_ROUND: u32 = 4;
 /// The most callers with one token that may wait for the next audit.
 const MAX_CALLERS: usize = 1024;
 
@@ -49,6 +54,7 @@ struct Audit {
 #[derive(Default)]
 struct Round {
     number: u64,
+    asks_for_lull: bool,
     open_calls: usize,
     has_failed: bool,
     /// The prefixes that the shards that answered are serving now.
@@ -130,8 +136,12 @@ impl Audit {
             return Some(unaudited(uncounted, net.hints.routes()));
         }
         self.rounds += 1;
-        *cut += 1;
-        *round = Round { number: *cut, ..Round::default() };
+        *round = if self.rounds == LULL_ROUND && net.overlay.is_large() && net.env.format >= Format::V4 {
+            Round { asks_for_lull: true, ..Round::default() }
+        } else {
+            *cut += 1;
+            Round { number: *cut, ..Round::default() }
+        };
         round.ask(Prefix::ROOT, net);
         None
     }
@@ -140,7 +150,9 @@ impl Audit {
 impl Round {
     fn ask(&mut self, prefix: Prefix, net: &mut Network) {
         for shard in shards_in(prefix, net.hints.routes()) {
-            net.call(PeerOp::Cut { key: shard.first(), number: self.number }, Target::Owner, RpcTag::Audit);
+            let (key, number) = (shard.first(), self.number);
+            let question = if self.asks_for_lull { PeerOp::Lull(key) } else { PeerOp::Cut { key, number } };
+            net.call(question, Target::Owner, RpcTag::Audit);
             self.open_calls += 1;
         }
     }

@@ -3,3 +3,4 @@
 pub(crate) mod auditor;
 pub(crate) mod backlog_sums;
 pub(crate) mod coverage;
+pub(crate) mod lull;

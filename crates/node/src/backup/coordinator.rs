@@ -22,7 +22,10 @@ use wire::{
     Answer, BackupName, BackupProgress, BackupStatus, CopyProgress, Manifest, Note, PeerOp, ShardCopy, Unavailable,
 };
 
-use super::timeouts::{FAILING_TIMEOUT, LOOK_INTERVAL, QUEUE_TIMEOUT, ROUND_INTERVAL, WAITER_TIMEOUT};
+use super::timeouts::{
+    FAILING_TIMEOUT, LOOK_INTERVAL, MAX_ROUND_INTERVAL, QUEUE_TIMEOUT, ROUND_INTERVAL, ROUND_INTERVAL_PER_SHARD,
+    WAITER_TIMEOUT,
+};
 use crate::{
     ArchiveTask, Tokens,
     audit::coverage::{gaps, shards_in},
@@ -324,7 +327,8 @@ impl Backup {
         self.progress =
             BackupProgress::Copying { ready: (heard.len() - copying.len()) as u32, shards: heard.len() as u32 };
         let were_copying = std::mem::replace(&mut self.copying, copying);
-        self.stage = Stage::Resting(net.env.now + ROUND_INTERVAL);
+        let pause = (ROUND_INTERVAL_PER_SHARD * heard.len() as u32).clamp(ROUND_INTERVAL, MAX_ROUND_INTERVAL);
+        self.stage = Stage::Resting(net.env.now + pause);
         let stored = Vec::from_iter(self.stored.values().map(|copy| copy.marker.prefix));
         if gaps(Prefix::ROOT, &stored).is_empty() {
             self.write_manifest(tokens, net);

@@ -6,6 +6,9 @@ use crate::context::RPC_TIMEOUT;
 
 /// The pause between two rounds. Each costs every shard one command.
 pub(super) const ROUND_INTERVAL: Duration = Duration::from_millis(40);
+/// In a large cluster the pause is this long for each shard, so that the node makes 4,000 calls a second at most.
+pub(super) const ROUND_INTERVAL_PER_SHARD: Duration = Duration::from_micros(250);
+pub(super) const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// A backup gives up once copies have kept failing for this long. Each fails only when its write times out, if the archive hangs.
 pub(super) const FAILING_TIMEOUT: Duration = Duration::from_secs(60);
 /// A request that waits its turn is forgotten once its caller has not asked for this long.
@@ -30,7 +33,7 @@ const _: () = {
     assert!(10 * TELLING_INTERVAL.as_millis() <= TELLING_TIMEOUT.as_millis());
 
     // A round that waits for one silent shard must not make the others drop their copies.
-    assert!(RPC_TIMEOUT.as_millis() + ROUND_INTERVAL.as_millis() < ABANDONED_TIMEOUT.as_millis());
+    assert!(RPC_TIMEOUT.as_millis() + MAX_ROUND_INTERVAL.as_millis() < ABANDONED_TIMEOUT.as_millis());
     // A copy can make progress between two rounds.
     assert!(STEP_INTERVAL.as_millis() < ROUND_INTERVAL.as_millis());
     // The schedule gives way only to a caller that is still remembered.

@@ -59,6 +59,8 @@ pub(crate) struct Giver {
     first_members: Vec<Addr>,
     /// The latest roster that a split's new group has told of. It tells only once it has been repaired.
     pub present_roster: Option<Roster>,
+    /// Whether an audit keeps it from sealing just now.
+    pub is_in_lull: bool,
     /// Why this leader no longer wants the handoff.
     withdrawn: Option<&'static str>,
     /// The receiver has every parcel before `imported`. Those before `sent` are on their way.
@@ -124,6 +126,7 @@ impl Giver {
             receiver,
             first_members: voters.into_iter().map(|member| member.addr).collect(),
             present_roster: None,
+            is_in_lull: false,
             withdrawn: None,
             imported: 0,
             sent: 0,
@@ -336,7 +339,7 @@ impl Giver {
         if !giving.is_packed() {
             return self.pack(proposals, group, slots, net);
         }
-        let is_paused = net.env.is_at_failpoint(handoff, Stage::Copying);
+        let is_paused = self.is_in_lull || net.env.is_at_failpoint(handoff, Stage::Copying);
         if !is_paused {
             self.packed_at.get_or_insert(net.env.now);
         }

@@ -9,6 +9,12 @@ use crate::Failure;
 fn since(message: &PeerMessage) -> Format {
     let own = match message {
         PeerMessage::Mail(_) => Format::V4,
+        PeerMessage::Request(request)
+        | PeerMessage::Forward(wire::Envelope { payload: wire::Payload::Request(request), .. })
+            if matches!(request.op, wire::Op::Peer(wire::PeerOp::Lull(_))) =>
+        {
+            Format::V4
+        }
         PeerMessage::Forward(envelope) if matches!(envelope.payload, wire::Payload::Letter(_)) => Format::V4,
         PeerMessage::DiskFates(_) | PeerMessage::Jumps(_) | PeerMessage::CreateSized(..) => Format::V4,
         _ => Format::V3,

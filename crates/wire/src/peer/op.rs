@@ -50,6 +50,8 @@ pub enum PeerOp {
     Release { record: Box<NodeRecord>, is_withdrawn: bool },
     /// `Whole`, about the shards under this prefix. It is sent only to a node that supports format 4.
     Census(Prefix),
+    /// Like `Cut` with the number 0. The shard also seals nothing for a moment, unless it has just paused so. Since format 4.
+    Lull(Key),
 }
 
 impl PeerOp {
@@ -60,7 +62,7 @@ impl PeerOp {
             CurrencyOf(account) => Some(account.key()),
             CurrenciesOf(accounts) => accounts.first().map(|account| account.key()),
             Deliver(delivery) => Some(delivery.prefix.first()),
-            Load(key) | Cut { key, .. } | Cursors { key, .. } | InFlight { key, .. } => Some(*key),
+            Load(key) | Lull(key) | Cut { key, .. } | Cursors { key, .. } | InFlight { key, .. } => Some(*key),
             Copy { key, .. } | EndCopy { key, .. } => Some(*key),
             Release { .. } => Some(Key(0)),
             Expect(_) | Import { .. } | CheckedImport { .. } => None,

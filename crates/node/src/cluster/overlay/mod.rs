@@ -1,4 +1,4 @@
-//! Carries deliveries, payee checks, audits and relayed payments between nodes, so that a node exchanges packets with a few neighbours however
+//! Carries deliveries, payee checks, audits, backups and relayed payments between nodes, so that a node exchanges packets with a few neighbours however
 //! large the cluster is. The neighbours forward them, gathered with everybody else's. `docs/internals/receipts.md` has more.
 //!
 //! **Invariant:** the overlay is only more network. It stores nothing, and may lose, delay or reorder what it carries, as
@@ -15,6 +15,7 @@ mod tags;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use ledger::Key;
 use placement::Peers;
 use wire::{
     Addr, Answer, DataOp, Envelope, Format, Op, Payload, PeerMessage, PeerOp, Relay, Request, Route, ShortEnvelope,
@@ -108,9 +109,14 @@ impl Overlay {
         self.next_build = env.now + GRAPH_LIFE_PER_SHARD * shards as u32;
     }
 
+    /// Whether nodes forward for each other.
+    pub fn is_large(&self) -> bool {
+        !self.graph.is_empty()
+    }
+
     /// In a small cluster a delivery takes one hop, and mostly shares a packet as it is.
     pub fn takes_letters(&self, env: &Env) -> bool {
-        !self.graph.is_empty() && env.format >= Format::V4
+        self.is_large() && env.format >= Format::V4
     }
 
     /// Whether letters fill packets so fast that they hardly wait.
@@ -136,11 +142,14 @@ impl Overlay {
     pub fn send_request(&mut self, to: Addr, request: Request, env: &mut Env) {
         let is_first_attempt = request.id > self.latest_call;
         self.latest_call = self.latest_call.max(request.number().unwrap_or(0));
-        let is_large = !self.graph.is_empty();
+        let is_large = self.is_large();
         let can_be_gathered = match &request.op {
+            // The policy comes in the same packet as the first shard's answer.
+            Op::Peer(PeerOp::Copy { key: Key(0), .. }) => false,
             Op::Peer(PeerOp::Deliver(delivery)) => delivery.receipts.len() <= MAX_GATHERED_ITEMS,
             Op::Peer(PeerOp::CurrenciesOf(accounts)) => accounts.len() <= MAX_GATHERED_ITEMS,
             Op::Peer(PeerOp::CurrencyOf(_) | PeerOp::Cut { .. } | PeerOp::Cursors { .. })
+            | Op::Peer(PeerOp::Lull(_) | PeerOp::Copy { .. } | PeerOp::EndCopy { .. })
             | Op::Data(DataOp::WhoLeads { .. }) => is_large,
             _ if is_first_attempt => self.relayed.binary_search(&request.id).is_ok(),
             op => op.is_routine(),

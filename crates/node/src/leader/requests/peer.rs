@@ -44,6 +44,11 @@ impl Leader {
             PeerOp::Copy { .. } if !self.rollback.has_passed(shard) => {
                 Err(Answer::Retry(self.rollback.reason_to_wait()))
             }
+            &PeerOp::Lull(key) => {
+                self.lull.ask(cx.env.now);
+                let op = Op::Peer(PeerOp::Cut { key, number: 0 });
+                return self.take_peer(PendingRequest { op, ..request }, group, cx);
+            }
             PeerOp::Cut { number, .. } | PeerOp::Copy { cut: number, .. } => Ok(Command::Cut(*number)),
             &PeerOp::EndCopy { backup, .. } => {
                 self.uploads.end(backup, &mut group.shard);
