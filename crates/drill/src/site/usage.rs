@@ -48,7 +48,7 @@ impl Usage {
     pub fn sample(&mut self, site: &Site) {
         let nodes = site.nodes.values().filter_map(|node| node.try_lock().ok()?.pid());
         let (pids, mut system): (Vec<_>, _) = (nodes.map(Pid::from_u32).collect(), System::new());
-        let wanted = ProcessRefreshKind::nothing().with_cpu().with_memory();
+        let wanted = ProcessRefreshKind::nothing().with_cpu().with_memory().without_tasks();
         system.refresh_processes_specifics(ProcessesToUpdate::Some(&pids), false, wanted);
         let processes = || pids.iter().filter_map(|pid| system.process(*pid));
 

@@ -36,10 +36,14 @@ impl Cluster {
     }
 
     fn with_limits(nodes: usize, limits: Limits) -> Cluster {
+        Cluster::with_latency(nodes, limits, MS / 10)
+    }
+
+    fn with_latency(nodes: usize, limits: Limits, network_latency: Duration) -> Cluster {
         let shape = Shape {
             max_depth: peak_depth(),
             limits,
-            network_latency: MS / 10,
+            network_latency,
             event_cost: Duration::from_micros(1),
             capacity: Capacity { link_bandwidth: Some(125_000_000), ..Capacity::default() },
             ..Shape::plain(nodes)
@@ -440,4 +444,30 @@ fn a_merge_goes_around_a_cut_link_that_the_overlay_hides() {
         cluster.world.heal(cut).unwrap();
         cluster.world.finish(Vec::new()).unwrap();
     }
+}
+
+#[test]
+#[ignore = "long"]
+fn an_audit_is_answered_though_some_range_is_always_sealed() {
+    let mut cluster = Cluster::with_latency(64, Limits::default(), 5 * MS);
+    cluster.reshard(peak_depth() - 1);
+    cluster.world.run_for(3_000 * MS).unwrap();
+    let mut audits = Vec::new();
+    for (round, prefix) in Vec::from_iter(prefixes(peak_depth() - 1)).into_iter().cycle().take(1_000).enumerate() {
+        let is_whole = cluster.world.groups().values().any(|group| group.serving.is_some_and(|it| it.prefix == prefix));
+        let change = if is_whole { Ask::Split(prefix) } else { Ask::Merge(prefix.halves().unwrap()[1]) };
+        cluster.world.ask(0, change).unwrap();
+        if round % 10 == 0 {
+            cluster.start_round(1 + round % 60);
+        }
+        audits.extend((round % 450 == 90).then(|| cluster.world.ask(0, Ask::Audit).unwrap()));
+        cluster.world.run_for(10 * MS).unwrap();
+    }
+    cluster.run([]);
+    for call in audits.into_iter().map(|call| &cluster.world.calls()[call]) {
+        let Some((end, Reply::Audited(Ok(_)))) = call.reply else { panic!("no audit: {call:?}") };
+        println!("an audit took {:?}", end - call.start);
+        assert!(end - call.start < 1_000 * MS);
+    }
+    cluster.world.finish(Vec::new()).unwrap();
 }

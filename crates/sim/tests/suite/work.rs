@@ -221,18 +221,18 @@ fn a_delivery_gets_an_entry_of_its_own_only_if_a_caller_waits_for_it() {
 
 /// An average node's turns, packets and bytes in a second, when it is paid 20 times and opens two holds.
 fn quiet_work(nodes: usize) -> [u64; 3] {
-    const SECONDS: usize = 4;
+    const SECONDS: usize = 3;
+    const WARM_UP: usize = 500;
     let tenths = 2 * nodes * SECONDS;
-    let mut cluster = Cluster::new(small_machines(nodes, nodes), 3 * tenths);
-    let mut first = 0;
-    // The first two parts teach the nodes who the merchants are.
-    for _ in 0..3 {
-        first = cluster.world.calls().len();
-        cluster.world.count_traffic();
-        for tenth in 0..tenths {
-            cluster.load(FRIEND_EVERY, 20 * nodes);
-            cluster.hold(cluster.payers[tenth % cluster.payers.len()]);
-        }
+    let mut cluster = Cluster::new(small_machines(nodes, nodes), tenths + WARM_UP * nodes / FRIEND_EVERY);
+    // A node learns of a shard's merchants when it first asks that shard about a payee.
+    cluster.load(WARM_UP * nodes, 2_000 * nodes);
+    cluster.run([]);
+    let first = cluster.world.calls().len();
+    cluster.world.count_traffic();
+    for tenth in 0..tenths {
+        cluster.load(FRIEND_EVERY, 20 * nodes);
+        cluster.hold(cluster.payers[tenth % cluster.payers.len()]);
     }
     let each_second = |kind: &str, of| cluster.mean(kind, of) / SECONDS as u64;
     for kind in BTreeSet::from_iter(cluster.world.nodes().flat_map(|node| cluster.world.traffic(node).unwrap().keys()))
