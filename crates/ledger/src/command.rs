@@ -96,6 +96,14 @@ impl Command {
         }
     }
 
+    /// The account that it opens.
+    pub(crate) fn opened_account(&self) -> Option<AccountId> {
+        match *self {
+            Command::Open { account, .. } | Command::OpenAs { account, .. } => Some(account),
+            _ => None,
+        }
+    }
+
     /// The payee and the fees' payees that its proposer had found to exist, with their currencies.
     pub fn confirmed_payees(&self) -> impl Iterator<Item = (AccountId, Currency)> {
         let (payee, fees, fee_payees) = match self {

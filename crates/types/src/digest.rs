@@ -24,20 +24,26 @@ use crate::account::mix;
 /// A hash that is the same on every machine. The value must hold no floats.
 #[inline]
 pub fn digest(value: &impl Serialize) -> u64 {
-    let mut words = Words(0);
+    let mut words = Words::default();
     value.serialize(&mut words).expect("replicated state has no floats, and no sequence of unknown length");
-    mix(words.0)
+    words.finish()
 }
 
-/// The state of the hash.
-struct Words(u64);
+/// The state of the hash. Pushing a value's words by hand gives its [`digest`] in code that is sure to be inlined.
+#[derive(Default)]
+pub struct Words(u64);
 
 impl Words {
-    #[inline]
-    fn push(&mut self, word: u64) -> &mut Words {
+    #[inline(always)]
+    pub fn push(&mut self, word: u64) -> &mut Words {
         // One-to-one in both the state and the word, so a difference in one word never cancels.
         self.0 = (self.0.rotate_left(29) ^ word).wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         self
+    }
+
+    #[inline(always)]
+    pub fn finish(&self) -> u64 {
+        mix(self.0)
     }
 }
 

@@ -20,7 +20,7 @@ mod transfer;
 pub use account::{Account, AccountId, FreezeProbe, Opener, SetFrozen, mix};
 pub use currency::Currency;
 pub use cursors::Cursors;
-pub use digest::digest;
+pub use digest::{Words, digest};
 pub use hold::{Hold, HoldTerm, Lifetime};
 pub use key::{Key, Prefix};
 pub use marker::{Epoch, GroupId, Handoff, Marker, Parcel, Receiver};

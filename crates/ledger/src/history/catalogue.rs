@@ -64,20 +64,20 @@ impl Fold {
     }
 }
 
-/// Enters the bucket's next archived records, the first of which is at `start`. `dates` are those of their outcomes' ids,
+/// Enters the bucket's next archived records, the first of which is at `start`. `dates` cover their outcomes' ids,
 /// and `times` cover their entries.
 pub(super) fn extend(
     store: &mut Store,
     key: Key,
     file: FileId,
     start: u64,
-    dates: &[Timestamp],
+    dates: Option<(Timestamp, Timestamp)>,
     times: Option<(Timestamp, Timestamp)>,
 ) {
     let last = store.catalogue(key).last().filter(|last| (last.file, last.level) == (file, 0));
     let link = last.copied().unwrap_or(Link { file, level: 0, start, dates: None, times: None });
     let times = hull(times.into_iter().chain(link.times));
-    store.edit(key).link(Link { dates: hull(dates.iter().map(|&date| (date, date)).chain(link.dates)), times, ..link });
+    store.edit(key).link(Link { dates: hull(dates.into_iter().chain(link.dates)), times, ..link });
 }
 
 /// The link that leads to this position.

@@ -19,6 +19,8 @@ mod search;
 mod seek;
 mod walks;
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 pub use self::{
@@ -30,9 +32,9 @@ pub use self::{
     walks::{Collecting, Forgetting},
 };
 use crate::{
-    Applied, FileId, Key, Refusal,
+    Applied, FileId, Key, Refusal, Timestamp,
     books::Books,
-    store::{Found, Header, PREFETCHED, StoredAccount},
+    store::{Found, Header, PREFETCHED_BUCKETS, Sought, StoredAccount, fetch_all},
 };
 
 /// Some records of this key's bucket: from one position, up to another.
@@ -44,8 +46,8 @@ pub struct Span {
 }
 
 impl Span {
-    fn len(self) -> usize {
-        (self.end - self.start) as usize
+    fn positions(self) -> Range<u64> {
+        self.start..self.end
     }
 }
 
@@ -56,6 +58,17 @@ pub struct Collected {
     pub folds: Vec<Fold>,
 }
 
+/// What a link needs to know of a span's records.
+#[derive(Default)]
+struct Summary {
+    /// Where the accounts of its entries are, in a list that several spans share.
+    accounts: Range<usize>,
+    dates: Option<(Timestamp, Timestamp)>,
+    times: Option<(Timestamp, Timestamp)>,
+}
+
+// A span has only a few records, so both commands read those of several spans first, and prefetch all their accounts at once.
+// Neither command adds a record. So a span that is found to fit when its turn comes was held whole when it was read.
 impl Books<'_> {
     /// A span that is served elsewhere, or is not the next to be archived, is left for a later file.
     pub(crate) fn archived(
@@ -63,65 +76,108 @@ impl Books<'_> {
         file: FileId,
         Collected { spans, folds }: &Collected,
     ) -> Result<Applied, Refusal> {
-        for fold in folds.iter().filter(|fold| self.served.contains(fold.key)) {
-            fold.apply(file, self.store);
+        for folds in folds.chunks(PREFETCHED_BUCKETS) {
+            folds.iter().for_each(|fold| fetch_all(self.store.catalogue(fold.key)));
+            for fold in folds.iter().filter(|fold| self.served.contains(fold.key)) {
+                fold.apply(file, self.store);
+            }
         }
-        for &span in spans {
-            let header = self.store.header(span.key);
-            if span.start != header.archived || !self.has_records(span) {
-                continue;
-            }
-            let (mut accounts, mut dates) = (Vec::with_capacity(span.len()), Vec::with_capacity(span.len()));
-            let mut times = None;
-            let bucket = self.store.bucket(span.key).expect("a span names a bucket that the shard does not have");
-            for (_, record) in bucket.history.from(span.start).take(span.len()) {
-                accounts.extend(record.is_entry().then(|| record.account()));
-                dates.extend(record.is_keyed().then(|| record.id().date()));
-                times = catalogue::hull(times.into_iter().chain(record.is_entry().then(|| (record.at(), record.at()))));
-            }
-            for accounts in accounts.chunks(PREFETCHED) {
-                self.store.prefetch_accounts(accounts.iter().copied());
-                for &id in accounts {
-                    if let Some(Found { key, slot, account }) = self.store.find(id)
+        let (mut accounts, mut summaries) = (Vec::new(), Vec::new());
+        for spans in spans.chunks(PREFETCHED_BUCKETS) {
+            self.store.prefetch_records(spans.iter().map(|span| (span.key, span.positions())));
+            accounts.clear();
+            summaries.extend(spans.iter().map(|&span| self.summarize(span, &mut accounts)));
+            self.store.prefetch_accounts(&mut accounts);
+            for (&span, summary) in spans.iter().zip(summaries.drain(..)) {
+                let header = self.store.header(span.key);
+                if span.start != header.archived || !self.has_records(span) {
+                    continue;
+                }
+                for account in &accounts[summary.accounts] {
+                    if let Some(found @ Found { key, account, .. }) = self.store.find_sought(account)
                         && account.file != Some(file)
                     {
-                        self.store.edit(key).update(slot, &StoredAccount { file: Some(file), ..account });
+                        self.store.edit(key).update(&found, &StoredAccount { file: Some(file), ..account });
                     }
                 }
+                catalogue::extend(self.store, span.key, file, span.start, summary.dates, summary.times);
+                self.store.edit(span.key).set_header(Header { archived: span.end, ..header });
             }
-            catalogue::extend(self.store, span.key, file, span.start, &dates, times);
-            self.store.edit(span.key).set_header(Header { archived: span.end, ..header });
         }
         Ok(Applied::Done)
     }
 
-    pub(crate) fn forget(&mut self, spans: &[Span]) -> Result<Applied, Refusal> {
-        for &span in spans {
-            let mut header = self.store.header(span.key);
-            if span.start != header.forgotten || span.end > header.archived || !self.has_records(span) {
-                continue;
-            }
-            header.forgotten = span.end;
-            let outcomes = self.store.edit(span.key).set_header(header);
-            self.store.edit(span.key).cover(outcomes.iter().map(|(_, id)| id.date()));
-            for outcomes in outcomes.chunks(PREFETCHED) {
-                self.store.prefetch_accounts(outcomes.iter().map(|&(payer, _)| payer));
-                for &(payer, id) in outcomes {
-                    let floor = id.date();
-                    match self.store.find(payer) {
-                        Some(Found { key, slot, account }) if floor > account.floor => {
-                            self.store.edit(key).update(slot, &StoredAccount { floor, ..account })
-                        }
-                        None if floor > header.floor => {
-                            header.floor = floor;
-                            self.store.edit(span.key).set_header(header);
-                        }
-                        _ => {}
-                    }
+    /// Adds the accounts of the span's entries to `accounts`. A busy account is listed once for each run of its entries.
+    fn summarize(&self, span: Span, accounts: &mut Vec<Sought>) -> Summary {
+        let Some(bucket) = self.store.bucket(span.key) else { return Summary::default() };
+        let (first, mut last, mut dates, mut times) = (accounts.len(), None, None, None);
+        let widened = |hull: Option<(Timestamp, Timestamp)>, moment: Timestamp| {
+            Some(hull.map_or((moment, moment), |(first, last)| (first.min(moment), last.max(moment))))
+        };
+        for (_, record) in bucket.history.range(span.positions()) {
+            if record.is_entry() {
+                times = widened(times, record.at());
+                if last.replace(record.account()) != last {
+                    accounts.push(record.account().into());
                 }
+            }
+            if record.is_keyed() {
+                dates = widened(dates, record.id().date());
+            }
+        }
+        Summary { accounts: first..accounts.len(), dates, times }
+    }
+
+    pub(crate) fn forget(&mut self, spans: &[Span]) -> Result<Applied, Refusal> {
+        let (mut payers, mut dates, mut places) = (Vec::new(), Vec::new(), Vec::new());
+        for spans in spans.chunks(PREFETCHED_BUCKETS) {
+            self.store.prefetch_records(spans.iter().map(|span| (span.key, span.positions())));
+            payers.clear();
+            dates.clear();
+            places.extend(spans.iter().map(|&span| self.list_outcomes(span, &mut payers, &mut dates)));
+            self.store.prefetch_accounts(&mut payers);
+            for (&span, places) in spans.iter().zip(places.drain(..)) {
+                self.forget_span(span, &payers[places.clone()], &dates[places]);
             }
         }
         Ok(Applied::Done)
+    }
+
+    /// Adds the payer and the id's date of each of the span's outcomes to these lists, and returns where they are.
+    fn list_outcomes(&self, span: Span, payers: &mut Vec<Sought>, dates: &mut Vec<Timestamp>) -> Range<usize> {
+        let Some(bucket) = self.store.bucket(span.key) else { return 0..0 };
+        let (first, secret) = (payers.len(), self.store.secret());
+        for (_, record) in bucket.history.range(span.positions()) {
+            if record.is_keyed() {
+                bucket.history.prefetch_name(&secret, &record);
+                payers.push(record.account().into());
+                dates.push(record.id().date());
+            }
+        }
+        first..payers.len()
+    }
+
+    /// `payers` and `dates` are those of the span's outcomes.
+    fn forget_span(&mut self, span: Span, payers: &[Sought], dates: &[Timestamp]) {
+        let mut header = self.store.header(span.key);
+        if span.start != header.forgotten || span.end > header.archived || !self.has_records(span) {
+            return;
+        }
+        header.forgotten = span.end;
+        self.store.edit(span.key).set_header(header);
+        self.store.edit(span.key).cover(dates.iter().copied());
+        for (payer, &floor) in payers.iter().zip(dates) {
+            match self.store.find_sought(payer) {
+                Some(found @ Found { key, account, .. }) if floor > account.floor => {
+                    self.store.edit(key).update(&found, &StoredAccount { floor, ..account })
+                }
+                None if floor > header.floor => {
+                    header.floor = floor;
+                    self.store.edit(span.key).set_header(header);
+                }
+                _ => {}
+            }
+        }
     }
 
     fn has_records(&self, span: Span) -> bool {

@@ -6,7 +6,7 @@ use std::{ops::Range, time::Duration};
 use super::{Collected, Contents, Fold, Row, Span, catalogue::MIN_LISTED_LEVEL};
 use crate::{
     Day, Key, Shard, Timestamp,
-    store::{Bucket, PREFETCHED},
+    store::{Bucket, PREFETCHED, Sought, fetch_all},
 };
 
 /// Listing this many accounts takes about as long as collecting one record.
@@ -33,23 +33,31 @@ impl Collecting {
     pub fn step(&mut self, shard: &Shard, records: u32) -> bool {
         let (mut left, mut step) = (u64::from(records), Collected::default());
         let mut rows = Vec::with_capacity(shard.unarchived().min(left) as usize);
+        let mut accounts = Vec::with_capacity(rows.capacity());
         while left > 0
             && let Some((key, bucket)) = self.walk.current(shard)
         {
+            shard.store.prefetch_ahead(key, |bucket| {
+                let unarchived = bucket.header.archived..bucket.history.positions().end;
+                if !unarchived.is_empty() {
+                    fetch_all(&bucket.catalogue[..]);
+                }
+                unarchived
+            });
             let archived = bucket.header.archived;
             // An account's rows in a file must run on from its link without a gap. If another file has moved the
             // links in this bucket meanwhile, the rest of it waits.
             let taken = self.partial.take().unwrap_or(archived..archived);
             let mut held = if taken.start == archived { bucket.history.positions().end } else { taken.end };
             let (start, mut end) = (taken.end, held.min(taken.end + left));
-            let records = bucket.history.from(start).take((end - start) as usize);
-            for (position, stored) in records {
+            for (position, stored) in bucket.history.range(start..end) {
                 let day = Day::of(stored.at());
                 if *self.day.get_or_insert(day) != day {
                     (held, end) = (position, position);
                     self.other_day.get_or_insert(key);
                     break;
                 }
+                accounts.push(Sought::from(stored.account()));
                 rows.push(Row { record: bucket.history.record(position, &stored), previous: None });
             }
             left -= (end - start).max(1);
@@ -71,10 +79,10 @@ impl Collecting {
                 self.walk.advance(shard);
             }
         }
-        for rows in rows.chunks_mut(PREFETCHED) {
-            shard.store.prefetch_accounts(rows.iter().map(|row| row.record.account()));
-            for Row { record, previous } in rows {
-                *previous = record.entry().and_then(|_| shard.store.account(record.account())?.file);
+        for (rows, accounts) in rows.chunks_mut(PREFETCHED).zip(accounts.chunks_mut(PREFETCHED)) {
+            shard.store.prefetch_accounts(accounts);
+            for (Row { record, previous }, account) in rows.iter_mut().zip(accounts) {
+                *previous = record.entry().and_then(|_| shard.store.find_sought(account)?.account.file);
             }
         }
         self.rows += rows.len() as u64;
@@ -128,13 +136,17 @@ impl Forgetting {
         while left > 0
             && let Some((key, bucket)) = self.walk.current(shard)
         {
+            let after_share = |bucket: &Bucket| {
+                let held = bucket.history.positions();
+                held.start + ((held.end - held.start) * self.excess).div_ceil(self.held.max(1))
+            };
+            shard.store.prefetch_ahead(key, |bucket| after_share(bucket)..after_share(bucket) + 1);
             let held = bucket.history.positions();
-            let share = ((held.end - held.start) * self.excess).div_ceil(self.held.max(1));
-            let (reached, forced) = self.partial.take().unwrap_or((held.start, held.start + share));
+            let (reached, forced) = self.partial.take().unwrap_or((held.start, after_share(bucket)));
             let start = reached.max(held.start);
             let limit = bucket.header.archived.min(held.end).clamp(start, start + left);
             let forced_end = forced.clamp(start, limit);
-            let old = bucket.history.from(forced_end).take((limit - forced_end) as usize);
+            let old = bucket.history.range(forced_end..limit);
             let count = forced_end - start + old.take_while(|(_, stored)| !young.contains(&stored.at())).count() as u64;
             spans.extend((count > 0).then_some(Span { key, start, end: start + count }));
             if count == left {

@@ -11,8 +11,9 @@ use smallvec::SmallVec;
 use super::{
     chunks::{Chunks, Copied, Row},
     index::Index,
+    prefetch::Sought,
 };
-use crate::{AccountId, Currency, FileId, HashSecret, Key, Timestamp};
+use crate::{AccountId, Currency, FileId, HashSecret, Key, Timestamp, Words};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StoredAccount {
@@ -43,6 +44,18 @@ impl StoredAccount {
         let &StoredAccount { id, currency, latest, file, balance, sequence, floor } = self;
         let (id, file) = (u128::from(id), file.map_or(0, |file| file.0.get()));
         [(id >> 64) as u64, id as u64, u32::from(currency).into(), latest.into(), file, balance, sequence, floor.0]
+    }
+
+    /// Its [digest](crate::digest).
+    #[inline(always)]
+    pub(super) fn digest(&self) -> u64 {
+        let ([high, low, currency, latest, file, balance, sequence, floor], mut words) =
+            (self.fields(), Words::default());
+        words.push(high).push(low).push(currency).push(latest).push((file > 0).into());
+        if file > 0 {
+            words.push(file);
+        }
+        words.push(balance).push(sequence).push(floor).finish()
     }
 
     /// None if no account has these [`fields`](StoredAccount::fields).
@@ -94,8 +107,8 @@ impl Slots {
     }
 
     #[inline(always)]
-    fn set(&mut self, slot: u32, account: &StoredAccount) {
-        self.rows.set(slot as usize, &self.base.xor(account.fields()));
+    fn replace(&mut self, slot: u32, old: &StoredAccount, new: &StoredAccount) {
+        self.rows.replace(slot as usize, &self.base.xor(old.fields()), &self.base.xor(new.fields()));
     }
 
     #[inline(always)]
@@ -116,25 +129,18 @@ pub(crate) struct Found {
     pub account: StoredAccount,
 }
 
+/// What finding an account reads comes first, as in a [`Bucket`](super::Bucket).
+#[derive(Default)]
+#[repr(C)]
 pub(super) struct Accounts {
     slots: Slots,
     /// It keeps a byte of each hash, since all four would nearly double it. A table that grows reads its accounts' ids again.
-    index: Index<u8, 12>,
-    secret: HashSecret,
+    pub index: Index<u8, 12>,
     /// The sum of the balances in `slots`, in order of currency. It follows what is stored, and knows nothing of why.
     pub balances: SmallVec<[(Currency, u128); 1]>,
 }
 
 impl Accounts {
-    pub fn new(secret: HashSecret) -> Accounts {
-        Accounts { slots: Slots::default(), index: Index::default(), secret, balances: SmallVec::new() }
-    }
-
-    #[inline]
-    fn hash(&self, id: AccountId) -> u32 {
-        hash(self.secret, id)
-    }
-
     pub fn len(&self) -> usize {
         self.slots.rows.len()
     }
@@ -143,31 +149,22 @@ impl Accounts {
         (0..self.len() as u32).map(|slot| self.slots.get(slot))
     }
 
-    #[inline]
-    pub fn get(&self, key: Key, id: AccountId) -> Option<Found> {
-        // Few candidates are another account, so each is decoded whole, and the one that matches is not read again.
-        let mut found = None;
-        self.index.find(self.hash(id), |slot| {
-            let account = self.slots.get(slot);
-            found = Some(Found { key, slot, account });
-            account.id == id
-        })?;
-        found
+    #[inline(always)]
+    pub fn get(&self, secret: &HashSecret, &Sought { id, key, guess }: &Sought) -> Option<Found> {
+        let is_right = (guess as usize) < self.len() && self.slots.id(guess) == id;
+        let slot = if is_right { guess } else { self.search(secret, id)? };
+        Some(Found { key, slot, account: self.slots.get(slot) })
     }
 
-    /// The first of three steps that prefetch an account. Each returns what the next one takes.
-    #[inline(always)]
-    pub fn prefetch_index(&self, id: AccountId) -> u32 {
-        let hash = self.hash(id);
-        self.index.prefetch(hash);
-        hash
+    #[inline(never)]
+    fn search(&self, secret: &HashSecret, id: AccountId) -> Option<u32> {
+        self.index.find(hash(secret, id), |slot| self.slots.id(slot) == id)
     }
 
+    /// The first of two steps that prefetch the account in a slot.
     #[inline(always)]
-    pub fn prefetch_chunk(&self, hash: u32) -> u32 {
-        let slot = self.index.guess(hash);
+    pub fn prefetch_chunk(&self, slot: u32) {
         self.slots.rows.prefetch_chunk(slot as usize);
-        slot
     }
 
     #[inline(always)]
@@ -176,41 +173,40 @@ impl Accounts {
     }
 
     #[inline]
-    pub fn push(&mut self, account: &StoredAccount) -> u32 {
+    pub fn push(&mut self, secret: &HashSecret, account: &StoredAccount) -> u32 {
         let slot = u32::try_from(self.slots.rows.len()).expect("a bucket has more than 2^32 accounts");
         self.slots.push(account);
-        self.register(slot, account);
+        self.register(secret, slot, account);
         slot
     }
 
     /// Appends copied rows as they are. `accounts` must be what they hold, and `base` this bucket's, if it has one yet.
-    pub fn append(&mut self, base: Base, rows: Copied, accounts: &[StoredAccount]) {
+    pub fn append(&mut self, secret: &HashSecret, base: Base, rows: Copied, accounts: &[StoredAccount]) {
         let first = u32::try_from(self.slots.rows.len()).expect("a bucket has more than 2^32 accounts");
         self.slots.base = base;
         self.slots.rows.append(rows);
-        (first..).zip(accounts).for_each(|(slot, account)| self.register(slot, account));
+        (first..).zip(accounts).for_each(|(slot, account)| self.register(secret, slot, account));
     }
 
     #[inline(always)]
-    fn register(&mut self, slot: u32, account: &StoredAccount) {
-        self.index.insert(self.hash(account.id), slot, |_, slot| hash(self.secret, self.slots.id(slot)));
+    fn register(&mut self, secret: &HashSecret, slot: u32, account: &StoredAccount) {
+        self.index.insert(hash(secret, account.id), slot, |_, slot| hash(secret, self.slots.id(slot)));
         *self.sum(account.currency) += u128::from(account.balance);
     }
 
-    /// Gives what was there.
-    #[inline]
-    pub fn replace(&mut self, slot: u32, account: &StoredAccount) -> StoredAccount {
-        let old = self.slots.get(slot);
-        assert!(old.id == account.id, "an account's slot holds another account");
-        self.slots.set(slot, account);
-        if old.currency == account.currency {
-            let sum = self.sum(account.currency);
-            *sum = *sum + u128::from(account.balance) - u128::from(old.balance);
-        } else {
-            *self.sum(account.currency) += u128::from(account.balance);
+    /// `old` must be what the slot holds.
+    #[inline(always)]
+    pub fn replace(&mut self, slot: u32, old: &StoredAccount, new: &StoredAccount) {
+        assert!(old.id == new.id, "an account's slot holds another account");
+        debug_assert!(*old == self.slots.get(slot), "an account has changed since it was found");
+        self.slots.replace(slot, old, new);
+        if old.currency != new.currency {
+            *self.sum(new.currency) += u128::from(new.balance);
             *self.sum(old.currency) -= u128::from(old.balance);
+        } else if old.balance != new.balance {
+            let sum = self.sum(new.currency);
+            *sum = *sum + u128::from(new.balance) - u128::from(old.balance);
         }
-        old
     }
 
     pub fn base(&self) -> Base {
@@ -233,16 +229,22 @@ impl Accounts {
 
     #[inline(always)]
     fn sum(&mut self, currency: Currency) -> &mut u128 {
-        let place = self.balances.binary_search_by_key(&currency, |&(currency, _)| currency).unwrap_or_else(|place| {
+        let is_first = self.balances.first().is_some_and(|&(first, _)| first == currency);
+        let place = if is_first { 0 } else { self.place_of_sum(currency) };
+        &mut self.balances[place].1
+    }
+
+    #[inline(never)]
+    fn place_of_sum(&mut self, currency: Currency) -> usize {
+        self.balances.binary_search_by_key(&currency, |&(currency, _)| currency).unwrap_or_else(|place| {
             self.balances.reserve_exact(1);
             self.balances.insert(place, (currency, 0));
             place
-        });
-        &mut self.balances[place].1
+        })
     }
 }
 
-#[inline]
-fn hash(secret: HashSecret, id: AccountId) -> u32 {
+#[inline(always)]
+pub(super) fn hash(secret: &HashSecret, id: AccountId) -> u32 {
     secret.hash_one(u128::from(id)) as u32
 }

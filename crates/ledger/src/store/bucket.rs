@@ -1,20 +1,30 @@
 //! Everything that is filed under one longest prefix. A bucket is never divided between shards.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem::offset_of};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Change, Openers, accounts::Accounts, dates::ForgottenDates, history::History, restrictions::Restricted};
-use crate::{AccountId, Amount, Currency, HashSecret, Key, Link, Outbox, Stream, Timestamp};
+use super::{
+    Change, Openers,
+    accounts::Accounts,
+    dates::ForgottenDates,
+    history::History,
+    prefetch::{CACHE_LINE, fetch, fetch_all},
+    restrictions::Restricted,
+};
+use crate::{AccountId, Amount, Currency, Key, Link, Outbox, Stream, Timestamp};
 
+/// The fields are in the order of how often they are read, so that a payment reads only the first few cache lines.
+#[derive(Default)]
+#[repr(C, align(64))]
 pub(crate) struct Bucket {
+    pub(super) accounts: Accounts,
     pub header: Header,
+    pub history: History,
     pub(super) forgotten_dates: ForgottenDates,
     /// In the order of their starts.
     pub catalogue: Vec<Link>,
     pub supplies: BTreeMap<Currency, Amount>,
-    pub(super) accounts: Accounts,
-    pub history: History,
     pub(super) restricted: Restricted,
     pub outboxes: BTreeMap<Stream, Outbox>,
     pub openers: Openers,
@@ -55,18 +65,37 @@ pub(super) enum Part {
 
 impl Bucket {
     #[cold]
-    pub(super) fn new(secret: HashSecret) -> Box<Bucket> {
-        Box::new(Bucket {
-            header: Header::default(),
-            forgotten_dates: ForgottenDates::default(),
-            catalogue: Vec::new(),
-            supplies: BTreeMap::new(),
-            accounts: Accounts::new(secret),
-            history: History::new(secret),
-            restricted: Restricted::default(),
-            outboxes: BTreeMap::new(),
-            openers: Openers::default(),
-        })
+    pub(super) fn new() -> Box<Bucket> {
+        Box::default()
+    }
+
+    #[inline(always)]
+    pub(super) fn prefetch_for_reading(&self) {
+        self.prefetch_bytes(offset_of!(Bucket, accounts.balances));
+    }
+
+    #[inline(always)]
+    pub(super) fn prefetch_for_posting(&self) {
+        self.prefetch_bytes(offset_of!(Bucket, history.records.earlier));
+    }
+
+    #[inline(always)]
+    pub(super) fn prefetch_for_archiving(&self) {
+        self.prefetch_bytes(offset_of!(Bucket, supplies));
+    }
+
+    /// The step after [`prefetch_for_archiving`](Bucket::prefetch_for_archiving).
+    #[inline(always)]
+    pub(super) fn prefetch_lists(&self) {
+        self.history.records.prefetch_pages();
+        self.forgotten_dates.spans().last().inspect(|&span| fetch(span));
+        self.catalogue.last().inspect(|&link| fetch_all(link));
+    }
+
+    #[inline(always)]
+    fn prefetch_bytes(&self, bytes: usize) {
+        let start = std::ptr::from_ref(self).cast::<u8>();
+        (0..bytes).step_by(CACHE_LINE).for_each(|offset| fetch(start.wrapping_add(offset)));
     }
 
     /// What its accounts hold in each currency. A zero may be all that is left of a record that was overwritten.

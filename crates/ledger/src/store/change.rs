@@ -64,13 +64,13 @@ impl Store {
             return Err(Invalid(problem));
         }
         match *change {
-            Change::Header(_, header) => _ = self.edit(key).set_header(header),
+            Change::Header(_, header) => self.edit(key).set_header(header),
             Change::Dates(_, first, last) => self.edit(key).set_dates(first, last),
             Change::Link(_, link) => self.edit(key).link(link),
             Change::Unlink(_, start) => self.edit(key).unlink(start),
             Change::Supply(currency, supply) => self.edit(key).set_supply(currency, supply),
             Change::Account(account) => match self.find(account.id) {
-                Some(found) => self.edit(key).update(found.slot, &account),
+                Some(found) => self.edit(key).update(&found, &account),
                 None => _ = self.edit(key).open(account),
             },
             Change::Record(_, ref record) => _ = self.edit(key).append(record),

@@ -18,6 +18,10 @@ const COLUMNS: usize = 8;
 const CHUNK_ROWS: usize = 63;
 /// Numbers are read and written as whole words, so the last may reach this far beyond the last row.
 const PADDING: usize = 8;
+/// Any row lies in a window of this many bytes, with its numbers at offsets below 64. So one check of bounds serves them all.
+const WINDOW: usize = 63 + PADDING;
+/// A multiple of this has the sum of the other factor's first bytes in each of its own.
+const EACH_BYTE: u64 = 0x0101_0101_0101_0101;
 
 #[derive(Default)]
 pub(super) struct Chunks {
@@ -40,7 +44,7 @@ impl Chunks {
     /// Prefetches what says where a row is. There need be no such row.
     #[inline(always)]
     pub fn prefetch_chunk(&self, place: usize) {
-        self.chunks.get(place / CHUNK_ROWS).map(fetch_all);
+        self.chunks.get(place / CHUNK_ROWS).inspect(|&chunk| fetch_all(chunk));
     }
 
     #[inline(always)]
@@ -52,7 +56,17 @@ impl Chunks {
         }
     }
 
-    #[inline]
+    /// Like [`set`](Chunks::set), given what is there. Inlined, it writes only the columns that its caller changes.
+    #[inline(always)]
+    pub fn replace(&mut self, place: usize, old: &Row, new: &Row) {
+        assert!(place < self.len);
+        if !self.chunks[place / CHUNK_ROWS].replace(place % CHUNK_ROWS, old, new) {
+            // A copy, so that the usual path can keep the row in registers.
+            self.set(place, &{ *new });
+        }
+    }
+
+    #[inline(never)]
     pub fn set(&mut self, place: usize, row: &Row) {
         assert!(place < self.len);
         let (chunk, place, rows) =
@@ -148,15 +162,21 @@ impl Copied {
 struct Widths([u8; COLUMNS]);
 
 impl Widths {
-    /// The product's top byte is the sum of the eight.
     #[inline(always)]
     fn total(self) -> usize {
-        (u64::from_le_bytes(self.0).wrapping_mul(0x0101_0101_0101_0101) >> 56) as usize
+        (u64::from_le_bytes(self.0).wrapping_mul(EACH_BYTE) >> 56) as usize
+    }
+
+    /// Where each column starts, in a row that starts at `first`.
+    #[inline(always)]
+    fn offsets(self, first: usize) -> [usize; COLUMNS] {
+        let offsets = (u64::from_le_bytes(self.0) << 8 | first as u64).wrapping_mul(EACH_BYTE);
+        std::array::from_fn(|column| (offsets >> (8 * column)) as usize % 64)
     }
 
     #[inline(always)]
     fn mask(self, column: usize) -> u64 {
-        MASKS[usize::from(self.0[column].min(8))]
+        MASKS[usize::from(self.0[column])]
     }
 
     #[inline(always)]
@@ -176,15 +196,23 @@ struct Chunk {
 
 impl Chunk {
     fn new(widths: Widths) -> Chunk {
-        Chunk { bytes: vec![0; CHUNK_ROWS * widths.total() + PADDING].into(), widths }
+        Chunk { bytes: vec![0; WINDOW.max(CHUNK_ROWS * widths.total() + PADDING)].into(), widths }
+    }
+
+    /// Where a row's [`WINDOW`] starts, and where each of its numbers starts in that.
+    #[inline(always)]
+    fn locate(&self, place: usize) -> (usize, [usize; COLUMNS]) {
+        let row = place.wrapping_mul(self.widths.total());
+        let window = row.min(self.bytes.len() - WINDOW);
+        (window, self.widths.offsets(row - window))
     }
 
     #[inline(always)]
     fn get(&self, place: usize) -> Row {
-        let (mut offset, mut row) = (place * self.widths.total(), Row::default());
+        let (start, offsets) = self.locate(place);
+        let (window, mut row) = (&self.bytes[start..][..WINDOW], Row::default());
         for (column, number) in row.iter_mut().enumerate() {
-            *number = self.word(offset) & self.widths.mask(column);
-            offset += usize::from(self.widths.0[column]);
+            *number = word(window, offsets[column]) & self.widths.mask(column);
         }
         row
     }
@@ -192,13 +220,40 @@ impl Chunk {
     /// The row must fit. Each number is written whole and the next overwrites its zeros, so nothing here branches.
     #[inline(always)]
     fn set(&mut self, place: usize, row: &Row) {
-        let mut offset = place * self.widths.total();
-        let next_row = self.word(offset + self.widths.total());
-        for (number, width) in row.iter().zip(self.widths.0) {
-            self.bytes[offset..offset + 8].copy_from_slice(&number.to_le_bytes());
-            offset += usize::from(width);
+        let (start, offsets) = self.locate(place);
+        let (window, mut row) = (&mut self.bytes[start..][..WINDOW], *row);
+        row[COLUMNS - 1] |= word(window, offsets[COLUMNS - 1]) & !self.widths.mask(COLUMNS - 1);
+        (0..COLUMNS).for_each(|column| set_word(window, offsets[column], row[column]));
+    }
+
+    /// Like `set`, but it may overwrite the rows after this one.
+    #[inline(always)]
+    fn set_last(&mut self, place: usize, row: &Row) {
+        let (start, offsets) = self.locate(place);
+        let window = &mut self.bytes[start..][..WINDOW];
+        (0..COLUMNS).for_each(|column| set_word(window, offsets[column], row[column]));
+    }
+
+    /// Returns whether the new row fits, and changes nothing if it does not. All words are read before any is written,
+    /// since reading across the edge of a recent write stalls the processor. Each word puts back the old bytes of the
+    /// columns after its own, which are written later.
+    #[inline(always)]
+    fn replace(&mut self, place: usize, old: &Row, new: &Row) -> bool {
+        let ((start, offsets), mut flips, mut words) = (self.locate(place), Row::default(), Row::default());
+        let window = &mut self.bytes[start..][..WINDOW];
+        for column in 0..COLUMNS {
+            flips[column] = old[column] ^ new[column];
+            words[column] = word(window, offsets[column]) ^ flips[column];
         }
-        self.bytes[offset..offset + 8].copy_from_slice(&next_row.to_le_bytes());
+        if !self.widths.fit(&flips) {
+            return false;
+        }
+        for column in 0..COLUMNS {
+            if flips[column] != 0 {
+                set_word(window, offsets[column], words[column]);
+            }
+        }
+        true
     }
 
     /// Rewrites its first `rows` rows, with columns in which `row` fits too.
@@ -210,25 +265,28 @@ impl Chunk {
     /// A chunk with only these rows, which must fit these widths.
     fn rewritten(&self, widths: Widths, rows: Range<usize>) -> Chunk {
         let mut chunk = Chunk::new(widths);
-        rows.for_each(|place| chunk.set(place, &self.get(place)));
+        rows.for_each(|place| chunk.set_last(place, &self.get(place)));
         chunk
     }
 
     /// The least widths that these rows fit.
     fn narrowest(&self, rows: Range<usize>) -> Widths {
-        let (mut offset, mut bits) = (0, Row::default());
-        for (column, bits) in bits.iter_mut().enumerate().filter(|&(column, _)| self.widths.0[column] > 0) {
-            let words = rows.clone().map(|place| self.word(place * self.widths.total() + offset));
-            *bits = words.fold(0, |bits, word| bits | word) & self.widths.mask(column);
-            offset += usize::from(self.widths.0[column]);
+        let mut bits = Row::default();
+        for row in rows.map(|place| self.get(place)) {
+            (0..COLUMNS).for_each(|column| bits[column] |= row[column]);
         }
         Widths::default().widened_for(&bits)
     }
+}
 
-    #[inline(always)]
-    fn word(&self, offset: usize) -> u64 {
-        u64::from_le_bytes(self.bytes[offset..offset + 8].try_into().expect("a word is not eight bytes"))
-    }
+#[inline(always)]
+fn word(window: &[u8], offset: usize) -> u64 {
+    u64::from_le_bytes(window[offset..offset + 8].try_into().expect("a word is not eight bytes"))
+}
+
+#[inline(always)]
+fn set_word(window: &mut [u8], offset: usize, word: u64) {
+    window[offset..offset + 8].copy_from_slice(&word.to_le_bytes());
 }
 
 #[cfg(test)]

@@ -9,11 +9,12 @@ use super::{
     Bucket, Change, Counts, Found, Header, Openers, Part, Place, Restrictions, Store, StoredAccount, StoredRecord,
     accounts::Base, chunks::Copied, dates::DateSpan,
 };
-use crate::{AccountId, Amount, Currency, Key, Link, Receipt, Stream, Terms, Timestamp, TransferId, digest};
+use crate::{AccountId, Amount, Currency, HashSecret, Key, Link, Receipt, Stream, Terms, Timestamp, digest};
 
 pub(crate) struct Editor<'a> {
     key: Key,
     number: usize,
+    secret: &'a HashSecret,
     bucket: &'a mut Bucket,
     digest: &'a mut Wrapping<u64>,
     counts: &'a mut Counts,
@@ -30,10 +31,11 @@ impl Store {
     pub fn edit(&mut self, key: Key) -> Editor<'_> {
         let number = self.number(key);
         let Store { secret, buckets, digests, counts, streams, currencies, expiries, timed, changed, .. } = self;
-        let bucket = buckets[number].get_or_insert_with(|| Bucket::new(*secret));
+        let bucket = buckets[number].get_or_insert_with(Bucket::new);
         Editor {
             key,
             number,
+            secret,
             bucket,
             digest: &mut digests[number],
             counts,
@@ -47,19 +49,19 @@ impl Store {
 }
 
 impl Editor<'_> {
-    /// Drops the records that it calls forgotten, and gives the payer and id of each outcome among them.
-    pub fn set_header(&mut self, header: Header) -> Vec<(AccountId, TransferId)> {
+    /// Drops the records that it calls forgotten.
+    pub fn set_header(&mut self, header: Header) {
         self.counts.subtract_history(self.bucket);
         replace(self.digest, Some(std::mem::replace(&mut self.bucket.header, header)), Some(header));
-        let dropped = |position, record: &StoredRecord| replace(self.digest, Some((position, record.row())), None);
-        let outcomes = self.bucket.history.start_at(header.forgotten, dropped);
+        let dropped = |position, record: &StoredRecord| *self.digest -= record.digest(position);
+        self.bucket.history.start_at(self.secret, header.forgotten, dropped);
+        self.bucket.history.records.bookmark(header.archived);
         self.bucket.history.terms.set_archived(header.archived);
         for terms in self.bucket.history.terms.take_before(header.forgotten) {
             replace(self.digest, Some(terms), None);
         }
         self.counts.add_history(self.bucket);
         self.note(Part::Header, |key| Change::Header(key, header));
-        outcomes
     }
 
     /// Grows the bucket's spans of forgotten dates to cover these.
@@ -111,10 +113,10 @@ impl Editor<'_> {
     /// The account must be new, and have this key.
     #[inline]
     pub fn open(&mut self, account: StoredAccount) -> Found {
-        let slot = self.bucket.accounts.push(&account);
+        let slot = self.bucket.accounts.push(self.secret, &account);
         self.counts.accounts += 1;
         self.currencies.insert(account.currency);
-        replace(self.digest, None, Some(account));
+        *self.digest += account.digest();
         self.note(Part::Account(slot), |_| Change::Account(account));
         Found { key: self.key, slot, account }
     }
@@ -122,18 +124,20 @@ impl Editor<'_> {
     /// Opens the `accounts` that these copied rows hold, and keeps the rows as they are.
     pub(super) fn open_copied(&mut self, base: Base, rows: Copied, accounts: &[StoredAccount]) {
         let first = self.bucket.accounts.len() as u32;
-        self.bucket.accounts.append(base, rows, accounts);
+        self.bucket.accounts.append(self.secret, base, rows, accounts);
         self.counts.accounts += accounts.len() as u64;
         self.currencies.extend(self.bucket.accounts.balances.iter().map(|&(currency, _)| currency));
         for (slot, &account) in (first..).zip(accounts) {
-            replace(self.digest, None, Some(account));
+            *self.digest += account.digest();
             self.note(Part::Account(slot), |_| Change::Account(account));
         }
     }
 
-    pub fn update(&mut self, slot: u32, account: &StoredAccount) {
-        let old = self.bucket.accounts.replace(slot, account);
-        replace(self.digest, Some(&old), Some(account));
+    /// The account must not have changed since it was found.
+    #[inline(always)]
+    pub fn update(&mut self, &Found { slot, account: ref old, .. }: &Found, account: &StoredAccount) {
+        self.bucket.accounts.replace(slot, old, account);
+        *self.digest += account.digest().wrapping_sub(old.digest());
         self.note(Part::Account(slot), |_| Change::Account(*account));
     }
 
@@ -143,13 +147,14 @@ impl Editor<'_> {
     }
 
     /// Gives its position.
+    #[inline(always)]
     pub fn append(&mut self, record: &StoredRecord) -> u64 {
         let position = self.bucket.history.positions().end;
-        self.bucket.history.push(record);
+        self.bucket.history.push(self.secret, record);
         self.counts.records += 1;
         self.counts.appended += 1;
         self.counts.unarchived += u64::from(position >= self.bucket.header.archived);
-        replace(self.digest, None, Some((position, record.row())));
+        *self.digest += record.digest(position);
         self.note(Part::Record(position), |_| Change::Record(position, *record));
         position
     }
@@ -264,7 +269,12 @@ impl Editor<'_> {
     }
 }
 
+#[inline(always)]
 fn replace<T: Serialize>(sum: &mut Wrapping<u64>, old: Option<T>, new: Option<T>) {
-    *sum -= old.map_or(0, |old| digest(&old));
-    *sum += new.map_or(0, |new| digest(&new));
+    if let Some(old) = old {
+        *sum -= digest(&old);
+    }
+    if let Some(new) = new {
+        *sum += digest(&new);
+    }
 }

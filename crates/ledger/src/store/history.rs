@@ -4,14 +4,21 @@
 
 use std::{hash::BuildHasher, ops::Range};
 
-use super::{StoredRecord, index::Index, tape::Tape, terms::TermsTable};
+use super::{
+    StoredRecord,
+    index::Index,
+    tape::{Rows, Tape},
+    terms::TermsTable,
+};
 use crate::{AccountId, HashSecret, Record, TransferId};
 
+/// What adding a record reads comes first, as in a [`Bucket`](super::Bucket).
+#[derive(Default)]
+#[repr(C)]
 pub(crate) struct History {
-    records: Tape,
     /// The low bits of each outcome's position. It keeps whole hashes, because reading a record takes a walk over its page.
-    outcomes: Index<u32, 7>,
-    secret: HashSecret,
+    pub(super) outcomes: Index<u32, 7>,
+    pub(super) records: Tape,
     pub(super) terms: TermsTable,
 }
 
@@ -20,20 +27,18 @@ pub(crate) struct History {
 type Name = (AccountId, TransferId, Option<AccountId>);
 
 impl History {
-    pub(super) fn new(secret: HashSecret) -> History {
-        History { records: Tape::default(), outcomes: Index::default(), secret, terms: TermsTable::default() }
-    }
-
     pub fn positions(&self) -> Range<u64> {
         self.records.positions()
     }
 
-    pub fn from(&self, position: u64) -> impl Iterator<Item = (u64, StoredRecord)> {
-        self.records.from(position).map(|(position, row)| (position, StoredRecord(row)))
+    /// Those of these records that it holds.
+    #[inline(always)]
+    pub fn range(&self, positions: Range<u64>) -> impl Iterator<Item = (u64, StoredRecord)> {
+        Records(self.records.rows(positions))
     }
 
     /// The whole of the record that is stored at this position.
-    #[inline]
+    #[inline(always)]
     pub fn record(&self, position: u64, stored: &StoredRecord) -> Record {
         Record { terms: self.terms.get(position), ..stored.record() }
     }
@@ -46,41 +51,26 @@ impl History {
     /// The record whose position has these low bits, with the whole position.
     pub fn near(&self, low_bits: u32) -> Option<(u64, StoredRecord)> {
         let start = self.positions().start;
-        self.from(start + u64::from(low_bits.wrapping_sub(start as u32))).next()
+        let position = start + u64::from(low_bits.wrapping_sub(start as u32));
+        self.range(position..position + 1).next()
     }
 
-    /// The debit, rejection or hold that this payer got for this id.
-    pub fn outcome(&self, payer: AccountId, id: TransferId) -> Option<Record> {
-        self.find((payer, id, None))
-    }
-
-    /// The mark of this account's refund of that payer's payment.
-    pub fn refund_mark(&self, refunder: AccountId, payer: AccountId, id: TransferId) -> Option<Record> {
-        self.find((refunder, id, Some(payer)))
-    }
-
+    /// Nearly every name is new, and then no tag matches. So only that much is inlined.
     #[inline(always)]
-    fn find(&self, name: Name) -> Option<Record> {
-        let is_it = |(_, stored): (u64, StoredRecord)| name_of(&stored) == name;
-        let found = self.outcomes.find(self.hash(name), |low_bits| self.near(low_bits).is_some_and(is_it))?;
-        self.near(found).map(|(position, stored)| self.record(position, &stored))
+    pub(super) fn find(&self, secret: &HashSecret, name: Name) -> Option<Record> {
+        let hash = hash(secret, name);
+        self.outcomes.find(hash, |_| true)?;
+        self.find_among_matches(hash, name)
     }
 
-    /// Prefetches what says where the next record will go.
-    #[inline(always)]
-    pub(super) fn prefetch_last_page(&self) {
-        self.records.prefetch_last_page();
-    }
-
-    /// Prefetches the room where it will go.
-    #[inline(always)]
-    pub(super) fn prefetch_end(&self) {
-        self.records.prefetch_end();
-    }
-
-    #[inline(always)]
-    pub(super) fn prefetch_outcome(&self, payer: AccountId, id: TransferId) {
-        self.outcomes.prefetch(self.hash((payer, id, None)));
+    #[inline(never)]
+    fn find_among_matches(&self, hash: u32, name: Name) -> Option<Record> {
+        let mut found = None;
+        self.outcomes.find(hash, |low_bits| {
+            found = self.near(low_bits).filter(|(_, stored)| name_of(stored) == name);
+            found.is_some()
+        })?;
+        found.map(|(position, stored)| self.record(position, &stored))
     }
 
     /// Sizes the index for this many records, if it has none yet. A payment is one outcome and one credit.
@@ -88,51 +78,59 @@ impl History {
         self.outcomes.reserve(records / 2);
     }
 
-    pub(super) fn push(&mut self, stored: &StoredRecord) {
+    #[inline(always)]
+    pub(super) fn push(&mut self, secret: &HashSecret, stored: &StoredRecord) {
         if stored.is_keyed() {
-            let hash = self.hash(name_of(stored));
-            self.outcomes.insert(hash, self.positions().end as u32, |hash, _| hash);
+            self.outcomes.insert(hash(secret, name_of(stored)), self.positions().end as u32, |hash, _| hash);
         }
         self.records.push(&stored.0);
     }
 
-    /// Drops the records before `position`, shows each to `dropped`, and gives the payers and ids of the outcomes.
-    /// A copy can be told to forget records that it has not been given yet.
-    pub(super) fn start_at(
-        &mut self,
-        position: u64,
-        mut dropped: impl FnMut(u64, &StoredRecord),
-    ) -> Vec<(AccountId, TransferId)> {
-        let held = self.positions();
-        if position <= held.start {
-            return Vec::new();
+    /// Drops the records before `position`, and shows each to `dropped`. A copy can be told to forget records that it has
+    /// not been given yet.
+    #[inline(always)]
+    pub(super) fn start_at(&mut self, secret: &HashSecret, position: u64, mut dropped: impl FnMut(u64, &StoredRecord)) {
+        if position <= self.positions().start {
+            return;
         }
-        let count = (position.min(held.end) - held.start) as usize;
-        let (mut outcomes, mut indexed) = (Vec::with_capacity(count), Vec::with_capacity(count));
-        for (position, stored) in self.from(held.start).take(count) {
+        for (position, stored) in Records(self.records.rows(0..position)) {
             if stored.is_keyed() {
-                outcomes.push((stored.account(), stored.id()));
-                let hash = self.hash(name_of(&stored));
-                self.outcomes.prefetch(hash);
-                indexed.push((hash, position as u32));
+                self.outcomes.remove(hash(secret, name_of(&stored)), position as u32, |hash, _| hash);
             }
             dropped(position, &stored);
         }
-        indexed.into_iter().for_each(|(hash, low_bits)| self.outcomes.remove(hash, low_bits, |hash, _| hash));
         self.records.start_at(position);
-        outcomes
+    }
+
+    /// For dropping this record, which is keyed.
+    #[inline(always)]
+    pub fn prefetch_name(&self, secret: &HashSecret, stored: &StoredRecord) {
+        self.outcomes.prefetch(hash(secret, (stored.account(), stored.id(), None)));
     }
 
     pub(super) fn shed(&mut self) -> bool {
         self.records.shed() || self.outcomes.shed() || self.terms.shed()
     }
+}
+
+/// A `map` would do the same, but is not inlined, and then every reader would unpack every number.
+struct Records<'a>(Rows<'a>);
+
+impl Iterator for Records<'_> {
+    type Item = (u64, StoredRecord);
 
     #[inline(always)]
-    fn hash(&self, (account, id, refunded_payer): Name) -> u32 {
-        // The payer is hashed first, with the secret, so that nobody can choose it to cancel a difference between ids.
-        let salt = refunded_payer.map_or(0, |payer| self.secret.hash_one(payer));
-        self.secret.hash_one((u128::from(account), u128::from(id) ^ u128::from(salt))) as u32
+    fn next(&mut self) -> Option<(u64, StoredRecord)> {
+        let (position, row) = self.0.next()?;
+        Some((position, StoredRecord(row)))
     }
+}
+
+#[inline(always)]
+pub(super) fn hash(secret: &HashSecret, (account, id, refunded_payer): Name) -> u32 {
+    // The payer is hashed first, with the secret, so that nobody can choose it to cancel a difference between ids.
+    let salt = refunded_payer.map_or(0, |payer| secret.hash_one(payer));
+    secret.hash_one((u128::from(account), u128::from(id) ^ u128::from(salt))) as u32
 }
 
 #[inline(always)]

@@ -20,16 +20,22 @@ pub(super) struct Index<T, const N: usize> {
     len: usize,
 }
 
-impl<T: Tag, const N: usize> Index<T, N> {
+impl<T: Tag<N>, const N: usize> Index<T, N> {
     #[inline(always)]
     pub fn prefetch(&self, hash: u32) {
         self.table(hash).inspect(|table| table.prefetch(hash));
     }
 
-    /// The value that has this hash, most of the time, and otherwise any number.
+    /// The step after [`prefetch`](Index::prefetch).
     #[inline(always)]
-    pub fn guess(&self, hash: u32) -> u32 {
-        self.table(hash).map_or(0, |table| table.guess(hash))
+    pub fn prefetch_overflow(&self, hash: u32) {
+        self.table(hash).inspect(|table| table.prefetch_overflow(hash));
+    }
+
+    /// Shows `each` a few values, among which nearly always is the one that has this hash.
+    #[inline(always)]
+    pub fn guess(&self, hash: u32, each: impl FnMut(u32)) {
+        self.table(hash).inspect(|table| table.guess(hash, each));
     }
 
     #[inline(always)]
@@ -124,7 +130,7 @@ impl<T: Tag, const N: usize> Index<T, N> {
 
 /// Gives a table room for half as many values again as it has.
 #[cold]
-fn resize<T: Tag, const N: usize>(table: &mut Table<T, N>, hash_of: &impl Fn(T, u32) -> u32) {
+fn resize<T: Tag<N>, const N: usize>(table: &mut Table<T, N>, hash_of: &impl Fn(T, u32) -> u32) {
     let old = std::mem::replace(table, Table::with_capacity(table.len() + table.len() / 2 + 1));
     old.entries().for_each(|(tag, value)| table.insert(hash_of(tag, value), value));
 }

@@ -33,7 +33,7 @@ pub(crate) use self::{
     accounts::{Found, StoredAccount},
     bucket::{Bucket, Header},
     copier::{Batch, Copier},
-    prefetch::PREFETCHED,
+    prefetch::{PREFETCHED, PREFETCHED_BUCKETS, Sought, fetch_all},
     record::StoredRecord,
     restrictions::{Restrictions, Timer},
 };
@@ -170,31 +170,37 @@ impl Store {
         self.currencies.contains(&currency) && self.buckets(prefix).any(|bucket| bucket.has_account_in(currency))
     }
 
-    #[inline(always)]
     pub fn find(&self, id: AccountId) -> Option<Found> {
-        let key = id.key();
-        self.bucket(key)?.accounts.get(key, id)
+        self.find_sought(&id.into())
+    }
+
+    #[inline(always)]
+    pub fn find_sought(&self, account: &Sought) -> Option<Found> {
+        self.bucket(account.key)?.accounts.get(&self.secret, account)
     }
 
     /// The remembered debit or rejection.
     #[inline(always)]
-    pub fn outcome(&self, payer: AccountId, id: TransferId) -> Option<Record> {
-        self.bucket(payer.key())?.history.outcome(payer, id)
+    pub fn outcome(&self, payer: impl Into<Sought>, id: TransferId) -> Option<Record> {
+        let payer = payer.into();
+        self.bucket(payer.key)?.history.find(&self.secret, (payer.id, id, None))
     }
 
     /// The remembered mark of this account's refund of that payer's payment.
     pub fn refund_mark(&self, refunder: AccountId, payer: AccountId, id: TransferId) -> Option<Record> {
-        self.bucket(refunder.key())?.history.refund_mark(refunder, payer, id)
+        self.bucket(refunder.key())?.history.find(&self.secret, (refunder, id, Some(payer)))
     }
 
     /// Whether the payer at this key may have used this id in a transfer that has since been forgotten. It is true of
     /// every forgotten id, and once it is true of an id it stays true. `payer` is None if the account does not exist.
+    #[inline(always)]
     pub fn may_have_forgotten(&self, key: Key, payer: Option<StoredAccount>, id: TransferId) -> bool {
         id.date() <= payer.map_or_else(|| self.header(key).floor, |payer| payer.floor)
             && self.bucket(key).is_some_and(|bucket| bucket.forgotten_dates.covers(id.date()))
     }
 
     /// Whether an id that is not remembered may still have been used, for all that `absence` proves.
+    #[inline(always)]
     pub fn needs_look_up(&self, key: Key, payer: Option<StoredAccount>, id: TransferId, absence: Absence) -> bool {
         self.may_have_forgotten(key, payer, id) && !absence.is_current(self, key)
     }
@@ -238,8 +244,9 @@ impl Store {
         self.garbage
     }
 
+    #[inline(always)]
     fn number(&self, key: Key) -> usize {
-        key.0.checked_shr(64 - u32::from(self.depth)).unwrap_or(0) as usize
+        ((u128::from(key.0) * self.buckets.len() as u128) >> 64) as usize
     }
 
     fn numbers(&self, prefix: Prefix) -> Range<usize> {

@@ -1,89 +1,159 @@
 //! Asks the processor for what a batch will need before it is applied, so that it fetches it all at once.
 //!
-//! An account is four dependent loads from memory: its bucket, a line of the index, its chunk and its row. Waiting for
-//! them in turn was half the cost of a payment. So each loop here goes over the whole batch, reads what the loop before
-//! it asked for, and asks for the next level. None branches on a value that is still on its way. Nothing here changes
-//! anything.
+//! An account is four dependent loads from memory: its bucket, a line of the index, its chunk and its row. One such load
+//! alone takes as long as thirty that overlap. So each loop here goes over the whole batch, reads what the loop before
+//! it asked for, and asks for the next level.
+//!
+//! **Invariant:** only speed depends on anything here. It changes nothing in the store, and whoever uses a guessed slot
+//! first checks that the account is in it.
+
+use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use super::{Bucket, Store};
-use crate::{AccountId, TransferId};
+use super::{Bucket, Store, accounts};
+use crate::{AccountId, Key, TransferId};
 
 /// Accounts to prefetch at once: enough to keep memory busy, and few enough to stay in the cache.
-pub(crate) const PREFETCHED: usize = 32;
+pub(crate) const PREFETCHED: usize = 64;
+/// Likewise for the buckets whose records are read in order.
+pub(crate) const PREFETCHED_BUCKETS: usize = 16;
 
-const CACHE_LINE: usize = 64;
+pub(super) const CACHE_LINE: usize = 64;
+
+/// An account that is about to be [found](Store::find_sought).
+#[derive(Clone, Copy)]
+pub(crate) struct Sought {
+    pub id: AccountId,
+    pub key: Key,
+    /// Its slot most of the time, once it has been prefetched, and otherwise any number.
+    pub(super) guess: u32,
+}
+
+impl From<AccountId> for Sought {
+    #[inline(always)]
+    fn from(id: AccountId) -> Sought {
+        Sought { id, key: id.key(), guess: u32::MAX }
+    }
+}
 
 /// An account on its way into the cache.
 struct Wanted<'a> {
-    id: AccountId,
-    /// Its bucket's.
-    number: usize,
     bucket: &'a Bucket,
+    guess: &'a mut u32,
     hash: u32,
-    slot: u32,
 }
 
-type Batch<'a> = SmallVec<[Wanted<'a>; 2 * PREFETCHED]>;
+type Batch<T> = SmallVec<[T; PREFETCHED + PREFETCHED / 2]>;
 
 impl Store {
-    /// For reading these accounts.
-    pub fn prefetch_accounts(&self, accounts: impl Iterator<Item = AccountId>) {
-        let mut batch = Batch::new();
-        self.fetch_buckets(accounts, &mut batch);
-        fetch_index_lines(&mut batch);
-        fetch_chunks(&mut batch);
-        fetch_rows(&batch);
+    /// For reading these accounts, or changing what is not their balance.
+    pub fn prefetch_accounts(&self, accounts: &mut [Sought]) {
+        for accounts in accounts.chunks_mut(PREFETCHED) {
+            let mut batch = Batch::new();
+            self.fetch_buckets(accounts, &mut batch, |_, bucket| bucket.prefetch_for_reading());
+            fetch_index_lines(&batch);
+            fetch_rows(&mut batch);
+        }
     }
 
-    /// For changing them and adding to their history, and for looking up and remembering these payers' ids.
-    pub fn prefetch_changes(
-        &self,
-        accounts: impl Iterator<Item = AccountId>,
-        ids: impl Iterator<Item = (AccountId, TransferId)>,
-    ) {
+    /// For changing up to [`PREFETCHED`] accounts and adding to their history, and for looking up and remembering these
+    /// payers' ids.
+    #[inline]
+    pub fn prefetch_changes(&self, accounts: &mut [Sought], ids: impl Iterator<Item = (usize, TransferId)>) {
+        let mut names = Batch::new();
+        for (payer, id) in ids.map(|(place, id)| (&accounts[place], id)) {
+            if let Some(bucket) = self.bucket(payer.key) {
+                names.push((&bucket.history, super::history::hash(&self.secret, (payer.id, id, None))));
+            }
+        }
         let mut batch = Batch::new();
-        self.fetch_buckets(accounts, &mut batch);
-        for &Wanted { number, bucket, .. } in &batch {
-            fetch_all(&bucket.history);
-            fetch(&bucket.header.archived);
-            fetch_all(&bucket.restricted.bitmap);
-            fetch(&self.digests[number]);
+        self.fetch_buckets(accounts, &mut batch, |number, bucket| {
+            bucket.prefetch_for_posting();
+            fetch(self.digests.as_ptr().wrapping_add(number));
+        });
+        fetch_index_lines(&batch);
+        names.iter().for_each(|&(history, hash)| history.outcomes.prefetch(hash));
+        batch.iter().for_each(|it| it.bucket.history.records.prefetch_end());
+        names.iter().for_each(|&(history, hash)| history.outcomes.prefetch_overflow(hash));
+        fetch_rows(&mut batch);
+        if self.counts.restrictions > 0 {
+            batch.iter().for_each(|it| fetch_all(&it.bucket.restricted.bitmap));
+            batch.iter().for_each(|it| it.bucket.restricted.prefetch_bit(*it.guess));
         }
-        fetch_index_lines(&mut batch);
-        batch.iter().for_each(|it| it.bucket.history.prefetch_last_page());
-        for (payer, id) in ids {
-            self.bucket(payer.key()).inspect(|bucket| bucket.history.prefetch_outcome(payer, id));
+    }
+
+    /// For opening up to [`PREFETCHED`] accounts.
+    pub fn prefetch_openings(&self, accounts: &mut [Sought]) {
+        let mut batch = Batch::new();
+        self.fetch_buckets(accounts, &mut batch, |number, bucket| {
+            bucket.prefetch_for_posting();
+            fetch(self.digests.as_ptr().wrapping_add(number));
+        });
+        fetch_index_lines(&batch);
+        let accounts = || batch.iter().map(|it| (&it.bucket.accounts, it.hash));
+        accounts().for_each(|(accounts, _)| accounts.prefetch_chunk(accounts.len() as u32));
+        accounts().for_each(|(accounts, hash)| accounts.index.prefetch_overflow(hash));
+        accounts().for_each(|(accounts, _)| accounts.prefetch_row(accounts.len() as u32));
+    }
+
+    /// For archiving or forgetting these records of the buckets at these keys.
+    pub fn prefetch_records(&self, spans: impl Iterator<Item = (Key, Range<u64>)> + Clone) {
+        let spans = spans.filter_map(|(key, positions)| Some((self.bucket(key)?, positions)));
+        fetch_whole_buckets(spans.clone().map(|(bucket, _)| bucket));
+        spans.for_each(|(bucket, positions)| bucket.history.records.prefetch(positions));
+    }
+
+    /// For a walk that has come to the bucket at this key, and reads these `records` of each bucket.
+    pub fn prefetch_ahead(&self, key: Key, records: impl Fn(&Bucket) -> Range<u64>) {
+        if self.number(key).is_multiple_of(PREFETCHED_BUCKETS) {
+            let buckets = self.buckets[self.number(key)..].iter().take(PREFETCHED_BUCKETS).filter_map(Option::as_deref);
+            fetch_whole_buckets(buckets.clone());
+            buckets.for_each(|bucket| bucket.history.records.prefetch(records(bucket)));
         }
-        fetch_chunks(&mut batch);
-        batch.iter().for_each(|it| it.bucket.history.prefetch_end());
-        batch.iter().for_each(|it| it.bucket.restricted.prefetch_bit(it.slot));
-        fetch_rows(&batch);
     }
 
     #[inline(always)]
-    fn fetch_buckets<'a>(&'a self, accounts: impl Iterator<Item = AccountId>, batch: &mut Batch<'a>) {
-        accounts.for_each(|id| {
-            let number = self.number(id.key());
+    fn fetch_buckets<'a>(
+        &'a self,
+        accounts: &'a mut [Sought],
+        batch: &mut Batch<Wanted<'a>>,
+        fetch: impl Fn(usize, &Bucket),
+    ) {
+        for Sought { id, key, guess } in accounts {
+            let number = self.number(*key);
             if let Some(bucket) = self.buckets[number].as_deref() {
-                fetch_all(&bucket.accounts);
-                batch.push(Wanted { id, number, bucket, hash: 0, slot: 0 });
+                fetch(number, bucket);
+                batch.push(Wanted { bucket, guess, hash: accounts::hash(&self.secret, *id) });
             }
-        });
+        }
     }
 }
 
-fn fetch_index_lines(batch: &mut [Wanted]) {
-    batch.iter_mut().for_each(|it| it.hash = it.bucket.accounts.prefetch_index(it.id));
+fn fetch_whole_buckets<'a>(buckets: impl Iterator<Item = &'a Bucket> + Clone) {
+    buckets.clone().for_each(Bucket::prefetch_for_archiving);
+    buckets.for_each(Bucket::prefetch_lists);
 }
 
-fn fetch_chunks(batch: &mut [Wanted]) {
-    batch.iter_mut().for_each(|it| it.slot = it.bucket.accounts.prefetch_chunk(it.hash));
+#[inline(never)]
+fn fetch_index_lines(batch: &[Wanted]) {
+    batch.iter().for_each(|it| it.bucket.accounts.index.prefetch(it.hash));
 }
 
-fn fetch_rows(batch: &[Wanted]) {
-    batch.iter().for_each(|it| it.bucket.accounts.prefetch_row(it.slot));
+/// A tag may match several accounts, or be in the line after its own. That is rare, but waiting for the rest of such an
+/// account later would cost more than all the others do here.
+#[inline(never)]
+fn fetch_rows(batch: &mut [Wanted]) {
+    batch.iter().for_each(|it| it.bucket.accounts.index.prefetch_overflow(it.hash));
+    let mut candidates = Batch::new();
+    for Wanted { bucket, guess, hash } in batch {
+        bucket.accounts.index.guess(*hash, |slot| {
+            bucket.accounts.prefetch_chunk(slot);
+            candidates.push((&bucket.accounts, slot));
+            **guess = slot;
+        });
+    }
+    candidates.iter().for_each(|&(accounts, slot)| accounts.prefetch_row(slot));
 }
 
 /// Asks for the cache line at an address, and does not wait for it. The address need not be valid.
@@ -94,8 +164,10 @@ pub(super) fn fetch<T>(address: *const T) {
 
 /// Likewise for every line of a value.
 #[inline(always)]
-pub(super) fn fetch_all<T: ?Sized>(value: &T) {
+pub(crate) fn fetch_all<T: ?Sized>(value: &T) {
     let (start, size) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value));
     (0..size.div_ceil(CACHE_LINE)).for_each(|line| fetch(start.wrapping_add(line * CACHE_LINE)));
-    fetch(start.wrapping_add(size).wrapping_sub(1));
+    if size > 0 {
+        fetch(start.wrapping_add(size - 1));
+    }
 }

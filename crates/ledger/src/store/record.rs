@@ -4,7 +4,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 use super::tape::{self, LONGEST_ROW, Row};
 use crate::{
-    AccountId, Currency, Entry, Fact, Key, ReceiptId, Record, Rejection, Stream, Timestamp, Transfer, TransferId,
+    AccountId, Currency, Entry, Fact, Key, ReceiptId, Record, Rejection, Stream, Timestamp, Transfer, TransferId, Words,
 };
 
 /// It always makes a record.
@@ -37,6 +37,7 @@ const TOO_MANY_HOLDS: u64 = 11;
 
 impl StoredRecord {
     /// `previous` is the low bits of the position of the account's entry before this one.
+    #[inline(always)]
     pub fn new(at: Timestamp, transfer: Transfer, fact: Fact, previous: u32) -> StoredRecord {
         let of = |entry: Entry| (u32::from(entry.currency).into(), entry.sequence, entry.balance);
         let (kind, (detail, sequence, balance), receipt) = match fact {
@@ -76,6 +77,7 @@ impl StoredRecord {
     }
 
     /// Without its terms, which the [history](super::history::History::record) keeps apart.
+    #[inline(always)]
     pub fn record(&self) -> Record {
         self.read().expect("a stored record is unreadable, though it was checked on arrival")
     }
@@ -101,32 +103,44 @@ impl StoredRecord {
         Some(Record::new(self.at(), transfer, fact))
     }
 
-    /// What its digest is taken of. Packing it first, as a copy does, would be slower.
-    pub(super) fn row(&self) -> &Row {
-        &self.0
+    /// The [digest](crate::digest) of its position and its numbers. Packing them first, as a copy does, would be slower.
+    #[inline(always)]
+    pub(super) fn digest(&self, position: u64) -> u64 {
+        let mut words = Words::default();
+        words.push(position);
+        for number in self.0 {
+            words.push(number);
+        }
+        words.finish()
     }
 
+    #[inline(always)]
     pub fn is_keyed(&self) -> bool {
         self.0[0] % KINDS >= DEBITED
     }
 
     /// If it is a refund's mark, the payer of the refunded payment.
+    #[inline(always)]
     pub fn refunded_payer(&self) -> Option<AccountId> {
         (self.0[0] % KINDS == REFUNDED).then(|| join(self.0[8], self.0[9]).into())
     }
 
+    #[inline(always)]
     pub fn is_entry(&self) -> bool {
         self.0[0] % KINDS <= DEBITED
     }
 
+    #[inline(always)]
     pub fn account(&self) -> AccountId {
         join(self.0[1], self.0[2]).into()
     }
 
+    #[inline(always)]
     pub fn id(&self) -> TransferId {
         join(self.0[3], self.0[4]).into()
     }
 
+    #[inline(always)]
     pub fn at(&self) -> Timestamp {
         Timestamp(self.0[5] ^ self.id().date().0)
     }

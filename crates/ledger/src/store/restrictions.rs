@@ -134,10 +134,10 @@ pub(super) struct Restricted {
 
 impl Restricted {
     #[inline]
-    fn get(&self, account: &Found) -> Option<&Restrictions> {
-        let (word, bit) = place_of(account.slot);
+    fn get(&self, slot: u32, id: AccountId) -> Option<&Restrictions> {
+        let (word, bit) = place_of(slot);
         self.bitmap.get(word).filter(|&bits| bits & bit != 0)?;
-        Some(&self.accounts[&account.account.id])
+        Some(&self.accounts[&id])
     }
 
     #[inline(always)]
@@ -182,9 +182,10 @@ fn place_of(slot: u32) -> (usize, u64) {
 }
 
 impl Store {
-    #[inline]
+    #[inline(always)]
     pub fn restrictions(&self, account: &Found) -> &Restrictions {
-        self.bucket(account.key).and_then(|bucket| bucket.restricted.get(account)).unwrap_or(&NONE)
+        let bucket = (self.counts.restrictions > 0).then(|| self.bucket(account.key)).flatten();
+        bucket.and_then(|bucket| bucket.restricted.get(account.slot, account.account.id)).unwrap_or(&NONE)
     }
 
     #[inline]

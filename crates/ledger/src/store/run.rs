@@ -130,12 +130,21 @@ mod tests {
         assert_eq!(store.digest(), source.digest());
     }
 
+    #[test]
+    fn an_accounts_digest_is_that_of_what_it_serializes() {
+        assert!((0..2_000).map(account).all(|account| account.digest() == crate::digest(&account)));
+        assert!((0..2_000).map(account).any(|account| account.file.is_none()));
+    }
+
     /// Every replica must pack the same parcels, though one that was restored from a snapshot has seen fewer values.
     #[test]
     fn a_run_does_not_depend_on_what_the_accounts_once_held() {
         let poor = |number| StoredAccount { balance: number, ..account(number) };
         let mut once_rich = holding((0..200).map(|number| StoredAccount { balance: MAX_NUMBER, ..poor(number) }));
-        (0..200).for_each(|slot| once_rich.edit(Key(0)).update(slot, &poor(slot.into())));
+        for account in (0..200).map(poor) {
+            let found = once_rich.find(account.id).unwrap();
+            once_rich.edit(Key(0)).update(&found, &account);
+        }
         assert_eq!(run_of(&once_rich, 10..190).1, run_of(&holding((0..200).map(poor)), 10..190).1);
     }
 

@@ -7,29 +7,47 @@
 //! **Invariant:** a value is in its hash's home line, or in the first line after it that had room. Each line counts the
 //! values that have passed it by, so a search stops at the first line that none has passed.
 
+use wide::{i8x16, i32x4};
+
 use super::prefetch::fetch;
 
-/// What a table keeps of each hash.
-pub(super) trait Tag: Copy + Default + PartialEq {
+/// What a table keeps of each hash, of which `N` fit in a line.
+pub(super) trait Tag<const N: usize>: Copy + Default {
     fn of(hash: u32) -> Self;
+
+    /// A bit for each of the tags that equals this one. The bits from the `N`th on mean nothing.
+    fn among(self, tags: &[Self; N]) -> u32;
 }
 
-impl Tag for u32 {
+impl Tag<7> for u32 {
     fn of(hash: u32) -> u32 {
         hash
     }
+
+    #[inline(always)]
+    fn among(self, tags: &[u32; 7]) -> u32 {
+        let four = |first: usize| i32x4::from_array(std::array::from_fn(|place| tags[first + place] as i32));
+        let from = |first| four(first).simd_eq(i32x4::splat(self as i32)).to_bitmask() << first;
+        from(0) | from(3)
+    }
 }
 
-impl Tag for u8 {
+impl Tag<12> for u8 {
     /// The low bits of a hash choose a table, and the high bits a line.
     fn of(hash: u32) -> u8 {
         (hash >> 14) as u8
+    }
+
+    #[inline(always)]
+    fn among(self, tags: &[u8; 12]) -> u32 {
+        let tags = i8x16::from_array(std::array::from_fn(|place| tags.get(place).map_or(0, |&tag| tag as i8)));
+        tags.simd_eq(i8x16::splat(self as i8)).to_bitmask()
     }
 }
 
 /// Up to `N` values, at the front of its arrays.
 #[derive(Clone, Copy)]
-#[repr(align(64))]
+#[repr(C, align(64))]
 struct Line<T, const N: usize> {
     tags: [T; N],
     values: [u32; N],
@@ -37,12 +55,11 @@ struct Line<T, const N: usize> {
     passed: u16,
 }
 
-impl<T: Tag, const N: usize> Line<T, N> {
+impl<T: Tag<N>, const N: usize> Line<T, N> {
     /// A bit for each value that has this tag.
     #[inline(always)]
     fn matches(&self, tag: T) -> u32 {
-        let all = (0..N).fold(0, |all, place| all | u32::from(self.tags[place] == tag) << place);
-        all & !(u32::MAX << (self.len % 32))
+        tag.among(&self.tags) & !(u32::MAX << (self.len % 32))
     }
 }
 
@@ -51,7 +68,7 @@ pub(super) struct Table<T, const N: usize> {
     len: usize,
 }
 
-impl<T: Tag, const N: usize> Table<T, N> {
+impl<T: Tag<N>, const N: usize> Table<T, N> {
     /// A table is at most three quarters full.
     pub fn with_capacity(values: usize) -> Self {
         const { assert!(size_of::<Line<T, N>>() == 64) };
@@ -72,11 +89,29 @@ impl<T: Tag, const N: usize> Table<T, N> {
         fetch(self.lines.as_ptr().wrapping_add(self.home(hash)).cast::<u8>());
     }
 
-    /// The value that has this hash, most of the time, and otherwise any number. It does not branch on what it reads.
+    /// Reads the hash's home line, and prefetches the next if a search or an insert may go on to it. It does not branch on that.
     #[inline(always)]
-    pub fn guess(&self, hash: u32) -> u32 {
+    pub fn prefetch_overflow(&self, hash: u32) {
         let line = &self.lines[self.home(hash)];
-        line.values[(line.matches(T::of(hash)).trailing_zeros() as usize).min(N - 1)]
+        fetch(std::ptr::from_ref(line).wrapping_add(usize::from((line.passed > 0) | (usize::from(line.len) == N))));
+    }
+
+    /// Shows `each` the values that have this hash's tag, in the first line that has any.
+    #[inline(always)]
+    pub fn guess(&self, hash: u32, mut each: impl FnMut(u32)) {
+        let mut number = self.home(hash);
+        for _ in 0..self.lines.len() {
+            let line = &self.lines[number];
+            let mut matches = line.matches(T::of(hash));
+            if matches != 0 || line.passed == 0 {
+                while let Some(&value) = line.values.get(matches.trailing_zeros() as usize) {
+                    each(value);
+                    matches &= matches - 1;
+                }
+                return;
+            }
+            number = self.after(number);
+        }
     }
 
     #[inline(always)]
@@ -85,7 +120,7 @@ impl<T: Tag, const N: usize> Table<T, N> {
     }
 
     /// It must be below its capacity.
-    #[inline]
+    #[inline(always)]
     pub fn insert(&mut self, hash: u32, value: u32) {
         assert!(self.len < self.capacity(), "a value was put in a full table");
         let mut number = self.home(hash);

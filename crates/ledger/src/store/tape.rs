@@ -2,7 +2,7 @@
 //!
 //! History is most of a busy node's memory, and every replica reads it twice more on its way out. Its numbers could
 //! all be large, and few are, so this halves it. Rows are nearly always read in order; finding one takes a walk over
-//! its page.
+//! its page, unless it is the first or is bookmarked.
 
 use std::{collections::VecDeque, ops::Range};
 
@@ -15,21 +15,35 @@ const WIDTH: usize = 14;
 /// that is the length of a number.
 pub(super) const LONGEST_ROW: usize = 8 + 8 * WIDTH;
 const PAGE_BYTES: usize = 2048;
-/// By a number's length in bytes.
-pub(super) const MASKS: [u64; 9] =
-    [0, 0xff, 0xffff, 0xff_ffff, 0xffff_ffff, 0xff_ffff_ffff, 0xffff_ffff_ffff, u64::MAX >> 8, u64::MAX];
+/// By a number's length in bytes. Any byte is an index, so that none needs checking.
+pub(super) static MASKS: [u64; 256] = {
+    let (mut masks, mut length) = ([u64::MAX; 256], 0);
+    while length < 8 {
+        masks[length] = (1 << (8 * length)) - 1;
+        length += 1;
+    }
+    masks
+};
+/// What prefetching takes a row's length to be, in bytes. With UUIDs for ids, a row is a little shorter.
+const USUAL_ROW: usize = 80;
 
 #[derive(Default)]
+#[repr(C)]
 pub(super) struct Tape {
-    pages: VecDeque<Page>,
     positions: Range<u64>,
-    /// Where the first row starts in the first page, and where the last ends in the last.
-    head: usize,
+    /// Where the last row ends in the last page.
     tail: usize,
+    /// Apart from the others, so that adding a row reads nothing but the fields up to here.
+    last: Option<Page>,
+    pub earlier: VecDeque<Page>,
+    /// Where the first row starts in the first page.
+    head: usize,
+    /// A position, and where the row before it ends in its page.
+    bookmark: (u64, usize),
 }
 
 /// It takes rows for as long as the longest would fit.
-struct Page {
+pub(super) struct Page {
     /// The position of the first row that it was given.
     first: u64,
     bytes: Box<[u8; PAGE_BYTES]>,
@@ -37,13 +51,16 @@ struct Page {
 
 impl Page {
     /// None where the page is full.
+    #[inline(always)]
     fn room(&self, offset: usize) -> Option<&[u8; LONGEST_ROW]> {
-        self.bytes[offset..].first_chunk()
+        self.bytes.get(offset..)?.first_chunk()
     }
 
     /// Each row says where the next is, so a walk alone would wait for one line of memory after another.
-    fn prefetch(&self) {
-        fetch_all(&*self.bytes);
+    #[inline(always)]
+    fn prefetch(&self, offset: usize, rows: u64) {
+        let bytes = &self.bytes[offset..];
+        fetch_all(&bytes[..bytes.len().min((rows as usize).saturating_mul(USUAL_ROW))]);
     }
 
     fn after(&self, offset: usize) -> usize {
@@ -56,62 +73,78 @@ impl Tape {
         self.positions.clone()
     }
 
-    pub fn from(&self, position: u64) -> impl Iterator<Item = (u64, Row)> {
-        let positions = position.max(self.positions.start)..self.positions.end;
-        let (mut page, mut offset) = if positions.is_empty() { (0, 0) } else { self.find(positions.start) };
-        positions.map(
-            #[inline(always)]
-            move |position| {
-                if self.pages[page].room(offset).is_none() {
-                    (page, offset) = (page + 1, 0);
-                    self.pages[page].prefetch();
-                }
-                let row = unpack(self.pages[page].room(offset).expect("a page has no room for its first row"));
-                offset = self.pages[page].after(offset);
-                (position, row)
-            },
-        )
+    /// Those of these rows that it holds.
+    #[inline(always)]
+    pub fn rows(&self, positions: Range<u64>) -> Rows<'_> {
+        let positions = self.held(positions);
+        let (number, offset) = if positions.is_empty() { (0, 0) } else { self.find(positions.start) };
+        Rows { tape: self, positions, number, page: self.page(number), offset }
     }
 
     /// Appends these rows to `out` as they are packed. It must hold them all, and at least one.
     pub fn copy(&self, positions: Range<u64>, out: &mut Vec<u8>) {
-        let ((first_page, mut start), mut position) = (self.find(positions.start), positions.start);
-        for page in self.pages.range(first_page..) {
-            page.prefetch();
+        let ((mut number, mut start), mut position) = (self.find(positions.start), positions.start);
+        self.page(number).inspect(|page| page.prefetch(start, positions.end - position));
+        while let Some(page) = self.page(number).filter(|_| position < positions.end) {
+            number += 1;
+            self.page(number).inspect(|next| next.prefetch(0, positions.end.saturating_sub(next.first)));
             let mut end = start;
             while position < positions.end && page.room(end).is_some() {
                 (position, end) = (position + 1, page.after(end));
             }
             out.extend_from_slice(&page.bytes[std::mem::take(&mut start)..end]);
-            if position == positions.end {
-                break;
-            }
         }
     }
 
+    /// Prefetches what says where its oldest and newest rows are.
     #[inline(always)]
-    pub fn prefetch_last_page(&self) {
-        self.pages.back().map(fetch_all);
+    pub fn prefetch_pages(&self) {
+        let len = self.earlier.len();
+        [0, len / 2, len.wrapping_sub(1)].iter().filter_map(|&it| self.earlier.get(it)).for_each(|page| fetch(page));
+    }
+
+    /// Prefetches these rows, as far as their first two pages go.
+    pub fn prefetch(&self, positions: Range<u64>) {
+        let Range { start, end } = self.held(positions);
+        if start < end {
+            let (number, page, (known, offset)) = self.nearest(start);
+            page.prefetch(offset, end - known);
+            self.page(number + 1).inspect(|next| next.prefetch(0, end.saturating_sub(next.first)));
+        }
     }
 
     /// Prefetches the room where the next row is likely to go.
     #[inline(always)]
     pub fn prefetch_end(&self) {
-        if let Some(page) = self.pages.back() {
+        if let Some(page) = &self.last {
             let room = page.bytes.as_ptr().wrapping_add(self.tail);
-            fetch(room);
-            fetch(room.wrapping_add(63));
+            [0, USUAL_ROW / 2, USUAL_ROW].into_iter().for_each(|offset| fetch(room.wrapping_add(offset)));
         }
     }
 
+    #[inline(always)]
     pub fn push(&mut self, row: &Row) {
-        if self.pages.back().is_none_or(|page| page.room(self.tail).is_none()) {
-            self.pages.push_back(Page { first: self.positions.end, bytes: Box::new([0; PAGE_BYTES]) });
-            self.tail = 0;
+        if self.last.as_ref().is_none_or(|page| page.room(self.tail).is_none()) {
+            self.add_page();
         }
-        let room = self.pages.back_mut().and_then(|page| page.bytes[self.tail..].first_chunk_mut());
+        let room = self.last.as_mut().and_then(|page| page.bytes.get_mut(self.tail..)?.first_chunk_mut());
         self.tail += pack(row, room.expect("the last page has no room for a row"));
         self.positions.end += 1;
+    }
+
+    #[cold]
+    fn add_page(&mut self) {
+        self.earlier.extend(self.last.replace(Page { first: self.positions.end, bytes: Box::new([0; PAGE_BYTES]) }));
+        self.tail = 0;
+    }
+
+    /// Makes this position quick to find, in place of the one before.
+    pub fn bookmark(&mut self, position: u64) {
+        if position == self.positions.end {
+            self.bookmark = (position, self.tail);
+        } else if position != self.bookmark.0 && self.positions.contains(&position) {
+            self.bookmark = (position, self.find(position).1);
+        }
     }
 
     /// Drops the rows before `position`. If that is beyond the last, the next row gets it.
@@ -120,27 +153,83 @@ impl Tape {
             *self = Tape { positions: position..position, ..Tape::default() };
         } else if position > self.positions.start {
             let (page, offset) = self.find(position);
-            self.pages.drain(..page);
+            self.earlier.drain(..page);
             (self.positions.start, self.head) = (position, offset);
         }
     }
 
-    /// Frees the last page, if there is one. The tape is of no more use.
+    /// Frees a page, if it has more than one. The tape is of no more use.
     pub fn shed(&mut self) -> bool {
-        self.pages.pop_back().is_some()
+        self.earlier.pop_back().is_some()
     }
 
-    /// The page and the offset of a row that it holds.
+    fn held(&self, positions: Range<u64>) -> Range<u64> {
+        positions.start.max(self.positions.start)..positions.end.min(self.positions.end)
+    }
+
+    #[inline(always)]
+    fn page(&self, number: usize) -> Option<&Page> {
+        if number == self.earlier.len() { self.last.as_ref() } else { self.earlier.get(number) }
+    }
+
+    /// The number of the page of a row that it holds, and the row's offset there.
     fn find(&self, position: u64) -> (usize, usize) {
-        let number = self.pages.partition_point(|page| page.first <= position) - 1;
-        let page = &self.pages[number];
-        page.prefetch();
-        let (first, offset) = if number == 0 { (self.positions.start, self.head) } else { (page.first, 0) };
-        (number, (first..position).fold(offset, |offset, _| page.after(offset)))
+        let (number, page, (known, offset)) = self.nearest(position);
+        page.prefetch(offset, position - known);
+        (number, (known..position).fold(offset, |offset, _| page.after(offset)))
+    }
+
+    /// The page of a row that it holds, with its number, and the position and offset from which to walk to that row.
+    #[inline(always)]
+    fn nearest(&self, position: u64) -> (usize, &Page, (u64, usize)) {
+        let number = match &self.last {
+            Some(last) if last.first <= position => self.earlier.len(),
+            _ if position == self.positions.start => 0,
+            _ => self.earlier.partition_point(|page| page.first <= position) - 1,
+        };
+        let page = self.page(number).expect("a tape holds a row but no page");
+        let first = if number == 0 { (self.positions.start, self.head) } else { (page.first, 0) };
+        let is_bookmarked = first.0 < self.bookmark.0 && self.bookmark.0 <= position;
+        (number, page, if is_bookmarked { self.bookmark } else { first })
+    }
+}
+
+/// Some rows of a tape, each with its position.
+pub(super) struct Rows<'a> {
+    tape: &'a Tape,
+    positions: Range<u64>,
+    /// The page where the row before the next ends, with its number and that offset.
+    page: Option<&'a Page>,
+    number: usize,
+    offset: usize,
+}
+
+impl Rows<'_> {
+    #[inline(never)]
+    fn turn_page(&mut self) {
+        (self.number, self.offset) = (self.number + 1, 0);
+        self.page = self.tape.page(self.number);
+        self.page.inspect(|page| page.prefetch(0, self.positions.end - page.first));
+    }
+}
+
+impl Iterator for Rows<'_> {
+    type Item = (u64, Row);
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<(u64, Row)> {
+        let position = self.positions.next()?;
+        if self.page?.room(self.offset).is_none() {
+            self.turn_page();
+        }
+        let room = self.page.and_then(|page| page.room(self.offset)).expect("a tape has no page for a row");
+        self.offset += usize::from(room[0]);
+        Some((position, unpack(room)))
     }
 }
 
 /// Gives its length. Each number is written whole, and the next overwrites its zeros, so nothing here branches.
+#[inline(always)]
 pub(super) fn pack(row: &Row, room: &mut [u8; LONGEST_ROW]) -> usize {
     let (mut lengths, mut end) = (0, 8);
     for (place, number) in row.iter().enumerate() {
@@ -182,7 +271,7 @@ mod tests {
                 tape.start_at(position);
                 model.retain(|&(at, _)| at >= position);
                 assert_eq!(tape.positions(), position..end.max(position));
-                assert!(tape.pages.len() <= 2 + model.len() / (PAGE_BYTES / LONGEST_ROW));
+                assert!(tape.earlier.len() <= 1 + model.len() / (PAGE_BYTES / LONGEST_ROW));
             } else {
                 let shortened = |number: u64| number.checked_shr((mix(number) % (1 + step % 80)) as u32).unwrap_or(0);
                 let row = std::array::from_fn(|place| shortened(mix(random ^ place as u64)));
@@ -190,7 +279,10 @@ mod tests {
                 model.push_back((end, row));
             }
             let position = start + random % (end - start + 2);
-            assert!(tape.from(position).eq(model.iter().copied().filter(|&(at, _)| at >= position)));
+            if step % 7 == 0 {
+                tape.bookmark(start + mix(!random) % (end - start + 3));
+            }
+            assert!(tape.rows(position..u64::MAX).eq(model.iter().copied().filter(|&(at, _)| at >= position)));
         }
     }
 }

@@ -16,3 +16,4 @@ mod refunds;
 mod snapshots;
 mod support;
 mod terms;
+mod transcripts;
