@@ -190,6 +190,12 @@ impl Archive {
         is_ours.then_some(size).ok_or(Error::Taken(id))
     }
 
+    /// Writes several files side by side. It fails if any of them does.
+    pub async fn write_all(&self, files: Vec<(FileId, Contents)>) -> Result<(), Error> {
+        let writes = files.into_iter().map(|(id, contents)| self.write(id, contents));
+        futures_util::future::join_all(writes).await.into_iter().try_for_each(|written| written.map(drop))
+    }
+
     /// However big the file, this fetches only its index, a filter and a row group or two, unless they are cached.
     /// It decodes rows on the caller's thread, for some hundreds of microseconds at most.
     pub async fn read(&self, id: FileId, wanted: Wanted) -> Result<Excerpt, Error> {

@@ -130,10 +130,10 @@ pub enum ArchiveTask {
         since: Now,
         may_found: bool,
     },
-    /// Stores the mark, and only then the file. The cluster's format decides which programs must be able to read the mark.
+    /// Stores the mark, and only then the files, of which there is at least one. The cluster's format decides which programs
+    /// must be able to read the mark.
     Write {
-        file: FileId,
-        contents: Contents,
+        files: Vec<(FileId, Contents)>,
         mark: ArchiveMark,
         format: Format,
     },
@@ -174,7 +174,7 @@ pub enum ArchiveResult {
     KeptLease(Lease),
     /// None if the archive could not be read, or belongs to nobody.
     Owner(Option<ClusterId>),
-    /// `Ok` only once the file is durable. After an error it may or may not exist.
+    /// It names the write's first file, and is `Ok` only once all are durable. After an error any of them may exist.
     Written(FileId, Result<(), String>),
     MarkWritten(ArchiveMark, Result<(), String>),
     Marks(GroupId, Result<Vec<ArchiveMark>, String>),

@@ -96,6 +96,11 @@ impl Collecting {
         self.other_day.is_some()
     }
 
+    /// Whether it has yet to pass any bucket.
+    pub fn is_at_start(&self) -> bool {
+        self.walk.0 == Walk::default().0
+    }
+
     /// The next file's collecting. It starts after the last bucket that this one touched, so that a hot bucket
     /// cannot starve the rest. If it met another day it starts there instead, so that one day cannot starve another.
     pub fn successor(&self, shard: &Shard) -> Collecting {

@@ -1,12 +1,16 @@
 //! Moves a shard's history to the archive, and then out of memory, in small steps beside the payments.
 //!
+//! The work is paced by the load that makes it: each record that the shard adds pays for a few to be collected, named and
+//! forgotten. So history keeps up at any rate, and a step is never much longer than the payments before it. A backlog that
+//! is not growing is worked off in the node's [slots](crate::flow::budget).
+//!
 //! **Invariant:** `Archived` is proposed only for a file that the store has said is durable, and the ledger forgets
 //! only what is archived. A leader that fails at any point loses only its work: the next collects the same records.
 
 use std::{collections::VecDeque, time::Duration};
 
 use ledger::{
-    ArchiveMark, Collected, Collecting, Command, Contents, FileId, Forgetting, GroupId, Prefix, Shard, Terms,
+    ArchiveMark, Collected, Collecting, Command, Contents, FileId, Forgetting, GroupId, Prefix, Shard, Span, Terms,
     max_records_of,
 };
 use rand::Rng;
@@ -16,6 +20,7 @@ use super::{rollback::RollbackCheck, rounds::Rounds};
 use crate::{
     ArchiveTask,
     cluster::{gossip::Hints, peers::Peers, quotas::MemoryQuotas},
+    config::Limits,
     context::archive::Archive,
     env::Env,
     flow::{
@@ -28,11 +33,19 @@ use crate::{
     time::Clock,
 };
 
-/// How many `Archived` commands, and how many `Forget` commands, may be proposed and not yet applied.
+/// How many `Archived` commands, and how many `Forget` commands, may be proposed and not yet applied. Beyond that only the
+/// load pays for more, which shows that the log is moving.
 const WINDOW: usize = 4;
-/// `inflow` is a decaying maximum, with a time constant of this many steps. A burst's records still need archiving
-/// after it.
-const INFLOW_DECAY_STEPS: u64 = 128;
+/// The records that are collected or named for each one added. The two then take half of the time, and writing has the rest.
+const ARCHIVED_PER_RECORD: u64 = 4;
+/// Likewise for forgetting, which waits for no store.
+const FORGOTTEN_PER_RECORD: u64 = 2;
+/// No turn handles more slices of records, so that the node has time for heartbeats.
+const MAX_TURN_SLICES: u64 = 32;
+/// The most files that a shard writes side by side. They carry a million transfers a second if a write takes half a second.
+const MAX_FILES: usize = 8;
+/// Collected rows are larger than stored ones. A write holds no more than one in this many of the node's unarchived records.
+const ROOM_PER_COLLECTED_ROW: u64 = 8;
 /// In each retry window, a shard writes at least this many files and makes at least this many passes to forget records.
 const FILES_PER_RETRY_WINDOW: u32 = 6;
 const PASSES_PER_RETRY_WINDOW: u32 = 30;
@@ -56,16 +69,14 @@ pub(crate) struct Archiving {
     mark_format: Format,
     /// The file whose records are being collected, or the next one if none is.
     collecting: Collecting,
-    /// The size of the last file that was closed.
-    closed_rows: u64,
+    /// How many files the next write may have. It doubles with each write that succeeds, as in TCP's slow start.
+    allowed_files: usize,
     forgetting: Option<Forgetting>,
     /// `Archived` and `Forget` commands not yet applied.
     archived_in_flight: usize,
     forgets_in_flight: usize,
     /// The shard's running count of records, at the last step.
     appended: u64,
-    /// The most records that have lately been added between two steps.
-    inflow: u64,
     backpressure: Backpressure,
     rounds: Rounds,
     job: Job,
@@ -73,16 +84,25 @@ pub(crate) struct Archiving {
     next_pass: Duration,
 }
 
-/// A shard writes one file at a time, since each file's rows link to the file before.
+/// Files that are written side by side, after one mark. No two have records of the same bucket.
+#[derive(Default)]
+struct Write {
+    files: Vec<(FileId, Contents)>,
+    /// Each makes one `Archived` command.
+    steps: VecDeque<(FileId, Collected)>,
+    rows: u64,
+}
+
+/// A shard makes one write at a time, since a bucket's rows in each file link to the file before.
 enum State {
     Resting,
-    Collecting,
-    /// The file is ready, and waits for its [`ArchiveMark`] to be committed.
-    AwaitingMark(ArchiveMark, FileId, Contents, Vec<Collected>),
-    /// The file has been with the driver since this time.
-    Writing(FileId, Vec<Collected>, Duration),
-    /// The file is durable, and the `Archived` commands that name it are going through the log.
-    Committing(FileId, VecDeque<Collected>),
+    Collecting(Write),
+    /// The files are ready, and wait for their [`ArchiveMark`] to be committed.
+    AwaitingMark(ArchiveMark, Write),
+    /// The files, of which this is the first, have been with the driver since this time.
+    Writing(FileId, Write, Duration),
+    /// The files are durable, and the `Archived` commands that name them are going through the log.
+    Committing(Write),
     /// The shard is idle, and this mark has no file. It waits to be committed, and then to be stored.
     AwaitingBareMark {
         mark: ArchiveMark,
@@ -99,17 +119,16 @@ fn next_slot(now: Duration, period: Duration, group: GroupId) -> Duration {
 }
 
 impl Archiving {
-    pub fn new(env: &Env) -> Archiving {
+    pub fn new(shard: &Shard, env: &Env) -> Archiving {
         Archiving {
             state: State::Resting,
             mark_format: env.format,
             collecting: Collecting::default(),
-            closed_rows: 0,
+            allowed_files: 1,
             forgetting: None,
             archived_in_flight: 0,
             forgets_in_flight: 0,
-            appended: 0,
-            inflow: 0,
+            appended: shard.appended(),
             backpressure: Backpressure::default(),
             rounds: Rounds::default(),
             job: Job::default(),
@@ -126,20 +145,29 @@ impl Archiving {
         cx: &mut ArchivingContext,
     ) {
         self.backpressure.observe(group.shard.served_unarchived(), cx.env.now);
-        if group.shard.served().is_none() || !self.job.is_due(cx.env) {
+        if group.shard.served().is_none() {
             return;
         }
+        let (inflow, has_slot) = (group.shard.appended() - self.appended, self.job.is_due(cx.env));
+        if !has_slot && inflow * ARCHIVED_PER_RECORD < cx.env.config.limits.slice_records.into() {
+            return;
+        }
+        self.appended = group.shard.appended();
         if group.shard.served() != Some(Prefix::ROOT) {
             self.rounds.review(cx.env.config.limits.retry_window / FILES_PER_RETRY_WINDOW, cx.hints, cx.env.now);
         }
         self.rounds.note_keys(group.shard.served());
-        let appended = group.shard.appended() - std::mem::replace(&mut self.appended, group.shard.appended());
-        self.inflow = appended.max(self.inflow - self.inflow.div_ceil(INFLOW_DECAY_STEPS));
+        let pace = Pace { inflow, has_slot };
         let has_worked =
-            [self.archive(proposals, rollback, group, cx), self.forget(proposals, group, cx)].contains(&true);
-        if has_worked {
+            [self.archive(pace, proposals, rollback, group, cx), self.forget(pace, proposals, group, cx)].contains(&true);
+        if has_worked && has_slot {
             cx.budget.spend(&mut self.job, Priority::Low, cx.delay, cx.env);
         }
+    }
+
+    /// The records that have been added so far pay for no work. Otherwise a pause would end in one long step.
+    pub fn skip_turn(&mut self, shard: &Shard) {
+        self.appended = shard.appended();
     }
 
     /// Whether a new transfer may add its records, the payer's and the payees'. If so, they are counted.
@@ -154,12 +182,13 @@ impl Archiving {
             )
     }
 
-    /// Writes the file whose mark has just been applied. If a seal came first, its records are collected again.
+    /// Writes the files whose mark has just been applied. If a seal came first, their records are collected again.
     pub fn write_marked_file(&mut self, shard: &Shard, env: &mut Env) {
         match std::mem::replace(&mut self.state, State::Resting) {
-            State::AwaitingMark(mark, file, contents, steps) if shard.has_committed(mark) => {
-                env.use_archive(ArchiveTask::Write { file, contents, mark, format: self.mark_format });
-                self.state = State::Writing(file, steps, env.now);
+            State::AwaitingMark(mark, mut write) if shard.has_committed(mark) => {
+                let files = std::mem::take(&mut write.files);
+                self.state = State::Writing(files[0].0, write, env.now);
+                env.use_archive(ArchiveTask::Write { files, mark, format: self.mark_format });
                 self.rounds.note_mark(true);
             }
             State::AwaitingBareMark { mark, term } if shard.has_committed(mark) => {
@@ -181,12 +210,13 @@ impl Archiving {
     }
 
     pub fn written(&mut self, written: FileId, is_durable: bool, archive: &mut Archive, env: &Env) {
-        if let State::Writing(file, steps, since) = &mut self.state
+        if let State::Writing(file, write, since) = &mut self.state
             && *file == written
         {
-            archive.file_limit.note(self.closed_rows, env.now.saturating_sub(*since), is_durable);
-            self.state =
-                if is_durable { State::Committing(written, std::mem::take(steps).into()) } else { State::Resting };
+            archive.file_limit.note(write.rows, env.now.saturating_sub(*since), is_durable);
+            let files = write.rows.div_ceil(env.config.limits.file_rows) as usize;
+            self.allowed_files = if is_durable { self.allowed_files.max(2 * files).min(MAX_FILES) } else { 1 };
+            self.state = if is_durable { State::Committing(std::mem::take(write)) } else { State::Resting };
         }
     }
 
@@ -197,6 +227,7 @@ impl Archiving {
 
     fn archive(
         &mut self,
+        pace: Pace,
         proposals: &mut Proposals,
         rollback: &RollbackCheck,
         group: &Group,
@@ -205,8 +236,9 @@ impl Archiving {
         let (shard, limits) = (&group.shard, &cx.env.config.limits);
         let file_rows = cx.quotas.restraint(group.consensus.roster()).file_at.clamp(1, limits.file_rows);
         let link_rows = cx.archive.file_limit.rows();
+        let backlog = shard.served_unarchived() / file_rows;
         match &mut self.state {
-            State::Resting | State::Collecting if !rollback.has_passed(shard) => return false,
+            State::Resting | State::Collecting(_) if !rollback.has_passed(shard) => return false,
             State::Resting if shard.served_unarchived() == 0 => {
                 let is_due = self.rounds.is_mark_due(cx.env) && is_archive_shared(group, cx);
                 let Some(mark) = is_due.then(|| shard.next_mark(group.consensus.term())).flatten() else {
@@ -221,16 +253,12 @@ impl Archiving {
                 if !is_due || self.archived_in_flight > 0 || !is_archive_shared(group, cx) {
                     return false;
                 }
-                self.state = State::Collecting;
+                self.state = State::Collecting(Write::default());
                 self.next_file = next_slot(cx.env.now, limits.retry_window / FILES_PER_RETRY_WINDOW, group.id);
             }
-            State::Collecting => {
-                let records = step_size(shard.served_unarchived() / file_rows, self.inflow, cx.env);
-                let room = link_rows.saturating_sub(self.collecting.rows).min(records.into());
-                let has_more = self.collecting.step(shard, room as u32);
-                if !has_more || self.collecting.rows >= limits.file_rows.min(link_rows) {
-                    self.close_file(proposals, group, cx.env);
-                }
+            State::Collecting(write) => {
+                let (write, records) = (std::mem::take(write), pace.records(ARCHIVED_PER_RECORD, backlog, 0, limits));
+                self.state = self.collect(write, records, proposals, group, cx);
             }
             State::AwaitingMark(..)
             | State::Writing(..)
@@ -238,30 +266,58 @@ impl Archiving {
             | State::WritingBareMark(_) => {
                 return false;
             }
-            State::Committing(..) if self.archived_in_flight >= WINDOW => return false,
-            State::Committing(file, steps) => match steps.pop_front() {
-                Some(step) => {
-                    proposals.push(Command::Archived(*file, step), Waiter::Archived);
+            State::Committing(write) => {
+                let mut left = pace.records(ARCHIVED_PER_RECORD, backlog, self.archived_in_flight, limits);
+                if left == 0 {
+                    return false;
+                }
+                while let Some((file, step)) = write.steps.pop_front_if(|_| left > 0) {
+                    left = left.saturating_sub(step.spans.iter().map(|Span { start, end, .. }| end - start).sum());
+                    proposals.push(Command::Archived(file, step), Waiter::Archived);
                     self.archived_in_flight += 1;
                 }
-                None => self.state = State::Resting,
-            },
+                if write.steps.is_empty() {
+                    self.state = State::Resting;
+                }
+            }
         }
         true
     }
 
-    fn close_file(&mut self, proposals: &mut Proposals, group: &Group, env: &mut Env) {
-        let next = self.collecting.successor(&group.shard);
-        if self.collecting.has_met_another_day() {
-            self.next_file = env.now;
+    /// Adds up to this many records to the write, and proposes its mark if that completes it.
+    fn collect(&mut self, mut write: Write, records: u64, proposals: &mut Proposals, group: &Group, cx: &mut ArchivingContext) -> State {
+        let &Limits { file_rows, max_unarchived, slice_records, .. } = &cx.env.config.limits;
+        let max_rows = cx.archive.file_limit.rows().min(file_rows.max(max_unarchived / ROOM_PER_COLLECTED_ROW));
+        for records in slices(records, slice_records) {
+            let room = max_rows.saturating_sub(write.rows + self.collecting.rows);
+            let has_more = self.collecting.step(&group.shard, room.min(records.into()) as u32);
+            let is_full = write.rows + self.collecting.rows >= max_rows;
+            if has_more && !is_full && self.collecting.rows < file_rows {
+                continue;
+            }
+            // The next file then goes back to a bucket that this one has passed.
+            let has_met_another_day = self.collecting.has_met_another_day();
+            self.close_file(&mut write, &group.shard, cx.env);
+            if has_met_another_day {
+                self.next_file = cx.env.now;
+            } else if !is_full && !self.collecting.is_at_start() && write.files.len() < self.allowed_files {
+                continue;
+            }
+            let mark = group.shard.next_mark(group.consensus.term()).filter(|_| !write.files.is_empty());
+            let Some(mark) = mark else { return State::Resting };
+            self.propose_mark(mark, proposals, cx.env);
+            return State::AwaitingMark(mark, write);
         }
+        State::Collecting(write)
+    }
+
+    fn close_file(&mut self, write: &mut Write, shard: &Shard, env: &mut Env) {
+        let next = self.collecting.successor(shard);
         let Collecting { contents, steps, day, rows, .. } = std::mem::replace(&mut self.collecting, next);
-        self.closed_rows = rows;
-        self.state = State::Resting;
-        if let Some((day, mark)) = day.zip(group.shard.next_mark(group.consensus.term())) {
-            let file = FileId::new(day, env.rng.random());
-            self.propose_mark(mark, proposals, env);
-            self.state = State::AwaitingMark(mark, file, contents, steps);
+        if let Some(file) = day.map(|day| FileId::new(day, env.rng.random())) {
+            write.files.push((file, contents));
+            write.steps.extend(steps.into_iter().map(|step| (file, step)));
+            write.rows += rows;
         }
     }
 
@@ -270,7 +326,7 @@ impl Archiving {
         self.mark_format = env.format;
     }
 
-    fn forget(&mut self, proposals: &mut Proposals, group: &Group, cx: &mut ArchivingContext) -> bool {
+    fn forget(&mut self, pace: Pace, proposals: &mut Proposals, group: &Group, cx: &mut ArchivingContext) -> bool {
         let (shard, limits) = (&group.shard, &cx.env.config.limits);
         let excess = shard.records().saturating_sub(limits.remembered_records);
         let is_due = cx.env.now >= self.next_pass || excess >= limits.file_rows;
@@ -278,27 +334,43 @@ impl Archiving {
             self.forgetting = Some(Forgetting::new(shard, limits.retry_window, limits.remembered_records));
             self.next_pass = cx.env.now + limits.retry_window / PASSES_PER_RETRY_WINDOW;
         }
-        let Some(forgetting) = self.forgetting.as_mut().filter(|_| self.forgets_in_flight < WINDOW) else {
-            return false;
-        };
+        let records = pace.records(FORGOTTEN_PER_RECORD, excess / limits.file_rows, self.forgets_in_flight, limits);
+        let Some(forgetting) = self.forgetting.as_mut().filter(|_| records > 0) else { return false };
         let Some(time) = cx.clock.latest_time(cx.env.now) else { return false };
-        match forgetting.step(shard, time, step_size(excess / limits.file_rows, self.inflow, cx.env)) {
-            Some(spans) if spans.is_empty() => {}
-            Some(spans) => {
+        for records in slices(records, limits.slice_records) {
+            let Some(spans) = forgetting.step(shard, time, records) else {
+                self.forgetting = None;
+                break;
+            };
+            if !spans.is_empty() {
                 proposals.push(Command::Forget(spans), Waiter::Forget);
                 self.forgets_in_flight += 1;
             }
-            None => self.forgetting = None,
         }
         true
     }
 }
 
-/// How many records one step handles. Steps are small while archiving keeps up, and grow with the backlog, in files, until they
-/// outrun the load. They are also capped by the inflow: a backlog that is not growing is no reason to delay payments.
-fn step_size(files: u64, inflow: u64, env: &Env) -> u32 {
-    let short = u64::from(env.config.limits.slice_records.div_ceil(8));
-    (short * (1 + files.min(8).pow(2)).min(32)).min(3 * short + 16 * inflow) as u32
+/// What pays for one turn's work.
+#[derive(Clone, Copy)]
+struct Pace {
+    /// The records that the shard has added since the last such turn.
+    inflow: u64,
+    has_slot: bool,
+}
+
+impl Pace {
+    /// How many records to handle. A slot is worth an eighth of a slice, or up to a whole one with a backlog of several `files`.
+    fn records(self, per_record: u64, files: u64, in_flight: usize, limits: &Limits) -> u64 {
+        let slice = u64::from(limits.slice_records);
+        let by_slot = if self.has_slot && in_flight < WINDOW { slice.div_ceil(8) << files.min(3) } else { 0 };
+        by_slot.max(per_record * self.inflow).min(MAX_TURN_SLICES * slice)
+    }
+}
+
+/// Cuts a number of records into steps, each of which makes one command.
+fn slices(records: u64, slice: u32) -> impl Iterator<Item = u32> {
+    (0..records).step_by(slice as usize).map(move |done| (records - done).min(slice.into()) as u32)
 }
 
 /// Whether a majority of the voters can reach the archive. A folder that only this machine sees would hold the only

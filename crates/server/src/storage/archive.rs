@@ -237,12 +237,13 @@ impl Store {
                 let find = async { self.welcoming(cluster)?.owner().await };
                 ArchiveResult::Owner(self.report(find.await).ok().map(ClusterId))
             }
-            ArchiveTask::Write { file, contents, mark, format } => {
+            ArchiveTask::Write { files, mark, format } => {
+                let file = files[0].0;
                 self.probe_from().get_or_insert(Instant::now() + OVERDUE_AFTER);
                 let write = async {
                     let archive = self.archive(cluster)?;
                     archive.put_mark(mark, format).await?;
-                    archive.write(file, contents).await.map(drop)
+                    archive.write_all(files).await
                 };
                 ArchiveResult::Written(file, self.note_write(self.within(TASK_TIMEOUT, write).await))
             }

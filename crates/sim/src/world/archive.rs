@@ -127,16 +127,19 @@ impl World {
                 ArchiveResult::Lease(result.map(|()| self.grant_lease(node, since)))
             }
             ArchiveTask::FindOwner => ArchiveResult::Owner(result.is_ok().then_some(self.cluster)),
-            ArchiveTask::Write { file, contents, mark, format } => {
+            ArchiveTask::Write { files, mark, format } => {
                 self.coverage.count(if result.is_ok() { Path::FileWritten } else { Path::FileNotWritten });
-                let stray = contents.rows().find(|row| Day::of(row.record.at) != file.day());
-                assert!(stray.is_none(), "file {file} is of another day than its {stray:?}");
-                // It may be only the answer that is lost.
-                if result.is_ok() || self.rng.random() {
-                    assert!(self.archive.insert(file, contents).is_none(), "file {file} was written twice");
+                let (file, stored_before) = (files[0].0, self.archive.len());
+                for (file, contents) in files {
+                    let stray = contents.rows().find(|row| Day::of(row.record.at) != file.day());
+                    assert!(stray.is_none(), "file {file} is of another day than its {stray:?}");
+                    // It may be only the answer that is lost.
+                    if result.is_ok() || self.rng.random() {
+                        assert!(self.archive.insert(file, contents).is_none(), "file {file} was written twice");
+                    }
                 }
-                // The mark is stored first, so it may be there without its file.
-                if self.archive.contains_key(&file) || self.rng.random() {
+                // The mark is stored first, so it may be there without its files.
+                if self.archive.len() > stored_before || self.rng.random() {
                     self.store_mark(mark, format);
                 }
                 ArchiveResult::Written(file, result)
@@ -213,7 +216,7 @@ impl World {
             | ArchiveTask::WriteRevocations(_)
             | ArchiveTask::FindBackup(_) => 0,
             ArchiveTask::WritePart(_, slices) => slices.iter().map(Bytes::len).sum::<usize>() / ROW_BYTES as usize,
-            ArchiveTask::Write { contents, .. } => contents.rows().count(),
+            ArchiveTask::Write { files, .. } => files.iter().map(|(_, contents)| contents.rows().count()).sum(),
             ArchiveTask::Read { parts, .. } => {
                 self.archive.get(&parts[*part].0).map_or(0, |contents| contents.rows().take(GROUP_ROWS).count())
             }
@@ -241,7 +244,7 @@ fn refusal(task: &ArchiveTask) -> Option<ArchiveResult> {
     Some(match *task {
         ArchiveTask::Check => ArchiveResult::Fenced,
         ArchiveTask::LookAtFence { .. } => ArchiveResult::FenceClosed,
-        ArchiveTask::Write { file, .. } => ArchiveResult::Written(file, Err(fenced())),
+        ArchiveTask::Write { ref files, .. } => ArchiveResult::Written(files[0].0, Err(fenced())),
         ArchiveTask::WriteMark { mark, .. } => ArchiveResult::MarkWritten(mark, Err(fenced())),
         ArchiveTask::WritePart(part, _) => ArchiveResult::PartWritten(part, Err(fenced())),
         ArchiveTask::WriteManifest(_) => ArchiveResult::ManifestWritten(Err(fenced())),
