@@ -158,8 +158,8 @@ impl Archiving {
         }
         self.rounds.note_keys(group.shard.served());
         let pace = Pace { inflow, has_slot };
-        let has_worked =
-            [self.archive(pace, proposals, rollback, group, cx), self.forget(pace, proposals, group, cx)].contains(&true);
+        let has_worked = [self.archive(pace, proposals, rollback, group, cx), self.forget(pace, proposals, group, cx)]
+            .contains(&true);
         if has_worked && has_slot {
             cx.budget.spend(&mut self.job, Priority::Low, cx.delay, cx.env);
         }
@@ -285,7 +285,14 @@ impl Archiving {
     }
 
     /// Adds up to this many records to the write, and proposes its mark if that completes it.
-    fn collect(&mut self, mut write: Write, records: u64, proposals: &mut Proposals, group: &Group, cx: &mut ArchivingContext) -> State {
+    fn collect(
+        &mut self,
+        mut write: Write,
+        records: u64,
+        proposals: &mut Proposals,
+        group: &Group,
+        cx: &mut ArchivingContext,
+    ) -> State {
         let &Limits { file_rows, max_unarchived, slice_records, .. } = &cx.env.config.limits;
         let max_rows = cx.archive.file_limit.rows().min(file_rows.max(max_unarchived / ROOM_PER_COLLECTED_ROW));
         for records in slices(records, slice_records) {
