@@ -58,6 +58,18 @@ pub struct Collected {
     pub folds: Vec<Fold>,
 }
 
+impl Collected {
+    pub fn records(&self) -> u64 {
+        self.spans.iter().map(|span| span.end - span.start).sum()
+    }
+
+    /// Takes in the next step of the same file, so that one command does the work of both.
+    pub fn append(&mut self, next: Collected) {
+        self.spans.extend(next.spans);
+        self.folds.extend(next.folds);
+    }
+}
+
 /// What a link needs to know of a span's records.
 #[derive(Default)]
 struct Summary {

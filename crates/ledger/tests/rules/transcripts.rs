@@ -212,7 +212,7 @@ impl Run {
         let Collecting { contents, mut steps, .. } = std::mem::replace(collecting, collecting.successor(shard));
         let all = Vec::from_iter(steps.iter().flat_map(|step| step.spans.clone()));
         spans.extend(&all);
-        // No leader names a bucket twice in one command, but a replica must take that like any other.
+        // One command may name a bucket several times, with spans that fit and spans that do not.
         steps.first_mut().filter(|_| is_joined).into_iter().for_each(|first| first.spans = all.repeat(2));
         contents.rows().for_each(|row| self.hear(&(&row.record, row.previous)));
         self.hear(&(&contents.forks, &contents.active));

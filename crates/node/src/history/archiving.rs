@@ -10,7 +10,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use ledger::{
-    ArchiveMark, Collected, Collecting, Command, Contents, FileId, Forgetting, GroupId, Prefix, Shard, Span, Terms,
+    ArchiveMark, Collected, Collecting, Command, Contents, FileId, Forgetting, GroupId, Prefix, Shard, Terms,
     max_records_of,
 };
 use rand::Rng;
@@ -42,6 +42,8 @@ const ARCHIVED_PER_RECORD: u64 = 4;
 const FORGOTTEN_PER_RECORD: u64 = 2;
 /// No turn handles more slices of records, so that the node has time for heartbeats.
 const MAX_TURN_SLICES: u64 = 32;
+/// Nor does one command handle many more than this, since a replica applies it at once, in about a millisecond.
+const MAX_COMMAND_SLICES: u32 = 4;
 /// The most files that a shard writes side by side. They carry a million transfers a second if a write takes half a second.
 const MAX_FILES: usize = 8;
 /// Collected rows are larger than stored ones. A write holds no more than one in this many of the node's unarchived records.
@@ -88,9 +90,21 @@ pub(crate) struct Archiving {
 #[derive(Default)]
 struct Write {
     files: Vec<(FileId, Contents)>,
-    /// Each makes one `Archived` command.
     steps: VecDeque<(FileId, Collected)>,
     rows: u64,
+}
+
+impl Write {
+    /// The next `Archived` command, with as many steps of one file as it takes to reach this many records, and its records.
+    fn next_command(&mut self, wanted: u64) -> Option<(Command, u64)> {
+        let (file, mut joined) = self.steps.pop_front_if(|_| wanted > 0)?;
+        let mut records = joined.records();
+        while let Some((_, step)) = self.steps.pop_front_if(|(next, _)| *next == file && records < wanted) {
+            records += step.records();
+            joined.append(step);
+        }
+        Some((Command::Archived(file, joined), records))
+    }
 }
 
 /// A shard makes one write at a time, since a bucket's rows in each file link to the file before.
@@ -271,9 +285,10 @@ impl Archiving {
                 if left == 0 {
                     return false;
                 }
-                while let Some((file, step)) = write.steps.pop_front_if(|_| left > 0) {
-                    left = left.saturating_sub(step.spans.iter().map(|Span { start, end, .. }| end - start).sum());
-                    proposals.push(Command::Archived(file, step), Waiter::Archived);
+                let max_records = u64::from(MAX_COMMAND_SLICES * limits.slice_records);
+                while let Some((command, records)) = write.next_command(left.min(max_records)) {
+                    left = left.saturating_sub(records);
+                    proposals.push(command, Waiter::Archived);
                     self.archived_in_flight += 1;
                 }
                 if write.steps.is_empty() {
@@ -344,7 +359,7 @@ impl Archiving {
         let records = pace.records(FORGOTTEN_PER_RECORD, excess / limits.file_rows, self.forgets_in_flight, limits);
         let Some(forgetting) = self.forgetting.as_mut().filter(|_| records > 0) else { return false };
         let Some(time) = cx.clock.latest_time(cx.env.now) else { return false };
-        for records in slices(records, limits.slice_records) {
+        for records in slices(records, MAX_COMMAND_SLICES * limits.slice_records) {
             let Some(spans) = forgetting.step(shard, time, records) else {
                 self.forgetting = None;
                 break;
@@ -375,7 +390,7 @@ impl Pace {
     }
 }
 
-/// Cuts a number of records into steps, each of which makes one command.
+/// Cuts a number of records into steps of at most `slice`.
 fn slices(records: u64, slice: u32) -> impl Iterator<Item = u32> {
     (0..records).step_by(slice as usize).map(move |done| (records - done).min(slice.into()) as u32)
 }
