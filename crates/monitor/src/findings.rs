@@ -11,10 +11,12 @@ use types::GroupId;
 use utoipa::ToSchema;
 use wire::{Addr, Intent, LeaseStatus, Member, NodeStatus, Spread, Stage};
 
-use crate::{Node, NodeState, Shard, ShardState, Status, Survey, zones};
+use crate::{
+    Node, NodeState, Shard, ShardState, Status, Survey,
+    wording::{finding, list, nodes, shards},
+    zones,
+};
 
-/// A sentence names this many, and counts the rest.
-const NAMED: usize = 5;
 /// A seal should last milliseconds, and is promised to last two seconds at most.
 const STUCK_SEALED_MS: f64 = 2_000.0;
 const STUCK_MS: f64 = 60_000.0;
@@ -595,26 +597,6 @@ fn off(status: &Status, survey: &Survey) -> Option<Finding> {
     finding(Severity::Ok, "node_off", format!("Switched off or gone: {off}."), advice)
 }
 
-pub(crate) fn finding(
-    severity: Severity,
-    code: &'static str,
-    summary: impl ToString,
-    advice: impl ToString,
-) -> Option<Finding> {
-    Some(Finding { severity, code, summary: summary.to_string(), advice: advice.to_string() })
-}
-
-/// "shard 01*", or "shards 00* and 01*". None if no shard is such.
-pub(crate) fn shards(status: &Status, is_such: impl Fn(&Shard) -> bool) -> Option<String> {
-    let such = status.shards.iter().filter(|shard| is_such(shard));
-    let names: Vec<_> = such.map(|shard| format!("{}*", shard.prefix)).collect();
-    Some(format!("{} {}", if names.len() == 1 { "shard" } else { "shards" }, list(names)?))
-}
-
-pub(crate) fn nodes(status: &Status, is_such: impl Fn(&Node) -> bool) -> Option<String> {
-    list(status.nodes.iter().filter(|node| is_such(node)).map(|node| node.name.clone()).collect())
-}
-
 /// The nodes that such shards miss, and that may yet come back with their replicas.
 fn awaited(status: &Status, is_such: impl Fn(&Shard) -> bool) -> Option<String> {
     names(status, is_such, |shard| shard.missing.iter().filter(|name| !shard.wiped.contains(name)).cloned().collect())
@@ -624,15 +606,6 @@ fn awaited(status: &Status, is_such: impl Fn(&Shard) -> bool) -> Option<String> 
 fn names(status: &Status, is_such: impl Fn(&Shard) -> bool, nodes_of: fn(&Shard) -> Vec<String>) -> Option<String> {
     let such = status.shards.iter().filter(|shard| is_such(shard));
     list(BTreeSet::from_iter(such.flat_map(nodes_of)).into_iter().collect())
-}
-
-pub(crate) fn list(mut names: Vec<String>) -> Option<String> {
-    if names.len() > NAMED + 1 {
-        let rest = names.drain(NAMED..).count();
-        names.push(format!("{rest} more"));
-    }
-    let last = names.pop()?;
-    Some(if names.is_empty() { last } else { format!("{} and {last}", names.join(", ")) })
 }
 
 #[cfg(test)]

@@ -15,6 +15,7 @@ mod shared;
 mod status;
 mod survey;
 mod trend;
+mod wording;
 mod zones;
 
 pub use findings::{Finding, Severity};

@@ -8,7 +8,7 @@ use wire::{FailureDomain, Spread, Zones};
 
 use crate::{
     Finding, Node, NodeState, Severity, Shard, Status, Survey,
-    findings::{finding, list, nodes, shards},
+    wording::{finding, list, nodes, shards},
 };
 
 #[derive(Clone, Debug, Default, Serialize, ToSchema)]

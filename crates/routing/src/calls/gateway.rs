@@ -18,6 +18,8 @@ use crate::Routes;
 
 /// The least pause before the next frame to a gateway, in milliseconds. An idle gateway asks for none.
 const MIN_PAUSE_MS: u16 = 4;
+/// How often a gateway is drawn, in search of one in another zone.
+const MAX_GATEWAY_DRAWS: usize = 8;
 
 impl<T> Calls<T> {
     /// Counts a new call towards the choice between a gateway and the leaders.
@@ -82,16 +84,29 @@ impl<T> Calls<T> {
     }
 
     /// `node` is silent or unreachable. Calls that wait for its next frame leave at once, and find another gateway.
+    /// Its whole zone may have failed, so the next is in another.
     pub(super) fn leave_gateway(&mut self, now: Duration, routes: &Routes, node: &Addr) {
         self.end_pacing(node, now);
         if !self.gathering.is_on() || owner(routes, self.gateway_key) == Some(node) {
-            self.gateway_key = Key(self.rng.random());
+            let failed = leader(routes, self.gateway_key).filter(|gateway| gateway.addr == *node);
+            for _ in 0..MAX_GATEWAY_DRAWS {
+                self.gateway_key = Key(self.rng.random());
+                if failed
+                    .zip(leader(routes, self.gateway_key))
+                    .is_none_or(|(old, new)| !old.domain.shares_zone(&new.domain))
+                {
+                    break;
+                }
+            }
         }
     }
 }
 
 /// A leader is never a node that is known to be dead, slow or idle.
 fn owner(routes: &Routes, key: Key) -> Option<&Addr> {
-    let route = routes.get(key).or_else(|| routes.pick(key.0 as usize))?;
-    Some(&route.leader()?.addr)
+    Some(&leader(routes, key)?.addr)
+}
+
+fn leader(routes: &Routes, key: Key) -> Option<&wire::Member> {
+    routes.get(key).or_else(|| routes.pick(key.0 as usize))?.leader()
 }
