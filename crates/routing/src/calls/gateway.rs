@@ -36,7 +36,7 @@ impl<T> Calls<T> {
 
     /// `node` has answered `call`, and asked for this pause. Returns the pause to keep.
     pub(super) fn review_pause(&mut self, now: Duration, node: &Addr, call: &Call<T>, pause_ms: u16) -> u16 {
-        self.spill.note_wait(now, node, Duration::from_millis(pause_ms.into()), &mut self.rng);
+        self.spill.note_wait(now, node, Duration::from_millis(pause_ms.into()), self.gathering.rate(), &mut self.rng);
         if !call.is_with_gateway() || !call.is_asking(node) {
             return pause_ms;
         }
@@ -62,7 +62,9 @@ impl<T> Calls<T> {
         let (route, leader) = (route?, &route?.leader()?.addr);
         match self.suspicions.get(&(route.marker.prefix, route.version())) {
             Some(suspicion) if suspicion.path != Path::Direct => return None,
-            None if self.spill.is_diverted(now, leader) => return owner(routes, self.gateway_key).cloned(),
+            None if self.spill.is_diverted(now, leader, self.gathering.rate()) => {
+                return owner(routes, self.gateway_key).cloned();
+            }
             _ => {}
         }
         self.spill.relay(now, routes, route, self.gateway_key.0 as u16 as usize).cloned()

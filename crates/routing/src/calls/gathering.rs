@@ -4,13 +4,13 @@
 //! runs out. Through one node its calls fill a frame, and then share the overlay's packets. That adds about 20 ms, so it
 //! pays once most calls queue for nearly as long. Only the caller can tell: the queue may be anywhere on the way.
 //!
-//! The queues vanish when callers gather, so their absence is no reason to stop. Callers that came back for that would
-//! hold every machine at the edge of congestion, where a path through several is slowest. A caller stops when its own
-//! load has fallen.
+//! [`spell`](super::spell) says when it stops.
 
-use std::{ops::Range, time::Duration};
+use std::time::Duration;
 
-use rand::{Rng, rngs::SmallRng};
+use rand::rngs::SmallRng;
+
+use super::spell::{Spell, Stay};
 
 /// Calls are counted over windows of this length.
 const WINDOW: Duration = Duration::from_millis(500);
@@ -27,15 +27,18 @@ const MIN_FRAMES: u32 = 40;
 /// Nor has one whose frames hold this many calls already.
 const FULL_FRAME: u32 = 4;
 
+/// Nor has one that makes this many calls a second for each shard. They fill its frames in a few milliseconds.
+const MAX_RATE_PER_SHARD: f32 = 500.0;
+
 /// With fewer shards, the pauses that leaders ask for gather calls well enough.
 const MIN_SHARDS: usize = 8;
 
 /// The longest that a caller gathers before it tries the leaders again, in case the cause has passed.
-const LASTS: Range<Duration> = Duration::from_mins(5)..Duration::from_mins(10);
+const MAX_STAY: Duration = Duration::from_mins(10);
 
 enum State {
     Direct { congested_windows: u8 },
-    Gathering { first_rate: f32, until: Duration },
+    Gathering(Stay),
 }
 
 #[derive(Default)]
@@ -50,7 +53,10 @@ struct Window {
 
 pub(super) struct Gathering {
     state: State,
+    spell: Spell,
     window: Window,
+    /// Calls a second, over about the last two windows.
+    rate: f32,
     fastest: Duration,
     /// Whether no answer of the latest frame has been counted.
     is_new_frame: bool,
@@ -60,7 +66,9 @@ impl Gathering {
     pub fn new() -> Gathering {
         Gathering {
             state: State::Direct { congested_windows: 0 },
+            spell: Spell::default(),
             window: Window::default(),
+            rate: 0.0,
             fastest: Duration::MAX,
             is_new_frame: false,
         }
@@ -68,6 +76,10 @@ impl Gathering {
 
     pub fn is_on(&self) -> bool {
         matches!(self.state, State::Gathering { .. })
+    }
+
+    pub fn rate(&self) -> f32 {
+        self.rate
     }
 
     pub fn begin_frame(&mut self) {
@@ -90,14 +102,14 @@ impl Gathering {
         }
         let window = std::mem::replace(&mut self.window, Window { began: now, ..Window::default() });
         let rate = window.calls as f32 / (now - window.began).as_secs_f32();
+        self.rate += (rate - self.rate) * (now - window.began).div_duration_f32(2 * WINDOW).min(1.0);
+        let is_thin = shards >= MIN_SHARDS && rate < MAX_RATE_PER_SHARD * shards as f32;
         self.state = match self.state {
-            State::Gathering { first_rate, until } if now < until && 2.0 * rate > first_rate => return true,
-            State::Direct { congested_windows } if window.is_congested() && shards >= MIN_SHARDS => {
-                match congested_windows + 1 {
-                    CONGESTED_WINDOWS => State::Gathering { first_rate: rate, until: now + rng.random_range(LASTS) },
-                    congested_windows => State::Direct { congested_windows },
-                }
-            }
+            State::Gathering(stay) if stay.lasts(now, rate) => return true,
+            State::Direct { congested_windows } if window.is_congested() && is_thin => match congested_windows + 1 {
+                CONGESTED_WINDOWS => State::Gathering(self.spell.begin_stay(now, rate, MAX_STAY, rng)),
+                congested_windows => State::Direct { congested_windows },
+            },
             _ => State::Direct { congested_windows: 0 },
         };
         self.is_on()
@@ -152,8 +164,23 @@ mod tests {
     fn a_caller_gathers_until_its_own_load_falls() {
         let mut caller = Caller::new();
         assert!(caller.call(2_000, 400, 80, 1));
+        // The queues are back whenever it tries the leaders.
+        let mut trials = 0;
+        while caller.now < Duration::from_secs(150) {
+            while caller.call(100, 400, 0, 1) {}
+            assert!(caller.call(1_600, 400, 80, 1));
+            trials += 1;
+        }
+        assert!(trials < 10, "{trials}");
         assert!(caller.call(60_000, 300, 0, 1));
         assert!(!caller.call(2_000, 150, 0, 1));
+    }
+
+    #[test]
+    fn a_caller_gathers_for_three_seconds_at_most_after_a_short_spell() {
+        let mut caller = Caller::new();
+        assert!(caller.call(2_000, 400, 80, 1));
+        assert!(!caller.call(3_000, 400, 0, 1));
     }
 
     #[test]
@@ -161,6 +188,7 @@ mod tests {
         assert!(!Caller::new().call(600, 400, 100, 1), "a short stall");
         assert!(!Caller::new().call(5_000, 400, 25, 1), "a few slow leaders");
         assert!(!Caller::new().call(5_000, 20, 100, 1), "few calls");
-        assert!(!Caller::new().call(5_000, 4_000, 100, 8), "full frames");
+        assert!(!Caller::new().call(5_000, 2_000, 100, 8), "full frames");
+        assert!(!Caller::new().call(2_000, 8_000, 100, 1), "many calls for each shard");
     }
 }

@@ -17,6 +17,7 @@ mod gathering;
 mod outage;
 mod retry;
 mod send;
+mod spell;
 mod spill;
 mod suspicion;
 mod throttled;

@@ -7,12 +7,15 @@
 //! When many leaders have long queues, their followers lead too. The calls for those leaders are then *diverted* to the caller's
 //! own gateway, where they share one frame however seldom the caller calls.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
-use rand::{Rng, rngs::SmallRng};
+use rand::rngs::SmallRng;
 use wire::{Addr, Route};
 
-use super::timeouts::SILENCE;
+use super::{
+    spell::{Spell, Stay},
+    timeouts::SILENCE,
+};
 use crate::Routes;
 
 /// How long calls go by way of followers after the last sign of congestion. It is two of the longest pauses, so it
@@ -22,33 +25,36 @@ const SPILL_LASTS: Duration = Duration::from_secs(4);
 /// With fewer leaders swamped, a caller's trouble is with those, and a gateway would save it few frames.
 const MIN_SWAMPED: usize = 4;
 
-/// How long a leader's calls stay diverted. That outlasts its backlog, and callers then come back a few at a time.
-const DIVERSION_LASTS: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(60);
+/// The longest that a leader's calls stay diverted.
+const MAX_DIVERSION: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Spill {
     /// The leaders that have had a long queue, and until when their followers are used.
     swamped: BTreeMap<Addr, Duration>,
-    /// The leaders whose calls are diverted, and until when.
-    diverted: BTreeMap<Addr, Duration>,
+    /// The leaders whose calls are diverted.
+    diverted: BTreeMap<Addr, Stay>,
+    spell: Spell,
 }
 
 impl Spill {
-    /// `leader` has asked for a pause of this length, or is said to be so far behind.
-    pub fn note_wait(&mut self, now: Duration, leader: &Addr, wait: Duration, rng: &mut SmallRng) {
+    /// `leader` has asked for a pause of this length, or is said to be so far behind. The caller makes `rate` calls a second.
+    pub fn note_wait(&mut self, now: Duration, leader: &Addr, wait: Duration, rate: f32, rng: &mut SmallRng) {
         if 2 * wait >= SILENCE {
             self.swamped.retain(|_, until| now < *until);
             self.swamped.insert(leader.clone(), now + SPILL_LASTS);
-            self.diverted.retain(|_, until| now < *until);
+            self.diverted.retain(|leader, stay| stay.lasts(now, rate) || self.swamped.contains_key(leader));
             let others = self.swamped.keys().filter(|node| !self.diverted.contains_key(node)).count();
             if others + self.diverted.len() >= MIN_SWAMPED {
-                self.diverted.entry(leader.clone()).or_insert_with(|| now + rng.random_range(DIVERSION_LASTS));
+                self.diverted.insert(leader.clone(), self.spell.begin_stay(now, rate, MAX_DIVERSION, rng));
             }
         }
     }
 
-    pub fn is_diverted(&self, now: Duration, leader: &Addr) -> bool {
-        self.diverted.get(leader).is_some_and(|until| now < *until)
+    /// A leader's backlog outlasts the load that made it, so a fall of the caller's `rate` ends no diversion from a swamped one.
+    pub fn is_diverted(&self, now: Duration, leader: &Addr, rate: f32) -> bool {
+        let is_swamped = || self.swamped.get(leader).is_some_and(|until| now < *until);
+        self.diverted.get(leader).is_some_and(|stay| stay.lasts(now, rate) || is_swamped())
     }
 
     /// The node that relays is congested too, so the leader alone would do worse.

@@ -226,7 +226,7 @@ impl<T> Calls<T> {
         if 2 * queueing >= SILENCE {
             // The leader's own request for a pause is stuck behind its queue.
             self.pace(now, &leader, TokenId::NONE, pause.as_millis() as u16);
-            self.spill.note_wait(now, &leader, queueing, &mut self.rng);
+            self.spill.note_wait(now, &leader, queueing, self.gathering.rate(), &mut self.rng);
         } else if is_unexplained {
             self.end_pacing(&leader, now);
         }

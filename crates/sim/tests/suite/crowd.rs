@@ -221,6 +221,22 @@ fn a_cluster_that_was_overloaded_everywhere_recovers_within_ten_seconds() {
     assert_normal(crowd.seconds()[40]);
 }
 
+/// Gateways add 10 to 20 ms, so the callers must have left them too.
+#[test]
+#[ignore = "long"]
+fn after_a_burst_everywhere_waits_are_soon_as_short_as_before() {
+    let splits = ["", "0", "1", "00", "01", "10", "11"];
+    let mut crowd = Crowd::new(8, CLIENTS / 5, false, &splits);
+    for node in 0..8 {
+        crowd.world.inject(Fault::SlowCpu { node, factor: 5 }).unwrap();
+    }
+    crowd.offer(BEST_RATE / 6, 2);
+    crowd.offer(3 * BEST_RATE, 8);
+    crowd.offer(BEST_RATE / 6, 12);
+    let seconds = crowd.seconds();
+    assert!(seconds[19..].iter().all(|second| 2 * second.p99 < 3 * seconds[1].p99));
+}
+
 fn overloaded_everywhere(seed: u64) -> Crowd {
     let mut crowd = Crowd::with_depth(seed, 8, 9, CLIENTS / 5, true, &[]);
     for node in 0..9 {
