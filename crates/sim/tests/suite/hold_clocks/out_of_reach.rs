@@ -60,22 +60,27 @@ fn a_hold_is_whole_though_a_step_of_every_clock_is_undone_and_made_again() {
     }
 }
 
+/// Freezes the shard's nodes and others, so many in all. Those are neighbours by address, from the `first` before the leader.
+fn assert_whole_after_a_freeze_of(nodes: usize, count: usize, first: usize) {
+    let mut world = cluster(0, nodes);
+    let mut frozen = holders(&world);
+    let others = leader_and_those_before_it(&world, nodes).into_iter().filter(|it| !holders(&world).contains(it));
+    frozen.extend(others.cycle().skip(first).take(count - 3));
+    let cut = cut_off(&mut world, &frozen);
+    let pause = |&node: &usize| world.inject(Fault::Pause { node, suspended: true }).unwrap();
+    let pauses = Vec::from_iter(frozen.iter().map(pause));
+    world.run_for(8 * SECOND).unwrap();
+    set_clocks(&mut world, &frozen, -8000);
+    pauses.into_iter().for_each(|fault| world.heal(fault).unwrap());
+    world.run_for(5 * SECOND).unwrap();
+    assert_lasted(time_a_hold(&mut world, Duration::ZERO, |world| put_right(world, cut)), 60..=65);
+}
+
 /// The frozen nodes are enough to fill most of a narrow panel, or all of it.
 #[test]
 fn a_hold_is_whole_though_a_large_minority_was_frozen_and_cut_off_with_its_shard() {
     for (nodes, count) in [(12, 5), (24, 11)] {
-        let mut world = cluster(0, nodes);
-        let mut frozen = holders(&world);
-        let others = leader_and_those_before_it(&world, nodes).into_iter().filter(|it| !holders(&world).contains(it));
-        frozen.extend(others.take(count - 3));
-        let cut = cut_off(&mut world, &frozen);
-        let pause = |&node: &usize| world.inject(Fault::Pause { node, suspended: true }).unwrap();
-        let pauses = Vec::from_iter(frozen.iter().map(pause));
-        world.run_for(8 * SECOND).unwrap();
-        set_clocks(&mut world, &frozen, -8000);
-        pauses.into_iter().for_each(|fault| world.heal(fault).unwrap());
-        world.run_for(5 * SECOND).unwrap();
-        assert_lasted(time_a_hold(&mut world, Duration::ZERO, |world| put_right(world, cut)), 60..=65);
+        assert_whole_after_a_freeze_of(nodes, count, 0);
     }
 }
 
@@ -242,4 +247,27 @@ fn a_hold_that_has_kept_its_timer_is_on_time_after_a_later_outage() {
     restart_all(&mut world, |_| ());
     world.run_for(5 * SECOND).unwrap();
     assert_eq!(held(&mut world), 0, "the hold is long");
+}
+
+/// The sum of all jumps is all that a shard knows if it finds out only when the hold seems due, and that includes the first.
+#[test]
+fn a_hold_that_is_opened_between_two_jumps_of_every_clock_is_not_late_by_the_first() {
+    let mut world = cluster(0, 3);
+    step_all(&mut world, 20_000);
+    world.run_for(40 * SECOND).unwrap();
+    let (id, amount) = (TransferId::new(world.date().plus(20 * SECOND), 1), 900.try_into().unwrap());
+    outcome(&mut world, Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in: 60.try_into().unwrap() }));
+    step_all(&mut world, 32_000);
+    world.run_for(57_900 * MS).unwrap();
+    assert_eq!(held(&mut world), 900, "the hold is short");
+    world.run_for(SECOND).unwrap();
+    assert_eq!(held(&mut world), 0, "the hold is long");
+}
+
+/// Each run freezes other nodes with the shard, so that in some they are most of the leader's narrow panel, but not all of it.
+#[test]
+fn a_hold_is_whole_though_most_of_the_nodes_that_its_leader_checks_were_frozen_with_it() {
+    for first in (0..21).step_by(3) {
+        assert_whole_after_a_freeze_of(24, 11, first);
+    }
 }
