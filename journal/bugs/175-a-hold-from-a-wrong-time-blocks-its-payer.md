@@ -15,4 +15,7 @@ In the two that were read, every clock was hours or years ahead, a hold of a sec
 
 **What is left.** If every node restarts as the clocks go back, none vouches for the old time. A dated hold no longer has its lifetime, so its timer counts from its key's date. The payer waits for that, or ten minutes at most.
 
+A hold that has most of its lifetime left on a timer can also be overdue by the kept time. It may not be closed early, nor get a payment rejected, so its payer waits. The simulator calls that stuck.
+It did so in one of 5,000 `passing` seeds (8801990, where nodes started with clocks a year ahead) and one of 200 of `fence` (8700139, which seems to restore such a hold), both on `6ab21116`.
+
 **The tests** are in `crates/sim/tests/suite/hold_clocks/steps_back.rs`.
