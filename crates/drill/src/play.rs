@@ -21,7 +21,7 @@ use crate::{
     audits::{self, Audits},
     clock::Clock,
     conduct::{Conductor, Occurrence},
-    fleet::{Fleet, Packed, read_file, write_file},
+    fleet::{Fleet, Orders, Packed, read_file, write_file},
     load::{Book, Part},
     operator::{self, Operator},
     scenario::Source,
@@ -80,7 +80,14 @@ impl Play<'_> {
     pub fn run(&self, view: &mut dyn View) -> Result<Recording> {
         let nodes: Vec<_> = self.nodes.keys().cloned().collect();
         let ports = if self.source.http { self.nodes.values().map(Remote::addr).collect() } else { nodes.clone() };
-        let mut fleet = Fleet::muster(self.program, self.source, self.part, &ports, &self.operator.credentials)?;
+        let orders = Orders {
+            source: self.source.clone(),
+            part: self.part,
+            nodes: ports,
+            credentials: self.operator.credentials.clone(),
+            has_own_cores: self.site.is_some_and(Site::leaves_cores_to_clients),
+        };
+        let mut fleet = Fleet::muster(self.program, orders)?;
         let survey = (self.part.index == 0).then(|| self.survey()).transpose()?;
         let start = self.start.unwrap_or(SystemTime::now() + LEAD);
         if let Ok(late) = start.elapsed() {

@@ -5,23 +5,25 @@ use std::{
     collections::BinaryHeap,
     hash::{BuildHasher, RandomState},
     io,
+    sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context, Result};
-use client::{Ask, Credentials, Reply, Session};
+use client::{Ask, Reply, Session};
+use ledger::GroupId;
 use mio::{Events, event::Event};
 use rustc_hash::FxHashMap;
-use wire::{Addr, Hello, MAX_FRAME_BYTES, Request, Response};
+use wire::{Addr, Answer, Hello, MAX_FRAME_BYTES, Request, Response, Route};
 
 use super::{
+    Orders,
     clients::Clients,
     recorder::Ticket,
     sockets::{OPENED_AT_ONCE, Sockets},
 };
 use crate::{
     CALM,
-    load::Part,
     operator::turned_away,
     scenario::{Connect, Scenario},
 };
@@ -29,16 +31,19 @@ use crate::{
 /// How often a client that is not stale asks for the routes.
 const ROUTES_EVERY: Duration = Duration::from_secs(5);
 
-const FRAME_REQUESTS: usize = 1024;
+/// These two are the library's. It gives a connection up if an answer is this much later than any has lately been.
+const FRAME_REQUESTS: usize = 2048;
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A node that has left this much unread gets no more. The session will ask again.
-const UNSENT_BYTES: usize = 64 << 10;
+const MAX_UNSENT_BYTES: usize = 1 << 20;
 
 pub struct BinaryClients {
     end: Duration,
     /// Only a request for routes has no ticket.
     sessions: Vec<Session<Option<Ticket>>>,
     links: ClientSockets,
+    routes: SharedRoutes,
     /// The clients that have been fed in this turn. Each sends at its end, as the library does after a pass.
     fed: Vec<usize>,
     replies: Vec<(Ticket, Reply)>,
@@ -51,8 +56,9 @@ pub struct BinaryClients {
 }
 
 impl BinaryClients {
-    /// Connects the clients of `part`, as far as the scenario says.
-    pub fn connect(scenario: &Scenario, part: Part, nodes: &[Addr], credentials: Credentials) -> Result<BinaryClients> {
+    /// Connects the clients, as far as the scenario says.
+    pub fn connect(scenario: &Scenario, orders: &Orders) -> Result<BinaryClients> {
+        let Orders { part, nodes, credentials, has_own_cores, .. } = orders;
         let (entropy, numbers) = (RandomState::new(), Vec::from_iter(part.clients(scenario.clients.count)));
         let stale = (scenario.clients.stale.0 * f64::from(scenario.clients.count)).round() as u32;
         let mut clients = BinaryClients {
@@ -60,9 +66,10 @@ impl BinaryClients {
             sessions: numbers.iter().map(|number| Session::new(entropy.hash_one(number), nodes.to_vec())).collect(),
             links: ClientSockets {
                 hello: Hello::Client(credentials.secret().clone()),
-                sockets: Sockets::new(credentials)?,
-                by_client: vec![FxHashMap::default(); numbers.len()],
+                sockets: Sockets::new(credentials, *has_own_cores)?,
+                keys: FxHashMap::default(),
             },
+            routes: SharedRoutes::default(),
             fed: Vec::new(),
             replies: Vec::new(),
             timers: BinaryHeap::new(),
@@ -90,7 +97,7 @@ impl BinaryClients {
             self.flush(client, Duration::ZERO);
         }
         for &client in clients {
-            let key = *self.links.by_client[client].get(node).ok_or(io::ErrorKind::ConnectionReset)?;
+            let key = self.links.key(client, node).ok_or(io::ErrorKind::ConnectionReset)?;
             self.links.sockets.await_ready(key, |it| {
                 let frame = wire::decode::<Vec<Response>>(&mut &it.unread[..], MAX_FRAME_BYTES);
                 Ok(frame.map_err(io::Error::other)?.is_some())
@@ -103,11 +110,12 @@ impl BinaryClients {
     /// Feeds a session with what has arrived on one of its connections.
     fn hear(&mut self, now: Duration, key: usize, mut is_broken: bool) {
         let connection = &mut self.links.sockets[key];
-        let ((client, node), mut rest) = (&connection.purpose, &connection.unread[..]);
+        let (Link { client, node, owed_since }, mut rest) = (&mut connection.purpose, &connection.unread[..]);
+        owed_since.take_if(|_| !rest.is_empty());
         let session = &mut self.sessions[*client];
         self.fed.push(*client);
         while let Some(frame) = wire::decode::<Vec<Response>>(&mut rest, MAX_FRAME_BYTES).transpose() {
-            let Ok(responses) = frame else {
+            let Ok(responses) = frame.map(|responses| self.routes.share(responses)) else {
                 is_broken = true;
                 break;
             };
@@ -131,7 +139,7 @@ impl BinaryClients {
         loop {
             let mut frames = session.frames(now);
             frames.retain(|(node, requests)| {
-                requests.chunks(FRAME_REQUESTS).any(|frame| self.links.send(client, node, frame).is_err())
+                requests.chunks(FRAME_REQUESTS).any(|frame| self.links.send(now, client, node, frame, session).is_err())
             });
             let broken: Vec<_> = frames.into_iter().map(|(node, _)| node).collect();
             if broken.is_empty() {
@@ -198,50 +206,92 @@ impl Clients for BinaryClients {
     }
 }
 
+/// The route that was last heard for each group. Clients that are told the very same one share its memory, so that it
+/// stays in the core's cache, as a real client's does.
+#[derive(Default)]
+struct SharedRoutes(FxHashMap<GroupId, Arc<Route>>);
+
+impl SharedRoutes {
+    fn share(&mut self, mut responses: Vec<Response>) -> Vec<Response> {
+        let routes = responses.iter_mut().flat_map(|response| match &mut response.answer {
+            Answer::Redirect(route) => std::slice::from_mut(route),
+            Answer::Routes(routes) => routes,
+            _ => &mut [],
+        });
+        for route in routes {
+            match self.0.get(&route.marker.group) {
+                Some(known) if known == route => *route = known.clone(),
+                _ => _ = self.0.insert(route.marker.group, route.clone()),
+            }
+        }
+        responses
+    }
+}
+
 /// Each client's own connection to each node.
 struct ClientSockets {
     hello: Hello,
-    sockets: Sockets<(usize, Addr)>,
-    by_client: Vec<FxHashMap<Addr, usize>>,
+    sockets: Sockets<Link>,
+    /// By node, and then by client.
+    keys: FxHashMap<Addr, FxHashMap<usize, usize>>,
+}
+
+struct Link {
+    client: usize,
+    node: Addr,
+    /// Since when it has been sent requests, and has said nothing.
+    owed_since: Option<Duration>,
 }
 
 impl ClientSockets {
+    fn key(&self, client: usize, node: &Addr) -> Option<usize> {
+        self.keys.get(node)?.get(&client).copied()
+    }
+
     /// Connects these clients to `node`, with the handshakes of TLS.
     fn warm_up(&mut self, clients: &[usize], node: &Addr) -> io::Result<()> {
-        for &client in clients {
-            let key = self.sockets.connect_now(node, (client, node.clone()))?;
-            self.by_client[client].insert(node.clone(), key);
-            self.sockets[key].send(|bytes| wire::encode(&self.hello, bytes))?;
-        }
-        let mut keys = clients.iter().map(|&client| self.by_client[client][node]);
-        keys.try_for_each(|key| self.sockets.await_ready(key, |it| Ok(!it.is_handshaking())))
+        let keys = clients.iter().map(|&client| self.open(client, node, Sockets::connect_now));
+        let keys: Vec<_> = keys.collect::<io::Result<_>>()?;
+        keys.into_iter().try_for_each(|key| self.sockets.await_ready(key, |it| Ok(!it.is_handshaking())))
+    }
+
+    fn open(
+        &mut self,
+        client: usize,
+        node: &Addr,
+        connect: fn(&mut Sockets<Link>, usize, &Addr, Link) -> io::Result<usize>,
+    ) -> io::Result<usize> {
+        let key = connect(&mut self.sockets, client, node, Link { client, node: node.clone(), owed_since: None })?;
+        self.keys.entry(node.clone()).or_default().insert(client, key);
+        self.sockets[key].send(|bytes| wire::encode(&self.hello, bytes)).inspect_err(|_| _ = self.close(key))?;
+        Ok(key)
     }
 
     /// An error means that the connection is broken.
-    fn send(&mut self, client: usize, node: &Addr, requests: &[Request]) -> io::Result<()> {
-        let (key, is_new) = match self.by_client[client].get(node) {
-            Some(key) => (*key, false),
-            None => {
-                let key = self.sockets.connect(node, (client, node.clone()))?;
-                self.by_client[client].insert(node.clone(), key);
-                (key, true)
-            }
+    fn send(
+        &mut self,
+        now: Duration,
+        client: usize,
+        node: &Addr,
+        requests: &[Request],
+        session: &Session<Option<Ticket>>,
+    ) -> io::Result<()> {
+        let key = self.key(client, node).map_or_else(|| self.open(client, node, Sockets::connect), Ok)?;
+        let connection = &mut self.sockets[key];
+        let silence = now.saturating_sub(*connection.purpose.owed_since.get_or_insert(now));
+        let sent = if silence > STALL_TIMEOUT && silence > STALL_TIMEOUT + 2 * session.feared_lag(now) {
+            Err(io::ErrorKind::TimedOut.into())
+        } else if connection.unsent_bytes() < MAX_UNSENT_BYTES {
+            connection.send(|bytes| wire::encode(requests, bytes))
+        } else {
+            Ok(())
         };
-        let has_room = self.sockets[key].unsent_bytes() < UNSENT_BYTES;
-        let sent = self.sockets[key].send(|bytes| {
-            if is_new {
-                wire::encode(&self.hello, bytes);
-            }
-            if has_room {
-                wire::encode(requests, bytes);
-            }
-        });
         sent.inspect_err(|_| _ = self.close(key))
     }
 
     fn close(&mut self, key: usize) -> Addr {
-        let (client, node) = self.sockets.close(key);
-        self.by_client[client].remove(&node);
+        let Link { client, node, .. } = self.sockets.close(key);
+        self.keys.get_mut(&node).map(|keys| keys.remove(&client));
         node
     }
 }

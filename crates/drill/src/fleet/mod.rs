@@ -3,6 +3,7 @@
 
 mod binary;
 mod clients;
+mod handshakes;
 mod http;
 mod packed;
 mod recorder;
@@ -47,12 +48,15 @@ const OPS_PER_PROCESS: f64 = 10_000.0;
 /// Files that a process needs besides its connections.
 const SPARE_FILES: u64 = 64;
 
-#[derive(Serialize, Deserialize)]
-struct Orders {
-    source: Source,
-    part: Part,
-    nodes: Vec<Addr>,
-    credentials: Credentials,
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Orders {
+    pub source: Source,
+    pub part: Part,
+    /// The ports of the source's protocol.
+    pub nodes: Vec<Addr>,
+    pub credentials: Credentials,
+    /// No node runs on the clients' cores.
+    pub has_own_cores: bool,
 }
 
 /// Dropping it kills the processes.
@@ -69,14 +73,9 @@ struct Heard {
 }
 
 impl Fleet {
-    /// Returns once every client of `part` is connected. `nodes` are the ports of the source's protocol.
-    pub fn muster(
-        program: &Path,
-        source: &Source,
-        part: Part,
-        nodes: &[Addr],
-        credentials: &Credentials,
-    ) -> Result<Fleet> {
+    /// Returns once every client of the part is connected.
+    pub fn muster(program: &Path, orders: Orders) -> Result<Fleet> {
+        let Orders { ref source, part, ref nodes, .. } = orders;
         let mut fleet = Fleet { processes: Vec::new(), readers: Vec::new(), heard: Arc::default() };
         let mut readiness = Vec::new();
         let scenario = source.read()?;
@@ -87,9 +86,7 @@ impl Fleet {
             command.arg(WORKER_COMMAND).stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0);
             let mut process = command.spawn().with_context(|| format!("cannot run {}", program.display()))?;
             let (output, heard) = (process.stdout.take().expect("it is piped"), fleet.heard.clone());
-            let orders =
-                Orders { source: source.clone(), part, nodes: nodes.to_vec(), credentials: credentials.clone() };
-            let told = tell(&mut process, &orders);
+            let told = tell(&mut process, &Orders { part, ..orders.clone() });
             fleet.processes.push(process);
             told?;
 

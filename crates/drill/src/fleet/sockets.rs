@@ -5,6 +5,7 @@ use std::{
     net::{SocketAddr, ToSocketAddrs},
     ops::{Index, IndexMut},
     os::fd::{AsRawFd, OwnedFd},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -18,6 +19,8 @@ use rustix::{
 use slab::Slab;
 use wire::Addr;
 
+use super::handshakes::{Handshake, Handshakes};
+
 const TIMER: Token = Token(usize::MAX);
 
 /// Before the load, connections are opened this many at a time, so that a node's queue of new ones never overflows.
@@ -26,7 +29,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Each connection goes by a key, and has a `T` that says what it is for.
 pub struct Sockets<T> {
-    credentials: Credentials,
+    /// None without TLS.
+    handshakes: Option<Handshakes>,
     poll: Poll,
     /// `Poll` rounds a timeout up to a millisecond, which would show in every wait.
     timer: OwnedFd,
@@ -41,30 +45,49 @@ pub struct Connection<T> {
     /// What has arrived, in the clear.
     pub unread: Vec<u8>,
     unsent: Vec<u8>,
-    stream: TcpStream,
+    socket: Socket,
     tls: Option<Tls>,
 }
 
+enum Socket {
+    Here(Arc<TcpStream>),
+    /// Until it comes back, what is unsent stays in the clear.
+    Away(Handshake),
+}
+
+impl Socket {
+    fn stream(&self) -> io::Result<&TcpStream> {
+        if let Socket::Here(stream) = self { Ok(stream) } else { Err(ErrorKind::WouldBlock.into()) }
+    }
+}
+
 impl<T> Sockets<T> {
-    pub fn new(credentials: Credentials) -> io::Result<Sockets<T>> {
+    pub fn new(credentials: &Credentials, has_own_cores: bool) -> io::Result<Sockets<T>> {
         let poll = Poll::new()?;
         let timer = rustix::time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         poll.registry().register(&mut SourceFd(&timer.as_raw_fd()), TIMER, Interest::READABLE)?;
         let (connections, resolved, scratch) = (Slab::new(), FxHashMap::default(), vec![0; 64 << 10]);
-        Ok(Sockets { credentials, poll, timer, connections, resolved, scratch })
+        let handshakes =
+            credentials.tls().map(|config| Handshakes::new(config.clone(), poll.registry(), has_own_cores));
+        Ok(Sockets { handshakes: handshakes.transpose()?, poll, timer, connections, resolved, scratch })
     }
 
     /// Starts to connect. What is sent meanwhile waits.
-    pub fn connect(&mut self, node: &Addr, purpose: T) -> io::Result<usize> {
-        let stream = TcpStream::connect(self.resolve(node)?)?;
-        self.adopt(stream, purpose)
+    pub fn connect(&mut self, client: usize, node: &Addr, purpose: T) -> io::Result<usize> {
+        let stream = tuned(TcpStream::connect(self.resolve(node)?)?)?;
+        let socket = match &mut self.handshakes {
+            Some(handshakes) => Socket::Away(handshakes.start(client, stream, Token(self.connections.vacant_key()))?),
+            None => Socket::Here(stream.into()),
+        };
+        self.adopt(socket, None, purpose)
     }
 
     /// Blocks until TCP has connected.
-    pub fn connect_now(&mut self, node: &Addr, purpose: T) -> io::Result<usize> {
+    pub fn connect_now(&mut self, client: usize, node: &Addr, purpose: T) -> io::Result<usize> {
         let stream = std::net::TcpStream::connect_timeout(&self.resolve(node)?, CONNECT_TIMEOUT)?;
         stream.set_nonblocking(true)?;
-        self.adopt(TcpStream::from_std(stream), purpose)
+        let tls = self.handshakes.as_mut().map(|it| Tls::client(it.config(client))).transpose()?;
+        self.adopt(Socket::Here(tuned(TcpStream::from_std(stream))?.into()), tls, purpose)
     }
 
     /// Blocks, and serves only this connection, until `is_ready`.
@@ -77,7 +100,7 @@ impl<T> Sockets<T> {
         while !is_ready(connection)? {
             let left = deadline.checked_duration_since(Instant::now()).ok_or(ErrorKind::TimedOut)?;
             let left = left.try_into().map_err(io::Error::other)?;
-            rustix::event::poll(&mut [PollFd::new(&connection.stream, PollFlags::IN)], Some(&left))?;
+            rustix::event::poll(&mut [PollFd::new(connection.socket.stream()?, PollFlags::IN)], Some(&left))?;
             connection.read(&mut self.scratch, false).and_then(|()| connection.flush())?;
         }
         Ok(())
@@ -101,7 +124,15 @@ impl<T> Sockets<T> {
         let Token(key) = event.token();
         let connection = self.connections.get_mut(key)?;
         let is_closing = event.is_read_closed() || event.is_error();
-        Some((key, connection.read(&mut self.scratch, is_closing).and_then(|()| connection.flush()).is_err()))
+        let mut opened = Ok(());
+        if let Socket::Away(handshake) = &mut connection.socket {
+            // If it is still away, the event was for an earlier connection with this key.
+            let (stream, tls) = handshake.try_recv().ok()?;
+            connection.socket = Socket::Here(stream);
+            opened = tls.and_then(|tls| connection.tls.insert(tls).seal(&mut connection.unsent, 0));
+        }
+        let read = opened.and_then(|()| connection.read(&mut self.scratch, is_closing));
+        Some((key, read.and_then(|()| connection.flush()).is_err()))
     }
 
     pub fn get(&self, key: usize) -> Option<&Connection<T>> {
@@ -121,16 +152,21 @@ impl<T> Sockets<T> {
         Ok(address)
     }
 
-    fn adopt(&mut self, mut stream: TcpStream, purpose: T) -> io::Result<usize> {
-        stream.set_nodelay(true)?;
-        server::send_unpaced((&stream).into());
-        // A hundred thousand sockets left in TIME_WAIT would use up the ports that the next drill needs.
-        rustix::net::sockopt::set_socket_linger(&stream, Some(Duration::ZERO))?;
-        let key = self.connections.vacant_key();
-        self.poll.registry().register(&mut stream, Token(key), Interest::READABLE | Interest::WRITABLE)?;
-        let tls = self.credentials.tls().map(Tls::client).transpose()?;
-        Ok(self.connections.insert(Connection { purpose, unread: Vec::new(), unsent: Vec::new(), stream, tls }))
+    fn adopt(&mut self, socket: Socket, tls: Option<Tls>, purpose: T) -> io::Result<usize> {
+        if let Socket::Here(stream) = &socket {
+            let (source, token) = (&mut SourceFd(&stream.as_raw_fd()), Token(self.connections.vacant_key()));
+            self.poll.registry().register(source, token, Interest::READABLE | Interest::WRITABLE)?;
+        }
+        Ok(self.connections.insert(Connection { purpose, unread: Vec::new(), unsent: Vec::new(), socket, tls }))
     }
+}
+
+fn tuned(stream: TcpStream) -> io::Result<TcpStream> {
+    stream.set_nodelay(true)?;
+    server::send_unpaced((&stream).into());
+    // A hundred thousand sockets left in TIME_WAIT would use up the ports that the next drill needs.
+    rustix::net::sockopt::set_socket_linger(&stream, Some(Duration::ZERO))?;
+    Ok(stream)
 }
 
 impl<T> Index<usize> for Sockets<T> {
@@ -149,7 +185,7 @@ impl<T> IndexMut<usize> for Sockets<T> {
 
 impl<T> Connection<T> {
     pub fn is_handshaking(&self) -> bool {
-        self.tls.as_ref().is_some_and(Tls::is_handshaking)
+        self.socket.stream().is_err() || self.tls.as_ref().is_some_and(Tls::is_handshaking)
     }
 
     pub fn unsent_bytes(&self) -> usize {
@@ -168,7 +204,7 @@ impl<T> Connection<T> {
 
     fn flush(&mut self) -> io::Result<()> {
         while !self.unsent.is_empty() {
-            match self.stream.write(&self.unsent) {
+            match self.socket.stream().and_then(|mut stream| stream.write(&self.unsent)) {
                 Ok(bytes) => drop(self.unsent.drain(..bytes)),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 Err(error) => return Err(error),
@@ -179,7 +215,7 @@ impl<T> Connection<T> {
 
     fn read(&mut self, scratch: &mut [u8], is_closing: bool) -> io::Result<()> {
         loop {
-            let bytes = match self.stream.read(scratch) {
+            let bytes = match self.socket.stream().and_then(|mut stream| stream.read(scratch)) {
                 Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
                 Ok(bytes) => bytes,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),

@@ -38,14 +38,14 @@ const TURN_INTERVAL: Duration = Duration::from_micros(200);
 /// Takes `Orders` and then a `Clock` from standard input, and writes batches to standard output, each after its
 /// waits. The first is empty, and says that it is ready for the clock.
 pub fn work() -> Result<()> {
-    let Orders { source, part, nodes, credentials } = read_line()?;
-    let scenario = source.read()?;
+    let orders: Orders = read_line()?;
+    let (scenario, part) = (orders.source.read()?, orders.part);
     let schedule = Schedule::new(&scenario, part)?;
     let starts_per_turn = if scenario.clients.gather { GATHERED_STARTS_PER_TURN } else { STARTS_PER_TURN };
-    if source.http {
-        play(HttpClients::connect(&scenario, part, &nodes, credentials)?, schedule, part, starts_per_turn)
+    if orders.source.http {
+        play(HttpClients::connect(&scenario, &orders)?, schedule, part, starts_per_turn)
     } else {
-        play(BinaryClients::connect(&scenario, part, &nodes, credentials)?, schedule, part, starts_per_turn)
+        play(BinaryClients::connect(&scenario, &orders)?, schedule, part, starts_per_turn)
     }
 }
 

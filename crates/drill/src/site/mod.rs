@@ -123,6 +123,10 @@ impl Site {
         self.nodes[node].lock().expect("a thread panicked while it held this lock")
     }
 
+    pub fn leaves_cores_to_clients(&self) -> bool {
+        self.node_cores.is_some()
+    }
+
     pub fn start_node(&self, node: &mut Process) -> Result<()> {
         on_cores(self.node_cores, || node.start())
     }

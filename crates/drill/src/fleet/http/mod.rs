@@ -20,7 +20,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use client::{Ask, Credentials, Reply, Wait};
+use client::{Ask, Reply, Wait};
 use ledger::AccountId;
 use mio::{Events, event::Event};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -35,13 +35,13 @@ use self::{
     responses::{Answer, Response},
 };
 use super::{
+    Orders,
     clients::Clients,
     recorder::Ticket,
     sockets::{Connection, OPENED_AT_ONCE, Sockets},
 };
 use crate::{
     CALM,
-    load::Part,
     operator::turned_away,
     scenario::{Connect, Scenario},
 };
@@ -144,15 +144,15 @@ impl Pool {
 }
 
 impl HttpClients {
-    /// `nodes` are the HTTP ports.
-    pub fn connect(scenario: &Scenario, part: Part, nodes: &[Addr], credentials: Credentials) -> Result<HttpClients> {
+    pub fn connect(scenario: &Scenario, orders: &Orders) -> Result<HttpClients> {
+        let Orders { part, nodes, credentials, has_own_cores, .. } = orders;
         let pool = |client: u32| Pool { next_node: client as usize % nodes.len(), ..Pool::default() };
         let mut clients = HttpClients {
             deadline: scenario.end() + CALM,
             gathers: scenario.clients.gather,
             writer: Writer::new(credentials.secret().clone()),
             nodes: nodes.to_vec(),
-            sockets: Sockets::new(credentials)?,
+            sockets: Sockets::new(credentials, *has_own_cores)?,
             pools: part.clients(scenario.clients.count).map(pool).collect(),
             calls: Slab::new(),
             timers: BinaryHeap::new(),
@@ -178,7 +178,7 @@ impl HttpClients {
         for &client in owners {
             let purpose = self.next_purpose(client, None);
             let (node, addr) = (purpose.node, &self.nodes[purpose.node]);
-            let key = self.sockets.connect_now(addr, purpose).with_context(|| turned_away(addr))?;
+            let key = self.sockets.connect_now(client, addr, purpose).with_context(|| turned_away(addr))?;
             self.sockets[key]
                 .send(|bytes| self.writer.single(&read, addr, bytes))
                 .with_context(|| turned_away(addr))?;
@@ -242,7 +242,10 @@ impl HttpClients {
         let place = elsewhere.or((*open == connections(self.gathers)).then_some(0));
         place.and_then(|place| idle.remove(place)).or_else(|| {
             let purpose = self.next_purpose(client, to_avoid);
-            self.sockets.connect(&self.nodes[purpose.node], purpose).ok().inspect(|_| self.pools[client].open += 1)
+            self.sockets
+                .connect(client, &self.nodes[purpose.node], purpose)
+                .ok()
+                .inspect(|_| self.pools[client].open += 1)
         })
     }
 
