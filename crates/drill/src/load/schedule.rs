@@ -111,8 +111,10 @@ pub struct Schedule {
     retry_window: Duration,
     date: Timestamp,
     feeds: Vec<Feed>,
-    /// Each flow's next arrival, and this part's later steps and resends.
-    due: BinaryHeap<Reverse<Due>>,
+    /// Each flow's next arrival. They are kept apart, since nearly every operation passes through here.
+    arrivals: BinaryHeap<Reverse<Due>>,
+    /// This part's later steps and resends.
+    later: BinaryHeap<Reverse<Due>>,
 }
 
 /// One flow, as it is drawn.
@@ -153,7 +155,8 @@ impl Schedule {
         };
         let feeds = scenario.flows.iter().enumerate().map(feed).collect::<Result<_, _>>()?;
         let (clients, retry_window, date) = (scenario.clients.clone(), scenario.retry_window(), Timestamp::default());
-        let mut schedule = Schedule { book, clients, part, end, retry_window, date, feeds, due: BinaryHeap::new() };
+        let (arrivals, later) = Default::default();
+        let mut schedule = Schedule { book, clients, part, end, retry_window, date, feeds, arrivals, later };
         (0..scenario.flows.len()).for_each(|flow| schedule.advance(flow));
         Ok(schedule)
     }
@@ -175,7 +178,7 @@ impl Schedule {
                 Due { at, client, flow, began: at, first_at: at, seed: random.random(), step: 0, resend: false };
             let mut note = |due: Due| {
                 if due.at < self.end && self.part.has(due.client) {
-                    self.due.push(Reverse(due));
+                    self.later.push(Reverse(due));
                 }
             };
             for step in 0..=after.map_or(0, |_| RIVALS) {
@@ -192,7 +195,7 @@ impl Schedule {
                 }
             }
             if self.part.has(client) {
-                return self.due.push(Reverse(arrival));
+                return self.arrivals.push(Reverse(arrival));
             }
         }
     }
@@ -220,8 +223,9 @@ impl Iterator for Schedule {
     type Item = Planned;
 
     fn next(&mut self) -> Option<Planned> {
-        let Reverse(due) = self.due.pop()?;
-        if !due.resend && due.step == 0 {
+        let is_arrival = self.arrivals.peek() > self.later.peek();
+        let Reverse(due) = if is_arrival { self.arrivals.pop() } else { self.later.pop() }?;
+        if is_arrival {
             self.advance(due.flow);
         }
         Some(Planned { at: due.at, client: due.client, task: self.task(due) })
