@@ -4,9 +4,9 @@
 //! and synced before the head names it, and is reused only after the head has stopped naming it. So a segment that
 //! is missing has been lost, and a file that the head does not name can be deleted.
 //!
-//! A segment is filled before it is used, so that syncing a write changes none of the file system's own records. It gets fresh
-//! [`filler`] for each use, so whatever else lies beyond the log's end, zeros included, is a broken record. At least a
-//! block of filler follows the log's end, even in a file that has had to grow, so a file without one was cut short.
+//! **At least a block of [`filler`] follows the log's end**, so whatever else lies there, zeros included, is a broken record, and a
+//! file without that block was cut short. A new segment is all filler, so that syncing a write changes none of the file system's
+//! own records. One that is used again keeps its old bytes, and each write brings its own block of filler.
 
 use std::io;
 
@@ -25,7 +25,7 @@ pub const BACKGROUND_SYNC_BYTES: u64 = 1 << 20;
 /// this bit as one that was cut short, and so keeps every record.
 const HAS_FILLER: u64 = 1 << 63;
 
-/// Segments start small and double as they fill, so that an idle node takes little space.
+/// Segments start small, and double only while many are filled between two checkpoints. So a quiet node takes little space.
 #[derive(Clone, Copy, Debug)]
 pub struct Sizes {
     pub first_segment_bytes: u64,
@@ -133,9 +133,8 @@ impl<F: Folder> Segment<F> {
 
     /// Whether the file's `bytes` show that nothing was written after `end`, where the last whole record ends, or else the label.
     pub fn ends_at(&self, bytes: &[u8], end: usize) -> bool {
-        let length = bytes.len() as u64;
-        self.filled.is_some_and(|filled| length >= filled.max(Self::min_length(end)))
-            && bytes[end..] == filler::of(self.salt, end as u64..length)
+        let clean_end = self.filled.map(|filled| filled.max(Self::min_length(end)));
+        clean_end.is_some_and(|to| bytes.get(end..to as usize) == Some(&filler::of(self.salt, end as u64..to)))
     }
 
     /// Turns the file's `bytes` into those of a segment that ends cleanly at `end`.
@@ -185,10 +184,13 @@ impl<F: Folder> Segments<F> {
             }
             None => self.folder.create(&name)?,
         };
-        let size = size.max(file.size()?);
-        let segment = Segment::<F> { number, file, salt: self.rng.random(), size, filled: Some(size) };
-        for offset in (0..size).step_by(BACKGROUND_SYNC_BYTES as usize) {
-            segment.file.write(offset, &filler::of(segment.salt, offset..size.min(offset + BACKGROUND_SYNC_BYTES)))?;
+        let old_size = file.size()?;
+        let size = size.max(old_size);
+        let filled = if old_size == size { Segment::<F>::min_length(LABEL_BYTES) } else { size };
+        let segment = Segment::<F> { number, file, salt: self.rng.random(), size, filled: Some(filled) };
+        for offset in (0..filled).step_by(BACKGROUND_SYNC_BYTES as usize) {
+            let end = filled.min(offset + BACKGROUND_SYNC_BYTES);
+            segment.file.write(offset, &filler::of(segment.salt, offset..end))?;
             segment.file.sync()?;
         }
         segment.file.write(0, &segment.label(self.head.disk))?;

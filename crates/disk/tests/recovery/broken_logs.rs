@@ -278,3 +278,11 @@ fn an_upgrade_of_a_disk_that_is_vouched_for_breaks_nothing_even_if_its_first_sta
         }
     }
 }
+
+/// Filling it again would double what a busy log writes.
+#[test]
+fn a_segment_that_is_used_again_keeps_its_old_bytes_until_the_log_reaches_them() {
+    let machine = after(69);
+    let spare = machine.read(&segments(&machine).pop().unwrap());
+    assert!(records(&spare).is_empty() && spare[48..].contains(&0), "the spare is all filler");
+}
