@@ -179,6 +179,11 @@ impl HealthMonitor {
         self.links.entry(from.clone()).or_default().incoming = Some((now, counts));
     }
 
+    /// Whether a link is lossy, so that each tick has probes to send.
+    pub fn is_probing(&self) -> bool {
+        self.probing_since.is_some()
+    }
+
     /// The probes to send in this tick, each with this node's count for that link. There are none unless a link is lossy.
     pub fn probes(&self, view: &View) -> Vec<(Addr, PacketCounts)> {
         let Some(since) = self.probing_since else { return Vec::new() };

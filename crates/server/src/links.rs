@@ -39,6 +39,9 @@ const READ_BYTES: usize = 1 << 20;
 /// The pause after a failure. A node that comes back must hear its leader before its own election timer runs out.
 const BACKOFF: Duration = Duration::from_millis(50);
 
+/// The time between two sweeps of the links while any is being opened, and otherwise.
+const SWEEP_INTERVAL: [Duration; 2] = [Duration::from_millis(25), Duration::from_secs(1)];
+
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Each look-up of a name has a thread, because one that hangs must not hold up the others.
@@ -62,7 +65,9 @@ pub struct PeerLinks {
     broken: Vec<Addr>,
     buffer: Vec<u8>,
     lookups: usize,
-    next_sweep: Instant,
+    last_sweep: Instant,
+    /// Whether a link may be waiting for a connection.
+    is_opening: bool,
 }
 
 struct PeerLink {
@@ -85,7 +90,7 @@ enum State {
 impl PeerLinks {
     pub fn new(own: Addr, membership: Membership, to_loop: InboxSender, registry: Registry) -> io::Result<PeerLinks> {
         let (links, connections, ready, fed) = Default::default();
-        let (max_links, buffer, next_sweep) = (crate::net::fd_budget::max_links(), vec![0; READ_BYTES], Instant::now());
+        let (max_links, buffer, last_sweep) = (crate::net::fd_budget::max_links(), vec![0; READ_BYTES], Instant::now());
         Ok(PeerLinks {
             own,
             membership,
@@ -100,7 +105,8 @@ impl PeerLinks {
             broken: Vec::new(),
             buffer,
             lookups: 0,
-            next_sweep,
+            last_sweep,
+            is_opening: false,
         })
     }
 
@@ -111,6 +117,7 @@ impl PeerLinks {
             if link.waiting.len() < MAX_UNSENT_BYTES {
                 wire::encode_packet(&packet, &mut link.waiting);
             }
+            self.is_opening = true;
             return self.reach(now, to);
         };
         let connection = &mut self.connections[slot];
@@ -123,9 +130,13 @@ impl PeerLinks {
         }
     }
 
+    /// When [`PeerLinks::flush`] must be called again, to retry a link. None if every link in use is open.
+    pub fn next_sweep(&self) -> Option<Instant> {
+        self.is_opening.then(|| self.last_sweep + SWEEP_INTERVAL[0])
+    }
+
     pub fn flush(&mut self, now: Instant) {
-        if now >= self.next_sweep {
-            self.next_sweep = now + BACKOFF / 2;
+        if now >= self.next_sweep().unwrap_or(self.last_sweep + SWEEP_INTERVAL[1]) {
             self.sweep(now);
         }
         // The last is sent first. Commits wait for Raft's packets, so the overlay's go after those.
@@ -272,6 +283,7 @@ impl PeerLinks {
                 .expect("there is no dialled connection to close");
             self.close(now, idlest, &ErrorKind::TimedOut.into());
         }
+        self.is_opening = true;
         let tls = self.membership.links.as_ref().map(Tls::client).transpose();
         let slot =
             tls.and_then(|tls| PeerConnection::dial(now, addr.clone(), target, tls)).and_then(|mut connection| {
@@ -354,7 +366,10 @@ impl PeerLinks {
         }
         self.links.retain(|_, link| matches!(link.state, State::Through(_)) || now < link.last_used + IDLE_TIMEOUT);
         let waiting = self.links.iter().filter(|(_, link)| !link.waiting.is_empty());
-        Vec::from_iter(waiting.map(|(addr, _)| addr.clone())).iter().for_each(|addr| self.reach(now, addr));
+        let waiting = Vec::from_iter(waiting.map(|(addr, _)| addr.clone()));
+        self.last_sweep = now;
+        self.is_opening = !waiting.is_empty() || self.connections.iter().any(|(_, it)| it.is_opening());
+        waiting.iter().for_each(|addr| self.reach(now, addr));
     }
 }
 

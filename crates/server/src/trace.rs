@@ -1,7 +1,7 @@
 //! A flight recorder for one thread, which says in the log why the thread was slow.
 //!
 //! A thread tells its trace when it wakes and when each phase of a pass ends. Passes are added up into frames of a few
-//! milliseconds, and the last second of frames is kept in a ring. The kernel is asked once a frame how long the thread
+//! milliseconds of work, and the latest frames are kept in a ring. The kernel is asked once a frame how long the thread
 //! ran, how long it waited for a core and how many pages it faulted in. That costs about a thousandth of a core.
 
 use std::{
@@ -14,7 +14,8 @@ use std::{
 use rustix::time::{ClockId, clock_gettime};
 use tracing::Level;
 
-const FRAME: Duration = Duration::from_millis(5);
+/// A frame ends once it holds this much work, or a delay that may be reported.
+const FRAME_WORK: Duration = Duration::from_millis(4);
 const FRAMES_KEPT: usize = 200;
 /// A delay that a payer would notice. At the `debug` level, delays of a third of this are reported too.
 const SLOW: Duration = Duration::from_millis(25);
@@ -30,6 +31,8 @@ pub struct Trace {
     frame_began: Instant,
     pass_began: Instant,
     phase_began: Instant,
+    /// The length of the open frame's passes.
+    worked: Duration,
     /// The longest delay in the open frame, and what was delayed.
     worst: (Duration, &'static str),
     last_report: (Instant, Duration),
@@ -67,6 +70,7 @@ impl Trace {
             frame_began: now,
             pass_began: now,
             phase_began: now,
+            worked: Duration::ZERO,
             worst: Default::default(),
             last_report: (now, Duration::ZERO),
         }
@@ -108,9 +112,11 @@ impl Trace {
         let now = self.phase_began;
         self.open.passes += 1;
         self.delayed("a pass", now - self.pass_began);
-        if now - self.frame_began < FRAME {
+        self.worked += now - self.pass_began;
+        if self.worked < FRAME_WORK && self.worst.0 <= SLOW / 3 {
             return;
         }
+        self.worked = Duration::ZERO;
         self.open.length = now - std::mem::replace(&mut self.frame_began, now);
         self.open.usage = self.kernel.usage();
         self.delayed("getting a core", self.open.usage.runnable);
@@ -157,7 +163,7 @@ impl Trace {
 
 impl Frame {
     fn charge(&mut self, phase: &'static str, spent: Duration) {
-        match self.phases.iter_mut().find(|(known, _)| *known == phase) {
+        match self.phases.iter_mut().find(|(known, _)| std::ptr::eq(*known, phase) || *known == phase) {
             Some((_, sum)) => *sum += spent,
             None => self.phases.push((phase, spent)),
         }

@@ -38,6 +38,13 @@ impl Detector {
         }
     }
 
+    pub fn count_tick(&mut self) {
+        self.longest_gap -= self.longest_gap / GAP_DECAY_TICKS;
+        if let Some((ticks, _)) = &mut self.countdown {
+            *ticks = ticks.saturating_sub(1);
+        }
+    }
+
     fn timeout_ticks(&self, env: &Env) -> usize {
         let gap = self.longest_gap.div_duration_f32(env.config.limits.tick);
         ((gap * GAP_MULTIPLE as f32) as usize).clamp(MIN_SILENCE_TICKS, STICKINESS_TICKS)
@@ -89,14 +96,16 @@ impl Consensus {
     /// Returns whether this replica began a campaign.
     pub(super) fn tick_detector(&mut self, is_slow: bool, env: &Env) -> bool {
         self.detector.is_slow = is_slow;
-        self.detector.longest_gap -= self.detector.longest_gap / GAP_DECAY_TICKS;
-        if let Some((ticks, _)) = &mut self.detector.countdown {
-            *ticks = ticks.saturating_sub(1);
-        }
-        if self.raw.raft.election_elapsed >= self.detector.timeout_ticks(env) {
+        self.detector.count_tick();
+        if self.ticks_of_trust(env) == 0 {
             self.give_up_on_leader(env);
         }
         self.campaign_if_due(env)
+    }
+
+    /// The ticks of silence after which this follower will give up on its leader.
+    pub(super) fn ticks_of_trust(&self, env: &Env) -> usize {
+        self.detector.timeout_ticks(env).saturating_sub(self.raw.raft.election_elapsed)
     }
 
     /// The followers take turns in the roster's order, so that they do not split the vote. Slow nodes go last.

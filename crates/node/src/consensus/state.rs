@@ -27,6 +27,8 @@ pub(crate) enum Flaw {
 pub(super) struct Timing {
     pub election_ticks: usize,
     pub last_term_with_leader: u64,
+    /// The ticks since this leader last wrote to every member.
+    pub silent_ticks: usize,
 }
 
 pub(super) struct Detector {

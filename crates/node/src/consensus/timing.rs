@@ -1,8 +1,8 @@
-//! Election timeouts, and the check by which a leader without a majority steps down. Only how soon a group recovers
-//! depends on these, never its safety.
+//! Heartbeats, election timeouts, and the check by which a leader without a majority steps down. Only how soon a group
+//! recovers depends on these, never its safety.
 
 use raft::{
-    StateRole,
+    ProgressState, StateRole,
     eraftpb::{Message, MessageType},
 };
 use rand::Rng;
@@ -12,13 +12,13 @@ use super::{
     Consensus,
     state::Timing,
     tail::Raft,
-    timeouts::{CHECK_QUORUM_TICKS, ELECTION_TICKS, MAX_BACKOFF, STAGGER_TICKS, STICKINESS_TICKS},
+    timeouts::{CHECK_QUORUM_TICKS, ELECTION_TICKS, HEARTBEAT_TICKS, MAX_BACKOFF, STAGGER_TICKS, STICKINESS_TICKS},
 };
 use crate::env::Env;
 
 impl Timing {
     pub fn new(term: u64) -> Timing {
-        Timing { election_ticks: ELECTION_TICKS.start, last_term_with_leader: term }
+        Timing { election_ticks: ELECTION_TICKS.start, last_term_with_leader: term, silent_ticks: 0 }
     }
 
     /// Overrides the timeout that Raft draws from the thread's generator, which no seed could replay.
@@ -54,7 +54,73 @@ impl Consensus {
             raft.become_follower(raft.term, raft::INVALID_ID);
         }
         self.timing.set_election_timeout(raft, is_slow, env);
-        (self.raw.tick() | self.tick_detector(is_slow, env)) && self.role() == Role::Candidate
+        let has_timed_out = !self.leads() && self.raw.tick();
+        if self.leads() {
+            self.tick_leader();
+        }
+        (has_timed_out | self.tick_detector(is_slow, env)) && self.role() == Role::Candidate
+    }
+
+    /// Stands in for Raft's own tick, which sends heartbeats even between appends.
+    fn tick_leader(&mut self) {
+        let raft = &mut self.raw.raft;
+        raft.election_elapsed += 1;
+        if raft.election_elapsed >= STICKINESS_TICKS {
+            raft.election_elapsed = 0;
+            raft.abort_leader_transfer();
+        }
+        let is_due = self.is_due_heartbeat();
+        self.timing.silent_ticks += 1;
+        if is_due {
+            self.send_heartbeat();
+        }
+    }
+
+    /// Whether this replica leads, and will send a heartbeat at its next tick.
+    pub fn is_due_heartbeat(&self) -> bool {
+        self.leads() && self.timing.silent_ticks + 1 >= HEARTBEAT_TICKS
+    }
+
+    /// Sends a heartbeat beside another leader's, unless this one has just written. The node's idle groups thus fall into
+    /// step, and each other node gets one packet for all of them.
+    pub fn join_heartbeat(&mut self) {
+        if self.leads() && self.timing.silent_ticks > 1 {
+            self.send_heartbeat();
+        }
+    }
+
+    fn send_heartbeat(&mut self) {
+        self.timing.silent_ticks = 0;
+        self.raw.ping();
+    }
+
+    /// Lets the entry that is about to be proposed stand for a heartbeat, if every member has acknowledged all earlier ones.
+    /// Any other member needs heartbeats, to show that it lives and to be sent what it has missed.
+    pub(super) fn count_entry_as_heartbeat(&mut self) {
+        let raft = &self.raw.raft;
+        let keeps_up =
+            |it: &raft::Progress| it.state == ProgressState::Replicate && it.matched == raft.raft_log.last_index();
+        if raft.prs().iter().all(|(&id, progress)| id == raft.id || keeps_up(progress)) {
+            self.timing.silent_ticks = 0;
+        }
+    }
+
+    /// How many of the next ticks would only be counted, if no message came. None would while the group is changing.
+    pub fn idle_ticks(&self, env: &Env) -> usize {
+        let is_changing = !self.roster.learners.is_empty() || self.roster.leaving.is_some();
+        if is_changing || self.leader().is_none() || self.raw.raft.lead_transferee.is_some() {
+            0
+        } else if self.leads() {
+            HEARTBEAT_TICKS.saturating_sub(self.timing.silent_ticks + 1)
+        } else {
+            self.ticks_of_trust(env).saturating_sub(1)
+        }
+    }
+
+    /// Counts one of the [idle ticks](Consensus::idle_ticks).
+    pub fn skip_tick(&mut self) {
+        *if self.leads() { &mut self.timing.silent_ticks } else { &mut self.raw.raft.election_elapsed } += 1;
+        self.detector.count_tick();
     }
 
     /// Whether a campaign would make this replica the leader before its log is synced, which Raft does not allow. Requests
@@ -98,6 +164,5 @@ impl Consensus {
         if !raft.prs().has_quorum(&near) {
             raft.become_follower(raft.term, raft::INVALID_ID);
         }
-        raft.mut_prs().iter_mut().for_each(|(_, progress)| progress.recent_active = true);
     }
 }

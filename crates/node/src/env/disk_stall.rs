@@ -65,6 +65,11 @@ impl DiskStall {
         self.snapshot_ticks >= TICKS_TO_END_COPIES
     }
 
+    /// Whether no write has lately waited for long, so that none of the timeouts is near.
+    pub fn is_calm(&self) -> bool {
+        self.ticks < TICKS_TO_SUSPECT / 3 && self.outrun_history == 0 && self.snapshot_ticks == 0
+    }
+
     pub fn is_suspected(&self) -> bool {
         self.ticks >= TICKS_TO_SUSPECT
     }

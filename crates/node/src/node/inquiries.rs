@@ -68,6 +68,11 @@ struct Inquiry {
 }
 
 impl Inquiries {
+    /// Whether no caller waits to hear who leads.
+    pub fn is_idle(&self) -> bool {
+        self.held.is_empty() && self.told.is_empty()
+    }
+
     pub fn take(&mut self, caller: Caller, key: Key, known: RouteVersion, evidence: &Evidence, env: &mut Env) {
         let now = env.now;
         // A client hears no gossip. With a route from before a seal, it would take both halves for one shard that is down.

@@ -141,6 +141,10 @@ impl PeerConnection {
         self.sender.is_some()
     }
 
+    pub fn is_opening(&self) -> bool {
+        self.opening.is_some()
+    }
+
     pub fn is_overdue(&self, now: Instant) -> bool {
         let is_unanswered = || {
             matches!(self.origin, Origin::Dialled(at) if now >= at + DIAL_TIMEOUT) && self.socket.peer_addr().is_err()

@@ -66,6 +66,11 @@ enum Step {
 }
 
 impl Census {
+    /// Whether no round is under way or due.
+    pub fn is_idle(&self) -> bool {
+        self.prefixes.values().all(|rounds| rounds.current.is_none() && rounds.waiting.is_empty())
+    }
+
     pub fn request(&mut self, prefix: Prefix, caller: Caller, claim: Option<Claim>, net: &mut Network) {
         let rounds = self.prefixes.entry(prefix).or_default();
         if rounds.waiting.len() >= MAX_WAITING {

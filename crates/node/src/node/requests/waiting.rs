@@ -32,6 +32,11 @@ pub(crate) struct Waiting {
 }
 
 impl Waiting {
+    /// Whether every request has somewhere to go.
+    pub fn is_idle(&self) -> bool {
+        self.requests.is_empty()
+    }
+
     pub fn open(&self) -> usize {
         self.open
     }
