@@ -57,7 +57,7 @@ pub struct Limits {
     /// The bytes of applied entries that a replica keeps in memory for members that lag. A member further behind needs
     /// a snapshot. All replicas together keep no more than an eighth of the node's memory, or about this if that is more.
     pub tail_bytes: usize,
-    /// A checkpoint starts when the log outgrows both this and the snapshots.
+    /// A checkpoint starts when the log outgrows both this and the snapshots, or sooner if those are far smaller.
     pub log_bytes: u64,
     /// How long a shard remembers an archived id. After that, its payer's older ids must be looked up.
     pub retry_window: Duration,

@@ -2,6 +2,7 @@
 
 mod backups;
 mod bench;
+mod block_cache;
 mod credentials;
 mod drills;
 mod fence;

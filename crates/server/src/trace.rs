@@ -119,7 +119,10 @@ impl Trace {
         self.worked = Duration::ZERO;
         self.open.length = now - std::mem::replace(&mut self.frame_began, now);
         self.open.usage = self.kernel.usage();
-        self.delayed("getting a core", self.open.usage.runnable);
+        // In a quiet thread's long frame, many short waits may add up to as much as one long one.
+        if self.open.usage.runnable > self.open.length / 2 {
+            self.delayed("getting a core", self.open.usage.runnable);
+        }
         self.frames.truncate(FRAMES_KEPT - 1);
         self.frames.push_front(std::mem::take(&mut self.open));
 

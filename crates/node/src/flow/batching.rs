@@ -48,12 +48,19 @@ impl BatchTimer {
         self.is_busy
     }
 
+    /// Whether the next beat is still to come, and will most likely have requests.
+    pub fn expects_requests(&self, now: Duration) -> bool {
+        self.is_busy && now < self.next_beat()
+    }
+
     /// When the next beat falls. It has passed if nothing has been proposed lately.
     pub fn next_beat(&self) -> Duration {
         let interval = (self.commit_time / 2).clamp(INTERVAL[0], INTERVAL[1]);
         if !self.is_busy {
             return self.last + interval;
         }
+        let interval = if crate::sw(16) && self.commit_time * 2 >= INTERVAL[1] { INTERVAL[1] } else { interval };
+        let interval = if crate::sw(32) { BUSY_INTERVAL } else { interval };
         let millis = interval.max((self.commit_time * 2).min(BUSY_INTERVAL)).as_micros().div_ceil(1000) as u64;
         Duration::from_millis((self.last.as_millis() as u64 + 1).next_multiple_of(millis))
     }

@@ -11,6 +11,11 @@ use wire::{Note, ReplicaId};
 use super::set::Replicas;
 use crate::{Effect, Tokens, cluster::lost_disks::LostDisks, context::Context, env::wal::Record};
 
+/// A node whose snapshots are small does not let its log reach the limit. It checkpoints once the log is this many times
+/// their size, and at least `MIN_LOG_BYTES`. Every sync takes a block, so even a quiet node's log would reach any limit.
+const LOG_PER_SNAPSHOT: u64 = 8;
+const MIN_LOG_BYTES: u64 = 8 << 20;
+
 #[derive(Default)]
 pub(crate) struct Checkpoint {
     /// During a checkpoint, the replicas that still need a snapshot, and the index that each must reach.
@@ -24,8 +29,9 @@ impl Checkpoint {
             // Checkpoint when the log is as large as the snapshots would be, so that about as many bytes go to each.
             // The size of the last snapshots would mislead: a shard shrinks to a third once it has forgotten the
             // opening of its accounts.
-            let snapshot_bytes = replicas.values().map(|replica| replica.group.shard.copy_bytes()).sum();
-            if cx.env.wal.bytes() > cx.env.config.limits.log_bytes.max(snapshot_bytes) {
+            let snapshot_bytes: u64 = replicas.values().map(|replica| replica.group.shard.copy_bytes()).sum();
+            let limit = cx.env.config.limits.log_bytes.min(MIN_LOG_BYTES.max(LOG_PER_SNAPSHOT * snapshot_bytes));
+            if cx.env.wal.bytes() > limit.max(snapshot_bytes) {
                 self.restate(replicas, tokens, lost_disks, cx);
             }
             return;

@@ -1,0 +1,27 @@
+//! Predicts a busy group's next entry, so that a node can wait for all the entries of one beat, and sync them together.
+
+use std::time::Duration;
+
+/// Entries that are further apart than this on average do not come on every beat.
+const MAX_GAP: Duration = Duration::from_millis(4);
+/// An entry is expected from this long before its time, until this long after.
+const TOLERANCE: Duration = Duration::from_micros(900);
+
+#[derive(Default)]
+pub(super) struct Rhythm {
+    last: Duration,
+    /// A moving average of the time between two entries.
+    gap: Duration,
+}
+
+impl Rhythm {
+    pub fn record(&mut self, now: Duration) {
+        let gap = now - std::mem::replace(&mut self.last, now);
+        self.gap = (self.gap * 7 + gap.min(2 * MAX_GAP)) / 8;
+    }
+
+    /// Whether an entry is due about now. None is if they come so often that one would always be.
+    pub fn is_due(&self, now: Duration) -> bool {
+        (2 * TOLERANCE..MAX_GAP).contains(&self.gap) && now.abs_diff(self.last + self.gap) < TOLERANCE
+    }
+}
