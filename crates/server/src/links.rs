@@ -66,8 +66,8 @@ pub struct PeerLinks {
     buffer: Vec<u8>,
     lookups: usize,
     last_sweep: Instant,
-    /// Whether a link may be waiting for a connection.
-    is_opening: bool,
+    /// Whether a link may be waiting for a connection, or need a new one.
+    needs_watching: bool,
 }
 
 struct PeerLink {
@@ -106,7 +106,7 @@ impl PeerLinks {
             buffer,
             lookups: 0,
             last_sweep,
-            is_opening: false,
+            needs_watching: false,
         })
     }
 
@@ -117,7 +117,7 @@ impl PeerLinks {
             if link.waiting.len() < MAX_UNSENT_BYTES {
                 wire::encode_packet(&packet, &mut link.waiting);
             }
-            self.is_opening = true;
+            self.needs_watching = true;
             return self.reach(now, to);
         };
         let connection = &mut self.connections[slot];
@@ -132,7 +132,7 @@ impl PeerLinks {
 
     /// When [`PeerLinks::flush`] must be called again, to retry a link. None if every link in use is open.
     pub fn next_sweep(&self) -> Option<Instant> {
-        self.is_opening.then(|| self.last_sweep + SWEEP_INTERVAL[0])
+        self.needs_watching.then(|| self.last_sweep + SWEEP_INTERVAL[0])
     }
 
     pub fn flush(&mut self, now: Instant) {
@@ -176,10 +176,10 @@ impl PeerLinks {
 
     /// What has been sent to each node since the last call, and how much of it was lost.
     pub fn take_counts(&mut self) -> Vec<(Addr, PacketCounts)> {
-        self.connections
-            .iter_mut()
-            .filter_map(|(_, it)| it.take_counts().map(|counts| (it.to.clone(), counts)))
-            .collect()
+        let connections = self.connections.iter_mut();
+        let counts = connections.filter_map(|(_, it)| it.take_counts().map(|counts| (it.to.clone(), counts))).collect();
+        self.needs_watching |= self.connections.iter().any(|(_, it)| it.may_be_overdue());
+        counts
     }
 
     /// For a drill: drops this percentage of the TCP segments that come from each of these nodes.
@@ -245,7 +245,7 @@ impl PeerLinks {
         if link.may_warn(now) {
             tracing::warn!("cannot link to {addr}: its name does not resolve");
         }
-        self.give_up_dial(now, addr);
+        self.give_up_dial(now, addr, Vec::new());
     }
 
     fn link(&mut self, now: Instant, addr: &Addr) -> &mut PeerLink {
@@ -283,7 +283,7 @@ impl PeerLinks {
                 .expect("there is no dialled connection to close");
             self.close(now, idlest, &ErrorKind::TimedOut.into());
         }
-        self.is_opening = true;
+        self.needs_watching = true;
         let tls = self.membership.links.as_ref().map(Tls::client).transpose();
         let slot =
             tls.and_then(|tls| PeerConnection::dial(now, addr.clone(), target, tls)).and_then(|mut connection| {
@@ -294,7 +294,7 @@ impl PeerLinks {
         match slot {
             Ok(slot) => self.switch(now, addr, slot),
             Err(_) => {
-                self.give_up_dial(now, addr);
+                self.give_up_dial(now, addr, Vec::new());
                 self.broken.push(addr.clone());
             }
         }
@@ -316,8 +316,8 @@ impl PeerLinks {
     }
 
     fn close(&mut self, now: Instant, slot: usize, error: &io::Error) {
-        let has_reached = self.connections[slot].has_reached_node();
-        let PeerConnection { to, .. } = self.connections.remove(slot);
+        let connection = self.connections.remove(slot);
+        let (to, has_reached) = (connection.to.clone(), connection.has_reached_node());
         self.ready.retain(|&ready| ready != slot);
         let Some(link) = self.links.get_mut(&to).filter(|link| link.state == State::Through(slot)) else { return };
         if error.kind() == ErrorKind::InvalidData && link.may_warn(now) {
@@ -329,14 +329,16 @@ impl PeerLinks {
         if has_reached {
             link.back_off(now);
         } else {
-            self.give_up_dial(now, &to);
+            self.give_up_dial(now, &to, connection.into_unsent());
         }
         self.broken.push(to);
     }
 
-    fn give_up_dial(&mut self, now: Instant, to: &Addr) {
+    /// The `unsent` frames get one more dial. They may ask for votes, which Raft would do again only after a timeout.
+    fn give_up_dial(&mut self, now: Instant, to: &Addr, unsent: Vec<u8>) {
         let Some(link) = self.links.get_mut(to) else { return };
         link.back_off(now);
+        link.waiting = unsent;
         link.failures += 1;
         // The other node has no reason to dial again while its own connection is read.
         if let Some(accepted) = self.accepted_from(to) {
@@ -368,7 +370,7 @@ impl PeerLinks {
         let waiting = self.links.iter().filter(|(_, link)| !link.waiting.is_empty());
         let waiting = Vec::from_iter(waiting.map(|(addr, _)| addr.clone()));
         self.last_sweep = now;
-        self.is_opening = !waiting.is_empty() || self.connections.iter().any(|(_, it)| it.is_opening());
+        self.needs_watching = !waiting.is_empty() || self.connections.iter().any(|(_, it)| it.may_be_overdue());
         waiting.iter().for_each(|addr| self.reach(now, addr));
     }
 }
@@ -581,6 +583,37 @@ mod tests {
         assert!(pair.links.connections.is_empty(), "the dial that was lost is still waited for");
         pair.beat(began + Duration::from_millis(525));
         assert_eq!(pair.links.connections.len(), 1);
+    }
+
+    #[test]
+    fn a_connection_is_replaced_before_tcp_has_backed_off_for_long() {
+        let mut pair = Pair::new();
+        let first = pair.beat_until_dialled();
+        drop_incoming((&first).into(), 100).unwrap();
+        let began = Instant::now();
+        while pair.listener.accept().is_err() {
+            pair.links.take_counts();
+            pair.beat(Instant::now());
+        }
+        assert!(began.elapsed() < Duration::from_millis(1900), "it was replaced only when TCP gave up");
+    }
+
+    #[test]
+    fn a_packet_that_is_sent_during_a_lost_dial_goes_with_the_next() {
+        let (mut pair, began) = (Pair::new(), Instant::now());
+        drop_incoming((&pair.listener).into(), 100).unwrap();
+        pair.beat(began);
+        drop_incoming((&pair.listener).into(), 0).unwrap();
+        pair.links.send(began, &pair.peer, Packet { messages: vec![PeerMessage::Join], ..repeat(0) });
+        [475, 525, 530].into_iter().for_each(|ms| pair.beat(began + Duration::from_millis(ms)));
+
+        let ((mut socket, _), mut heard) = (pair.listener.accept().unwrap(), Vec::new());
+        drop(pair);
+        socket.read_to_end(&mut heard).unwrap();
+        let mut heard = &heard[..];
+        wire::decode::<Hello>(&mut heard, MAX_FRAME_BYTES).unwrap();
+        let mut packets = std::iter::from_fn(|| wire::decode::<Packet>(&mut heard, MAX_FRAME_BYTES).unwrap());
+        assert!(packets.any(|packet| packet.messages == [PeerMessage::Join]));
     }
 
     #[test]

@@ -1,17 +1,14 @@
 //! Packet loss on one TCP connection: the kernel's count of it, and a way for a drill to cause it.
 
-use std::{io, os::fd::AsRawFd};
+use std::io;
 
 use socket2::{SockFilter, SockRef};
 use wire::PacketCounts;
 
-use crate::net::tcp_info;
-
 /// The segments of data sent since the connection opened, and how many of them were lost. Both counts wrap around.
-pub fn counts(socket: &impl AsRawFd) -> io::Result<PacketCounts> {
-    let info = tcp_info::read(socket)?;
+pub fn counts(info: &libc::tcp_info) -> PacketCounts {
     // A segment that the receiver reports as a duplicate was sent again because its acknowledgement was late.
-    Ok(PacketCounts { sent: info.tcpi_data_segs_out, lost: info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups) })
+    PacketCounts { sent: info.tcpi_data_segs_out, lost: info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups) }
 }
 
 /// Makes the kernel drop this percentage of the socket's incoming segments, at random, before TCP sees them.
@@ -34,6 +31,7 @@ mod tests {
     };
 
     use super::*;
+    use crate::net::tcp_info;
 
     #[test]
     fn a_dropped_segment_is_counted_as_lost() {
@@ -42,12 +40,12 @@ mod tests {
         let (mut receiver, _) = listener.accept().unwrap();
         sender.write_all(b"a").unwrap();
         receiver.read_exact(&mut [0]).unwrap();
-        assert_eq!(counts(&sender).unwrap(), PacketCounts { sent: 1, lost: 0 });
+        assert_eq!(counts(&tcp_info::read(&sender).unwrap()), PacketCounts { sent: 1, lost: 0 });
 
         sender.set_nodelay(true).unwrap();
         drop_incoming((&receiver).into(), 100).unwrap();
         sender.write_all(b"b").unwrap();
-        while counts(&sender).unwrap().lost == 0 {
+        while counts(&tcp_info::read(&sender).unwrap()).lost == 0 {
             std::thread::sleep(std::time::Duration::from_millis(10));
         }
         drop_incoming((&receiver).into(), 0).unwrap();

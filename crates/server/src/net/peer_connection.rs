@@ -21,10 +21,13 @@ use crate::{
     net::loss,
     net::socket::{self, Unread, Unsent},
     net::source::Source,
+    net::tcp_info,
 };
 
 /// Frames are encrypted only as the socket takes them, so that a link's bound on waiting frames still holds.
 const SEALED_BYTES: usize = 128 << 10;
+/// An empty buffer for input is freed if it is larger than this, unless the last read has needed much of it.
+const MAX_KEPT_BYTES: usize = 16 << 10;
 const NAME_BYTES: usize = 1 << 10;
 
 pub const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
@@ -32,6 +35,9 @@ pub const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
 /// repeat it only after a second, so a link would stay down for that long after a cut had healed.
 const DIAL_TIMEOUT: Duration = Duration::from_millis(450);
 const SEND_TIMEOUT: Duration = Duration::from_secs(2);
+/// A connection is replaced once TCP has timed out this many times in a row. TCP would wait 0.8 s before its next try, and so
+/// keep the link silent for that long after a cut had healed.
+const MAX_RETRANSMISSIONS: u8 = 2;
 /// A connection belongs to the overlay once it has carried nothing else for this long, which is several heartbeats.
 const OVERLAY_AFTER: Duration = Duration::from_millis(200);
 
@@ -57,6 +63,10 @@ pub struct PeerConnection {
     counted: PacketCounts,
     /// Whether anything has been queued since then. An idle connection costs no system call.
     has_sent: bool,
+    /// How many times in a row TCP had timed out by then.
+    retransmissions: u8,
+    /// Where the first packet starts that was queued while it was being opened.
+    first_queued: Option<usize>,
     injected_loss_percent: u8,
     /// When it last carried anything but envelopes and gossip, in either direction.
     last_direct: Instant,
@@ -104,6 +114,8 @@ impl PeerConnection {
             unread: Unread::PERHAPS,
             counted: PacketCounts::default(),
             has_sent: false,
+            retransmissions: 0,
+            first_queued: None,
             injected_loss_percent: 0,
             last_direct: Instant::now(),
             is_in_overlay: false,
@@ -141,15 +153,21 @@ impl PeerConnection {
         self.sender.is_some()
     }
 
-    pub fn is_opening(&self) -> bool {
-        self.opening.is_some()
+    /// Whether it is being opened, or what it has sent is not getting through.
+    pub fn may_be_overdue(&self) -> bool {
+        self.opening.is_some() || self.retransmissions >= MAX_RETRANSMISSIONS
+    }
+
+    /// The frames of the packets that it was given while it was being opened, if it never was.
+    pub fn into_unsent(mut self) -> Vec<u8> {
+        self.opening.and(self.first_queued).map_or_else(Vec::new, |start| self.frames.bytes.split_off(start))
     }
 
     pub fn is_overdue(&self, now: Instant) -> bool {
         let is_unanswered = || {
             matches!(self.origin, Origin::Dialled(at) if now >= at + DIAL_TIMEOUT) && self.socket.peer_addr().is_err()
         };
-        self.opening.is_some_and(|deadline| now >= deadline || is_unanswered())
+        self.may_be_overdue() && self.opening.is_none_or(|deadline| now >= deadline || is_unanswered())
     }
 
     pub fn has_input(&self) -> bool {
@@ -162,10 +180,12 @@ impl PeerConnection {
 
     /// The segments sent and lost since the last call. None if it has been idle.
     pub fn take_counts(&mut self) -> Option<PacketCounts> {
-        if !std::mem::take(&mut self.has_sent) {
+        if !std::mem::take(&mut self.has_sent) && self.retransmissions == 0 {
             return None;
         }
-        let total = loss::counts(&self.socket).ok()?;
+        let info = tcp_info::read(&self.socket).ok()?;
+        let total = loss::counts(&info);
+        self.retransmissions = info.tcpi_retransmits;
         let before = std::mem::replace(&mut self.counted, total);
         // The count of losses falls when a retransmission turns out to have been needless.
         let lost = total.lost.wrapping_sub(before.lost).cast_signed().max(0).cast_unsigned();
@@ -201,8 +221,9 @@ impl PeerConnection {
             }
             deliver(Event::Packet(sender.clone(), packet));
         }
-        if bytes.len() < self.partial.len() {
-            self.partial = bytes.to_vec();
+        self.partial.drain(..self.partial.len() - bytes.len());
+        if self.partial.is_empty() && self.partial.capacity() > MAX_KEPT_BYTES.max(4 * read.len()) {
+            self.partial = Vec::new();
         }
         Ok(())
     }
@@ -210,6 +231,7 @@ impl PeerConnection {
     /// Holds a packet until [`PeerConnection::flush`], less its copies if too many wait already.
     pub fn queue(&mut self, pass: Instant, mut packet: Packet) {
         self.has_sent = true;
+        self.first_queued.get_or_insert(self.frames.bytes.len());
         if is_direct(&packet) {
             self.last_direct = pass;
         }
