@@ -2,7 +2,6 @@
 
 mod backups;
 mod bench;
-mod block_cache;
 mod credentials;
 mod drills;
 mod fence;

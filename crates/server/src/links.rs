@@ -313,6 +313,7 @@ impl PeerLinks {
         link.state = State::Through(slot);
         let waiting = std::mem::take(&mut link.waiting);
         self.connections[slot].frames.bytes.extend(waiting);
+        self.fed.push(slot);
     }
 
     fn close(&mut self, now: Instant, slot: usize, error: &io::Error) {

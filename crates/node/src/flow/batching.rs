@@ -12,7 +12,8 @@ use std::time::Duration;
 
 /// Beats are half a commit apart, within these bounds. Longer ones add to every wait, and did not shorten the tail.
 const INTERVAL: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(3)];
-/// A busy node's beats may be two commits apart, up to this. The mean wait for a beat is then one commit at most.
+/// A busy node's beats may be two commits apart, so the mean wait for a beat is about one commit. They are rounded up to
+/// whole milliseconds, but never beyond this.
 const BUSY_INTERVAL: Duration = Duration::from_millis(2);
 /// Every interval of a busy node divides this, so nodes beat together if their times agree modulo this.
 pub const BEAT_CYCLE: Duration = Duration::from_millis(6);
@@ -59,9 +60,9 @@ impl BatchTimer {
         if !self.is_busy {
             return self.last + interval;
         }
-        let interval = if crate::sw(16) && self.commit_time * 2 >= INTERVAL[1] { INTERVAL[1] } else { interval };
-        let interval = if crate::sw(32) { BUSY_INTERVAL } else { interval };
-        let millis = interval.max((self.commit_time * 2).min(BUSY_INTERVAL)).as_micros().div_ceil(1000) as u64;
+        let least =
+            if self.commit_time * 2 >= INTERVAL[1] { INTERVAL[1] } else { (self.commit_time * 2).min(BUSY_INTERVAL) };
+        let millis = interval.max(least).as_micros().div_ceil(1000) as u64;
         Duration::from_millis((self.last.as_millis() as u64 + 1).next_multiple_of(millis))
     }
 

@@ -103,6 +103,11 @@ pub(crate) struct Repair {
 }
 
 impl Repair {
+    /// Whether it is neither choosing a node nor moving a replica.
+    pub fn is_idle(&self) -> bool {
+        self.survey.is_none() && self.moving.is_none()
+    }
+
     pub fn survey(&mut self) -> Option<&mut Survey> {
         self.survey.as_mut().map(|(survey, _)| survey)
     }

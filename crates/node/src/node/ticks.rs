@@ -54,7 +54,7 @@ impl Node {
             ticks.skipped += 1;
             ticks.idle -= 1;
             env.disk_stall.tick(&env.wal, false);
-            self.replicas.skip_tick();
+            self.replicas.values_mut().for_each(|replica| replica.group.consensus.skip_tick());
         }
     }
 
@@ -62,9 +62,6 @@ impl Node {
     pub(super) fn plan_ticks(&mut self) {
         let most = if self.is_steady() { MAX_SKIPPED - self.ticks.skipped } else { 0 };
         self.ticks.idle = self.replicas.values().map(|replica| replica.idle_ticks(&self.cx.env)).fold(most, usize::min);
-        if self.ticks.idle == 0 {
-            self.replicas.stir();
-        }
     }
 
     /// Whether nothing outside the replicas waits for a tick.

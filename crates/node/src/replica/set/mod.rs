@@ -16,7 +16,6 @@ use wire::ReplicaId;
 use super::Replica;
 use crate::{
     consensus::Consensus,
-    context::Context,
     flow::budget::Job,
     group::{Group, Groups},
     leader::Leader,
@@ -55,25 +54,11 @@ impl Replicas {
     }
 
     pub fn get_mut(&mut self, id: &ReplicaId) -> Option<&mut Replica> {
-        self.by_id.get_mut(id).map(stirred)
+        self.by_id.get_mut(id)
     }
 
     pub fn values_mut(&mut self) -> impl ExactSizeIterator<Item = &mut Replica> {
-        self.by_id.values_mut().map(stirred)
-    }
-
-    /// Gives a turn to each replica that has been borrowed mutably since its last, or has asked for one.
-    pub fn advance(&mut self, cx: &mut Context) {
-        self.by_id.values_mut().for_each(|replica| replica.advance_if_due(cx));
-    }
-
-    /// Gives every replica its next turn.
-    pub fn stir(&mut self) {
-        self.values_mut().for_each(drop);
-    }
-
-    pub fn skip_tick(&mut self) {
-        self.by_id.values_mut().for_each(|replica| replica.group.consensus.skip_tick());
+        self.by_id.values_mut()
     }
 
     /// There are two only while one replaces the other.
@@ -104,11 +89,6 @@ impl Replicas {
         let id = self.all_of(group).find(|replica| replica.leader.is_some())?.group.consensus.id();
         self.get_mut(&id)
     }
-}
-
-fn stirred(replica: &mut Replica) -> &mut Replica {
-    replica.agenda.stir();
-    replica
 }
 
 impl Groups for Replicas {
