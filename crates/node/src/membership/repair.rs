@@ -103,9 +103,9 @@ pub(crate) struct Repair {
 }
 
 impl Repair {
-    /// Whether it is neither choosing a node nor moving a replica.
-    pub fn is_idle(&self) -> bool {
-        self.survey.is_none() && self.moving.is_none()
+    /// Whether it is choosing a node for a replica.
+    pub fn is_choosing(&self) -> bool {
+        self.survey.is_some()
     }
 
     pub fn survey(&mut self) -> Option<&mut Survey> {
