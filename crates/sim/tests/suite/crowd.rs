@@ -362,7 +362,7 @@ fn known_bug_43_a_range_is_sealed_for_two_seconds_at_most_though_its_machines_ar
     let is_sealed = reaches(&mut crowd, Stage::Sealed, 20_000);
     assert!(is_sealed, "the split was never sealed");
     for node in 0..6 {
-        crowd.world.inject(Fault::SlowCpu { node, factor: 1000 }).unwrap();
+        crowd.world.inject(Fault::SlowCpu { node, factor: 4000 }).unwrap();
     }
     assert!(reaches(&mut crowd, Stage::Activated, 2_000), "the range is still sealed after 2 s");
 }

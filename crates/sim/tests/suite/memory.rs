@@ -325,7 +325,9 @@ fn a_small_nodes_limit_outlasts_restarts_of_the_others_and_rises_with_its_memory
     assert!((40..45).contains(&held(&world, 0, |replica| replica.accounts)));
 
     world.heal(stop).and_then(|()| world.settle()).unwrap();
-    assert_eq!(held(&world, 0, |replica| replica.accounts), 109);
+    // A follower learns of the last commit from the next heartbeat.
+    world.run_for(60 * MS).unwrap();
+    assert_eq!([0, 1, 2].map(|node| held(&world, node, |replica| replica.accounts)), [109; 3]);
 }
 
 /// The only spare is away, so the node keeps its replica.
