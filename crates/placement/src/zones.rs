@@ -36,8 +36,13 @@ impl ZoneReturn {
             return None;
         };
         let Some(zone) = best.domain.zone() else { return Some(best) };
-        let answered = answers.iter().filter(|node| node.domain.zone() == Some(zone)).count();
-        let silent = silent.iter().filter(|node| view.zone_of(node) == Some(zone)).count();
+        // A node that has only just started takes no replica yet, and is waited for like a silent one.
+        let is_starting =
+            |node: &&NodeCapacity| node.condition == Condition::Leaving && view.intent(&node.addr) == Intent::Serve;
+        let in_zone = answers.iter().filter(|node| node.domain.zone() == Some(zone));
+        let starting = in_zone.clone().filter(is_starting).count();
+        let answered = in_zone.count() - starting;
+        let silent = starting + silent.iter().filter(|node| view.zone_of(node) == Some(zone)).count();
         self.was_out |= silent > answered;
         let timeout = view.limits.replace_after * ZONE_RETURN_REPLACE_AFTERS;
         let has_waited = view.now >= *self.has_place_since.get_or_insert(view.now) + timeout;
