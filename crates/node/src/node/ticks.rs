@@ -1,58 +1,14 @@
-//! The node's periodic work, and how a steady node sleeps through most of it.
-//!
-//! Raft's timers count ticks. A wake-up costs a quiet node far more than the work of a tick does, so a tick at which no timer
-//! would fire is *skipped*: it is only counted, when the node is next awake. The other periodic work then runs every few ticks,
-//! if possible in a turn that something else has brought. While a request waits or a group is changing, no tick is skipped.
-//!
-//! **Invariant:** skipped ticks are counted before any later event is taken in, so Raft's timers fire just when they would have.
-
-use std::time::Duration;
+//! The node's periodic work. `ticker` decides when it runs.
 
 use super::{inquiries::Inquiries, load};
 use crate::{Node, context::network, group::Groups};
 
-/// Ticks between rounds of gossip.
-const GOSSIP_TICKS: usize = 20;
-/// A node that is awake anyway skips no more than this many ticks in a row.
-const MAX_SKIPPED_AWAKE: usize = 4;
-/// A sleeping one skips up to this many. That is longer than a heartbeat, so a follower needs no wake-up of its own.
-const MAX_SKIPPED: usize = 6;
-
-#[derive(Default)]
-pub(super) struct Ticks {
-    /// When the next tick falls.
-    next: Duration,
-    /// The ticks that have been skipped since the last that ran.
-    skipped: usize,
-    /// How many more may be skipped, as of the end of the last turn.
-    idle: usize,
-    until_gossip: usize,
-}
-
-impl Ticks {
-    pub fn new(now: Duration) -> Ticks {
-        Ticks { next: now, ..Ticks::default() }
-    }
-
-    /// When the first tick that cannot be skipped falls.
-    pub fn deadline(&self, tick: Duration) -> Duration {
-        self.next + tick * self.idle as u32
-    }
-}
-
 impl Node {
-    /// Counts the idle ticks that have passed. It leaves the last of them to be run, if enough have been skipped.
+    /// Counts the idle ticks that have passed.
     #[inline]
     pub(super) fn skip_ticks(&mut self) {
-        let (ticks, env) = (&mut self.ticks, &mut self.cx.env);
-        let tick = env.config.limits.tick;
-        while ticks.idle > 0
-            && env.now >= ticks.next
-            && (ticks.skipped < MAX_SKIPPED_AWAKE || env.now >= ticks.next + tick)
-        {
-            ticks.next += tick;
-            ticks.skipped += 1;
-            ticks.idle -= 1;
+        let env = &mut self.cx.env;
+        while self.ticker.skip(env.now, env.config.limits.tick) {
             env.disk_stall.tick(&env.wal, false);
             self.replicas.values_mut().for_each(|replica| replica.group.consensus.skip_tick());
         }
@@ -60,8 +16,8 @@ impl Node {
 
     /// Runs last in a turn, and decides how many of the next ticks may be skipped.
     pub(super) fn plan_ticks(&mut self) {
-        let most = if self.is_steady() { MAX_SKIPPED - self.ticks.skipped } else { 0 };
-        self.ticks.idle = self.replicas.values().map(|replica| replica.idle_ticks(&self.cx.env)).fold(most, usize::min);
+        let most = if self.is_steady() { usize::MAX } else { 0 };
+        self.ticker.plan(self.replicas.values().map(|replica| replica.idle_ticks(&self.cx.env)).fold(most, usize::min));
     }
 
     /// Whether nothing outside the replicas waits for a tick.
@@ -74,18 +30,10 @@ impl Node {
         is_serving && is_sound && self.waiting.is_idle() && self.inquiries.is_idle() && self.census.is_idle()
     }
 
-    /// Runs the timers, if a tick is due. Ticks missed during a pause are not made up, or a node that woke would suspect every
-    /// peer at once.
     pub(super) fn tick_if_due(&mut self) {
         self.skip_ticks();
-        let (ticks, now, tick) = (&mut self.ticks, self.cx.env.now, self.cx.env.config.limits.tick);
-        if now < ticks.next {
-            return;
-        }
-        ticks.next = (ticks.next + tick).max(now + tick / 2);
-        let passed = std::mem::take(&mut ticks.skipped) + 1;
-        let gossips = ticks.until_gossip < passed;
-        ticks.until_gossip = (ticks.until_gossip + GOSSIP_TICKS - passed) % GOSSIP_TICKS;
+        let now = self.cx.env.now;
+        let Some(gossips) = self.ticker.take(now, self.cx.env.config.limits.tick) else { return };
         // A replica can become garbage without any route changing, as after a power cut, so this is also checked on a
         // timer.
         if gossips {

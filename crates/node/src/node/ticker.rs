@@ -1,0 +1,67 @@
+//! When the node ticks, and how a steady node sleeps through most of its ticks.
+//!
+//! Raft's timers count ticks. A wake-up costs a quiet node far more than the work of a tick does, so a tick at which no timer
+//! would fire is *skipped*: it is only counted, when the node is next awake. The other periodic work then runs every few ticks,
+//! if possible in a turn that something else has brought. While a request waits or a group is changing, no tick is skipped.
+//!
+//! **Invariant:** skipped ticks are counted before any later event is taken in, so Raft's timers fire just when they would have.
+
+use std::time::Duration;
+
+/// Ticks between rounds of gossip.
+const GOSSIP_TICKS: usize = 20;
+/// A node that is awake anyway skips no more than this many ticks in a row.
+const MAX_SKIPPED_AWAKE: usize = 4;
+/// A sleeping one skips up to this many. That is longer than a heartbeat, so a follower needs no wake-up of its own.
+const MAX_SKIPPED: usize = 6;
+
+#[derive(Default)]
+pub(crate) struct Ticker {
+    /// When the next tick falls.
+    next: Duration,
+    /// The ticks that have been skipped since the last that ran.
+    skipped: usize,
+    /// How many more may be skipped, as of the end of the last turn.
+    idle: usize,
+    until_gossip: usize,
+}
+
+impl Ticker {
+    pub fn new(now: Duration) -> Ticker {
+        Ticker { next: now, ..Ticker::default() }
+    }
+
+    /// When the first tick that cannot be skipped falls.
+    pub fn deadline(&self, tick: Duration) -> Duration {
+        self.next + tick * self.idle as u32
+    }
+
+    /// Skips the next tick, if it is idle and has passed. The last that has passed is left to run, if enough have been skipped.
+    pub fn skip(&mut self, now: Duration, tick: Duration) -> bool {
+        let skips = self.idle > 0 && now >= self.next && (self.skipped < MAX_SKIPPED_AWAKE || now >= self.next + tick);
+        if skips {
+            self.next += tick;
+            self.skipped += 1;
+            self.idle -= 1;
+        }
+        skips
+    }
+
+    /// The node can do without this many of the next ticks.
+    pub fn plan(&mut self, idle: usize) {
+        self.idle = idle.min(MAX_SKIPPED - self.skipped);
+    }
+
+    /// Takes the next tick if it is due, and says whether it has a round of gossip. Ticks missed during a pause are not made up, or a
+    /// node that woke would suspect every peer at once.
+    pub fn take(&mut self, now: Duration, tick: Duration) -> Option<bool> {
+        if now < self.next {
+            return None;
+        }
+        self.next = (self.next + tick).max(now + tick / 2);
+        let passed = std::mem::take(&mut self.skipped) + 1;
+        let gossips = self.until_gossip < passed;
+        self.until_gossip = (self.until_gossip + GOSSIP_TICKS - passed) % GOSSIP_TICKS;
+        Some(gossips)
+    }
+}
