@@ -40,3 +40,8 @@ An earlier try timed only 0.1.0, since `f5b6c04e` kept the new build's drills fr
 2. Tests that catch the two surviving planted bugs, and then `plant` in full. Most have been checked since the moves only for fitting the text.
 3. The whole outside check on one commit, with `floods`, and a long search of seeds.
 4. The rest of [the node's regrouping](../decisions/node-by-feature.md#what-is-left), [the second meanings](../decisions/operations-by-audience.md) and [the cycles](../decisions/states-and-words.md).
+
+## Since then
+
+Bugs 54, 174 and 175 are fixed, and both planted bugs are caught. Without the rule of `step-gives-no-timers`, a hold that is opened between two jumps is late by the first, and no test had two.
+`most-of-a-narrow-panel-confirms` survived a test of 24 nodes, because the simulator's cuts name only the first 16. So the frozen nodes still heard right clocks.
