@@ -119,6 +119,9 @@ pub(crate) fn spawn(seeds: Vec<Addr>, credentials: Credentials, pin: Pin, fails_
     let (heard_sender, heard) = mpsc::channel(QUEUE_LENGTH);
     let handle = Handle { jobs: job_sender, pin: pin.clone(), unanswered: Arc::default(), stalled: Arc::default() };
     let mut session = Session::new(rand::random(), seeds);
+    if credentials.tls().is_some() {
+        session.set_dialling(routing::Dialling::Aside);
+    }
     if fails_fast {
         session.fail_fast();
     }
@@ -207,15 +210,7 @@ impl Driver {
             {
                 self.refusals.insert(node.clone(), (denial, now + REFUSAL_LASTS));
             }
-            Heard::Responses(responses) => {
-                // Neither a wrong clock nor a full memory mends within a timeout, so the caller had better hear now.
-                let is_hopeless = |it: &&Response| {
-                    matches!(it.answer, Answer::Retry(Unavailable::FutureId | Unavailable::OutOfMemory))
-                };
-                let hopeless = Vec::from_iter(responses.iter().filter(is_hopeless).map(|response| response.id));
-                self.session.handle_all(now, node, responses);
-                hopeless.into_iter().for_each(|id| self.session.give_up(now, id));
-            }
+            Heard::Responses(responses) => self.session.handle_impatiently(now, node, responses),
             Heard::Broken => {
                 self.links.remove(node);
                 self.session.unreachable(now, node);

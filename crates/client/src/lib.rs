@@ -52,7 +52,7 @@ pub use history::PastTransfer;
 pub use ids::{new_transfer_id, transfer_id_for};
 pub use nodes::{Node, NodeState};
 pub use reply::{Commit, Error, Held, Opened, PayError, Reply, Unknown};
-pub use routing::Routes;
+pub use routing::{Dialling, Routes};
 pub use session::{Ask, Session, Wait};
 pub use tokens::Spread;
 pub use trust::{Revival, Trusted};

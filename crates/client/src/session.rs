@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use routing::{Calls, Routes, Target, Work};
+use routing::{Calls, Dialling, Routes, Target, Work};
 use types::{
     AccountId, Amount, Currency, Handoff, Hold, Instruction, Opener, Prefix, Query, ReceiptId, SetFrozen, Terms,
     Transfer, TransferId,
@@ -293,6 +293,11 @@ impl<T: Clone> Session<T> {
         self.calls.fail_fast();
     }
 
+    /// Chooses when it connects to a leader. With TLS, choose [`Dialling::Aside`].
+    pub fn set_dialling(&mut self, dialling: Dialling) {
+        self.calls.set_dialling(dialling);
+    }
+
     /// Starts a call. Its [`Reply`] carries `tag`, and comes at `deadline` at the latest.
     pub fn start(&mut self, now: Duration, ask: Ask, deadline: Duration, tag: T) {
         self.start_for(TokenId::NONE, now, ask, deadline, tag);
@@ -354,6 +359,16 @@ impl<T: Clone> Session<T> {
             Pending { tag, kind, .. } => self.replies.push((tag, kind.answered(answer))),
         });
         unfinished.into_iter().for_each(|(pending, answer)| self.follow_up(now, pending, answer));
+    }
+
+    /// Like [`Session::handle_all`], but gives up the calls that are refused for a wrong clock or a full memory. Neither
+    /// mends within a timeout, so the caller had better hear now.
+    pub fn handle_impatiently(&mut self, now: Duration, from: &Addr, responses: Vec<Response>) {
+        let is_hopeless =
+            |it: &&Response| matches!(it.answer, Answer::Retry(Unavailable::FutureId | Unavailable::OutOfMemory));
+        let hopeless = Vec::from_iter(responses.iter().filter(is_hopeless).map(|response| response.id));
+        self.handle_all(now, from, responses);
+        hopeless.into_iter().for_each(|id| self.give_up(now, id));
     }
 
     /// Takes an answer that may lead to more than a reply.

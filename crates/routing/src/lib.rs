@@ -10,6 +10,6 @@ mod target;
 mod throttle;
 mod timer_queue;
 
-pub use calls::{Calls, Work};
+pub use calls::{Calls, Dialling, Work};
 pub use routes::Routes;
 pub use target::Target;

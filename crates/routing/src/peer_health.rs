@@ -10,12 +10,19 @@ use wire::Addr;
 /// The worst lag that has been reported counts for half as much after this long.
 const HALF_LIFE: Duration = Duration::from_secs(8);
 
+/// A node that has not answered is not dialled for the sake of carried calls more often than this.
+const DIAL_INTERVAL: Duration = Duration::from_millis(100);
+
 /// The least step of the estimate of the median latency.
 const MIN_STEP: Duration = Duration::from_micros(100);
 
 #[derive(Default)]
 pub(crate) struct PeerHealth {
     nodes: FxHashMap<Addr, Contact>,
+    /// How many of them are connected.
+    connections: usize,
+    /// When each node that is not was last dialled for the sake of carried calls.
+    dialled: FxHashMap<Addr, Duration>,
     /// When each node last answered for a group, and which. It may lead one group and only follow in another.
     served: FxHashMap<Addr, (Duration, Arc<[Addr]>)>,
     /// The worst lag that has been reported of any leader, and when.
@@ -32,15 +39,47 @@ pub(crate) struct Contact {
     pub answered: Duration,
     /// How long its latest answer took.
     pub round_trip: Duration,
+    /// Whether it has spoken since its connection last broke.
+    pub is_connected: bool,
+    /// Whether it has also spoken since it last left a relayed call in silence.
+    pub may_carry: bool,
 }
 
 impl PeerHealth {
     /// Returns whether this is the first that `node` has said at this instant, and so began a frame.
     pub fn hear(&mut self, now: Duration, node: &Addr) -> bool {
-        match self.nodes.get_mut(node) {
-            Some(contact) => std::mem::replace(&mut contact.heard, now) != now,
-            None => self.nodes.insert(node.clone(), Contact { heard: now, ..Contact::default() }).is_none(),
+        let (is_first, contact) = match self.nodes.get_mut(node) {
+            Some(contact) => (contact.heard != now, contact),
+            None => (true, self.nodes.entry(node.clone()).or_default()),
+        };
+        if !contact.is_connected {
+            self.connections += 1;
+            self.dialled.remove(node);
         }
+        (contact.heard, contact.is_connected, contact.may_carry) = (now, true, true);
+        is_first
+    }
+
+    pub fn disconnect(&mut self, node: &Addr) {
+        let was_connected = self.nodes.get_mut(node).is_some_and(|contact| std::mem::take(&mut contact.is_connected));
+        self.connections -= usize::from(was_connected);
+    }
+
+    pub fn note_silence(&mut self, node: &Addr) {
+        self.nodes.get_mut(node).into_iter().for_each(|contact| contact.may_carry = false);
+    }
+
+    pub fn connections(&self) -> usize {
+        self.connections
+    }
+
+    /// Returns whether `node` may be dialled now. If so, it counts as dialled.
+    pub fn dial(&mut self, now: Duration, node: &Addr) -> bool {
+        let is_due = self.dialled.get(node).is_none_or(|&at| now >= at + DIAL_INTERVAL);
+        if is_due {
+            self.dialled.insert(node.clone(), now);
+        }
+        is_due
     }
 
     pub fn of(&self, node: &Addr) -> Contact {

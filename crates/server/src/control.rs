@@ -46,6 +46,12 @@ pub struct Faults {
     pub skew_ms: i64,
 }
 
+impl Faults {
+    pub fn zone_delay_to(&self, node: &Addr) -> Duration {
+        if self.own_zone.contains(node) { Duration::ZERO } else { self.zone_delay }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Nodes {
     #[default]

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use client::{Ask, Reply, Session};
+use client::{Ask, Dialling, Reply, Session};
 use ledger::GroupId;
 use mio::{Events, event::Event};
 use rustc_hash::FxHashMap;
@@ -61,6 +61,9 @@ impl BinaryClients {
         let Orders { part, nodes, credentials, has_own_cores, .. } = orders;
         let (entropy, numbers) = (RandomState::new(), Vec::from_iter(part.clients(scenario.clients.count)));
         let stale = (scenario.clients.stale.0 * f64::from(scenario.clients.count)).round() as u32;
+        let is_ahead = scenario.clients.connect == Connect::Ahead;
+        // This is the library's choice. A session does not know of the connections that are made ahead of it.
+        let dialling = if credentials.tls().is_some() && !is_ahead { Dialling::Aside } else { Dialling::AtOnce };
         let mut clients = BinaryClients {
             end: scenario.end(),
             sessions: numbers.iter().map(|number| Session::new(entropy.hash_one(number), nodes.to_vec())).collect(),
@@ -77,7 +80,7 @@ impl BinaryClients {
             fresh: Vec::from_iter(part.clients(stale).len()..numbers.len()),
             refreshes: 0,
         };
-        let is_ahead = scenario.clients.connect == Connect::Ahead;
+        clients.sessions.iter_mut().for_each(|session| session.set_dialling(dialling.clone()));
         for (place, node) in nodes.iter().enumerate() {
             let callers = (0..numbers.len()).filter(|&it| is_ahead || numbers[it] as usize % nodes.len() == place);
             for some in Vec::from_iter(callers).chunks(OPENED_AT_ONCE) {

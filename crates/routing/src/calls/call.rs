@@ -24,6 +24,7 @@ pub(super) struct Call<T> {
     pub turn: u16,
     pub may_relay: bool,
     pub was_sent: bool,
+    pub was_carried: bool,
     pub deadline: Duration,
     pub timer: Duration,
     /// None during a pause, and while a throttle holds it.
@@ -58,6 +59,7 @@ impl<T> Call<T> {
             tag,
             may_relay: true,
             was_sent: false,
+            was_carried: false,
             deadline,
             timer: deadline,
             attempt: None,

@@ -108,7 +108,8 @@ impl<T> Calls<T> {
     pub(super) fn clear_route<'a>(&self, now: Duration, routes: &'a Routes, work: &Work) -> Option<&'a Arc<Route>> {
         let key = work.op.key().filter(|_| work.op.is_routine())?;
         let route = routes.get(key)?;
-        let is_clear = self.is_calm(now, routes, route, &route.leader()?.addr, work);
+        let leader = &route.leader()?.addr;
+        let is_clear = self.is_calm(now, routes, route, leader, work) && !self.is_cold(leader);
         (is_clear && self.gateway_for(now, routes, Some(route)).is_none()).then_some(route)
     }
 

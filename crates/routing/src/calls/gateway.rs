@@ -62,6 +62,7 @@ impl<T> Calls<T> {
         let (route, leader) = (route?, &route?.leader()?.addr);
         match self.suspicions.get(&(route.marker.prefix, route.version())) {
             Some(suspicion) if suspicion.path != Path::Direct => return None,
+            None if let Some(gateway) = self.gateway_beyond_limit(leader) => return Some(gateway.clone()),
             None if self.spill.is_diverted(now, leader, self.gathering.rate()) => {
                 return owner(routes, self.gateway_key).cloned();
             }
@@ -89,6 +90,7 @@ impl<T> Calls<T> {
     /// Its whole zone may have failed, so the next is in another.
     pub(super) fn leave_gateway(&mut self, now: Duration, routes: &Routes, node: &Addr) {
         self.end_pacing(node, now);
+        self.health.note_silence(node);
         if !self.gathering.is_on() || owner(routes, self.gateway_key) == Some(node) {
             let failed = leader(routes, self.gateway_key).filter(|gateway| gateway.addr == *node);
             for _ in 0..MAX_GATEWAY_DRAWS {

@@ -52,6 +52,8 @@ struct Window {
 }
 
 pub(super) struct Gathering {
+    /// Whether the caller is never to gather through a gateway.
+    pub is_ruled_out: bool,
     state: State,
     spell: Spell,
     window: Window,
@@ -66,6 +68,7 @@ impl Gathering {
     pub fn new() -> Gathering {
         Gathering {
             state: State::Direct { congested_windows: 0 },
+            is_ruled_out: false,
             spell: Spell::default(),
             window: Window::default(),
             rate: 0.0,
@@ -103,7 +106,7 @@ impl Gathering {
         let window = std::mem::replace(&mut self.window, Window { began: now, ..Window::default() });
         let rate = window.calls as f32 / (now - window.began).as_secs_f32();
         self.rate += (rate - self.rate) * (now - window.began).div_duration_f32(2 * WINDOW).min(1.0);
-        let is_thin = shards >= MIN_SHARDS && rate < MAX_RATE_PER_SHARD * shards as f32;
+        let is_thin = !self.is_ruled_out && shards >= MIN_SHARDS && rate < MAX_RATE_PER_SHARD * shards as f32;
         self.state = match self.state {
             State::Gathering(stay) if stay.lasts(now, rate) => return true,
             State::Direct { congested_windows } if window.is_congested() && is_thin => match congested_windows + 1 {

@@ -10,6 +10,7 @@
 //! any of those. Until then it is in `first_attempts`, and its request leaves by way of `frames`.
 
 mod call;
+mod dialling;
 mod first_attempts;
 mod frames;
 mod gateway;
@@ -32,6 +33,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use types::Key;
 use wire::{Addr, Answer, Op, Relay, Request, Response, Share, TokenId, Unavailable};
 
+pub use self::dialling::Dialling;
 use self::{
     call::{Call, RouteId},
     first_attempts::{Answered, FirstAttempts},
@@ -76,6 +78,7 @@ pub struct Calls<T> {
     /// The calls that their own shard has refused for another's sake.
     deferred: Share,
     fails_fast: bool,
+    dialling: Dialling,
     next_early_inquiry: Duration,
     /// The leader that the last early inquiry was about.
     slow_leader: Option<Addr>,
@@ -109,6 +112,7 @@ impl<T> Calls<T> {
             outages_reviewed: Duration::ZERO,
             deferred: Share::default(),
             fails_fast: false,
+            dialling: Dialling::default(),
             next_early_inquiry: Duration::ZERO,
             slow_leader: None,
             next_route_fetch: Duration::ZERO,
@@ -287,6 +291,7 @@ impl<T> Calls<T> {
 
     /// The connection to `node` broke, or could not be made.
     pub fn unreachable(&mut self, now: Duration, routes: &Routes, node: &Addr) {
+        self.health.disconnect(node);
         self.frames.discard(node);
         self.single_out_asking(node);
         self.leave_gateway(now, routes, node);

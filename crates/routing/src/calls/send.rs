@@ -38,7 +38,10 @@ impl<T> Calls<T> {
                 return self.wait_for(now, node, Relay::No, call);
             }
         }
-        self.send_to(now, node, relay, call);
+        match self.carrier(&node, &call) {
+            Some(carrier) => self.send_through(now, carrier, node, call),
+            None => self.send_to(now, node, relay, call),
+        }
     }
 
     /// Gives up the present attempt, and makes another.

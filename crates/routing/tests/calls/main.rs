@@ -1,6 +1,7 @@
 //! How long calls wait, and how much they send, when nodes misbehave.
 
 mod crowd;
+mod dialling;
 mod frames;
 mod storm;
 mod world;

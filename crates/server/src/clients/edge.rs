@@ -21,6 +21,7 @@ use crate::{
         connection::Connection,
         router::{Piece, Router},
     },
+    control::Faults,
     inbox::{Bell, InboxSender},
 };
 
@@ -80,8 +81,9 @@ pub enum Mail {
     Responses(Responses),
     Routed(Serial, Piece),
     Replies(Vec<(Tag, Reply)>),
-    /// For the relay.
+    /// This and the rest are for the relay.
     Calls(Vec<Call>),
+    Faults(Box<Faults>),
     /// For the relay's link in this slot.
     Dialled(usize, io::Result<std::net::TcpStream>),
 }

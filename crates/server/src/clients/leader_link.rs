@@ -1,6 +1,7 @@
 //! The relay's connection to one other node, as that node's client. It ends at the first fault; calls outlive it.
 
 use std::{
+    collections::VecDeque,
     io::{self, ErrorKind},
     time::{Duration, Instant},
 };
@@ -33,6 +34,7 @@ pub struct LeaderLink {
     /// None while it is being dialled.
     pub stream: Option<Stream>,
     pub queue: Vec<Request>,
+    delayed: VecDeque<(Instant, Vec<u8>)>,
     /// The start of a frame.
     partial: Vec<u8>,
     /// When it was first sent anything since it last spoke.
@@ -42,7 +44,15 @@ pub struct LeaderLink {
 
 impl LeaderLink {
     pub fn new(node: Addr, now: Instant) -> LeaderLink {
-        LeaderLink { node, stream: None, queue: Vec::new(), partial: Vec::new(), owed_since: None, used: now }
+        LeaderLink {
+            node,
+            stream: None,
+            queue: Vec::new(),
+            delayed: VecDeque::new(),
+            partial: Vec::new(),
+            owed_since: None,
+            used: now,
+        }
     }
 
     /// The hello names the cluster, since a restore may have put another at the same address.
@@ -63,16 +73,30 @@ impl LeaderLink {
         self.stream.is_some() && !self.queue.is_empty()
     }
 
-    pub fn send(&mut self, now: Instant, buffer: &mut Vec<u8>) -> io::Result<()> {
-        let Some(stream) = &mut self.stream else { return Ok(()) };
-        if stream.unsent_bytes() < MAX_UNSENT_BYTES {
+    /// Turns the queue into frames, for [`LeaderLink::send`]. Only a drill gives a `delay`, which stands for a whole round trip.
+    pub fn pack(&mut self, now: Instant, delay: Duration, buffer: &mut Vec<u8>) {
+        if self.stream.as_ref().is_some_and(|stream| stream.unsent_bytes() < MAX_UNSENT_BYTES) {
             self.queue.chunks(MAX_FRAME_REQUESTS).for_each(|frame| wire::encode(frame, buffer));
+        }
+        if !delay.is_zero() {
+            self.delayed.push_back((now + delay.min(STALL_TIMEOUT), std::mem::take(buffer)));
         }
         self.queue.clear();
         self.queue.shrink_to(MAX_FRAME_REQUESTS);
         self.owed_since.get_or_insert(now);
         self.used = now;
-        stream.send(buffer)
+    }
+
+    pub fn next_due(&self) -> Option<Instant> {
+        self.delayed.front().map(|&(due, _)| due)
+    }
+
+    /// Sends what is in `buffer`, and any delayed frames that are due.
+    pub fn send(&mut self, now: Instant, buffer: &mut Vec<u8>) -> io::Result<()> {
+        while let Some((_, mut frames)) = self.delayed.pop_front_if(|(due, _)| *due <= now) {
+            buffer.append(&mut frames);
+        }
+        self.stream.as_mut().filter(|_| !buffer.is_empty()).map_or(Ok(()), |stream| stream.send(buffer))
     }
 
     pub fn has_input(&self) -> bool {
@@ -88,7 +112,7 @@ impl LeaderLink {
         self.partial.extend_from_slice(bytes);
         let mut rest = &self.partial[..];
         while let Some(frame) = wire::decode::<Vec<Response>>(&mut rest, MAX_FRAME_BYTES).map_err(io::Error::other)? {
-            responses.extend(frame);
+            if responses.is_empty() { *responses = frame } else { responses.extend(frame) }
         }
         self.partial.drain(..self.partial.len() - rest.len());
         Ok(())

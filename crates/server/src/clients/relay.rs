@@ -1,5 +1,5 @@
 //! Takes the calls of all workers' HTTP requests to their leaders. It is one client of the cluster for the whole node, with one
-//! link to each other leader. Calls for this node's own leaders go straight into the event loop's queue.
+//! link to each other leader, up to a limit. Calls for this node's own leaders go straight into the event loop's queue.
 //!
 //! A frame costs both of its ends far more than a call in it. So after each round of frames the relay lets calls gather, for
 //! a time in proportion to that round. A lone call is not delayed, and frames take a bounded share of a core at any load.
@@ -14,11 +14,11 @@ use std::{
 };
 
 use access::Credentials;
-use client::{Reply, Session};
+use client::{Dialling, Reply, Session};
 use mio::{Registry, event::Event};
 use rustc_hash::FxHashMap;
 use slab::Slab;
-use wire::{Addr, Answer, Denial, FrameError, Request, Response, Unavailable};
+use wire::{Addr, Answer, Denial, FrameError, Request, Response};
 
 use crate::{
     clients::{
@@ -26,6 +26,7 @@ use crate::{
         edge::{Call, Edge, FIRST, Mail, RELAY, Tag},
         leader_link::{LeaderLink, MAX_QUEUED_REQUESTS, STALL_TIMEOUT},
     },
+    control::Faults,
     net::{socket::send_unpaced, source::Source, stream::ReadBuffers},
 };
 
@@ -35,6 +36,9 @@ const MAX_GATHERING: Duration = Duration::from_millis(2);
 
 /// A frame with this many requests gains nothing by waiting for more.
 const FULL_FRAME: usize = 64;
+
+/// First attempts for further leaders cross the overlay, so that a node's packets do not grow with the cluster.
+const MAX_LINKS: usize = 32;
 
 /// The most requests that one pass gives to this node. A connection to its binary port may bring as many.
 const MAX_OWN_REQUESTS: usize = 4096;
@@ -49,14 +53,17 @@ pub struct Relay {
     /// The requests for this node.
     queue: VecDeque<Request>,
     next_round: Instant,
+    /// A drill's delay between zones applies to the links too. Its other faults do not.
+    pub faults: Faults,
 }
 
 impl Relay {
     pub fn new(own: Addr, credentials: Credentials) -> Relay {
         let (mut session, started) = (Session::new(rand::random(), vec![own.clone()]), Instant::now());
         session.fail_fast();
-        let (links, slots, queue) = Default::default();
-        Relay { own, credentials, started, session, links, slots, queue, next_round: started }
+        session.set_dialling(Dialling::UpTo { nodes: MAX_LINKS, gateway: own.clone() });
+        let (links, slots, queue, faults) = Default::default();
+        Relay { own, credentials, started, session, links, slots, queue, next_round: started, faults }
     }
 
     /// When there is more to do, if no event comes first. `has_room` says whether the node can be given requests.
@@ -65,7 +72,8 @@ impl Relay {
             return Some(now);
         }
         let round = self.links.iter().any(|(_, link)| link.has_output()).then_some(self.next_round);
-        round.into_iter().chain(self.session.next_tick().map(|tick| self.started + tick)).min()
+        let delayed = self.links.iter().filter_map(|(_, link)| link.next_due());
+        delayed.chain(round).chain(self.session.next_tick().map(|tick| self.started + tick)).min()
     }
 
     pub fn start(&mut self, now: Instant, calls: Vec<Call>) {
@@ -93,7 +101,7 @@ impl Relay {
 
     /// Takes in this node's own responses.
     pub fn hear_own(&mut self, now: Instant, responses: Vec<Response>) {
-        hear(&mut self.session, now - self.started, &self.own, responses.into_iter());
+        self.session.handle_impatiently(now - self.started, &self.own, responses);
     }
 
     /// Reads each link that has input, once.
@@ -104,7 +112,9 @@ impl Relay {
                 [Response { id: 0, answer: Answer::Denied(denial), .. }] => Err(io::Error::other(denial)),
                 _ => Ok(()),
             });
-            hear(&mut self.session, now - self.started, &link.node, responses.drain(..));
+            if !responses.is_empty() {
+                self.session.handle_impatiently(now - self.started, &link.node, std::mem::take(&mut responses));
+            }
             broken.extend(received.err().map(|error| (slot, error)));
         }
         broken.into_iter().for_each(|(slot, error)| self.close(now, slot, &error));
@@ -118,21 +128,23 @@ impl Relay {
 
     /// Sends the frames that are due.
     pub fn send(&mut self, desk: &mut Desk) {
-        for (node, request) in self.session.requests() {
+        // The session is to hold nothing back, since calls gather here.
+        for (node, requests) in self.session.frames(desk.now - self.started + Duration::from_secs(1)) {
             if node == self.own {
-                self.queue.extend((self.queue.len() < MAX_QUEUED_REQUESTS).then_some(request));
+                self.queue.extend(requests.into_iter().take(MAX_QUEUED_REQUESTS - self.queue.len()));
             } else {
                 let slot = *self.slots.entry(node).or_insert_with_key(|node| dial(node, &mut self.links, desk));
                 let queue = &mut self.links[slot].queue;
-                queue.extend((queue.len() < MAX_QUEUED_REQUESTS).then_some(request));
+                queue.extend(requests.into_iter().take(MAX_QUEUED_REQUESTS - queue.len()));
             }
         }
         let (now, is_round, mut frames, mut broken) = (desk.now, desk.now >= self.next_round, 0, Vec::new());
         for (slot, link) in self.links.iter_mut() {
             if link.has_output() && (is_round || link.queue.len() >= FULL_FRAME) {
                 frames += 1;
-                broken.extend(link.send(now, &mut desk.output).err().map(|error| (slot, error)));
+                link.pack(now, self.faults.zone_delay_to(&link.node).saturating_mul(2), &mut desk.output);
             }
+            broken.extend(link.send(now, &mut desk.output).err().map(|error| (slot, error)));
         }
         if is_round {
             self.next_round = now + (GATHERING_PER_FRAME * frames).min(MAX_GATHERING);
@@ -164,18 +176,6 @@ impl Relay {
             (Some(&FrameError::Version(version)), _) => self.session.other_version(now, &node, version),
             (_, Some(Denial::OtherCluster)) => self.session.other_cluster(now, &node),
             _ => self.session.unreachable(now, &node),
-        }
-    }
-}
-
-fn hear(session: &mut Session<Tag>, now: Duration, node: &Addr, responses: impl Iterator<Item = Response>) {
-    for response in responses {
-        // Neither a wrong clock nor a full memory mends within a timeout, so the caller had better hear now.
-        let is_hopeless = matches!(response.answer, Answer::Retry(Unavailable::FutureId | Unavailable::OutOfMemory));
-        let id = response.id;
-        session.handle(now, node, response);
-        if is_hopeless {
-            session.give_up(now, id);
         }
     }
 }

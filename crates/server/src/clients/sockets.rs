@@ -29,6 +29,7 @@ use crate::{
         staffing::{Staffing, WINDOW},
         worker::Worker,
     },
+    control::Order,
     inbox::{Bell, InboxSender, Message},
     net::{fd_budget::max_links, poller::Poller, source::Source},
 };
@@ -176,6 +177,13 @@ impl ClientSockets {
 
     pub fn shutdown(&self) -> Shutdown {
         Shutdown(self.edge.clone())
+    }
+
+    /// Passes on the part of a drill's order that concerns the relay.
+    pub fn obey(&self, order: &Order) {
+        if let Order::Faults(faults) = order {
+            self.edge.post(FIRST).send(Mail::Faults(faults.clone().into()));
+        }
     }
 
     /// Rung when a thread has read requests.

@@ -95,12 +95,11 @@ impl Gate {
             Effect::Respond(..) if self.faults.mute_to_clients => None,
             Effect::Send(to, _) if self.faults.mute_to.contains(&to) => None,
             Effect::Send(to, packet) => {
-                let is_far = !self.faults.zone_delay.is_zero() && !self.faults.own_zone.contains(&to);
-                let delay = self.faults.delay.saturating_add(self.faults.zone_delay * is_far.into());
+                let delay = self.faults.delay.saturating_add(self.faults.zone_delay_to(&to));
                 if delay.is_zero() {
                     return Some(Effect::Send(to, packet));
                 }
-                let queue = &mut self.delayed[usize::from(is_far)];
+                let queue = &mut self.delayed[usize::from(delay != self.faults.delay)];
                 // The delay counts from the end of the turn, which may have begun well before.
                 if let Some(due) = now.max(Instant::now()).checked_add(delay).filter(|_| queue.len() < MAX_WAITING) {
                     queue.push_back((due, to, packet));

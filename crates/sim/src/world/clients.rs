@@ -107,6 +107,11 @@ impl World {
         self.open_calls
     }
 
+    /// Makes clients send calls through a node that they are connected to while they connect to a leader, as they do with TLS.
+    pub fn dial_aside(&mut self) {
+        self.clients.iter_mut().for_each(|client| client.set_dialling(client::Dialling::Aside));
+    }
+
     pub(super) fn drain_client(&mut self, client: usize) -> Result<(), Failure> {
         let frames = match self.clients_linger {
             true => self.clients[client].frames(self.now),

@@ -1,0 +1,74 @@
+//! Keeps a new connection's handshake out of a payment's way.
+//!
+//! When a shard gets a new leader, each of its callers needs a connection there with its next call. A TLS handshake costs as
+//! much as twenty payments, so thousands of them would queue for most of a second. Instead a node that the caller is connected to, the
+//! *carrier*, passes the call on. With one such call in [`CALLS_PER_DIAL`], at random, the caller also asks the leader a question
+//! for which nothing waits. That makes the driver connect, and once the answer has come calls go straight there. So a busy caller
+//! connects at once, a crowd over seconds, and one that seldom calls perhaps never.
+//!
+//! **Invariant:** a call is carried once at most. After a silence, a refusal or a broken connection it goes straight to its leader.
+
+use std::time::Duration;
+
+use rand::Rng;
+use wire::{Addr, DataOp, Op, Relay, Request, RouteVersion};
+
+use super::{Call, Calls};
+
+/// A new leader's handshakes come at the rate of its calls, divided by this.
+const CALLS_PER_DIAL: u32 = 8;
+
+/// When a caller connects to a leader.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub enum Dialling {
+    /// With its first call there. This suits connections that are cheap, as without TLS.
+    #[default]
+    AtOnce,
+    /// Beside its first few calls, which go through a node that it is connected to.
+    Aside,
+    /// At once, until it is connected to so many nodes. Calls for any other go through `gateway`, and so through the overlay.
+    /// This is for a node's own relay, which gathers its calls itself, and never chooses another gateway for that.
+    UpTo { nodes: usize, gateway: Addr },
+}
+
+impl<T> Calls<T> {
+    pub fn set_dialling(&mut self, dialling: Dialling) {
+        self.gathering.is_ruled_out = matches!(dialling, Dialling::UpTo { .. });
+        self.dialling = dialling;
+    }
+
+    /// Whether a call for this leader should be carried, if it can be.
+    pub(super) fn is_cold(&self, leader: &Addr) -> bool {
+        matches!(self.dialling, Dialling::Aside) && !self.health.of(leader).is_connected
+    }
+
+    /// The gateway for a leader that is beyond the limit on connections.
+    pub(super) fn gateway_beyond_limit(&self, leader: &Addr) -> Option<&Addr> {
+        let Dialling::UpTo { nodes, gateway } = &self.dialling else { return None };
+        (self.health.connections() >= *nodes && !self.health.of(leader).is_connected).then_some(gateway)
+    }
+
+    /// The node that is to carry a call whose next attempt would go to `node`, if any.
+    pub(super) fn carrier(&self, node: &Addr, call: &Call<T>) -> Option<Addr> {
+        let is_suspected = call.route_id().is_some_and(|which| self.suspicions.contains_key(&which));
+        if !self.is_cold(node) || !call.may_gather() || call.was_carried || !call.is_for(node) || is_suspected {
+            return None;
+        }
+        let is_uncongested = |node: &Addr| !self.throttles.contains_key(&(node.clone(), call.queue_at(node)));
+        self.health.last_heard(|node| self.health.of(node).may_carry && is_uncongested(node)).cloned()
+    }
+
+    /// To the carrier it is a detour, which it passes on at once. Here it counts as a call that is with a gateway.
+    pub(super) fn send_through(&mut self, now: Duration, carrier: Addr, leader: Addr, mut call: Box<Call<T>>) {
+        call.was_carried = true;
+        self.outgoing.push((carrier.clone(), call.request(Relay::Detour)));
+        if let Some(key) =
+            call.key.filter(|_| self.rng.random_ratio(1, CALLS_PER_DIAL) && self.health.dial(now, &leader))
+        {
+            self.last_id += 1;
+            let op = Op::Data(DataOp::WhoLeads { key, known: RouteVersion::NONE });
+            self.outgoing.push((leader, Request::new(self.last_id, false, op)));
+        }
+        self.wait_for(now, carrier, Relay::Gateway, call);
+    }
+}
