@@ -69,6 +69,7 @@ impl Membership {
             let mut config = config.with_single_cert(chain.clone(), key.clone_key()).with_context(unusable(KEY))?;
             // With no resumption, every connection proves itself afresh, and nothing is ever sent back on a link.
             config.send_tls13_tickets = 0;
+            config.ignore_client_order = true;
             Ok(Arc::new(config))
         };
         let nodes = WebPkiClientVerifier::builder_with_provider(roots.clone(), tls::provider());

@@ -7,12 +7,12 @@ use std::{
 
 use anyhow::Result;
 use rustls::{
-    ClientConfig, CommonState, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier,
+    CipherSuite, ClientConfig, CommonState, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier,
     client::{UnbufferedClientConnection, WantsClientCert},
     crypto::{CryptoProvider, aws_lc_rs},
     pki_types::ServerName,
     server::UnbufferedServerConnection,
-    unbuffered::{ConnectionState, UnbufferedStatus},
+    unbuffered::{ConnectionState, EncodeError, UnbufferedStatus},
     version::TLS13,
 };
 
@@ -27,7 +27,10 @@ pub fn node_name() -> ServerName<'static> {
 }
 
 pub(crate) fn provider() -> Arc<CryptoProvider> {
-    Arc::new(aws_lc_rs::default_provider())
+    let mut provider = aws_lc_rs::default_provider();
+    // Processors have instructions for SHA-256, and few have any for the SHA-384 of the default suite.
+    provider.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    Arc::new(provider)
 }
 
 pub(crate) fn roots(pem: &str) -> Result<Arc<RootCertStore>> {
@@ -196,7 +199,9 @@ impl Buffers {
                 }
             }
             ConnectionState::EncodeTlsData(mut data) => {
-                self.append(RECORD_BYTES + SPARE_BYTES, |room| data.encode(room))?
+                if let Err(EncodeError::InsufficientSize(short)) = data.encode(&mut []) {
+                    self.append(short.required_size, |room| data.encode(room))?;
+                }
             }
             ConnectionState::TransmitTlsData(data) => data.done(),
             ConnectionState::BlockedHandshake => {
