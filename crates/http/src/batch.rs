@@ -7,6 +7,7 @@ use access::TokenState;
 use axum::http::StatusCode;
 use client::{PayError, Reply, Unknown};
 use serde::Serialize;
+use types::TransferId;
 use utoipa::ToSchema;
 use wire::{Claim, Op, Unavailable};
 
@@ -41,7 +42,9 @@ pub(crate) struct Outcomes {
 #[derive(Serialize, ToSchema)]
 struct Outcome {
     /// The idempotency key.
-    id: String,
+    #[serde(serialize_with = "view::as_text")]
+    #[schema(value_type = String)]
+    id: TransferId,
     /// Only 201 and 422 are final. After any other, send this transfer again with the same key.
     status: u16,
     /// An earlier attempt had this outcome.
@@ -58,7 +61,7 @@ struct Outcome {
 
 impl Outcome {
     fn new(payment: &Payment) -> Outcome {
-        let (id, replayed) = (payment.instruction.transfer.id.to_string(), payment.is_replayed());
+        let (id, replayed) = (payment.instruction.transfer.id, payment.is_replayed());
         match payment.view() {
             Ok(transfer) => Outcome { id, status: 201, replayed, transfer: Some(transfer), problem: None },
             Err(problem) => Outcome { id, status: problem.status, replayed, transfer: None, problem: Some(problem) },

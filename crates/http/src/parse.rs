@@ -8,28 +8,35 @@ use chrono::{DateTime, FixedOffset};
 use client::Wait;
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
-use serde_json::{Value, value::RawValue};
+use serde_json::value::RawValue;
 use types::{
     AccountId, Amount, Bookmark, Currency, Fee, Hold, HoldTerm, Instruction, Invalid, Lifetime, Period, Prefix, Query,
     Terms, Timestamp, Transfer, TransferId, UsedKey,
 };
 use utoipa::ToSchema;
 
-use crate::{Problem, limits::MAX_TRANSFERS, schema};
+use crate::{
+    Problem,
+    field::{Field, Object},
+    limits::MAX_TRANSFERS,
+    schema,
+};
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct NewCurrency {
+pub(crate) struct NewCurrency<'a> {
     /// All that there will ever be, in the smallest unit. It starts in the reserve account.
     #[schema(value_type = schema::Amount, example = 1000000000)]
-    supply: Value,
+    #[serde(borrow)]
+    supply: Field<'a>,
 }
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct NewAccount {
+pub(crate) struct NewAccount<'a> {
     #[schema(value_type = schema::CurrencyCode)]
-    currency: Value,
+    #[serde(borrow)]
+    currency: Field<'a>,
 }
 
 /// Declares a body with a transfer's fields at the `..`. Serde cannot both flatten a struct and refuse unknown fields.
@@ -37,29 +44,32 @@ macro_rules! with_transfer_fields {
     ($visibility:vis struct $name:ident { $($before:tt)* } .. { $($after:tt)* }) => {
         #[derive(Deserialize, ToSchema)]
         #[serde(deny_unknown_fields)]
-        $visibility struct $name {
+        $visibility struct $name<'a> {
             $($before)*
             #[schema(value_type = schema::Payer)]
-            from: Value,
+            #[serde(borrow)]
+            from: Field<'a>,
             #[schema(value_type = schema::AccountId, example = "1002")]
-            to: Value,
+            #[serde(borrow)]
+            to: Field<'a>,
             #[schema(value_type = schema::Amount)]
-            amount: Value,
+            #[serde(borrow)]
+            amount: Field<'a>,
             #[schema(value_type = Option<schema::Reference>)]
-            reference: Option<Value>,
+            reference: Option<Field<'a>>,
             /// Further payees. The payer is debited for `amount` and every fee, or for nothing.
             #[schema(value_type = Option<Vec<NewFee>>, max_items = 7)]
             fees: Option<Box<RawValue>>,
             /// The key of the payment from `to` to `from` that this refunds. Each payment can be refunded once.
             #[schema(value_type = Option<schema::UsedKey>)]
-            refund_of: Option<Value>,
+            refund_of: Option<Field<'a>>,
             /// The key of the payer's open hold that this transfer captures.
             #[schema(value_type = Option<schema::UsedKey>)]
-            hold: Option<Value>,
+            hold: Option<Field<'a>>,
             $($after)*
         }
 
-        impl $name {
+        impl $name<'_> {
             fn instruction(&self, id: TransferId) -> Result<Instruction, Problem> {
                 let transfer = contents(id, &self.from, &self.to, &self.amount)?;
                 let terms = Terms {
@@ -77,24 +87,27 @@ macro_rules! with_transfer_fields {
 with_transfer_fields! {
     pub(crate) struct NewTransfer {} .. {
         #[schema(value_type = Option<schema::Wait>)]
-        wait: Option<Value>,
+        wait: Option<Field<'a>>,
     }
 }
 
 with_transfer_fields! {
     struct KeyedTransfer {
         #[schema(value_type = schema::IdempotencyKey)]
-        id: Value,
+        #[serde(borrow)]
+        id: Field<'a>,
     } .. {}
 }
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-struct NewFee {
+struct NewFee<'a> {
     #[schema(value_type = schema::AccountId, example = "1003")]
-    to: Value,
+    #[serde(borrow)]
+    to: Field<'a>,
     #[schema(value_type = schema::Amount)]
-    amount: Value,
+    #[serde(borrow)]
+    amount: Field<'a>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -104,32 +117,36 @@ pub(crate) struct NewBatch<'a> {
     #[schema(value_type = Vec<KeyedTransfer>, max_items = 1000)]
     transfers: Vec<&'a RawValue>,
     #[schema(value_type = Option<schema::Wait>)]
-    wait: Option<Value>,
+    wait: Option<Field<'a>>,
 }
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct NewHold {
+pub(crate) struct NewHold<'a> {
     #[schema(value_type = schema::AccountId)]
-    account: Value,
+    #[serde(borrow)]
+    account: Field<'a>,
     #[schema(value_type = schema::Amount)]
-    amount: Value,
+    #[serde(borrow)]
+    amount: Field<'a>,
     #[schema(value_type = schema::Lifetime)]
-    expires_in_s: Value,
+    #[serde(borrow)]
+    expires_in_s: Field<'a>,
 }
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct ShardName {
+pub(crate) struct ShardName<'a> {
     /// Exactly a shard's prefix, in bits.
     #[schema(value_type = schema::Prefix)]
-    prefix: Value,
+    #[serde(borrow)]
+    prefix: Field<'a>,
 }
 
 /// The body of `PUT /v1/currencies/{code}`.
 pub fn supply(body: &[u8]) -> Result<Amount, Problem> {
     let NewCurrency { supply } = object(body, r#"{"supply": 1000000000}"#)?;
-    amount("supply", &supply)
+    amount("supply", supply.as_u64())
 }
 
 /// The body of `PUT /v1/accounts/{id}`.
@@ -163,7 +180,7 @@ pub(crate) fn keyed_hold(id: TransferId, body: &[u8]) -> Result<Hold, Problem> {
         Ok(Hold {
             id,
             account: string("account", &fields.account)?,
-            amount: amount("amount", &fields.amount)?,
+            amount: amount("amount", fields.amount.as_u64())?,
             expires_in,
         })
     };
@@ -202,11 +219,36 @@ pub(crate) fn keyed_transfer(id: TransferId, body: &[u8]) -> Result<(Instruction
 
 /// The body of `POST /v1/transfers/batch`.
 pub fn batch(body: &[u8]) -> Result<(Vec<Instruction>, Wait), Problem> {
-    let keyed = |json: &RawValue| {
-        let fields: KeyedTransfer =
-            object(json.get().as_bytes(), r#"{"id": KEY, "from": "1001", "to": "1002", "amount": 250}"#)?;
-        fields.instruction(text("id", fields.id.as_str().unwrap_or_default())?)
-    };
+    batch_at_once(body).map_or_else(|| batch_by_transfer(body), Ok)
+}
+
+/// Reads a valid batch in one pass.
+fn batch_at_once(body: &[u8]) -> Option<(Vec<Instruction>, Wait)> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Fields<'a> {
+        #[serde(borrow)]
+        transfers: Vec<Object<KeyedTransfer<'a>>>,
+        wait: Option<Field<'a>>,
+    }
+    let Object::<Fields>(fields) = serde_json::from_str(str::from_utf8(body).ok()?).ok()?;
+    let mut transfers = Vec::with_capacity(Some(fields.transfers.len()).filter(|&count| count <= MAX_TRANSFERS)?);
+    for Object(transfer) in &fields.transfers {
+        transfers.push(transfer.keyed_instruction().ok()?);
+    }
+    Some((transfers, wait(fields.wait).ok()?))
+}
+
+impl KeyedTransfer<'_> {
+    fn keyed_instruction(&self) -> Result<Instruction, Problem> {
+        self.instruction(text("id", self.id.as_str().unwrap_or_default())?)
+    }
+}
+
+/// Reads each transfer by itself, which takes twice as long, and can say which of them is malformed.
+fn batch_by_transfer(body: &[u8]) -> Result<(Vec<Instruction>, Wait), Problem> {
+    const EXAMPLE: &str = r#"{"id": KEY, "from": "1001", "to": "1002", "amount": 250}"#;
+    let keyed = |json: &RawValue| object::<KeyedTransfer>(json.get().as_bytes(), EXAMPLE)?.keyed_instruction();
     let fields: NewBatch = object(body, r#"{"transfers": [...]}"#).map_err(|problem| problem.of_batch("the body"))?;
     if fields.transfers.len() > MAX_TRANSFERS {
         return Err(Problem::invalid(format!("send {MAX_TRANSFERS} at most")).of_batch("transfers"));
@@ -285,13 +327,13 @@ pub(crate) fn object<'a, T: Deserialize<'a>>(body: &'a [u8], example: &str) -> R
     serde_json::from_slice(body).map_err(|error| refusal(format!("{error}; ")))
 }
 
-fn contents(id: TransferId, from: &Value, to: &Value, units: &Value) -> Result<Transfer, Problem> {
+fn contents(id: TransferId, from: &Field, to: &Field, units: &Field) -> Result<Transfer, Problem> {
     let to = string("to", to)?;
     let from = match from.as_str().and_then(|from| from.strip_prefix("cashier:")) {
         Some(code) => AccountId::cashier(text("from", code)?, to),
         None => string("from", from)?,
     };
-    Ok(Transfer { id, from, to, amount: amount("amount", units)? })
+    Ok(Transfer { id, from, to, amount: amount("amount", units.as_u64())? })
 }
 
 fn fees(list: &RawValue) -> Result<Vec<Fee>, Problem> {
@@ -303,31 +345,31 @@ fn fees(list: &RawValue) -> Result<Vec<Fee>, Problem> {
     }
     let fee = |json: &RawValue| {
         let fields: NewFee = object(json.get().as_bytes(), EXAMPLE)?;
-        Ok(Fee { to: string("to", &fields.to)?, amount: amount("amount", &fields.amount)? })
+        Ok(Fee { to: string("to", &fields.to)?, amount: amount("amount", fields.amount.as_u64())? })
     };
     let placed = |place, problem: Problem| Problem::invalid(format!("fees[{place}]: {}", problem.detail));
     list.into_iter().enumerate().map(|(place, json)| fee(json).map_err(|problem| placed(place, problem))).collect()
 }
 
-fn string<T: FromStr<Err = Invalid>>(name: &str, value: &Value) -> Result<T, Problem> {
+fn string<T: FromStr<Err = Invalid>>(name: &str, value: &Field) -> Result<T, Problem> {
     text(name, value.as_str().ok_or_else(|| Problem::invalid(format!("{name}: write it as a string, in quotes")))?)
 }
 
-fn optional_string<T: FromStr<Err = Invalid>>(name: &str, value: &Option<Value>) -> Result<Option<T>, Problem> {
+fn optional_string<T: FromStr<Err = Invalid>>(name: &str, value: &Option<Field>) -> Result<Option<T>, Problem> {
     value.as_ref().map(|value| string(name, value)).transpose()
 }
 
-fn wait(value: Option<Value>) -> Result<Wait, Problem> {
-    match value.as_ref().map(Value::as_str) {
+fn wait(value: Option<Field>) -> Result<Wait, Problem> {
+    match value.as_ref().map(Field::as_str) {
         None | Some(Some("settled")) => Ok(Wait::Settled),
         Some(Some("committed")) => Ok(Wait::Committed),
         Some(_) => Err(Problem::invalid(r#"wait: give "committed" or "settled", or leave it out"#)),
     }
 }
 
-pub(crate) fn amount(name: &str, value: &Value) -> Result<Amount, Problem> {
+pub(crate) fn amount(name: &str, units: Option<u64>) -> Result<Amount, Problem> {
     // Whatever is not a whole number is out of range, as 0 is.
-    Amount::try_from(value.as_u64().unwrap_or(0)).map_err(|invalid| Problem::invalid(format!("{name}: {invalid}")))
+    Amount::try_from(units.unwrap_or(0)).map_err(|invalid| Problem::invalid(format!("{name}: {invalid}")))
 }
 
 #[cfg(test)]

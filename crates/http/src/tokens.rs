@@ -123,7 +123,7 @@ pub async fn make(client: &Client, new: NewToken) -> Result<TokenChange, Problem
     let scopes = scopes.map_err(|_| Problem::invalid("the scopes are read, open, pay, reserve, freeze and admin"))?;
     let payers = new.payers.map(|ids| accounts("payers", &ids)).transpose()?;
     let payees = new.payees.map(|ids| accounts("payees", &ids)).transpose()?;
-    let max_amount = new.max_amount.map(|units| parse::amount("max_amount", &units.into())).transpose()?;
+    let max_amount = new.max_amount.map(|units| parse::amount("max_amount", Some(units))).transpose()?;
     let (connections, rate) = (new.connections.unwrap_or(DEFAULT_CONNECTIONS), new.rate.or(Some(DEFAULT_RATE)));
     let grant = Grant { name: new.name, scopes, payers, payees, max_amount, connections, rate };
     let (secret, spread) = client.make_token(grant).await?;

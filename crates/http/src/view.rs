@@ -7,7 +7,7 @@ use std::{
 
 use client::{Commit, Held, Routes, Wait};
 use serde::Serialize;
-use types::{Fact, Instruction, Page, Timestamp};
+use types::{AccountId, Fact, Instruction, Page, Timestamp, TransferId};
 use utoipa::ToSchema;
 use wire::{Member, NodeRecord};
 
@@ -91,11 +91,17 @@ impl From<types::Account> for Account {
 #[derive(Debug, Serialize, ToSchema)]
 pub struct Transfer {
     /// The idempotency key.
-    pub id: String,
+    #[serde(serialize_with = "as_text")]
+    #[schema(value_type = String)]
+    pub id: TransferId,
     #[schema(value_type = schema::TransferStatus)]
     pub status: &'static str,
-    pub from: String,
-    pub to: String,
+    #[serde(serialize_with = "as_text")]
+    #[schema(value_type = String)]
+    pub from: AccountId,
+    #[serde(serialize_with = "as_text")]
+    #[schema(value_type = String)]
+    pub to: AccountId,
     pub amount: u64,
     #[serde(flatten)]
     pub terms: Terms,
@@ -150,10 +156,10 @@ impl From<&types::Terms> for Terms {
 impl Transfer {
     pub fn new(Instruction { transfer, terms }: Instruction, wait: Wait, commit: Commit) -> Transfer {
         Transfer {
-            id: transfer.id.to_string(),
+            id: transfer.id,
             status: if wait == Wait::Settled && commit.settled { "settled" } else { "committed" },
-            from: transfer.from.to_string(),
-            to: transfer.to.to_string(),
+            from: transfer.from,
+            to: transfer.to,
             amount: transfer.amount.get(),
             terms: (&terms).into(),
             balance: commit.balance,
@@ -349,6 +355,11 @@ impl From<client::PastTransfer> for PastTransfer {
             time: rfc3339(record.at),
         }
     }
+}
+
+/// Writes a value as a JSON string, with no copy of its text.
+pub(crate) fn as_text<S: serde::Serializer>(value: &impl std::fmt::Display, json: S) -> Result<S::Ok, S::Error> {
+    json.collect_str(value)
 }
 
 fn rfc3339(time: Timestamp) -> String {
