@@ -49,6 +49,7 @@ pub use cashiers::Refill;
 pub use client::{Client, ConnectError};
 pub use contact::Contact;
 pub use history::PastTransfer;
+pub use holds::Release;
 pub use ids::{new_transfer_id, transfer_id_for};
 pub use nodes::{Node, NodeState};
 pub use reply::{Commit, Error, Held, Opened, PayError, Reply, Unknown};

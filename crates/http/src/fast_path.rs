@@ -1,4 +1,4 @@
-//! The requests that make up nearly all load: transfers, batches, holds and reads of a balance. They have no task and no
+//! The requests that make up nearly all load: transfers, batches, holds, releases and reads of a balance. They have no task and no
 //! socket of their own. A server takes one through these steps, and leaves every other request to the router.
 //!
 //! 1. [`FastPath::of`] and [`FastPath::admit`], with its head.
@@ -9,16 +9,16 @@ use std::{sync::Arc, time::Duration};
 
 use access::TokenState;
 use axum::http::StatusCode;
-use client::{Ask, Reply};
+use client::{Ask, Release, Reply};
 use serde::Serialize;
-use types::{AccountId, TransferId};
+use types::{AccountId, TransferId, UsedKey};
 use wire::{Scope, TokenId};
 
 use crate::{
     BATCH, ConnectionAuth, HOLDS, Load, MAX_BODY_BYTES, Problem, TRANSFERS,
     batch::{self, Batch},
     framing::{Head, ResponseWriter},
-    holds::{self, Holding},
+    holds::{self, Holding, Releasing},
     limits::MAX_BATCH_BYTES,
     money::{self, Payment, REPLAYED, Reading},
     parse,
@@ -26,6 +26,7 @@ use crate::{
 };
 
 pub(crate) const ACCOUNT: &str = "/v1/accounts/{id}";
+pub(crate) const HOLD: &str = "/v1/accounts/{id}/holds/{key}";
 
 /// A request that needs no router.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -33,6 +34,7 @@ pub enum FastPath {
     Pay,
     Batch,
     Hold,
+    Release(AccountId, TransferId),
     Read(AccountId),
 }
 
@@ -42,6 +44,10 @@ impl FastPath {
             ("POST", TRANSFERS) => Some(FastPath::Pay),
             ("POST", BATCH) => Some(FastPath::Batch),
             ("POST", HOLDS) => Some(FastPath::Hold),
+            ("DELETE", path) => {
+                let (account, key) = path.strip_prefix("/v1/accounts/")?.split_once("/holds/")?;
+                Some(FastPath::Release(account.parse().ok()?, key.parse::<UsedKey>().ok()?.0))
+            }
             ("GET", path) => path.strip_prefix("/v1/accounts/")?.parse().ok().map(FastPath::Read),
             _ => None,
         }
@@ -63,6 +69,7 @@ impl FastPath {
             FastPath::Pay => TRANSFERS,
             FastPath::Batch => BATCH,
             FastPath::Hold => HOLDS,
+            FastPath::Release(..) => HOLD,
             FastPath::Read(_) => ACCOUNT,
         };
         let key = || parse::key(head.values("idempotency-key"));
@@ -71,6 +78,7 @@ impl FastPath {
                 FastPath::Pay => Request::Pay(key()),
                 FastPath::Batch => Request::Batch { is_streamed: batch::wants_lines(head) },
                 FastPath::Hold => Request::Hold(key()),
+                FastPath::Release(account, id) => Request::Release(Release::new(account, id)),
                 FastPath::Read(account) => Request::Read(account),
             };
             Admitted { caller, request }
@@ -90,6 +98,7 @@ enum Request {
     Pay(Result<TransferId, Problem>),
     Batch { is_streamed: bool },
     Hold(Result<TransferId, Problem>),
+    Release(Release),
     Read(AccountId),
 }
 
@@ -111,6 +120,7 @@ impl Admitted {
             Request::Pay(key) => Work::Pay(money::post_transfer(&caller, body?, key?, load, call)?),
             Request::Batch { is_streamed } => Work::Batch(batch::post_batch(&caller, body, is_streamed, load, call)?),
             Request::Hold(key) => Work::Hold(holds::post_hold(&caller, body?, key?, load, call)?),
+            Request::Release(release) => Work::Release(Releasing::start(&caller, release, load, call)?),
             Request::Read(account) => Work::Read(Reading::start(account, load, call)?),
         };
         Ok(Job { token: caller.id, may_read: caller.grant.has(Scope::Read), work })
@@ -129,6 +139,7 @@ enum Work {
     Pay(Payment),
     Batch(Batch),
     Hold(Holding),
+    Release(Releasing),
     Read(Reading),
 }
 
@@ -141,6 +152,7 @@ impl Job {
             (Work::Pay(payment), reply) => payment.hear(place, reply, call),
             (Work::Batch(batch), reply) => batch.hear(place, reply, call),
             (Work::Hold(holding), Reply::Held(outcome)) => holding.outcome = Some(outcome),
+            (Work::Release(releasing), reply) => releasing.hear(reply, call),
             (Work::Read(reading), Reply::Read(found)) => reading.found = Some(found),
             (_, other) => unreachable!("each ask has its own kind of reply, but got {other:?}"),
         }
@@ -152,6 +164,7 @@ impl Job {
             Work::Pay(payment) => payment.is_done(),
             Work::Batch(batch) => batch.is_done(),
             Work::Hold(holding) => holding.outcome.is_some(),
+            Work::Release(releasing) => releasing.outcome.is_some(),
             Work::Read(reading) => reading.found.is_some(),
         }
     }
@@ -167,6 +180,7 @@ impl Job {
             Work::Pay(payment) => payment.answer(json),
             Work::Batch(batch) => batch.answer(json),
             Work::Hold(holding) => holding.answer(json),
+            Work::Release(releasing) => releasing.answer(json),
             Work::Read(reading) => reading.answer(json),
         }
     }
@@ -176,7 +190,7 @@ impl Job {
 #[derive(Clone, Copy)]
 pub struct Answer {
     pub status: StatusCode,
-    media_type: &'static str,
+    media_type: Option<&'static str>,
     is_replayed: bool,
     /// A success has its key in its body. With this in a header, a caller can tell that a rejection is its own too.
     key: Option<TransferId>,
@@ -189,7 +203,7 @@ impl Answer {
     }
 
     pub(crate) fn new(success: StatusCode, view: Result<impl Serialize, Problem>, json: &mut Vec<u8>) -> Answer {
-        let media_type = if view.is_ok() { "application/json" } else { MEDIA_TYPE };
+        let media_type = Some(if view.is_ok() { "application/json" } else { MEDIA_TYPE });
         let status = match view {
             Ok(view) => serde_json::to_writer(json, &view).map(|()| success),
             Err(problem) => serde_json::to_writer(json, &problem).map(|()| problem.code.status()),
@@ -202,9 +216,13 @@ impl Answer {
         }
     }
 
+    pub(crate) fn empty(status: StatusCode) -> Answer {
+        Answer { status, media_type: None, is_replayed: false, key: None }
+    }
+
     pub(crate) fn into_line(self, json: &mut Vec<u8>) -> Answer {
         json.push(b'\n');
-        Answer { media_type: batch::LINES, ..self }
+        Answer { media_type: Some(batch::LINES), ..self }
     }
 
     /// Makes it the answer to a request with this idempotency key.
@@ -213,7 +231,7 @@ impl Answer {
     }
 
     pub fn write_headers(&self, response: &mut ResponseWriter) {
-        response.header("content-type", self.media_type);
+        self.media_type.into_iter().for_each(|media_type| response.header("content-type", media_type));
         for (name, value) in problem::advice(self.status).into_iter().chain(self.is_replayed.then_some(REPLAYED)) {
             response.header(name, value);
         }

@@ -1,12 +1,14 @@
 //! Opens and releases holds. A transfer captures one.
 
+use std::ops::ControlFlow;
+
 use access::TokenState;
 use axum::{
     extract::{Path, rejection::PathRejection},
     http::StatusCode,
 };
-use client::{Ask, Held, PayError, Unknown};
-use types::{Hold, TransferId, UsedKey};
+use client::{Ask, Error, Held, PayError, Release, Reply, Unknown};
+use types::{AccountId, Hold, TransferId, UsedKey};
 use wire::{DataOp, Op};
 
 use crate::{
@@ -84,6 +86,42 @@ pub async fn delete_hold(
     let Path((account, id)) = segments?;
     let (account, UsedKey(id)) = (parse::text("id", &account)?, parse::text("key", &id)?);
     caller.permit(&Op::Data(DataOp::ReleaseHold { account, id }))?;
-    let is_closed = client.release_hold(account, id).await?;
-    is_closed.then_some(StatusCode::NO_CONTENT).ok_or_else(|| Problem::no_such_hold(account, id))
+    status_of(account, id, client.release_hold(account, id).await)
+}
+
+fn status_of(account: AccountId, id: TransferId, is_closed: Result<bool, Error>) -> Result<StatusCode, Problem> {
+    is_closed?.then_some(StatusCode::NO_CONTENT).ok_or_else(|| Problem::no_such_hold(account, id))
+}
+
+/// [`delete_hold`] on the fast path.
+pub(crate) struct Releasing {
+    release: Release,
+    pub outcome: Option<Result<bool, Error>>,
+}
+
+impl Releasing {
+    pub fn start(
+        caller: &TokenState,
+        release: Release,
+        load: &Load,
+        mut call: impl Calls,
+    ) -> Result<Releasing, Problem> {
+        caller.permit(&Op::Data(DataOp::ReleaseHold { account: release.account, id: release.id }))?;
+        load.check_room_for_one().map_err(Error::Unknown)?;
+        call(0, release.ask());
+        Ok(Releasing { release, outcome: None })
+    }
+
+    pub fn hear(&mut self, reply: Reply, mut call: impl Calls) {
+        match self.release.hear(reply) {
+            ControlFlow::Continue(ask) => call(0, ask),
+            ControlFlow::Break(outcome) => self.outcome = Some(outcome),
+        }
+    }
+
+    pub fn answer(&self, json: &mut Vec<u8>) -> Answer {
+        let outcome = self.outcome.clone().unwrap_or(Err(Unknown::Silence.into()));
+        status_of(self.release.account, self.release.id, outcome)
+            .map_or_else(|it| Answer::refusing(it, json), Answer::empty)
+    }
 }

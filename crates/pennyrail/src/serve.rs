@@ -20,7 +20,7 @@ pub struct Args {
     /// Where to serve the HTTP API
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7101", value_parser = typed::address)]
     http: Addr,
-    /// The threads that serve HTTP [default: half of the cores, from 1 to 8]
+    /// The most threads that serve callers, over HTTP or not [default: half of the cores, from 1 to 8]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
     http_threads: Option<u8>,
     /// Nodes of the cluster. Any one that is up is enough
