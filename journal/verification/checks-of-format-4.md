@@ -44,4 +44,4 @@ An earlier try timed only 0.1.0, since `f5b6c04e` kept the new build's drills fr
 ## Since then
 
 Bugs 54, 174 and 175 are fixed, and both planted bugs are caught. Without the rule of `step-gives-no-timers`, a hold that is opened between two jumps is late by the first, and no test had two.
-`most-of-a-narrow-panel-confirms` survived a test of 24 nodes, because the simulator's cuts name only the first 16. So the frozen nodes still heard right clocks.
+`most-of-a-narrow-panel-confirms` survived a test of 24 nodes, because the simulator's cuts name only the first 16. So the frozen nodes still heard right clocks. They were also neighbours, of which an even panel has too few.

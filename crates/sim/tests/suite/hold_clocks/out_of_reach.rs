@@ -60,12 +60,12 @@ fn a_hold_is_whole_though_a_step_of_every_clock_is_undone_and_made_again() {
     }
 }
 
-/// Freezes the shard's nodes and others, so many in all. Those are neighbours by address, from the `first` before the leader.
-fn assert_whole_after_a_freeze_of(nodes: usize, count: usize, first: usize) {
+/// Freezes the shard's nodes and others, so many in all. Those are `stride` apart by address, from the `first` before the leader.
+fn assert_whole_after_a_freeze_of(nodes: usize, count: usize, first: usize, stride: usize) {
     let mut world = cluster(0, nodes);
     let mut frozen = holders(&world);
     let others = leader_and_those_before_it(&world, nodes).into_iter().filter(|it| !holders(&world).contains(it));
-    frozen.extend(others.cycle().skip(first).take(count - 3));
+    frozen.extend(others.cycle().skip(first).step_by(stride).take(count - 3));
     let cut = cut_off(&mut world, &frozen);
     let pause = |&node: &usize| world.inject(Fault::Pause { node, suspended: true }).unwrap();
     let pauses = Vec::from_iter(frozen.iter().map(pause));
@@ -80,7 +80,7 @@ fn assert_whole_after_a_freeze_of(nodes: usize, count: usize, first: usize) {
 #[test]
 fn a_hold_is_whole_though_a_large_minority_was_frozen_and_cut_off_with_its_shard() {
     for (nodes, count) in [(12, 5), (24, 11)] {
-        assert_whole_after_a_freeze_of(nodes, count, 0);
+        assert_whole_after_a_freeze_of(nodes, count, 0, 1);
     }
 }
 
@@ -269,6 +269,6 @@ fn a_hold_that_is_opened_between_two_jumps_of_every_clock_is_not_late_by_the_fir
 #[test]
 fn a_hold_is_whole_though_most_of_the_nodes_that_its_leader_checks_were_frozen_with_it() {
     for first in 0..13 {
-        assert_whole_after_a_freeze_of(16, 7, first);
+        assert_whole_after_a_freeze_of(16, 7, first, 2);
     }
 }
