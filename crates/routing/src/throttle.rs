@@ -11,6 +11,10 @@ use wire::{TokenId, Unavailable};
 /// Calls let through after each backoff.
 const TRIAL: usize = 4;
 
+/// A window grows by this many calls at most in each `GROWTH_INTERVAL`.
+const MAX_GROWTH: usize = 64;
+const GROWTH_INTERVAL: Duration = Duration::from_millis(10);
+
 /// A pace is forgotten this long after its next frame could have left.
 const PACE_LASTS: Duration = Duration::from_secs(5);
 
@@ -43,6 +47,9 @@ struct Pace {
 
 /// If each refused call backed off by itself, a caller with a million open calls would still send a million retries a
 /// second. So only a few go as a trial, and each answer lets two more through, as in TCP's slow start.
+///
+/// Beyond a small size every window grows by the same number of calls, and a full node refuses the same share of each. So busy
+/// callers get equal parts of it. One that fell far behind the others would need the archive for each of its keys.
 #[derive(Default)]
 struct Window {
     allowed: usize,
@@ -50,6 +57,10 @@ struct Window {
     has_refused: bool,
     backoffs: u8,
     next_trial: Duration,
+    /// The calls that the node has taken since the last backoff began.
+    taken: usize,
+    /// Its growth so far has used up the time until then.
+    grown_until: Duration,
 }
 
 #[derive(Default)]
@@ -75,6 +86,13 @@ impl Throttle {
             pace.next_frame = now + pace.timeout;
         }
         true
+    }
+
+    /// Moves this call to the front, if it is the last in the queue.
+    pub fn keep_place(&mut self, call: u64) {
+        if self.waiting.back() == Some(&call) {
+            self.waiting.rotate_right(1);
+        }
     }
 
     fn has_room(&self) -> bool {
@@ -132,21 +150,30 @@ impl Throttle {
         }
     }
 
-    /// Only the first refusal since the last trial starts a longer backoff.
+    /// Only the first refusal since the last trial starts a backoff. That is longer than the last, unless many calls got through.
     pub fn refused(&mut self, now: Duration, backoff: impl FnOnce(u8) -> Duration) {
         let window = self.window.get_or_insert_default();
         window.allowed = 0;
         if !std::mem::replace(&mut window.has_refused, true) {
+            if std::mem::take(&mut window.taken) >= MAX_GROWTH {
+                window.backoffs = 0;
+            }
             window.next_trial = now + backoff(window.backoffs);
+            window.grown_until = window.next_trial;
             window.backoffs = window.backoffs.saturating_add(1);
         }
     }
 
     /// The node has taken a call.
-    pub fn answered(&mut self) {
+    pub fn answered(&mut self, now: Duration) {
         self.window.take_if(|_| self.waiting.is_empty());
         if let Some(window) = &mut self.window {
-            window.allowed += if window.has_refused { 1 } else { 2 };
+            let grows = !window.has_refused && window.grown_until < now + GROWTH_INTERVAL;
+            if grows {
+                window.grown_until += GROWTH_INTERVAL / MAX_GROWTH as u32;
+            }
+            window.allowed += 1 + usize::from(grows);
+            window.taken += 1;
         }
     }
 }

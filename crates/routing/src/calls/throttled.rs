@@ -24,9 +24,14 @@ pub(super) fn is_paced(throttles: &BTreeMap<(Addr, Queue), Throttle>, node: &Add
 impl<T> Calls<T> {
     /// `node` had no room for the call. It is queued, and so is every later one of its kind for that node.
     pub(super) fn throttle(&mut self, now: Duration, node: &Addr, call: Box<Call<T>>) {
-        let throttle = self.throttles.entry((node.clone(), call.queue_at(node))).or_default();
+        let (id, which) = (call.id, (node.clone(), call.queue_at(node)));
+        let throttle = self.throttles.entry(which.clone()).or_default();
         throttle.refused(now, |backoffs| backoff(OVERLOAD_BACKOFF, backoffs, &mut self.rng));
         self.send_to(now, node.clone(), Relay::No, call);
+        // In the other queues, a call may have been refused for a reason of its own, and must let others be tried.
+        if let (Queue::All(_), Some(throttle)) = (which.1, self.throttles.get_mut(&which)) {
+            throttle.keep_place(id);
+        }
     }
 
     /// Another node has refused this call for a dead shard's sake, and `node` would too. So it is queued there at once, or
@@ -71,7 +76,7 @@ impl<T> Calls<T> {
     /// The node has taken a call from this queue, so more may follow.
     pub(super) fn ease(&mut self, now: Duration, routes: &Routes, which: &(Addr, Queue)) {
         if let Some(throttle) = self.throttles.get_mut(which) {
-            throttle.answered();
+            throttle.answered(now);
             self.release(now, routes, which);
         }
     }
