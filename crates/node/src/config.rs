@@ -82,7 +82,7 @@ pub struct Limits {
     /// The transfers and reads a second that this machine can lead, if its operator has said. Placement then goes by
     /// that, and not by how busy the node is.
     pub capacity: Option<u32>,
-    /// How many payees' currencies a node caches.
+    /// How many payees' currencies a node caches, at 21 bytes each.
     pub cached_payees: usize,
     /// A member that is silent for this long is replaced.
     pub replace_after: Duration,
@@ -119,7 +119,7 @@ impl Default for Limits {
             // The flag `--capacity`, in `crates/pennyrail/src/serve.rs`, says what this gains and when to set it. It is
             // off because the operator must measure it. See journal/decisions/night.md.
             capacity: None,
-            cached_payees: 1 << 19,
+            cached_payees: 1 << 20,
             replace_after: Duration::from_secs(10),
             abort_after: Duration::from_secs(5),
         }

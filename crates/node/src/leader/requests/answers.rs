@@ -9,13 +9,16 @@ use crate::{
     group::Group,
     leader::Leader,
     payments::{
-        bundle::{Bundle, Call, Pay, Read},
+        bundle::{Bundle, Pay, Read},
         proposals::Waiter,
     },
 };
 
 /// An audit is sent a list of a cut's receipts up to the outbox's limit divided by this, which is about a megabyte.
 const LISTED_SHARE: u64 = 60;
+
+/// So many accounts are fetched together, and stay in the cache until they are read.
+const PREFETCHED_READS: usize = 64;
 
 impl Leader {
     /// Answers the callers of the entry just applied.
@@ -157,10 +160,13 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
 }
 
 fn answer_reads(Bundle { mut origin, calls, .. }: Bundle<Read>, group: &Group, cx: &mut Context) {
-    for call @ Call { ask: Read(account), .. } in calls {
-        match group.shard.account(account) {
-            Ok(account) => cx.env.output.answer(origin.caller(&call), Answer::Account(account)),
-            Err(_) => cx.returned.push(origin.single_out(call)),
+    for calls in calls.chunks(PREFETCHED_READS) {
+        group.shard.prefetch_accounts(calls.iter().map(|call| call.ask.0));
+        for call in calls {
+            match group.shard.account(call.ask.0) {
+                Ok(account) => cx.env.output.answer(origin.caller(call), Answer::Account(account)),
+                Err(_) => cx.returned.push(origin.single_out(*call)),
+            }
         }
     }
 }

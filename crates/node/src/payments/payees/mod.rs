@@ -32,7 +32,7 @@ use crate::{
 };
 
 /// The list of popular payees is this many times shorter than the cache.
-const POPULAR_SHARE: usize = 8;
+const POPULAR_SHARE: usize = 16;
 /// Popular payees are cached a few in each turn, since each may touch a fresh page. More than so many are dropped.
 const CACHED_PER_TURN: usize = 16;
 const MAX_HEARD: usize = 1 << 17;
