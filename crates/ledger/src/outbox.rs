@@ -9,6 +9,8 @@ use crate::{Receipt, Terms};
 
 /// How many receipt numbers one page covers.
 const PAGE: u64 = u64::BITS as u64;
+/// The pages of so many of the newest receipts keep their room, about a megabyte, since they are about to be emptied.
+const RECENT: u64 = 256 * PAGE;
 
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Outbox {
@@ -82,7 +84,14 @@ impl Outbox {
 
     /// Returns the receipt that had this number before, if any.
     pub(crate) fn insert(&mut self, receipt: Receipt) -> Option<Receipt> {
-        let page = Arc::make_mut(self.pages.entry(receipt.number / PAGE).or_default());
+        let is_busy = self.len >= PAGE as usize;
+        let page = Arc::make_mut(match self.pages.last_entry() {
+            Some(last) if *last.key() == receipt.number / PAGE => last.into_mut(),
+            _ => self.pages.entry(receipt.number / PAGE).or_default(),
+        });
+        if is_busy && page.stored == 0 && receipt.number == self.last {
+            page.receipts.reserve_exact(PAGE as usize);
+        }
         let (old, place, bit) = (page.get(receipt.number).copied(), page.place(receipt.number), bit(receipt.number));
         if page.stored & bit == 0 {
             page.receipts.insert(place, receipt);
@@ -91,6 +100,12 @@ impl Outbox {
         }
         (page.stored, page.open) = (page.stored | bit, page.open | bit);
         self.len += usize::from(old.is_none());
+        if bit == 1
+            && let Some(aged) = receipt.number.checked_sub(RECENT + PAGE)
+            && let Some(page) = self.pages.get_mut(&(aged / PAGE))
+        {
+            Arc::make_mut(page).compact();
+        }
         old
     }
 
@@ -101,10 +116,8 @@ impl Outbox {
         page.open &= !bit(number);
         if page.open == 0 {
             self.pages.remove(&(number / PAGE));
-        } else if page.open.count_ones() <= page.stored.count_ones() / 4 {
-            page.receipts.retain(|receipt| page.open & bit(receipt.number) != 0);
-            page.receipts.shrink_to_fit();
-            page.stored = page.open;
+        } else if !(number..number.saturating_add(RECENT)).contains(&self.last) {
+            page.compact();
         }
         self.len -= 1;
         Some(old)
@@ -119,6 +132,14 @@ impl Outbox {
 impl Page {
     fn get(&self, number: u64) -> Option<&Receipt> {
         (self.open & bit(number) != 0).then(|| &self.receipts[self.place(number)])
+    }
+
+    fn compact(&mut self) {
+        if self.open.count_ones() <= self.stored.count_ones() / 4 {
+            self.receipts.retain(|receipt| self.open & bit(receipt.number) != 0);
+            self.receipts.shrink_to_fit();
+            self.stored = self.open;
+        }
     }
 
     fn place(&self, number: u64) -> usize {
@@ -152,5 +173,26 @@ mod tests {
             assert!(outbox.after(number).eq(model.range(number + 1..).map(|(_, receipt)| receipt)));
             assert!(outbox.pages.values().map(|page| page.receipts.len()).sum::<usize>() <= 4 * model.len());
         }
+    }
+
+    #[test]
+    fn the_receipts_for_a_dead_shard_do_not_keep_the_room_of_their_neighbours() {
+        let (mut outbox, currency) = (Outbox::default(), "PNY".parse().unwrap());
+        for number in 1..10 * RECENT {
+            outbox.last = number;
+            outbox.insert(Receipt {
+                number,
+                transfer: 1.into(),
+                from: 1.into(),
+                to: 2.into(),
+                amount: Amount::MAX,
+                currency,
+            });
+            if number % 16 > 0 {
+                outbox.remove(number);
+            }
+        }
+        let room: usize = outbox.pages.values().map(|page| page.receipts.capacity()).sum();
+        assert!(room <= outbox.len() + (RECENT + 2 * PAGE) as usize, "{room}");
     }
 }

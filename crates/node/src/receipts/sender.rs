@@ -149,6 +149,10 @@ impl ReceiptSender {
     /// Counts a new transfer's receipt for this key, unless it may not be added to an outbox that holds `in_outbox`.
     pub fn admit(&mut self, payee: Key, in_outbox: u64, env: &Env) -> Result<(), Unavailable> {
         let bounds = Bounds::receipts(in_outbox, &env.config.limits);
+        // No queue can be near a limit. The margin leaves each a turn below its own, in which its credit is reset.
+        if in_outbox < bounds.soft() / 2 {
+            return Ok(());
+        }
         let Some(prefix) = prefix_of(payee, &self.prefixes) else {
             return if in_outbox < bounds.hard() { Ok(()) } else { Err(Unavailable::Unreachable) };
         };
@@ -242,8 +246,9 @@ impl StreamQueues {
             self.sorted = receipt.number;
             if let Some(prefix) = prefix_of(receipt.to.key(), prefixes) {
                 let queue = self.by_prefix.entry(prefix).or_default();
+                let was_idle = !queue.has_unsent();
                 if queue.push(receipt) {
-                    self.pending.insert(prefix);
+                    self.pending.extend(was_idle.then_some(prefix));
                     payees.extend((receipt.number <= self.inherited).then_some((receipt.to, receipt.currency)));
                 }
             }
