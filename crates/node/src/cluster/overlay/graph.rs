@@ -60,18 +60,6 @@ impl Graph {
             order.sort_unstable();
             order.iter().zip(order.iter().cycle().skip(1)).for_each(|(one, next)| graph.connect(one.1, next.1));
             if ring == 0 {
-                let side = order.len().isqrt();
-                for (one, other) in (0..order.len()).flat_map(|one| (0..one).map(move |other| (one, other))) {
-                    let is_in_row = one / side == other / side;
-                    let is_linked = match super::RIVAL.trim_end_matches("-calls") {
-                        "mesh" => is_in_row || one % side == other % side,
-                        "hubs" => other % side == 0 && (is_in_row || one % side == 0),
-                        _ => break,
-                    };
-                    if is_linked {
-                        graph.connect(order[one].1, order[other].1);
-                    }
-                }
                 graph.first_ring = order;
             }
         }

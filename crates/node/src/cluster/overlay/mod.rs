@@ -41,9 +41,6 @@ const MAX_HOPS: u8 = 16;
 /// The overlay is busy if its links have filled so many packets between two reviews: one each in about 12 ms.
 const BUSY_PACKETS: usize = 100;
 
-/// `calls`, `mesh`, `mesh-calls` or `hubs`: the designs that `journal/decisions/letters.md` compares.
-static RIVAL: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("RIVAL").unwrap_or_default());
-
 #[derive(Default)]
 pub(crate) struct Overlay {
     /// Empty while the cluster is small enough for every node to be a neighbour of every other.
@@ -119,7 +116,7 @@ impl Overlay {
 
     /// In a small cluster a delivery takes one hop, and mostly shares a packet as it is.
     pub fn takes_letters(&self, env: &Env) -> bool {
-        !RIVAL.ends_with("calls") && self.is_large() && env.format >= Format::V4
+        self.is_large() && env.format >= Format::V4
     }
 
     /// Whether letters fill packets so fast that they hardly wait.
