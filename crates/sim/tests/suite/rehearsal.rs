@@ -131,3 +131,59 @@ fn by_hand_a_steep_climb_with_faults_keeps_every_promise() {
     println!("{} of {} audits were answered", answered.count(), audits().count());
     world.finish(Vec::new()).unwrap();
 }
+
+/// Prints what an average node and the busiest have sent of each kind, if that is much.
+fn report_traffic(world: &World) {
+    let mut kinds = BTreeMap::<&str, [u64; 4]>::new();
+    for (kind, sent) in world.nodes().flat_map(|node| world.traffic(node).unwrap()) {
+        let [packets, bytes, peers, most] = kinds.entry(kind).or_default();
+        (*packets, *bytes, *most) = (*packets + sent.packets, *bytes + sent.bytes, sent.bytes.max(*most));
+        *peers += sent.peers.len() as u64;
+    }
+    for (kind, [sums @ .., most]) in kinds.into_iter().filter(|(_, counts)| counts[3] > 1_000) {
+        let [packets, bytes, peers] = sums.map(|sum| sum / world.shape().nodes as u64);
+        println!("{kind}: {packets} packets and {bytes} bytes to {peers} peers; {most} bytes at most");
+    }
+}
+
+#[test]
+#[ignore = "long"]
+fn a_large_cluster_serves_audits_and_backs_up_soon_after_a_power_cut() {
+    let nodes = setting("NODES", 64);
+    let (mut world, mut rng) = (night(nodes as usize), SmallRng::seed_from_u64(1));
+    world.ask(0, Ask::ReplacePolicy(Policy { autoscale: false, ..Policy::default() })).unwrap();
+    loop {
+        let prefixes = world.groups().values().filter_map(|group| Some(group.serving?.prefix));
+        let splits = Vec::from_iter(prefixes.filter(|prefix| 2 << prefix.depth() < nodes).map(Ask::Split));
+        if splits.is_empty() {
+            break;
+        }
+        splits.into_iter().for_each(|split| _ = world.ask(0, split).unwrap());
+        world.settle().unwrap();
+    }
+    offer(&mut world, 4 * nodes, &mut rng);
+    let cuts = Vec::from_iter(world.nodes().map(|node| Fault::Crash { node, loses_power: true, damage: None }));
+    let cuts = Vec::from_iter(cuts.into_iter().map(|cut| world.inject(cut).unwrap()));
+    world.count_traffic();
+    for cut in cuts {
+        world.heal(cut).unwrap();
+        world.run_for(2_000 * MS / nodes).unwrap();
+    }
+    let first = world.calls().len();
+    (0..5).for_each(|_| offer(&mut world, 4 * nodes, &mut rng));
+    report(&world, first, 4 * nodes);
+    report_traffic(&world);
+
+    world.count_traffic();
+    let [audit, _] = [Ask::Audit, Ask::Backup("n1".into(), 1)].map(|ask| world.ask(0, ask).unwrap());
+    (0..3).for_each(|_| offer(&mut world, 4 * nodes, &mut rng));
+    report_traffic(&world);
+    assert!(matches!(world.calls()[audit].reply, Some((_, client::Reply::Audited(Ok(_))))));
+    assert!(world.take_notes().iter().any(|(_, note)| matches!(note, wire::Note::BackedUp { trouble: None, .. })));
+    assert!(
+        world.calls()[first..audit]
+            .iter()
+            .all(|it| it.reply.as_ref().is_some_and(|(end, _)| *end < it.start + 5_000 * MS))
+    );
+    world.finish(Vec::new()).unwrap();
+}
