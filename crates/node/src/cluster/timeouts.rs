@@ -11,8 +11,11 @@ pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// A neighbour that returns no probe for this long is routed around, until it returns one.
 pub(super) const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
 
-/// How often a node sends packets for letters and probes alone. Nobody waits for those.
+/// How often a quiet node sends packets for letters and probes alone. Nobody waits for those.
 pub(super) const POST_INTERVAL: Duration = Duration::from_millis(100);
+
+/// With posts as frequent as this, a letter arrives sooner than a reminder and a call would.
+pub(super) const BUSY_POST_INTERVAL: Duration = Duration::from_millis(8);
 
 /// The overlay's graph is kept this long for each shard, however routes change. Building it takes about a thousandth of that.
 pub(super) const GRAPH_LIFE_PER_SHARD: Duration = Duration::from_millis(1);

@@ -28,7 +28,7 @@ use self::{
 };
 use super::gossip::Hints;
 use crate::{
-    cluster::timeouts::{ANSWER_TIMEOUT, GRAPH_LIFE_PER_SHARD, POST_INTERVAL, ROUND_PER_NEIGHBOUR},
+    cluster::timeouts::{ANSWER_TIMEOUT, BUSY_POST_INTERVAL, GRAPH_LIFE_PER_SHARD, POST_INTERVAL, ROUND_PER_NEIGHBOUR},
     env::Env,
 };
 
@@ -38,8 +38,8 @@ const MAX_GATHERED_ITEMS: usize = 256;
 const MAX_GATHERED_AUDIT_RECEIPTS: usize = 1024;
 /// Nodes whose routes differ can pass an envelope in a circle. After this many hops it goes straight to its destination.
 const MAX_HOPS: u8 = 16;
-/// The overlay is busy if its links have filled so many packets between two reviews: one each in about 12 ms.
-const BUSY_PACKETS: usize = 100;
+/// A busy node has a post each time that it has carried about this many envelopes, which fill a packet for each neighbour.
+const ENVELOPES_PER_POST: usize = 6 * LETTERS_PER_PACKET;
 
 #[derive(Default)]
 pub(crate) struct Overlay {
@@ -53,7 +53,8 @@ pub(crate) struct Overlay {
     round: Duration,
     /// The envelopes, other than probes, that it has sent or forwarded since the last review.
     carried: usize,
-    is_busy: bool,
+    last_review: Duration,
+    post_interval: Duration,
     next_post: Duration,
     tags: Tags,
     /// The routes and the number of nodes from which `graph` and `tags` were built, and when they may be built again.
@@ -83,7 +84,9 @@ impl Overlay {
         if !self.avoided.is_empty() {
             self.detours = self.graph.paths(own, &self.avoided);
         }
-        self.is_busy = self.carried >= BUSY_PACKETS * LETTERS_PER_PACKET;
+        let elapsed = env.now - std::mem::replace(&mut self.last_review, env.now);
+        let filling_time = elapsed * ENVELOPES_PER_POST as u32 / self.carried.max(1) as u32;
+        self.post_interval = filling_time.max(self.round).min(POST_INTERVAL);
         let is_in_use = std::mem::take(&mut self.carried) > 0;
         self.links.retain(|node, link| !link.is_idle(env.now) && hints.nodes().contains(node));
         self.unanswered_since.retain(|node, _| hints.nodes().contains(node));
@@ -121,7 +124,7 @@ impl Overlay {
 
     /// Whether letters fill packets so fast that they hardly wait.
     pub fn is_busy(&self) -> bool {
-        self.is_busy
+        self.post_interval <= BUSY_POST_INTERVAL
     }
 
     pub fn lengthen(&self, envelope: ShortEnvelope) -> Option<Envelope> {
@@ -209,7 +212,7 @@ impl Overlay {
         }
         let is_post = self.links.values().any(|link| !link.is_empty()) && env.is_due(self.next_post);
         if is_post {
-            self.next_post = env.now + POST_INTERVAL;
+            self.next_post = env.now + self.post_interval;
         }
         for (node, link) in self.links.iter_mut().filter(|(_, link)| !link.is_empty()) {
             if is_post || env.output.has_messages_for(node) || link.is_due(self.round, env) {
