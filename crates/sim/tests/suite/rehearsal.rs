@@ -162,6 +162,7 @@ fn a_large_cluster_serves_audits_and_backs_up_soon_after_a_power_cut() {
         world.settle().unwrap();
     }
     offer(&mut world, 4 * nodes, &mut rng);
+    let from = world.now().into();
     let cuts = Vec::from_iter(world.nodes().map(|node| Fault::Crash { node, loses_power: true, damage: None }));
     let cuts = Vec::from_iter(cuts.into_iter().map(|cut| world.inject(cut).unwrap()));
     world.count_traffic();
@@ -169,6 +170,7 @@ fn a_large_cluster_serves_audits_and_backs_up_soon_after_a_power_cut() {
         world.heal(cut).unwrap();
         world.run_for(2_000 * MS / nodes).unwrap();
     }
+    let outage = check::Outage { prefix: Prefix::ROOT, from, until: world.now().into(), total: true };
     let first = world.calls().len();
     (0..5).for_each(|_| offer(&mut world, 4 * nodes, &mut rng));
     report(&world, first, 4 * nodes);
@@ -185,5 +187,5 @@ fn a_large_cluster_serves_audits_and_backs_up_soon_after_a_power_cut() {
             .iter()
             .all(|it| it.reply.as_ref().is_some_and(|(end, _)| *end < it.start + 5_000 * MS))
     );
-    world.finish(Vec::new()).unwrap();
+    world.finish(vec![outage]).unwrap();
 }

@@ -228,6 +228,11 @@ fn quiet_work(nodes: usize) -> [u64; 3] {
     // A node learns of a shard's merchants when it first asks that shard about a payee.
     cluster.load(WARM_UP * nodes, 2_000 * nodes);
     cluster.run([]);
+    // Leads go on being balanced for a while after hundreds of splits.
+    while cluster.world.take_notes().iter().any(|(_, note)| matches!(note, wire::Note::Leads { .. })) {
+        assert!(cluster.world.now() < 60_000 * MS, "the leads never come to rest");
+        cluster.world.run_for(3_000 * MS).unwrap();
+    }
     let first = cluster.world.calls().len();
     cluster.world.count_traffic();
     for tenth in 0..tenths {
