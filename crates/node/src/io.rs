@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use ledger::{ArchiveMark, Contents, Excerpt, FileId, GroupId, MarkQuery, Query, Timestamp, Wanted};
-use placement::HealthSample;
+use placement::{HealthSample, MachineLoad};
 use serde::{Deserialize, Serialize};
 use wire::{
     Addr, BackupName, ClusterId, Failpoint, Fingerprint, Format, Manifest, Note, Packet, PartId, Request, Response,
@@ -76,6 +76,8 @@ pub enum Event {
     Waited(Duration),
     /// Stalls and packet loss since the last such event. It is sent about ten times a second.
     Health(HealthSample),
+    /// How busy the machine's cores are. It is sent about once a second, if the driver can tell.
+    Machine(MachineLoad),
     /// Begins a graceful shutdown. The driver keeps running the node until [`Node::may_stop`](crate::Node::may_stop).
     Stop,
     /// Replaces the failpoints. Only a drill or a test sends it.

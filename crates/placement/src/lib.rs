@@ -10,7 +10,7 @@
 //! | --- | --- | --- |
 //! | [`node_load`] | How near is this node to its limit? | [`NodeLoad`] |
 //! | [`health`] | Is this node much slower than its peers? | [`wire::Condition`] |
-//! | [`shard_load`] | How busy is this shard, and where is that heading? | [`ShardLoad`] |
+//! | [`shard_load`], with `load_curve` | How busy is this shard, and where is that heading? | [`ShardLoad`] |
 //! | [`scaler`], with `split` and `merge` | Should the shard split or merge? | [`ReshardPlan`] |
 //! | [`rebalance`], with `consolidate` | Should one of its replicas move? | [`MoveProposal`] |
 //! | [`leaders`] | Should another replica lead it? | [`Handover`] |
@@ -25,6 +25,7 @@ mod copysets;
 pub mod fleet;
 pub mod health;
 pub mod leaders;
+mod load_curve;
 mod merge;
 pub mod node_load;
 pub mod params;
@@ -41,7 +42,7 @@ pub mod zones;
 pub use crate::{
     health::HealthSample,
     leaders::{GroupView, Handover, VoterView},
-    node_load::{NodeLoad, ReplicaLoad},
+    node_load::{MachineLoad, NodeLoad, ReplicaLoad},
     rebalance::{MoveProposal, Rebalancer},
     scaler::{Constraints, Reshard, ReshardPlan, ScaleAction, Scaler, SiblingLoad},
     shard_load::ShardLoad,

@@ -8,7 +8,7 @@ use types::Prefix;
 use crate::{
     ShardLoad, ShardView, SiblingLoad, View,
     node_load::combined_heat,
-    params::{COLD, COLD_OPS, MIN_HOT_OPS},
+    params::{COLD, COLD_OPS, MIN_HOT_OPS, STEEP_GROWTH},
     split::max_accounts,
 };
 
@@ -33,11 +33,12 @@ pub(crate) fn merged_ops(sibling: &SiblingLoad, load: &ShardLoad, shard: &ShardV
     (is_sibling && fits && are_at_rest && is_cold(ops, heat, view)).then_some(ops)
 }
 
-/// Whether the load has come back since a merge was planned for `planned_ops`. The copy itself keeps the node busy,
+/// Whether the load has come back, or is on its way, since a merge was planned for `planned_ops`. The copy itself keeps the node busy,
 /// so this goes by ops and not by heat.
 pub(crate) fn has_load_returned(planned_ops: u32, load: &ShardLoad, view: &View) -> bool {
     let limit = view.policy.merge_below.unwrap_or(planned_ops.max(view.ops_here(MIN_HOT_OPS)) * 2);
     load.is_recently(|sample| sample.ops > limit)
+        || view.splits_by_heat() && load.growth() >= STEEP_GROWTH && load.ops() > planned_ops
 }
 
 fn is_cold(ops: u32, heat: f32, view: &View) -> bool {

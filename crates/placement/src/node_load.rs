@@ -14,8 +14,9 @@ use std::{
 use wire::{Addr, Condition, Intent, NodeRecord, Policy};
 
 use crate::params::{
-    APPLIED_PER_LED, BYTES_PER_ACCOUNT, HOT, IDLE_LEADER_LOAD, MAX_STEADY_REPORTS, MIN_BYTES_PER_ACCOUNT,
-    MIN_STEADY_REPORTS, PENDING_LEADER_LOAD, SAMPLE_PERIOD, SATURATED_BUSY, SLOW_LATENCY, SLOW_SHARE, STRAINED_HEAT,
+    APPLIED_PER_LED, BYTES_PER_ACCOUNT, FULL_MACHINE, HOT, IDLE_LEADER_LOAD, MAX_STEADY_REPORTS, MIN_BYTES_PER_ACCOUNT,
+    MIN_SHARDS_ON_FULL_MACHINES, MIN_STEADY_REPORTS, PENDING_LEADER_LOAD, SAMPLE_PERIOD, SATURATED_BUSY, SLOW_LATENCY,
+    SLOW_SHARE, STRAINED_HEAT,
 };
 use crate::{HealthSample, Limits, Peers, health::HealthMonitor};
 
@@ -52,9 +53,20 @@ pub struct ReplicaLoad {
     pub accounts: u64,
 }
 
+/// The cores that a node may run on, and the share of their time in which they have lately worked, for any process.
+#[derive(Clone, Copy, Debug)]
+pub struct MachineLoad {
+    pub cores: usize,
+    pub busy: f32,
+    /// Whether the node has had to wait for a core. Work that gives way to it fills a machine only in appearance.
+    pub is_contended: bool,
+}
+
 /// The load on one node.
 #[derive(Default)]
 pub struct NodeLoad {
+    /// None if the driver cannot tell.
+    pub machine: Option<MachineLoad>,
     /// The share of its time that it works.
     pub busy: f32,
     /// The part of its heat that is not latency: `busy`, or the share of a stated capacity that is in use.
@@ -164,6 +176,13 @@ impl NodeLoad {
             Some(limit) => self.ops as f32 / limit as f32,
             None => self.steady_heat().unwrap_or(self.heat.min(HOT)) / HOT,
         }
+    }
+
+    /// The heat that it shows to a leader in search of a place, in a cluster of so many shards. An idle node on a full machine has
+    /// no time to give: whatever it did would be taken from its neighbours.
+    pub fn offered_heat(&self, shards: usize) -> f32 {
+        let is_full = self.machine.is_some_and(|machine| machine.busy > FULL_MACHINE && machine.is_contended);
+        if is_full && shards >= MIN_SHARDS_ON_FULL_MACHINES { self.heat.max(1.0) } else { self.heat }
     }
 
     /// Whether `heat` comes from the load alone, with no copy in it.

@@ -18,6 +18,10 @@ pub const MAX_STEADY_REPORTS: usize = 8;
 pub const STRAINED_HEAT: f32 = 0.8;
 /// A node that works for more than this share of its time, and still answers most payments slowly, is saturated.
 pub const SATURATED_BUSY: f32 = 0.9;
+/// A machine whose cores work for this share of their time, for any process, is full.
+pub const FULL_MACHINE: f32 = 0.85;
+/// On a machine with no more cores than this, the kernel's work runs out of CPU before the node's own threads look busy.
+pub const SMALL_MACHINE_CORES: usize = 2;
 /// A payment is slow if its latency within the node is over this: half of the 25 ms target for callers.
 pub const SLOW_LATENCY: Duration = Duration::from_millis(12);
 /// When this share of payments is slow, the node's working time counts double in its heat.
@@ -88,6 +92,14 @@ pub const TREND_STEP_SAMPLES: usize = 3;
 pub const TREND_NOISE: f32 = 0.02;
 /// How far ahead a trend is extrapolated: as long as a large shard may take to split.
 pub const FORECAST_HORIZON: Duration = Duration::from_secs(15);
+/// Each point of a load curve is the mean of about this many of the latest samples.
+pub const CURVE_SAMPLES: u32 = 8;
+/// Its slope is taken between loads that differ by this factor at least. Between closer ones it would be noise.
+pub const MIN_CURVE_RISE: f32 = 1.5;
+/// Until a leader has seen such loads, a forecast takes this share of its work to grow with the load, and its headroom all of it.
+pub const ASSUMED_GROWING_SHARE: f32 = 0.6;
+/// No measurement makes that share less than this.
+pub const MIN_GROWING_SHARE: f32 = 0.25;
 /// The number of recent keys from which a shard tells whether a split would divide its load.
 pub const SAMPLED_KEYS: usize = 256;
 /// The number of reads remembered so that a retry is not counted again: a second or two of a busy shard's reads.
@@ -97,6 +109,11 @@ pub const REMEMBERED_READS: usize = 1 << 14;
 
 /// Above this heat queues grow quickly, and a shard splits.
 pub const HOT: f32 = 0.65;
+/// A shard also splits if this many times the forecast load would saturate its node. When one zone of three fails, the others lead half
+/// as much again.
+pub const HEADROOM: f32 = 1.6;
+/// A cluster with fewer shards than this splits even onto full machines, so that a few cores can share the leading.
+pub const MIN_SHARDS_ON_FULL_MACHINES: usize = 4;
 /// Up to this heat a node has time to spare, and may be given a new shard to lead.
 pub const COOL: f32 = 0.45;
 /// A shard with fewer ops than this is not what keeps its node busy.
@@ -104,6 +121,8 @@ pub const MIN_HOT_OPS: u32 = 4_000;
 /// A shard with fewer open requests is not blamed for saturating its node.
 /// It is [`MIN_HOT_OPS`] times 32 ms, just over the 25 ms latency target.
 pub const MIN_OPEN_REQUESTS_TO_SPLIT: usize = 128;
+/// A node that works all the time, and whose callers wait this long, is saturated.
+pub const LONG_WAIT: Duration = Duration::from_millis(32);
 /// A load forecast to grow by this factor could outrun a paced copy, so its split is urgent.
 pub const STEEP_GROWTH: f32 = 1.3;
 /// Two shards whose loads differ by this factor are taken to be one split apart.
@@ -126,7 +145,7 @@ pub const MIN_SHARDS_PER_NODE: u64 = 4;
 // ---- Merging
 
 /// Two siblings are cold if one node that led both would be below this heat.
-pub const COLD: f32 = 0.4;
+pub const COLD: f32 = 0.39;
 /// Two siblings are also cold below these ops. A node's time then goes on log entries however little they hold, and a
 /// merge saves that.
 pub const COLD_OPS: u32 = 3_000;
@@ -148,7 +167,7 @@ pub const STALE_CHANGE: Duration = Duration::from_secs(20);
 /// one every shard has a reason to look, and each look may open a dozen connections.
 pub const MAX_LOOKING_SHARDS: u32 = 32;
 /// Consolidation fills a node up to this heat. The rest is for the load to grow while shards split again.
-pub const CONSOLIDATED_HEAT: f32 = 0.4;
+pub const CONSOLIDATED_HEAT: f32 = 0.39;
 /// With fewer ops than this on all of a node's replicas, its heat is overhead that hardly grows with the load.
 pub const LIGHT_OPS: u32 = 8_000;
 /// Consolidation fills a node with only [`LIGHT_OPS`] up to this heat.

@@ -10,10 +10,12 @@ use types::{Epoch, Key, Prefix};
 
 use crate::{
     ShardView, View,
+    load_curve::LoadCurve,
     node_load::leader_load,
     params::{
-        COOLDOWN_LOAD_CHANGE, COOLDOWN_MERGE_AFTERS, FORECAST_HORIZON, MIN_HOT_OPS, MIN_RISE, MIN_SAMPLE_HISTORY,
-        RECENT_SAMPLES, REMEMBERED_READS, SAMPLE_PERIOD, SAMPLED_KEYS, SLOPE_SAMPLES, TREND_NOISE, TREND_STEP_SAMPLES,
+        ASSUMED_GROWING_SHARE, COOLDOWN_LOAD_CHANGE, COOLDOWN_MERGE_AFTERS, FORECAST_HORIZON, MIN_HOT_OPS, MIN_RISE,
+        MIN_SAMPLE_HISTORY, RECENT_SAMPLES, REMEMBERED_READS, SAMPLE_PERIOD, SAMPLED_KEYS, SLOPE_SAMPLES,
+        SMALL_MACHINE_CORES, TREND_NOISE, TREND_STEP_SAMPLES,
     },
 };
 
@@ -26,6 +28,7 @@ pub(crate) struct Sample {
     /// The part of the node's heat that this shard accounts for.
     heat: f32,
     pub node_heat: f32,
+    /// During a copy, what the load alone is estimated to take.
     pub node_utilization: f32,
     /// Whether the node was in no copy.
     pub is_undisturbed: bool,
@@ -51,6 +54,8 @@ pub struct ShardLoad {
     /// The growth under the last marker, which stands in until this one has a trend: load keeps rising during a split.
     former_growth: f32,
     samples: VecDeque<Sample>,
+    /// It is about the node, and so outlasts a change of epoch.
+    curve: LoadCurve,
     cooldown: MergeCooldown,
     is_in_cooldown: bool,
 }
@@ -71,6 +76,7 @@ impl ShardLoad {
             ops: 0,
             former_growth: 1.0,
             samples: VecDeque::new(),
+            curve: LoadCurve::default(),
             cooldown: MergeCooldown::default(),
             is_in_cooldown: false,
         }
@@ -109,7 +115,8 @@ impl ShardLoad {
             let fresh = ShardLoad::new(shard, now, rng);
             let has_split = fresh.depth > self.depth;
             let cooldown = MergeCooldown { level: None, climbed: has_split.then_some(now) };
-            *self = ShardLoad { ops: self.ops, former_growth: self.trend().unwrap_or(1.0), cooldown, ..fresh };
+            let curve = std::mem::take(&mut self.curve);
+            *self = ShardLoad { curve, ops: self.ops, former_growth: self.trend().unwrap_or(1.0), cooldown, ..fresh };
         }
         if now < self.period_end {
             return false;
@@ -118,17 +125,21 @@ impl ShardLoad {
         self.period_start = now;
         self.period_end = now + SAMPLE_PERIOD;
         self.count = 0;
+        let without_copies = self.curve.estimate(node.ops).filter(|_| !node.is_undisturbed() && !node.is_saturated());
         let share_of_node = self.ops as f32 / node.ops.max(self.ops).max(1) as f32;
         self.samples.push_back(Sample {
             end: now,
             ops: self.ops,
             heat: node.heat * share_of_node,
             node_heat: node.heat,
-            node_utilization: node.utilization,
+            node_utilization: node.utilization.min(without_copies.unwrap_or(f32::INFINITY)),
             is_undisturbed: node.is_undisturbed(),
             is_saturated: node.is_saturated(),
             open_requests,
         });
+        if node.is_undisturbed() {
+            self.curve.record(node.ops.max(self.ops), node.utilization);
+        }
         if self.samples.len() > RECENT_SAMPLES / 2 {
             self.cooldown.follow(median_ops(self.recent()), now);
         }
@@ -178,6 +189,19 @@ impl ShardLoad {
     /// The factor by which the load is forecast to grow.
     pub(crate) fn growth(&self) -> f32 {
         self.trend().unwrap_or(self.former_growth)
+    }
+
+    /// The factor by which the node's work would grow, under `headroom` times the load that is forecast.
+    pub(crate) fn work_factor(&self, headroom: f32, view: &View) -> f32 {
+        let is_small = view.load.machine.is_some_and(|machine| machine.cores <= SMALL_MACHINE_CORES);
+        // The factor is applied to recent samples, which a rising load has already left behind.
+        let growth =
+            self.growth() * (self.ops as f32 / median_ops(self.recent()).max(1) as f32).clamp(1.0, self.growth());
+        match self.curve.growing_share(view.load.ops) {
+            _ if is_small || view.limits.capacity.is_some() => growth * headroom,
+            Some(share) => 1.0 + share * (growth * headroom - 1.0),
+            None => (1.0 + ASSUMED_GROWING_SHARE * (growth - 1.0)) * headroom,
+        }
     }
 
     /// How fast the load has changed, in ops for each second, between the halves of its recent history. Unlike

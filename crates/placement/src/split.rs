@@ -4,9 +4,10 @@
 //! suits any size of machine.
 //!
 //! **Invariant:** splits for heat end, however slow the cluster is. Each needs a load or a queue of the shard's own,
-//! and a cool node that would lead less with the half than this one leads now. A hot node will do only if this one is
-//! saturated, the shard is more than one node's share, and the other would lead less with the half than this shard
-//! alone. So an even overload ends with fewer than two shards a node. Beyond that a split adds overhead and no capacity.
+//! and a cool node that would lead less with the half than this one leads now. If the shard is within one node's share of the keys
+//! and of the load, that node must lead nothing. A hot node will do only for a larger shard, and one that is saturated, or on a full
+//! machine, only for a shard that takes far more than most. So an even overload ends with fewer than two shards a node.
+//! Beyond that a split adds overhead and no capacity.
 //!
 //! Keys are hashed, so shards of one depth all grow hot together. Each waits for its nodes to finish the copies that
 //! they are in, but accepts one more for every few seconds that it has waited. Only an urgent split does not wait.
@@ -17,8 +18,9 @@ use crate::{
     Constraints, ShardLoad, ShardView, View,
     node_load::leader_load,
     params::{
-        COOL, COPY_WAIT, HOT, HOT_COPY_WAIT, LIGHT_SPLIT_DELAY, MAX_SHARD_ACCOUNTS, MIN_DIVISIBLE_SHARE, MIN_HOT_OPS,
-        MIN_OPEN_REQUESTS_TO_SPLIT, MIN_SAMPLE_HISTORY, MIN_SHARDS_PER_NODE, SPLIT_DELAY, STEEP_GROWTH, UNEVEN_LOAD,
+        COOL, COPY_WAIT, HEADROOM, HOT, HOT_COPY_WAIT, LIGHT_SPLIT_DELAY, LONG_WAIT, MAX_SHARD_ACCOUNTS,
+        MIN_DIVISIBLE_SHARE, MIN_HOT_OPS, MIN_OPEN_REQUESTS_TO_SPLIT, MIN_SAMPLE_HISTORY, MIN_SHARDS_PER_NODE,
+        SATURATED_BUSY, SPLIT_DELAY, STEEP_GROWTH, UNEVEN_LOAD,
     },
     shard_load::Sample,
 };
@@ -37,7 +39,10 @@ pub fn is_urgent(load: &ShardLoad, view: &View) -> bool {
 
 /// This goes by the shard's queue, because a saturated node may get less done than a warm one.
 fn saturates_node(load: &ShardLoad, view: &View) -> bool {
-    load.is_recently(|sample| sample.is_saturated && sample.open_requests >= MIN_OPEN_REQUESTS_TO_SPLIT)
+    // A node that paces its callers answers promptly whatever it has taken up, so Little's law gives their wait.
+    let keeps_waiting = |it: &Sample| it.open_requests as f32 > it.ops as f32 * LONG_WAIT.as_secs_f32();
+    let is_saturated = |it: &Sample| it.is_saturated || it.node_utilization > SATURATED_BUSY && keeps_waiting(it);
+    load.is_recently(|sample| is_saturated(sample) && sample.open_requests >= MIN_OPEN_REQUESTS_TO_SPLIT)
         && is_among_hottest(load, view)
 }
 
@@ -94,32 +99,45 @@ impl SplitReason {
         // If the node was cool under as much load, then a copy, a disk, the network or a crowded machine is to blame
         // for any latency. Only its working time counts then.
         let has_carried_it = !load.has_risen() && load.was_at_first(|sample| sample.node_heat < COOL);
-        let heat = |sample: &Sample| match has_carried_it {
-            false => sample.node_heat,
-            true if sample.is_undisturbed => sample.node_utilization,
-            true => 0.0,
+        let heat = |sample: &Sample| match (has_carried_it, sample.is_undisturbed) {
+            (false, true) => sample.node_heat,
+            (false, false) | (true, true) => sample.node_utilization,
+            (true, false) => 0.0,
         };
-        let growth = load.growth();
+        let [forecast, headroom, doubled] = [1.0, HEADROOM, 2.0].map(|headroom| load.work_factor(headroom, view));
+        // A stated capacity has its headroom in it.
+        let work = |it: &Sample| if view.limits.capacity.is_none() { heat(it).min(it.node_utilization) } else { 0.0 };
         let is_to_blame = load.ops() >= view.ops_here(MIN_HOT_OPS) || saturates_node(load, view);
-        let is_over = |limit| is_to_blame && load.is_recently(|sample| heat(sample) * growth > limit);
+        // The node is heading for this heat, or else `factor` times its work would pass `limit`.
+        let is_near = |level: f32, factor: f32, limit: f32| {
+            let is_over = |it: &Sample| heat(it) * forecast > level || work(it) * factor > limit;
+            is_to_blame && load.is_recently(is_over)
+        };
+        let is_hot = is_near(HOT, headroom, SATURATED_BUSY);
 
-        if is_over(HOT) && is_urgent(load, view) {
+        if is_hot && is_urgent(load, view) {
             Some(SplitReason::Urgent)
-        } else if is_over(HOT) && is_among_hottest(load, view) {
+        } else if is_hot && is_among_hottest(load, view) {
             Some(SplitReason::Heat)
         } else {
-            (is_over(COOL) && load.has_risen() && is_heavy(load, view)).then_some(SplitReason::Outlier)
+            (is_near(COOL, doubled, HOT) && load.has_risen() && is_heavy(load, view)).then_some(SplitReason::Outlier)
         }
     }
 
     /// What the split will accept, once this reason has held for `waited`. None while it is too soon to split.
     pub fn constraints(self, waited: Duration, load: &ShardLoad, view: &View) -> Option<Constraints> {
         let copies = |delay, wait_per_copy| Some(waited.checked_sub(delay)?.div_duration_f32(wait_per_copy) as u32);
-        let max_leader_load = view.load.leader_load.saturating_sub(leader_load(load.ops() / 2));
+        let if_large = |leader_load| if exceeds_node_share(load, view) { leader_load } else { 0 };
+        let max_leader_load = if_large(view.load.leader_load.saturating_sub(leader_load(load.ops() / 2)));
         // By a stated capacity, a node that only follows two hot leaders is not cool. It is still a better place for half
         // of this node's only load.
         let is_only_load = view.limits.capacity.is_some() && view.load.ops == view.load.hottest_ops;
-        let max_heat = if is_only_load { COOL.max(view.load.heat) } else { COOL };
+        let max_heat = match view.load.heat {
+            own if is_only_load => COOL.max(own),
+            // The others take far less each, so any that is cooler would do better with half of this shard.
+            own if is_heavy(load, view) => own.clamp(COOL, SATURATED_BUSY),
+            _ => COOL,
+        };
         let on_a_cool_node = |max_copies| Constraints { max_heat, max_leader_load, max_copies };
         match self {
             SplitReason::Size | SplitReason::Threshold(_) => {
@@ -131,10 +149,12 @@ impl SplitReason {
             // less done than it is asked, so this goes by the most that the shard has done.
             SplitReason::Urgent if saturates_node(load, view) => {
                 let demand = load.peak_ops(MIN_SAMPLE_HISTORY, view.now);
-                let max_heat = if exceeds_node_share(load, view) { f32::INFINITY } else { COOL };
-                // Otherwise one node that is cool for a moment would draw a half from every saturated one.
-                let has_enough = 2 * view.rosters().count() >= 3 * view.nodes.len() && !exceeds_node_share(load, view);
-                (!has_enough).then_some(Constraints { max_heat, max_leader_load: demand / 2, max_copies: u32::MAX })
+                let max_heat = match exceeds_node_share(load, view) {
+                    true if is_heavy(load, view) => f32::INFINITY,
+                    true => 1f32.next_down(),
+                    false => COOL,
+                };
+                Some(Constraints { max_heat, max_leader_load: if_large(demand / 2), max_copies: u32::MAX })
             }
             SplitReason::Urgent => Some(on_a_cool_node(u32::MAX)),
             SplitReason::Heat | SplitReason::Outlier => {
@@ -167,8 +187,13 @@ impl SplitReason {
 
 #[cfg(test)]
 mod tests {
+    use wire::NodeCapacity;
+
     use super::*;
-    use crate::testing::{Fixture, rng};
+    use crate::{
+        MachineLoad, NodeLoad, Reshard,
+        testing::{Fixture, capacity, rng},
+    };
 
     fn reason(it: &Fixture) -> Option<SplitReason> {
         SplitReason::find(&it.load, &it.world.shard(), &it.view())
@@ -207,8 +232,9 @@ mod tests {
     }
 
     #[test]
-    fn a_steep_rise_splits_before_the_node_is_hot_and_does_not_wait() {
+    fn a_steep_rise_splits_before_a_small_machine_is_hot_and_does_not_wait() {
         let mut it = Fixture::new();
+        it.world.node.machine = Some(MachineLoad { cores: 2, busy: 0.7, is_contended: false });
         (0..12).for_each(|step| it.sample(4_000 + step * 500, 0.4));
         assert_eq!(reason(&it), Some(SplitReason::Urgent));
         let constraints = SplitReason::Urgent.constraints(Duration::ZERO, &it.load, &it.view());
@@ -228,9 +254,34 @@ mod tests {
             SplitReason::Urgent.constraints(Duration::ZERO, &it.load, &it.view()).unwrap().max_heat
         };
         // There are six nodes.
-        assert_eq!(max_heat("11", 6_000), f32::INFINITY);
+        assert_eq!(max_heat("11", 6_000), 1f32.next_down());
         assert_eq!(max_heat("111", 6_000), COOL);
         assert_eq!(max_heat("111", 2_000), f32::INFINITY);
+    }
+
+    #[test]
+    fn a_steep_rise_splits_only_if_the_nodes_work_rises_with_it() {
+        for (overhead, expected) in [(0.0, Some(SplitReason::Urgent)), (0.25, None)] {
+            let mut it = Fixture::new();
+            (1..=12).for_each(|step| it.sample(step * 1_000, overhead + (0.33 - overhead) * step as f32 / 12.0));
+            assert_eq!(reason(&it), expected);
+        }
+    }
+
+    #[test]
+    fn a_shard_within_one_nodes_share_splits_only_onto_a_node_that_leads_nothing_and_has_a_spare_core() {
+        let mut it = Fixture::new();
+        it.world.prefix = "111";
+        it.load = ShardLoad::new(&it.world.shard(), Duration::ZERO, &mut rng());
+        it.run(5, 50_000, 0.8);
+        let constraints = reason(&it).unwrap().constraints(SPLIT_DELAY, &it.load, &it.view()).unwrap();
+        let accepts = |leader_load, busy| {
+            let mut idle = NodeLoad::default();
+            idle.machine = Some(MachineLoad { cores: 8, busy, is_contended: true });
+            let node = NodeCapacity { leader_load, heat: idle.offered_heat(8), ..capacity("d") };
+            constraints.check(Reshard::Split, 10, [].iter(), &[node]).is_ok()
+        };
+        assert_eq!([accepts(0, 0.5), accepts(2_000, 0.5), accepts(0, 0.95)], [true, false, false]);
     }
 
     #[test]

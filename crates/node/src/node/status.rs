@@ -18,7 +18,7 @@ impl Node {
             boot: identity.boot,
             // No leader then chooses it. It stays ready, and keeps the replicas that it has.
             condition: if self.cx.archive.is_own(&self.cx.env) { self.cx.condition() } else { Condition::Leaving },
-            heat: load.heat,
+            heat: load.offered_heat(self.cx.hints.routes().spans().len()),
             steady_heat: load.steady_heat(),
             replicas: self.replicas.len() as u32,
             copies: load.copies,

@@ -41,3 +41,4 @@ mod trust;
 mod up;
 mod upgrades;
 mod web;
+mod zones;

@@ -28,7 +28,7 @@ fn status(bench: &Bench, flags: &[&str]) -> (bool, String) {
 
 /// Waits until exactly these things need attention.
 #[track_caller]
-fn expect(bench: &Bench, codes: &[&str]) -> Value {
+pub fn expect(bench: &Bench, codes: &[&str]) -> Value {
     eventually(|| {
         let (succeeded, text) = status(bench, &["--json"]);
         let status: Value = serde_json::from_str(&text).unwrap();

@@ -1,0 +1,56 @@
+//! Clusters in three zones, as an operator sees them.
+
+use serde_json::{Value, json};
+use server::local::Plan;
+
+use crate::{
+    harness::{Bench, PROGRAM, eventually},
+    status::expect,
+};
+
+fn start(nodes: usize) -> Bench {
+    let dir = tempfile::tempdir().unwrap();
+    Bench::start_as(&Plan { zones: 3, ..Plan::new(PROGRAM, dir.path().into(), nodes) }, dir)
+}
+
+fn column(rows: &Value, name: &str) -> Value {
+    rows.as_array().unwrap().iter().map(|row| row[name].clone()).collect()
+}
+
+fn ask(bench: &Bench, command: &str) -> Value {
+    serde_json::from_slice(&bench.run([command, "--json"]).stdout).unwrap()
+}
+
+#[test]
+fn a_shard_splits_while_a_zone_is_out_and_status_says_what_a_second_loss_would_stop() {
+    let mut bench = start(6);
+    assert_eq!(column(&ask(&bench, "nodes")["nodes"], "zone"), json!(["z1", "z2", "z3", "z1", "z2", "z3"]));
+    assert_eq!(column(&expect(&bench, &[])["zones"], "loss_stops_keys"), json!([0.0, 0.0, 0.0]));
+
+    [1, 4].into_iter().for_each(|node| bench.cluster.nodes[node].kill());
+    let ill = ["zone_out", "node_dead", "short_of_replicas"];
+    expect(&bench, &ill);
+    assert!(bench.run(["split", ""]).status.success());
+    bench.pay(10);
+    eventually(|| (column(&expect(&bench, &ill)["zones"], "loss_stops_shards") == json!([2, 0, 2])).then_some(()));
+
+    [1, 4].into_iter().for_each(|node| bench.cluster.nodes[node].start().unwrap());
+    eventually(|| (column(&expect(&bench, &[])["zones"], "replicas") == json!([2, 2, 2])).then_some(()));
+}
+
+#[test]
+fn the_fleet_keeps_a_spare_in_each_zone() {
+    let mut bench = start(9);
+    assert_eq!(ask(&bench, "fleet")["wanted"], 6);
+    for name in ask(&bench, "fleet")["release"].as_array().unwrap() {
+        assert!(bench.run(["release", name.as_str().unwrap()]).status.success());
+        bench.cluster.nodes.iter_mut().filter(|node| node.name == *name).for_each(|node| node.kill());
+    }
+    eventually(|| (column(&ask(&bench, "status")["zones"], "nodes") == json!([2, 2, 2])).then_some(()));
+
+    let in_z2 = || [1, 4, 7].into_iter();
+    let [on, off] =
+        [true, false].map(|runs| in_z2().find(|&it| bench.cluster.nodes[it].pid().is_some() == runs).unwrap());
+    bench.cluster.nodes[on].kill();
+    eventually(|| (ask(&bench, "fleet")["start"] == json!([bench.cluster.nodes[off].name])).then_some(()));
+}
