@@ -14,6 +14,7 @@ use mio::{Events, Interest, Poll, Token, event::Event, net::TcpStream, unix::Sou
 use rustc_hash::FxHashMap;
 use rustix::{
     event::{PollFd, PollFlags},
+    process::Resource,
     time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec},
 };
 use slab::Slab;
@@ -22,6 +23,9 @@ use wire::Addr;
 use super::handshakes::{Handshake, Handshakes};
 
 const TIMER: Token = Token(usize::MAX);
+
+/// The table of open files is made ready for no more than this many, which takes half a megabyte.
+const MAX_FILES_AHEAD: u64 = 1 << 16;
 
 /// Before the load, connections are opened this many at a time, so that a node's queue of new ones never overflows.
 pub const OPENED_AT_ONCE: usize = 32;
@@ -66,6 +70,9 @@ impl<T> Sockets<T> {
         let poll = Poll::new()?;
         let timer = rustix::time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         poll.registry().register(&mut SourceFd(&timer.as_raw_fd()), TIMER, Interest::READABLE)?;
+        // The kernel takes tens of milliseconds each time that it enlarges a process's table of files, so it does that now.
+        let files = rustix::process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(MAX_FILES_AHEAD);
+        _ = rustix::io::fcntl_dupfd_cloexec(&timer, files as i32 - 1);
         let (connections, resolved, scratch) = (Slab::new(), FxHashMap::default(), vec![0; 64 << 10]);
         let handshakes =
             credentials.tls().map(|config| Handshakes::new(config.clone(), poll.registry(), has_own_cores));

@@ -7,7 +7,7 @@ use serde::Serialize;
 use super::Tally;
 use crate::{clock::seconds, conduct::Occurrence};
 
-/// The old p99 is that of so many seconds before the fault.
+/// The old p99 is the median of those of so many seconds before the fault, which an earlier fault does not raise.
 const SECONDS_BEFORE: usize = 10;
 
 /// A tap at a fare gate must be answered within this, in milliseconds.
@@ -28,7 +28,9 @@ pub fn recoveries(occurrences: &[Occurrence], tally: &Tally) -> Vec<Recovery> {
     let starts = BTreeSet::from_iter(faults.map(|fired| seconds(fired) as usize));
     let p99s = Vec::from_iter(tally.seconds.iter().map(|second| second.commit.in_ms().p99));
     let recovery = |(&second, end): (&usize, usize)| {
-        let p99_before_ms = tally.commit_in(second.saturating_sub(SECONDS_BEFORE)..second).p99;
+        let mut before = Vec::from_iter(p99s.iter().take(second).rev().take(SECONDS_BEFORE).copied());
+        before.sort_by(f64::total_cmp);
+        let p99_before_ms = before.get(before.len() / 2).copied().unwrap_or_default();
         let [under_300_ms_after_s, within_twice_after_s] =
             [TAP_MS, 2.0 * p99_before_ms].map(|limit| back_after(&p99s, second..end, limit));
         Recovery { second, p99_before_ms, under_300_ms_after_s, within_twice_after_s }
