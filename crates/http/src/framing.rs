@@ -224,9 +224,9 @@ mod tests {
     /// The body and what follows it, with the body's bytes arriving one at a time. None if the request is refused.
     fn read(request: &str) -> Option<(String, String)> {
         let mut room = HeaderRoom::default();
-        let Head { mut body, mut bytes, .. } = Head::parse(request.as_bytes(), &mut room).ok()?.unwrap();
-        let mut whole = Vec::new();
-        for arrived in bytes..=request.len() {
+        let Head { mut body, bytes: start, .. } = Head::parse(request.as_bytes(), &mut room).ok()?.unwrap();
+        let (mut whole, mut bytes) = (Vec::new(), start);
+        for arrived in start..=request.len() {
             let mut input = &request.as_bytes()[bytes..arrived];
             let has_ended = body.read(&mut input, &mut whole).ok()?;
             bytes = arrived - input.len();

@@ -15,9 +15,6 @@ use crate::{
     },
 };
 
-/// What one connection may bring to one pass, so that a flood on it cannot starve the others.
-pub const SHARE_BYTES: usize = 64 << 10;
-
 pub struct Connection {
     pub serial: Serial,
     pub stream: Stream,

@@ -14,6 +14,9 @@ use wire::Request;
 
 use crate::clients::edge::{Call, Edge, Meter, Requests, Serial, Tag, WorkerId, client_id};
 
+/// What one connection may bring to one pass, so that a flood on it cannot starve the others.
+pub const SHARE_BYTES: usize = 64 << 10;
+
 /// An outcome waits this long for others to share its line of a streamed answer. A line costs both ends a packet.
 const LINE_INTERVAL: Duration = Duration::from_millis(2);
 

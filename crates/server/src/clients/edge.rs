@@ -18,7 +18,6 @@ use wire::{Histogram, HttpStatus, Request, Response, Share, TokenId};
 use crate::{
     clients::{
         auth::Auth,
-        connection::Connection,
         router::{Piece, Router},
     },
     control::Faults,
@@ -76,8 +75,6 @@ pub struct Tag {
 
 /// A mailbox needs no bound of its own, since each of these belongs to a connection or a request that is bounded elsewhere.
 pub enum Mail {
-    /// The worker is to take it over.
-    Connection(Box<Connection>),
     Responses(Responses),
     Routed(Serial, Piece),
     Replies(Vec<(Tag, Reply)>),

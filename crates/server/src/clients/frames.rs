@@ -15,8 +15,7 @@ use wire::{
 use crate::{
     clients::{
         auth::Auth,
-        connection::SHARE_BYTES,
-        desk::Desk,
+        desk::{Desk, SHARE_BYTES},
         edge::{Edge, Serial},
     },
     net::stream::{ReadBuffers, Stream},

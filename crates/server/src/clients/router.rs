@@ -25,8 +25,6 @@ use tokio_stream::StreamExt;
 use tower_service::Service;
 use wire::Addr;
 
-use crate::clients::edge::{Edge, Mail, Serial, WorkerId};
-
 pub struct Router {
     pub runtime: Handle,
     routes: axum::Router,
@@ -59,19 +57,23 @@ pub fn request(head: &Head, auth: &Arc<ConnectionAuth>, arrived: Instant) -> Opt
     Some(request.extension(auth.clone()).extension(Arrival(arrived)).body(()).ok()?.into_parts().0)
 }
 
-/// Mails the response to the connection's worker. `body` is None if it did not arrive whole.
+/// Gives each piece of the response to `send`. `body` is None if it did not arrive whole.
 ///
 /// A request runs to its end even if its caller hangs up. Its calls to the cluster go on in any case, and must count against
 /// the token's share for as long as they do.
-pub fn serve(edge: &Arc<Edge>, (worker, serial): (WorkerId, Serial), head: Parts, body: Option<&[u8]>) -> AbortHandle {
+pub fn serve(
+    Router { runtime, routes }: &Router,
+    head: Parts,
+    body: Option<&[u8]>,
+    send: impl Fn(Piece) + Send + 'static,
+) -> AbortHandle {
     let broken =
         || Body::from_stream(tokio_stream::once(Err::<Bytes, _>(io::Error::from(io::ErrorKind::UnexpectedEof))));
     let connection = head.extensions.get::<Arc<ConnectionAuth>>().map_or_else(Weak::new, Arc::downgrade);
     let request = Request::from_parts(head, body.map_or_else(broken, |body| Bytes::copy_from_slice(body).into()));
-    let (Router { runtime, routes }, edge) = (&edge.router, edge.clone());
     let mut routes = routes.clone();
     let task = runtime.spawn(async move {
-        let send = |head, body, is_last| edge.post(worker).send(Mail::Routed(serial, Piece { head, body, is_last }));
+        let send = move |head, body, is_last| send(Piece { head, body, is_last });
         let Ok(()) = poll_fn(|context| Service::<Request<Body>>::poll_ready(&mut routes, context)).await;
         let Ok(response) = routes.call(request).await;
         let (mut head, body) = response.into_parts();

@@ -27,7 +27,7 @@ use crate::{
         relay::Relay,
         router::Router,
         staffing::{Staffing, WINDOW},
-        worker::Worker,
+        worker::{Moves, Worker},
     },
     control::Order,
     inbox::{Bell, InboxSender, Message},
@@ -149,8 +149,12 @@ impl ClientSockets {
             stopping_since: Default::default(),
         });
 
-        let worker = |((poller, mailbox), id): (_, WorkerId)| Box::new(Worker::new(id, edge.clone(), poller, mailbox));
-        let mut workers = Vec::from_iter(ends.into_iter().zip(0..).map(worker));
+        let (homes, arrivals): (Vec<_>, Vec<_>) = ends.iter().map(|_| mpsc::channel()).unzip();
+        let mut workers = Vec::new();
+        for ((poller, mailbox), arrivals) in ends.into_iter().zip(arrivals) {
+            let (id, moves) = (workers.len() as WorkerId, Moves { homes: homes.clone(), arrivals });
+            workers.push(Box::new(Worker::new(id, edge.clone(), poller, mailbox, moves)));
+        }
         let door = &mut workers[usize::from(DOOR)];
         door.door = Some(Door::new(listeners, door.poller.registry(), &edge)?);
         let mut first = workers.remove(FIRST.into());
