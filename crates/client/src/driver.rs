@@ -1,7 +1,5 @@
 //! The task behind a [`Client`](crate::Client): it runs one [`Session`] on real sockets and the real clock.
 
-#![expect(clippy::disallowed_types, reason = "the keys are nodes' addresses, which no caller chooses")]
-
 use std::{
     collections::HashMap,
     sync::{
