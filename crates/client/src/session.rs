@@ -465,6 +465,11 @@ impl<T: Clone> Session<T> {
         self.calls.give_up(now, request);
     }
 
+    /// The same for every call but those on a first attempt that is not yet overdue.
+    pub fn give_up_troubled(&mut self, now: Duration) {
+        self.calls.give_up_troubled(now);
+    }
+
     /// Retries the calls that are due, and ends those that are past their deadlines.
     pub fn tick(&mut self, now: Duration) {
         for (Pending { tag, kind, started, node, .. }, reason) in self.calls.tick(now, &self.routes) {

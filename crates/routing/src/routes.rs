@@ -91,7 +91,7 @@ impl Routes {
     }
 
     /// Some route or other.
-    pub(crate) fn pick(&self, number: usize) -> Option<&Arc<Route>> {
+    pub fn pick(&self, number: usize) -> Option<&Arc<Route>> {
         Some(&self.spans[number.checked_rem(self.spans.len())?].1)
     }
 }

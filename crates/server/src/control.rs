@@ -47,6 +47,13 @@ pub struct Faults {
 }
 
 impl Faults {
+    /// Whether it is cut from this node, and still reaches its own zone.
+    pub fn cuts_zone_from(&self, node: &Addr) -> bool {
+        self.mute_to.contains(node)
+            && self.own_zone.len() > 1
+            && self.own_zone.iter().all(|own| !self.mute_to.contains(own))
+    }
+
     pub fn zone_delay_to(&self, node: &Addr) -> Duration {
         if self.own_zone.contains(node) { Duration::ZERO } else { self.zone_delay }
     }

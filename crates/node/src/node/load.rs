@@ -1,17 +1,13 @@
 //! Adds up what this node's replicas carry, for the `placement` crate and for other voters.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use placement::ReplicaLoad;
-use routing::Target;
-use wire::{Addr, Answer, Op, PeerMessage, PeerOp, Spread};
+use wire::{Addr, PeerMessage};
 
 use crate::{
     cluster::quotas::Held,
-    context::{Context, RPC_TIMEOUT, RpcTag},
+    context::Context,
     leader::Leader,
     replica::{Replica, set::Replicas},
 };
@@ -49,31 +45,6 @@ pub(super) fn probe_links(cx: &mut Context) {
     let (view, _) = placing.view();
     for (peer, counts) in view.load.health.probes(&view) {
         cx.env.output.send(&peer, PeerMessage::LinkProbe(counts));
-    }
-}
-
-/// Times a round trip to a node that votes beside this one in each of two other zones.
-pub(super) fn time_other_zones(replicas: &Replicas, cx: &mut Context) {
-    let (now, own) = (cx.env.now, cx.env.config.domain.zone());
-    if own.is_none() || cx.hints.zones.count() < Spread::MIN_ZONES || !cx.load.health.begin_round_trips(now) {
-        return;
-    }
-    let voters = replicas.values().flat_map(|replica| &replica.group.consensus.roster().voters);
-    let mut zones = BTreeSet::from([None, own]);
-    let heard = voters.filter(|voter| cx.peers.last_heard(&voter.addr).is_some());
-    // A follower need not hear from another follower.
-    let all = heard.chain(replicas.values().flat_map(|replica| &replica.group.consensus.roster().voters));
-    for voter in all.filter(|voter| zones.insert(cx.hints.domain_of(voter).zone())).take(2) {
-        let (op, target) = (Op::Peer(PeerOp::Capacity), Target::Node(voter.addr.clone()));
-        cx.calls.start(now, cx.hints.routes(), op, target, now + RPC_TIMEOUT, RpcTag::RoundTrip(now));
-    }
-}
-
-/// A question waits for the end of this node's turn, and its answer for the start of another. Neither is the network's doing.
-pub(super) fn note_round_trip(began: Duration, answer: Answer, cx: &mut Context) {
-    if let Answer::Capacity(node) = answer {
-        let took = (cx.env.now - began).saturating_sub(2 * cx.delay.standing());
-        cx.load.health.note_round_trip(node.addr, took, cx.env.now);
     }
 }
 

@@ -29,6 +29,11 @@ impl Node {
         }
     }
 
+    /// Whether it has lately heard no node of another zone, and so reaches no majority.
+    pub fn has_lost_other_zones(&self) -> bool {
+        self.other_zones.are_lost()
+    }
+
     pub fn status(&self) -> NodeStatus {
         let cx = &self.cx;
         NodeStatus {

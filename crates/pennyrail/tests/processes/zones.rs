@@ -1,7 +1,16 @@
 //! Clusters in three zones, as an operator sees them.
 
+use std::{
+    collections::BTreeSet,
+    thread,
+    time::{Duration, Instant},
+};
+
 use serde_json::{Value, json};
-use server::local::Plan;
+use server::{
+    drill::{Faults, Nodes},
+    local::Plan,
+};
 
 use crate::{
     harness::{Bench, PROGRAM, eventually},
@@ -10,7 +19,7 @@ use crate::{
 
 fn start(nodes: usize) -> Bench {
     let dir = tempfile::tempdir().unwrap();
-    Bench::start_as(&Plan { zones: 3, ..Plan::new(PROGRAM, dir.path().into(), nodes) }, dir)
+    Bench::start_as(&Plan { zones: 3, drill: true, ..Plan::new(PROGRAM, dir.path().into(), nodes) }, dir)
 }
 
 fn column(rows: &Value, name: &str) -> Value {
@@ -53,4 +62,24 @@ fn the_fleet_keeps_a_spare_in_each_zone() {
         [true, false].map(|runs| in_z2().find(|&it| bench.cluster.nodes[it].pid().is_some() == runs).unwrap());
     bench.cluster.nodes[on].kill();
     eventually(|| (ask(&bench, "fleet")["start"] == json!([bench.cluster.nodes[off].name])).then_some(()));
+}
+
+/// One of the two nodes holds a replica, and the other none.
+#[test]
+fn a_zone_that_is_cut_off_soon_sends_its_http_callers_away() {
+    let bench = start(6);
+    let addrs = |nodes: &[usize]| BTreeSet::from_iter(nodes.iter().map(|&node| bench.cluster.nodes[node].addr.clone()));
+    let (own_zone, others) = (addrs(&[0, 3]).into(), Nodes::These(addrs(&[1, 2, 4, 5])));
+    let faults = Faults { mute_to: others.clone(), deaf_to: others, own_zone, ..Faults::default() };
+    let read = |node| bench.http(node, &bench.cluster.admin, "GET /v1/accounts/reserve:PNY", "").0;
+    let connect =
+        |node: usize| std::net::TcpStream::connect(&bench.cluster.nodes[node].http["http://".len()..]).unwrap();
+    let _callers = [0, 3].map(connect);
+    assert_eq!([0, 3].map(read), [200, 200]);
+    thread::sleep(Duration::from_secs(2));
+
+    [0, 3].into_iter().for_each(|node| bench.cluster.nodes[node].remote().set_faults(&faults).unwrap());
+    let cut = Instant::now();
+    assert_eq!([0, 3].map(read), [503, 503]);
+    assert!(cut.elapsed() < Duration::from_secs(2), "{:?}", cut.elapsed());
 }

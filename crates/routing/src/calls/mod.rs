@@ -310,6 +310,11 @@ impl<T> Calls<T> {
         }
     }
 
+    /// The same for every call but those on a first attempt that is not yet overdue.
+    pub fn give_up_troubled(&mut self, now: Duration) {
+        self.find(|_| true).into_iter().for_each(|id| self.give_up(now, id));
+    }
+
     /// Sends again what is due. Returns the calls that are past their deadline, each with the last reason given.
     pub fn tick(&mut self, now: Duration, routes: &Routes) -> Vec<(T, Option<Unavailable>)> {
         self.single_out_due(now);

@@ -103,6 +103,8 @@ pub struct Edge {
     /// The calls that have been mailed to the relay and have not ended, and those of them that wait for a shard in trouble.
     pub open_calls: AtomicUsize,
     pub stalled_calls: AtomicUsize,
+    /// Whether the node hears no other zone. The relay then waits for nothing, so that callers soon try another.
+    pub is_cut_off: AtomicBool,
     pub stopping_since: OnceLock<Instant>,
 }
 

@@ -43,6 +43,9 @@ const MAX_LINKS: usize = 32;
 /// The most requests that one pass gives to this node. A connection to its binary port may bring as many.
 const MAX_OWN_REQUESTS: usize = 4096;
 
+/// While the node is cut off from the other zones, calls that have met silence are ended this often.
+const CUT_OFF_TIMEOUT: Duration = Duration::from_millis(50);
+
 pub struct Relay {
     own: Addr,
     credentials: Credentials,
@@ -53,7 +56,8 @@ pub struct Relay {
     /// The requests for this node.
     queue: VecDeque<Request>,
     next_round: Instant,
-    /// A drill's delay between zones applies to the links too. Its other faults do not.
+    next_giving_up: Instant,
+    /// A drill's delays and cuts between zones apply to the links too. Its other faults do not.
     pub faults: Faults,
 }
 
@@ -63,7 +67,18 @@ impl Relay {
         session.fail_fast();
         session.set_dialling(Dialling::UpTo { nodes: MAX_LINKS, gateway: own.clone() });
         let (links, slots, queue, faults) = Default::default();
-        Relay { own, credentials, started, session, links, slots, queue, next_round: started, faults }
+        Relay {
+            own,
+            credentials,
+            started,
+            session,
+            links,
+            slots,
+            queue,
+            next_round: started,
+            next_giving_up: started,
+            faults,
+        }
     }
 
     /// When there is more to do, if no event comes first. `has_room` says whether the node can be given requests.
@@ -73,7 +88,8 @@ impl Relay {
         }
         let round = self.links.iter().any(|(_, link)| link.has_output()).then_some(self.next_round);
         let delayed = self.links.iter().filter_map(|(_, link)| link.next_due());
-        delayed.chain(round).chain(self.session.next_tick().map(|tick| self.started + tick)).min()
+        let giving_up = (self.session.stalled_calls() > 0).then_some(self.next_giving_up);
+        delayed.chain(round).chain(giving_up).chain(self.session.next_tick().map(|tick| self.started + tick)).min()
     }
 
     pub fn start(&mut self, now: Instant, calls: Vec<Call>) {
@@ -122,6 +138,12 @@ impl Relay {
 
     /// Retries and ends the calls that are due. All that has arrived must have been heard, or its sender would seem silent.
     pub fn tick(&mut self, now: Instant, edge: &Edge) {
+        if now >= self.next_giving_up {
+            self.next_giving_up = now + CUT_OFF_TIMEOUT;
+            if edge.is_cut_off.load(Relaxed) {
+                self.session.give_up_troubled(now - self.started);
+            }
+        }
         self.session.tick(now - self.started);
         edge.stalled_calls.store(self.session.stalled_calls(), Relaxed);
     }
@@ -132,7 +154,7 @@ impl Relay {
         for (node, requests) in self.session.frames(desk.now - self.started + Duration::from_secs(1)) {
             if node == self.own {
                 self.queue.extend(requests.into_iter().take(MAX_QUEUED_REQUESTS - self.queue.len()));
-            } else {
+            } else if !self.faults.cuts_zone_from(&node) {
                 let slot = *self.slots.entry(node).or_insert_with_key(|node| dial(node, &mut self.links, desk));
                 let queue = &mut self.links[slot].queue;
                 queue.extend(requests.into_iter().take(MAX_QUEUED_REQUESTS - queue.len()));

@@ -146,6 +146,7 @@ impl ClientSockets {
             http_connections: Default::default(),
             open_calls: 0.into(),
             stalled_calls: 0.into(),
+            is_cut_off: false.into(),
             stopping_since: Default::default(),
         });
 
@@ -293,6 +294,12 @@ impl ClientSockets {
         match self.staffing.max_threads {
             0 => own + frames,
             threads => own.max(frames / threads as f32),
+        }
+    }
+
+    pub fn set_cut_off(&self, is_cut_off: bool) {
+        if self.edge.is_cut_off.load(Relaxed) != is_cut_off {
+            self.edge.is_cut_off.store(is_cut_off, Relaxed);
         }
     }
 

@@ -1,0 +1,67 @@
+//! Finds out how far away the other zones are, and whether this node has lost all of them.
+//!
+//! Among three zones or more, no shard has a majority in one. So a node that hears no other zone can get nothing done, and its
+//! HTTP callers are better sent away than kept waiting.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use routing::Target;
+use wire::{Answer, Op, PeerOp, Spread};
+
+use crate::{
+    context::{Context, RPC_TIMEOUT, RpcTag},
+    replica::set::Replicas,
+};
+
+/// A node is cut off after so many rounds of calls in which no other zone has been heard. That is half a second.
+const MAX_SILENT_ROUNDS: u32 = 2;
+
+#[derive(Default)]
+pub(super) struct OtherZones {
+    /// When the last round of calls began, unless it had nobody to call.
+    called: Option<Duration>,
+    silent_rounds: u32,
+}
+
+impl OtherZones {
+    pub fn are_lost(&self) -> bool {
+        self.silent_rounds >= MAX_SILENT_ROUNDS
+    }
+
+    /// Calls a node that votes beside this one in each of two other zones. A node that holds nothing calls the voters of some
+    /// shard, but only while it `has_http_callers`.
+    pub fn tick(&mut self, has_http_callers: bool, replicas: &Replicas, cx: &mut Context) {
+        let (now, own) = (cx.env.now, cx.env.config.domain.zone());
+        if own.is_none() || !cx.load.health.begin_round_trips(now) {
+            return;
+        }
+        let is_elsewhere = |peer| cx.hints.node_records().get(peer).is_none_or(|record| record.domain.zone() != own);
+        let is_heard_since =
+            |time| cx.peers.addrs().into_iter().any(|it| cx.peers.last_heard(it) > Some(time) && is_elsewhere(it));
+        let is_silent = self.called.take().is_some_and(|called| !is_heard_since(called));
+        self.silent_rounds = if is_silent { self.silent_rounds.saturating_add(1) } else { 0 };
+        if cx.hints.zones.count() < Spread::MIN_ZONES {
+            return;
+        }
+
+        // Its own partners may have died, so after a silence it tries the voters of one shard after another.
+        let turn = (cx.env.config.entropy as u32 as usize) + self.silent_rounds as usize;
+        let other = cx.hints.routes().pick(turn).filter(|_| has_http_callers).map(|route| &route.roster);
+        let held = replicas.values().map(|replica| replica.group.consensus.roster());
+        let voters = other.filter(|_| is_silent).into_iter().chain(held).chain(other).flat_map(|roster| &roster.voters);
+        let mut zones = BTreeSet::from([own]);
+        for voter in voters.filter(|voter| zones.insert(cx.hints.domain_of(voter).zone())).take(2) {
+            let (op, target) = (Op::Peer(PeerOp::Capacity), Target::Node(voter.addr.clone()));
+            cx.calls.start(now, cx.hints.routes(), op, target, now + RPC_TIMEOUT, RpcTag::RoundTrip(now));
+            self.called = Some(now);
+        }
+    }
+}
+
+/// A question waits for the end of this node's turn, and its answer for the start of another. Neither is the network's doing.
+pub(super) fn note_round_trip(began: Duration, answer: Answer, cx: &mut Context) {
+    if let Answer::Capacity(node) = answer {
+        let took = (cx.env.now - began).saturating_sub(2 * cx.delay.standing());
+        cx.load.health.note_round_trip(node.addr, took, cx.env.now);
+    }
+}
