@@ -13,18 +13,15 @@ use wire::{Claim, Op, Unavailable};
 
 use crate::{
     Answer, Load, Problem,
-    fast_path::Calls,
     framing::Head,
     limits::{MAX_BATCH_BYTES, MAX_TRANSFER_BYTES},
     load::OVERLOADED,
     money::Payment,
+    output::{Calls, LINES},
     parse,
     problem::MEDIA_TYPE,
     view,
 };
-
-/// The media type of an answer that comes a line at a time.
-pub(crate) const LINES: &str = "application/x-ndjson";
 
 /// Whether the caller has asked for [`LINES`], and can be sent chunks.
 pub(crate) fn wants_lines(head: &Head) -> bool {

@@ -8,21 +8,19 @@
 use std::{sync::Arc, time::Duration};
 
 use access::TokenState;
-use axum::http::StatusCode;
-use client::{Ask, Release, Reply};
-use serde::Serialize;
+use client::{Release, Reply};
 use types::{AccountId, TransferId, UsedKey};
 use wire::{Scope, TokenId};
 
 use crate::{
     BATCH, ConnectionAuth, HOLDS, Load, MAX_BODY_BYTES, Problem, TRANSFERS,
     batch::{self, Batch},
-    framing::{Head, ResponseWriter},
+    framing::Head,
     holds::{self, Holding, Releasing},
     limits::MAX_BATCH_BYTES,
-    money::{self, Payment, REPLAYED, Reading},
+    money::{self, Payment, Reading},
+    output::{Answer, Calls},
     parse,
-    problem::{self, MEDIA_TYPE},
 };
 
 pub(crate) const ACCOUNT: &str = "/v1/accounts/{id}";
@@ -102,11 +100,6 @@ enum Request {
     Read(AccountId),
 }
 
-/// Takes each call that a job makes, with the place that its reply must name.
-pub trait Calls: FnMut(u16, Ask) {}
-
-impl<F: FnMut(u16, Ask)> Calls for F {}
-
 impl Admitted {
     /// The token whose share the calls take.
     pub fn token(&self) -> TokenId {
@@ -182,61 +175,6 @@ impl Job {
             Work::Hold(holding) => holding.answer(json),
             Work::Release(releasing) => releasing.answer(json),
             Work::Read(reading) => reading.answer(json),
-        }
-    }
-}
-
-/// What the head of a response says.
-#[derive(Clone, Copy)]
-pub struct Answer {
-    pub status: StatusCode,
-    media_type: Option<&'static str>,
-    is_replayed: bool,
-    /// A success has its key in its body. With this in a header, a caller can tell that a rejection is its own too.
-    key: Option<TransferId>,
-}
-
-impl Answer {
-    /// Appends the problem to `json`.
-    pub fn refusing(problem: Problem, json: &mut Vec<u8>) -> Answer {
-        Answer::new(StatusCode::OK, Err::<(), _>(problem), json)
-    }
-
-    pub(crate) fn new(success: StatusCode, view: Result<impl Serialize, Problem>, json: &mut Vec<u8>) -> Answer {
-        let media_type = Some(if view.is_ok() { "application/json" } else { MEDIA_TYPE });
-        let status = match view {
-            Ok(view) => serde_json::to_writer(json, &view).map(|()| success),
-            Err(problem) => serde_json::to_writer(json, &problem).map(|()| problem.code.status()),
-        };
-        Answer {
-            status: status.expect("a view could not be written as JSON"),
-            media_type,
-            is_replayed: false,
-            key: None,
-        }
-    }
-
-    pub(crate) fn empty(status: StatusCode) -> Answer {
-        Answer { status, media_type: None, is_replayed: false, key: None }
-    }
-
-    pub(crate) fn into_line(self, json: &mut Vec<u8>) -> Answer {
-        json.push(b'\n');
-        Answer { media_type: Some(batch::LINES), ..self }
-    }
-
-    /// Makes it the answer to a request with this idempotency key.
-    pub(crate) fn keyed(self, key: TransferId, is_replayed: bool) -> Answer {
-        Answer { is_replayed, key: (!self.status.is_success()).then_some(key), ..self }
-    }
-
-    pub fn write_headers(&self, response: &mut ResponseWriter) {
-        self.media_type.into_iter().for_each(|media_type| response.header("content-type", media_type));
-        for (name, value) in problem::advice(self.status).into_iter().chain(self.is_replayed.then_some(REPLAYED)) {
-            response.header(name, value);
-        }
-        if let Some(key) = self.key {
-            response.header("idempotency-key", key.to_string());
         }
     }
 }

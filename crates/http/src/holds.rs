@@ -13,8 +13,8 @@ use wire::{DataOp, Op};
 
 use crate::{
     Answer, Load, Problem,
-    fast_path::Calls,
     guard::{Caller, CallersClient},
+    output::Calls,
     parse,
     problem::MEDIA_TYPE,
     schema, view,

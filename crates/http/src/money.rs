@@ -11,15 +11,12 @@ use wire::{DataOp, Op};
 
 use crate::{
     Answer, Body, Load, Problem, Segment,
-    fast_path::Calls,
     guard::{Caller, CallersClient},
+    output::Calls,
     parse,
     problem::MEDIA_TYPE,
     schema, view,
 };
-
-/// The header of an answer whose outcome an earlier attempt had.
-pub(crate) const REPLAYED: (&str, &str) = ("idempotent-replayed", "true");
 
 /// Create a currency
 #[utoipa::path(

@@ -1,0 +1,78 @@
+//! What a handler of the fast path gives out: calls to the cluster, and then an answer.
+
+use axum::http::StatusCode;
+use client::Ask;
+use serde::Serialize;
+use types::TransferId;
+
+use crate::{
+    Problem,
+    framing::ResponseWriter,
+    problem::{self, MEDIA_TYPE},
+};
+
+/// The header of an answer whose outcome an earlier attempt had.
+const REPLAYED: (&str, &str) = ("idempotent-replayed", "true");
+
+/// The media type of an answer that comes a line at a time.
+pub(crate) const LINES: &str = "application/x-ndjson";
+
+/// Takes each call that a job makes, with the place that its reply must name.
+pub trait Calls: FnMut(u16, Ask) {}
+
+impl<F: FnMut(u16, Ask)> Calls for F {}
+
+/// What the head of a response says.
+#[derive(Clone, Copy)]
+pub struct Answer {
+    pub status: StatusCode,
+    media_type: Option<&'static str>,
+    is_replayed: bool,
+    /// A success has its key in its body. With this in a header, a caller can tell that a rejection is its own too.
+    key: Option<TransferId>,
+}
+
+impl Answer {
+    /// Appends the problem to `json`.
+    pub fn refusing(problem: Problem, json: &mut Vec<u8>) -> Answer {
+        Answer::new(StatusCode::OK, Err::<(), _>(problem), json)
+    }
+
+    pub(crate) fn new(success: StatusCode, view: Result<impl Serialize, Problem>, json: &mut Vec<u8>) -> Answer {
+        let media_type = Some(if view.is_ok() { "application/json" } else { MEDIA_TYPE });
+        let status = match view {
+            Ok(view) => serde_json::to_writer(json, &view).map(|()| success),
+            Err(problem) => serde_json::to_writer(json, &problem).map(|()| problem.code.status()),
+        };
+        Answer {
+            status: status.expect("a view could not be written as JSON"),
+            media_type,
+            is_replayed: false,
+            key: None,
+        }
+    }
+
+    pub(crate) fn empty(status: StatusCode) -> Answer {
+        Answer { status, media_type: None, is_replayed: false, key: None }
+    }
+
+    pub(crate) fn into_line(self, json: &mut Vec<u8>) -> Answer {
+        json.push(b'\n');
+        Answer { media_type: Some(LINES), ..self }
+    }
+
+    /// Makes it the answer to a request with this idempotency key.
+    pub(crate) fn keyed(self, key: TransferId, is_replayed: bool) -> Answer {
+        Answer { is_replayed, key: (!self.status.is_success()).then_some(key), ..self }
+    }
+
+    pub fn write_headers(&self, response: &mut ResponseWriter) {
+        self.media_type.into_iter().for_each(|media_type| response.header("content-type", media_type));
+        for (name, value) in problem::advice(self.status).into_iter().chain(self.is_replayed.then_some(REPLAYED)) {
+            response.header(name, value);
+        }
+        if let Some(key) = self.key {
+            response.header("idempotency-key", key.to_string());
+        }
+    }
+}
