@@ -67,5 +67,5 @@ fn known_bug_47_payments_at_one_starved_node_are_answered_within_a_second() {
     let (mut bench, limit) = (Bench::start(3), Duration::from_secs(1));
     let (follower, Transfer { from, to, .. }) = ((bench.leader() + 1) % 3, top_up());
     let body = json!({ "from": from.to_string(), "to": to.to_string(), "amount": 1 }).to_string();
-    assert_within(longest_wait(&bench, follower, 128, "POST /v1/transfers", &body, limit), limit);
+    assert_within(longest_wait(&bench, follower, 768, "POST /v1/transfers", &body, limit), limit);
 }
