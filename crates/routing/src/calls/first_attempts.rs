@@ -10,7 +10,10 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use wire::{Addr, Answer, DataOp, Op, Relay, Request, Response, Route};
 
-use super::{Call, Calls, Work, timeouts::SILENCE};
+use super::{
+    Call, Calls, Work,
+    timeouts::{FIRST_INQUIRY_TIMEOUT, SILENCE},
+};
 use crate::{Routes, Target, throttle::Queue};
 
 /// Room for more calls than this is given back when the last one leaves.
@@ -20,6 +23,8 @@ pub(super) struct FirstAttempts<T> {
     /// The front is never None.
     ring: VecDeque<Option<FirstAttempt<T>>>,
     first_id: u64,
+    /// The id of the oldest that has not been considered for a first inquiry, or else one beyond the ring.
+    first_young: u64,
     len: usize,
 }
 
@@ -44,20 +49,42 @@ fn is_prompt(op: &Op) -> bool {
 
 impl<T> FirstAttempts<T> {
     pub fn new() -> Self {
-        FirstAttempts { ring: VecDeque::new(), first_id: 0, len: 0 }
+        FirstAttempts { ring: VecDeque::new(), first_id: 0, first_young: 0, len: 0 }
     }
 
     pub fn len(&self) -> usize {
         self.len
     }
 
-    /// When the oldest must be singled out.
+    /// When one must be singled out, or its node asked about.
     pub fn next_due(&self) -> Option<Duration> {
+        let young = self.get(self.first_young).map_or(Duration::MAX, |young| young.sent + FIRST_INQUIRY_TIMEOUT);
+        self.oldest_due().map(|oldest| oldest.min(young))
+    }
+
+    fn oldest_due(&self) -> Option<Duration> {
         Some(self.ring.front()?.as_ref()?.sent + SILENCE)
+    }
+
+    /// The next to have waited for [`FIRST_INQUIRY_TIMEOUT`], and its id. Each is given once.
+    fn next_overdue(&mut self, now: Duration) -> Option<(u64, &FirstAttempt<T>)> {
+        let id = self.first_young;
+        self.get(id).filter(|young| now >= young.sent + FIRST_INQUIRY_TIMEOUT)?;
+        self.find_young(id + 1);
+        Some(id).zip(self.get(id))
+    }
+
+    fn find_young(&mut self, from: u64) {
+        let place = self.place(from).unwrap_or(0).min(self.ring.len());
+        let ended = self.ring.range(place..).take_while(|attempt| attempt.is_none()).count();
+        self.first_young = self.first_id + (place + ended) as u64;
     }
 
     /// Ids must rise.
     fn push(&mut self, id: u64, attempt: FirstAttempt<T>) {
+        if self.get(self.first_young).is_none() {
+            self.first_young = id;
+        }
         if self.ring.is_empty() {
             self.first_id = id;
         }
@@ -87,6 +114,7 @@ impl<T> FirstAttempts<T> {
         let ended = self.ring.iter().take_while(|attempt| attempt.is_none()).count();
         self.ring.drain(..ended);
         self.first_id += ended as u64;
+        self.find_young(self.first_young);
         if self.ring.is_empty() {
             self.ring.shrink_to(IDLE_CAPACITY);
         }
@@ -186,8 +214,27 @@ impl<T> Calls<T> {
         self.wait_for(sent, node, Relay::No, call);
     }
 
-    pub(super) fn single_out_due(&mut self, now: Duration) {
-        while self.first_attempts.next_due().is_some_and(|due| due <= now) {
+    /// Asks about each leader that has just fallen silent. One that was already slow is given the whole of [`SILENCE`], since
+    /// a crowd's questions would add to an overload.
+    fn make_first_inquiries(&mut self, now: Duration, routes: &Routes) {
+        while let Some((id, attempt)) = self.first_attempts.next_overdue(now) {
+            let (contact, second_round) = (self.health.of(attempt.node()), attempt.sent + SILENCE);
+            let is_silent = now >= contact.heard + FIRST_INQUIRY_TIMEOUT / 2 && is_prompt(&attempt.work.op);
+            let was_quick = || contact.round_trip.max(2 * self.health.feared_lag(now)) < FIRST_INQUIRY_TIMEOUT;
+            if is_silent && now < second_round && was_quick() {
+                self.single_out(id);
+                let call = self.take(id);
+                if let Some(suspicion) = self.suspect(now, routes, &call).filter(|suspicion| suspicion.began == now) {
+                    suspicion.next_round = suspicion.next_round.min(second_round);
+                }
+                self.park(call.timer, call);
+            }
+        }
+    }
+
+    pub(super) fn single_out_due(&mut self, now: Duration, routes: &Routes) {
+        self.make_first_inquiries(now, routes);
+        while self.first_attempts.oldest_due().is_some_and(|due| due <= now) {
             self.single_out(self.first_attempts.first_id);
         }
     }

@@ -317,7 +317,7 @@ impl<T> Calls<T> {
 
     /// Sends again what is due. Returns the calls that are past their deadline, each with the last reason given.
     pub fn tick(&mut self, now: Duration, routes: &Routes) -> Vec<(T, Option<Unavailable>)> {
-        self.single_out_due(now);
+        self.single_out_due(now, routes);
         self.review_suspicions(now, routes);
         let mut expired = Vec::new();
         while let Some(call) = self.open.pop_due(now) {
