@@ -37,6 +37,8 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_LOST_FILES: usize = 16;
 /// For compression and local files.
 const BLOCKING_THREADS: usize = 8;
+/// Those threads take tasks in turn. With a longer wait, a quiet node's few tasks would keep them all alive.
+const IDLE_THREAD_TIMEOUT: Duration = Duration::from_millis(500);
 /// Searches decode on one thread for this many cores, and on four at most.
 const CORES_PER_SEARCH_THREAD: usize = 4;
 
@@ -126,7 +128,11 @@ impl Archiver {
 
 impl WorkerPool {
     fn spawn(mut threads: Builder, place: ArchivePlace, to_loop: InboxSender) -> io::Result<WorkerPool> {
-        let runtime = threads.max_blocking_threads(BLOCKING_THREADS).enable_all().build()?;
+        let runtime = threads
+            .max_blocking_threads(BLOCKING_THREADS)
+            .thread_keep_alive(IDLE_THREAD_TIMEOUT)
+            .enable_all()
+            .build()?;
         let store = Arc::new(Store {
             place,
             archive: OnceLock::new(),
