@@ -101,12 +101,6 @@ pub struct LocalFile {
     direct: Option<fs::File>,
 }
 
-impl std::os::fd::AsRawFd for LocalFile {
-    fn as_raw_fd(&self) -> std::os::fd::RawFd {
-        self.direct.as_ref().unwrap_or(&self.cached).as_raw_fd()
-    }
-}
-
 impl From<fs::File> for LocalFile {
     fn from(cached: fs::File) -> LocalFile {
         LocalFile { cached, direct: None }

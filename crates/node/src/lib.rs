@@ -63,7 +63,3 @@ pub use replica::{
     replay::{CaughtUp, Damaged, Replay},
 };
 pub use tokens::store::{KeyedHash, Tokens};
-pub static SW: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0);
-pub fn sw(bit: u32) -> bool {
-    SW.load(std::sync::atomic::Ordering::Relaxed) & bit != 0
-}

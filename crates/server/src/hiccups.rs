@@ -32,11 +32,6 @@ pub fn spawn(to_loop: InboxSender) -> io::Result<()> {
         let (muted, mut close_samples) = (Bell::default(), 0u32);
         muted.answer();
         loop {
-            if let Some(mask) =
-                std::env::var("X_MASK").ok().and_then(|it| std::fs::read_to_string(it).ok()?.parse().ok())
-            {
-                node::SW.store(mask, std::sync::atomic::Ordering::Relaxed);
-            }
             let share = stalled_share(if close_samples > 0 { SLEEP_MICROS } else { LONG_SLEEP_MICROS }, thread::sleep);
             close_samples = if share >= SUSPECT_SHARE { CLOSE_SAMPLES } else { close_samples.saturating_sub(1) };
             to_loop.post_with(&muted, Message::Stalled(share));
