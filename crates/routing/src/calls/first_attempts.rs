@@ -214,13 +214,16 @@ impl<T> Calls<T> {
         self.wait_for(sent, node, Relay::No, call);
     }
 
-    /// Asks about each leader that has just fallen silent. One that was already slow is given the whole of [`SILENCE`], since
+    /// Asks about each leader that has just fallen silent. One that is not known to be quick is given the whole of [`SILENCE`], since
     /// a crowd's questions would add to an overload.
     fn make_first_inquiries(&mut self, now: Duration, routes: &Routes) {
         while let Some((id, attempt)) = self.first_attempts.next_overdue(now) {
             let (contact, second_round) = (self.health.of(attempt.node()), attempt.sent + SILENCE);
             let is_silent = now >= contact.heard + FIRST_INQUIRY_TIMEOUT / 2 && is_prompt(&attempt.work.op);
-            let was_quick = || contact.round_trip.max(2 * self.health.feared_lag(now)) < FIRST_INQUIRY_TIMEOUT;
+            let was_quick = || {
+                !contact.round_trip.is_zero()
+                    && contact.round_trip.max(2 * self.health.feared_lag(now)) < FIRST_INQUIRY_TIMEOUT
+            };
             if is_silent && now < second_round && was_quick() {
                 self.single_out(id);
                 let call = self.take(id);
