@@ -218,17 +218,19 @@ impl<T> Calls<T> {
     /// a crowd's questions would add to an overload.
     fn make_first_inquiries(&mut self, now: Duration, routes: &Routes) {
         while let Some((id, attempt)) = self.first_attempts.next_overdue(now) {
-            let (contact, second_round) = (self.health.of(attempt.node()), attempt.sent + SILENCE);
+            let (contact, which) =
+                (self.health.of(attempt.node()), (attempt.route.marker.prefix, attempt.route.version()));
             let is_silent = now >= contact.heard + FIRST_INQUIRY_TIMEOUT / 2 && is_prompt(&attempt.work.op);
             let was_quick = || {
                 !contact.round_trip.is_zero()
                     && contact.round_trip.max(2 * self.health.feared_lag(now)) < FIRST_INQUIRY_TIMEOUT
             };
-            if is_silent && now < second_round && was_quick() {
+            if is_silent && now < attempt.sent + SILENCE && was_quick() && !self.suspicions.contains_key(&which) {
                 self.single_out(id);
                 let call = self.take(id);
-                if let Some(suspicion) = self.suspect(now, routes, &call).filter(|suspicion| suspicion.began == now) {
-                    suspicion.next_round = suspicion.next_round.min(second_round);
+                if let Some(suspicion) = self.suspect(now, routes, &call) {
+                    // It must not put off the round that a whole silence brings.
+                    suspicion.next_round = now;
                 }
                 self.park(call.timer, call);
             }

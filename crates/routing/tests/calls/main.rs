@@ -414,3 +414,12 @@ fn so_do_calls_that_wait_for_a_follower_on_their_way_round_a_cut() {
         assert!(longest <= 1500 + 400, "{longest}");
     }
 }
+
+#[test]
+fn a_caller_leaves_a_quick_leader_that_has_been_replaced_well_before_a_whole_silence() {
+    let mut world = World::new(0);
+    world.load(100, 10);
+    (world.moods[0], world.truth) = (Mood::Paused, route(2, [1, 2, 0]));
+    world.call(Target::Owner);
+    assert!(world.max_latency() <= 45);
+}
