@@ -8,6 +8,8 @@ use std::{
     time::Duration,
 };
 
+use serde_json::{Value, json};
+
 /// What the caller gets, after the node has acted on its request.
 #[derive(Clone, Copy)]
 pub enum Reply {
@@ -22,6 +24,8 @@ pub enum Reply {
     Stalled,
     /// The node's own answer, a byte at a time, with pauses that are shorter than any timeout.
     Trickled,
+    /// A batch's streamed outcomes, but for one that never comes. Other answers are faithful.
+    OneSlow,
     /// A rejection that names another key.
     Crossed,
     /// This status and body.
@@ -62,7 +66,14 @@ fn serve(mut caller: TcpStream, node: &str, choose: impl FnOnce(Option<&str>) ->
     node.read_to_end(&mut answer)?;
 
     match choose(header("idempotency-key")) {
-        Reply::Faithful => caller.write_all(&answer),
+        Reply::OneSlow if head[0].contains("/batch") => {
+            let lines = answer.lines().filter_map(|line| serde_json::from_str::<Value>(&line.ok()?).ok());
+            let outcomes = lines.filter_map(|line| line["outcomes"].as_array().cloned()).flatten();
+            let line = json!({ "outcomes": Vec::from_iter(outcomes.skip(1)) });
+            write!(caller, "HTTP/1.1 200 OK\r\nContent-Type: application/x-ndjson\r\n\r\n{line}\n")?;
+            caller.read_to_end(&mut Vec::new()).map(drop)
+        }
+        Reply::Faithful | Reply::OneSlow => caller.write_all(&answer),
         Reply::Lost => Ok(()),
         Reply::Withheld => caller.read_to_end(&mut Vec::new()).map(drop),
         Reply::Truncated => caller.write_all(&answer[..answer.len() - 1]),

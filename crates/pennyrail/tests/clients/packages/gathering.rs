@@ -17,6 +17,7 @@ in_each_language![
     spoiled_answers_to_batches_are_never_taken_for_outcomes,
     each_gathered_transfer_has_the_outcome_that_it_would_have_alone,
     batches_reach_every_node,
+    a_slow_transfer_holds_up_no_other_of_its_batch,
 ];
 
 /// A proxy that always replies alike, and counts the batches that pass.
@@ -130,5 +131,18 @@ fn batches_reach_every_node(language: Language) {
         let calls = top_ups(100);
         assert_each_paid(&calls, at_once(&mut package, &calls));
         nodes.iter().all(|node| node.batches() >= 10).then_some(())
+    });
+}
+
+/// A call has time for one attempt, so only each batch's slow transfer may end without an outcome.
+fn a_slow_transfer_holds_up_no_other_of_its_batch(language: Language) {
+    let up = ledger(language);
+    let node = Counter::new(up.url(0), Reply::OneSlow);
+    let mut package = Driver::start(language, &[&node.url], &up.token, 3 * SHORT);
+    eventually("a batch's other transfers are answered", || {
+        let before = node.batches();
+        let outcomes = at_once(&mut package, &top_ups(32));
+        let unanswered = outcomes.iter().filter(|outcome| outcome["kind"] != "committed").count();
+        (1..=(node.batches() - before).min(8)).contains(&unanswered).then_some(())
     });
 }
