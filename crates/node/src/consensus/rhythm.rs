@@ -25,3 +25,18 @@ impl Rhythm {
         (2 * TOLERANCE..MAX_GAP).contains(&self.gap) && now.abs_diff(self.last + self.gap) < TOLERANCE
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_entry_is_expected_only_about_one_beat_after_the_last() {
+        for (gap, expected) in [(1, vec![]), (2, vec![2]), (3, vec![3]), (6, vec![])] {
+            let mut rhythm = Rhythm::default();
+            (1..=100).for_each(|beat| rhythm.record(Duration::from_millis(beat * gap)));
+            let is_due = |after: &u64| rhythm.is_due(Duration::from_millis(100 * gap + after));
+            assert_eq!(Vec::from_iter((0..10).filter(is_due)), expected);
+        }
+    }
+}

@@ -65,3 +65,35 @@ impl Ticker {
         Some(gossips)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TICK: Duration = Duration::from_millis(10);
+
+    /// The ticks that are skipped, those that run, and the rounds of gossip, if a steady node is awake at these ticks.
+    fn count(awake: impl Iterator<Item = u32>) -> [usize; 3] {
+        let (mut ticker, mut counts) = (Ticker::new(Duration::ZERO), [0; 3]);
+        for now in awake.map(|tick| tick * TICK) {
+            counts[0] += (0..).take_while(|_| ticker.skip(now, TICK)).count();
+            if let Some(gossips) = ticker.take(now, TICK) {
+                counts[1] += 1;
+                counts[2] += usize::from(gossips);
+            }
+            ticker.plan(usize::MAX);
+        }
+        counts
+    }
+
+    #[test]
+    fn every_tick_is_counted_and_gossip_keeps_its_rate_however_seldom_the_node_wakes() {
+        assert_eq!(count(0..=700), [560, 141, 36]);
+        assert_eq!(count((0..=700).step_by(7)), [600, 101, 36]);
+    }
+
+    #[test]
+    fn a_pause_counts_for_no_more_ticks_than_a_sleep() {
+        assert_eq!(count([0, 500].into_iter())[..2], [MAX_SKIPPED, 2]);
+    }
+}

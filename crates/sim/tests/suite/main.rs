@@ -25,6 +25,7 @@ mod memory;
 mod one_wrong_clock;
 mod openings;
 mod placement;
+mod quiet_nodes;
 mod readers;
 mod reboot;
 mod rehearsal;
