@@ -1,8 +1,9 @@
 //! The listeners of both ports, and their connections that have yet to show a token. The worker that has the door has a thread
-//! to itself, so no request of a known caller waits for anybody's TLS handshake.
+//! to itself, so no request of a known caller waits for anybody's TLS handshake. A crowd's hellos are answered on several.
 
 use std::{
     io::{self, ErrorKind},
+    thread,
     time::{Duration, Instant},
 };
 
@@ -22,12 +23,19 @@ use crate::{
         http::Http,
         unauthenticated::{ACCEPT_RETRY_INTERVAL, Unauthenticated},
     },
-    net::{socket::jitter_keepalive, source::Source, stream::Stream},
+    net::{
+        socket::jitter_keepalive,
+        source::Source,
+        stream::{ReadBuffers, Stream},
+    },
 };
 
 /// The budgets of one pass, for each port. Each takes a millisecond or two.
 const MAX_ACCEPTS: usize = 64;
-const MAX_TLS_STEPS: usize = 8;
+const TLS_STEPS_PER_THREAD: usize = 16;
+
+/// Room for any usual hello. The rest of a longer one is read later.
+const HELLO_BYTES: usize = 8 << 10;
 
 /// The most that are taken from the kernel's backlog when the node stops.
 const MAX_LAST_ACCEPTS: usize = 256;
@@ -89,8 +97,10 @@ impl Door {
 
     pub fn accept(&mut self, edge: &Edge, now: Instant) -> Arrivals {
         // A newcomer must have its say before later ones can displace it.
-        let (mut arrivals, count) =
-            (Arrivals::default(), edge.auth.fds.max_unauthenticated().div_ceil(8).min(MAX_ACCEPTS));
+        let (mut arrivals, count) = (
+            Arrivals::default(),
+            edge.auth.fds.max_unauthenticated().div_ceil(8).min(MAX_ACCEPTS * edge.max_serving()),
+        );
         self.accept_at(false, count, edge, now, &mut arrivals);
         if edge.stopping_since.get().is_none() {
             self.accept_at(true, count, edge, now, &mut arrivals);
@@ -142,7 +152,7 @@ impl Door {
 
     /// The connections to read in this pass.
     pub fn next_steps(&mut self, edge: &Edge) -> Vec<Serial> {
-        let count = if edge.auth.tls.is_some() { MAX_TLS_STEPS } else { MAX_ACCEPTS };
+        let count = if edge.auth.tls.is_some() { TLS_STEPS_PER_THREAD * edge.max_serving() } else { MAX_ACCEPTS };
         self.ports.iter_mut().flat_map(|port| std::iter::from_fn(|| port.handshakes.pop()).take(count)).collect()
     }
 
@@ -155,6 +165,22 @@ impl Door {
     pub fn overdue(&mut self, now: Instant) -> Option<Serial> {
         self.ports.iter_mut().find_map(|port| port.unauthenticated.overdue(now))
     }
+}
+
+/// Reads these connections, which [await their hellos](Stream::awaits_hello), side by side. One that fails does so again
+/// when its worker reads it.
+pub fn answer_hellos(connections: &mut [&mut Stream]) {
+    let answer = |some: &mut [&mut Stream]| {
+        let mut buffers = ReadBuffers::new(HELLO_BYTES);
+        some.iter_mut().for_each(|stream| _ = stream.read(&mut buffers));
+    };
+    thread::scope(|scope| {
+        let mut shares = connections.chunks_mut(TLS_STEPS_PER_THREAD);
+        let own = shares.next();
+        // Without a thread, its share is left for the worker.
+        shares.for_each(|share| _ = thread::Builder::new().spawn_scoped(scope, move || answer(share)));
+        own.into_iter().for_each(answer);
+    });
 }
 
 /// Only the binary port may take the descriptors that are kept for other nodes.

@@ -153,6 +153,10 @@ impl Edge {
         &self.posts[usize::from(worker)]
     }
 
+    pub fn max_serving(&self) -> usize {
+        self.posts.len() - usize::from(FIRST)
+    }
+
     /// The worker that should have a connection. One that is elsewhere moves when it next has input, so an idle one costs nothing.
     pub fn home_of(&self, serial: Serial) -> WorkerId {
         FIRST + (serial % self.serving.load(Relaxed) as u64) as WorkerId

@@ -81,7 +81,7 @@ struct Stopwatch {
 
 impl Stopwatch {
     fn new(edge: &Edge, read: fn(&Meter) -> Duration) -> Stopwatch {
-        Stopwatch { read, since: Instant::now(), totals: vec![Duration::ZERO; edge.posts.len() - usize::from(FIRST)] }
+        Stopwatch { read, since: Instant::now(), totals: vec![Duration::ZERO; edge.max_serving()] }
     }
 
     /// Starts again. Returns the time until now, and each worker's share of it.

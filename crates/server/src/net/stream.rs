@@ -16,6 +16,8 @@ use crate::net::{
 pub struct Stream {
     pub socket: TcpStream,
     pub tls: Option<Tls>,
+    /// Whether nothing has been read from it yet.
+    is_fresh: bool,
     unread: Unread,
     unsent: Unsent,
 }
@@ -35,7 +37,7 @@ impl ReadBuffers {
 impl Stream {
     pub fn new(socket: TcpStream, tls: Option<Tls>) -> io::Result<Stream> {
         socket.set_nodelay(true)?;
-        Ok(Stream { socket, tls, unread: Unread::default(), unsent: Unsent::default() })
+        Ok(Stream { socket, tls, is_fresh: true, unread: Unread::default(), unsent: Unsent::default() })
     }
 
     /// The poller then announces whatever has come already.
@@ -52,6 +54,11 @@ impl Stream {
         self.unread.may_exist() || self.has_ended()
     }
 
+    /// Whether the next read begins a TLS handshake. That is its costly step, and can bring no plain bytes.
+    pub fn awaits_hello(&self) -> bool {
+        self.is_fresh && self.tls.is_some()
+    }
+
     pub fn unsent_bytes(&self) -> usize {
         self.unsent.len()
     }
@@ -62,6 +69,7 @@ impl Stream {
             return Err(ErrorKind::UnexpectedEof.into());
         }
         let bytes = self.unread.read(&self.socket, sealed)?;
+        self.is_fresh &= bytes.is_empty();
         let Some(tls) = &mut self.tls else { return Ok(bytes) };
         plain.clear();
         let opened = tls.open(bytes, plain);
