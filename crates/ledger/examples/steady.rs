@@ -25,6 +25,10 @@ const STEP: u32 = 2560;
 /// As many again come first, and are not timed.
 const TRANSFERS: u64 = 3_000_000;
 
+/// Once a split has walked its range, it packs so many more parcels. Each, and the closing one, is so many transfers behind.
+const ROUNDS: u64 = 200;
+const BEHIND: u64 = 4096;
+
 /// How long each call of each kind took.
 #[derive(Default)]
 struct Watches(BTreeMap<&'static str, Vec<Duration>>);
@@ -78,14 +82,14 @@ fn main() {
         rng: SmallRng::seed_from_u64(1),
         watches: Watches::default(),
     };
-    (0..number(4, 0)).for_each(|_| load.split());
+    (0..number(4, 0)).for_each(|_| load.split(false));
     load.watches = Watches::default();
     let before = resident_bytes();
     load.open();
     load.watches.report("an account", load.shard.accounts());
-    load.pay();
+    load.pay(TRANSFERS);
     load.watches = Watches::default();
-    load.pay();
+    load.pay(TRANSFERS);
     load.watches.report("a transfer", TRANSFERS);
     let (megabytes, digest) = ((resident_bytes() - before) >> 20, load.shard.digest());
     println!(
@@ -96,8 +100,8 @@ fn main() {
     let items = load.shard.accounts() + load.shard.records();
     load.snapshot();
     load.watches.report("an account or record", items);
-    load.split();
-    load.watches.report("an account or record", items / 2);
+    load.split(true);
+    load.watches.report("a transfer during a split", ROUNDS * BEHIND);
 }
 
 impl Load {
@@ -141,8 +145,8 @@ impl Load {
         (count as f64).powf(self.rng.random()) as usize - 1
     }
 
-    fn pay(&mut self) {
-        for _ in 0..TRANSFERS / self.batch as u64 {
+    fn pay(&mut self, transfers: u64) {
+        for _ in 0..transfers / self.batch as u64 {
             self.now.0 += u64::from(self.rng.random_ratio(self.batch.min(1000) as u32, 1000));
             let commands = Vec::from_iter((0..self.batch).map(|_| {
                 let (payer, payee) = (self.rng.random_range(0..self.served.len()), self.zipf(self.accounts as usize));
@@ -194,24 +198,35 @@ impl Load {
     }
 
     /// Gives the upper half away.
-    fn split(&mut self) {
-        let Load { shard: giver, watches, now, .. } = self;
-        let marker = giver.marker().unwrap();
+    fn split(&mut self, is_loaded: bool) {
+        let marker = self.shard.marker().unwrap();
         let handoff = Handoff { giver: marker, receiver: Receiver::New(GroupId(1 + marker.epoch.0)) };
         let mut receiver = Shard::waiting(handoff, DEPTH, SECRET);
-        let mut step =
-            |what, shard: &mut Shard, step: Step| watches.time(what, || shard.apply(*now, step.into()).unwrap());
-        let import =
-            |giver: &Shard| Step::Import { handoff, parcel: giver.giving().unwrap().parcels().back().unwrap().clone() };
-        step("pack", giver, Step::Begin { handoff, address: Default::default() });
-        while let Some(imported) = giver.giving().filter(|giving| !giving.is_packed()).map(Giving::next_parcel) {
-            step("pack", giver, Step::Pack { handoff, imported, records: STEP });
-            step("import", &mut receiver, import(giver));
+        self.apply("pack", vec![Step::Begin { handoff, address: Default::default() }.into()]);
+        while !self.shard.giving().unwrap().is_packed() {
+            self.send_parcel(&mut receiver, false);
         }
-        step("seal", giver, Step::Seal(handoff));
-        step("activate", &mut receiver, import(giver));
-        step("discard", giver, Step::Discard(receiver.marker().unwrap()));
-        while watches.time("sweep", || giver.sweep()) {}
+        if is_loaded {
+            self.watches.report("an account or record", receiver.accounts() + receiver.records());
+            for _ in 1..ROUNDS {
+                self.pay(BEHIND);
+                self.send_parcel(&mut receiver, false);
+            }
+            self.pay(BEHIND);
+        }
+        self.send_parcel(&mut receiver, true);
+        self.apply("discard", vec![Step::Discard(receiver.marker().unwrap()).into()]);
+        while self.watches.time("sweep", || self.shard.sweep()) {}
+    }
+
+    fn send_parcel(&mut self, receiver: &mut Shard, seals: bool) {
+        let (handoff, imported) = self.shard.giving().map(|it| (it.handoff(), it.next_parcel())).unwrap();
+        let step = if seals { Step::Seal(handoff) } else { Step::Pack { handoff, imported, records: STEP } };
+        self.apply(if seals { "seal" } else { "pack" }, vec![step.into()]);
+        for parcel in self.shard.giving().unwrap().parcels().iter().filter(|it| it.number >= imported).cloned() {
+            let import = || receiver.apply(self.now, Step::Import { handoff, parcel }.into()).unwrap();
+            self.watches.time(if seals { "activate" } else { "import" }, import);
+        }
     }
 }
 

@@ -103,7 +103,7 @@ impl Shard {
             is_outdated: self.is_outdated,
             digest: self.digest(),
         });
-        postcard::to_stdvec(&Contents { batch, ending }).expect("a snapshot slice could not be encoded").into()
+        batch.encode_in(|batch| Contents { batch, ending })
     }
 
     /// The changes that wait in memory for this copy's next slices.

@@ -75,8 +75,7 @@ impl Giving {
                 let digest = digest(&moving);
                 (moving, digest)
             });
-            let contents =
-                postcard::to_stdvec(&Contents { batch, cursors }).expect("a parcel could not be encoded").into();
+            let contents = batch.encode_in(|batch| Contents { batch, cursors });
             self.parcels.push_back(Parcel { number: self.next, opens: self.next == self.opening, closes, contents });
             self.next += 1;
             if is_last {

@@ -1,9 +1,10 @@
 //! What a copy is made of. A change comes from another node, so it is checked before it is made.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::{
-    Header, Openers, Restrictions, Store, StoredAccount, StoredRecord, Timer,
+    Header, Openers, PREFETCHED, Restrictions, Sought, Store, StoredAccount, StoredRecord, Timer,
     accounts::{MAX_DATE, MAX_NUMBER},
     restrictions::Delay,
 };
@@ -41,6 +42,15 @@ pub(super) enum Change {
 }
 
 impl Change {
+    /// The account whose row or history it changes.
+    fn account(&self) -> Option<AccountId> {
+        match self {
+            Change::Account(account) => Some(account.id),
+            Change::Record(_, record) => Some(record.account()),
+            _ => None,
+        }
+    }
+
     pub fn key(&self) -> Key {
         match *self {
             Change::Header(key, _) | Change::Dates(key, ..) | Change::Link(key, _) | Change::Unlink(key, _) => key,
@@ -58,8 +68,33 @@ impl Change {
 }
 
 impl Store {
-    pub(super) fn apply(&mut self, change: &Change) -> Result<(), Invalid> {
-        let key = change.key();
+    /// Makes up to [`PREFETCHED`] changes in turn, and stops at the first that is wrong.
+    pub(super) fn apply_all(&mut self, changes: &[Change]) -> Result<(), Invalid> {
+        let (mut accounts, mut ids) = (SmallVec::<[Sought; PREFETCHED]>::new(), SmallVec::<[_; PREFETCHED]>::new());
+        let places = SmallVec::<[usize; PREFETCHED]>::from_iter(changes.iter().map(|change| {
+            let Some(id) = change.account() else { return usize::MAX };
+            // An entry is followed by the change of its account.
+            if accounts.last().is_none_or(|last| last.id != id) {
+                accounts.push(id.into());
+            }
+            if let Change::Record(_, record) = change
+                && record.is_keyed()
+            {
+                ids.push((accounts.len() - 1, record.id()));
+            }
+            accounts.len() - 1
+        }));
+        self.prefetch_changes(&mut accounts, ids.into_iter());
+        self.prefetch_forgetting(changes.iter().filter_map(|change| match *change {
+            Change::Header(key, header) => Some((key, 0..header.forgotten)),
+            _ => None,
+        }));
+        changes.iter().zip(places).try_for_each(|(change, place)| self.apply(change, accounts.get(place)))
+    }
+
+    /// `sought` is the change's [account](Change::account).
+    fn apply(&mut self, change: &Change, sought: Option<&Sought>) -> Result<(), Invalid> {
+        let key = sought.map_or_else(|| change.key(), |sought| sought.key);
         if let Some(problem) = self.problem(key, change) {
             return Err(Invalid(problem));
         }
@@ -69,7 +104,7 @@ impl Store {
             Change::Link(_, link) => self.edit(key).link(link),
             Change::Unlink(_, start) => self.edit(key).unlink(start),
             Change::Supply(currency, supply) => self.edit(key).set_supply(currency, supply),
-            Change::Account(account) => match self.find(account.id) {
+            Change::Account(account) => match self.find_sought(sought.expect("a change of an account names none")) {
                 Some(found) => self.edit(key).update(&found, &account),
                 None => _ = self.edit(key).open(account),
             },

@@ -9,13 +9,15 @@ use std::{collections::VecDeque, ops::ControlFlow};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Bucket, Change, Part, Place, Store, accounts::Base, combine};
+use super::{Bucket, Change, PREFETCHED, Part, Place, Store, accounts::Base, combine};
 use crate::{Invalid, Key, Prefix};
 
 /// The backlog is cut at this size, so that a copier that was left waiting makes many batches, not a huge one.
 const BACKLOG_BYTES: usize = 2 << 20;
 /// A record of history counts as this many accounts in the size of a step, since it is larger and costs more to index.
 const RECORD_WEIGHT: u32 = 3;
+/// Only openers and the longest terms make a longer change.
+const USUAL_CHANGE_BYTES: usize = 256;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Copier {
@@ -42,6 +44,15 @@ pub(crate) struct Batch {
     changes: Bytes,
     /// None while more of the backlog is to come, as the copy is then behind the store.
     check: Option<Check>,
+}
+
+impl Batch {
+    /// Encodes a value that holds this batch and little else. A vector that had to grow would copy the batch again.
+    pub fn encode_in<T: Serialize>(self, wrap: impl FnOnce(Batch) -> T) -> Bytes {
+        let mut bytes = Vec::with_capacity(self.changes.len() + USUAL_CHANGE_BYTES);
+        postcard::to_io(&wrap(self), &mut bytes).expect("a batch could not be encoded");
+        bytes.into()
+    }
 }
 
 /// What the source's own digests add up to, over the prefix's first `buckets`: those walked to their end.
@@ -181,8 +192,8 @@ impl Copier {
     }
 
     fn write(&mut self, piece: &Piece) {
-        // A slice is much quicker to write to than a vector, and only openers and the longest terms do not fit.
-        match postcard::to_slice(piece, &mut [0; 256]) {
+        // A slice is much quicker to write to than a vector.
+        match postcard::to_slice(piece, &mut [0; USUAL_CHANGE_BYTES]) {
             Ok(bytes) => self.backlog.extend_from_slice(bytes),
             Err(_) => self.backlog.extend(postcard::to_stdvec(piece).expect("a piece could not be encoded")),
         }
@@ -210,26 +221,19 @@ impl Store {
     /// Applies a batch of a copy of `prefix`, and says whether the copy is now known to be whole.
     /// Whatever is wrong with the batch, it changes nothing outside the prefix.
     pub fn absorb(&mut self, prefix: Prefix, batch: &Batch) -> Result<bool, Invalid> {
-        let mut rest = &batch.changes[..];
+        let (mut rest, mut changes) = (&batch.changes[..], Vec::new());
         while !rest.is_empty() {
-            let piece: Piece;
-            (piece, rest) =
-                postcard::take_from_bytes(rest).map_err(|_| Invalid("a change in a copy could not be decoded"))?;
-            let is_inside = match piece {
-                Piece::Change(Change::Clear(cleared)) => prefix.covers(cleared),
-                Piece::Change(ref change) => prefix.contains(change.key()),
-                Piece::Accounts { key, .. } | Piece::Records { key, .. } => prefix.contains(key),
-            };
-            if !is_inside {
-                return Err(Invalid("a copy has a change outside its prefix"));
-            }
-            match piece {
-                Piece::Change(change) => self.apply(&change)?,
-                Piece::Accounts { key, base, first, count, total } => {
-                    rest = self.absorb_accounts(key, base, [first, count, total], rest)?
+            // The changes before a bad piece are made all the same, since every replica must be left in the same state.
+            let run = take_changes(prefix, &mut rest, &mut changes);
+            self.apply_all(&changes)?;
+            changes.clear();
+            rest = match run? {
+                Some(Piece::Accounts { key, base, first, count, total }) => {
+                    self.absorb_accounts(key, base, [first, count, total], rest)?
                 }
-                Piece::Records { key, first, count } => rest = self.absorb_records(key, first, count, rest)?,
-            }
+                Some(Piece::Records { key, first, count }) => self.absorb_records(key, first, count, rest)?,
+                Some(Piece::Change(_)) | None => rest,
+            };
         }
         let Some(check) = &batch.check else { return Ok(false) };
         if self.check(prefix, check.buckets).as_ref() != Some(check) {
@@ -242,4 +246,24 @@ impl Store {
         let digests = self.digests[self.numbers(prefix)].get(..buckets)?;
         Some(Check { buckets, digest: combine(digests) })
     }
+}
+
+/// Takes pieces off the front of `bytes`, until it has enough changes to prefetch or it meets a run, whose piece it returns.
+fn take_changes(prefix: Prefix, bytes: &mut &[u8], changes: &mut Vec<Change>) -> Result<Option<Piece>, Invalid> {
+    while !bytes.is_empty() && changes.len() < PREFETCHED {
+        let piece: Piece;
+        (piece, *bytes) =
+            postcard::take_from_bytes(bytes).map_err(|_| Invalid("a change in a copy could not be decoded"))?;
+        let is_inside = match piece {
+            Piece::Change(Change::Clear(cleared)) => prefix.covers(cleared),
+            Piece::Change(ref change) => prefix.contains(change.key()),
+            Piece::Accounts { key, .. } | Piece::Records { key, .. } => prefix.contains(key),
+        };
+        match piece {
+            _ if !is_inside => return Err(Invalid("a copy has a change outside its prefix")),
+            Piece::Change(change) => changes.push(change),
+            run => return Ok(Some(run)),
+        }
+    }
+    Ok(None)
 }

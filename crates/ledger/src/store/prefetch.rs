@@ -104,6 +104,15 @@ impl Store {
         spans.for_each(|(bucket, positions)| bucket.history.records.prefetch(positions));
     }
 
+    /// For dropping these records from the buckets' histories and indexes.
+    pub(super) fn prefetch_forgetting(&self, spans: impl Iterator<Item = (Key, Range<u64>)> + Clone) {
+        self.prefetch_records(spans.clone());
+        for (history, positions) in spans.filter_map(|(key, positions)| Some((&self.bucket(key)?.history, positions))) {
+            let keyed = history.range(positions).filter(|(_, record)| record.is_keyed());
+            keyed.for_each(|(_, record)| history.prefetch_name(&self.secret, &record));
+        }
+    }
+
     /// For a walk that has come to the bucket at this key, and reads these `records` of each bucket.
     pub fn prefetch_ahead(&self, key: Key, records: impl Fn(&Bucket) -> Range<u64>) {
         if self.number(key).is_multiple_of(PREFETCHED_BUCKETS) {
