@@ -99,7 +99,7 @@ impl Books<'_> {
             self.store.prefetch_records(spans.iter().map(|span| (span.key, span.positions())));
             accounts.clear();
             summaries.extend(spans.iter().map(|&span| self.summarize(span, &mut accounts)));
-            self.store.prefetch_accounts(&mut accounts);
+            self.store.prefetch_guessed(&accounts);
             for (&span, summary) in spans.iter().zip(summaries.drain(..)) {
                 let header = self.store.header(span.key);
                 if span.start != header.archived || !self.has_records(span) {
@@ -126,11 +126,11 @@ impl Books<'_> {
         let widened = |hull: Option<(Timestamp, Timestamp)>, moment: Timestamp| {
             Some(hull.map_or((moment, moment), |(first, last)| (first.min(moment), last.max(moment))))
         };
-        for (_, record) in bucket.history.range(span.positions()) {
+        for (_, record, guess) in bucket.history.range(span.positions()) {
             if record.is_entry() {
                 times = widened(times, record.at());
                 if last.replace(record.account()) != last {
-                    accounts.push(record.account().into());
+                    accounts.push(Sought { id: record.account(), key: span.key, guess });
                 }
             }
             if record.is_keyed() {
@@ -147,7 +147,7 @@ impl Books<'_> {
             payers.clear();
             dates.clear();
             places.extend(spans.iter().map(|&span| self.list_outcomes(span, &mut payers, &mut dates)));
-            self.store.prefetch_accounts(&mut payers);
+            self.store.prefetch_guessed(&payers);
             for (&span, places) in spans.iter().zip(places.drain(..)) {
                 self.forget_span(span, &payers[places.clone()], &dates[places]);
             }
@@ -159,10 +159,10 @@ impl Books<'_> {
     fn list_outcomes(&self, span: Span, payers: &mut Vec<Sought>, dates: &mut Vec<Timestamp>) -> Range<usize> {
         let Some(bucket) = self.store.bucket(span.key) else { return 0..0 };
         let (first, secret) = (payers.len(), self.store.secret());
-        for (_, record) in bucket.history.range(span.positions()) {
+        for (_, record, guess) in bucket.history.range(span.positions()) {
             if record.is_keyed() {
                 bucket.history.prefetch_name(&secret, &record);
-                payers.push(record.account().into());
+                payers.push(Sought { id: record.account(), key: span.key, guess });
                 dates.push(record.id().date());
             }
         }

@@ -50,14 +50,14 @@ impl Collecting {
             let taken = self.partial.take().unwrap_or(archived..archived);
             let mut held = if taken.start == archived { bucket.history.positions().end } else { taken.end };
             let (start, mut end) = (taken.end, held.min(taken.end + left));
-            for (position, stored) in bucket.history.range(start..end) {
+            for (position, stored, guess) in bucket.history.range(start..end) {
                 let day = Day::of(stored.at());
                 if *self.day.get_or_insert(day) != day {
                     (held, end) = (position, position);
                     self.other_day.get_or_insert(key);
                     break;
                 }
-                accounts.push(Sought::from(stored.account()));
+                accounts.push(Sought { id: stored.account(), key, guess });
                 rows.push(Row { record: bucket.history.record(position, &stored), previous: None });
             }
             left -= (end - start).max(1);
@@ -79,8 +79,8 @@ impl Collecting {
                 self.walk.advance(shard);
             }
         }
-        for (rows, accounts) in rows.chunks_mut(PREFETCHED).zip(accounts.chunks_mut(PREFETCHED)) {
-            shard.store.prefetch_accounts(accounts);
+        for (rows, accounts) in rows.chunks_mut(PREFETCHED).zip(accounts.chunks(PREFETCHED)) {
+            shard.store.prefetch_guessed(accounts);
             for (Row { record, previous }, account) in rows.iter_mut().zip(accounts) {
                 *previous = record.entry().and_then(|_| shard.store.find_sought(account)?.account.file);
             }
@@ -152,7 +152,8 @@ impl Forgetting {
             let limit = bucket.header.archived.min(held.end).clamp(start, start + left);
             let forced_end = forced.clamp(start, limit);
             let old = bucket.history.range(forced_end..limit);
-            let count = forced_end - start + old.take_while(|(_, stored)| !young.contains(&stored.at())).count() as u64;
+            let count =
+                forced_end - start + old.take_while(|(_, stored, _)| !young.contains(&stored.at())).count() as u64;
             spans.extend((count > 0).then_some(Span { key, start, end: start + count }));
             if count == left {
                 self.partial = Some((start + count, forced));

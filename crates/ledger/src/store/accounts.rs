@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use super::{
     chunks::{Chunks, Copied, Row},
     index::Index,
-    prefetch::Sought,
+    prefetch::{Guess, Sought},
 };
 use crate::{AccountId, Currency, FileId, HashSecret, Key, Timestamp, Words};
 
@@ -60,8 +60,13 @@ impl StoredAccount {
 
     /// None if no account has these [`fields`](StoredAccount::fields).
     #[inline(always)]
-    pub(super) fn from_fields([high, low, currency, latest, file, balance, sequence, floor]: Row) -> Option<Self> {
-        let account = StoredAccount {
+    pub(super) fn from_fields(fields @ [.., balance, sequence, floor]: Row) -> Option<Self> {
+        Self::from_any_numbers(fields).filter(|_| balance.max(sequence) <= MAX_NUMBER && floor <= MAX_DATE)
+    }
+
+    #[inline(always)]
+    fn from_any_numbers([high, low, currency, latest, file, balance, sequence, floor]: Row) -> Option<Self> {
+        Some(StoredAccount {
             id: AccountId::from(u128::from(high) << 64 | u128::from(low)),
             currency: u32::try_from(currency).ok()?.try_into().ok()?,
             latest: latest.try_into().ok()?,
@@ -69,8 +74,7 @@ impl StoredAccount {
             balance,
             sequence,
             floor: Timestamp(floor),
-        };
-        (balance.max(sequence) <= MAX_NUMBER && floor <= MAX_DATE).then_some(account)
+        })
     }
 }
 
@@ -103,7 +107,8 @@ impl Slots {
 
     #[inline(always)]
     fn get(&self, slot: u32) -> StoredAccount {
-        StoredAccount::from_fields(self.base.xor(self.rows.get(slot as usize))).expect("a stored account is unreadable")
+        StoredAccount::from_any_numbers(self.base.xor(self.rows.get(slot as usize)))
+            .expect("a stored account is unreadable")
     }
 
     #[inline(always)]
@@ -151,9 +156,23 @@ impl Accounts {
 
     #[inline(always)]
     pub fn get(&self, secret: &HashSecret, &Sought { id, key, guess }: &Sought) -> Option<Found> {
-        let is_right = (guess as usize) < self.len() && self.slots.id(guess) == id;
-        let slot = if is_right { guess } else { self.search(secret, id)? };
-        Some(Found { key, slot, account: self.slots.get(slot) })
+        let mut slot = guess.0;
+        // It goes round twice at most. A loop keeps the code that reads a row from being inlined twice.
+        loop {
+            if let Some(account) = ((slot as usize) < self.len()).then(
+                #[inline(always)]
+                || self.slots.get(slot),
+            ) && account.id == id
+            {
+                return Some(Found { key, slot, account });
+            }
+            slot = self.search(secret, id)?;
+        }
+    }
+
+    /// It reads no account.
+    pub fn guess(&self, secret: &HashSecret, id: AccountId) -> Guess {
+        self.index.find(hash(secret, id), |_| true).map_or(Guess::NONE, Guess)
     }
 
     #[inline(never)]

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{
-    Header, Openers, PREFETCHED, Restrictions, Sought, Store, StoredAccount, StoredRecord, Timer,
+    Guess, Header, Openers, PREFETCHED, Restrictions, Sought, Store, StoredAccount, StoredRecord, Timer,
     accounts::{MAX_DATE, MAX_NUMBER},
     restrictions::Delay,
 };
@@ -108,7 +108,9 @@ impl Store {
                 Some(found) => self.edit(key).update(&found, &account),
                 None => _ = self.edit(key).open(account),
             },
-            Change::Record(_, ref record) => _ = self.edit(key).append(record),
+            Change::Record(_, ref record) => {
+                _ = self.edit(key).append_for(sought.map_or(Guess::NONE, |it| it.guess), record, Terms::NONE)
+            }
             Change::Terms(_, position, ref terms) => self.edit(key).set_terms(position, terms.clone()),
             Change::Restrictions(id, ref restrictions) => self.copy_restrictions(id, restrictions, &[], &[])?,
             Change::TimedRestrictions(id, ref restrictions, ref timers) => {

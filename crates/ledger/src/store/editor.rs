@@ -6,8 +6,8 @@ use std::{collections::BTreeSet, num::Wrapping};
 use serde::Serialize;
 
 use super::{
-    Bucket, Change, Counts, Found, Header, Openers, Part, Place, Restrictions, Store, StoredAccount, StoredRecord,
-    accounts::Base, chunks::Copied, dates::DateSpan,
+    Bucket, Change, Counts, Found, Guess, Header, Openers, Part, Place, Restrictions, Store, StoredAccount,
+    StoredRecord, accounts::Base, chunks::Copied, dates::DateSpan,
 };
 use crate::{AccountId, Amount, Currency, HashSecret, Key, Link, Receipt, Stream, Terms, Timestamp, digest};
 
@@ -147,22 +147,27 @@ impl Editor<'_> {
     }
 
     /// Gives its position.
-    #[inline(always)]
+    #[inline]
     pub fn append(&mut self, record: &StoredRecord) -> u64 {
-        let position = self.bucket.history.positions().end;
-        self.bucket.history.push(self.secret, record);
-        self.counts.records += 1;
-        self.counts.appended += 1;
-        self.counts.unarchived += u64::from(position >= self.bucket.header.archived);
-        *self.digest += record.digest(position);
-        self.note(Part::Record(position), |_| Change::Record(position, *record));
-        position
+        self.append_with(record, Terms::NONE)
     }
 
     /// Likewise, for a record that may have terms.
     #[inline(always)]
     pub fn append_with(&mut self, record: &StoredRecord, terms: &Terms) -> u64 {
-        let position = self.append(record);
+        self.append_for(self.bucket.accounts.guess(self.secret, record.account()), record, terms)
+    }
+
+    /// Likewise, for a caller that knows the slot of the record's account.
+    #[inline(always)]
+    pub fn append_for(&mut self, slot: Guess, record: &StoredRecord, terms: &Terms) -> u64 {
+        let position = self.bucket.history.positions().end;
+        self.bucket.history.push(self.secret, record, slot);
+        self.counts.records += 1;
+        self.counts.appended += 1;
+        self.counts.unarchived += u64::from(position >= self.bucket.header.archived);
+        *self.digest += record.digest(position);
+        self.note(Part::Record(position), |_| Change::Record(position, *record));
         if !terms.is_empty() {
             self.set_terms(position, Box::new(terms.clone()));
         }

@@ -5,7 +5,7 @@
 use std::{hash::BuildHasher, ops::Range};
 
 use super::{
-    StoredRecord,
+    Guess, StoredRecord,
     index::Index,
     tape::{Rows, Tape},
     terms::TermsTable,
@@ -31,9 +31,9 @@ impl History {
         self.records.positions()
     }
 
-    /// Those of these records that it holds.
+    /// Those of these records that it holds, each with its position and a guess at its account's slot.
     #[inline(always)]
-    pub fn range(&self, positions: Range<u64>) -> impl Iterator<Item = (u64, StoredRecord)> {
+    pub fn range(&self, positions: Range<u64>) -> impl Iterator<Item = (u64, StoredRecord, Guess)> {
         Records(self.records.rows(positions))
     }
 
@@ -52,7 +52,7 @@ impl History {
     pub fn near(&self, low_bits: u32) -> Option<(u64, StoredRecord)> {
         let start = self.positions().start;
         let position = start + u64::from(low_bits.wrapping_sub(start as u32));
-        self.range(position..position + 1).next()
+        self.range(position..position + 1).next().map(|(position, stored, _)| (position, stored))
     }
 
     /// Nearly every name is new, and then no tag matches. So only that much is inlined.
@@ -79,11 +79,11 @@ impl History {
     }
 
     #[inline(always)]
-    pub(super) fn push(&mut self, secret: &HashSecret, stored: &StoredRecord) {
+    pub(super) fn push(&mut self, secret: &HashSecret, stored: &StoredRecord, slot: Guess) {
         if stored.is_keyed() {
             self.outcomes.insert(hash(secret, name_of(stored)), self.positions().end as u32, |hash, _| hash);
         }
-        self.records.push(&stored.0);
+        self.records.push(&stored.0, slot.0);
     }
 
     /// Drops the records before `position`, and shows each to `dropped`. A copy can be told to forget records that it has
@@ -93,7 +93,7 @@ impl History {
         if position <= self.positions().start {
             return;
         }
-        for (position, stored) in Records(self.records.rows(0..position)) {
+        for (position, stored, _) in Records(self.records.rows(0..position)) {
             if stored.is_keyed() {
                 self.outcomes.remove(hash(secret, name_of(&stored)), position as u32, |hash, _| hash);
             }
@@ -117,12 +117,12 @@ impl History {
 struct Records<'a>(Rows<'a>);
 
 impl Iterator for Records<'_> {
-    type Item = (u64, StoredRecord);
+    type Item = (u64, StoredRecord, Guess);
 
     #[inline(always)]
-    fn next(&mut self) -> Option<(u64, StoredRecord)> {
-        let (position, row) = self.0.next()?;
-        Some((position, StoredRecord(row)))
+    fn next(&mut self) -> Option<Self::Item> {
+        let (position, row, hint) = self.0.next()?;
+        Some((position, StoredRecord(row), Guess(hint)))
     }
 }
 

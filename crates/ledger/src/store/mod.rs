@@ -33,7 +33,7 @@ pub(crate) use self::{
     accounts::{Found, StoredAccount},
     bucket::{Bucket, Header},
     copier::{Batch, Copier},
-    prefetch::{PREFETCHED, PREFETCHED_BUCKETS, Sought, fetch_all},
+    prefetch::{Guess, PREFETCHED, PREFETCHED_BUCKETS, Sought, fetch_all},
     record::StoredRecord,
     restrictions::{Restrictions, Timer},
 };

@@ -21,33 +21,41 @@ pub(crate) const PREFETCHED_BUCKETS: usize = 16;
 
 pub(super) const CACHE_LINE: usize = 64;
 
+/// An account's slot most of the time, and otherwise any number. Replicas need not guess alike.
+#[derive(Clone, Copy)]
+pub(crate) struct Guess(pub u32);
+
+impl Guess {
+    pub const NONE: Guess = Guess(u32::MAX);
+}
+
 /// An account that is about to be [found](Store::find_sought).
 #[derive(Clone, Copy)]
 pub(crate) struct Sought {
     pub id: AccountId,
+    /// Its own, unless it is sought only to change its row. Any key of its bucket then does.
     pub key: Key,
-    /// Its slot most of the time, once it has been prefetched, and otherwise any number.
-    pub(super) guess: u32,
+    pub guess: Guess,
 }
 
 impl From<AccountId> for Sought {
     #[inline(always)]
     fn from(id: AccountId) -> Sought {
-        Sought { id, key: id.key(), guess: u32::MAX }
+        Sought { id, key: id.key(), guess: Guess::NONE }
     }
 }
 
 /// An account on its way into the cache.
 struct Wanted<'a> {
     bucket: &'a Bucket,
-    guess: &'a mut u32,
+    guess: &'a mut Guess,
     hash: u32,
 }
 
 type Batch<T> = SmallVec<[T; PREFETCHED + PREFETCHED / 2]>;
 
 impl Store {
-    /// For reading these accounts, or changing what is not their balance.
+    /// For reading these accounts.
     pub fn prefetch_accounts(&self, accounts: &mut [Sought]) {
         for accounts in accounts.chunks_mut(PREFETCHED) {
             let mut batch = Batch::new();
@@ -55,6 +63,16 @@ impl Store {
             fetch_index_lines(&batch);
             fetch_rows(&mut batch);
         }
+    }
+
+    /// For the rows of accounts whose slots have been guessed, and whose buckets are in the cache.
+    pub fn prefetch_guessed(&self, accounts: &[Sought]) {
+        let runs = || {
+            let runs = accounts.chunk_by(|one, next| one.key == next.key);
+            runs.filter_map(|run| Some((&self.bucket(run[0].key)?.accounts, run)))
+        };
+        runs().for_each(|(held, run)| run.iter().for_each(|it| held.prefetch_chunk(it.guess.0)));
+        runs().for_each(|(held, run)| run.iter().for_each(|it| held.prefetch_row(it.guess.0)));
     }
 
     /// For changing up to [`PREFETCHED`] accounts and adding to their history, and for looking up and remembering these
@@ -79,7 +97,7 @@ impl Store {
         fetch_rows(&mut batch);
         if self.counts.restrictions > 0 {
             batch.iter().for_each(|it| fetch_all(&it.bucket.restricted.bitmap));
-            batch.iter().for_each(|it| it.bucket.restricted.prefetch_bit(*it.guess));
+            batch.iter().for_each(|it| it.bucket.restricted.prefetch_bit(it.guess.0));
         }
     }
 
@@ -108,8 +126,8 @@ impl Store {
     pub(super) fn prefetch_forgetting(&self, spans: impl Iterator<Item = (Key, Range<u64>)> + Clone) {
         self.prefetch_records(spans.clone());
         for (history, positions) in spans.filter_map(|(key, positions)| Some((&self.bucket(key)?.history, positions))) {
-            let keyed = history.range(positions).filter(|(_, record)| record.is_keyed());
-            keyed.for_each(|(_, record)| history.prefetch_name(&self.secret, &record));
+            let keyed = history.range(positions).filter(|(_, record, _)| record.is_keyed());
+            keyed.for_each(|(_, record, _)| history.prefetch_name(&self.secret, &record));
         }
     }
 
@@ -159,7 +177,7 @@ fn fetch_rows(batch: &mut [Wanted]) {
         bucket.accounts.index.guess(*hash, |slot| {
             bucket.accounts.prefetch_chunk(slot);
             candidates.push((&bucket.accounts, slot));
-            **guess = slot;
+            **guess = Guess(slot);
         });
     }
     candidates.iter().for_each(|&(accounts, slot)| accounts.prefetch_row(slot));

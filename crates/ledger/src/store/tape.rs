@@ -3,6 +3,8 @@
 //! History is most of a busy node's memory, and every replica reads it twice more on its way out. Its numbers could
 //! all be large, and few are, so this halves it. Rows are nearly always read in order; finding one takes a walk over
 //! its page, unless it is the first or is bookmarked.
+//!
+//! Each row is followed by a *hint*: a small number of the owner's, which is no part of the row and is not copied.
 
 use std::{collections::VecDeque, ops::Range};
 
@@ -14,6 +16,9 @@ const WIDTH: usize = 14;
 /// A packed row is a word, and then its numbers. The word's low byte is the length of it all, and each half byte above
 /// that is the length of a number.
 pub(super) const LONGEST_ROW: usize = 8 + 8 * WIDTH;
+/// A hint keeps only this many bytes. It is read and written as four.
+const HINT_BYTES: usize = 3;
+const ROOM: usize = LONGEST_ROW + 4;
 const PAGE_BYTES: usize = 2048;
 /// By a number's length in bytes. Any byte is an index, so that none needs checking.
 pub(super) static MASKS: [u64; 256] = {
@@ -52,7 +57,7 @@ pub(super) struct Page {
 impl Page {
     /// None where the page is full.
     #[inline(always)]
-    fn room(&self, offset: usize) -> Option<&[u8; LONGEST_ROW]> {
+    fn room(&self, offset: usize) -> Option<&[u8; ROOM]> {
         self.bytes.get(offset..)?.first_chunk()
     }
 
@@ -64,7 +69,7 @@ impl Page {
     }
 
     fn after(&self, offset: usize) -> usize {
-        offset + usize::from(self.bytes[offset])
+        offset + usize::from(self.bytes[offset]) + HINT_BYTES
     }
 }
 
@@ -88,11 +93,14 @@ impl Tape {
         while let Some(page) = self.page(number).filter(|_| position < positions.end) {
             number += 1;
             self.page(number).inspect(|next| next.prefetch(0, positions.end.saturating_sub(next.first)));
-            let mut end = start;
-            while position < positions.end && page.room(end).is_some() {
-                (position, end) = (position + 1, page.after(end));
+            let mut offset = std::mem::take(&mut start);
+            while let Some(room) = page.room(offset).filter(|_| position < positions.end) {
+                // To copy a fixed length takes a few instructions, and any other takes a call.
+                let end = out.len() + usize::from(room[0]);
+                out.extend_from_slice(room);
+                out.truncate(end);
+                (position, offset) = (position + 1, page.after(offset));
             }
-            out.extend_from_slice(&page.bytes[std::mem::take(&mut start)..end]);
         }
     }
 
@@ -123,12 +131,15 @@ impl Tape {
     }
 
     #[inline(always)]
-    pub fn push(&mut self, row: &Row) {
+    pub fn push(&mut self, row: &Row, hint: u32) {
         if self.last.as_ref().is_none_or(|page| page.room(self.tail).is_none()) {
             self.add_page();
         }
         let room = self.last.as_mut().and_then(|page| page.bytes.get_mut(self.tail..)?.first_chunk_mut());
-        self.tail += pack(row, room.expect("the last page has no room for a row"));
+        let room: &mut [u8; ROOM] = room.expect("the last page has no room for a row");
+        let length = pack(row, room);
+        room[length..length + 4].copy_from_slice(&hint.to_le_bytes());
+        self.tail += length + HINT_BYTES;
         self.positions.end += 1;
     }
 
@@ -194,7 +205,7 @@ impl Tape {
     }
 }
 
-/// Some rows of a tape, each with its position.
+/// Some rows of a tape, each with its position and its hint.
 pub(super) struct Rows<'a> {
     tape: &'a Tape,
     positions: Range<u64>,
@@ -214,23 +225,25 @@ impl Rows<'_> {
 }
 
 impl Iterator for Rows<'_> {
-    type Item = (u64, Row);
+    type Item = (u64, Row, u32);
 
     #[inline(always)]
-    fn next(&mut self) -> Option<(u64, Row)> {
+    fn next(&mut self) -> Option<(u64, Row, u32)> {
         let position = self.positions.next()?;
         if self.page?.room(self.offset).is_none() {
             self.turn_page();
         }
         let room = self.page.and_then(|page| page.room(self.offset)).expect("a tape has no page for a row");
-        self.offset += usize::from(room[0]);
-        Some((position, unpack(room)))
+        let length = usize::from(room[0]).min(LONGEST_ROW);
+        let hint = u32::from_le_bytes(std::array::from_fn(|byte| room[length + byte])) & MASKS[HINT_BYTES] as u32;
+        self.offset += length + HINT_BYTES;
+        Some((position, unpack(room), hint))
     }
 }
 
 /// Gives its length. Each number is written whole, and the next overwrites its zeros, so nothing here branches.
 #[inline(always)]
-pub(super) fn pack(row: &Row, room: &mut [u8; LONGEST_ROW]) -> usize {
+pub(super) fn pack<const N: usize>(row: &Row, room: &mut [u8; N]) -> usize {
     let (mut lengths, mut end) = (0, 8);
     for (place, number) in row.iter().enumerate() {
         let length = 8 - number.leading_zeros() as usize / 8;
@@ -244,7 +257,7 @@ pub(super) fn pack(row: &Row, room: &mut [u8; LONGEST_ROW]) -> usize {
 
 /// Any bytes make some row. Inlined, it reads only as far as its caller looks.
 #[inline(always)]
-pub(super) fn unpack(room: &[u8; LONGEST_ROW]) -> Row {
+pub(super) fn unpack<const N: usize>(room: &[u8; N]) -> Row {
     let word =
         |at: usize| u64::from_le_bytes(*room[at..].first_chunk().expect("a number in a row runs past its buffer"));
     let (lengths, mut end, mut row) = (word(0), 8, [0; WIDTH]);
@@ -269,20 +282,20 @@ mod tests {
             if random % 100 == 0 {
                 let position = start + mix(random) % (end - start + 3);
                 tape.start_at(position);
-                model.retain(|&(at, _)| at >= position);
+                model.retain(|&(at, ..)| at >= position);
                 assert_eq!(tape.positions(), position..end.max(position));
-                assert!(tape.earlier.len() <= 1 + model.len() / (PAGE_BYTES / LONGEST_ROW));
+                assert!(tape.earlier.len() <= 1 + model.len() / (PAGE_BYTES / ROOM));
             } else {
                 let shortened = |number: u64| number.checked_shr((mix(number) % (1 + step % 80)) as u32).unwrap_or(0);
                 let row = std::array::from_fn(|place| shortened(mix(random ^ place as u64)));
-                tape.push(&row);
-                model.push_back((end, row));
+                tape.push(&row, u32::MAX - step as u32);
+                model.push_back((end, row, 0xff_ffff - step as u32));
             }
             let position = start + random % (end - start + 2);
             if step % 7 == 0 {
                 tape.bookmark(start + mix(!random) % (end - start + 3));
             }
-            assert!(tape.rows(position..u64::MAX).eq(model.iter().copied().filter(|&(at, _)| at >= position)));
+            assert!(tape.rows(position..u64::MAX).eq(model.iter().copied().filter(|&(at, ..)| at >= position)));
         }
     }
 }
