@@ -77,3 +77,5 @@ An account that has paid, been archived and been forgotten takes 23 or 24 bytes 
 quarter, and the index 7 to 11. Those are sums of the columns. What we measured is an account that was only opened: **14 bytes, where it was 73**. [cost.md](../measurements/cost.md) has whole nodes.
 
 **Not built.** A table of each bucket's file ids would save 7 bytes in a drill of five minutes, and nothing after a week, when most accounts name different files.
+
+[engine.md](engine.md) has the next round, which kept these layouts and made each visit to them cheaper.

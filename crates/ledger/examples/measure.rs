@@ -1,159 +1,261 @@
-//! Measures one shard on one core: `cargo run --release -p ledger --example measure [ACCOUNTS]`. Linux only.
+//! Measures a steady load on one shard, on one core, with archiving and forgetting. Linux only.
+//!
+//! `cargo run --release -p ledger --example measure -- [ACCOUNTS] [TRANSFERS_AN_ENTRY] [random|counted] [SPLITS]`
+//!
+//! The ledger's ids are random or count up. After `SPLITS` splits the shard has only a part of the accounts, so it sends
+//! receipts, and is delivered as many as it sends. Payers are even, and payees follow Zipf's law.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use ledger::*;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-/// As in a node. The system's allocator adds 40 ns an account to a copy of a shard that has been used.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const DEPTH: u8 = 14;
-const SECRET: HashSecret = HashSecret::new(1);
-const NOW: Timestamp = Timestamp(1_800_000_000_000);
-const TRANSFERS: u64 = 2_000_000;
+const SECRET: HashSecret = HashSecret::new(0x243f_6a88_85a3_08d3_1319_8a2e_0370_7344);
+const REMEMBERED: u64 = 4_000_000;
+const FILE_ROWS: u64 = 1 << 18;
+const STEP: u32 = 2560;
+/// As many again come first, and are not timed.
+const TRANSFERS: u64 = 3_000_000;
 
-/// The total and the longest of many calls.
+/// Once a split has walked its range, it packs so many more parcels. Each, and the closing one, is so many transfers behind.
+const ROUNDS: u64 = 200;
+const BEHIND: u64 = 4096;
+
+/// How long each call of each kind took.
 #[derive(Default)]
-struct Watch {
-    total: Duration,
-    longest: Duration,
-}
+struct Watches(BTreeMap<&'static str, Vec<Duration>>);
 
-impl Watch {
-    fn time<T>(&mut self, call: impl FnOnce() -> T) -> T {
+impl Watches {
+    fn time<T>(&mut self, what: &'static str, call: impl FnOnce() -> T) -> T {
         let start = Instant::now();
         let result = call();
         let took = start.elapsed();
-        (self.total, self.longest) = (self.total + took, self.longest.max(took));
+        self.0.entry(what).or_default().push(took);
         result
     }
 
-    fn report(self, what: &str, count: u64) {
-        let each = self.total.as_nanos() / u128::from(count);
-        println!("{what:<34} {each:>6} ns each, {:>9.2?} in all, longest call {:.0?}", self.total, self.longest);
+    fn report(&mut self, unit: &str, count: u64) {
+        for (what, mut calls) in std::mem::take(&mut self.0) {
+            calls.sort();
+            let each = calls.iter().sum::<Duration>().as_nanos() / u128::from(count);
+            let (p99, longest) = (calls[calls.len() * 99 / 100], calls[calls.len() - 1]);
+            println!("{what:<12} {each:>5} ns {unit}; a call's p99 is {p99:.0?}, and the longest {longest:.0?}");
+        }
     }
+}
+
+struct Load {
+    shard: Shard,
+    currency: Currency,
+    /// The numbers of the accounts that the shard serves, among so many in all.
+    served: Vec<u64>,
+    accounts: u64,
+    has_random_ids: bool,
+    batch: usize,
+    now: Timestamp,
+    delivered: u64,
+    collecting: Collecting,
+    rng: SmallRng,
+    watches: Watches,
 }
 
 fn main() {
-    let accounts = std::env::args().nth(1).map_or(10_000_000, |text| text.parse().expect("a number of accounts"));
-    let currency: Currency = "PNY".parse().unwrap();
-    let id = |number: u64| AccountId::from(u128::from(number));
-    let mut rng = SmallRng::seed_from_u64(1);
-    let mut shard = Shard::root(GroupId(1), DEPTH, SECRET);
-    shard.apply(NOW, Command::Issue { currency, supply: Amount::MAX }).unwrap();
-
-    run(&mut shard, "open", accounts, |number| Command::Open { account: id(number), currency });
-    snapshot(&mut shard, "new");
-    let mut pay = |from, to, amount: u64| {
-        let transfer =
-            Transfer { id: TransferId::new(NOW, rng.random()), from, to, amount: amount.try_into().unwrap() };
-        Command::Pay { transfer, payee: Payee::Unchecked, absence: Absence::default() }
+    let number = |place, default| std::env::args().nth(place).map_or(default, |text| text.parse().expect("a number"));
+    let mut load = Load {
+        shard: Shard::root(GroupId(1), DEPTH, SECRET),
+        currency: "PNY".parse().unwrap(),
+        served: Vec::new(),
+        accounts: number(1, 5_000_000),
+        has_random_ids: std::env::args().nth(3).is_none_or(|ids| ids == "random"),
+        batch: number(2, 32) as usize,
+        now: Timestamp(1_800_000_000_000),
+        delivered: 0,
+        collecting: Collecting::default(),
+        rng: SmallRng::seed_from_u64(1),
+        watches: Watches::default(),
     };
-    let funded = TRANSFERS.min(accounts);
-    run(&mut shard, "pay from one account", funded, |number| pay(AccountId::reserve(currency), id(number), 1 << 24));
-    run(&mut shard, "pay between two accounts", TRANSFERS, |number| pay(id(number % 2), id(1 - number % 2), 1));
-    let scattered = |number: u64, limit| id(id(number).key().0 % limit);
-    run(&mut shard, "pay between any accounts", TRANSFERS, |n| pay(scattered(n, funded), scattered(!n, accounts), 1));
-    let mut pay_unheld = |n| pay(scattered(n, funded / 2), scattered(!n, accounts), 1);
-    run(&mut shard, "pay, where nobody holds", TRANSFERS, &mut pay_unheld);
-    run(&mut shard, "hold", funded / 2, |number| hold(id(funded / 2 + number)));
-    run(&mut shard, "pay, where others hold", TRANSFERS, &mut pay_unheld);
-    expire(&mut shard, funded / 2);
-    let mut cutting = Watch::default();
-    cutting.time(|| shard.apply(NOW, Command::Cut(1)).unwrap());
-    cutting.report("take a cut", 1);
-    split(&mut shard);
-    archive_and_forget(&mut shard);
-    snapshot(&mut shard, "used");
+    (0..number(4, 0)).for_each(|_| load.split(false));
+    load.watches = Watches::default();
+    let before = resident_bytes();
+    load.open();
+    load.watches.report("an account", load.shard.accounts());
+    load.pay(TRANSFERS);
+    load.watches = Watches::default();
+    load.pay(TRANSFERS);
+    load.watches.report("a transfer", TRANSFERS);
+    let (megabytes, digest) = ((resident_bytes() - before) >> 20, load.shard.digest());
+    println!(
+        "{} accounts and {} records in {megabytes} MiB: {digest:016x}",
+        load.shard.accounts(),
+        load.shard.records()
+    );
+    load.apply("cut", vec![Command::Cut(1)]);
+    load.watches.report("in all", 1);
+    let items = load.shard.accounts() + load.shard.records();
+    load.snapshot();
+    load.watches.report("an account or record", items);
+    load.split(true);
+    load.watches.report("a transfer during a split", ROUNDS * BEHIND);
+    let holds = load.hold_and_expire();
+    load.watches.report("a hold", holds);
 }
 
-fn hold(account: AccountId) -> Command {
-    let (amount, expires_in) = (1.try_into().unwrap(), Lifetime::MAX);
-    let instruction = Box::new(Hold { id: TransferId::new(NOW, 0), account, amount, expires_in }.into());
-    Command::PayWith { instruction, payee: Payee::Unchecked, absence: Absence::default(), findings: Box::default() }
-}
+impl Load {
+    fn id(&self, number: u64) -> AccountId {
+        let random = u128::from(mix(number)) << 64 | u128::from(mix(!number));
+        AccountId::from(if self.has_random_ids { random } else { 1 << 32 | u128::from(number) })
+    }
 
-fn expire(shard: &mut Shard, holds: u64) {
-    let (mut watch, end) = (Watch::default(), Lifetime::MAX.end(NOW));
-    while shard.with_expired_holds(end).next().is_some() {
-        watch.time(|| {
-            shard.apply(end, Command::ExpireHolds(shard.with_expired_holds(end).take(1024).collect())).unwrap()
+    fn apply(&mut self, what: &'static str, commands: Vec<Command>) {
+        let check =
+            |result| assert!(!matches!(result, Err(_) | Ok(Applied::Paid { outcome: Outcome::Rejected(_), .. })));
+        self.watches.time(what, || self.shard.apply_all(self.now, commands, check));
+    }
+
+    fn open(&mut self) {
+        self.served = (0..self.accounts).filter(|&number| self.shard.serves(self.id(number).key())).collect();
+        for numbers in self.served.clone().chunks(self.batch) {
+            let (ids, currency) = (Vec::from_iter(numbers.iter().map(|&number| self.id(number))), self.currency);
+            self.apply("open", ids.iter().map(|&account| Command::Open { account, currency }).collect());
+            self.deliver(&ids, 50_000);
+            self.tidy();
+        }
+    }
+
+    fn deliver(&mut self, payees: &[AccountId], amount: u64) {
+        let (after, amount, currency) = (self.delivered, amount.try_into().unwrap(), self.currency);
+        let receipts = payees.iter().zip(after + 1..).map(|(&to, number)| {
+            let transfer = TransferId::new(self.now, self.rng.random());
+            Receipt { number, transfer, from: self.id(number), to, amount, currency }
         });
+        let (receipts, through) = (receipts.collect(), after + payees.len() as u64);
+        let (stream, prefix, terms) = (Stream(Key(1 << 63)), Prefix::ROOT, BTreeMap::new());
+        self.delivered = through;
+        self.apply(
+            "deliver",
+            vec![Command::Deliver(Arc::new(Delivery { stream, prefix, after, through, receipts, terms }))],
+        );
     }
-    watch.report("expire a hold", holds);
-}
 
-/// Leaves the accounts as a busy day does: each names a file of the archive, and each payer has a floor.
-fn archive_and_forget(shard: &mut Shard) {
-    let (mut collecting, mut rng) = (Collecting::default(), SmallRng::seed_from_u64(2));
-    while shard.unarchived() > 0 {
-        while collecting.step(shard, 4096) && collecting.rows < 1 << 18 {}
-        let (file, next) = (FileId(rng.random()), collecting.successor(shard));
-        for step in std::mem::replace(&mut collecting, next).steps {
-            shard.apply(NOW, Command::Archived(file, step)).unwrap();
+    fn zipf(&mut self, count: usize) -> usize {
+        (count as f64).powf(self.rng.random()) as usize - 1
+    }
+
+    fn pay(&mut self, transfers: u64) {
+        for _ in 0..transfers / self.batch as u64 {
+            self.now.0 += u64::from(self.rng.random_ratio(self.batch.min(1000) as u32, 1000));
+            let commands = Vec::from_iter((0..self.batch).map(|_| {
+                let (payer, payee) = (self.rng.random_range(0..self.served.len()), self.zipf(self.accounts as usize));
+                let (from, to) = (self.id(self.served[payer]), self.id(payee as u64));
+                let amount = self.rng.random_range(100..600).try_into().unwrap();
+                let transfer = Transfer { id: TransferId::new(self.now, self.rng.random()), from, to, amount };
+                Command::Pay { transfer, payee: Payee::Holds(self.currency), absence: Absence::default() }
+            }));
+            self.apply("pay", commands);
+            let stream = Stream(Key(0));
+            let numbers =
+                Vec::from_iter(self.shard.outbox(stream).iter().flat_map(|it| it.after(0)).map(|it| it.number));
+            if !numbers.is_empty() {
+                let payees = Vec::from_iter(numbers.iter().map(|_| {
+                    let place = self.zipf(self.served.len());
+                    self.id(self.served[place])
+                }));
+                self.deliver(&payees, 300);
+                self.apply("acknowledge", vec![Command::acknowledge_gaps(stream, numbers)]);
+            }
+            self.tidy();
         }
     }
-    let mut forgetting = Forgetting::new(shard, Duration::ZERO, 0);
-    while let Some(spans) = forgetting.step(shard, NOW.plus(Duration::from_secs(1)), 4096) {
-        shard.apply(NOW, Command::Forget(spans)).unwrap();
-    }
-    assert_eq!(shard.records(), 0);
-}
 
-fn run(shard: &mut Shard, what: &str, count: u64, mut command: impl FnMut(u64) -> Command) {
-    let (mut watch, before) = (Watch::default(), resident_bytes());
-    for first in (0..count).step_by(100) {
-        let commands: Vec<_> = (first..count.min(first + 100)).map(&mut command).collect();
-        watch.time(|| shard.apply_all(NOW, commands, |result| _ = result.unwrap()));
-    }
-    watch.report(&format!("{what}, {} B", resident_bytes().saturating_sub(before) / count), count);
-}
-
-fn snapshot(shard: &mut Shard, kind: &str) {
-    let (mut cutting, mut restoring, mut bytes) = (Watch::default(), Watch::default(), 0);
-    let (copy, mut restore) = (shard.start_copy(), Restore::new(DEPTH, SECRET));
-    let restored = loop {
-        let slice = cutting.time(|| shard.next_slice(copy, 4096));
-        bytes += slice.contents.len() as u64;
-        if let Some(restored) = restoring.time(|| restore.absorb(&slice.contents).unwrap()) {
-            break restored;
+    /// Opens a hold on some of its accounts, lets them all expire, and gives their number.
+    fn hold_and_expire(&mut self) -> u64 {
+        let (id, amount, expires_in) = (TransferId::new(self.now, 0), Amount::MIN, Lifetime::MAX);
+        let accounts = self.served.iter().take(1 << 20).map(|&number| self.id(number));
+        let holds = Vec::from_iter(accounts.filter(|account| self.shard.serves(account.key())).map(|account| {
+            let instruction = Box::new(Hold { id, account, amount, expires_in }.into());
+            Command::PayWith {
+                instruction,
+                payee: Payee::Unchecked,
+                absence: Absence::default(),
+                findings: Box::default(),
+            }
+        }));
+        holds.chunks(self.batch).for_each(|holds| self.apply("hold", holds.to_vec()));
+        self.now = expires_in.end(self.now);
+        while self.shard.with_expired_holds(self.now).next().is_some() {
+            self.apply(
+                "expire",
+                vec![Command::ExpireHolds(self.shard.with_expired_holds(self.now).take(1024).collect())],
+            );
         }
-    };
-    cutting.report(&format!("copy a {kind} account out, {} B", bytes / shard.accounts()), shard.accounts());
-    restoring.report(&format!("copy a {kind} account in"), shard.accounts());
-    // Freed memory would be used again, and hide what the transfers take.
-    std::mem::forget(restored);
-}
-
-fn split(giver: &mut Shard) {
-    let handoff = Handoff { giver: giver.marker().unwrap(), receiver: Receiver::New(GroupId(2)) };
-    let mut receiver = Shard::waiting(handoff, DEPTH, SECRET);
-    let [mut packing, mut importing, mut sealing, mut activating, mut discarding, mut sweeping] = Default::default();
-    let step = |watch: &mut Watch, shard: &mut Shard, step: Step| watch.time(|| shard.apply(NOW, step.into()));
-    let import =
-        |giver: &Shard| Step::Import { handoff, parcel: giver.giving().unwrap().parcels().back().unwrap().clone() };
-
-    step(&mut packing, giver, Step::Begin { handoff, address: Default::default() }).unwrap();
-    let mut parcels = 0;
-    while !giver.giving().unwrap().is_packed() {
-        step(&mut packing, giver, Step::Pack { handoff, imported: parcels, records: 4096 }).unwrap();
-        step(&mut importing, &mut receiver, import(giver)).unwrap();
-        parcels += 1;
+        holds.len() as u64
     }
-    step(&mut sealing, giver, Step::Seal(handoff)).unwrap();
-    step(&mut activating, &mut receiver, import(giver)).unwrap();
-    step(&mut discarding, giver, Step::Discard(receiver.marker().unwrap())).unwrap();
-    while Watch::time(&mut sweeping, || giver.sweep()) {}
 
-    let records = parcels * 4096;
-    packing.report("split: pack a record", records);
-    importing.report("split: import a record", records);
-    sealing.report("split: seal", 1);
-    activating.report("split: activate", 1);
-    discarding.report("split: discard", 1);
-    sweeping.report("split: sweep a record", records);
+    /// Archives a file and forgets the excess, once a file's worth is waiting.
+    fn tidy(&mut self) {
+        if self.shard.unarchived() < FILE_ROWS {
+            return;
+        }
+        while self.watches.time("(collect)", || self.collecting.step(&self.shard, STEP)) {}
+        let (file, next) = (FileId(self.rng.random()), self.collecting.successor(&self.shard));
+        for step in std::mem::replace(&mut self.collecting, next).steps {
+            self.apply("archived", vec![Command::Archived(file, step)]);
+        }
+        let mut forgetting = Forgetting::new(&self.shard, Duration::from_secs(60), REMEMBERED);
+        while let Some(spans) = self.watches.time("(walk)", || forgetting.step(&self.shard, self.now, STEP)) {
+            self.apply("forget", vec![Command::Forget(spans)]);
+        }
+    }
+
+    fn snapshot(&mut self) {
+        let (copy, mut restore) = (self.shard.start_copy(), Restore::new(DEPTH, SECRET));
+        loop {
+            let slice = self.watches.time("copy out", || self.shard.next_slice(copy, STEP));
+            if self.watches.time("copy in", || restore.absorb(&slice.contents)).unwrap().is_some() {
+                break;
+            }
+        }
+    }
+
+    /// Gives the upper half away.
+    fn split(&mut self, is_loaded: bool) {
+        let marker = self.shard.marker().unwrap();
+        let handoff = Handoff { giver: marker, receiver: Receiver::New(GroupId(1 + marker.epoch.0)) };
+        let mut receiver = Shard::waiting(handoff, DEPTH, SECRET);
+        self.apply("pack", vec![Step::Begin { handoff, address: Default::default() }.into()]);
+        while !self.shard.giving().unwrap().is_packed() {
+            self.send_parcel(&mut receiver, false);
+        }
+        if is_loaded {
+            self.watches.report("an account or record", receiver.accounts() + receiver.records());
+            for _ in 1..ROUNDS {
+                self.pay(BEHIND);
+                self.send_parcel(&mut receiver, false);
+            }
+            self.pay(BEHIND);
+        }
+        self.send_parcel(&mut receiver, true);
+        self.apply("discard", vec![Step::Discard(receiver.marker().unwrap()).into()]);
+        while self.watches.time("sweep", || self.shard.sweep()) {}
+    }
+
+    fn send_parcel(&mut self, receiver: &mut Shard, seals: bool) {
+        let (handoff, imported) = self.shard.giving().map(|it| (it.handoff(), it.next_parcel())).unwrap();
+        let step = if seals { Step::Seal(handoff) } else { Step::Pack { handoff, imported, records: STEP } };
+        self.apply(if seals { "seal" } else { "pack" }, vec![step.into()]);
+        for parcel in self.shard.giving().unwrap().parcels().iter().filter(|it| it.number >= imported).cloned() {
+            let import = || receiver.apply(self.now, Step::Import { handoff, parcel }.into()).unwrap();
+            self.watches.time(if seals { "activate" } else { "import" }, import);
+        }
+    }
 }
 
 fn resident_bytes() -> u64 {

@@ -61,8 +61,9 @@ pub struct Limits {
     pub log_bytes: u64,
     /// How long a shard remembers an archived id. After that, its payer's older ids must be looked up.
     pub retry_window: Duration,
-    /// Records of history on one shard, 50 to 90 bytes each, beyond which it forgets archived ones early. Here and
-    /// in the next limit, a record with terms [counts as several](ledger::Shard::records).
+    /// Records of history on one shard, 50 to 90 bytes each, beyond which it forgets archived ones early. It does so
+    /// too beyond an even part of any voter's `max_unarchived`. Here and in the next limit,
+    /// a record with terms [counts as several](ledger::Shard::records).
     pub remembered_records: u64,
     /// Unarchived records on one shard, at which it refuses new transfers: the budget for the archive's outages.
     pub unarchived_records: u64,
@@ -94,6 +95,18 @@ pub struct Limits {
 /// for the few seconds that a working archive takes.
 pub fn max_unarchived(memory_bytes: u64) -> u64 {
     (memory_bytes / 4 / 90).max(1_000_000)
+}
+
+impl Limits {
+    /// Sets the limits that follow from a node's memory. One shard may remember records in a 32nd of it, and keep unarchived
+    /// ones in an eighth. On a small node it is the limit on all shards together that binds.
+    pub fn fit_to(&mut self, memory_bytes: u64) {
+        let usual = Limits::default();
+        self.max_accounts = crate::max_accounts(memory_bytes);
+        self.max_unarchived = max_unarchived(memory_bytes);
+        self.remembered_records = (self.max_unarchived / 8).max(usual.remembered_records / 4);
+        self.unarchived_records = (self.max_unarchived / 2).max(usual.unarchived_records);
+    }
 }
 
 impl Default for Limits {

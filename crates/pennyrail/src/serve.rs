@@ -52,8 +52,9 @@ pub struct Args {
     #[arg(long, value_name = "TIME", env = "PENNYRAIL_RETRY_WINDOW", value_parser = typed::duration)]
     retry_window: Option<Duration>,
     /// Unarchived records, of 50 to 90 bytes and two to a transfer, at which a shard refuses new transfers
-    #[arg(long, value_name = "RECORDS", env = "PENNYRAIL_ARCHIVE_BUDGET", default_value_t = Limits::default().unarchived_records, value_parser = clap::value_parser!(u64).range(1..))]
-    archive_budget: u64,
+    /// [default: as many as fill an eighth of --memory, and at least 8000000]
+    #[arg(long, value_name = "RECORDS", env = "PENNYRAIL_ARCHIVE_BUDGET", value_parser = clap::value_parser!(u64).range(1..))]
+    archive_budget: Option<u64>,
     // This catches another cluster's volume that is mounted by mistake. It is off because the id is known only once
     // `init` has run. Set it wherever the folders of several clusters could be mixed up, as `up` does. The gain has not
     // been measured, and the journal has no entry on it.
@@ -161,12 +162,11 @@ impl Args {
         }
         let mut config = Config { seeds: self.join, takes_back: self.take_back, ..self.node.config()? };
         config.memory_bytes = self.memory.unwrap_or(config.memory_bytes);
-        config.limits.max_accounts = node::max_accounts(config.memory_bytes);
-        config.limits.max_unarchived = node::max_unarchived(config.memory_bytes);
+        config.limits.fit_to(config.memory_bytes);
         config.limits.max_polled = server::max_polled();
         config.limits.capacity = self.capacity;
         config.limits.retry_window = self.retry_window.unwrap_or(config.limits.retry_window);
-        config.limits.unarchived_records = self.archive_budget;
+        config.limits.unarchived_records = self.archive_budget.unwrap_or(config.limits.unarchived_records);
         let options = Options {
             listen: self.node.listen.to_string(),
             http: self.http.to_string(),

@@ -282,7 +282,7 @@ mod tests {
             if random % 100 == 0 {
                 let position = start + mix(random) % (end - start + 3);
                 tape.start_at(position);
-                model.retain(|&(at, ..)| at >= position);
+                model.retain(|&(at, _, _)| at >= position);
                 assert_eq!(tape.positions(), position..end.max(position));
                 assert!(tape.earlier.len() <= 1 + model.len() / (PAGE_BYTES / ROOM));
             } else {
@@ -295,7 +295,7 @@ mod tests {
             if step % 7 == 0 {
                 tape.bookmark(start + mix(!random) % (end - start + 3));
             }
-            assert!(tape.rows(position..u64::MAX).eq(model.iter().copied().filter(|&(at, ..)| at >= position)));
+            assert!(tape.rows(position..u64::MAX).eq(model.iter().copied().filter(|&(at, _, _)| at >= position)));
         }
     }
 }

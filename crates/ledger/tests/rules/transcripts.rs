@@ -232,7 +232,7 @@ impl Run {
         let Some(giving) = shard.giving() else {
             let Some(giver) = shard.marker() else { return };
             let mut markers = self.groups.iter().filter_map(|it| it.shard.marker());
-            let sibling = markers.find(|it| Some(it.prefix) == giver.prefix.sibling() && records % 5 > 0);
+            let sibling = markers.find(|it| Some(it.prefix) == giver.prefix.sibling() && !records.is_multiple_of(5));
             let handoff = Handoff { giver, receiver: sibling.map_or(Receiver::New(new), Receiver::Sibling) };
             let begun = (sibling.is_some() || self.groups.len() < 3)
                 .then(|| self.take(group, Step::Begin { handoff, address: Default::default() }));

@@ -91,6 +91,8 @@ pub(crate) struct MemoryQuotas {
     /// What this node last told each.
     told: BTreeMap<Addr, MemoryQuota>,
     reviews: u64,
+    /// This node's own [even part](MemoryQuota::even_part), when it last weighed its replicas.
+    own_part: u64,
     /// Of the nodes that are short of memory, this one included.
     restraints: BTreeMap<Addr, Restraint>,
 }
@@ -103,6 +105,7 @@ impl MemoryQuotas {
             shared: BTreeMap::new(),
             told: BTreeMap::new(),
             reviews: 0,
+            own_part: u64::MAX,
             restraints: BTreeMap::new(),
         }
     }
@@ -111,6 +114,12 @@ impl MemoryQuotas {
     pub fn restraint(&self, roster: &Roster) -> Restraint {
         let restraints = roster.voters.iter().filter_map(|voter| self.restraints.get(&voter.addr));
         restraints.fold(Restraint::NONE, Restraint::and)
+    }
+
+    /// The records of history that every voter has room for in this shard, if its other shards hold as many.
+    pub fn least_part(&self, roster: &Roster) -> u64 {
+        let heard = roster.voters.iter().filter_map(|voter| self.heard.get(&voter.addr));
+        heard.fold(self.own_part, |least, quota| least.min(quota.even_part))
     }
 
     /// Whether that node, which is this one or another voter, has no room for more accounts.
@@ -134,6 +143,7 @@ impl MemoryQuotas {
 
     /// Compares what this node holds, in `all` and with each other voter, with the quota that there is for it.
     pub fn weigh(&mut self, all: Held, shared: &BTreeMap<&Addr, Held>, env: &Env) {
+        self.own_part = all.quota(all, env).even_part;
         for (&voter, &held) in shared {
             let Some(before) = self.shared.get_mut(voter) else {
                 self.shared.insert(voter.clone(), held);

@@ -46,6 +46,8 @@ const MAX_TURN_SLICES: u64 = 32;
 const MAX_COMMAND_SLICES: u32 = 4;
 /// The most files that a shard writes side by side. They carry a million transfers a second if a write takes half a second.
 const MAX_FILES: usize = 8;
+/// A bucket costs each write about as much as 10 rows do, so a shard with many buckets waits for this many rows in each.
+const ROWS_PER_BUCKET: u64 = 64;
 /// Collected rows are larger than stored ones. A write holds no more than one in this many of the node's unarchived records.
 const ROOM_PER_COLLECTED_ROW: u64 = 8;
 /// In each retry window, a shard writes at least this many files and makes at least this many passes to forget records.
@@ -248,9 +250,8 @@ impl Archiving {
         cx: &mut ArchivingContext,
     ) -> bool {
         let (shard, limits) = (&group.shard, &cx.env.config.limits);
-        let file_rows = cx.quotas.restraint(group.consensus.roster()).file_at.clamp(1, limits.file_rows);
-        let link_rows = cx.archive.file_limit.rows();
-        let backlog = shard.served_unarchived() / file_rows;
+        let file_at = cx.quotas.restraint(group.consensus.roster()).file_at.max(1);
+        let backlog = shard.served_unarchived() / file_at.min(limits.file_rows);
         match &mut self.state {
             State::Resting | State::Collecting(_) if !rollback.has_passed(shard) => return false,
             State::Resting if shard.served_unarchived() == 0 => {
@@ -263,7 +264,8 @@ impl Archiving {
             }
             State::Resting => {
                 let is_due = cx.env.now >= self.next_file
-                    || shard.served_unarchived() >= file_rows.min(link_rows).min(limits.unarchived_records / 4);
+                    || shard.served_unarchived()
+                        >= worthwhile_write(shard, limits).min(file_at).min(cx.archive.file_limit.rows());
                 if !is_due || self.archived_in_flight > 0 || !is_archive_shared(group, cx) {
                     return false;
                 }
@@ -350,10 +352,13 @@ impl Archiving {
 
     fn forget(&mut self, pace: Pace, proposals: &mut Proposals, group: &Group, cx: &mut ArchivingContext) -> bool {
         let (shard, limits) = (&group.shard, &cx.env.config.limits);
-        let excess = shard.records().saturating_sub(limits.remembered_records);
+        let remembered = limits.remembered_records.min(cx.quotas.least_part(group.consensus.roster()));
+        let excess = shard.records().saturating_sub(remembered);
         let is_due = cx.env.now >= self.next_pass || excess >= limits.file_rows;
         if self.forgetting.is_none() && is_due && self.forgets_in_flight == 0 && shard.records() > shard.unarchived() {
-            self.forgetting = Some(Forgetting::new(shard, limits.retry_window, limits.remembered_records));
+            // A pass visits every bucket, as a write does, so it forgets a little more than it must.
+            let extra = worthwhile_write(shard, limits).saturating_sub(limits.file_rows).min(remembered / 8);
+            self.forgetting = Some(Forgetting::new(shard, limits.retry_window, remembered - extra));
             self.next_pass = cx.env.now + limits.retry_window / PASSES_PER_RETRY_WINDOW;
         }
         let records = pace.records(FORGOTTEN_PER_RECORD, excess / limits.file_rows, self.forgets_in_flight, limits);
@@ -371,6 +376,13 @@ impl Archiving {
         }
         true
     }
+}
+
+/// The unarchived records at which a shard writes before its time. It stays far below the budget, whose first eighth is
+/// all that a bulk load uses.
+fn worthwhile_write(shard: &Shard, limits: &Limits) -> u64 {
+    let dense = (ROWS_PER_BUCKET * shard.served_buckets()).min(limits.unarchived_records / 16);
+    dense.clamp(limits.file_rows, limits.file_rows * MAX_FILES as u64 / 2).min(limits.unarchived_records / 4)
 }
 
 /// What pays for one turn's work.

@@ -413,3 +413,38 @@ fn known_bug_70_without_the_archive_a_shard_serves_to_its_own_budget() {
     assert!(world.replicas(0).iter().all(|replica| replica.unarchived < 500));
     assert!(world.calls()[first..].iter().all(|call| call.paid().is_some()), "a shard refused before its budget");
 }
+
+/// Slices are a 160th of the usual, and the load is a 200th of a million transfers a second. Neither one file at a time nor
+/// the node's slots alone would carry it.
+#[test]
+fn history_keeps_up_with_a_load_that_fills_several_files_while_one_is_written() {
+    let limits = Limits { slice_records: 16, file_rows: 256, remembered_records: 3000, ..Limits::default() };
+    let mut world = World::new(Shape { max_depth: 8, limits, ..Shape::plain(3) }, 0, 0).unwrap();
+    world.ask(0, Ask::Issue("PNY".parse().unwrap(), 1.try_into().unwrap())).and_then(|_| world.settle()).unwrap();
+    world.inject(Fault::Archive { nodes: Parties::NODES, delay: 100 * MS, failing: 0.0 }).unwrap();
+    let (mut unarchived, mut records) = (0, 0);
+    for payer in 2..30_000 {
+        // Its rejection is one record.
+        transfer(&mut world, payer.into(), 1.into(), 1);
+        if payer % 100 == 0 {
+            world.run_for(10 * MS).unwrap();
+            unarchived = unarchived.max(held(&world, 0, |replica| replica.unarchived));
+            records = records.max(held(&world, 0, |replica| replica.records));
+        }
+    }
+    assert!(world.calls().iter().filter(|call| call.paid().is_some()).count() > 29_000, "the load was not carried");
+    assert!(unarchived < 4000 && records < 6000, "a replica held {records} records, and {unarchived} unarchived ones");
+}
+
+#[test]
+fn a_shard_remembers_no_more_archived_records_than_its_smallest_voter_has_room_for() {
+    let mut world = cluster(Limits { file_rows: 16, ..Limits::default() }, Capacity::default());
+    world.set_limits(Limits { max_unarchived: 100, ..Limits::default() });
+    restart(&mut world, 2);
+    for _ in 0..200 {
+        transfer(&mut world, 0.into(), 1.into(), 1);
+        world.run_for(20 * MS).unwrap();
+    }
+    let held = held(&world, 2, |replica| replica.records);
+    assert!((80..130).contains(&held), "the node holds {held} records, and has room for 100");
+}
