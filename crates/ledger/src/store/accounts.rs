@@ -11,7 +11,6 @@ use smallvec::SmallVec;
 use super::{
     chunks::{Chunks, Copied, Row},
     index::Index,
-    prefetch::{Guess, Sought},
 };
 use crate::{AccountId, Currency, FileId, HashSecret, Key, Timestamp, Words};
 
@@ -123,6 +122,30 @@ impl Slots {
             self.base = Base([high, low, currency]);
         }
         self.rows.push(&self.base.xor(fields));
+    }
+}
+
+/// An account's slot most of the time, and otherwise any number. Replicas need not guess alike.
+#[derive(Clone, Copy)]
+pub(crate) struct Guess(pub u32);
+
+impl Guess {
+    pub const NONE: Guess = Guess(u32::MAX);
+}
+
+/// An account that is about to be [found](Store::find_sought).
+#[derive(Clone, Copy)]
+pub(crate) struct Sought {
+    pub id: AccountId,
+    /// Its own, unless it is sought only to change its row. Any key of its bucket then does.
+    pub key: Key,
+    pub guess: Guess,
+}
+
+impl From<AccountId> for Sought {
+    #[inline(always)]
+    fn from(id: AccountId) -> Sought {
+        Sought { id, key: id.key(), guess: Guess::NONE }
     }
 }
 

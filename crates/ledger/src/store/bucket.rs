@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use super::{
     Change, Openers,
     accounts::Accounts,
+    cache::{CACHE_LINE, fetch, fetch_all},
     dates::ForgottenDates,
     history::History,
-    prefetch::{CACHE_LINE, fetch, fetch_all},
     restrictions::Restricted,
 };
 use crate::{AccountId, Amount, Currency, Key, Link, Outbox, Stream, Timestamp};

@@ -7,12 +7,16 @@
 use std::ops::Range;
 
 use super::{
-    prefetch::{fetch, fetch_all},
+    cache::{fetch, fetch_all},
     tape::MASKS,
 };
 
 pub(super) type Row = [u64; COLUMNS];
 const COLUMNS: usize = 8;
+/// The columns of an account's file and of its floor, and the bytes that a floor takes once it has one.
+const FILE: usize = 4;
+const FLOOR: usize = 7;
+const FLOOR_BYTES: usize = 6;
 
 /// One short of a power of two, so that a chunk with its padding just fits one of the allocator's sizes.
 const CHUNK_ROWS: usize = 63;
@@ -195,8 +199,12 @@ struct Chunk {
 }
 
 impl Chunk {
+    /// Accounts that have been archived get floors soon after any of them pays, so it leaves room for those. Otherwise every
+    /// chunk would move to the allocator's next size in the first minutes of a rush, and a page of the old size would be of no
+    /// use until its last chunk had moved. A node would hold its accounts twice.
     fn new(widths: Widths) -> Chunk {
-        Chunk { bytes: vec![0; WINDOW.max(CHUNK_ROWS * widths.total() + PADDING)].into(), widths }
+        let row = widths.total() + if widths.0[FILE] > 0 && widths.0[FLOOR] == 0 { FLOOR_BYTES } else { 0 };
+        Chunk { bytes: vec![0; WINDOW.max(CHUNK_ROWS * row + PADDING)].into(), widths }
     }
 
     /// Where a row's [`WINDOW`] starts, and where each of its numbers starts in that.

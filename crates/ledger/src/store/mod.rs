@@ -8,6 +8,7 @@
 
 mod accounts;
 mod bucket;
+mod cache;
 mod change;
 mod chunks;
 mod copier;
@@ -30,10 +31,11 @@ use std::{collections::BTreeSet, num::Wrapping, ops::Range};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
-    accounts::{Found, StoredAccount},
+    accounts::{Found, Guess, Sought, StoredAccount},
     bucket::{Bucket, Header},
+    cache::fetch_all,
     copier::{Batch, Copier},
-    prefetch::{Guess, PREFETCHED, PREFETCHED_BUCKETS, Sought, fetch_all},
+    prefetch::{PREFETCHED, PREFETCHED_BUCKETS},
     record::StoredRecord,
     restrictions::{Restrictions, Timer},
 };

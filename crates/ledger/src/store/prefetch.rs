@@ -11,39 +11,17 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use super::{Bucket, Store, accounts};
-use crate::{AccountId, Key, TransferId};
+use super::{
+    Bucket, Guess, Sought, Store, accounts,
+    cache::{fetch, fetch_all},
+    history,
+};
+use crate::{Key, TransferId};
 
 /// Accounts to prefetch at once: enough to keep memory busy, and few enough to stay in the cache.
 pub(crate) const PREFETCHED: usize = 64;
 /// Likewise for the buckets whose records are read in order.
 pub(crate) const PREFETCHED_BUCKETS: usize = 16;
-
-pub(super) const CACHE_LINE: usize = 64;
-
-/// An account's slot most of the time, and otherwise any number. Replicas need not guess alike.
-#[derive(Clone, Copy)]
-pub(crate) struct Guess(pub u32);
-
-impl Guess {
-    pub const NONE: Guess = Guess(u32::MAX);
-}
-
-/// An account that is about to be [found](Store::find_sought).
-#[derive(Clone, Copy)]
-pub(crate) struct Sought {
-    pub id: AccountId,
-    /// Its own, unless it is sought only to change its row. Any key of its bucket then does.
-    pub key: Key,
-    pub guess: Guess,
-}
-
-impl From<AccountId> for Sought {
-    #[inline(always)]
-    fn from(id: AccountId) -> Sought {
-        Sought { id, key: id.key(), guess: Guess::NONE }
-    }
-}
 
 /// An account on its way into the cache.
 struct Wanted<'a> {
@@ -82,7 +60,7 @@ impl Store {
         let mut names = Batch::new();
         for (payer, id) in ids.map(|(place, id)| (&accounts[place], id)) {
             if let Some(bucket) = self.bucket(payer.key) {
-                names.push((&bucket.history, super::history::hash(&self.secret, (payer.id, id, None))));
+                names.push((&bucket.history, history::hash(&self.secret, (payer.id, id, None))));
             }
         }
         let mut batch = Batch::new();
@@ -181,20 +159,4 @@ fn fetch_rows(batch: &mut [Wanted]) {
         });
     }
     candidates.iter().for_each(|&(accounts, slot)| accounts.prefetch_row(slot));
-}
-
-/// Asks for the cache line at an address, and does not wait for it. The address need not be valid.
-#[inline(always)]
-pub(super) fn fetch<T>(address: *const T) {
-    branches::prefetch_read_data::<T, 0>(address);
-}
-
-/// Likewise for every line of a value.
-#[inline(always)]
-pub(crate) fn fetch_all<T: ?Sized>(value: &T) {
-    let (start, size) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value));
-    (0..size.div_ceil(CACHE_LINE)).for_each(|line| fetch(start.wrapping_add(line * CACHE_LINE)));
-    if size > 0 {
-        fetch(start.wrapping_add(size - 1));
-    }
 }

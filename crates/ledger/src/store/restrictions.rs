@@ -14,7 +14,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::{Change, Found, Store, StoredAccount, accounts::MAX_NUMBER, prefetch::fetch};
+use super::{Change, Found, Store, StoredAccount, accounts::MAX_NUMBER, cache::fetch};
 use crate::{Account, AccountId, Amount, Hold, Lifetime, Prefix, TimedHold, Timestamp, TransferId};
 
 /// The default restricts nothing, and is not stored.

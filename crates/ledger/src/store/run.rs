@@ -2,7 +2,7 @@
 //!
 //! Nearly all of a copy is accounts and history, and a [`Change`](super::Change) for each would cost several times as
 //! much. A run names its bucket once. Its records and its accounts are the bytes that they are stored in, so packing one
-//! is little more than a `memcpy`.
+//! is little more than copying them.
 //!
 //! **Invariant:** a run is not trusted. Each item is checked and then stored through the editor, so the bucket's digest
 //! is worked out afresh from what the receiver holds.

@@ -9,7 +9,7 @@
 
 use wide::{i8x16, i32x4};
 
-use super::prefetch::fetch;
+use super::cache::fetch;
 
 /// What a table keeps of each hash, of which `N` fit in a line.
 pub(super) trait Tag<const N: usize>: Copy + Default {

@@ -8,7 +8,7 @@
 
 use std::{collections::VecDeque, ops::Range};
 
-use super::prefetch::{fetch, fetch_all};
+use super::cache::{fetch, fetch_all};
 
 pub(super) type Row = [u64; WIDTH];
 const WIDTH: usize = 14;
