@@ -25,7 +25,7 @@ pub fn schema() -> BTreeSet<String> {
         ledger::{HoldTerm, Rejection, Outcome, Fact, Receiver, Place, Query, QueryResult},
         ledger::{Payee, Original, Mark, Step, Timing, Command},
         wire::{Intent, Condition, Origin, Role, Stage, Scope, Denial, Unavailable, Birth, BackupProgress, CopyProgress},
-        wire::{Relay, Order, PeerOp, Op, Answer, Payload, PeerMessage, Hello, Packet, Manifest}
+        wire::{Relay, Order, PeerOp, Op, Answer, Letter, Payload, PeerMessage, Hello, Packet, Manifest}
     );
     let text = |name: String, shape: serde_json::Value| format!("{name} {shape}").replace('"', "");
     let lines = |(name, shape)| match shape {
