@@ -295,7 +295,8 @@ impl<T> Calls<T> {
         self.frames.discard(node);
         self.single_out_asking(node);
         self.leave_gateway(now, routes, node);
-        self.suspicions.values_mut().for_each(|suspicion| suspicion.forget_question(node));
+        let suspected = self.suspicions.len();
+        self.suspicions.values_mut().for_each(|suspicion| suspicion.forget_question(node, suspected));
         for id in self.find_asking(node, |_| true) {
             let call = self.take(id);
             self.hung_up(now, routes, node, call);

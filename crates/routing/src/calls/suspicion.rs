@@ -27,6 +27,9 @@ const QUICK_ROUNDS: usize = 8;
 /// would keep it so.
 const REPEAT_AFTER: Duration = Duration::from_secs(1);
 
+/// Rounds whose informants refuse connections are this far apart for each suspected shard: 1,000 dials a second in all.
+const REDIAL_PER_SHARD: Duration = Duration::from_millis(2);
+
 /// A node that has said that a shard is lost is not asked about it again for this long. Ten thousand callers then
 /// leave it most of its time. The shard's other nodes are asked as before, and this one tells of its return unasked.
 const WITNESS_REST: Duration = Duration::from_secs(9);
@@ -68,9 +71,13 @@ impl Suspicion {
         &self.route.leader().expect("only a route with a leader is suspected").addr
     }
 
-    /// The connection to `node` has broken, so it owes no answer.
-    pub fn forget_question(&mut self, node: &Addr) {
-        self.asked.remove(node);
+    /// The connection to `node` has broken, so it owes no answer. If it is not the leader's, the whole cluster may be down, and
+    /// the next round is later the more shards are `suspected`.
+    pub fn forget_question(&mut self, node: &Addr, suspected: usize) {
+        if self.asked.remove(node).is_some() && node != self.leader() {
+            self.next_round =
+                self.next_round.max(self.last_round + (REDIAL_PER_SHARD * suspected as u32).min(REPEAT_AFTER));
+        }
     }
 
     /// Whether `node` is to hear nothing about this shard just now. Once there is a witness, no outsider need be asked.

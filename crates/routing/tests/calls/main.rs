@@ -423,3 +423,25 @@ fn a_caller_leaves_a_quick_leader_that_has_been_replaced_well_before_a_whole_sil
     world.call(Target::Owner);
     assert!(world.max_latency() <= 45);
 }
+
+#[test]
+fn a_caller_does_not_dial_each_of_hundreds_of_dead_shards_many_times_a_second() {
+    use std::time::Duration;
+    let (mut calls, mut routes, mut dials) = (routing::Calls::new(1), Routes::default(), 0);
+    calls.set_seeds(vec![addr(2_000)]);
+    for shard in 0..512 {
+        let mut route = wire::Route::clone(&route(1, [0, 1, 2].map(|voter| 3 * shard + voter)));
+        route.marker.prefix = types::Prefix::of(types::Key((shard as u64) << 55), 9);
+        routes.learn(route.into());
+    }
+    for millisecond in 0..3_000 {
+        let (now, read) = (Duration::from_millis(millisecond), DataOp::Read(u128::from(millisecond + 1).into()));
+        calls.start(now, &routes, Op::Data(read), Target::Owner, Duration::from_secs(60), ());
+        calls.tick(now, &routes);
+        for (node, _) in Vec::from_iter(calls.drain()) {
+            calls.unreachable(now, &routes, &node);
+            dials += 1;
+        }
+    }
+    assert!(dials < 3 * 1_500, "{dials}");
+}
