@@ -128,6 +128,7 @@ impl Play<'_> {
         let conductor =
             Conductor { scenario, watch, operator, site, occurrences: Mutex::default(), failure: Mutex::default() };
         let mut usage = Usage::default();
+        let mut calm_log = None;
         let (audits, machines_off) = thread::scope(|scope| {
             let scheduler = scenario.scheduler.zip(site).map(|(it, site)| Scheduler::new(it, operator, site, watch));
             let scheduler = scope.spawn(move || scheduler.map_or(Ok(Vec::new()), |scheduler| scheduler.run(end)));
@@ -158,14 +159,17 @@ impl Play<'_> {
                 view.show(scenario, &glimpse);
                 let is_over = fleet.is_done() && events.is_finished() && policy.is_finished();
                 calm_pulses = if is_over && picture.leftovers().is_empty() { calm_pulses + 1 } else { 0 };
-                if calm_pulses == enough {
+                if calm_pulses >= enough
+                    && let Some(log) = watch.stop_if_calm()
+                {
+                    calm_log = Some(log);
                     break;
                 }
             }
             policy.join().expect("it does not panic")?;
             anyhow::Ok((audits.join().expect("it does not panic"), scheduler.join().expect("it does not panic")?))
         })?;
-        let log = watch.stop();
+        let log = calm_log.unwrap_or_else(|| watch.stop());
         if let Some(failure) = conductor.failure.into_inner().expect("a thread panicked while it held this lock") {
             return Err(failure.context("the drill could not do one of its events"));
         }

@@ -117,7 +117,17 @@ impl Watch {
 
     /// Gives the log, which ends with each node's last status.
     pub fn stop(&self) -> Vec<Entry> {
-        let (mut state, at) = (self.state(), self.clock.now());
+        self.stop_at(self.state())
+    }
+
+    /// The same, unless something is left over at this very moment. Replicas may begin to move at any time.
+    pub fn stop_if_calm(&self) -> Option<Vec<Entry>> {
+        let state = self.state();
+        state.picture.leftovers().is_empty().then(|| self.stop_at(state))
+    }
+
+    fn stop_at(&self, mut state: MutexGuard<'_, State>) -> Vec<Entry> {
+        let at = self.clock.now();
         state.tending = None;
         let mut log = std::mem::take(&mut state.log);
         for (addr, node) in &state.picture.nodes {
