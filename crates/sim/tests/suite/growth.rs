@@ -224,6 +224,27 @@ fn a_change_of_route_costs_a_node_a_few_copies_of_that_route_and_none_of_the_oth
 }
 
 #[test]
+#[ignore = "long"]
+fn among_256_nodes_a_route_reaches_all_in_about_four_copies_for_each() {
+    let mut cluster = Cluster::new(256);
+    cluster.reshard(1);
+    cluster.world.run_for(5_000 * MS).unwrap();
+    let mut gossip_in_a_second = |ask: Option<Ask>| {
+        cluster.world.count_traffic();
+        ask.into_iter().for_each(|ask| _ = cluster.world.ask(0, ask).unwrap());
+        cluster.world.run_for(1_000 * MS).unwrap();
+        cluster.world.nodes().map(|node| cluster.world.traffic(node).unwrap()["gossip"].messages).sum::<u64>() / 256
+    };
+    let (idle, busy) = (gossip_in_a_second(None), gossip_in_a_second(Some(Ask::Merge("1".parse().unwrap()))));
+    println!("a node sends {idle} messages at rest, and {busy} with a merge");
+    assert!(busy <= idle + 5);
+    let first = cluster.world.calls().len();
+    cluster.run((0..256).map(|node| Ask::Routes(Some(format!("n{node}").as_str().into()))));
+    let knows = |reply: &Reply| matches!(reply, Reply::Routes(Ok(routes)) if routes.len() == 1);
+    assert!(cluster.world.calls()[first..].iter().all(|call| knows(&call.reply.as_ref().unwrap().1)));
+}
+
+#[test]
 fn a_refund_looks_up_its_payment_through_the_overlay() {
     let mut cluster = Cluster::new(16);
     cluster.reshard(4);
