@@ -209,7 +209,13 @@ fn read_for_others(source: &Source) -> Result<Scenario> {
     );
     for event in &scenario.events {
         ensure!(
-            !matches!(event.action, Action::Fault { fault: Fault::Kill(_) | Fault::Pause | Fault::Stutter { .. }, .. }),
+            !matches!(
+                event.action,
+                Action::Fault {
+                    fault: Fault::Kill(_) | Fault::Reclaim { .. } | Fault::Pause | Fault::Stutter { .. },
+                    ..
+                }
+            ),
             "a drill cannot do \"{}\" to nodes that are not its own; take the event out, cause the fault yourself, \
              and state it to `drill judge --faults`",
             event.title

@@ -8,6 +8,7 @@ mod fence;
 mod heap;
 mod init;
 mod key;
+mod leave;
 mod logs;
 mod remote;
 mod restore;
@@ -39,6 +40,8 @@ enum Command {
     Init(init::Args),
     /// Run one node. On an empty folder it joins a cluster, and never founds one
     Node(serve::Args),
+    /// Move every replica off the node on this machine, which is about to be taken away. It succeeds once the disk may be destroyed
+    Leave(leave::Args),
     #[command(flatten)]
     Remote(remote::Command),
     /// List, check and prune the backups in an archive, or list the payments that came after one
@@ -62,6 +65,7 @@ impl Command {
             Command::Credentials(args) => args.run(),
             Command::Init(args) => args.run(),
             Command::Node(args) => args.run(),
+            Command::Leave(args) => args.run(),
             Command::Remote(command) => command.run(),
             Command::Backups(args) => args.run(),
             Command::Fence(args) => args.run(),

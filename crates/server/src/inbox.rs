@@ -26,6 +26,8 @@ pub enum Message {
     DiskFailed(io::Error),
     Resolved(Addr, Vec<SocketAddr>),
     Drill(Control),
+    /// Asks how far the node has got with leaving.
+    Departure(mpsc::Sender<Option<node::Departure>>),
 }
 
 /// A reason to wake the event loop, which it mutes while it will soon make a pass anyway. A wake-up costs more CPU than

@@ -54,7 +54,7 @@ impl Blow {
         let each = match fault {
             Fault::Kill(Comeback::Intact) => vec![Ailment::Down(Loss::Nothing)],
             Fault::Kill(Comeback::Rebooted) => vec![Ailment::Down(Loss::Witness)],
-            Fault::Kill(_) => vec![Ailment::Down(Loss::Disk)],
+            Fault::Kill(_) | Fault::Reclaim { .. } => vec![Ailment::Down(Loss::Disk)],
             Fault::Pause => vec![Ailment::Paused],
             Fault::Stutter { .. } => vec![Ailment::Stuttering],
             Fault::Cut { from: Other::Clients, one_way } => vec![Ailment::Unreachable { one_way }],
@@ -92,6 +92,9 @@ impl Conductor<'_> {
         blow: Blow,
         copies: Option<Arc<OldCopies>>,
     ) {
+        if let Fault::Reclaim { notice } = blow.fault {
+            return self.reclaim(scope, number, blow.nodes().cloned().collect(), notice, blow.lasts);
+        }
         for (node, ailment) in &blow.ailments {
             self.watch.tell(node, Fact::Ails(ailment.clone()));
         }
@@ -244,7 +247,7 @@ impl Conductor<'_> {
         })
     }
 
-    fn site(&self) -> Result<&Site> {
+    pub(super) fn site(&self) -> Result<&Site> {
         self.site.context("a drill can kill and pause only nodes of its own")
     }
 }

@@ -4,6 +4,7 @@
 //! counts in the waits. All the events of one moment name their nodes before any of them lands.
 
 mod faults;
+mod reclaims;
 
 use std::{
     sync::{Arc, Mutex},

@@ -38,6 +38,10 @@ pub enum Action {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
     Kill(Comeback),
+    /// The node is told to leave, and after the notice is destroyed with its disk. The fault ends when a new one joins in its zone.
+    Reclaim {
+        notice: Duration,
+    },
     Pause,
     /// The node is stopped for this share of every 100 ms, like a machine that is starved of CPU.
     Stutter {
@@ -177,6 +181,7 @@ struct Written {
     one_way: Option<bool>,
     from: Option<String>,
     age: Option<Seconds>,
+    notice: Option<Seconds>,
     entries: Option<u32>,
     delay_ms: Option<f64>,
     skew: Option<f64>,
@@ -207,6 +212,7 @@ impl Written {
             "wipe" => Fault::Kill(Comeback::Wiped),
             "rollback" => Fault::Kill(Comeback::RolledBack { age: self.age.take().ok_or(needs("age"))?.0 }),
             "corrupt" => Fault::Kill(Comeback::Corrupted),
+            "reclaim" => Fault::Reclaim { notice: self.notice.take().ok_or(needs("notice"))?.0 },
             "pause" => Fault::Pause,
             "stutter" => {
                 let Share(share) = self.share.take().ok_or(needs("share"))?;
@@ -241,7 +247,7 @@ impl Written {
             other => {
                 return Err(format!(
                     "`do` is split, merge, backup, kill, reboot, pause, stutter, lossy, isolate, cut, wipe, rollback, \
-                     corrupt, lag, slow or clock, not {other:?}"
+                     corrupt, reclaim, lag, slow or clock, not {other:?}"
                 ));
             }
         };
@@ -263,6 +269,7 @@ impl TryFrom<Written> for Event {
             ("one_way", written.one_way.is_some()),
             ("from", written.from.is_some()),
             ("age", written.age.is_some()),
+            ("notice", written.notice.is_some()),
             ("entries", written.entries.is_some()),
             ("delay_ms", written.delay_ms.is_some()),
             ("skew", written.skew.is_some()),

@@ -10,14 +10,17 @@ use std::{
     collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
-    sync::{Mutex, MutexGuard},
+    sync::{
+        Mutex, MutexGuard, OnceLock,
+        atomic::{AtomicUsize, Ordering},
+    },
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use client::Credentials;
 use rustix::process::{Pid, Signal, kill_process};
-use server::local::{Cluster, Plan, Process};
+use server::local::{Cluster, Plan, Process, Reservation, reserve_any};
 use wire::Addr;
 
 pub use cores::{Cores, on_cores};
@@ -35,6 +38,9 @@ const KEPT_BYTES: u64 = 1 << 30;
 
 /// The connections that the drill itself holds to a node: for its notes, its status and the operator.
 const OWN_CONNECTIONS: usize = 3;
+
+/// How many nodes may join in the course of one drill.
+const MAX_NEWCOMERS: usize = 1000;
 
 /// Every client connects to every node, as does every other node. The nodes inherit this process's limit on open files.
 pub fn check_open_files(scenario: &Scenario) -> Result<()> {
@@ -60,9 +66,18 @@ pub struct SiteOptions {
     pub client_cores: Option<Cores>,
 }
 
+struct Newcomer {
+    addr: Addr,
+    process: Mutex<Process>,
+    _ports: Reservation,
+}
+
 pub struct Site {
     pub dir: PathBuf,
     nodes: BTreeMap<Addr, Mutex<Process>>,
+    /// The nodes that have joined since the start, and how many of these places have been taken.
+    newcomers: Box<[OnceLock<Newcomer>]>,
+    joined: AtomicUsize,
     /// The folder was named by the user, and is left as it is.
     keep: bool,
     node_cores: Option<Cores>,
@@ -99,7 +114,8 @@ impl Site {
         let mut cluster = on_cores(node_cores, || Cluster::start(&plan))?;
         let serving = cluster.wait_until_serving(START_WITHIN);
         let nodes = cluster.nodes.drain(..).map(|node| (node.addr.clone(), Mutex::new(node))).collect();
-        let site = Site { dir, nodes, keep: keep.is_some(), node_cores, cluster };
+        let (newcomers, joined) = ((0..MAX_NEWCOMERS).map(|_| OnceLock::new()).collect(), AtomicUsize::new(0));
+        let site = Site { dir, nodes, newcomers, joined, keep: keep.is_some(), node_cores, cluster };
         if let Err(error) = serving {
             drop(site.close(true)?);
             return Err(error);
@@ -116,11 +132,27 @@ impl Site {
     }
 
     pub fn folders(&self) -> Vec<PathBuf> {
-        self.nodes.keys().map(|node| self.node(node).data.clone()).collect()
+        self.all().map(|(node, _)| self.node(node).data.clone()).collect()
     }
 
     pub fn node(&self, node: &Addr) -> MutexGuard<'_, Process> {
-        self.nodes[node].lock().expect("a thread panicked while it held this lock")
+        let process = self.nodes.get(node).or_else(|| Some(self.all().find(|(addr, _)| *addr == node)?.1));
+        process.expect("a node is not the drill's own").lock().expect("a thread panicked while it held this lock")
+    }
+
+    fn all(&self) -> impl Iterator<Item = (&Addr, &Mutex<Process>)> {
+        self.nodes.iter().chain(self.newcomers.iter().filter_map(OnceLock::get).map(|it| (&it.addr, &it.process)))
+    }
+
+    /// Adds an empty node with a new name and address, in the zone of this one. It has yet to be started.
+    pub fn add_successor(&self, of: &Addr) -> Result<MutexGuard<'_, Process>> {
+        let number = self.joined.fetch_add(1, Ordering::Relaxed);
+        let place = self.newcomers.get(number).with_context(|| format!("at most {MAX_NEWCOMERS} nodes may join"))?;
+        let running = self.all().map(|(node, _)| node).filter(|node| self.node(node).pid().is_some());
+        let (seeds, (port, _ports)) = (Vec::from_iter(running.cloned()), reserve_any(2)?);
+        let process = self.node(of).successor(format!("n{}", self.nodes.len() + number + 1), port, &seeds);
+        Ok(self
+            .node(&place.get_or_init(|| Newcomer { addr: process.addr.clone(), process: process.into(), _ports }).addr))
     }
 
     pub fn leaves_cores_to_clients(&self) -> bool {
@@ -140,7 +172,7 @@ impl Site {
 
     /// Ends the processes. While the guards are held, no node can be started again.
     pub fn stop(&self) -> Vec<MutexGuard<'_, Process>> {
-        let mut nodes: Vec<_> = self.nodes.keys().map(|node| self.node(node)).collect();
+        let mut nodes: Vec<_> = self.all().map(|(node, _)| self.node(node)).collect();
         nodes.iter_mut().for_each(|node| node.kill());
         nodes
     }

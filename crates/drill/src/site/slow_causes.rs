@@ -19,7 +19,7 @@ impl Site {
 
     fn slow_causes(&self) -> SlowCauses {
         let mut causes = SlowCauses::new();
-        for log in self.nodes.keys().filter_map(|node| fs::read_to_string(&self.node(node).log).ok()) {
+        for log in self.all().filter_map(|(node, _)| fs::read_to_string(&self.node(node).log).ok()) {
             log.lines().filter_map(cause).for_each(|cause| *causes.entry(cause.into()).or_default() += 1);
         }
         causes

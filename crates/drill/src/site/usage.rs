@@ -46,7 +46,7 @@ impl Usage {
 
     /// Counts from the first sample. A process that is killed takes with it what it used since the last.
     pub fn sample(&mut self, site: &Site) {
-        let nodes = site.nodes.values().filter_map(|node| node.try_lock().ok()?.pid());
+        let nodes = site.all().filter_map(|(_, node)| node.try_lock().ok()?.pid());
         let (pids, mut system): (Vec<_>, _) = (nodes.map(Pid::from_u32).collect(), System::new());
         let wanted = ProcessRefreshKind::nothing().with_cpu().with_memory().without_tasks();
         system.refresh_processes_specifics(ProcessesToUpdate::Some(&pids), false, wanted);
@@ -62,7 +62,7 @@ impl Usage {
     }
 
     pub fn note_deaths(&mut self, site: &Site, watch: &Watch) {
-        for (addr, node) in &site.nodes {
+        for (addr, node) in site.all() {
             // The drill calls a node down before it kills it, and up again only while it holds this lock.
             let Ok(mut node) = node.try_lock() else { continue };
             self.deaths.extend(node.died().filter(|_| !watch.state().picture.nodes[addr].is_down()));

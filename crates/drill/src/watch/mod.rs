@@ -78,6 +78,18 @@ impl Watch {
         Ok(watch)
     }
 
+    /// Tends one more node, which is in the zone of its predecessor.
+    pub fn add(&self, node: &Addr, remote: &Remote, predecessor: &Addr) {
+        let mut state = self.state();
+        let zone = state.picture.nodes[predecessor].zone;
+        state.picture.nodes.insert(node.clone(), picture::Node { zone, is_absent: true, ..Default::default() });
+        if let Some(nodes) = zone.and_then(|zone| state.zones.get_mut(&zone)) {
+            Arc::make_mut(nodes).insert(node.clone());
+        }
+        drop(state);
+        tending::start(self, node, remote);
+    }
+
     pub fn state(&self) -> MutexGuard<'_, State> {
         self.shared.0.lock().expect("a thread panicked while it held this lock")
     }

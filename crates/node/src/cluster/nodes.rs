@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use wire::{Addr, Answer, FailureDomain, Intent, Member, NodeRecord};
 
-use super::gossip::Hints;
+use super::gossip::{Hints, Notice};
 use crate::env::Env;
 
 /// A change of intent raises a record's version to the next multiple of this, and any other change adds one. So a node that
@@ -34,6 +34,10 @@ fn ordered_version(known: &NodeRecord) -> u64 {
 }
 
 impl Hints {
+    pub fn has_notice(&self, node: &Addr) -> bool {
+        self.node_records().get(node).is_some_and(NodeRecord::has_notice)
+    }
+
     pub fn intent(&self, node: &Addr) -> Intent {
         self.node_records().get(node).map_or(Intent::Serve, |node_record| node_record.intent)
     }
@@ -68,6 +72,17 @@ impl Hints {
         if known != Some(&node_record) {
             let version = known.map_or(1, |known| next_version(known, node_record.intent));
             self.adopt_node_record(NodeRecord { version, ..node_record }, env);
+        }
+        self.publish_notice(env);
+    }
+
+    /// A notice belongs to a disk. So a node that has a new disk, at the address of one that left, takes that one's notice back.
+    fn publish_notice(&mut self, env: &mut Env) {
+        let known = self.node_records()[&env.config.addr].clone();
+        match (self.notice != Notice::None, known.has_notice()) {
+            (true, false) if !self.refuses_replicas() => self.adopt_node_record(known.with_notice(), env),
+            (false, true) => self.adopt_node_record(known.without_notice(), env),
+            _ => {}
         }
     }
 
@@ -125,6 +140,9 @@ impl Hints {
             Intent::Released => Some(format!("only {} itself can agree to be released", node_record.name)),
             _ if node_record.intent == Intent::Released => {
                 Some(format!("{} has been released; start it again to bring it back", node_record.name))
+            }
+            Intent::Serve if node_record.has_notice() => {
+                Some(format!("{} is leaving; run `pennyrail leave --undo` on its machine", node_record.name))
             }
             Intent::Serve => None,
             Intent::Drain => self.why_still_needed(&node_record, env),

@@ -152,7 +152,7 @@ impl Placement {
         if repair.is_moving() && rebalancer.should_abort(is_giving, load, &cx.view().0) {
             repair.abandon_move();
         }
-        if !planner.is_idle(group) || !repair.is_idle(group, cx.net.env) {
+        if !planner.is_idle(group) || !repair.is_idle(group, cx) {
             // A survey would go stale while the group does something else.
             self.proposed_move = None;
         } else if let Some(wanted) = self.next_move(&mut repair.shunned, group, cx) {

@@ -8,6 +8,9 @@
 //! A move takes the same steps, but only while every voter answers. It gives way to a repair, and a new leader, who
 //! knows nothing of it, removes its learner.
 //!
+//! A voter whose node has had a termination notice is replaced as urgently as a lost one: at once, in any handoff, and whoever else
+//! is silent, since the group is about to do without it anyway. It votes until then. Only a repair that has a place goes first.
+//!
 //! A split's new group is repaired too, since its giver may be away for any time after the seal. It is never moved.
 //!
 //! A learner whose copy has failed, or keeps coming too late for the log, would start from nothing again. So it is given up,
@@ -31,7 +34,7 @@ use super::{
     survey::Survey,
     timeouts::{MAX_LEARNER_LAG, REPAIR_RETRY_INTERVAL, ZONE_RETRY_INTERVAL, ZONES_JOIN_TIMEOUT},
 };
-use crate::{context::Placing, env::Env, group::Group};
+use crate::{cluster::gossip::Hints, context::Placing, env::Env, group::Group};
 
 /// A learner will never get closer once so many of its rounds have taken as long as the one before.
 const MAX_SETBACKS: u32 = 5;
@@ -98,6 +101,8 @@ pub(crate) struct Repair {
     roster_version: u64,
     zone_return: ZoneReturn,
     next_survey: Duration,
+    /// The surveys that have found no place since the last promotion. Each is for the next of the voters that need one.
+    failed_surveys: usize,
     /// While the group grows from its founder: how many nodes there are, and when the last of them joined.
     joined: (usize, Duration),
 }
@@ -116,14 +121,15 @@ impl Repair {
         self.moving.is_some()
     }
 
-    /// Whether the group has just the voters that it should, and all of them answer.
-    pub fn is_idle(&self, group: &Group, env: &Env) -> bool {
-        let roster = group.consensus.roster();
+    /// Whether the group has just the voters that it should, and all of them answer and can stay.
+    pub fn is_idle(&self, group: &Group, cx: &Placing) -> bool {
+        let (roster, env) = (group.consensus.roster(), &*cx.net.env);
         roster.members().count() == env.cluster_config().replicas.into()
             && roster.learners.is_empty()
             && group.consensus.can_change_roster()
             && group.shard.marker().is_some()
             && all_answer(group, env)
+            && departing(group, cx.net.hints, env).is_empty()
     }
 
     /// Gives up the move. Its learner will be removed, unless it has already been promoted.
@@ -325,11 +331,19 @@ impl Repair {
                 reason,
             ));
         }
+        let (kept, hints) = (Vec::from_iter(kept()), cx.net.hints);
+        let departing = departing(group, hints, cx.net.env);
+        self.moving.take_if(|_| !departing.is_empty());
+        let beside = |moved: ReplicaId| Vec::from_iter(roster.voters.iter().filter(|voter| voter.replica != moved));
         if let Some(learner) = roster.learners.first() {
-            let moved = self.moving.as_ref().map(|it| it.from).filter(|_| !is_short);
-            let staying = Vec::from_iter(kept().filter(|voter| Some(voter.replica) != moved));
-            let (hints, domain) = (cx.net.hints, cx.net.hints.domain_of(learner));
-            if !is_short && moved.is_none() || !spread.admits(domain, staying.iter().map(|it| hints.domain_of(it))) {
+            let domain = hints.domain_of(learner);
+            let fits = |staying: &[&Member]| spread.admits(domain, staying.iter().map(|it| hints.domain_of(it)));
+            let is_repair = is_short && fits(&kept);
+            let relieved = departing.iter().copied().find(|&voter| !is_repair && fits(&beside(voter)));
+            let is_needed = is_short || relieved.is_some();
+            let moved = relieved.or(self.moving.as_ref().map(|it| it.from).filter(|_| !is_short));
+            let staying = moved.map_or(kept, beside);
+            if !is_short && moved.is_none() || !fits(&staying) {
                 let reason = format!("remove the learner on {}: it is replaced or not needed", learner.name);
                 return Some((without(roster, learner), reason));
             }
@@ -339,7 +353,7 @@ impl Repair {
                     format!("remove the learner on {}: its node has been drained, released or removed", learner.name);
                 return Some((without(roster, learner), reason));
             }
-            let is_too_slow = !is_short && self.stays_behind(learner);
+            let is_too_slow = !is_needed && self.stays_behind(learner);
             if is_too_slow || self.is_lost(learner, group, cx.net.env) || self.is_stuck(learner, group, cx.net.env) {
                 self.give_up(learner);
                 let reason = format!("remove the learner on {}: it is lost, or makes no progress", learner.name);
@@ -358,15 +372,16 @@ impl Repair {
                     Some(Err(())) | None => {}
                 }
             }
-            let must_do = is_short && self.shunned.0.contains(&learner.addr);
+            let must_do = is_needed && self.shunned.0.contains(&learner.addr);
             if !self.has_caught_up(learner, must_do, group, cx.net.env)
                 || !group.is_responsive(learner, cx.net.env)
-                || moved.is_some() && !all_answer(group, cx.net.env)
+                || !is_needed && !all_answer(group, cx.net.env)
             {
                 return None;
             }
             self.shunned.0.clear();
             self.given_up.clear();
+            self.failed_surveys = 0;
             let mut promoted = without(roster, learner);
             promoted.voters.push(learner.clone());
             // Of several lost voters, one on the learner's machine must go first, and then one in its zone.
@@ -374,27 +389,37 @@ impl Repair {
             let replaced = lost.max_by_key(|voter| {
                 (domain.shares_machine(hints.domain_of(voter)), domain.shares_zone(hints.domain_of(voter)))
             });
-            promoted.leaving = replaced.filter(|_| roster.voters.len() >= wanted).map(|voter| voter.replica).or(moved);
+            promoted.leaving = moved.or(replaced.filter(|_| roster.voters.len() >= wanted).map(|voter| voter.replica));
             return Some((promoted, format!("promote the learner on {}: it has caught up", learner.name)));
         }
 
-        let staying: Vec<&Member> = kept().collect();
-        if !is_short {
-            (self.survey, self.zone_return) = Default::default();
-        } else if self.survey.is_none() && may_place && cx.net.env.now >= self.next_survey {
-            self.survey_spares(&staying, group, cx);
+        let needs = Vec::from_iter(is_short.then_some(None).into_iter().chain(departing.into_iter().map(Some)));
+        let Some(relieved) = self.failed_surveys.checked_rem(needs.len()).map(|turn| needs[turn]) else {
+            (self.survey, self.zone_return, self.failed_surveys) = Default::default();
+            return None;
+        };
+        if self.survey.is_none() && may_place && cx.net.env.now >= self.next_survey {
+            self.survey_spares(&relieved.map_or(kept, beside), group, cx);
         }
         let (survey, need) = self.survey.as_ref()?;
         let chosen = self.shunned.choose(&spares(survey, group, cx.net.env)?, |spares| need.choose(spares).cloned());
         let chosen = survey.conclude(chosen.ok_or(()))?.ok();
         let (answers, view) = (survey.answers(cx.net.env)?, cx.view().0);
-        let chosen = self.zone_return.review(chosen, need, answers, &survey.silent(), &view);
+        let chosen = match relieved {
+            Some(_) => chosen,
+            None => self.zone_return.review(chosen, need, answers, &survey.silent(), &view),
+        };
+        self.failed_surveys += usize::from(chosen.is_none());
         self.survey = None;
         if self.zone_return.is_out() && spread.max_per_zone < wanted && roster.voters.len() >= wanted {
             self.next_survey = cx.net.env.now + ZONE_RETRY_INTERVAL;
         }
         let learner = new_member(chosen?, &mut cx.net.env.rng);
-        let reason = format!("add a learner on {}: {}", learner.name, self.shortfall(group, cx.net.env));
+        let why = match relieved.and_then(|voter| roster.member(voter)) {
+            Some(voter) => format!("{} has had a termination notice", voter.name),
+            None => self.shortfall(group, cx.net.env),
+        };
+        let reason = format!("add a learner on {}: {why}", learner.name);
         Some((Roster { learners: vec![learner], ..roster.clone() }, reason))
     }
 
@@ -412,6 +437,14 @@ impl Repair {
             _ => format!("{} has lost its replica, or nothing vouches for its disk", lost.name),
         }
     }
+}
+
+/// The voters whose nodes have had a termination notice, in the order in which to replace them: any that has gone already, and the
+/// leader last.
+fn departing(group: &Group, hints: &Hints, env: &Env) -> Vec<ReplicaId> {
+    let mut voters = Vec::from_iter(group.consensus.roster().voters.iter().filter(|it| hints.has_notice(&it.addr)));
+    voters.sort_by_key(|voter| (group.is_responsive(voter, env), voter.replica == group.consensus.id()));
+    voters.into_iter().map(|voter| voter.replica).collect()
 }
 
 /// Until a split's new group has imported a parcel, the split cannot be sealed, and is aborted if it lacks a member.

@@ -7,7 +7,7 @@ mod history;
 mod holds;
 mod load;
 mod money;
-mod nodes;
+pub mod nodes;
 mod policy;
 mod shards;
 mod status;

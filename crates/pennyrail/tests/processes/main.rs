@@ -18,6 +18,7 @@ mod isolation;
 mod keys;
 mod late_orders;
 mod leases;
+mod leaving;
 mod limits;
 mod links;
 mod logs;

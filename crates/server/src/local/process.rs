@@ -47,6 +47,31 @@ impl Process {
         Process { name, zone, addr, http, log: data.with_extension("log"), data, command, credentials, child: None }
     }
 
+    /// An empty node like this one and in its zone, which listens on `port` and the next, and has not been started.
+    pub fn successor(&self, name: String, port: u16, seeds: &[Addr]) -> Process {
+        let (addr, http) = (format!("127.0.0.1:{port}"), format!("127.0.0.1:{}", port + 1));
+        let (data, mut command) = (self.data.with_file_name(&name), self.command.clone());
+        for at in 1..command.len() {
+            command[at] = match command[at - 1].as_str() {
+                "--data" => data.display().to_string(),
+                "--name" | "--machine" => name.clone(),
+                "--listen" => addr.clone(),
+                "--http" => http.clone(),
+                _ => continue,
+            };
+        }
+        command.extend(seeds.iter().flat_map(|seed| ["--join".into(), seed.to_string()]));
+        let url = format!("{}://{http}", if self.credentials.tls().is_some() { "https" } else { "http" });
+        Process::new(name, self.zone.clone(), Addr::from(&*addr), url, data, command, self.credentials.clone())
+    }
+
+    /// `pennyrail leave` for this node.
+    pub fn leave_command(&self) -> Command {
+        let mut command = Command::new(&self.command[0]);
+        command.args(["leave", "--data"]).arg(&self.data);
+        command
+    }
+
     /// None once it has been killed, or seen to have died.
     pub fn pid(&self) -> Option<u32> {
         self.child.as_ref().map(Child::id)

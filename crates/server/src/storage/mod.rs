@@ -3,4 +3,5 @@
 pub mod archive;
 pub mod data_folder;
 pub mod fence;
+pub mod notice;
 pub mod writers;

@@ -12,6 +12,7 @@ mod host;
 mod hosts;
 mod invariants;
 mod network;
+mod notices;
 mod overhearing;
 mod party;
 mod process;

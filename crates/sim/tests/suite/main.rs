@@ -22,6 +22,7 @@ mod long_pause;
 mod lost_disks;
 mod many_refunds;
 mod memory;
+mod notices;
 mod one_wrong_clock;
 mod openings;
 mod placement;

@@ -20,6 +20,34 @@ pub struct NodeRecord {
     pub formats: Formats,
 }
 
+/// A drained node's version has one of these bits if the node has had a termination notice. They say whether an operator had drained
+/// it before. Every format carries them, and a build that knows nothing of notices sees a drain.
+const NOTICE_WHILE_DRAINED: u64 = 1 << 10;
+const NOTICE_WHILE_SERVING: u64 = 1 << 11;
+
+impl NodeRecord {
+    /// Whether the node has said that its machine is about to be taken away.
+    pub fn has_notice(&self) -> bool {
+        self.intent == Intent::Drain && self.version & (NOTICE_WHILE_DRAINED | NOTICE_WHILE_SERVING) != 0
+    }
+
+    /// The record that follows this one when its node has a notice. Its version rises by far less than an order's does.
+    pub fn with_notice(self) -> NodeRecord {
+        let bit = if self.intent == Intent::Drain { NOTICE_WHILE_DRAINED } else { NOTICE_WHILE_SERVING };
+        NodeRecord { version: self.version_after_notice() | bit, intent: Intent::Drain, ..self }
+    }
+
+    /// The record that follows one [with a notice](NodeRecord::with_notice), when that has ended. An operator's drain stays.
+    pub fn without_notice(self) -> NodeRecord {
+        let intent = if self.version & NOTICE_WHILE_SERVING == 0 { Intent::Drain } else { Intent::Serve };
+        NodeRecord { version: self.version_after_notice(), intent, ..self }
+    }
+
+    fn version_after_notice(&self) -> u64 {
+        (self.version | (2 * NOTICE_WHILE_SERVING - 1)).saturating_add(1)
+    }
+}
+
 /// What the operator wants of a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Intent {

@@ -4,6 +4,7 @@ use wire::{Addr, Birth, Create, Intent, Note, PeerMessage};
 
 use super::Replicas;
 use crate::{
+    cluster::gossip::Notice,
     context::Context,
     env::wal::Record,
     replica::{
@@ -27,8 +28,10 @@ impl Replicas {
         let is_too_late = create.member.boot != cx.env.identity.boot && !is_placeholder && !self.contains_key(&id);
         let may_have_existed = is_too_late || self.tombstones.contains(&id);
         // Its leader may have chosen it before the drain.
-        let is_drained = cx.hints.intent(&cx.env.config.addr) == Intent::Drain && !self.contains_key(&id);
-        let is_unwilling = is_full && !is_placeholder || cx.hints.refuses_replicas() || is_drained && !is_placeholder;
+        let is_drained = (cx.hints.intent(&cx.env.config.addr) == Intent::Drain || cx.hints.notice != Notice::None)
+            && !self.contains_key(&id);
+        let may_be_gone = cx.hints.refuses_replicas() || cx.hints.notice == Notice::Met;
+        let is_unwilling = may_be_gone || (is_full || is_drained) && !is_placeholder;
         if create.member.disk != cx.env.identity.disk || may_have_existed || is_unwilling {
             for member in create.roster.members().filter(|member| member.addr == *from) {
                 cx.env.output.send(from, PeerMessage::Unvouched { from: id, to: member.replica });

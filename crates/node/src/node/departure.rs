@@ -1,0 +1,61 @@
+//! A node's own side of a termination notice. It drains itself by gossip, so it needs no shard but those that it has replicas of.
+//! Their leaders [replace](crate::membership::repair) it.
+//!
+//! **Invariant:** a node says that its disk may be destroyed only when it holds no replica, and no route names it. From then until
+//! the notice is taken back it creates none, whatever any record says.
+
+use routing::Routes;
+use wire::Addr;
+
+use crate::{Node, cluster::gossip::Notice};
+
+/// How far a node has got with leaving.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Departure {
+    /// It has so many replicas left.
+    Moving(usize),
+    /// It has so many left, and too few other machines serve for them to move.
+    LacksRoom(usize),
+    /// It has none, but some shard may still count on it.
+    Unconfirmed,
+    /// Its disk may be destroyed.
+    Complete,
+}
+
+impl Node {
+    pub(super) fn hear_notice(&mut self, has_notice: bool) {
+        if has_notice != (self.cx.hints.notice != Notice::None) {
+            self.cx.hints.notice = if has_notice { Notice::Given } else { Notice::None };
+            if self.cluster().is_some() {
+                self.cx.hints.introduce(&mut self.cx.env);
+            }
+        }
+    }
+
+    /// None unless it has had a [notice](crate::Event::Notice).
+    pub fn departure(&mut self) -> Option<Departure> {
+        let (hints, env, held) = (&mut self.cx.hints, &self.cx.env, self.replicas.len());
+        let own = &env.config.addr;
+        Some(match hints.notice {
+            Notice::None => return None,
+            _ if held > 0 => match hints.node_records().get(own).and_then(|it| hints.why_still_needed(it, env)) {
+                Some(_) => Departure::LacksRoom(held),
+                None => Departure::Moving(held),
+            },
+            // A roster may have a placeholder here, or a replica on a volume that is not mounted.
+            Notice::Given if env.cluster_config.is_some() && may_name(hints.routes(), own) => Departure::Unconfirmed,
+            Notice::Given | Notice::Met => {
+                hints.notice = Notice::Met;
+                Departure::Complete
+            }
+        })
+    }
+}
+
+/// Whether some shard's roster has this node, or is not known. A sealed half keeps its giver's route from before the seal, so each
+/// roster is read at its group's lowest key.
+fn may_name(routes: &Routes, node: &Addr) -> bool {
+    let mut latest = routes.spans().filter_map(|(_, route)| routes.get(route.marker.prefix.first()));
+    !routes.covers_every_key()
+        || latest.any(|route| route.term == 0 || route.roster.members().any(|it| it.addr == *node))
+}

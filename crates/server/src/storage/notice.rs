@@ -1,0 +1,84 @@
+//! How `pennyrail leave` talks to the node on a data folder: through two files in it.
+//!
+//! So it takes no address and no token, works from any container that has the volume, and is open to just those who could destroy
+//! the folder anyway. The notice outlasts a restart of the node, and ends with the disk.
+
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+    sync::mpsc,
+    thread,
+    time::Duration,
+};
+
+use node::{Departure, Event};
+
+use super::data_folder::if_there;
+use crate::inbox::{InboxSender, Message};
+
+/// It is empty, and the node leaves for as long as it exists.
+const NOTICE: &str = "leaving";
+/// The node keeps writing its [`Departure`] here, and whoever reads that deletes it.
+const PROGRESS: &str = "leaving.progress";
+
+/// It is a hundredth of the shortest notice that clouds give.
+const POLL_INTERVAL: Duration = Duration::from_millis(300);
+
+/// The termination notice of one data folder.
+pub struct Notice(PathBuf);
+
+impl Notice {
+    pub fn of(folder: &Path) -> Notice {
+        Notice(folder.into())
+    }
+
+    /// Any progress that is taken after this was reported under this notice.
+    pub fn give(&self) -> io::Result<()> {
+        File::create(self.0.join(NOTICE))?;
+        if_there(fs::remove_file(self.0.join(PROGRESS)))?;
+        File::open(&self.0)?.sync_all()
+    }
+
+    pub fn take_back(&self) -> io::Result<()> {
+        [NOTICE, PROGRESS].iter().try_for_each(|name| if_there(fs::remove_file(self.0.join(name))))?;
+        File::open(&self.0)?.sync_all()
+    }
+
+    /// What the node has reported since the last call, if anything.
+    pub fn take_progress(&self) -> Option<Departure> {
+        let path = self.0.join(PROGRESS);
+        let departure = serde_json::from_slice(&fs::read(&path).ok()?).ok()?;
+        fs::remove_file(path).ok().and(Some(departure))
+    }
+
+    pub(crate) fn is_given(&self) -> io::Result<bool> {
+        self.0.join(NOTICE).try_exists()
+    }
+
+    /// Keeps the node told, for as long as the process lives. It knows already whether the notice `was_given`.
+    pub(crate) fn watch(self, mut was_given: bool, to_loop: InboxSender) -> io::Result<()> {
+        let watch = move || {
+            loop {
+                thread::sleep(POLL_INTERVAL);
+                // A disk that fails takes no notice back.
+                let is_given = self.is_given().unwrap_or(was_given);
+                if std::mem::replace(&mut was_given, is_given) != is_given {
+                    tracing::info!("{}", if is_given { "this node is leaving" } else { "this node stays after all" });
+                    to_loop.post(Message::Event(Event::Notice(is_given)));
+                }
+                if is_given {
+                    self.report(&to_loop);
+                }
+            }
+        };
+        thread::Builder::new().name("folder".into()).spawn(watch).map(drop)
+    }
+
+    /// If this fails, `leave` says that the node does not answer.
+    fn report(&self, to_loop: &InboxSender) -> Option<()> {
+        let (reply, departure) = mpsc::channel();
+        to_loop.post(Message::Departure(reply));
+        fs::write(self.0.join(PROGRESS), serde_json::to_vec(&departure.recv().ok()??).ok()?).ok()
+    }
+}
