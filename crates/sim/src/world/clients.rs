@@ -219,6 +219,7 @@ impl World {
             Reply::Begun(Err(Error::Conflict(_))) => Path::HandoffRefused,
             Reply::Trusted(Ok(1..)) => Path::OperatorTrusted,
             Reply::Backup(Ok(_) | Err(Error::Unknown(_))) => return Ok(()),
+            Reply::Routes(Ok(_)) if matches!(self.calls[call].ask, Ask::Routes(_)) => return Ok(()),
             Reply::NodeRecords(Ok(_)) | Reply::Status(Ok(_)) | Reply::Whole(_) => return Ok(()),
             &Reply::Opened(Ok(Opened { created })) => return self.judge_opening(call, created),
             Reply::Opened(Err(Error::Unknown(client::Unknown::Opener))) if self.may_forget_opener(call) => {

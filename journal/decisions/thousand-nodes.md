@@ -1,0 +1,36 @@
+# What grew with the cluster, at a thousand nodes
+
+[Letters](letters.md) has the receipts. This page has the rest of what was found by reading, by a simulated power cut of 1,000 nodes, and by playing parts of `scenarios/thousand-on-one.toml`.
+
+## Changed
+
+| what grew | change | evidence |
+| --- | --- | --- |
+| One sealed range spoils an audit's cut. | After two lost cuts, a large cluster's audit asks for a *lull*: no leader seals for 1.5 s, once in 4 s at most. | Among 32 shards that split and merge without pause, an audit gave up. With the lull all were answered within 0.7 s. |
+| A backup called every leader directly, 25 times a second. | Its calls cross the overlay, and its rounds are a quarter of a millisecond apart for each shard. | Among 1,000 simulated nodes, no node sent over 0.2 MB for a backup. |
+| Every node sent every route to all of its fingers. | A binomial tree, beyond 64 nodes. | It was 2.4 MB a node after a power cut of 1,000, and 98% of what they sent. See below. |
+| A node that could not enrol yet fetched every node's record from three new peers, five times a second. | It fetches them only from a voter that has shown a vouched replica, and draws a new shard once a second. | By reading. |
+| The overlay was built five times a second. | It is built after a change, and kept for a millisecond for each shard. | By reading. |
+| Leaders scanned every stream's cursor four times a second, and each cut allocated for each. | The scans are rarer in proportion beyond 256 streams, and a cursor's usual two steps are inline. | By reading. |
+| With all nodes down, a caller dialled each shard's nodes many times a second. | Rounds are 2 ms apart for each suspected shard, once an informant has refused too. | 13,038 dials in 3 s among 512 shards, and under 4,500 after. |
+
+A model of 1,000 nodes compared the ways to push a route. Ten are dead, three announce it, and each pushes twice a second.
+
+| a node passes it to | copies for each node | nodes reached | median, and nearly all, in s |
+| --- | --- | --- | --- |
+| all 10 fingers | 9.9 | all | 0.4, 0.6 |
+| its branch of a binomial tree | 1.4 | 99.4% | 0.8, 1.7 |
+| **that, its successor, and one random finger** | 3.5 | all | 0.7, 1.1 |
+| the same, with two random fingers | 4.8 | all | 0.6, 1.0 |
+| its successor, and three random fingers | 4.0 | all | 0.8, 1.3 |
+
+The other cure for the audit is to count a sealed range's frozen records. [That is wrong](audit.md) unless the receiver knows the giver's cut number at the seal, which would change the closing parcel. It would
+also leave the giver that is merged away between an audit's two questions. So it was not built.
+
+## Left as it is
+
+- **Every node still hears of every change of route**, so gossip's bytes follow the cluster's rate of splits, merges and elections. Its packets are capped.
+- **A drain or release moves every node's record** among the first shard's voters, about 0.7 MB at 1,000 nodes, by arithmetic. The proof that two drains see each other rests on that, and only an operator's order pays it.
+- **A revocation calls every node, and needs a majority of every shard.** That is what lets a starting node trust the majority of any one shard. It is in force on every node that answered, even if a dead shard keeps it unconfirmed.
+- **One node makes all of an audit's or a backup's calls**, and `status` asks every node. The census behind `/readyz` was a tree already.
+- **A backup needs all copies ready at once**, and an election restarts one. So it needs a pause in failures that is as long as one shard's copy.
