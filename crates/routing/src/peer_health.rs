@@ -41,6 +41,8 @@ pub(crate) struct Contact {
     pub round_trip: Duration,
     /// Whether it has spoken since its connection last broke.
     pub is_connected: bool,
+    /// How many other nodes were connected when it was.
+    pub connected_after: usize,
     /// Whether it has also spoken since it last left a relayed call in silence.
     pub may_carry: bool,
 }
@@ -53,6 +55,7 @@ impl PeerHealth {
             None => (true, self.nodes.entry(node.clone()).or_default()),
         };
         if !contact.is_connected {
+            contact.connected_after = self.connections;
             self.connections += 1;
             self.dialled.remove(node);
         }

@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use rand::Rng;
-use wire::{Addr, DataOp, Op, Relay, Request, RouteVersion};
+use wire::{Addr, DataOp, Op, Relay, Request, Route, RouteVersion};
 
 use super::{Call, Calls};
 
@@ -42,10 +42,15 @@ impl<T> Calls<T> {
         matches!(self.dialling, Dialling::Aside) && !self.health.of(leader).is_connected
     }
 
-    /// The gateway for a leader that is beyond the limit on connections.
-    pub(super) fn gateway_beyond_limit(&self, leader: &Addr) -> Option<&Addr> {
+    /// The gateway for a leader that is beyond the limit on connections, or is not known once the limit has been reached.
+    /// A retry may connect beyond the limit. First attempts leave that connection alone, so that it falls idle.
+    pub(super) fn gateway_beyond_limit(&self, route: Option<&Route>) -> Option<&Addr> {
         let Dialling::UpTo { nodes, gateway } = &self.dialling else { return None };
-        (self.health.connections() >= *nodes && !self.health.of(leader).is_connected).then_some(gateway)
+        let is_within_limit = || {
+            let contact = route.and_then(Route::leader).map(|leader| self.health.of(&leader.addr));
+            contact.is_some_and(|contact| contact.is_connected && contact.connected_after < *nodes)
+        };
+        (self.health.connections() >= *nodes && !is_within_limit()).then_some(gateway)
     }
 
     /// The node that is to carry a call whose next attempt would go to `node`, if any.

@@ -59,10 +59,11 @@ impl<T> Calls<T> {
         if self.gathering.is_on() {
             return owner(routes, self.gateway_key).cloned();
         }
-        let (route, leader) = (route?, &route?.leader()?.addr);
+        let Some(route) = route else { return self.gateway_beyond_limit(None).cloned() };
+        let leader = &route.leader()?.addr;
         match self.suspicions.get(&(route.marker.prefix, route.version())) {
             Some(suspicion) if suspicion.path != Path::Direct => return None,
-            None if let Some(gateway) = self.gateway_beyond_limit(leader) => return Some(gateway.clone()),
+            None if let Some(gateway) = self.gateway_beyond_limit(Some(route)) => return Some(gateway.clone()),
             None if self.spill.is_diverted(now, leader, self.gathering.rate()) => {
                 return owner(routes, self.gateway_key).cloned();
             }

@@ -1,6 +1,6 @@
 //! A caller whose connections are dear meets a leader that it is not connected to.
 
-use routing::{Dialling, Target};
+use routing::{Dialling, Routes, Target};
 use wire::{Answer, Op, Relay, Unavailable};
 
 use crate::{
@@ -68,7 +68,13 @@ fn a_carrier_that_fails_costs_one_call_one_silence_at_most() {
 fn beyond_its_limit_on_connections_a_relay_goes_through_its_own_node() {
     let mut world = after_a_change_of_leader(0);
     world.calls.set_dialling(Dialling::UpTo { nodes: 1, gateway: addr(0) });
-    world.routes.learn(world.truth.clone());
+    world.routes = Routes::default();
     world.load(100, 10);
-    assert_eq!((calls_to(&world, 0), world.sent.len()), (vec![Relay::Gateway; 10], 10));
+    assert_eq!((calls_to(&world, 0), calls_to(&world, 1)), (vec![Relay::Gateway; 10], vec![]));
+
+    world.moods[0] = Mood::Says(Answer::Retry(Unavailable::Crowded));
+    world.load(10, 10);
+    world.moods[0] = Mood::Well;
+    world.load(100, 10);
+    assert_eq!(calls_to(&world, 1), [Relay::No], "only the retry goes straight to the leader");
 }
