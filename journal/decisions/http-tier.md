@@ -1,5 +1,7 @@
 # The cost of HTTP
 
+**[The edge](edge.md) has replaced this design.**
+
 **The problem.** Most users come over HTTP with TLS, and no drill sent load that way. A node had one HTTP thread, which was full at
 about 52,000 requests a second, and the node then showed as 22% busy. The aim is an evening rush within twice the p99 and CPU of the binary protocol.
 

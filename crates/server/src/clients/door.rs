@@ -30,9 +30,10 @@ use crate::{
     },
 };
 
-/// The budgets of one pass, for each port. Each takes a millisecond or two.
+/// The budgets of one pass, for each port and each thread that may serve callers. The steps take some 20 ms, which pays for
+/// starting a thread.
 const MAX_ACCEPTS: usize = 64;
-const TLS_STEPS_PER_THREAD: usize = 16;
+const STEPS_PER_THREAD: usize = 64;
 
 /// Room for any usual hello. The rest of a longer one is read later.
 const HELLO_BYTES: usize = 8 << 10;
@@ -152,7 +153,7 @@ impl Door {
 
     /// The connections to read in this pass.
     pub fn next_steps(&mut self, edge: &Edge) -> Vec<Serial> {
-        let count = if edge.auth.tls.is_some() { TLS_STEPS_PER_THREAD * edge.max_serving() } else { MAX_ACCEPTS };
+        let count = STEPS_PER_THREAD * edge.max_serving();
         self.ports.iter_mut().flat_map(|port| std::iter::from_fn(|| port.handshakes.pop()).take(count)).collect()
     }
 
@@ -175,7 +176,7 @@ pub fn answer_hellos(connections: &mut [&mut Stream]) {
         some.iter_mut().for_each(|stream| _ = stream.read(&mut buffers));
     };
     thread::scope(|scope| {
-        let mut shares = connections.chunks_mut(TLS_STEPS_PER_THREAD);
+        let mut shares = connections.chunks_mut(STEPS_PER_THREAD);
         let own = shares.next();
         // Without a thread, its share is left for the worker.
         shares.for_each(|share| _ = thread::Builder::new().spawn_scoped(scope, move || answer(share)));
