@@ -175,3 +175,48 @@ An even overload therefore ends with fewer than two shards a node. Nothing chang
 The second was the rule for a steep rise, and here it was looser than the old one: a node with seven replicas looked cool for a moment, and took two shards.
 Throughput did not suffer. In the four seeds that had failed it stayed within 3% of what it was, over the last ten seconds.
 To try other seeds, change the two in `Crowd::with_depth`.
+
+## Fewer, fuller nodes
+
+**The problem.** Under its own thresholds the ledger split the rush almost as far as `split_above = 20_000` did. We printed each sample. A leader was 19% busy at 900 operations a second and 27% at 6,100,
+so two thirds of its time went on entries, whatever they held. The forecast multiplied all of it by the load's growth, 0.27 × 2.8, and split. The copy then took the node to 0.47, and its latency doubled that, so the halves split again.
+
+| change | why |
+| --- | --- |
+| A leader keeps its node's utilization for each doubling of the load, and forecasts by the slope. | It follows the hardware and the build. A fixed square root was considered, and would have been late in `steep-dusk`, where three quarters of the work does grow. |
+| During a copy, that curve stands in for the measurement, and latency does not count. | The copy is not load. |
+| A shard also splits if 1.6 times the forecast would keep its node 90% busy. | That is the slack for a lost zone. |
+| A merge is given up when the load rises steeply. | One that began at the foot of the ramp ended at 5,500 a second, and was undone at once. |
+
+Machines of one or two cores keep the old forecast, since [their threads look level up to the limit](#what-a-node-can-carry).
+
+Each row is one pair of runs of `own-rush` and `short-rush` at `--scale 0.22`, with 1.8 million accounts, twelve nodes on five cores and the load on three. Other work on speed landed between the rows.
+
+| policy | day | shards, own and stated | nodes' CPU, s | ratio | commit p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| before | 60 s, with a ramp of 16 | 8 and 16 | 195 and 229 | 0.85 | 11 and 18 |
+| after | 90 s, with the true ramp of 40 | 2 and 17 | 168 and 316 | 0.53 | 10 and 24 |
+
+The days differ, so the rows do not give the policy's gain by itself, and the four changes were not measured apart. **The full size was not played.** A stated threshold shrinks with the scale and a node's capacity does not, so this ratio flatters.
+
+We did not build splits onto the giver's own copyset. They would keep fewer machines on, but relieve the hot node only of leading, and most of the fixed cost is for each group.
+
+## When a split cannot help
+
+Under a backlog the festival went from 17 shards to 38 on 12 nodes. The bound on a shard's share applied only to saturated nodes, and a throughput that wavers also looks like a steep rise. The bound now applies to every split for heat:
+a shard within one node's share goes only to a node that leads nothing.
+
+An idle node on a full machine looked cool. It now offers no room if its cores are 85% busy. Our first form went by that figure alone, and read 95% beside jobs of idle priority, so the node must also have waited for a core.
+This applies from four shards on, so that one busy machine still shows a split.
+
+## Three scripts at their first speeds
+
+`level-heat`, `outlier` and `swamped-in-a-full-cluster` [had been given slower machines](../verification/test-changes.md#three-scripts-that-need-a-hot-node) until they passed. They have their first speeds again.
+
+| script | what the policy had missed |
+| --- | --- |
+| `level-heat` | A node that is 61% busy has no room for a lost zone's leads. |
+| `outlier` | A shard with twice the others' load, at 39%, is judged by whether twice its load would be hot. |
+| `swamped-in-a-full-cluster` | Its node was 100% busy with 4,000 requests open, and did not count as saturated: it paced its callers, and so answered promptly what it had taken up. Their wait now counts, by Little's law. |
+
+The first two rules were chosen with these scripts in view. The third was a fault of the policy.

@@ -33,4 +33,4 @@ The default command keeps every script, the seeds that once failed, and a drill 
 The first has little to spare under its 10 minutes: `processes` takes 209 s and the simulator 132. In CI the release build takes 421 s and the four drills 366, and every other stage ends sooner.
 
 **Weak tests.** Six tests of known bugs passed whether or not the bug showed. The four simulated ones now try seeds until one fails, since a pinned seed changes its course with any change of code.
-The two on starved processes expect their miss, so they would fail on a machine that is fast enough to keep the promise. The three placement scripts with tuned speeds are unchanged.
+The two on starved processes expect their miss, so they would fail on a machine that is fast enough to keep the promise.

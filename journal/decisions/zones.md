@@ -1,0 +1,54 @@
+# Zones
+
+**The problem.** Copysets followed addresses, so on twelve nodes in three subnets every shard had a majority in one zone. With a zone out for 25 s, 31 to 38% of the keys stopped,
+and all of them once the night had gathered the replicas. Using zones as machine labels cured that. But then no shard could split while a zone was out, and the first node back was given 8 to 16 replicas for its 4.
+
+## Where the zone is stored
+
+| option | |
+| --- | --- |
+| a new field, in successors of `Member`, `NodeRecord`, `NodeCapacity` and `NodeStatus` | Rosters are in routes, snapshots and answers to callers, so it takes a dozen new variants, and protects nothing in format 3. Not built. |
+| **in the label that named the machine**, as `db7 in zone east` | No bytes change. Version 0.1.0 takes the whole label for a machine. |
+
+While versions are mixed, a leader of 0.1.0 may take a labelled and an unlabelled node of one host for two machines. A later leader moves such a replica.
+
+## The rule
+
+Zones are counted from records. Counting those that answer would let a repair put two of three voters in one zone ten seconds into an outage, and that zone's loss would then lose confirmed payments.
+For the same reason a drain cannot take three zones to two. The price is that a zone's only machine is not replaced until the zone has another.
+
+## A split while a zone is out
+
+What matters is what happens if a second zone fails before the first is back, and then the first returns.
+
+| the new group has | the second loses its disks | the second reboots | |
+| --- | --- | --- | --- |
+| two voters in one zone, and one in the other | Confirmed payments are lost. | It recovers. | Not built. |
+| two voters | It never has a quorum again. | It needs `trust`, since a short roster is never unanimous. | Not built. |
+| two in each zone | It never has a quorum again. | It recovers. | Not built. |
+| a third voter that is made later, in its own boot only | If the first lost power, it never has a quorum again. | If the first lost power, it needs `trust`. | The planted bug `placeholder-needs-its-boot`. |
+| **a placeholder that is made in any boot** | It recovers as its giver does. | The same. | Chosen. |
+
+A replica is otherwise never made for an earlier boot, because an old copy of a folder would make it twice. The exception widens the fault model by one line: any old copy of that disk counts against the group.
+To keep that rare, a leader replaces a placeholder without making it, so it exists only after an election that found its zone back. A placeholder is marked by its id, a digest of the group and the disk.
+A tag in the id's bits would have left too few random ones.
+
+Of the first 6,000 seeds with zones, two made a placeholder again after a rollback, as the design allows. The simulator's exception had missed them, since they were dropped in the same turn.
+
+## A zone's return
+
+Each repair waits up to 30 s for its own node, but only if it has seen the zone out, or most of it silent. A uniform wait was simpler, and would have made the repair of one lost machine take 40 s and not 10.
+Moves that even out a zone run only where consolidation cannot, since each would undo the other.
+
+## Slow zones
+
+A node compares itself with its median peer, and a zone's nodes vouched for each other. Each zone now counts once. A constant delay was no signal at all, since one link cannot show which end is far away.
+With three zones it can: the node that is far from both others is the one. That costs eight small calls a second.
+
+## A zone that callers still reach
+
+On real processes in three network namespaces, a node whose zone was cut off kept an HTTP payment for 5.0 s before its 503. The drill had not shown that, because its cut spared the links by which HTTP calls reach their leaders.
+A node that has heard no other zone for half a second now ends the calls that have met silence. We did not shorten the deadline for all, since a caller gains nothing by leaving a node that only waits for an election.
+
+## Measured
+
