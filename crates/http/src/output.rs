@@ -66,9 +66,13 @@ impl Answer {
         Answer { is_replayed, key: (!self.status.is_success()).then_some(key), ..self }
     }
 
-    pub fn write_headers(&self, response: &mut ResponseWriter) {
+    /// A node that `is_cut_off` asks for no pause, since another may well answer at once.
+    pub fn write_headers(&self, response: &mut ResponseWriter, is_cut_off: bool) {
         self.media_type.into_iter().for_each(|media_type| response.header("content-type", media_type));
-        for (name, value) in problem::advice(self.status).into_iter().chain(self.is_replayed.then_some(REPLAYED)) {
+        let elsewhere = (is_cut_off && self.status == StatusCode::SERVICE_UNAVAILABLE).then_some(("retry-after", "0"));
+        for (name, value) in
+            elsewhere.or(problem::advice(self.status)).into_iter().chain(self.is_replayed.then_some(REPLAYED))
+        {
             response.header(name, value);
         }
         if let Some(key) = self.key {

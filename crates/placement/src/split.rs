@@ -151,8 +151,9 @@ impl SplitReason {
                 let demand = load.peak_ops(MIN_SAMPLE_HISTORY, view.now);
                 let max_heat = match exceeds_node_share(load, view) {
                     true if is_heavy(load, view) => f32::INFINITY,
-                    true => 1f32.next_down(),
-                    false => COOL,
+                    // With less, some node would lead two halves once all such shards had split.
+                    true if load.key_share() * view.nodes.len() as f32 >= UNEVEN_LOAD => 1f32.next_down(),
+                    _ => COOL,
                 };
                 Some(Constraints { max_heat, max_leader_load: if_large(demand / 2), max_copies: u32::MAX })
             }
