@@ -210,8 +210,6 @@ pub const LEADER_LOAD_PER_REPLICA_TO_LEAD: u32 = 500;
 /// Once a zone has begun to return, a replica waits for its own node this many times as long as a silent node is waited for.
 /// By default that is 30 s, which leaves time to copy it elsewhere within a minute.
 pub const ZONE_RETURN_REPLACE_AFTERS: u32 = 3;
-/// A copy of fewer accounts than this is over too soon to wait for others.
-pub const MIN_ACCOUNTS_TO_QUEUE: u64 = 50_000;
 /// Above this share of `split_above`, a shard is well clear of the third at which it may be consolidated.
 pub const HIGH_SHARE_OF_SPLIT_ABOVE: f32 = 0.4;
 /// How often a node that holds replicas times a round trip to each of two other zones.

@@ -10,7 +10,7 @@ use wire::{Addr, Condition, Intent, Member, NodeCapacity};
 
 use crate::{
     Need, ShardLoad, ShardView, View,
-    params::{HIGH_SHARE_OF_SPLIT_ABOVE, MIN_ACCOUNTS_TO_QUEUE, MIN_HOT_OPS, ZONE_RETURN_REPLACE_AFTERS},
+    params::{HIGH_SHARE_OF_SPLIT_ABOVE, ZONE_RETURN_REPLACE_AFTERS},
 };
 
 /// What one repair has seen of the zone in which it needs a place.
@@ -46,12 +46,6 @@ impl ZoneReturn {
         self.was_out |= silent > answered;
         let timeout = view.limits.replace_after * ZONE_RETURN_REPLACE_AFTERS;
         let has_waited = view.now >= *self.has_place_since.get_or_insert(view.now) + timeout;
-        // Every group wants its copy at the same moment. Where payments would feel that, each node takes part in one at a time.
-        let is_costly = view.load.ops >= view.ops_here(MIN_HOT_OPS) && need.accounts >= MIN_ACCOUNTS_TO_QUEUE;
-        let is_receiving = || view.rosters().flat_map(|roster| &roster.learners).any(|it| it.addr == best.addr);
-        if self.was_out && !has_waited && is_costly && (view.load.copies > 0 || is_receiving()) {
-            return None;
-        }
         // A node that stands in for the only one in use in its zone gets no more than that had.
         let in_use = || view.replicas_by_node().into_keys().filter(|node| view.zone_of(node) == Some(zone));
         let may_overfill = self.was_out && silent > 0 && in_use().filter(|node| **node != best.addr).count() > 1;
