@@ -2,6 +2,7 @@
 
 pub(crate) mod census;
 pub(crate) mod leadership;
+pub(crate) mod leavers;
 pub(crate) mod orders;
 pub(crate) mod release;
 pub(crate) mod repair;

@@ -14,6 +14,11 @@ pub(super) const ZONES_JOIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// shut out one that is only far away.
 pub(super) const MAX_LEARNER_LAG: Duration = Duration::from_millis(500);
 
+/// The pause between calls to a node that has left, which show whether it still runs.
+pub(super) const LEAVER_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A node that has left is removed once it has been silent for this long.
+pub(super) const LEAVER_TIMEOUT: Duration = Duration::from_secs(60);
+
 /// From the start of one round of a prefix's census to the start of the next. It bounds what any number of probes can cost.
 pub(super) const MIN_CENSUS_INTERVAL: Duration = Duration::from_millis(250);
 /// A voter that takes longer to give its status is not counted.

@@ -74,6 +74,7 @@ impl Node {
         cx.archive.tick(cx.peers.any_reaches_archive(), cx.lease.is_denied(), &mut cx.env);
         let leads_first_key = self.replicas.first_led().is_some();
         self.census.tick(network!(cx));
+        self.leavers.tick(leads_first_key, &cx.peers, network!(cx));
         self.backups.tick(leads_first_key, &cx.clock, network!(cx));
         if self.enrolment.has_credentials() && self.cluster().is_some() {
             self.tokens.archive(!self.replicas.is_empty(), &mut self.cx.env);

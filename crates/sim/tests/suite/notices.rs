@@ -155,3 +155,12 @@ fn a_notice_outlasts_a_restart_and_ends_with_its_disk_but_a_drain_does_not() {
         }
     }
 }
+
+#[test]
+fn a_node_that_has_left_is_forgotten_once_it_has_gone() {
+    let mut cluster = in_three_zones(6, 2, 1);
+    assert!(cluster.leave(&[1, 2]));
+    cluster.destroy_all(&[1]);
+    cluster.run(65 * SECOND);
+    assert_eq!(cluster.world.status(0).unwrap().known_nodes, 5);
+}
