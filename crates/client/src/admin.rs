@@ -160,6 +160,22 @@ impl Client {
         Ok(policy)
     }
 
+    /// Like [`edit_policy_if`](Client::edit_policy_if), and in the same order sets the number of replicas of each shard. Shards
+    /// gain or lose theirs after it has returned, while they serve.
+    pub async fn set_replicas_if(&self, replicas: u8, edit: PolicyEdit, version: Option<u64>) -> Result<Policy, Error> {
+        let status = self.status(None).await?;
+        if status.format < Format::V4 {
+            return match status.cluster_config {
+                Some(cluster) if cluster.replicas == replicas => self.edit_policy_if(edit, version).await,
+                _ => Err(Error::Conflict(Policy::REPLICAS_NEED_UPGRADE.into())),
+            };
+        }
+        let present = self.policy_version().await?;
+        versions::check(version.unwrap_or(present), present)?;
+        self.send_checked(Ask::SetReplicasIf(Box::new(edit), replicas, present)).await?;
+        Ok(edit.applied_to(status.policy).as_read())
+    }
+
     /// Makes the cluster write the newest format that any node supports, and returns it. **No node can then go back to
     /// a version without that format.** It is refused unless every node that is meant to be on answers, and supports it.
     pub async fn upgrade(&self) -> Result<Format, Error> {

@@ -72,6 +72,8 @@ pub enum Ask {
     EditPolicy(Box<PolicyEdit>),
     /// `EditPolicy` of this version alone. [`Error::OtherVersion`] may follow an attempt of this very call that was carried out.
     EditPolicyIf(Box<PolicyEdit>, u64),
+    /// `EditPolicyIf`, which also sets the number of replicas. The cluster must write [`Format::V4`].
+    SetReplicasIf(Box<PolicyEdit>, u8, u64),
     /// `EditPolicy` of every field, which is refused if the cluster's policy is no longer this one's basis.
     ReplacePolicy(Policy),
     /// Ends in [`Reply::Done`], whose [`Error::OtherVersion`] has the policy's version.
@@ -157,7 +159,11 @@ impl Ask {
             Ask::PolicyVersion | Ask::NodeVersion(_) => Kind::Done,
             Ask::EditPolicy(_) | Ask::Upgrade(_) | Ask::Assign(..) => Kind::Done,
             Ask::NodeRecords | Ask::NodeRecordsAt(_) => Kind::NodeRecords,
-            Ask::ReplacePolicy(_) | Ask::ConfirmRelease(_) | Ask::EditPolicyIf(..) | Ask::AssignIf(..) => Kind::Done,
+            Ask::ReplacePolicy(_)
+            | Ask::ConfirmRelease(_)
+            | Ask::EditPolicyIf(..)
+            | Ask::SetReplicasIf(..)
+            | Ask::AssignIf(..) => Kind::Done,
             Ask::Trust(..) | Ask::TrustWithoutArchive(..) | Ask::TrustBrokenLogs(..) => Kind::Trusted,
             Ask::TrustWithout(..) | Ask::MayTrust => Kind::Trusted,
             Ask::ReceiverRoster(..) => Kind::ReceiverRoster,
@@ -189,6 +195,7 @@ impl Ask {
             Ask::Status(node) => (Op::Admin(AdminOp::StatusAndFacts), node),
             Ask::Upgrade(format) => (Op::Admin(AdminOp::Upgrade(format)), None),
             Ask::EditPolicy(edit) => (Op::Admin(AdminOp::ProbeEdit(edit, Vec::new())), None),
+            Ask::SetReplicasIf(edit, count, version) => (Op::Admin(AdminOp::SetReplicasIf(edit, count, version)), None),
             Ask::EditPolicyIf(edit, version) => {
                 (Op::Admin(AdminOp::EditPolicyIf(edit, Vec::new(), Some(version))), None)
             }

@@ -29,10 +29,12 @@ pub struct Policy {
     pub min_nodes: u32,
     /// The seconds between scheduled backups. With null there are none.
     pub backup_every_s: Option<f64>,
+    /// The copies of each shard.
+    pub replicas: u8,
 }
 
-impl From<wire::Policy> for Policy {
-    fn from(policy: wire::Policy) -> Policy {
+impl Policy {
+    fn new(policy: wire::Policy, replicas: u8) -> Policy {
         let wire::Policy { autoscale, split_above, merge_below, merge_after, min_nodes, backup_every, basis: _ } =
             policy;
         let backup_every_s = backup_every.map(|span| span.as_secs_f64());
@@ -43,6 +45,7 @@ impl From<wire::Policy> for Policy {
             merge_after_s: merge_after.as_secs_f64(),
             min_nodes,
             backup_every_s,
+            replicas,
         }
     }
 }
@@ -69,6 +72,9 @@ pub struct PolicyChange {
     #[serde(default, deserialize_with = "given")]
     #[schema(value_type = Option<f64>, minimum = 1, maximum = 31536000)]
     pub backup_every_s: Option<Option<f64>>,
+    #[serde(default, deserialize_with = "given")]
+    #[schema(value_type = u8, minimum = 1, maximum = 9)]
+    pub replicas: Option<u8>,
 }
 
 /// Tells a null from a field that is left out.
@@ -100,8 +106,16 @@ impl PolicyChange {
             min_nodes: self.min_nodes,
             backup_every: self.backup_every_s.map(|every| every.map(Duration::from_secs_f64)),
         };
-        Ok(client.edit_policy_if(edit, version).await.map_err(Problem::of_order)?.into())
+        let (replicas, policy) = match self.replicas {
+            Some(replicas) => (replicas, client.set_replicas_if(replicas, edit, version).await),
+            None => (replicas(&client.status(None).await?)?, client.edit_policy_if(edit, version).await),
+        };
+        Ok(Policy::new(policy.map_err(Problem::of_order)?, replicas))
     }
+}
+
+fn replicas(status: &wire::NodeStatus) -> Result<u8, Problem> {
+    Ok(status.cluster_config.ok_or_else(|| Problem::unavailable("this node has not joined a cluster yet"))?.replicas)
 }
 
 /// Show the scaling policy
@@ -113,7 +127,8 @@ impl PolicyChange {
     )
 )]
 pub(crate) async fn get_policy(CallersClient(client): CallersClient) -> Result<Json<Policy>, Problem> {
-    Ok(Json(client.status(None).await?.policy.into()))
+    let status = client.status(None).await?;
+    Ok(Json(Policy::new(status.policy, replicas(&status)?)))
 }
 
 /// Read the version that a change of policy names
@@ -137,7 +152,7 @@ pub(crate) async fn policy_version(CallersClient(client): CallersClient) -> Resu
     request_body = PolicyChange,
     responses(
         (status = 200, description = "The policy as it now is", body = Policy),
-        (status = 409, description = "That is not its version", body = Problem, content_type = MEDIA_TYPE),
+        (status = 409, description = "That is not its version, or shards cannot have so many replicas", body = Problem, content_type = MEDIA_TYPE),
         (status = 428, description = "It names no version", body = Problem, content_type = MEDIA_TYPE),
         (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
     )

@@ -75,12 +75,11 @@ pub async fn fleet(
 pub async fn health(State(client): State<Client>) -> Result<Json<view::Health>, Problem> {
     let (client, node) = (client.with_timeout(HEALTH_TIMEOUT), client.seeds().first().cloned());
     let status = client.status(node.clone()).await?;
-    let cluster_config =
-        status.cluster_config.ok_or_else(|| Problem::unavailable("this node has not joined a cluster yet"))?;
+    status.cluster_config.ok_or_else(|| Problem::unavailable("this node has not joined a cluster yet"))?;
     let routes = client.routes(node).await?;
     if routes.is_empty() {
         Err(Problem::unavailable("this node has not heard of any shard yet"))
-    } else if routes.iter().all(|route| route.roster.voters.len() < cluster_config.replicas.into()) {
+    } else if routes.iter().all(|route| !status.is_formed(&route.roster)) {
         Err(Problem::unavailable(Unavailable::TooFewNodes))
     } else {
         Ok(Json(view::Health::from(&status)))

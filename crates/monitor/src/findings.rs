@@ -347,7 +347,12 @@ fn untried(survey: &Survey) -> Option<Finding> {
 
 fn short(status: &Status, survey: &Survey, spread: Spread) -> Option<Finding> {
     let is_short = |shard: &Shard| shard.state == ShardState::Short;
-    let (short, missing) = (shards(status, is_short)?, names(status, is_short, |shard| shard.missing.clone())?);
+    let summary = format!("Too few copies of {}.", shards(status, is_short)?);
+    let Some(missing) = names(status, is_short, |shard| shard.missing.clone()) else {
+        let advice =
+            format!("The policy asks for more, and they are made by themselves. That takes {spread}, with the memory.");
+        return finding(Severity::Warning, "short_of_replicas", summary, advice);
+    };
     let running = survey.node_records.iter().filter(|record| survey.statuses.contains_key(&record.addr));
     let (drained, serving): (Vec<_>, Vec<_>) = running.partition(|record| record.intent == Intent::Drain);
     let places = spread.pick(serving.iter().map(|record| &record.domain), |domain| domain);
@@ -364,7 +369,7 @@ fn short(status: &Status, survey: &Survey, spread: Spread) -> Option<Finding> {
             "New copies are made by themselves, on nodes that have the memory. If this lasts, check the network to {missing}, or add a machine."
         )
     };
-    finding(Severity::Warning, "short_of_replicas", format!("Too few copies of {short}."), advice)
+    finding(Severity::Warning, "short_of_replicas", summary, advice)
 }
 
 fn shared_machines(status: &Status, survey: &Survey) -> Option<Finding> {

@@ -126,7 +126,7 @@ impl Metrics {
     }
 
     fn serves(&self, leader: &ReplicaStatus) -> bool {
-        let is_formed = self.0.cluster_config.is_some_and(|it| leader.roster.voters.len() >= it.replicas.into());
+        let is_formed = self.0.is_formed(&leader.roster);
         is_formed && leader.vouched && !leader.outdated && !is_sealed_whole(leader)
     }
 }

@@ -147,7 +147,7 @@ async fn find_working_leader(client: &Client, nodes: impl IntoIterator<Item = Ad
 fn has_working_leader(node: &NodeStatus) -> bool {
     !node.facts.lacks_lease()
         && node.replicas.iter().any(|it| {
-            let is_formed = node.cluster_config.is_some_and(|config| it.roster.voters.len() >= config.replicas.into());
+            let is_formed = node.is_formed(&it.roster);
             let has_quorum = it.roster.is_quorum(|voter| !it.missing.contains(&voter));
             it.role == Role::Leader && it.marker.is_some() && is_formed && has_quorum && it.vouched && !it.outdated
         })

@@ -186,12 +186,13 @@ impl Shard {
         // Unvouched replicas elect a leader only if all of a full roster agree.
         // A node on an old copy of its folder may have the disk and lack the replica, which is never made again.
         let lacking = if unvouched > 0 { found.saturating_sub(present) } else { 0 };
-        let can_be_unanimous = missing.is_empty() && lacking == 0 && voters.len() >= wanted;
+        let is_formed = voters.len() >= survey.up().find_map(|node| node.min_voters()).unwrap_or(0);
+        let can_be_unanimous = missing.is_empty() && lacking == 0 && is_formed;
 
         let state = match leader {
             _ if replicas.iter().any(|replica| replica.outdated) => ShardState::Outdated,
             Some(leader) if !leader.vouched && prefix == route.marker.prefix => ShardState::AwaitsArchive,
-            Some(_) if voters.len() < wanted => ShardState::Forming,
+            Some(_) if !is_formed => ShardState::Forming,
             Some(_) if is_sealed => ShardState::Sealed,
             Some(_) if found < wanted => ShardState::Short,
             Some(_) => ShardState::Serving,

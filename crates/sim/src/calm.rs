@@ -176,8 +176,9 @@ impl World {
     fn weakness(&self, marker: Marker, leader: Option<&ReplicaStatus>, census: &Census) -> Option<String> {
         let Some(leader) = leader else { return Some(format!("{marker:?} has no leader")) };
         let roster = &leader.roster;
-        let is_spread = self.has_places(roster.voters.iter().map(|voter| Party::node_at(&voter.addr)));
-        if !is_spread || roster.members().count() != self.shape().replicas.into() {
+        let is_spread = self
+            .has_places_for(roster.members().count(), roster.voters.iter().map(|voter| Party::node_at(&voter.addr)));
+        if !is_spread || Some(roster.members().count()) != self.strength() {
             return Some(format!("{marker:?} is not at its strength: {roster:?}"));
         }
         let keeps_up = |it: &ReplicaStatus| it.vouched && it.roster == *roster && it.marker == leader.marker;

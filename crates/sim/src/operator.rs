@@ -49,7 +49,7 @@ impl World {
             let (group, version) = (of.group, of.roster.version);
             census.iter().map(|(_, it)| it).filter(move |it| it.group == group && it.roster.version >= version)
         };
-        let is_short = |of: &ReplicaStatus| peers(of).all(|it| it.roster.voters.len() < self.shape().replicas.into());
+        let is_short = |of: &ReplicaStatus| peers(of).all(|it| it.roster.voters.len() < self.min_voters());
         let lacks_voter = |of: &ReplicaStatus| {
             let newest = peers(of).max_by_key(|it| it.roster.version);
             newest.is_some_and(|it| it.roster.voters.iter().any(is_gone))

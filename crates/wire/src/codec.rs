@@ -140,6 +140,7 @@ table! {
         38 TrustWithout(trust: Box<Trust>) in AdminOp,
         39 Census in AdminOp,
         40 StatusOf(node: Addr) in AdminOp,
+        41 SetReplicasIf(edit: Box<PolicyEdit>, replicas: u8, version: u64) in AdminOp,
     }
     write {
         Op::Peer(op) => Flat::Peer(op),

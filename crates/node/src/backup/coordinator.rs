@@ -358,7 +358,7 @@ impl Backup {
         let manifest = Manifest {
             format: net.env.format,
             name: self.name,
-            cluster_config: net.env.cluster_config(),
+            cluster_config: net.env.present_config(),
             cut: self.cut,
             shards: self.stored.values().copied().collect(),
             policy: net.hints.policy(),
@@ -375,7 +375,7 @@ fn has_passed(pause: Duration, since: Option<Duration>, now: Duration) -> bool {
 
 /// Whether every shard has been given its voters. A restored cluster serves nothing until then, and that can take minutes.
 fn is_formed(net: &Network) -> bool {
-    let replicas = usize::from(net.env.cluster_config().replicas);
+    let replicas = usize::from(net.env.min_voters());
     net.hints.routes().spans().all(|(_, route)| route.roster.voters.len() >= replicas)
 }
 

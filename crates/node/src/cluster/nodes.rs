@@ -165,7 +165,7 @@ impl Hints {
             BTreeSet::from_iter(self.routes().spans().flat_map(|(_, it)| it.roster.members()).map(|it| &it.addr));
         let serving = self.node_records().values().filter(|record| record.intent == Intent::Serve).cloned();
         let (busy, spares): (Vec<_>, Vec<_>) = serving.partition(|record| members.contains(&record.addr));
-        let spread = self.zones.spread(env.cluster_config().replicas);
+        let spread = self.zones.spread(env.replicas());
         let needed = spread.pick(busy.iter().chain(&spares), |record| &record.domain);
         for spare in needed.into_iter().filter(|record| spares.contains(record)).cloned() {
             self.adopt_node_record(NodeRecord { version: spare.version.max(least_version), ..spare }, env);
@@ -186,10 +186,28 @@ impl Hints {
             .node_records()
             .values()
             .filter(|other| other.intent == Intent::Serve && other.addr != node_record.addr);
-        let spread = self.zones.spread_without(node_record, env.cluster_config().replicas);
+        let spread = self.zones.spread_without(node_record, env.replicas());
         let (name, machines) = (&node_record.name, spread.places(others.map(|other| &other.domain)));
         (machines < spread.replicas)
             .then(|| format!("each shard needs {spread}, and without {name} there are {machines}; add one first"))
+    }
+
+    /// Why shards cannot be given so many replicas, if so.
+    pub fn why_not_replicas(&self, replicas: u8, env: &Env) -> Option<String> {
+        let (founded, spread) = (env.cluster_config(), self.zones.spread(replicas));
+        let serving = self.node_records().values().filter(|record| record.intent == Intent::Serve);
+        match spread.places(serving.map(|record| &record.domain)) {
+            _ if env.format < wire::Format::V4 => Some(wire::Policy::REPLICAS_NEED_UPGRADE.into()),
+            _ if replicas < founded.min_replicas() => Some(format!(
+                "a cluster that was founded with {} replicas keeps {} at least",
+                founded.replicas,
+                founded.min_replicas()
+            )),
+            machines if machines < spread.replicas && replicas > env.replicas() => {
+                Some(format!("each shard would need {spread}, and there are {machines}; add or start more first"))
+            }
+            _ => None,
+        }
     }
 
     pub fn is_member(&self, node: &Addr) -> bool {

@@ -47,6 +47,7 @@ impl Consensus {
         }
         self.report_absences(env);
         self.watch_disk(env);
+        self.vouching.full_size = env.min_voters().into();
         let may_campaign = self.vouching.may_campaign(&self.raw.raft) && !self.would_lead_unsynced();
         let raft = &mut self.raw.raft;
         if env.disk_stall.must_go_silent() || raft.election_elapsed >= STICKINESS_TICKS && !may_campaign {

@@ -75,7 +75,7 @@ pub(super) struct Vouching {
     /// earlier runs.
     run: u64,
     /// How many voters a full roster has.
-    full_size: usize,
+    pub full_size: usize,
     /// The last request for a vote that Raft was given.
     last_request: Option<VoteRequest>,
     poll: Poll,

@@ -23,7 +23,7 @@ impl Placing<'_> {
     /// The input to a placement decision, and the randomness that it may use. The node must have joined.
     pub fn view(&mut self) -> (View<'_>, &mut SmallRng) {
         let condition = condition(self.load, self.net.hints, self.archive, &self.net.env.config);
-        let (hints, cluster) = (self.net.hints, self.net.env.cluster_config());
+        let (hints, cluster) = (self.net.hints, self.net.env.present_config());
         let Env { config, now, rng, .. } = self.net.env;
         let view = View {
             now: *now,

@@ -29,6 +29,8 @@ pub(crate) struct Env {
     pub identity: Identity,
     /// None until the node has joined a cluster.
     pub cluster_config: Option<ClusterConfig>,
+    /// The number of replicas, if the policy has one.
+    pub chosen_replicas: Option<u8>,
     /// The latest that the cluster is known to write. Nothing may be written that a build with only this one cannot read.
     pub format: Format,
     /// Monotonic time, as of the present event or turn.
@@ -68,6 +70,7 @@ impl Env {
             config,
             identity,
             cluster_config,
+            chosen_replicas: None,
             now,
             wal,
             kept_log: Share::default(),
@@ -86,6 +89,22 @@ impl Env {
     /// Panics before the node has joined. Any replica may call it, since a node has replicas only after that.
     pub fn cluster_config(&self) -> ClusterConfig {
         self.cluster_config.expect("the cluster's configuration was needed before the node had joined")
+    }
+
+    /// The same, with the number of replicas that groups should have by now.
+    pub fn present_config(&self) -> ClusterConfig {
+        ClusterConfig { replicas: self.replicas(), ..self.cluster_config() }
+    }
+
+    /// How many voters each group should have.
+    pub fn replicas(&self) -> u8 {
+        self.chosen_replicas.unwrap_or(self.cluster_config().replicas)
+    }
+
+    /// A group with fewer voters is still growing from its founder. It serves nothing, and is never unanimous.
+    pub fn min_voters(&self) -> u8 {
+        let founded = self.cluster_config();
+        if self.chosen_replicas.is_some() { founded.min_replicas() } else { founded.replicas }
     }
 
     /// Makes sure that there is a turn no later than `time`.

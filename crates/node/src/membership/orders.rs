@@ -42,6 +42,9 @@ use crate::{
 /// The version of a leader's order has its leader's term above this many bits.
 const TERM_SHIFT: u32 = 32;
 
+/// An edit of the policy, and the number of replicas if it sets that too.
+type Edit = (PolicyEdit, Option<u8>);
+
 #[derive(Default)]
 pub(crate) struct Orders {
     next_id: u64,
@@ -64,7 +67,7 @@ enum News {
 enum Round {
     Upgraded,
     /// This edit is made once the present policy is known to be the latest.
-    BeforeEdit(PolicyEdit),
+    BeforeEdit(Edit),
     Edited,
     /// The node gets this intent once its present record is known to be the latest.
     BeforeAssigning(Intent),
@@ -90,7 +93,7 @@ impl Orders {
     pub fn edit_policy(
         &mut self,
         caller: Caller,
-        edit: PolicyEdit,
+        edit: Edit,
         known: Vec<PolicyDigest>,
         groups: &impl Groups,
         net: &mut NetworkMut,
@@ -109,7 +112,7 @@ impl Orders {
     fn make_edit(
         &mut self,
         caller: Caller,
-        edit: PolicyEdit,
+        (edit, replicas): Edit,
         known: Vec<PolicyDigest>,
         groups: &impl Groups,
         net: &mut NetworkMut,
@@ -118,7 +121,11 @@ impl Orders {
         let Some(least) = least_version(groups) else {
             return env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
         };
-        let version = (hints.policy_version() + 1).max(least);
+        let replicas = replicas.filter(|&count| count != env.replicas());
+        if let Some(why) = replicas.and_then(|count| hints.why_not_replicas(count, env)) {
+            return env.output.answer(caller, Answer::Conflict(why));
+        }
+        let version = wire::PolicyVersion(hints.policy_version()).next(least, replicas).0;
         let policy = edit.applied_to(hints.policy());
         hints.adopt_policy((version, policy), env);
         self.ask_voters(caller, Order::Policy(version, policy), Round::Edited, known, groups, net);

@@ -13,6 +13,9 @@
 //!
 //! A split's new group is repaired too, since its giver may be away for any time after the seal. It is never moved.
 //!
+//! When the policy asks for more voters, a group gains one at a time. When it asks for fewer, the group loses one at a time, and only
+//! while all that it is to keep are sound.
+//!
 //! A learner whose copy has failed, or keeps coming too late for the log, would start from nothing again. So it is given up,
 //! and another node is tried first.
 //! So is one that stays behind, unless the group is short of a voter and has no other node left to try.
@@ -124,7 +127,7 @@ impl Repair {
     /// Whether the group has just the voters that it should, and all of them answer and can stay.
     pub fn is_idle(&self, group: &Group, cx: &Placing) -> bool {
         let (roster, env) = (group.consensus.roster(), &*cx.net.env);
-        roster.members().count() == env.cluster_config().replicas.into()
+        roster.members().count() == env.replicas().into()
             && roster.learners.is_empty()
             && group.consensus.can_change_roster()
             && group.shard.marker().is_some()
@@ -287,13 +290,16 @@ impl Repair {
     /// Nodes that are started together join in any order, so a founder's groups do not take the first zones for all.
     fn spread(&mut self, group: &Group, cx: &Placing) -> Spread {
         let (env, hints) = (&*cx.net.env, cx.net.hints);
-        let replicas = env.cluster_config().replicas;
+        let voters = &group.consensus.roster().voters;
+        let is_formed = voters.len() >= env.min_voters().into();
+        // A group is mended before it grows, by the rule for its present size.
+        let must_mend = is_formed && voters.iter().any(|it| self.is_lost(it, group, env) || hints.has_notice(&it.addr));
+        let replicas = if must_mend { env.replicas().min(voters.len() as u8) } else { env.replicas() };
         if self.joined.0 != hints.node_records().len() {
             self.joined = (hints.node_records().len(), env.now);
         }
-        let expects_zones = group.consensus.roster().voters.len() < replicas.into()
-            && env.config.domain.zone().is_some()
-            && env.now < self.joined.1 + ZONES_JOIN_TIMEOUT;
+        let expects_zones =
+            !is_formed && env.config.domain.zone().is_some() && env.now < self.joined.1 + ZONES_JOIN_TIMEOUT;
         Spread::new(replicas, hints.zones.count().max(if expects_zones { Spread::MIN_ZONES } else { 0 }))
     }
 
@@ -314,12 +320,13 @@ impl Repair {
         let roster = consensus.roster();
         let spread = self.spread(group, cx);
         let wanted = spread.replicas;
-        let sound = || roster.voters.iter().filter(|voter| !self.is_lost(voter, group, cx.net.env));
-        let is_short = sound().count() < wanted;
+        let mut sound = Vec::from_iter(roster.voters.iter().filter(|voter| !self.is_lost(voter, group, cx.net.env)));
+        if roster.voters.len() > wanted {
+            sound = voters_to_keep(sound, spread, group, cx);
+        }
+        let is_short = sound.len() < wanted;
         // While the first group grows, a newcomer takes nobody's place, and so not a lost voter's machine either.
-        let kept = || {
-            roster.voters.iter().filter(|voter| roster.voters.len() < wanted || !self.is_lost(voter, group, cx.net.env))
-        };
+        let kept = if roster.voters.len() < wanted { roster.voters.iter().collect() } else { sound };
 
         if let Some(leaving) = roster.leaving.and_then(|leaving| roster.member(leaving)) {
             // A removed replica is deleted and can never vote again, which would block a unanimous election under an
@@ -331,7 +338,7 @@ impl Repair {
                 reason,
             ));
         }
-        let (kept, hints) = (Vec::from_iter(kept()), cx.net.hints);
+        let hints = cx.net.hints;
         let departing = departing(group, hints, cx.net.env);
         self.moving.take_if(|_| !departing.is_empty());
         let beside = |moved: ReplicaId| Vec::from_iter(roster.voters.iter().filter(|voter| voter.replica != moved));
@@ -393,6 +400,15 @@ impl Repair {
             return Some((promoted, format!("promote the learner on {}: it has caught up", learner.name)));
         }
 
+        let keeps_up = |it: &&Member| group.is_responsive(it, cx.net.env) && !consensus.misses(it.replica, cx.net.env);
+        if roster.voters.len() > wanted
+            && !is_short
+            && kept.iter().all(keeps_up)
+            && let Some(surplus) = roster.voters.iter().filter(|voter| !kept.contains(voter)).min_by_key(keeps_up)
+        {
+            let reason = format!("demote the voter on {}: the policy asks for {wanted} replicas", surplus.name);
+            return Some((Roster { learners: vec![surplus.clone()], ..without(roster, surplus) }, reason));
+        }
         let needs = Vec::from_iter(is_short.then_some(None).into_iter().chain(departing.into_iter().map(Some)));
         let Some(relieved) = self.failed_surveys.checked_rem(needs.len()).map(|turn| needs[turn]) else {
             (self.survey, self.zone_return, self.failed_surveys) = Default::default();
@@ -427,7 +443,7 @@ impl Repair {
     fn shortfall(&self, group: &Group, env: &Env) -> String {
         let voters = &group.consensus.roster().voters;
         let Some(lost) = voters.iter().find(|voter| self.is_lost(voter, group, env)) else {
-            return format!("it has {} of {} voters", voters.len(), env.cluster_config().replicas);
+            return format!("it has {} of {} voters", voters.len(), env.replicas());
         };
         match group.consensus.absence(lost.replica, env) {
             _ if is_unmade(lost, group) => format!("the zone of {} was out when the shard was made", lost.name),
@@ -437,6 +453,17 @@ impl Repair {
             _ => format!("{} has lost its replica, or nothing vouches for its disk", lost.name),
         }
     }
+}
+
+/// Those of its `sound` voters that a group keeps when it has too many. Groups on the same nodes tend to keep the same ones.
+fn voters_to_keep<'a>(mut sound: Vec<&'a Member>, spread: Spread, group: &Group, cx: &Placing) -> Vec<&'a Member> {
+    let (hints, env) = (cx.net.hints, &*cx.net.env);
+    sound.sort_by_key(|&it| {
+        let (follows, must_go) = (it.replica != group.consensus.id(), hints.intent(&it.addr) != Intent::Serve);
+        (follows, !group.is_responsive(it, env), must_go, &it.addr)
+    });
+    let picked = spread.pick(sound.into_iter().map(|voter| (voter, hints.domain_of(voter))), |(_, domain)| domain);
+    picked.into_iter().map(|(voter, _)| voter).collect()
 }
 
 /// The voters whose nodes have had a termination notice, in the order in which to replace them: any that has gone already, and the

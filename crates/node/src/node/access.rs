@@ -30,7 +30,7 @@ impl Node {
             Op::Admin(op) if op.own_revocation(token).is_some_and(|(put, _)| self.tokens.get(put).is_some()) => false,
             // A leader acts on these, or tells a version, before it hears from its quorum.
             Op::Admin(AdminOp::AssignIf(..) | AdminOp::EditPolicyIf(..) | AdminOp::Upgrade(_)) => true,
-            Op::Admin(AdminOp::NodeVersion(_) | AdminOp::ProbeEdit(..)) => true,
+            Op::Admin(AdminOp::NodeVersion(_) | AdminOp::ProbeEdit(..) | AdminOp::SetReplicasIf(..)) => true,
             _ => op.key().is_none(),
         }
     }

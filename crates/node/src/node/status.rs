@@ -41,7 +41,7 @@ impl Node {
             addr: cx.env.config.addr.clone(),
             domain: cx.env.config.domain.clone(),
             disk: cx.env.identity.disk,
-            cluster_config: cx.env.cluster_config,
+            cluster_config: self.cluster().map(|_| cx.env.present_config()),
             format: cx.env.format,
             formats: cx.env.config.formats,
             policy: cx.hints.policy(),
@@ -65,6 +65,7 @@ impl Node {
                 lease: self.cluster().map(|_| self.cx.lease.status()),
                 unreached: self.unreached.shards(cx.env.now),
                 are_clocks_tied: cx.clock.is_tied(),
+                min_voters: self.cluster().map(|_| cx.env.min_voters()),
             },
         }
     }

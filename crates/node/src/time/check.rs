@@ -201,12 +201,12 @@ impl Answer {
 
 /// As many nodes as a shard needs for a commit. A node never waits for more clocks than that to date an entry.
 pub(super) fn quorum(env: &Env) -> usize {
-    usize::from(env.cluster_config().replicas) / 2 + 1
+    usize::from(env.min_voters()) / 2 + 1
 }
 
 /// The nodes of one shard are no majority of so many.
 pub(super) fn narrow_size(env: &Env) -> usize {
-    2 * usize::from(env.cluster_config().replicas) + 1
+    2 * usize::from(env.replicas()) + 1
 }
 
 /// A question is this number plus the microsecond at which it was asked. The number differs from run to run.

@@ -28,6 +28,9 @@ pub struct Change {
     /// Take a backup this often, such as 1h, or `never`
     #[arg(long, value_name = "TIME", value_parser = interval)]
     backup_every: Option<Interval>,
+    /// Copies of each shard. Shards gain or lose theirs while they serve
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(1..=9))]
+    replicas: Option<u8>,
 }
 
 /// None is `auto`.
@@ -46,23 +49,25 @@ fn interval(text: &str) -> anyhow::Result<Interval> {
 
 impl Action for Change {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
-        let Change { autoscale, split_above, merge_below, merge_after, min_nodes, backup_every } = self;
+        let Change { autoscale, split_above, merge_below, merge_after, min_nodes, backup_every, replicas } = self;
         let backup_every_s = backup_every.map(|every| every.map(|span| span.as_secs_f64()));
         let merge_after_s = merge_after.map(|span| span.as_secs_f64());
-        let policy = PolicyChange { autoscale, split_above, merge_below, merge_after_s, min_nodes, backup_every_s }
-            .apply(client)
-            .await?;
+        let policy =
+            PolicyChange { autoscale, split_above, merge_below, merge_after_s, min_nodes, backup_every_s, replicas }
+                .apply(client)
+                .await?;
 
         let show = |rate: Rate| rate.map_or("auto".into(), |rate| format!("{rate} a second"));
         let span = |seconds| humantime::format_duration(Duration::from_secs_f64(seconds)).to_string();
         let text = format!(
-            "autoscale    {}\nsplit above  {}\nmerge below  {}\nmerge after  {}\nmin nodes    {}\nbackup every {}",
+            "autoscale    {}\nsplit above  {}\nmerge below  {}\nmerge after  {}\nmin nodes    {}\nbackup every {}\nreplicas     {}",
             if policy.autoscale { "on" } else { "off" },
             show(policy.split_above),
             show(policy.merge_below),
             span(policy.merge_after_s),
             policy.min_nodes,
             policy.backup_every_s.map_or("never".into(), span),
+            policy.replicas,
         );
         Ok(Report::new(text, policy))
     }

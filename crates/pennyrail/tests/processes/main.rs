@@ -28,6 +28,7 @@ mod nodes;
 mod overload;
 mod policy;
 mod releases;
+mod replica_counts;
 mod revocation;
 mod rollback;
 mod samples;

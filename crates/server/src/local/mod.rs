@@ -263,7 +263,8 @@ impl Cluster {
         if joined < running {
             return Err(NotReady(format!("{joined} of {running} nodes have joined and met the others")));
         }
-        survey::shards_at_rest(&statuses, self.layout.replicas).map_err(NotReady)
+        let replicas = statuses.iter().find_map(|it| it.cluster_config).map_or(self.layout.replicas, |it| it.replicas);
+        survey::shards_at_rest(&statuses, replicas).map_err(NotReady)
     }
 
     fn wait<T>(&mut self, timeout: Duration, mut check: impl FnMut(&Cluster) -> Result<T, NotReady>) -> Result<T> {

@@ -29,9 +29,8 @@ impl Cloud {
     }
 
     /// The machines that still have a notice are not taken after all.
-    pub fn end(self, world: &mut World) -> Result<(), Failure> {
+    pub fn end(self, world: &mut World) {
         self.notices.iter().for_each(|&(node, _)| world.set_notice(node, false));
-        Ok(())
     }
 
     /// Gives notice to some or all of one group's nodes. A group that is in a handoff comes first.

@@ -16,6 +16,7 @@ mod notices;
 mod overhearing;
 mod party;
 mod process;
+mod resizing;
 mod restore;
 mod sockets;
 mod traffic;
@@ -141,6 +142,8 @@ pub struct World {
     wrong_clocks: BTreeSet<usize>,
     /// Whether a zone may hold too many voters, until the world next settles.
     excuses_zones: bool,
+    /// While an operator changes the number of replicas: the least that is asked for. The shape has the most.
+    fewest_replicas: Option<u8>,
     harm: Harm,
     invariants: Invariants,
     calls: Vec<Call>,
@@ -203,6 +206,7 @@ impl World {
             faults_injected: 0,
             wrong_clocks: BTreeSet::new(),
             excuses_zones: false,
+            fewest_replicas: None,
             harm: Harm::default(),
             invariants: Invariants::default(),
             calls: Vec::new(),

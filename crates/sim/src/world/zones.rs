@@ -43,18 +43,22 @@ impl World {
         )
     }
 
-    /// The simulator's groups have an odd number of voters.
-    fn max_per_zone(&self) -> usize {
-        let replicas = usize::from(self.shape.replicas);
+    /// The simulator's groups have an even number of voters only on their way to an odd one.
+    fn max_per_zone(&self, replicas: usize) -> usize {
         [replicas, replicas, replicas - 1].get(self.shape.zones).copied().unwrap_or(replicas / 2).max(1)
     }
 
     /// Whether a whole group could be placed on these nodes.
     pub(crate) fn has_places(&self, nodes: impl IntoIterator<Item = usize>) -> bool {
+        self.has_places_for(self.shape.replicas.into(), nodes)
+    }
+
+    pub(crate) fn has_places_for(&self, replicas: usize, nodes: impl IntoIterator<Item = usize>) -> bool {
         let machines =
             Vec::from_iter(BTreeSet::from_iter(nodes.into_iter().map(|it| (self.zone(it), self.machine(it)))));
-        let places = machines.chunk_by(|one, other| one.0 == other.0).map(|zone| zone.len().min(self.max_per_zone()));
-        places.sum::<usize>() >= self.shape.replicas.into()
+        let places =
+            machines.chunk_by(|one, other| one.0 == other.0).map(|zone| zone.len().min(self.max_per_zone(replicas)));
+        places.sum::<usize>() >= replicas
     }
 
     pub(super) fn is_placeholder(&self, node: usize, group: GroupId, replica: ReplicaId) -> bool {
@@ -80,8 +84,8 @@ impl World {
             [roster.leaving, joining].into_iter().flat_map(|it| (0..self.shape.zones).map(move |zone| (it, zone)))
         {
             let voters = roster.voters.iter().filter(|voter| Some(voter.replica) != absent);
-            if voters.filter(|voter| self.zone(Party::node_at(&voter.addr)) == Some(zone)).count() > self.max_per_zone()
-            {
+            let most = self.max_per_zone(voters.clone().count().clamp(self.min_voters(), self.shape.replicas.into()));
+            if voters.filter(|voter| self.zone(Party::node_at(&voter.addr)) == Some(zone)).count() > most {
                 return Err(Failure::CrowdedZone { zone, group, roster: roster.clone() });
             }
         }

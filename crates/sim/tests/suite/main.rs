@@ -31,6 +31,7 @@ mod readers;
 mod reboot;
 mod rehearsal;
 mod release;
+mod replica_counts;
 mod reservations;
 mod restores;
 mod rollback;

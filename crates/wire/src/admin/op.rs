@@ -44,6 +44,9 @@ pub enum AdminOp {
     /// `Conflict` if the policy is none of these; with none, it may be any. `OtherVersion` if the policy does not have
     /// this version, and `Invalid` if it names none.
     EditPolicyIf(Box<PolicyEdit>, Vec<PolicyDigest>, Option<u64>),
+    /// `EditPolicyIf` of any policy with this version, which also sets the number of replicas. `Conflict` if the cluster cannot have
+    /// so many. Since [`Format::V4`].
+    SetReplicasIf(Box<PolicyEdit>, u8, u64),
     /// `OtherVersion`, with the policy's version at that leader, or `Invalid` if an `EditPolicyIf` with these fields would be.
     ProbeEdit(Box<PolicyEdit>, Vec<PolicyDigest>),
     /// `Done` like `EditPolicyIf`: the cluster writes this format or a later one. `Conflict` if a node does not support it.
@@ -92,9 +95,8 @@ impl AdminOp {
             Split(prefix) => Some(prefix.first()),
             // The 1-sibling gives, so it decides.
             Merge(prefix) => Some(prefix.parent().unwrap_or(*prefix).last()),
-            AssignIf(..) | NodeVersion(_) | EditPolicyIf(..) | ProbeEdit(..) | EditPolicy(_) | Upgrade(_) => {
-                Some(Key(0))
-            }
+            AssignIf(..) | NodeVersion(_) | EditPolicyIf(..) | SetReplicasIf(..) | ProbeEdit(..) | EditPolicy(_)
+            | Upgrade(_) => Some(Key(0)),
             Status | StatusAndFacts | StatusOf(_) | NodeRecords | ReceiverRoster(_) | Reach(_) | Census => None,
             Audit | Backup(_) | ProbeAssign(..) => None,
             TokensAfter(_) | TokenAt(..) | PutTokenAt(..) => None,

@@ -47,6 +47,18 @@ pub struct NodeStatus {
     pub facts: Facts,
 }
 
+impl NodeStatus {
+    /// The fewest voters with which a shard serves. None until the node has joined.
+    pub fn min_voters(&self) -> Option<usize> {
+        Some(self.facts.min_voters.unwrap_or(self.cluster_config?.replicas).into())
+    }
+
+    /// Whether a shard with this roster has grown far enough from its founder to serve.
+    pub fn is_formed(&self, roster: &Roster) -> bool {
+        self.min_voters().is_some_and(|least| roster.voters.len() >= least)
+    }
+}
+
 /// What [`Format::V4`] adds to a node's status. A node that does not support that format is taken to have said the default,
 /// so no field's default may cause a finding.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -57,6 +69,8 @@ pub struct Facts {
     pub unreached: Vec<Prefix>,
     /// Whether the clocks in its reach differ and nothing decides between them, so that its leaders date no entry.
     pub are_clocks_tied: bool,
+    /// The fewest voters with which a shard serves. See [`NodeStatus::min_voters`].
+    pub min_voters: Option<u8>,
 }
 
 impl Facts {

@@ -10,7 +10,7 @@ use crate::{BackupName, ClusterId};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterConfig {
     pub cluster: ClusterId,
-    /// Voters in each group.
+    /// Voters in each group, until an operator [chooses](PolicyVersion::replicas) another number. A status and a backup have that one.
     pub replicas: u8,
     /// Records are kept in buckets by this many bits of their key, so no prefix can be longer.
     pub max_depth: u8,
@@ -18,9 +18,17 @@ pub struct ClusterConfig {
 }
 
 impl ClusterConfig {
+    pub const MAX_REPLICAS: u8 = 9;
+
     /// Of a cluster that is founded empty.
     pub const fn new(cluster: ClusterId, replicas: u8, max_depth: u8) -> ClusterConfig {
         ClusterConfig { cluster, replicas, max_depth, origin: Origin::Empty }
+    }
+
+    /// The fewest replicas that an operator may choose later. A roster of that size counts as full from then on. So any that the first
+    /// group had as it grew must be too large for a minority of its disks to hold old copies of it all.
+    pub fn min_replicas(self) -> u8 {
+        self.replicas.min((self.replicas / 2 + 1).max(3))
     }
 }
 
@@ -56,6 +64,31 @@ pub struct Policy {
     pub basis: Basis,
 }
 
+/// Rises with each change of the policy. Its upper half is the term of the leader that made the change.
+///
+/// It also holds the number of replicas, once an operator has chosen one. So that number goes wherever the policy does, in one
+/// order with it, and a [`Policy`] keeps the shape that callers of every version read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PolicyVersion(pub u64);
+
+impl PolicyVersion {
+    /// No term has so many changes that their count reaches this bit.
+    const HAS_REPLICAS: u64 = 1 << 31;
+    const REPLICAS: u64 = 0xf;
+
+    pub fn replicas(self) -> Option<u8> {
+        Some((self.0 & Self::REPLICAS) as u8).filter(|&count| self.0 & Self::HAS_REPLICAS != 0 && count > 0)
+    }
+
+    /// The next version, which is `least` at least. With no `replicas`, their number stays as it is.
+    pub fn next(self, least: u64, replicas: Option<u8>) -> PolicyVersion {
+        PolicyVersion(match replicas.or(self.replicas()) {
+            Some(count) => ((self.0 | Self::REPLICAS) + 1).max(least) | Self::HAS_REPLICAS | u64::from(count),
+            None => (self.0 + 1).max(least),
+        })
+    }
+}
+
 /// Stands for the values of a [`Policy`]. Only an admin can write one, so it need only detect accidents.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PolicyDigest(NonZeroU64);
@@ -87,6 +120,7 @@ impl Ord for Basis {
 impl Policy {
     /// Why a write is refused if the policy [is other](Policy::is_other_than) than its caller knows.
     pub const HAS_CHANGED: &str = "the policy has changed since it was read; read it again, and repeat the change";
+    pub const REPLICAS_NEED_UPGRADE: &str = "the number of replicas can change only after `pennyrail upgrade`";
     /// Each leader keeps its measurements for this long.
     pub const LONGEST_MERGE_AFTER: Duration = Duration::from_secs(3600);
     pub const BACKUP_INTERVALS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(365 * 86_400);

@@ -38,7 +38,7 @@ impl Leader {
     /// Why it can take no request just now.
     pub fn reason_to_refuse(&self, group: &Group, env: &Env) -> Option<Unavailable> {
         // Only a founder's groups are ever short of voters: a replacement is promoted before any leaves.
-        let is_short = group.consensus.roster().voters.len() < env.cluster_config().replicas.into();
+        let is_short = group.consensus.roster().voters.len() < env.min_voters().into();
         self.objection(group).or(is_short.then_some(Unavailable::TooFewNodes))
     }
 

@@ -139,7 +139,7 @@ impl Round {
 
     fn advance(mut self, net: &mut Network) -> Option<Round> {
         if let Step::FirstShard { evidence, calls } = &mut self.step {
-            match evidence.judge(self.prefix, net.hints.routes(), net.env.cluster_config().replicas.into()) {
+            match evidence.judge(self.prefix, net.hints.routes(), net.env.replicas().into()) {
                 Verdict::Short => return self.fall_short(net),
                 Verdict::Open { nodes, giver } => {
                     *calls += nodes.len() + usize::from(giver.is_some());

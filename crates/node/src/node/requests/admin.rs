@@ -158,9 +158,15 @@ impl Node {
                 _ => return self.orders.assign(caller, &node, intent, &self.replicas, network!(mut self.cx)),
             },
             AdminOp::EditPolicyIf(edit, known, Some(named)) if named == policy_version => {
-                return self.orders.edit_policy(caller, *edit, known, &self.replicas, network!(mut self.cx));
+                return self.orders.edit_policy(caller, (*edit, None), known, &self.replicas, network!(mut self.cx));
             }
-            AdminOp::EditPolicyIf(..) | AdminOp::ProbeEdit(..) => Answer::OtherVersion(policy_version),
+            AdminOp::SetReplicasIf(edit, count, named) if named == policy_version => {
+                let edit = (*edit, Some(count));
+                return self.orders.edit_policy(caller, edit, Vec::new(), &self.replicas, network!(mut self.cx));
+            }
+            AdminOp::EditPolicyIf(..) | AdminOp::ProbeEdit(..) | AdminOp::SetReplicasIf(..) => {
+                Answer::OtherVersion(policy_version)
+            }
             _ => unreachable!("a request that admission should have answered was dispatched"),
         };
         self.cx.env.output.answer(caller, answer);
@@ -173,7 +179,12 @@ fn problem(op: &AdminOp) -> Option<&'static str> {
         AdminOp::Assign(..) | AdminOp::AssignIf(.., None) => Some(NEEDS_VERSION),
         AdminOp::SetPolicy(_) | AdminOp::EditPolicy(_) | AdminOp::EditPolicyIf(.., None) => Some(NEEDS_VERSION),
         AdminOp::Tokens | AdminOp::PutToken(..) => Some("this program is too old to manage tokens; upgrade it"),
-        AdminOp::EditPolicyIf(edit, ..) | AdminOp::ProbeEdit(edit, _) => edit.applied_to(Policy::default()).problem(),
+        AdminOp::SetReplicasIf(_, count, _) if !(1..=wire::ClusterConfig::MAX_REPLICAS).contains(count) => {
+            Some("a shard can have from 1 to 9 replicas")
+        }
+        AdminOp::EditPolicyIf(edit, ..) | AdminOp::SetReplicasIf(edit, ..) | AdminOp::ProbeEdit(edit, _) => {
+            edit.applied_to(Policy::default()).problem()
+        }
         _ => None,
     }
 }
