@@ -45,6 +45,16 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot renew its lease on the fence, and serves nothing once that ends."
 
+      - alert: DiskFilling
+        # It is short of room, or will be within four hours at the last hour's pace.
+        expr: >
+          pennyrail_disk_free_bytes < pennyrail_disk_wanted_bytes
+          or predict_linear(pennyrail_disk_free_bytes[1h], 4 * 3600) < pennyrail_disk_wanted_bytes and pennyrail_disk_free_bytes offset 1h
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is filling, and the node stops when it is full."
+
       - alert: NodeDead
         # A node that held nothing when it was last seen may have been switched off on purpose.
         expr: up{job="pennyrail"} == 0 and on (instance) last_over_time(pennyrail_replicas[1h]) > 0

@@ -88,6 +88,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         clocks(status),
         slow(status),
         out_of_memory(status),
+        disks_filling(survey),
         http_saturated(status),
         untried(survey),
         zones::too_few(status),
@@ -480,6 +481,14 @@ fn receipts(status: &Status) -> Option<Finding> {
     let summary = format!("Receipts are piling up on {piled}: {} credits are in flight.", status.receipts);
     let advice = "No money is lost. The payees' shards are slow or do not serve, and are credited once they do.";
     finding(Severity::Warning, "receipts_piling_up", summary, advice)
+}
+
+fn disks_filling(survey: &Survey) -> Option<Finding> {
+    let low = survey.up().filter(|node| node.facts.disk_space.free_bytes < node.facts.disk_space.wanted_bytes);
+    let low = low.map(|node| format!("{} ({} MiB free)", node.name, node.facts.disk_space.free_bytes >> 20));
+    let summary = format!("The disk is nearly full on {}.", list(low.collect())?);
+    let advice = "Free some space there, or enlarge the disk, or drain the node. A node stops when a write fails.";
+    finding(Severity::Warning, "disk_nearly_full", summary, advice)
 }
 
 fn tied_clocks(survey: &Survey) -> Option<Finding> {

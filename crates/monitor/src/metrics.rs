@@ -62,7 +62,7 @@ impl Metrics {
 
     fn node(&self, page: &mut Page) -> fmt::Result {
         let node = &self.0;
-        let lease = node.facts.lease.clone().unwrap_or_default();
+        let (lease, space) = (node.facts.lease.clone().unwrap_or_default(), node.facts.disk_space);
         let count = |is_such: fn(&&ReplicaStatus) -> bool| node.replicas.iter().filter(is_such).count() as f64;
         let served = self.led().filter(|leader| self.serves(leader)).filter_map(|leader| leader.marker);
         let served = served.fold(0.0, |share, marker| share + 0.5f64.powi(marker.prefix.depth().into()));
@@ -81,6 +81,8 @@ impl Metrics {
             ("archive_up", "1 unless it fails to use the archive.", u8::from(node.archive_trouble.is_none()).into()),
             ("lease_left_seconds", "Until it stops serving, unless it renews its lease.", lease.left.as_secs_f64()),
             ("lease_seconds", "The whole length of that lease on the fence.", lease.length.as_secs_f64()),
+            ("disk_free_bytes", "The room on the disk of its data folder.", space.free_bytes as f64),
+            ("disk_wanted_bytes", "The room that its own work could soon take.", space.wanted_bytes as f64),
             ("archive_lost_files", "Files that it has found missing or damaged.", node.lost_files.len() as f64),
             ("archive_budget_records", "The unarchived records at which a shard stops.", node.archive_budget as f64),
         ]

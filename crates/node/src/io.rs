@@ -72,6 +72,8 @@ pub enum Event {
     Busy(f32),
     /// Whether the machine is about to be taken away with its disk. A node that starts on such a disk is told before its first turn.
     Notice(bool),
+    /// It is only shown in the status.
+    DiskSpace(wire::DiskSpace),
     /// The load on the HTTP server. It is only shown in the status. Moving shards would not relieve it.
     HttpStatus(Box<wire::HttpStatus>),
     /// How long the oldest input of this turn has waited, in sockets and between threads. It is sent before every turn.

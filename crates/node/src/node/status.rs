@@ -65,6 +65,7 @@ impl Node {
                 lease: self.cluster().map(|_| self.cx.lease.status()),
                 unreached: self.unreached.shards(cx.env.now),
                 are_clocks_tied: cx.clock.is_tied(),
+                disk_space: self.disk_space,
                 min_voters: self.cluster().map(|_| cx.env.min_voters()),
             },
         }

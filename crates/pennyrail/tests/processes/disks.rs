@@ -250,3 +250,15 @@ fn nodes_with_the_same_path_and_witness_folder_are_each_vouched_for_after_a_rest
     assert_none_set_aside(&bench);
     assert_eq!(bench.balance(), 7);
 }
+
+#[test]
+fn status_warns_while_the_disk_has_no_room_for_a_second_copy_of_the_folder() {
+    let bench = Bench::start(1);
+    let folder = &bench.cluster.nodes[0].data;
+    let disk = rustix::fs::statvfs(folder).unwrap();
+    // The file is sparse, so no other test runs out of room.
+    fs::File::create(folder.join("large")).unwrap().set_len(disk.f_blocks * disk.f_frsize).unwrap();
+    crate::status::expect(&bench, &["disk_nearly_full"]);
+    fs::remove_file(folder.join("large")).unwrap();
+    crate::status::expect(&bench, &[]);
+}

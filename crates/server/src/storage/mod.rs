@@ -4,4 +4,5 @@ pub mod archive;
 pub mod data_folder;
 pub mod fence;
 pub mod notice;
+pub mod space;
 pub mod writers;

@@ -71,6 +71,7 @@ pub struct Facts {
     pub are_clocks_tied: bool,
     /// The fewest voters with which a shard serves. See [`NodeStatus::min_voters`].
     pub min_voters: Option<u8>,
+    pub disk_space: DiskSpace,
 }
 
 impl Facts {
@@ -78,6 +79,14 @@ impl Facts {
     pub fn lacks_lease(&self) -> bool {
         self.lease.as_ref().is_some_and(|lease| lease.left.is_zero())
     }
+}
+
+/// The room on the disk of a node's data folder, as it was a few seconds ago.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DiskSpace {
+    pub free_bytes: u64,
+    /// With less free than this, the node's own work could soon fill the disk.
+    pub wanted_bytes: u64,
 }
 
 /// A node's HTTP server, as it was up to a second ago.

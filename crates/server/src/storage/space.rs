@@ -1,0 +1,37 @@
+//! Measures the room on the data folder's disk, so that status can warn before a write fails and the node stops.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    thread,
+    time::Duration,
+};
+
+use node::Event;
+use wire::DiskSpace;
+
+use crate::inbox::{InboxSender, Message};
+
+const MEASURE_INTERVAL: Duration = Duration::from_secs(2);
+/// Room for the log to grow between checkpoints, and for a few new replicas.
+const MAX_MARGIN_BYTES: u64 = 1 << 30;
+
+/// Posts an [`Event::DiskSpace`] every few seconds, for as long as the process lives.
+pub(crate) fn watch(folder: PathBuf, to_loop: InboxSender) -> io::Result<()> {
+    let watch = move || {
+        loop {
+            // A disk that cannot be measured fails the node's next write, which says more.
+            to_loop.post(Message::Event(Event::DiskSpace(measure(&folder).unwrap_or_default())));
+            thread::sleep(MEASURE_INTERVAL);
+        }
+    };
+    thread::Builder::new().name("space".into()).spawn(watch).map(drop)
+}
+
+/// A checkpoint writes new files before it deletes the old, so the folder may double.
+fn measure(folder: &Path) -> io::Result<DiskSpace> {
+    let disk = rustix::fs::statvfs(folder)?;
+    let used: u64 = fs::read_dir(folder)?.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum();
+    let margin = (disk.f_blocks.saturating_mul(disk.f_frsize) / 5).min(MAX_MARGIN_BYTES);
+    Ok(DiskSpace { free_bytes: disk.f_bavail.saturating_mul(disk.f_frsize), wanted_bytes: used + margin })
+}
