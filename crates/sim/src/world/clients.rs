@@ -236,6 +236,11 @@ impl World {
                 return Ok(());
             }
             Reply::Done(Err(Error::Unknown(_))) if matches!(self.calls[call].ask, Ask::EditPolicy(_)) => return Ok(()),
+            Reply::Done(Err(Error::OtherVersion(_) | Error::Conflict(_) | Error::Unknown(_)))
+                if matches!(self.calls[call].ask, Ask::PolicyVersion | Ask::SetReplicasIf(..)) =>
+            {
+                return Ok(());
+            }
             // Only a client that has read the policy can be told that it has changed since.
             Reply::Done(Err(Error::Conflict(_)))
                 if let Call { ask: Ask::ReplacePolicy(_), client, .. } = self.calls[call]
