@@ -34,7 +34,8 @@ pub(crate) enum Priority {
     Low,
     /// A split, or a snapshot for a group that is short of a voter.
     High,
-    /// A split that races the load. It waits for no other job and yields to no congestion, since payments would wait far
+    /// A split that races the load, or a copy that races a termination notice.
+    /// It waits for no other job and yields to no congestion, since payments would wait far
     /// longer if it lost.
     Urgent,
 }

@@ -37,7 +37,7 @@ use super::{
     survey::Survey,
     timeouts::{MAX_LEARNER_LAG, REPAIR_RETRY_INTERVAL, ZONE_RETRY_INTERVAL, ZONES_JOIN_TIMEOUT},
 };
-use crate::{cluster::gossip::Hints, context::Placing, env::Env, group::Group};
+use crate::{cluster::gossip::Hints, context::Placing, env::Env, flow::budget::Priority, group::Group};
 
 /// A learner will never get closer once so many of its rounds have taken as long as the one before.
 const MAX_SETBACKS: u32 = 5;
@@ -106,6 +106,8 @@ pub(crate) struct Repair {
     next_survey: Duration,
     /// The surveys that have found no place since the last promotion. Each is for the next of the voters that need one.
     failed_surveys: usize,
+    /// Whether some voter's node has had a termination notice.
+    has_deadline: bool,
     /// While the group grows from its founder: how many nodes there are, and when the last of them joined.
     joined: (usize, Duration),
 }
@@ -122,6 +124,15 @@ impl Repair {
 
     pub fn is_moving(&self) -> bool {
         self.moving.is_some()
+    }
+
+    /// During a move the group still has all its voters.
+    pub fn copy_priority(&self) -> Priority {
+        match self.moving {
+            _ if self.has_deadline => Priority::Urgent,
+            Some(_) => Priority::Low,
+            None => Priority::High,
+        }
     }
 
     /// Whether the group has just the voters that it should, and all of them answer and can stay.
@@ -340,7 +351,8 @@ impl Repair {
         }
         let hints = cx.net.hints;
         let departing = departing(group, hints, cx.net.env);
-        self.moving.take_if(|_| !departing.is_empty());
+        self.has_deadline = !departing.is_empty();
+        self.moving.take_if(|_| self.has_deadline);
         let beside = |moved: ReplicaId| Vec::from_iter(roster.voters.iter().filter(|voter| voter.replica != moved));
         if let Some(learner) = roster.learners.first() {
             let domain = hints.domain_of(learner);

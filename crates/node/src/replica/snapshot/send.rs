@@ -156,7 +156,7 @@ impl Sending {
 
     pub fn advance(
         &mut self,
-        is_move: bool,
+        priority: Priority,
         group: &mut Group,
         links: &mut CopyLinks,
         slots: &mut Slots,
@@ -185,8 +185,6 @@ impl Sending {
         if self.unacknowledged.len() as u64 >= if has_begun { WINDOW } else { 1 } {
             return;
         }
-        // During a move the group still has all its voters.
-        let priority = if is_move { Priority::Low } else { Priority::High };
         if self.unsent.is_empty() {
             self.take_slice(priority, group, links, slots, env);
         } else if !slots.take(&mut self.job.job, priority, env) {
