@@ -22,13 +22,15 @@ A group has one learner at a time. So when all its nodes leave it makes three co
 
 ## Figures
 
-A copy at high priority takes 5,120 records in each slot of 2 ms, so one sending node has a ceiling of 2.5 million records a second. Four shards of 2.5 million accounts
-from two leaders therefore need 2 s, and more for their recent history.
+The drill had 6 nodes on 6 cores of a crowded host, three zones 2 ms apart, TLS, folders in memory, 4 shards of 2.5 million accounts, and 40,000 transfers and 16,000 reads a second.
 
-FIGURES
+| a copy's priority | one node, of 2 replicas | all three nodes of a shard, of 4, 2 and 2 replicas |
+| --- | --- | --- |
+| high, as in a repair | 8.7 s | not done in 18 s, so that two shards were lost. An earlier run passed with a notice of 25 s |
 
 ## Wrong guesses
 
+- A repair's priority seemed enough: 5,120 records in each slot of 2 ms copy a shard in under 2 s. But all of a node's jobs share the slots, which are 8 ms long while it is congested.
 - The node first waited until no route named it. But a sealed half keeps the route from before the seal, so one stalled split anywhere kept every node from leaving. A roster is read at its group's lowest key.
 - The members of a sealed split's new group are replaced in time, but learn so only from a route, which comes with the activation. `leave` waits for that, on the safe side.
 
