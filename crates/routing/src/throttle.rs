@@ -15,6 +15,9 @@ const TRIAL: usize = 4;
 const MAX_GROWTH: usize = 64;
 const GROWTH_INTERVAL: Duration = Duration::from_millis(10);
 
+/// During a backoff, one answer in so many lets no call through. That leaves room in the node's queue for other callers' trials.
+const SHRINK_DIVISOR: usize = 4;
+
 /// A pace is forgotten this long after its next frame could have left.
 const PACE_LASTS: Duration = Duration::from_secs(5);
 
@@ -48,7 +51,7 @@ struct Pace {
 /// If each refused call backed off by itself, a caller with a million open calls would still send a million retries a
 /// second. So only a few go as a trial, and each answer lets two more through, as in TCP's slow start.
 ///
-/// Beyond a small size every window grows by the same number of calls, and a full node refuses the same share of each. So busy
+/// Beyond a small size every window grows by the same number of calls, and after a refusal it shrinks by a share of its size. So busy
 /// callers get equal parts of it. One that fell far behind the others would need the archive for each of its keys.
 #[derive(Default)]
 struct Window {
@@ -150,12 +153,12 @@ impl Throttle {
         }
     }
 
-    /// Only the first refusal since the last trial starts a backoff. That is longer than the last, unless many calls got through.
+    /// Only the first refusal since the last trial starts a backoff. That is longer than the last, unless a whole trial got through.
     pub fn refused(&mut self, now: Duration, backoff: impl FnOnce(u8) -> Duration) {
         let window = self.window.get_or_insert_default();
         window.allowed = 0;
         if !std::mem::replace(&mut window.has_refused, true) {
-            if std::mem::take(&mut window.taken) >= MAX_GROWTH {
+            if std::mem::take(&mut window.taken) >= TRIAL {
                 window.backoffs = 0;
             }
             window.next_trial = now + backoff(window.backoffs);
@@ -172,8 +175,9 @@ impl Throttle {
             if grows {
                 window.grown_until += GROWTH_INTERVAL / MAX_GROWTH as u32;
             }
-            window.allowed += 1 + usize::from(grows);
             window.taken += 1;
+            let shrinks = window.has_refused && window.taken.is_multiple_of(SHRINK_DIVISOR);
+            window.allowed += usize::from(!shrinks) + usize::from(grows);
         }
     }
 }

@@ -1,6 +1,9 @@
 //! Which refusals hold up a caller's other calls to the same node.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 use routing::{Calls, Routes, Target};
 use wire::{Addr, AdminOp, Answer, DataOp, Op, Response, Unavailable};
@@ -91,4 +94,51 @@ fn a_failed_dial_does_not_look_through_the_calls_that_are_held() {
     };
     let quickest = (0..100).map(dial).min().unwrap();
     assert!(quickest < 100 * one_start, "a failed dial took {quickest:?}, and a call's start {one_start:?}");
+}
+
+#[test]
+fn busy_callers_get_about_equal_parts_of_a_full_node() {
+    const QUEUE_LENGTH: usize = 4_000;
+    const CALLS_PER_STEP: usize = 1_000;
+    let (node, mut routes) = (Addr::from("node:1"), Routes::default());
+    let (mut callers, mut served) = (Vec::from_iter((0..12).map(Calls::new)), [0; 12]);
+    let mut queue = VecDeque::new();
+    for step in 0..600 {
+        let now = Duration::from_millis(10 * step as u64);
+        for caller in (0..12).map(|turn| (5 * step + turn) % 12) {
+            let calls = &mut callers[caller];
+            while calls.len() < QUEUE_LENGTH {
+                calls.start(
+                    now,
+                    &routes,
+                    Op::Data(DataOp::Read(1.into())),
+                    Target::Node(node.clone()),
+                    Duration::MAX,
+                    (),
+                );
+            }
+            calls.tick(now, &routes);
+            for (_, request) in Vec::from_iter(calls.drain()) {
+                if queue.len() < QUEUE_LENGTH {
+                    queue.push_back((caller, request.id));
+                } else {
+                    calls.handle(
+                        now,
+                        &mut routes,
+                        &node,
+                        Response::new(request.id, Answer::Retry(Unavailable::Overloaded)),
+                    );
+                }
+            }
+        }
+        for (caller, id) in queue.drain(..CALLS_PER_STEP.min(queue.len())) {
+            callers[caller].handle(now, &mut routes, &node, Response::new(id, Answer::Done));
+            served[caller] += usize::from(step >= 100);
+        }
+    }
+    let even_part = 500 * CALLS_PER_STEP / 12;
+    assert!(
+        served.iter().all(|&part| part >= even_part / 2) && served.iter().sum::<usize>() >= 11 * even_part,
+        "{served:?}"
+    );
 }
