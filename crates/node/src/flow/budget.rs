@@ -25,6 +25,8 @@ const MAX_IMPORT_SLOTS: u32 = 8;
 /// What a copy does for each command that its shard applies, and for each record that the shard appends. A record adds
 /// three to what is left to copy, and a command one at most.
 const RECORDS_PER_INFLOW: u64 = 12;
+/// The least that is sure to gain on that.
+const FRUGAL_RECORDS_PER_INFLOW: u64 = 4;
 /// No step is larger, so that the node has time for heartbeats.
 const MAX_STEP_SLICES: u64 = 32;
 
@@ -82,10 +84,6 @@ pub(crate) struct Slots<'a> {
 }
 
 impl Slots<'_> {
-    pub fn is_congested(&self) -> bool {
-        self.delay.is_congested()
-    }
-
     /// Whether a job's next step is due. If so, the budget counts it as taken.
     pub fn take(&mut self, job: &mut Job, priority: Priority, env: &mut Env) -> bool {
         let is_due = job.is_due(env);
@@ -134,19 +132,24 @@ pub(crate) struct CopyJob {
     pub job: Job,
     /// The shard's running count of commands and records, at the last step.
     inflow: u64,
+    records_per_inflow: u64,
 }
 
 impl CopyJob {
     pub fn new(inflow: u64) -> CopyJob {
-        CopyJob { job: Job::default(), inflow }
+        CopyJob { job: Job::default(), inflow, records_per_inflow: RECORDS_PER_INFLOW }
+    }
+
+    /// For a handoff or a checkpoint. Those come when the load is highest, and may take their time.
+    pub fn frugal(inflow: u64) -> CopyJob {
+        CopyJob { records_per_inflow: FRUGAL_RECORDS_PER_INFLOW, ..CopyJob::new(inflow) }
     }
 
     /// The number of records in the step that is about to be taken.
     pub fn step_size(&mut self, priority: Priority, inflow: u64, limits: &Limits) -> u32 {
         let added = inflow.saturating_sub(std::mem::replace(&mut self.inflow, inflow));
         let slice = u64::from(limits.slice_records);
-        // A race is lost unless it gains on the inflow quickly. Other jobs only have to end.
-        let needed = added * RECORDS_PER_INFLOW * if priority == Priority::Urgent { priority.slices() } else { 1 };
+        let needed = added * self.records_per_inflow;
         (slice * priority.slices()).max(needed).min(slice * MAX_STEP_SLICES) as u32
     }
 }

@@ -22,6 +22,9 @@ use crate::env::output::ClientFrame;
 /// A frame with this many answers has nothing to gain by a pause. Admission control alone limits such callers.
 const FULL_FRAME: usize = 32;
 
+/// Pacing begins only while frames hold fewer answers than this on average. Beyond it, they are not what the node is busy with.
+const THIN_FRAME: f32 = 6.0;
+
 /// A token is among the busiest if it is sent this share of the answers that the busiest is.
 const BUSY_SHARE: f32 = 0.25;
 
@@ -85,10 +88,13 @@ impl Pacing {
     fn review(&mut self, delay: &QueueingDelay, now: Duration) {
         let elapsed = now - std::mem::replace(&mut self.reviewed, now);
         let most = self.schedules.values().map(|schedule| schedule.answers).fold(self.in_full_frames, f32::max);
+        let in_full_frames = self.in_full_frames;
         self.in_full_frames *= FADING;
         self.schedules.retain(|_, schedule| {
             schedule.span += elapsed;
-            if delay.is_congested() && schedule.answers >= BUSY_SHARE * most && schedule.frames >= 1.0 {
+            let can_help =
+                !schedule.spacing.is_zero() || schedule.answers + in_full_frames < THIN_FRAME * schedule.frames;
+            if delay.is_congested() && can_help && schedule.answers >= BUSY_SHARE * most && schedule.frames >= 1.0 {
                 schedule.widen(delay.standing() - TARGET_DELAY, now);
             } else {
                 schedule.narrow(elapsed, now);

@@ -133,7 +133,7 @@ impl Giver {
             calls: 0,
             rounds: 0,
             packed_at: None,
-            copy: CopyJob::new(group.inflow()),
+            copy: CopyJob::frugal(group.inflow()),
             priority,
             is_receiver_booked: false,
             heard_at: now,
@@ -349,8 +349,10 @@ impl Giver {
         // With one slice of changes a seal costs no more than its two commits. Under backpressure the backlog is the
         // soft limit, and what was in the log when that was reached.
         let (backlog, limits) = (giving.unpacked_changes() as u64, &net.env.config.limits);
-        let (is_small, is_bounded) =
-            (backlog <= limits.slice_records.into(), backlog <= 2 * Bounds::uncopied(limits).soft());
+        let (is_small, is_bounded) = (
+            backlog <= u64::from(limits.slice_records) * self.sealed_slices(),
+            backlog <= 2 * Bounds::uncopied(limits).soft(),
+        );
         let is_fresh = self.imported > 0 && net.env.now - self.heard_at < IDLE_INTERVAL;
         let has_waited = self.rounds >= MAX_ROUNDS || !self.is_about_to_seal(net.env);
         if !is_paused && is_fresh && (ready && is_small || has_waited && is_bounded) {
@@ -363,6 +365,11 @@ impl Giver {
             self.rounds += 1;
         }
         Some(round)
+    }
+
+    /// How many slices of changes may be left for the seal. A busy shard makes several in each round, however many rounds there are.
+    fn sealed_slices(&self) -> u64 {
+        (self.rounds / 2).clamp(1, SEALED_PARCEL_SLICES).into()
     }
 
     /// Packs the next parcel of the first pass while earlier steps are still in the log. That is safe, since one `Pack`
@@ -381,9 +388,8 @@ impl Giver {
     fn pack(&mut self, proposals: &Proposals, group: &Group, slots: &mut Slots, net: &mut Network) -> Option<Step> {
         let (giving, ReceiverState::Staging { ready }) = (group.shard.giving()?, &self.receiver) else { return None };
         let imported = self.oldest_parcel(giving);
-        // A split is what relieves a congested node, so it does not yield as other jobs do.
-        let is_relief = self.handoff.is_split() && slots.is_congested();
-        let priority = if is_relief { Priority::Urgent } else { self.priority };
+        // Congestion alone does not make a split urgent, since the copy itself may be its cause.
+        let priority = self.priority;
         // A busy receiver or a lagging voter is waited for, unless the copy is urgent: on a slow network a voter always lags.
         let is_urgent = giving.is_sealed() || priority == Priority::Urgent;
         let has_room = *ready && !self.is_receiver_booked && group.keeps_up(net.env);

@@ -25,7 +25,7 @@ enum State {
 
 impl Saving {
     pub(super) fn new(group: &mut Group, env: &mut Env) -> Saving {
-        let state = State::Copying { copy: group.shard.start_copy(), job: CopyJob::new(group.inflow()) };
+        let state = State::Copying { copy: group.shard.start_copy(), job: CopyJob::frugal(group.inflow()) };
         Saving { file: File::new(env), written: 0, state }
     }
 
