@@ -59,6 +59,7 @@ pub use node::{Node, departure::Departure};
 pub use placement::{HealthSample, MachineLoad, node_load::max_accounts, params::HEALTH_PERIOD};
 pub use replica::{
     founding::{found, found_restored},
+    loan::{Appliers, Loan},
     recovery::Recovery,
     replay::{CaughtUp, Damaged, Replay},
 };

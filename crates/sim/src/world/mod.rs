@@ -119,6 +119,7 @@ pub struct World {
     clients: Vec<Client>,
     /// Whether calls wait to share frames, as one application's do. Otherwise a client stands for many callers, who share none.
     pub clients_linger: bool,
+    nodes_lend: bool,
     /// When each client must next be ticked, by client and in order of time.
     client_ticks: (Vec<Duration>, BTreeSet<(Duration, usize)>),
     network: Network,
@@ -183,6 +184,7 @@ impl World {
             hosts: Hosts::new(shape.nodes),
             clients: (0..shape.clients).map(|_| Session::new(rng.random(), addrs.clone())).collect(),
             clients_linger: false,
+            nodes_lend: false,
             client_ticks: (
                 vec![Duration::MAX; shape.clients],
                 (0..shape.clients).map(|it| (Duration::MAX, it)).collect(),

@@ -4,7 +4,7 @@
 use std::{collections::VecDeque, io, time::Duration};
 
 use disk::{Chore, Log, Memory, Opened, Snapshots};
-use node::{Effect, Event, LogWrite, Node, SnapshotId, SnapshotWrite};
+use node::{Appliers, Effect, Event, Loan, LogWrite, Node, SnapshotId, SnapshotWrite};
 use strum::{EnumIter, IntoEnumIterator};
 use wire::ReplicaId;
 
@@ -43,6 +43,26 @@ pub struct Process {
     snapshot_queue: VecDeque<(SnapshotId, SnapshotWrite)>,
     /// By when each ends, the last first.
     archive_tasks: Vec<(Duration, ArchiveRequest)>,
+}
+
+/// Takes every loan that it can get, and applies each as late as it may.
+#[derive(Default)]
+pub struct LateAppliers(VecDeque<Box<Loan>>);
+
+impl Appliers for LateAppliers {
+    fn wants(&self, bytes: usize) -> bool {
+        bytes > 0
+    }
+
+    fn lend(&mut self, loan: Box<Loan>) {
+        self.0.push_back(loan);
+    }
+
+    fn take_back(&mut self) -> Box<Loan> {
+        let mut loan = self.0.pop_back().expect("a node took back more than it had lent");
+        loan.apply();
+        loan
+    }
 }
 
 enum LogJob {

@@ -13,9 +13,10 @@ use std::{
 use ledger::GroupId;
 use wire::ReplicaId;
 
-use super::Replica;
+use super::{Replica, loan::Appliers};
 use crate::{
     consensus::Consensus,
+    context::Context,
     flow::budget::Job,
     group::{Group, Groups},
     leader::Leader,
@@ -25,6 +26,7 @@ use crate::{
 pub(crate) struct Replicas {
     by_id: BTreeMap<ReplicaId, Replica>,
     by_group: BTreeSet<(GroupId, ReplicaId)>,
+    pub appliers: Option<Box<dyn Appliers>>,
     /// Replicas that this node has deleted. A late `Create` must not bring one back without the votes and entries that
     /// it had.
     tombstones: BTreeSet<ReplicaId>,
@@ -59,6 +61,36 @@ impl Replicas {
 
     pub fn values_mut(&mut self) -> impl ExactSizeIterator<Item = &mut Replica> {
         self.by_id.values_mut()
+    }
+
+    /// Gives each replica its turn. A follower's entries are [lent](super::loan) if this thread has others to apply meanwhile.
+    pub fn advance(&mut self, cx: &mut Context) {
+        let mut behind = self.values().filter(|it| it.group.applied.index < it.group.consensus.applicable()).count();
+        let Some(appliers) = self.appliers.as_mut().filter(|_| behind > 1) else {
+            return self.values_mut().for_each(|replica| replica.advance(cx));
+        };
+        let mut lent = 0;
+        for follower in self.by_id.values_mut().filter(|replica| replica.leader.is_none()) {
+            let committed = follower.take_committed(cx);
+            behind = behind.saturating_sub(usize::from(!committed.is_empty()));
+            if behind > 0
+                && appliers.wants(committed.iter().map(|entry| entry.data.len()).sum())
+                && !committed.iter().any(|entry| entry.changes_roster)
+            {
+                appliers.lend(follower.lend(committed, &cx.env));
+                lent += 1;
+            } else {
+                follower.apply_all(committed, cx);
+                follower.act(cx);
+            }
+        }
+        self.by_id.values_mut().filter(|replica| replica.leader.is_some()).for_each(|leader| leader.advance(cx));
+        for _ in 0..lent {
+            let loan = appliers.take_back();
+            let follower = self.by_id.get_mut(&loan.replica).expect("a replica was removed while its shard was lent");
+            follower.take_back(*loan, cx);
+            follower.act(cx);
+        }
     }
 
     /// There are two only while one replaces the other.
