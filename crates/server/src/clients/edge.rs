@@ -5,7 +5,7 @@ use std::{
     sync::{
         Arc, Mutex, MutexGuard, OnceLock,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
-        mpsc::{Sender, SyncSender},
+        mpsc::Sender,
     },
     time::{Duration, Instant},
 };
@@ -91,7 +91,9 @@ pub struct Edge {
     pub posts: Vec<Post>,
     /// How many workers serve connections, from [`FIRST`] on.
     pub serving: AtomicUsize,
-    pub requests: SyncSender<Requests>,
+    pub requests: Sender<Requests>,
+    /// How many have been sent that way, and not yet given to the node.
+    pub queued_requests: AtomicUsize,
     pub to_loop: InboxSender,
     /// Rung when a thread has queued requests.
     pub bell: Bell,

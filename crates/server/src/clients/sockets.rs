@@ -35,10 +35,8 @@ use crate::{
 };
 
 /// The event loop takes no further connection's requests in a pass once it has this many, so that heartbeats wait for few.
-const REQUESTS_PER_PASS: usize = 1024;
-
-/// The passes of each worker whose requests may wait for the event loop. Beyond this, requests wait in their sockets.
-const QUEUED_BATCHES: usize = 4;
+/// It is 40 ms of a busy node's requests, so a pass that a copy has made long still takes all that have come.
+const REQUESTS_PER_PASS: usize = 4096;
 
 /// A worker takes two file descriptors, so a process that may open few files has few workers.
 const LINKS_PER_WORKER: usize = 32;
@@ -132,13 +130,14 @@ impl ClientSockets {
             });
             ends.push((Poller::new(poll), mailbox));
         }
-        let (request_sender, requests) = mpsc::sync_channel(QUEUED_BATCHES * max_threads.max(1));
+        let (request_sender, requests) = mpsc::channel();
         let edge = Arc::new(Edge {
             auth,
             router: Router::spawn(&own, &credentials, controls)?,
             posts,
             serving: AtomicUsize::new(1),
             requests: request_sender,
+            queued_requests: 0.into(),
             to_loop: to_loop.clone(),
             bell: Bell::default(),
             is_recalled: false.into(),
@@ -235,6 +234,7 @@ impl ClientSockets {
             taken += requests.len();
             deliver(Event::Requests(client, requests));
         }
+        self.edge.queued_requests.fetch_sub(taken, Relaxed);
     }
 
     /// Holds responses until [`ClientSockets::flush`].
