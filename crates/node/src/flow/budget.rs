@@ -193,6 +193,13 @@ mod tests {
     }
 
     #[test]
+    fn a_busy_shards_split_takes_no_larger_steps_for_being_urgent() {
+        for priority in [Priority::High, Priority::Urgent] {
+            assert_eq!(CopyJob::frugal(0).step_size(priority, 3_000, &Limits::default()), 12_000);
+        }
+    }
+
+    #[test]
     fn a_step_outruns_the_inflow_since_the_last() {
         let (limits, mut copy) = (Limits::default(), CopyJob::new(100));
         let sizes = [100, 1_100, 1_101, 1_000_000].map(|inflow| copy.step_size(Priority::Low, inflow, &limits));

@@ -142,3 +142,25 @@ impl Schedule {
         self.span = self.span.mul_f32(FADING);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use wire::Answer;
+
+    use super::*;
+    use crate::ClientId;
+
+    #[test]
+    fn a_congested_node_paces_only_callers_whose_frames_are_thin() {
+        for (answers, is_paced) in [(2, true), (12, false)] {
+            let (mut pacing, mut delay, mut longest) = (Pacing::default(), QueueingDelay::default(), Duration::ZERO);
+            for now in (0..1_000).map(Duration::from_millis) {
+                delay.record(now, 4 * TARGET_DELAY);
+                let responses = vec![Response::new(1, Answer::Done); answers];
+                pacing.pace(&mut [ClientFrame { client: ClientId(1), token: TokenId(1), responses }], &delay, now);
+                longest = longest.max(pacing.longest_pause(now));
+            }
+            assert_eq!(!longest.is_zero(), is_paced);
+        }
+    }
+}
