@@ -78,7 +78,7 @@ That last order still broke the check twice at load averages of 108 to 154, with
 At a load of 55 it held, and the slowest probe took 0.88 s. At up to 107 no honest call broke a limit, and the slowest probe took 1.4 s, but 118 of the crowd's own connections ran out of their 10 s, which breaks the check too. It has not run on quiet cores.
 
 **Cost.** The first of a crowd now waits for all the rest. **Open:** nothing tells a caller from a crowd that connects from its address at the same moment, or from one with thousands of addresses. The test is `known_bug_37_a_new_connection_*`.
-The binary port still takes handshakes in order. Its callers keep their connections.
+Both ports have this order, on [a thread that serves no known caller](../decisions/handshakes.md).
 
 ## Splits ran on in an overload, and healthy nodes were called slow: fixed by `d96b85a`
 

@@ -10,3 +10,5 @@
 
 **Test.** `known_bug_47_payments_at_one_starved_node_are_answered_within_a_second`, in `crates/pennyrail/tests/processes/starved.rs`, gives one follower of a sound shard the share of time that a thread had on that host.
 Payments over HTTP there took over a second in 16 runs of 20. That shows the symptom, and does not prove the cause: the test starves the whole node, while in seed 31 the event loop was on time.
+
+With [the edge](../decisions/edge.md) those 128 callers were answered in time in 5 runs of 8, so the test has 768. The threads that serve HTTP are traced.

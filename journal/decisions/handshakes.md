@@ -54,3 +54,6 @@ Seconds until 3,000 hellos that arrive together are all answered, on eight cores
 | before the edge: four threads for HTTP, and one for frames | 0.41, 0.35 | 0.97, 1.21 |
 | the door alone | 1.18, 1.12 | 1.14, 1.12 |
 | with up to three more threads in a pass, for 16 hellos each | 0.77, 0.76 | 0.84, 0.75 |
+| **the same, for 64 each** | 0.61, 0.56 | 0.44, 0.55 |
+
+So a crowd at the HTTP port of one large node is let in more slowly than before, though known callers no longer share its threads.
