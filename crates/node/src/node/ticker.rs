@@ -37,8 +37,10 @@ impl Ticker {
     }
 
     /// Skips the next tick, if it is idle and has passed. The last that has passed is left to run, if enough have been skipped.
+    /// A node that has overslept counts none, since it was paused, and its leaders may have been paused with it.
     pub fn skip(&mut self, now: Duration, tick: Duration) -> bool {
-        let skips = self.idle > 0 && now >= self.next && (self.skipped < MAX_SKIPPED_AWAKE || now >= self.next + tick);
+        let is_idle = self.idle > 0 && (self.next..self.deadline(tick) + 2 * tick).contains(&now);
+        let skips = is_idle && (self.skipped < MAX_SKIPPED_AWAKE || now >= self.next + tick);
         if skips {
             self.next += tick;
             self.skipped += 1;
@@ -93,7 +95,7 @@ mod tests {
     }
 
     #[test]
-    fn a_pause_counts_for_no_more_ticks_than_a_sleep() {
-        assert_eq!(count([0, 500].into_iter())[..2], [MAX_SKIPPED, 2]);
+    fn a_pause_counts_as_one_tick() {
+        assert_eq!(count([0, 500].into_iter())[..2], [0, 2]);
     }
 }
