@@ -14,7 +14,7 @@ The first fix, below, took zeros for "never written". Damage can leave zeros too
 is just what it was before the payment. That held only because segments were filled with zeros.
 
 - **Segments get filler that derives from the salt and the offset**, with no zero byte. The unused rest of each sync's block gets it too, or zeros over a sync's second record would pass for padding.
-  The same bytes are written and synced as before. One word is repeated through each 512 bytes: a different word every 8 bytes was written first, and would not compress.
+  A segment that is used again has since [got only a block of it after each write](../decisions/log.md#a-used-segment-is-not-filled-again). One word is repeated through each 512 bytes: a different word every 8 bytes was written first, and would not compress.
 - **A log that an earlier release wrote last counts as broken** for every replica that is not vouched for in that boot, even if a witness agrees. That covers whatever such a release has dropped.
   It replaced the four signs, the search for dropped records and the file `broken-DISK-N`, and closed the two gaps that they left.
 - **0.1.0 still opens these logs.** The top bit of the label's count marks filler, which it reads as a file cut short. If it starts on one with no witness, its `trust` needs `--broken-logs`.

@@ -116,3 +116,26 @@ against 2,000 to 7,000 before and 3,000 to 7,000 now. We did not test that cause
 
 **The smaller reserve probably costs batches something.** With 64 MiB the rate was higher in all six pairs, by 1 to 24%, and the event loops took about a third of the page faults. The three nodes held about 90 MB more.
 We kept 32, since the day met its 13 GiB only narrowly, and these runs are too noisy to set that trade by. It should be measured again on a quiet machine.
+
+## Beats of 3 ms, and one sync for each
+
+A node with four replicas still cost about 0.4 of a core at any load. It made 4.5 passes and two syncs for each beat of 2 ms. Four passes is the floor: propose, take the others' entries, acknowledge them, and commit.
+
+`a990c99c` has five ideas behind switches, which changed every 2 s within one run. Three nodes with four shards were on the disk of a shared VM, beside compilers. Figures are ms of CPU a second for each node's serving threads,
+and the commit p50 and p99 of a median second. Like settings differed by about 3%.
+
+| | 5,300 a second | 44,000 |
+| --- | --- | --- |
+| before | 374; 3.1, 10.6 | 749; 4.1, 12.1 |
+| a cache of small blocks in front of the allocator | 363; 3.0, 10.1 | |
+| a turn passes over replicas that nothing has touched | 373; 3.2, 11.0 | |
+| **no request wakes a busy node before its beat** | 351; 3.2, 12.6 | |
+| **any write waits up to 0.4 ms while another group's entry is due** | 351; 3.2, 11.0 | |
+| those four | 346; 3.3, 11.5 | 749; 3.8, 11.7 |
+| those four, and **beats of 3 ms** | 293; 3.8, 11.3 | 718; 4.3, 10.7 |
+
+We kept the bold ones. The longer beat applies only once commits take 1.5 ms. It adds about 0.5 ms to the median, and the shared sync takes a fifth off the syncs. Waiting 0.8 ms for that sync gained nothing more.
+
+**Two wrong guesses.** The allocator was 8 to 10% of the profile, and idle replicas seemed as much. Removing either gained 3% at most.
+
+**Large entries need nothing here.** At 355,000 transfers a second on one shard, Raft, peer frames and the log were about 2% of the samples of the event loops and the log's threads, outside the kernel, and the ledger 65%. So their copies were left alone, except that a link keeps its input buffer.

@@ -144,3 +144,19 @@ The scripts for these found a third delay, in the caller. If its inquiry brought
   picked the same one by chance. They now leave it out.
 - **122362, 106931 and 101471, 0.72 to 0.95 s, were [mended later](hung-disks.md#a-disk-that-is-slow-and-has-not-hung).** Each had a leader with a slow disk. In the first, a sync that finished just inside the 300 ms after which it would hand over began the count afresh, and a payment
   waited through several. So a disk whose syncs all take nearly that long keeps its leads, and a long search may find a second's wait there. Adding the stalls up would mend it, but must not move leads when all disks are slow.
+
+## A first inquiry after 40 ms
+
+After a kill the election took 25 to 50 ms, but a caller whose socket had yet to be closed waited out its 120 ms. It now asks a follower after 40 ms, if that leader's last answer to it was quicker than that
+and no lag has been reported. So in an overload each caller asks early at most until its first slow answer.
+
+`peak-failover.toml` ran for 34 s at `--scale 0.3`, with all 10,000 clients, on 16 cores of a shared VM and with data in memory, once each. The longest wait of the failed leader's payers, in ms:
+
+| | two kills | two pauses |
+| --- | --- | --- |
+| before | BEFORE |
+| after | 66, 46 | 146, 115 |
+
+With three nodes and 10,000 clients on 8 cores that they shared with the load, a kill took about 260 ms with or without this. The generator itself then lagged by 45 ms, and the other payers waited nearly as long.
+
+**A mistake.** The first inquiry put off the next round. A caller that was cut from a sound leader then needed 167 ms to go round it, which `failover/cut-off-from-its-callers` caught.

@@ -58,3 +58,38 @@ Links give up on bytes that go unacknowledged for 2 s. With every packet dropped
 write 0.53 s and 0.23 s after the network came back.
 
 On a file system that was really full, a node stopped with status 1 and said why. With room again it came back vouched for.
+
+## A used segment is not filled again
+
+[Two of three short rushes](../verification/checks-of-format-4.md#the-short-rush) had a far longer tail once zeros had given way to filler. The guess was that a virtual disk stores zeros for nothing. **We could not reproduce the tail, and the guess is wrong on this disk.**
+Six writers synced 8 KiB about every millisecond while five others filled 16 MiB files. Their p99 in ms, in two rounds of 3 s on a shared VM:
+
+| beside | nothing | new files, zeros | new files, filler | old files, zeros | old files, filler |
+| --- | --- | --- | --- | --- | --- |
+| first round | 103 | 153 | 1.6 | 2.7 | 2.8 |
+| second | 2.4 | 1.7 | 1.4 | 1.8 | 2.7 |
+
+The stalls of over 100 ms came with no filler at all, probably from a large copy that was under way on that disk. Three nodes at 100,000 operations a second, on the disk and twice each, had a commit p99 of 19 and 18 ms on `7ef9068b`, and of 31 and 26
+with filler. But of the latter's 23 reports of slowness, 15 blamed the wait for a core and one a sync. By reading, the checks of the clocks hold proposals back only after a pause of a second or a step. We did not examine the lease or the census.
+
+Filling each segment for each use did double what a busy log writes, as zeros had in `7ef9068b`. One block of filler after the end tells a clean end from damage as well as a whole segment of it. So a used segment
+keeps its old bytes, and each write brings that block: 4 KiB for a sync, and no bursts. A table of each old block's checksum would save that block too, but needs the old segment read or remembered, and was not built.
+The price is that a power cut which keeps a record and loses its filler counts as a broken log.
+
+A quiet node's log also grew to 256 MiB, at one block for each sync. It now checkpoints at 8 MiB if its snapshots are small, and segments double only while a round between checkpoints fills four.
+
+## `io_uring`, a second time
+
+`ff687dc5` has the log on a ring, and on the event loop itself, behind switches that changed every 2 s within a run. Three nodes with four shards were on the disk. Figures are ms of CPU a second for each node's serving threads, and the commit p50 and p99 of a median second.
+
+| | the thread | the ring |
+| --- | --- | --- |
+| 5,300 a second, three runs | 355, 340, 335; 3.9 to 5.8, 13 to 15 | 291, 272, 272; 4.3 to 5.2, 14 to 23 |
+| the kernel's own threads, in the third | 15 | 30 |
+| 44,000 a second, one run | 799; 5.8, 14 | 712; 7.0, 16 |
+
+So it saves **14% at night, and about 9% at the peak** if the kernel's share is the same there. The waits are no better. This disk needs a flush after each write, which costs the thread one more wake-up than a disk with FUA would.
+On ext4 over a loop device whose flushes hung three times for 1.5 s and then failed, a node with either log answered only after each hang, and stopped at the failure. We had expected the ring's submission to block the event loop there, and it did not.
+
+**It was not kept.** Both suites of faults replace `fdatasync`, so the path that makes money durable would be untested wherever tests lack root. A dead process's last write may also land after its folder's lock has gone.
+With those two solved, the gain is worth having.
