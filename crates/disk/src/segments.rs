@@ -134,7 +134,9 @@ impl<F: Folder> Segment<F> {
     /// Whether the file's `bytes` show that nothing was written after `end`, where the last whole record ends, or else the label.
     pub fn ends_at(&self, bytes: &[u8], end: usize) -> bool {
         let clean_end = self.filled.map(|filled| filled.max(Self::min_length(end)));
-        clean_end.is_some_and(|to| bytes.get(end..to as usize) == Some(&filler::of(self.salt, end as u64..to)))
+        clean_end.is_some_and(|to| {
+            to <= bytes.len() as u64 && bytes[end..to as usize] == filler::of(self.salt, end as u64..to)
+        })
     }
 
     /// Turns the file's `bytes` into those of a segment that ends cleanly at `end`.
