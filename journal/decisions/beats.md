@@ -139,3 +139,6 @@ We kept the bold ones. The longer beat applies only once commits take 1.5 ms. It
 **Two wrong guesses.** The allocator was 8 to 10% of the profile, and idle replicas seemed as much. Removing either gained 3% at most.
 
 **Large entries need nothing here.** At 355,000 transfers a second on one shard, Raft, peer frames and the log were about 2% of the samples of the event loops and the log's threads, outside the kernel, and the ledger 65%. So their copies were left alone, except that a link keeps its input buffer.
+
+**The day.** `short-rush.toml` ran at `--scale 0.5`, with a tenth of its riders and every time multiplied by 0.4, on 16 cores and the disk, once each. The nodes took 377 s before and 335 s after, with a commit p99 of 17.6 and 16.4 ms.
+That is **0.89 times, where 0.8 was the aim**, and the later build also has the faster ledger and the edge threads. A node with under 1,100 requests a second is still not busy, so the tail of the day probably gained little.

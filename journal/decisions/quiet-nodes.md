@@ -26,6 +26,8 @@ Each is one run, and a busier host made the third row 0.058. The drill's own que
 - **A node's leaders send heartbeats in the same tick.** That gives one packet for each pair of nodes with no new message, so it works beside 0.1.0 too.
 - The sampler of stalls wakes 9 times a second, for 100, until it sees one. The flight recorder reads the kernel's counters after 4 ms of work, and not after nearly every pass. Links are swept once a second unless one is being opened.
 
+Two mistakes came out later. A paused node counted the ticks that it had meant to sleep through, which left a leader that was paused with it too little time. And a node that had just found itself slow went on skipping, and so handed over late.
+
 ## What lost
 
 - **Syncing on the event loop** (`ff687dc5`) saved 13% with data in memory. It would need a second thread to take over when a disk hangs.

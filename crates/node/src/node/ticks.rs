@@ -25,8 +25,10 @@ impl Node {
         let cx = &self.cx;
         let is_serving =
             self.cluster().is_some() && self.is_enrolled() && cx.lease.is_held() && cx.load.stopping.is_none();
-        let is_sound =
-            cx.env.disk_stall.is_calm() && !cx.load.health.is_probing() && cx.clock.latest_time(cx.env.now).is_some();
+        let is_sound = !cx.condition().is_slow()
+            && cx.env.disk_stall.is_calm()
+            && !cx.load.health.is_probing()
+            && cx.clock.latest_time(cx.env.now).is_some();
         is_serving && is_sound && self.waiting.is_idle() && self.inquiries.is_idle() && self.census.is_idle()
     }
 
