@@ -147,14 +147,14 @@ The scripts for these found a third delay, in the caller. If its inquiry brought
 
 ## A first inquiry after 40 ms
 
-After a kill the election took 25 to 50 ms, but a caller whose socket had yet to be closed waited out its 120 ms. It now asks a follower after 40 ms, if that leader's last answer to it was quicker than that
+After a kill the election took 25 to 50 ms, but a caller waited until its own socket was closed, for up to 120 ms. It now asks a follower after 40 ms, if that leader's last answer to it was quicker than that
 and no lag has been reported. So in an overload each caller asks early at most until its first slow answer.
 
 `peak-failover.toml` ran for 34 s at `--scale 0.3`, with all 10,000 clients, on 16 cores of a shared VM and with data in memory, once each. The longest wait of the failed leader's payers, in ms:
 
 | | two kills | two pauses |
 | --- | --- | --- |
-| before | BEFORE |
+| before | 97, 64 | 137, 136 |
 | after | 66, 46 | 146, 115 |
 
 With three nodes and 10,000 clients on 8 cores that they shared with the load, a kill took about 260 ms with or without this. The generator itself then lagged by 45 ms, and the other payers waited nearly as long.
