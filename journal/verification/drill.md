@@ -88,3 +88,6 @@ history, and lets the cluster go first. A read that fails marks its whole range 
 
 `by_hand_the_whole_festival` judges the 109 million operations that a model in memory answered. In the test profile it took 1,060 s of CPU in 9 slices, and 14.4 GB with the packed history, which is about 5.
 That was 284 s on the three or four cores that it could get.
+On 32 free cores [a real festival took 50 s](../measurements/production-rush-and-festival.md).
+
+**What the zones' delay costs.** In one pair of 10-second runs on six nodes, at 14,000 operations a second on average, a round trip of 2 ms took the nodes' CPU from 21.3 to 24.1 s, and the median commit from 2.9 to 5.3 ms.
