@@ -44,6 +44,8 @@ pub const WORKER_COMMAND: &str = "drill-clients";
 
 /// About a third of what one core can start and hear. At a half, its own lag had a p99 of 16 to 26 ms.
 const OPS_PER_PROCESS: f64 = 10_000.0;
+/// There is a process for so many nodes too, since each client dials them all again after a power cut.
+const NODES_PER_PROCESS: u64 = 125;
 
 /// Files that a process needs besides its connections.
 const SPARE_FILES: u64 = 64;
@@ -157,7 +159,8 @@ fn processes(scenario: &Scenario, part: Part, connections: usize) -> Result<u32>
     let peaks = scenario.flows.iter().map(|flow| flow.rate.iter().map(|(_, rate)| *rate).fold(0.0, f64::max));
     let for_rate = (peaks.sum::<f64>() / f64::from(part.count) / OPS_PER_PROCESS).ceil() as u64;
     let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
-    Ok(for_rate.min(cores).min(clients).max(clients.div_ceil(clients_each)).max(1) as u32)
+    let for_work = for_rate.max(connections as u64 / NODES_PER_PROCESS);
+    Ok(for_work.min(cores).min(clients).max(clients.div_ceil(clients_each)).max(1) as u32)
 }
 
 fn tell(process: &mut Child, message: &impl Serialize) -> Result<()> {

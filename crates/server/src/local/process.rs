@@ -5,6 +5,7 @@ use std::{
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
+    sync::RwLock,
 };
 
 use access::Credentials;
@@ -17,6 +18,10 @@ use crate::{
     drill::Remote,
     storage::data_folder::{if_there, witness_path},
 };
+
+/// A child shares this process's open files until it runs its program, and with them their locks. So none is started while
+/// this process holds a node's folder, or that node could find it in use.
+static FOLDERS: RwLock<()> = RwLock::new(());
 
 pub struct Process {
     pub name: String,
@@ -83,6 +88,7 @@ impl Process {
 
     /// Starts it unless it is running, and does not wait for it to serve.
     pub fn start(&mut self) -> Result<()> {
+        let _none_held = FOLDERS.write();
         if self.child.is_none() {
             let log = File::options().create(true).append(true).open(&self.log)?;
             let mut command = Command::new(&self.command[0]);
@@ -124,7 +130,9 @@ impl Process {
     /// Kills it, and loses what a machine loses with its power: unsynced writes and the witness.
     pub fn lose_power(&mut self) -> Result<()> {
         self.kill();
-        DataFolder::lock(&self.data, Path::new(WITNESS_DIR))?.lose_power(&self.addr)
+        let _held = FOLDERS.read();
+        let folder = DataFolder::lock(&self.data, Path::new(WITNESS_DIR))?;
+        folder.lose_power(&self.addr)
     }
 
     /// Kills it, and deletes its folder. The witness stays, as it would.
