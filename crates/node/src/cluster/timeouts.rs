@@ -20,6 +20,12 @@ pub(super) const BUSY_POST_INTERVAL: Duration = Duration::from_millis(8);
 /// The overlay's graph is kept this long for each shard, however routes change. Building it takes about a thousandth of that.
 pub(super) const GRAPH_LIFE_PER_SHARD: Duration = Duration::from_millis(1);
 
+/// After a burst, a node goes round the overlay to one more node this often.
+pub(super) const BYPASS_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A bypass that has not been used for this long counts as new again.
+pub(super) const BYPASS_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// A round of the overlay takes this long for each neighbour.
 pub(super) const ROUND_PER_NEIGHBOUR: Duration = Duration::from_micros(750);
 

@@ -492,3 +492,38 @@ fn an_audit_is_answered_though_some_range_is_always_sealed() {
     }
     cluster.world.finish(Vec::new()).unwrap();
 }
+
+/// No later delivery shows the gap, and no caller reminds the sender.
+#[test]
+fn a_lone_letter_that_is_lost_is_followed_by_a_call() {
+    let mut cluster = Cluster::new(32);
+    cluster.reshard(3);
+    cluster.world.run_for(3_000 * MS).unwrap();
+    let (from, to) = (cluster.accounts[0], cluster.accounts[40]);
+    cluster.pay(from, to, 1);
+    cluster.world.run_for(3_000 * MS).unwrap();
+    let owner = cluster.world.groups().values().find(|it| it.serving.is_some_and(|it| it.prefix.contains(to.key())));
+    let node = owner.unwrap().leader.unwrap().1;
+    let crash = cluster.world.inject(Fault::Crash { node, loses_power: false, damage: None }).unwrap();
+    cluster.pay(from, to, 1);
+    cluster.world.run_for(2_000 * MS).unwrap();
+    let read = cluster.world.ask(0, Ask::Read(to)).unwrap();
+    cluster.world.run_for(500 * MS).unwrap();
+    let reply = &cluster.world.calls()[read].reply;
+    assert!(matches!(reply, Some((_, Reply::Read(Ok(Some(account))))) if account.balance == 10_002), "{reply:?}");
+    cluster.world.heal(crash).unwrap();
+    cluster.world.finish(Vec::new()).unwrap();
+}
+
+#[test]
+fn letters_that_meet_a_split_are_credited_in_both_halves() {
+    let mut cluster = Cluster::new(16);
+    cluster.reshard(3);
+    cluster.world.run_for(3_000 * MS).unwrap();
+    for (round, prefix) in prefixes(3).enumerate() {
+        cluster.start_round(9 + round);
+        cluster.run([Ask::Split(prefix)]);
+        cluster.world.run_for(500 * MS).unwrap();
+    }
+    cluster.world.finish(Vec::new()).unwrap();
+}

@@ -9,6 +9,7 @@
 //! a round is longer the more neighbours a node has, so that its rate of packets is bounded. It sends on a beat, when a busy
 //! node is awake and sending anyway. A few letters are not worth a packet, so they wait for the node's next *post*.
 
+mod bypass;
 mod graph;
 mod link;
 mod tags;
@@ -22,6 +23,7 @@ use wire::{
 };
 
 use self::{
+    bypass::Bypasses,
     graph::{Graph, Paths},
     link::{LETTERS_PER_PACKET, OverlayLink},
     tags::Tags,
@@ -57,6 +59,7 @@ pub(crate) struct Overlay {
     post_interval: Duration,
     next_post: Duration,
     tags: Tags,
+    bypasses: Bypasses,
     /// The routes and the number of nodes from which `graph` and `tags` were built, and when they may be built again.
     built_from: (Vec<Arc<Route>>, usize),
     next_build: Duration,
@@ -89,6 +92,7 @@ impl Overlay {
         self.post_interval = filling_time.max(self.round).min(POST_INTERVAL);
         let is_in_use = std::mem::take(&mut self.carried) > 0;
         self.links.retain(|node, link| !link.is_idle(env.now) && hints.nodes().contains(node));
+        self.bypasses.review(env.now);
         self.unanswered_since.retain(|node, _| hints.nodes().contains(node));
         // A new shard's first payments all check their payees, so its connections are opened while it is being copied.
         let is_unheard = |node: &Addr| holds_replicas && peers.report(node).is_none();
@@ -157,7 +161,10 @@ impl Overlay {
             _ if is_first_attempt => self.relayed.binary_search(&request.id).is_ok(),
             op => op.is_routine(),
         };
-        let answers = || self.unanswered_since.get(&to).is_none_or(|&sent| env.now < sent + ANSWER_TIMEOUT);
+        let mut answers = || {
+            self.unanswered_since.get(&to).is_none_or(|&sent| env.now < sent + ANSWER_TIMEOUT)
+                || !self.bypasses.admit(&to, env.now)
+        };
         if can_be_gathered && (is_first_attempt || is_large && answers()) && to != env.config.addr {
             self.unanswered_since.entry(to.clone()).or_insert(env.now);
             // A former leader passes a payment on in one hop. A redirect would cost it another trip through the overlay.
@@ -222,15 +229,18 @@ impl Overlay {
     }
 
     fn enqueue(&mut self, mut envelope: Envelope, came_from: Option<&Addr>, env: &Env) {
-        let hop = self.choose_hop(&mut envelope, came_from, env).unwrap_or_else(|| envelope.to.clone());
+        let Some(hop) = self.choose_hop(&mut envelope, came_from, env) else { return };
         self.carried += usize::from(envelope.payload != Payload::Probe);
         self.links.entry(hop).or_default().push(envelope, env);
     }
 
-    /// The next node on the envelope's way. With none, it goes straight to its destination.
+    /// The next node on the envelope's way. With none, it is dropped.
     fn choose_hop(&mut self, envelope: &mut Envelope, came_from: Option<&Addr>, env: &Env) -> Option<Addr> {
-        if envelope.hops >= MAX_HOPS || envelope.payload == Payload::Probe {
-            return None;
+        if envelope.payload == Payload::Probe {
+            return Some(envelope.to.clone());
+        }
+        if envelope.hops >= MAX_HOPS {
+            return self.bypasses.admit(&envelope.to, env.now).then(|| envelope.to.clone());
         }
         // A neighbour whose graph differs would pass it straight back, unless it is given the whole way.
         let first_hop = || self.graph.first_hop(&self.paths, &envelope.to).filter(|&hop| Some(hop) != came_from);
@@ -243,6 +253,9 @@ impl Overlay {
                 self.detours = self.graph.paths(&env.config.addr, &self.avoided);
             }
             hop = follow(self.graph.path_back_from(&self.detours, &envelope.to), envelope);
+            if hop == envelope.to && !self.bypasses.admit(&hop, env.now) {
+                return Some(follow(self.graph.path_back_from(&self.paths, &envelope.to), envelope));
+            }
         }
         Some(hop)
     }
