@@ -13,6 +13,7 @@
 | The overlay was built five times a second. | It is built after a change, and kept for a millisecond for each shard. | By reading. |
 | Leaders scanned every stream's cursor four times a second, and each cut allocated for each. | The scans are rarer in proportion beyond 256 streams, and a cursor's usual two steps are inline. | By reading. |
 | With all nodes down, a caller dialled each shard's nodes many times a second. | Rounds are 2 ms apart for each suspected shard, once an informant has refused too. | 13,038 dials in 3 s among 512 shards, and under 4,500 after. |
+| When every node was slow, every path seemed to have failed, and each node went direct to hundreds. | After a burst of 32, it adds four such peers a second. | A node had 428 open files after a power cut of 512, against 104 before it. |
 
 A model of 1,000 nodes compared the ways to push a route. Ten are dead, three announce it, and each pushes twice a second.
 
@@ -26,6 +27,23 @@ A model of 1,000 nodes compared the ways to push a route. Ten are dead, three an
 
 The other cure for the audit is to count a sealed range's frozen records. [That is wrong](audit.md) unless the receiver knows the giver's cut number at the seal, which would change the closing parcel. It would
 also leave the giver that is merged away between an audit's two questions. So it was not built.
+
+## The rehearsals
+
+Each row is one run of a share of the scenario, with the nodes' folders in memory, on a machine that was also compiling. No run gave a wrong answer.
+
+| nodes | cores | share of the load | splits, merges | audits answered, of 66 | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 128 | 8 | an eighth | 52, 69 | 64 | passed |
+| 256 | 16 | a quarter | 119, 154 | 64 | passed |
+| 512 | 16 | a half | 325, 388 | 56 | **failed**: 22 ranges stalled after the power cut, and the drill took a move that had just begun for a leftover |
+| 512, with the tree and the spaced dials | 16 | a half | 261, 322 | 32 | **failed**: 42 stalls. The drill kept one node's folder locked, so one shard never returned, and the money was not added up |
+| 500, with every change | 16 | a quarter | 114, 146 | 59 | passed |
+
+At half of the load, the nodes took 14 to 15 of the 16 cores before the power cut, and had none to catch up with. **The last run has less load, so it does not show that the changes cure those stalls.**
+`thousand-on-one-light.toml` is twice that run. `thousand-on-one.toml` is unchanged, and probably needs more than 32 of these cores, on which a wake-up costs about 0.1 ms.
+
+Two things made the overload worse, and remain. Starved nodes each took themselves for slower than their peers, and handed over 762 leads. And the backlog made shards split while they caught up.
 
 ## Left as it is
 

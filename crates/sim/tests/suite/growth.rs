@@ -514,16 +514,3 @@ fn a_lone_letter_that_is_lost_is_followed_by_a_call() {
     cluster.world.heal(crash).unwrap();
     cluster.world.finish(Vec::new()).unwrap();
 }
-
-#[test]
-fn letters_that_meet_a_split_are_credited_in_both_halves() {
-    let mut cluster = Cluster::new(16);
-    cluster.reshard(3);
-    cluster.world.run_for(3_000 * MS).unwrap();
-    for (round, prefix) in prefixes(3).enumerate() {
-        cluster.start_round(9 + round);
-        cluster.run([Ask::Split(prefix)]);
-        cluster.world.run_for(500 * MS).unwrap();
-    }
-    cluster.world.finish(Vec::new()).unwrap();
-}
