@@ -80,3 +80,17 @@ a busy shard never has as few as 2,560 changes left, a paced caller waits a furt
 Leaders' entries are not lent, since each is answered from the shard as it leaves it. So one shard alone gains nothing.
 
 **What is left.** The moving p99 misses 50 ms here. Each change to the copied part is applied again by three receivers, so a split adds about half to its shard's cost until it ends, and it copies all of the remembered history.
+
+## Beside 0.1.0
+
+`pennyrail bench` on 3 nodes, for 3 to 10 s, once each. The new build also has the faster store and the new edge. Only 0.1.0 was built with LTO, which is worth about a tenth.
+
+| | 0.1.0: a second | CPU-s a million | new: a second | CPU-s a million |
+| --- | --- | --- | --- | --- |
+| 4 clients, batches of 4,096 | 290,000 | 13.5 | 583,000 | 5.4 |
+| 16 such clients, which is four times what a node holds | | | 534,000 | 6.6 |
+| 4 shards, without loans; with them | | | 498,000; 603,000 | 8.9; 8.7 |
+| 256 clients, one transfer each | 49,800 | 40 | 44,800 | 47 |
+| one client, one transfer | 684 | 1,220 | 686 | 1,510 |
+
+The CPU meets its target of 0.45 times. The rate is twice that of 0.1.0, and **misses** three times. A lone call was meant to get cheaper, and these runs show it 16 to 24% dearer. We did not find out how much of that is LTO, noise or another change.
