@@ -209,6 +209,9 @@ a shard within one node's share goes only to a node that leads nothing.
 An idle node on a full machine looked cool. It now offers no room if its cores are 85% busy. Our first form went by that figure alone, and read 95% beside jobs of idle priority, so the node must also have waited for a core.
 This applies from four shards on, so that one busy machine still shows a split.
 
+We offered `small-festival` at twice its load, with no thresholds, to nine nodes on five cores. It ended with 16 shards, and did 204,000 to 323,000 transfers a second with no downward trend: 243,000 on three shards, and 313,000 on thirteen.
+That is one run, in which the generator was 14 s late, and the old policy was not played beside it. Its last round, from 8 shards to 16, could not lower the most that a node leads. So a hot node is now accepted only for a shard with half again one node's share.
+
 ## Three scripts at their first speeds
 
 `level-heat`, `outlier` and `swamped-in-a-full-cluster` [had been given slower machines](../verification/test-changes.md#three-scripts-that-need-a-hot-node) until they passed. They have their first speeds again.
@@ -217,6 +220,7 @@ This applies from four shards on, so that one busy machine still shows a split.
 | --- | --- |
 | `level-heat` | A node that is 61% busy has no room for a lost zone's leads. |
 | `outlier` | A shard with twice the others' load, at 39%, is judged by whether twice its load would be hot. |
-| `swamped-in-a-full-cluster` | Its node was 100% busy with 4,000 requests open, and did not count as saturated: it paced its callers, and so answered promptly what it had taken up. Their wait now counts, by Little's law. |
+| `swamped-in-a-full-cluster` | Its node was 100% busy with 4,000 requests open, and did not count as saturated: it paced its callers, and so answered promptly what it had taken up. Their wait now counts, by Little's law. The weight of an idle lead also ruled out nodes that led a third as much. |
 
 The first two rules were chosen with these scripts in view. The third was a fault of the policy.
+Our first form passed the scripts' own seed, and failed `swamped-in-a-full-cluster` under six seeds of eight and `steep-dusk` under three. Counting the growth of the queue as demand did not mend the first. A test now plays all four under eight.

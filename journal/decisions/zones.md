@@ -52,3 +52,17 @@ A node that has heard no other zone for half a second now ends the calls that ha
 
 ## Measured
 
+One run each, on a shared machine, with TLS. Every promise held. **The full size was not played.**
+
+| | `zone-out` at `--scale 0.2`, 16 cores | `small-zone-out` at 0.5 with `--http`, 8 cores | must |
+| --- | --- | --- | --- |
+| longest wait | 1,267 ms | 807 ms | 2,000 |
+| p99 under 300 ms, after the cut and after the power loss | at once | from 1 s, and at once | 3 s |
+| p99 before the power loss | 14 ms | 15 ms | |
+| worst second's p99 as that zone returned | **65 ms**, and over twice the old for 3 s | **33 ms**, for 1 s | twice the old |
+
+Before a cut-off node closed its connections and sent `Retry-After: 0`, the run over HTTP had a p99 of 1.5 s throughout the cut, and a wait of 6.9 s.
+
+**The return misses its target.** We guessed that all groups' copies came at once, and let each node take part in one at a time (the commit "Send a returning zone one large copy at a time").
+In two pairs of runs on six nodes the worst second was 71 and 50 ms with that, and 43 and 39 without, against 17 before. So it was taken out. Sending the copies at low priority gave 37 and 61 ms. The worst seconds are those in which the nodes start and read their folders,
+on cores that they share with the others. We have not shown that this is the cause.

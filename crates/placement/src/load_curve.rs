@@ -26,13 +26,10 @@ impl LoadCurve {
         point.utilization += (utilization - point.utilization) / point.samples as f32;
     }
 
-    /// The utilization that this load would cause, going by the nearest below it.
+    /// The most utilization that this load could cause, going by the nearest below it.
     pub fn estimate(&self, ops: u32) -> Option<f32> {
         let (_, near) = self.0.range(Some(0)..=Some(ops.checked_ilog2()?)).next_back()?;
-        Some(
-            near.utilization
-                * (1.0 + self.growing_share(near.ops as u32).unwrap_or(1.0) * (ops as f32 / near.ops - 1.0)),
-        )
+        Some(near.utilization * (ops as f32 / near.ops).max(1.0))
     }
 
     /// The share of the node's work at this load that grows in proportion to it. None until it has seen a much lighter one.

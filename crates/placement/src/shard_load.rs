@@ -125,8 +125,9 @@ impl ShardLoad {
         self.period_start = now;
         self.period_end = now + SAMPLE_PERIOD;
         self.count = 0;
-        let without_copies = self.curve.estimate(node.ops).filter(|_| !node.is_undisturbed() && !node.is_saturated());
-        let share_of_node = self.ops as f32 / node.ops.max(self.ops).max(1) as f32;
+        let node_ops = node.ops.max(self.ops);
+        let without_copies = self.curve.estimate(node_ops).filter(|_| !node.is_undisturbed() && !node.is_saturated());
+        let share_of_node = self.ops as f32 / node_ops.max(1) as f32;
         self.samples.push_back(Sample {
             end: now,
             ops: self.ops,
@@ -138,7 +139,7 @@ impl ShardLoad {
             open_requests,
         });
         if node.is_undisturbed() {
-            self.curve.record(node.ops.max(self.ops), node.utilization);
+            self.curve.record(node_ops, node.utilization);
         }
         if self.samples.len() > RECENT_SAMPLES / 2 {
             self.cooldown.follow(median_ops(self.recent()), now);

@@ -148,14 +148,16 @@ impl SplitReason {
             // In a full cluster every node is warm, which is better than one that cannot keep up. A saturated node gets
             // less done than it is asked, so this goes by the most that the shard has done.
             SplitReason::Urgent if saturates_node(load, view) => {
-                let demand = load.peak_ops(MIN_SAMPLE_HISTORY, view.now);
+                let half = load.peak_ops(MIN_SAMPLE_HISTORY, view.now) / 2;
+                // Beside a shard that takes far more than most, the weight of one more lead does not matter.
+                let half = if is_heavy(load, view) { leader_load(half) } else { half };
                 let max_heat = match exceeds_node_share(load, view) {
                     true if is_heavy(load, view) => f32::INFINITY,
                     // With less, some node would lead two halves once all such shards had split.
                     true if load.key_share() * view.nodes.len() as f32 >= UNEVEN_LOAD => 1f32.next_down(),
                     _ => COOL,
                 };
-                Some(Constraints { max_heat, max_leader_load: if_large(demand / 2), max_copies: u32::MAX })
+                Some(Constraints { max_heat, max_leader_load: if_large(half), max_copies: u32::MAX })
             }
             SplitReason::Urgent => Some(on_a_cool_node(u32::MAX)),
             SplitReason::Heat | SplitReason::Outlier => {

@@ -235,3 +235,19 @@ fn overruled_shards_finish_a_sealed_merge() {
         assert_eq!(run.split_whitespace().filter_map(|word| word.parse::<u32>().ok()).sum::<u32>(), 2, "{run}");
     }
 }
+
+#[test]
+#[ignore = "long"]
+fn splits_for_heat_do_not_depend_on_the_seed() {
+    let scripts = [
+        include_str!("../../../scripts/nodes/level-heat"),
+        include_str!("../../../scripts/nodes/outlier"),
+        include_str!("../../../scripts/nodes/steep-dusk"),
+        include_str!("../../../scripts/nodes/swamped-in-a-full-cluster"),
+    ];
+    let differs = |&(script, seed): &(usize, u64)| {
+        goldenscript::generate(&mut Runner::new(seed), scripts[script]).unwrap() != scripts[script]
+    };
+    let runs = Vec::from_iter((0..scripts.len()).flat_map(|script| (0..8).map(move |seed| (script, seed))));
+    assert_eq!(runs.into_par_iter().filter(differs).collect::<Vec<_>>(), []);
+}
