@@ -42,13 +42,13 @@ Those changes were made and measured together. These were measured one at a time
 | a parcel's changes are prefetched, 64 at a time | importing them takes a third of the time: 1,917 to about 620 ns for each transfer of the giver | none |
 
 The last also shortens a moving payer's wait, since the closing parcel is all changes. A seal packs the same bytes as before.
-A shard of 1,024 buckets gains less in all, about 2.5 times, because its buckets were in the cache already.
+A shard of 1,024 buckets, which also sends and credits receipts, gains less, because its buckets were in the cache already: 2,058 ns in one run, against 804, 1,202 and 1,418 in three beside it.
 
 **Memory.** Accounts get floors a minute into a rush, and every chunk then moved to the allocator's next size. A page of the old size was free only once its last chunk had left. A chunk that has been archived now leaves
 room for floors. With 10 million accounts and 4 million records, and no memory given back, the process grew by 988 MiB at `7ef9068b`, 1,026 with slots in records, and 946 with that room.
 
 **How we know that nothing else changed.** `crates/ledger/tests/rules/transcripts.rs` folds every result, digest, parcel, slice, collected row and statement of a long random stream into one number. Built against the old store and the new,
-it agreed for 3,000 seeds. Six numbers from `7ef9068b` itself are kept in the test. `bench/rolling-upgrade` from `7ef9068b` passed, with 52 handoffs.
+it agreed for 3,000 seeds, and for 2,488 more in which a sixth of the parcels were damaged. Six numbers from `7ef9068b` itself are kept in the test. `bench/rolling-upgrade` from `7ef9068b` passed, with 52 handoffs.
 
 ## Archiving was the real limit
 
@@ -62,6 +62,23 @@ Now each new record pays for four to be collected or named and two to be forgott
 - **What failed.** At first each small step became its own command. Commands that wait count against a node's open requests, so with a slow disk they crowded out three quarters of the payments. The script `flood-meets-a-merge` caught it. Steps are now joined.
 - A pass that waited for a larger excess before forgetting overshot a small node's limit. It now starts as early as before, and forgets a little more.
 
+## Whole nodes
+
+`pennyrail bench --nodes 3 --clients 4 --batch 4096 --accounts 5000000`, on 8 cores with the folders in memory, built without LTO. The machine's other cores were full, which slows the ledger by about half. One run each.
+The later build also has other work on batches.
+
+| | a second | CPU-s a million | the archive | opening and funding |
+| --- | --- | --- | --- | --- |
+| before, for 20 s | 246,000 | 14.8 | about 30 s behind | 33 s |
+| after, for 20 s, straight afterwards | 421,000 | 7.0 | keeps up | 21 s |
+| after, for 120 s | 394,000 | 7.2 | keeps up | 20 s |
+
+The archive's lag is inferred from how long each run took to end. **The aims were three times the rate and 0.45 times the CPU, and these runs miss both**, at 1.7 and 0.47 times. A quiet machine has not been measured.
+The ledger is still about three fifths of the CPU, and the Parquet encoder a sixth. The leader's loop is 80% busy: the four requests move in step, so it rests while they are answered and replicated.
+Opening is bound by the leader's work for each call, which is over half of its loop and is outside the ledger.
+
+These nodes have 41 GB each, so a shard remembers 15 million records where it remembered 4, and the three take 5.0 GB where they took 2.7.
+
 ## Not built
 
 **Fixed-width rows.** An account of 56 bytes would add 3.5 GB to three replicas of 40 million, and a record of 112 bytes 3 GB to their rush. A record of 64 bytes needs a second form for large numbers, old keys and unknown payers, so a caller could double a node's memory.
@@ -69,7 +86,7 @@ Counting instructions, narrow accounts now cost about 25 ns a transfer more than
 
 **Flat indexes.** Once misses overlap, one more level costs one more line, and a payment reads its bucket anyway. With an index in each bucket, an import stays in the cache and a discard touches nothing.
 
-**One log of history in segments.** `Archived` and `Forget` together now take 270 to 320 ns, where the prototype's take 90. With collecting, the log would save about 0.8 CPU-seconds a million, which is a sixth of what is left. For that it needs
+**One log of history in segments.** `Archived` and `Forget` together now take 270 to 320 ns, where the prototype's take 90. With collecting, the log would save about 0.8 CPU-seconds a million, which is a sixth of what is left at most. For that it needs
 a second engine until a logged conversion, and a reader of the first for ever; names of files that survive restores and rollbacks; a new basis for `Absence`, where a mistake pays twice; and 47% more bytes in a split. A shard that is short of CPU can split, so we left it.
 
 **Lazy digests** would save about a sixth of the instructions. But a digest worked out as a copy is packed would no longer notice memory that had been damaged before.
