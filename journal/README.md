@@ -85,6 +85,17 @@ Older entries also use these words:
 - [orders.md](decisions/orders.md): how a new voter gets the orders.
 - [readiness.md](decisions/readiness.md): when the next machine may go.
 - [node-by-feature.md](decisions/node-by-feature.md), [operations-by-audience.md](decisions/operations-by-audience.md) and [states-and-words.md](decisions/states-and-words.md): moves that changed no trace.
+- [bundles.md](decisions/bundles.md): batches that stay whole, and what a million a second breaks.
+- [edge.md](decisions/edge.md): one edge for both protocols.
+- [engine.md](decisions/engine.md): a cheaper engine.
+- [gathering-packages.md](decisions/gathering-packages.md): packages that gather.
+- [handshakes.md](decisions/handshakes.md): no handshake in a payment's way.
+- [leaving.md](decisions/leaving.md): machines that leave.
+- [letters.md](decisions/letters.md): letters: a receipt that nobody awaits takes its time.
+- [quiet-nodes.md](decisions/quiet-nodes.md): letting a quiet node sleep.
+- [replica-count.md](decisions/replica-count.md): changing the number of replicas.
+- [thousand-nodes.md](decisions/thousand-nodes.md): what grew with the cluster, at a thousand nodes.
+- [zones.md](decisions/zones.md): zones.
 - [test-tiers.md](decisions/test-tiers.md): where the tests' time went.
 - [dependencies.md](decisions/dependencies.md): what we build on, and the traps in `raft`.
 
@@ -132,4 +143,5 @@ That includes zeroing the log's segments before each use.
 - [cost.md](measurements/cost.md): where a node's CPU goes, and one thread against two.
 - [packets.md](measurements/packets.md): what nodes send each other, and why the slowest machine sets the p99.
 - [scale.md](measurements/scale.md): more machines, a thousand nodes, and what breaks first.
+- [production-rush-and-festival.md](measurements/production-rush-and-festival.md): `production-rush` and `festival`: the first runs at full size.
 - [peers.md](measurements/peers.md): against PostgreSQL, and the cost of a batched transfer.
