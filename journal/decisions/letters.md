@@ -39,6 +39,7 @@ All rows have probes that wait for a packet, so the first understates what calls
 shortened that tail, and it may be worth a run on separate machines. On 32 real processes, letters and the patient probes together cut a node's TCP segments from 743 a second to 582.
 
 After the quiet node's other changes, the guard in `crates/sim/tests/suite/work.rs` counts 223 and 241 packets, and 39 and 45 KB: **1.08 and 1.15 times** from 32 nodes to 256.
+On real processes with that load, a node sent 474 segments and 111 KB a second among 32, and 500 and 90 KB among 256. That is one run each on 16 cores, which the 256 nearly filled, and the drill polls a small cluster's nodes more often.
 
 ## What it costs
 
