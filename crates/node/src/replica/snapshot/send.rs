@@ -23,8 +23,6 @@ use crate::{
     membership::repair::Repair,
 };
 
-/// An urgent copy is paced only by its member, which may absorb a whole window in one turn while payments wait.
-const URGENT_WINDOW: u64 = 2;
 /// A slice is sent this many times before the copy counts as stalled.
 const ATTEMPTS: u32 = 10;
 /// So many answers that all ask for the same fragment have it sent again at once: a fast retransmit.
@@ -184,8 +182,7 @@ impl Sending {
             self.heard_at = env.now;
         }
         // The window opens once the member has made room for this copy.
-        let window = if priority == Priority::Urgent { URGENT_WINDOW } else { WINDOW };
-        if self.unacknowledged.len() as u64 >= if has_begun { window } else { 1 } {
+        if self.unacknowledged.len() as u64 >= if has_begun { WINDOW } else { 1 } {
             return;
         }
         if self.unsent.is_empty() {
