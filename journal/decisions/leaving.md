@@ -24,9 +24,18 @@ A group has one learner at a time. So when all its nodes leave it makes three co
 
 The drill had 6 nodes on 6 cores of a crowded host, three zones 2 ms apart, TLS, folders in memory, 4 shards of 2.5 million accounts, and 40,000 transfers and 16,000 reads a second.
 
-| a copy's priority | one node, of 2 replicas | all three nodes of a shard, of 4, 2 and 2 replicas |
-| --- | --- | --- |
-| high, as in a repair | 8.7 s | not done in 18 s, so that two shards were lost. An earlier run passed with a notice of 25 s |
+The notices were only 8 s and 18 s. Each row is one run.
+
+| copies | one node, of 2 replicas | all three nodes of a shard, of 4, 2 and 2 | longest commit | the generator's own longest lag |
+| --- | --- | --- | --- | --- |
+| at a repair's priority | 8.7 s | cut short, and two shards were lost | | |
+| the same, with a notice of 25 s | not recorded | nothing was lost | 208 ms | 64 ms |
+| urgent, when urgent steps grew four times as fast with the load | 6.0 s | 16.4 s | 817 ms | 375 ms |
+| urgent, with a window of two slices (the commit "Try a window of two slices for urgent copies") | cut short | cut short, and shards were lost | | 404 ms |
+| **urgent** | 6.1 s | 16.8 s | 335 ms | 261 ms |
+
+So the notice of 30 s is met, and **the target of no wait over 300 ms was missed**, by 23 payments in a million. The generator's lag is most of that wait, so these runs do not show
+what an urgent copy itself costs. It was chosen all the same, since a late copy loses a shard. `scenarios/reclaimed.toml` has the full peak, and has not been run at that size.
 
 ## Wrong guesses
 
