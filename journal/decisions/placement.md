@@ -196,6 +196,7 @@ Each row is one pair of runs of `own-rush` and `short-rush` at `--scale 0.22`, w
 | --- | --- | --- | --- | --- | --- |
 | before | 60 s, with a ramp of 16 | 8 and 16 | 195 and 229 | 0.85 | 11 and 18 |
 | after | 90 s, with the true ramp of 40 | 2 and 17 | 168 and 316 | 0.53 | 10 and 24 |
+| the final form | the same | 2 and 17 | 152 and 297 | 0.51 | **12.1 and 10.5** |
 
 The days differ, so the rows do not give the policy's gain by itself, and the four changes were not measured apart. **The full size was not played.** A stated threshold shrinks with the scale and a node's capacity does not, so this ratio flatters.
 
