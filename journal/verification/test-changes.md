@@ -1597,4 +1597,54 @@ A reader who wrote none of these judged them by reading.
 | Its scenes of leaps learn every outcome before they read the books | A late resend looked like a lost credit. | Yes about money. **Looser about time**, since up to 120 tries come before the deadline for tidiness begins. That is not mended. |
 | `revocation.rs` does not try `/drill/*` at a node that has missed the revocation | [That rule was taken back](format-4-readiness-and-orders.md). | **No.** The protection is withdrawn, and the test is as it was at 0.1.0. |
 
-Schemathesis once drew an invalid batch that was too large, and took the documented 413 for an acceptance. Its hook now counts a 413 as a refusal, only for a body over 256,000 bytes. No second reader has checked this.
+Schemathesis once drew an invalid batch that was too large, and took the documented 413 for an acceptance. Its hook now counts a 413 as a refusal, only for a body over 256,000 bytes. **A second reader found it as strict**: a 413 is no acceptance, and one for a smaller body still fails.
+
+## Every line that a test lost after `3eb0c117`
+
+A second reader, a model that wrote none of them, went through them up to `fbf91f89`, by reading. It also compared the names and attributes of all tests, and every planted bug. No test became ignored.
+**No check of money is looser. These changes are weaker:**
+
+| change | what is lost | justified? |
+| --- | --- | --- |
+| `disaster` seeds release every hold before the date jumps (`65b80665`) | It changes the workload after seed 8500058 failed, so no such seed meets a jump with a hold open. | In part. `World::finish` has always done so, and the jump is the test's own device. But the wait is real: seeds 8801990 and 8700139 still fail on one like it. |
+| `Revived` excuses placeholders | It excuses any placeholder that an earlier process dropped, whether or not the disk was rolled back. So no seed would notice if placeholders ignored their tombstones after a restart. | The excuse is, since the fault model was widened. **It is wider than its cause.** |
+| `Revived` forgets a tombstone if the disk hung from then until the crash | Only tombstones that could not have been synced. | Yes. It needs the same hang at both moments. |
+| `known_bug_43_a_range_is_sealed_*`: 4,000 times slower, where it was 1,000 | An expected failure with a harsher fault is less able to show a fix. Nothing guards the gain at 1,000. | It keeps an open bug in view, but it is a changed fault. |
+| `known_bug_47_*`: 768 callers, where it had 128 | The same. The node runs for 10 ms within the limit, which is 13 µs for each payment, and starting the callers' threads counts too. So it can hardly ever pass. | The old one was wrong, since it went either way. The new one shows little. |
+| `a_quiet_node_among_256_*` first waits for the leads to rest (`0d1a35c9`) | It had failed at 1.26 against its limit of 1.25. It says nothing of a cluster that is still balancing. | Yes for its name, since both sizes wait alike and the wait is bounded. Its figure must be quoted as that of a cluster at rest. |
+| `a_large_cluster_serves_*` declares its power cut as an outage (`0d1a35c9`) | Progress is not demanded while nodes are off. | Yes. Its own limit of 5 s afterwards is the same. |
+| `a_steep_rise_splits_before_*` states a machine of two cores | A large machine whose work stays level need not split. | The policy changed, and a new test has both cases. |
+| `balance_passes_over_*` demands the opposite for a lost voter, and `balance-while-timing` is deleted | The rule itself. | Yes. It served only formats before 3. |
+| `a_caller_gathers_until_its_own_load_falls` first builds a long spell | A first stay need not last a minute. | The design changed, and a new test bounds that stay. |
+| `long_passes_let_in_more_handshakes` is deleted | No unit test sets handshakes against a flood. | Yes. They have their own thread. |
+| The tests of `lag.rs` became those of `Load` | They set the wait by hand, so none shows that a held thread is found late. | The mechanism is gone, but **the new one is tested less**. |
+| `anything_unusual_is_left_to_the_router` | Its cases of size, and a path with a query. | `processes/edge.rs` has the 413. The query is not tried. |
+| The planted bug `http-shows-the-balance` moved to the fast path | **The router's concealing, in `Client`, has no test and no planted bug.** | No. |
+| `reads-without-a-quorum` also turns bundles of reads off | No planted bug makes a bundled read stale, and nearly all reads are bundled. | It still shows that the checkers catch a stale read. |
+| A drill's clients may queue 1 MiB, where it was 64 KiB, and drop a connection after 2 s of silence | Drills of the two builds differ in their load. | Taken from the author's account, and not read. |
+| `thousand-on-one-light.toml` | It was added with half the load after the full one had failed at half its size. | The original is unchanged. A pass of the light one is no pass of it. |
+
+These are as strict, or stricter:
+
+| change | verdict |
+| --- | --- |
+| The expected failures of bugs 54 and 174 are ordinary tests | Stricter, with the same bodies. |
+| `check_dates` also bounds a date from above | Stricter. |
+| Three scripts have their first speeds again, and run under eight seeds | Stricter. |
+| `a_small_nodes_limit_outlasts_*` runs 60 ms more | The old one read a follower before it could know of the commit. It now checks all three nodes. |
+| Six tests of handshakes are synchronous | Stricter in their bound, 1 where it was 750. They test the queue alone. |
+| A shard that is large only by its keys takes no saturated node | It asserts another exact value, for a changed policy. |
+| The simulator's bounds on harm and strength | The same with no zones and a fixed number of replicas. |
+| Its archive fails each file of a write alone | Stricter. |
+| Its traffic counts each letter | Stricter in messages. It leaves out one frame's header for each, which letters do not have. |
+| It accepts answers to `Routes`, `PolicyVersion` and `SetReplicasIf` | Only for those calls. |
+| A drill's watch stops at the moment that is found calm, and skips statuses in which only counts changed | The calm must last as long as before, and the outline holds all that a majority depends on. |
+| The tape's model, the packages' spoiled replies, the checker's slices | More cases. The tape's bound on pages follows its longer rows, 16 to a page where it was 17. |
+| `a_handler_that_is_cut_short_*` lost its transfer | Transfers never reach that code. |
+| The rest | They follow new names and signatures, or moved into a helper. The refitted planted bugs take out the same rules, and were not run for this reading. |
+
+Three gaps are not changes to a test, but limit what the tests show:
+
+- Scripts' clients do not linger, though the library does. Their author saw three scripts fail to split when they did.
+- The seeds that lend are the very ones that dial aside, so neither is tried without the other.
+- A cut names only the first 16 nodes. So the case of 24 nodes in `a_hold_is_whole_though_a_large_minority_*` has never cut its nodes off.
