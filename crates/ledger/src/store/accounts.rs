@@ -133,7 +133,7 @@ impl Guess {
     pub const NONE: Guess = Guess(u32::MAX);
 }
 
-/// An account that is about to be [found](Store::find_sought).
+/// An account that is about to be found.
 #[derive(Clone, Copy)]
 pub(crate) struct Sought {
     pub id: AccountId,
