@@ -91,7 +91,9 @@ impl Estimate {
     pub fn follow(&mut self, most: Majority, readings: &[Reading], own: Timestamp, counted: Duration, env: &Env) {
         let Bounds { low, high } = most.time;
         let latest = if most.spread <= MAX_JITTER {
-            self.closest(most.time, own)
+            // A slow answer may match two clocks that differ. The later wins, since this machine may have been frozen.
+            let shown = readings.iter().map(|it| it.wall.low.minus(MAX_JITTER)).filter(|&it| it <= high);
+            self.closest(Bounds { low: shown.fold(low, Timestamp::max), high }, own)
         } else {
             self.guess(readings, own).max(low).min(high.plus(ROUNDING))
         };

@@ -204,7 +204,14 @@ impl Clock {
                     let round_trip = round_trip + lead(own, self.own_at_check);
                     let running = |time: Timestamp| Running { origin: time.minus(now), own };
                     check.answers.insert(from, Answer { wall: running(wall), kept: kept.map(running), round_trip });
-                    (peer.known, has_answers) = (peer.shown.minus(now).plus(round_trip), true);
+                    // An answer may be the first sign of a freeze, so entries wait for the rest of the check.
+                    let shown = peer.shown.minus(now);
+                    if peer.known <= latest.plus(MAX_SKEW)
+                        && shown > latest.plus(MAX_GAP).max(peer.known.plus(ROUNDING))
+                    {
+                        self.estimate.standing = Standing::Unknown;
+                    }
+                    (peer.known, has_answers) = (shown.plus(round_trip), true);
                 } else {
                     check.remind(&from, env);
                 }

@@ -2,6 +2,7 @@
 
 mod deadlines;
 mod out_of_reach;
+mod slow_answers;
 mod steps_back;
 mod ties;
 
