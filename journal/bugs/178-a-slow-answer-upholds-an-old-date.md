@@ -1,6 +1,6 @@
 # 178. A slow answer upheld a date from before a freeze
 
-**Fixed where some answer shows the right time.** Entries were dated early by the length of a short freeze. No balance was wrong.
+**Fixed where one peer answers quickly, and open where all are slow.** Entries were dated early by the length of a short freeze. No balance was wrong.
 
 **How it showed.** Seed 2182 of `--faults clocks` dated a payment 230 ms before its call, where the simulator allows 225. Only the leader's clock was wrong, so the run is within the fault model. Later changes of timing took that seed elsewhere.
 
@@ -26,3 +26,8 @@ With one wrong clock of three, the majority's bounds are as wide as the slower a
 
 **What is left.** With both clocks frozen for 300 ms and both peers stalled, a payment that came as the stall ended was still dated 300 ms early. Those from 100 ms later on were right.
 Counting at most 50 ms of a round trip in what is known of a peer was tried, and changed neither result.
+
+`sim trace 299 --faults clocks` also still fails, with the same trace on `a31f1d68` plus this fix as on builds without it. It was the only failure among seeds 0 to 1,499 and 2,000 to 2,199.
+Two clocks of five are wrong, so it is within the fault model. The wall clock of `n0` is 372 ms behind, and all packets to it are stalled for 2.8 s. A payment 320 ms after that stall is dated 333 ms early.
+The likely cause is read from the trace, and not proved: a late check ends on the first stalled answer, `make_do` goes by the node's own clock, and the next check waits half a second for a silent peer.
+Entries do not wait with it, since `begin_check` has already counted the later clocks as known.
