@@ -133,7 +133,9 @@ impl<F: Folder> Segment<F> {
 
     /// Whether the file's `bytes` show that nothing was written after `end`, where the last whole record ends, or else the label.
     pub fn ends_at(&self, bytes: &[u8], end: usize) -> bool {
-        let clean_end = self.filled.map(|filled| filled.max(Self::min_length(end)));
+        // Only a segment that is used again, and so was given the least filler, may have other bytes after its filler.
+        let known_end = |filled| if filled > Self::min_length(LABEL_BYTES) { bytes.len() as u64 } else { 0 };
+        let clean_end = self.filled.map(|filled| filled.max(known_end(filled)).max(Self::min_length(end)));
         clean_end.is_some_and(|to| {
             to <= bytes.len() as u64 && bytes[end..to as usize] == filler::of(self.salt, end as u64..to)
         })
