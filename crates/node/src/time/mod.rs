@@ -30,8 +30,8 @@ use self::{
     check::{Answer, Check, Witnesses, narrow_size, quorum},
     estimate::{Estimate, is_contested, is_vouched},
     limits::{
-        BUSY_INTERVAL, CHECK_TIMEOUT, IDLE_INTERVAL, MAX_GAP, OUTLIER_TIMEOUT, RECORD_INTERVAL, ROUNDING,
-        URGENT_INTERVAL,
+        BUSY_INTERVAL, CHECK_TIMEOUT, IDLE_INTERVAL, MAX_GAP, MAX_ROUND_TRIP, OUTLIER_TIMEOUT, RECORD_INTERVAL,
+        ROUNDING, URGENT_INTERVAL,
     },
     origin::{Bounds, Running},
 };
@@ -54,6 +54,8 @@ pub(crate) struct Clock {
     arrived: Vec<Arrival>,
     peers: BTreeMap<Addr, Peer>,
     check: Option<Check>,
+    /// Whether that replaces one which was dropped for a slow answer. It then takes any answer, since a link may always be slow.
+    is_asking_again: bool,
     /// What `own` was when that began. A round trip lacks any time in which the machine was suspended, but this shows it.
     own_at_check: Timestamp,
     witnesses: Option<Witnesses>,
@@ -97,6 +99,7 @@ impl Clock {
             arrived: Vec::new(),
             peers: BTreeMap::new(),
             check: None,
+            is_asking_again: false,
             own_at_check: own,
             witnesses: None,
             checked_at: now.elapsed,
@@ -111,11 +114,12 @@ impl Clock {
     #[inline]
     pub fn read(&mut self, now: Now) {
         let (own, span) = (now.wall.minus(now.elapsed), now.elapsed.saturating_sub(self.read_at));
+        // The monotonic clock stands still while the machine is suspended. The wall clock seems to step, or stood still too.
+        if now.uptime > self.uptime + span + MAX_GAP {
+            self.estimate.missed += lead(own, self.own);
+            self.begin_afresh();
+        }
         if own != self.own || span > MAX_GAP {
-            // The monotonic clock stands still while the machine is suspended, so that gap looks like a step.
-            if now.uptime > self.uptime + span + MAX_GAP {
-                self.estimate.missed += lead(own, self.own);
-            }
             self.follow_own_clocks(own, span);
         }
         (self.own, self.read_at, self.uptime) = (own, now.elapsed, now.uptime);
@@ -145,6 +149,7 @@ impl Clock {
 
     fn begin_afresh(&mut self) {
         (self.estimate.standing, self.check, self.interval) = (Standing::Unknown, None, Duration::ZERO);
+        self.is_asking_again = false;
     }
 
     /// Takes the times in a packet from a node of this cluster.
@@ -199,8 +204,13 @@ impl Clock {
         for Arrival { from, wall, kept, question } in self.arrived.drain(..) {
             let peer = self.peers.entry(from.clone()).or_default();
             (peer.heard, peer.shown) = (now, wall.max(kept.unwrap_or_default()));
+            let round_trip = question.and_then(|question| self.check.as_ref()?.round_trip(question, env));
+            // A slow answer fits a clock that is behind by its delay. That it came suggests that a stall is over.
+            if round_trip > Some(MAX_ROUND_TRIP) && !self.is_asking_again {
+                (self.check, self.interval, self.is_asking_again) = (None, Duration::ZERO, true);
+            }
             if let Some(check) = &mut self.check {
-                if let Some(round_trip) = question.and_then(|question| check.round_trip(question, env)) {
+                if let Some(round_trip) = round_trip {
                     let round_trip = round_trip + lead(own, self.own_at_check);
                     let running = |time: Timestamp| Running { origin: time.minus(now), own };
                     check.answers.insert(from, Answer { wall: running(wall), kept: kept.map(running), round_trip });
@@ -289,7 +299,7 @@ impl Clock {
             if is_over {
                 self.silent = check.unanswered().cloned().collect();
             }
-            (self.checked_at, self.check) = (check.began, None);
+            (self.checked_at, self.check, self.is_asking_again) = (check.began, None, false);
         } else if self.estimate.standing == Standing::Unknown {
             // Entries wait neither for the nodes that the last check waited for in vain, nor after a power cut for one that keeps time.
             let is_down =

@@ -30,3 +30,28 @@ fn a_slow_answer_does_not_uphold_a_date_from_before_a_freeze() {
 fn a_slow_answer_does_not_uphold_a_wall_clock_that_stood_still() {
     assert_one_slow_answer_dates_nothing_early(-300);
 }
+
+/// Only the machine's uptime shows the freeze, since the first payment overtakes the stalled packets.
+#[test]
+fn slow_answers_from_all_peers_do_not_uphold_a_wall_clock_that_stood_still() {
+    assert_no_date_is_early(3, |world, node, others| {
+        wake_to_slow_answers(world, node, -300, others);
+        keep_paying(world, 60, 10 * MS);
+    });
+}
+
+/// The packets that follow the answers are lost, so none shows the leader a later time.
+#[test]
+fn slow_answers_from_all_peers_do_not_uphold_a_date_from_before_a_freeze() {
+    assert_no_date_is_early(3, |world, node, others| {
+        let pause = world.inject(Fault::Pause { node, suspended: true }).unwrap();
+        let stall = world.inject(Fault::Stall { from: others, to: Parties::NODES }).unwrap();
+        world.run_for(300 * MS).unwrap();
+        set_clocks(world, &[node], -HOUR_MS);
+        world.heal(pause).and_then(|()| world.run_for(20 * MS)).unwrap();
+        let cut = world.inject(Fault::Cut { from: others, to: Parties::NODES, both_ways: false }).unwrap();
+        world.run_for(380 * MS).and_then(|()| world.heal(stall)).unwrap();
+        keep_paying(world, 10, MS);
+        world.heal(cut).unwrap();
+    });
+}
