@@ -1,6 +1,6 @@
 # 178. A slow answer upheld a date from before a freeze
 
-**Fixed where one peer answers quickly, and open where all are slow.** Entries were dated early by the length of a short freeze. No balance was wrong.
+**Fixed, unless two checks in a row get only slow answers.** Entries were dated early by the length of a short freeze. No balance was wrong.
 
 **How it showed.** Seed 2182 of `--faults clocks` dated a payment 230 ms before its call, where the simulator allows 225. Only the leader's clock was wrong, so the run is within the fault model. Later changes of timing took that seed elsewhere.
 
@@ -22,12 +22,22 @@ With one wrong clock of three, the majority's bounds are as wide as the slower a
 
 **Price.** Beside one clock that is a little ahead and one slow answer, a leader whose own clock is right dates ahead until its next check, by that round trip at most. It cannot tell this from a freeze.
 
-**Tests.** The two in `crates/sim/tests/suite/hold_clocks/slow_answers.rs` fail without the first rule, and the second also fails without the other.
+**Tests.** The first two in `crates/sim/tests/suite/hold_clocks/slow_answers.rs` failed without the first rule, and the second also without the other.
+With the rules below they pass when either is taken out, so neither has a test of its own in that file.
 
-**What is left.** With both clocks frozen for 300 ms and both peers stalled, a payment that came as the stall ended was still dated 300 ms early. Those from 100 ms later on were right.
-Counting at most 50 ms of a round trip in what is known of a peer was tried, and changed neither result.
+## When all peers are slow
 
-`sim trace 299 --faults clocks` also still fails, with the same trace on `a31f1d68` plus this fix as on builds without it. It was the only failure among seeds 0 to 1,499 and 2,000 to 2,199.
-Two clocks of five are wrong, so it is within the fault model. The wall clock of `n0` is 372 ms behind, and all packets to it are stalled for 2.8 s. A payment 320 ms after that stall is dated 333 ms early.
-The likely cause is read from the trace, and not proved: a late check ends on the first stalled answer, `make_do` goes by the node's own clock, and the next check waits half a second for a silent peer.
-Entries do not wait with it, since `begin_check` has already counted the later clocks as known.
+Two runs still failed, for different causes. Counting at most 50 ms of a round trip in what is known of a peer was tried, and changed neither.
+
+| run | cause, from a print of the leader's clock at each turn | rule |
+| --- | --- | --- |
+| Seed 299 of `--faults clocks`, 333 ms early | A late check ended on its first answer, which took 690 ms. The leader's wall clock was 372 ms behind, and fitted it. The next check waited for a silent peer, and entries did not. | An answer that took over 200 ms makes the check begin again, once. |
+| Both clocks frozen for 300 ms, and both peers stalled | The slow answers were a wrong guess: no check was open. The payment overtook the stalled packets. The uptime showed the freeze, but was read only if another clock had moved. | A suspension that the uptime shows makes entries wait for a check. |
+
+Each of the last two tests in `slow_answers.rs` fails without its rule, and each rule has a planted bug. Seeds 0 to 499 of `--faults clocks` pass.
+
+Two options were rejected without a run. Refusing every slow answer would stop a cluster whose links are always slow. Dating by the late end would put a right leader ahead by the length of any stall.
+
+**Price.** A node with a peer over 200 ms away may ask twice for each check. Entries that wait for such a check wait for the second too.
+
+**What is left.** The second check takes any answer. If its answers are slow too, a clock that is behind by less than their delay, and under a second, still fits them. This is read from the code, and no run has shown it.
