@@ -26,5 +26,6 @@ def judge(history, verdicts):
     for fault in lines["fault"]:
         if "skewed" in fault:
             during = [line for line in lines["status"] if line["status"] == 200 and fault["at"] < line["start"] < fault["until"]]
-            named = any(finding["code"] == "clock_wrong" for line in during for finding in line["reply"]["findings"])
+            code = "clocks_tied" if fault.get("tied") else "clock_wrong"
+            named = any(finding["code"] == code for line in during for finding in line["reply"]["findings"])
             verdicts.expect("clocks", named, "the status never found a wrong clock", fault)

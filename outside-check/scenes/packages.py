@@ -16,6 +16,7 @@ from pathlib import Path
 
 from ids import new_key
 from recorder.api import insist
+from scenes.stage import Stage
 
 CALLERS = Path(__file__).with_name("callers")
 GIVES_UP = 10 + 1  # seconds: the documents' ten, and one for the program to be scheduled
@@ -31,15 +32,21 @@ def install_typescript(clients, folder):
     subprocess.run("npm ci --silent && npx tsc", shell=True, cwd=folder / "packages", check=True)
 
 
-async def pay_through(stage, program, urls, workers, patience, rest=0):
-    """Has the program make those payments, and holds what it heard against the ledger's own answer to each key."""
-    order, start = {"nodes": urls, "token": stage.token, "ca": stage.ca, "workers": workers, "rest": rest, **ORDER}, time.time()
+async def run_caller(stage: Stage, program: list, urls: list[str], workers: list[list[dict]], patience: float, rest: float) -> list[dict]:
+    """Has the program make those payments, and returns the lines that it printed."""
+    order = {"nodes": urls, "token": stage.token, "ca": stage.ca, "workers": workers, "rest": rest, **ORDER}
     environment = {**os.environ, "PYTHONPATH": str(stage.folder / "packages"), "NODE_EXTRA_CA_CERTS": stage.ca}
     process = subprocess.Popen(program, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=environment, text=True, process_group=0)
     backstop = asyncio.get_running_loop().call_later(patience, os.killpg, process.pid, signal.SIGKILL)
     said, _ = await asyncio.to_thread(process.communicate, json.dumps(order))
     backstop.cancel()
-    first, *outcomes = map(json.loads, said.splitlines())
+    return [json.loads(line) for line in said.splitlines()]
+
+
+async def pay_through(stage, program, urls, workers, patience, rest=0):
+    """Has the program make those payments, and holds what it heard against the ledger's own answer to each key."""
+    start = time.time()
+    first, *outcomes = await run_caller(stage, program, urls, workers, patience, rest)
     key = (await stage.must("key", "--order", ORDER["number"], "--created", ORDER["created"])).strip()
     stage.claim("D31", "a package derives the command line's key from an order", first["derived"] == key, [first, key])
     heard = {outcome["key"]: outcome for outcome in outcomes}

@@ -83,7 +83,7 @@ async def one_of_two_clocks_ahead(stage):
     await sleep(5)
     with stage.fault("die", "one", nodes[2:]):
         await stage.kill(*nodes)
-        with stage.fault("wrong_clock", "one", [], skewed=[nodes[0].name], by=HOURS, minority=True):
+        with stage.fault("wrong_clock", "one", [], skewed=[nodes[0].name], by=HOURS, minority=True, tied=True):
             nodes[0].set_clock(HOURS)
             await stage.start(*nodes[:2])
             async with stage.load(nodes[:2]), stage.repeating(stage.api_for(nodes[:2]).health, 2):

@@ -10,6 +10,7 @@ import subprocess
 import time
 from asyncio import sleep
 from collections import Counter
+from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import AsyncExitStack, asynccontextmanager, contextmanager
 from functools import partial
@@ -73,7 +74,7 @@ class Stage(Episodes):
     def claim(self, promises, text, holds, seen):
         self.writer.write("claim", promise=promises, text=text, holds=bool(holds), seen=seen, at=time.time())
 
-    def make_nodes(self, count, place="cluster", machines=None, flags=(), join=None, archive=None, fence_apart=False):
+    def make_nodes(self, count, place="cluster", machines=None, flags=(), join=None, archive=None, fence_apart=False, zones=0):
         """Nodes that are not started yet. Those of one machine are neighbours by address, as real ones are."""
         numbers, home = range(len(self.made), len(self.made) + count), self.folder / place
         for shared in (home / "archive", home / "fence"):
@@ -84,6 +85,7 @@ class Stage(Episodes):
             name, machine, http = f"n{n}", index * (machines or count) // count, f"127.0.0.1:{10001 + 2 * n}"
             where = ["--data", str(home / name), "--name", name, "--machine", f"{place}-{machine}", "--listen", address]
             where += ["--archive", archive or str(home / "archive"), *["--fence", str(home / "fence")] * fence_apart]
+            where += ["--zone", f"z{index % zones}"] if zones else []
             command = [self.binary, "node", *where, "--http", http, "--credentials", str(self.folder / "keys/node")]
             command += ["--join", ",".join([node.addr for node in join] if join else addresses), "--http-threads", "1", *flags]
             entry = {"name": name, "addr": address, "http": f"https://{http}", "data": home / name, "log": home / f"{name}.log"}
@@ -294,6 +296,15 @@ class Stage(Episodes):
             network.cut(links)
             yield
             network.heal(links)
+
+    @contextmanager
+    def dragging(self) -> Iterator[None]:
+        """Every node's syncs are slow meanwhile, so that each step of a handoff lasts."""
+        for node in self.nodes:
+            node.flag("drag").touch()
+        yield
+        for node in self.nodes:
+            node.flag("drag").unlink()
 
     @contextmanager
     def without_archive(self):
