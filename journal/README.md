@@ -122,6 +122,8 @@ That includes zeroing the log's segments before each use.
 - [independent-check-of-the-list.md](verification/independent-check-of-the-list.md): the same check, with the faults behind the known bugs, and a verdict on each promise of that list.
 - [independent-check-format-4.md](verification/independent-check-format-4.md): the same check, with leases, readiness and counted time. The files `verification/format-4-*.md` have an attempt to break each of those fixes.
 - [checks-of-format-4.md](verification/checks-of-format-4.md): the rush, the long night, seeds and planted bugs after them, and what is left to do.
+- [independent-check-zones.md](verification/independent-check-zones.md): the check from outside, with zones, notices and gathered calls.
+- [request-path-read.md](verification/request-path-read.md): a reading of the new request path, zones and leaving.
 - [attacks-replayed.md](verification/attacks-replayed.md): floods of colliding keys, wrong clocks and full nodes, tried again on real processes.
 - [real-machines.md](verification/real-machines.md): power cuts and partitions on twelve separate machines.
 - [operating.md](verification/operating.md): the operator's guide, followed on six machines while payments flowed.

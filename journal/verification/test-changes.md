@@ -1607,7 +1607,7 @@ A second reader, a model that wrote none of them, went through them up to `fbf91
 | change | what is lost | justified? |
 | --- | --- | --- |
 | `disaster` seeds release every hold before the date jumps (`65b80665`) | It changes the workload after seed 8500058 failed, so no such seed meets a jump with a hold open. | In part. `World::finish` has always done so, and the jump is the test's own device. But the wait is real: seeds 8801990 and 8700139 still fail on one like it. |
-| `Revived` excuses placeholders | It excuses any placeholder that an earlier process dropped, whether or not the disk was rolled back. So no seed would notice if placeholders ignored their tombstones after a restart. | The excuse is, since the fault model was widened. **It is wider than its cause.** |
+| `Revived` excuses placeholders | It excuses any placeholder that an earlier process dropped, whether or not the disk was rolled back. So no seed would notice if placeholders ignored their tombstones after a restart. | The excuse is, since the fault model was widened. It was wider than its cause, and has since been limited to disks that were rolled back. |
 | `Revived` forgets a tombstone if the disk hung from then until the crash | Only tombstones that could not have been synced. | Yes. It needs the same hang at both moments. |
 | `known_bug_43_a_range_is_sealed_*`: 4,000 times slower, where it was 1,000 | An expected failure with a harsher fault is less able to show a fix. Nothing guards the gain at 1,000. | It keeps an open bug in view, but it is a changed fault. |
 | `known_bug_47_*`: 768 callers, where it had 128 | The same. The node runs for 10 ms within the limit, which is 13 µs for each payment, and starting the callers' threads counts too. So it can hardly ever pass. | The old one was wrong, since it went either way. The new one shows little. |
