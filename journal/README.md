@@ -146,4 +146,5 @@ That includes zeroing the log's segments before each use.
 - [packets.md](measurements/packets.md): what nodes send each other, and why the slowest machine sets the p99.
 - [scale.md](measurements/scale.md): more machines, a thousand nodes, and what breaks first.
 - [production-rush-and-festival.md](measurements/production-rush-and-festival.md): `production-rush` and `festival`: the first runs at full size.
+- [after-the-first-pass.md](measurements/after-the-first-pass.md): full-size runs after the first pass over the request path and the engine.
 - [peers.md](measurements/peers.md): against PostgreSQL, and the cost of a batched transfer.
