@@ -29,7 +29,7 @@ From 34 to 41 s the p99 was 1 to 3 s, for a reason that was not traced. On the p
 
 **`festival --tls --client-cores 24-31`** answered all 109 million operations, with a commit p99 of 137, a moving p99 of 235, and a settle p99 of 225. The generator's lag had a p99 of 3.
 Once it had 16 shards, it carried the million a second for 55 s with a p99 of 22 to 49 in all seconds but two. The tail is from 58 to 65 s, where the load reached its peak.
-**The run failed: after the load, its 49 GB of disk were full, and all nodes stopped.** So the final balances were not read. No merge had finished.
+**The run failed: after the load, its 49 GB of disk were full, and 11 of its 12 nodes stopped.** So the final balances were not read. No merge had finished.
 
 **`thousand-on-one-light --client-cores 28-31`**, with its folders in memory, has 1,000 nodes and half the load of `thousand-on-one`. It made 232 splits and 275 merges, and every promise about money held for its 201,221 transfers.
 **It failed, with 679 stalls of over 2 s**, the longest of 33 s after the power cut, and 45 of 66 audits went unanswered. The nodes took 36.7 GB. Compilers and another check used some of its cores.

@@ -1648,3 +1648,9 @@ Three gaps are not changes to a test, but limit what the tests show:
 - Scripts' clients do not linger, though the library does. Their author saw three scripts fail to split when they did.
 - The seeds that lend are the very ones that dial aside, so neither is tried without the other.
 - A cut names only the first 16 nodes. So the case of 24 nodes in `a_hold_is_whole_though_a_large_minority_*` has never cut its nodes off.
+
+## `with_old_transfers`
+
+`one_tokens_old_keys_over_http_leave_room_for_anothers_old_and_new_keys` failed once in CI, and in 2 of 24 runs on crowded cores. In those two an old key got its first outcome, as a replay, though the archive had been moved away.
+That answer is right. The likely source is the reader's cache: the setup paid under a retry window of 60 ms, so its own late first attempts read files. It now pays first, and then restarts the node with that window.
+The flood, its timing and the assertions are the same.

@@ -409,12 +409,14 @@ fn one_tokens_audits_leave_room_for_anothers() {
 /// second, as one does that waits for a slow store.
 fn with_old_transfers(count: usize) -> (Bench, Vec<Transfer>) {
     let mut bench = Bench::start(1);
+    let transfers = Vec::from_iter((0..count).map(|_| top_up()));
+    assert!(bench.runtime.block_on(bench.client.transfer_batch(&transfers, Wait::Settled)).iter().all(Result::is_ok));
+    // The restart comes second, so that no file of the archive is in the node's cache.
     let node = &mut bench.cluster.nodes[0];
     node.kill();
     node.command.extend(["--retry-window".into(), "60ms".into()]);
     node.start().unwrap();
-    let transfers = Vec::from_iter((0..count).map(|_| top_up()));
-    assert!(bench.runtime.block_on(bench.client.transfer_batch(&transfers, Wait::Settled)).iter().all(Result::is_ok));
+    eventually(|| bench.is_readable().then_some(()));
     eventually(|| (bench.cluster.statuses()[0].replicas[0].records == 0).then_some(()));
     fs::rename(bench.dir.path().join("archive"), bench.dir.path().join("elsewhere")).unwrap();
     (bench, transfers)
@@ -447,7 +449,7 @@ fn one_tokens_old_keys_over_http_leave_room_for_anothers_old_and_new_keys() {
     });
     assert!(new["outcomes"].as_array().unwrap().iter().all(|outcome| outcome["status"] == 201));
     for outcome in old["outcomes"].as_array().unwrap() {
-        let detail = outcome["problem"]["detail"].as_str().unwrap();
+        let detail = outcome["problem"]["detail"].as_str().unwrap_or_else(|| panic!("{outcome}"));
         let is_searched = |reason: Unavailable| detail.contains(&reason.to_string());
         assert!(is_searched(Unavailable::ArchiveUnreadable) || is_searched(Unavailable::Searching), "{detail}");
     }
