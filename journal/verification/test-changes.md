@@ -1654,3 +1654,11 @@ Three gaps are not changes to a test, but limit what the tests show:
 `one_tokens_old_keys_over_http_leave_room_for_anothers_old_and_new_keys` failed once in CI, and in 2 of 24 runs on crowded cores. In those two an old key got its first outcome, as a replay, though the archive had been moved away.
 That answer is right. The likely source is the reader's cache: the setup paid under a retry window of 60 ms, so its own late first attempts read files. It now pays first, and then restarts the node with that window.
 The flood, its timing and the assertions are the same.
+It then passed 72 runs of 72, and a second reader found it as strict.
+
+## The checker, the upgrade's scripts and the seeds, from `7ef9068b` to `44f250a6`
+
+A second reader found no assertion or limit weaker in them, or in the outside check's `readiness.py`. Some coverage has shifted:
+
+- The seeds' clients always linger, so no seed sends at once. Lending and dialling aside come in the same seeds, so neither runs alone.
+- The seeds' operator names lost disks from every running node's status, even across partitions. That may be gentler than the blind `trust` that it replaced.
