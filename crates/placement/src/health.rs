@@ -5,7 +5,8 @@
 //! leads have gone. Latency and queue length would fail all three tests.
 //!
 //! These are the signals, which are sampled ten times a second:
-//! - **Stalls**: the share of time in which the process could not run at all, whatever work it had.
+//! - **Stalls**: the share of time in which the process could not run at all, whatever work it had. A quiet node samples too seldom to
+//!   be sure that it has none, so it claims that only once a peer's stalls have made it look closely.
 //! - **Loss**: the share of packets lost on the node's median link, in the worse direction. One bad link does not say
 //!   which end is at fault, so a node that sees one probes it, and two other nodes, until it has enough to compare.
 //!   Only packets sent since then count. A lossy link delivers reports late, and a clean figure from before the
@@ -20,7 +21,9 @@
 //! A node judges the best of its own recent figures against the worst that its peers admit to. That bias keeps noise,
 //! and trouble that reaches all nodes at once, from singling one out.
 //!
-//! On a crowded host, or as it starts, a sound node may still be the worst for half a second. It gives up its leads then,
+//! Where nodes compete for cores, each is the worst now and then. So a node whose peers stall too must stand out for seconds.
+//!
+//! As it starts, a sound node may still be the only one to stall for half a second. It gives up its leads then,
 //! since it cannot know that the trouble will pass. But its probation is in proportion to how long it has been slow, as
 //! in BGP's flap damping, so only trouble that lasts or recurs is held against it for long.
 
@@ -34,9 +37,9 @@ use wire::{Addr, Condition, Health, NodeRecord, PacketCounts};
 use crate::{
     Peers, View,
     params::{
-        CONTROL_PROBES, DEGRADED_AFTER, HEALTH_PERIOD, HEALTH_SAMPLES, LOSS_MARGIN, LOSS_WINDOW, LOSSY_PROBES,
-        MAX_PROBATION, MIN_LINK_PACKETS, MIN_LOSS, MIN_STALLED, ONSET_WINDOW, PROBATION_FACTOR, ROUND_TRIP_PERIOD,
-        ROUND_TRIP_WINDOW, SLOW_FACTOR, SLOW_ROUND_TRIP,
+        CONTROL_PROBES, CROWDED_WINDOW, DEGRADED_AFTER, HEALTH_PERIOD, HEALTH_SAMPLES, LOSS_MARGIN, LOSS_WINDOW,
+        LOSSY_PROBES, MAX_PROBATION, MIN_LINK_PACKETS, MIN_LOSS, MIN_STALLED, NOTABLE_STALLED, ONSET_WINDOW,
+        PROBATION_FACTOR, ROUND_TRIP_PERIOD, ROUND_TRIP_WINDOW, SLOW_FACTOR, SLOW_ROUND_TRIP,
     },
 };
 
@@ -45,8 +48,8 @@ type Records = BTreeMap<Addr, NodeRecord>;
 /// What the driver has measured since its last sample, about [`HEALTH_PERIOD`] ago.
 #[derive(Clone, Debug, Default)]
 pub struct HealthSample {
-    /// The share of that time in which the process could not run.
-    pub stalled: f32,
+    /// The share of that time in which the process could not run. None if it saw no stall, but may have slept through one.
+    pub stalled: Option<f32>,
     /// What was sent to each other node.
     pub links: Vec<(Addr, PacketCounts)>,
 }
@@ -64,6 +67,12 @@ pub struct HealthMonitor {
     last_loss: Option<Duration>,
     /// What its median peer has lately admitted to losing, in percent, while this node had long been probing too.
     shared_losses: VecDeque<(Duration, u8)>,
+    /// When a peer last admitted to enough stalls to make it slow.
+    peer_stalled: Option<Duration>,
+    /// When a peer last admitted to any stalls worth noting. Those of its own zone do not count.
+    crowded: Option<Duration>,
+    /// The latest sample at which its stalls did not stand out.
+    last_ordinary: Duration,
     /// The last [`HEALTH_SAMPLES`], oldest first.
     recent: VecDeque<Figures>,
     /// What it tells its peers.
@@ -74,7 +83,7 @@ pub struct HealthMonitor {
 #[derive(Clone, Copy)]
 struct Figures {
     at: Duration,
-    stalled: f32,
+    stalled: Option<f32>,
     loss: Option<LossBounds>,
 }
 
@@ -106,7 +115,15 @@ struct LinkLoss {
 
 impl HealthMonitor {
     /// Takes a sample, and compares this node with the peers that it has heard since the last one.
-    pub fn sample(&mut self, sample: HealthSample, leads: bool, peers: &dyn Peers, records: &Records, now: Duration) {
+    pub fn sample(
+        &mut self,
+        sample: HealthSample,
+        leads: bool,
+        zone: Option<&str>,
+        peers: &dyn Peers,
+        records: &Records,
+        now: Duration,
+    ) {
         for (peer, counts) in sample.links {
             self.last_loss = (counts.lost > 0).then_some(now).or(self.last_loss);
             self.links.entry(peer).or_default().outgoing.push_back((now, counts));
@@ -122,21 +139,20 @@ impl HealthMonitor {
             self.recent.pop_front();
         }
         self.round_trips.retain(|(ended, ..)| now - *ended < ROUND_TRIP_WINDOW);
-        let stalled =
-            sample.stalled.max((MIN_STALLED * self.distance(records).div_duration_f32(SLOW_ROUND_TRIP)).min(1.0));
+        let distance = (MIN_STALLED * self.distance(records).div_duration_f32(SLOW_ROUND_TRIP)).min(1.0);
+        let stalled = sample.stalled.or((distance >= NOTABLE_STALLED).then_some(0.0)).map(|share| share.max(distance));
         self.recent.push_back(Figures { at: now, stalled, loss: self.median_loss(records) });
         // An older figure that shows no loss is only vaguer than the latest, since it rests on fewer packets.
         let telling = |figures: &Figures| figures.loss.filter(|loss| loss.low > 0.0 || figures.at == now);
         self.published = Health {
-            stalled_percent: self.worst_percent(|figures| Some(figures.stalled)),
+            stalled_percent: self.worst_percent(|figures| figures.stalled),
             loss_percent: self.worst_percent(|figures| Some(telling(figures)?.high)),
         };
 
         // An older report may be from before some trouble that all nodes share.
         let fresh = peers.reports().into_iter().filter(|(_, report)| report.heard >= previous);
         let fresh = Vec::from_iter(fresh.map(|(peer, report)| (peer, report.health)));
-        let peers_stalls = fresh.iter().map(|(peer, it)| (peer, it.stalled_percent));
-        let stalls = self.stands_out(|it| Some(it.stalled), MIN_STALLED, peers_stalls, records);
+        let stalls = self.judge_stalls(&fresh, zone, records, now);
         let shared = self.recall_shared_loss(&fresh, records, now);
         let peers_losses = fresh.iter().map(|(peer, it)| (peer, it.loss_percent.map(|percent| percent.max(shared))));
         let loses = self.stands_out(|it| Some(it.loss?.low), MIN_LOSS, peers_losses, records);
@@ -146,6 +162,30 @@ impl HealthMonitor {
             spell.as_follower += if leads { Duration::ZERO } else { HEALTH_PERIOD };
         }
         self.spell.take_if(|spell| now - spell.last_verdict > MAX_PROBATION);
+    }
+
+    /// Whether its stalls have stood out for long enough to make it slow.
+    fn judge_stalls(&mut self, peers: &[(Addr, Health)], zone: Option<&str>, records: &Records, now: Duration) -> bool {
+        for (peer, share) in peers.iter().map(|(peer, health)| (peer, stalled_share(*health))) {
+            if share >= MIN_STALLED {
+                self.peer_stalled = Some(now);
+            }
+            if share >= NOTABLE_STALLED && (zone.is_none() || records.get(peer).and_then(|it| it.domain.zone()) != zone)
+            {
+                self.crowded = Some(now);
+            }
+        }
+        let percents = peers.iter().map(|(peer, it)| (peer, it.stalled_percent));
+        if !self.stands_out(|it| it.stalled, MIN_STALLED, percents, records) {
+            self.last_ordinary = now;
+            return false;
+        }
+        self.crowded.is_none_or(|crowded| now - crowded.min(self.last_ordinary) >= CROWDED_WINDOW)
+    }
+
+    /// Whether a peer needs to know how much this node stalls, so that the driver should measure that closely.
+    pub fn is_compared(&self, now: Duration) -> bool {
+        self.peer_stalled.is_some_and(|at| now - at < CROWDED_WINDOW)
     }
 
     /// The node's disk keeps holding up entries that other replicas have committed. That starts a probation, or extends one.
@@ -308,6 +348,10 @@ impl LossBounds {
     }
 }
 
+pub(crate) fn stalled_share(health: Health) -> f32 {
+    f32::from(health.stalled_percent.unwrap_or(0)) / 100.0
+}
+
 /// The median of the zones' medians. A node that names no zone counts by itself.
 fn median_of_zones<'a>(values: impl Iterator<Item = (&'a Addr, f32)>, records: &Records) -> Option<f32> {
     let mut values =
@@ -332,13 +376,13 @@ mod tests {
     const HEALTHY: Health = Health { stalled_percent: Some(0), loss_percent: Some(2) };
 
     fn stalled(share: f32) -> HealthSample {
-        HealthSample { stalled: share, links: Vec::new() }
+        HealthSample { stalled: Some(share), links: Vec::new() }
     }
 
     /// Each of these links carries 100 packets, and loses so many.
     fn losing(links: &[(&str, u32)]) -> HealthSample {
         let links = links.iter().map(|&(peer, lost)| (peer.into(), PacketCounts { sent: 100, lost }));
-        HealthSample { stalled: 0.0, links: links.collect() }
+        HealthSample { stalled: None, links: links.collect() }
     }
 
     /// Repeats a sample for `span`, while "b" and "c" report `peers`. Returns the node's condition.
@@ -348,7 +392,7 @@ mod tests {
             for peer in ["b", "c"] {
                 (it.world.peer(peer).heard, it.world.peer(peer).health) = (it.now, peers);
             }
-            it.world.node.sample_health(sample.clone(), &it.world.peers, &it.world.records, it.now);
+            it.world.node.sample_health(sample.clone(), None, &it.world.peers, &it.world.records, it.now);
         }
         it.view().condition
     }
@@ -395,8 +439,28 @@ mod tests {
         let mut it = follower();
         ["d", "e", "f"].into_iter().for_each(|peer| it.world.peer(peer).health = HEALTHY);
         let troubled = Health { stalled_percent: Some(70), loss_percent: Some(8) };
-        let sample = HealthSample { stalled: 0.8, ..losing(&[("b", 10), ("c", 10)]) };
+        let sample = HealthSample { stalled: Some(0.8), ..losing(&[("b", 10), ("c", 10)]) };
         assert_eq!(run(&mut it, 2 * DEGRADED_AFTER, sample, troubled), Condition::Fit);
+    }
+
+    #[test]
+    fn peers_that_have_not_looked_closely_prove_nothing_and_a_peers_stalls_make_a_node_look() {
+        let mut it = follower();
+        assert_eq!(run(&mut it, LOSS_WINDOW, stalled(0.4), Health::default()), Condition::Fit);
+        run(&mut it, LOSS_WINDOW, HealthSample::default(), HEALTHY);
+        assert!(it.world.node.health.published() == Health::default() && !it.world.node.health.is_compared(it.now));
+        run(&mut it, HEALTH_PERIOD, HealthSample::default(), Health { stalled_percent: Some(40), ..HEALTHY });
+        assert!(it.world.node.health.is_compared(it.now));
+    }
+
+    #[test]
+    fn among_peers_that_stall_too_a_node_is_slow_only_if_it_stays_the_worst() {
+        let (mut it, crowded) = (follower(), Health { stalled_percent: Some(15), ..HEALTHY });
+        for _ in 0..20 {
+            run(&mut it, 2 * HEALTH_PERIOD, stalled(0.1), crowded);
+            assert_eq!(run(&mut it, CROWDED_WINDOW / 2, stalled(0.6), HEALTHY), Condition::Fit);
+        }
+        assert_eq!(run(&mut it, CROWDED_WINDOW, stalled(0.6), crowded), Condition::Slow);
     }
 
     #[test]
@@ -440,7 +504,7 @@ mod tests {
     #[test]
     fn probing_begins_before_the_packets_from_before_the_loss_are_forgotten() {
         let mut it = follower();
-        let link = |sent, lost| HealthSample { stalled: 0.0, links: vec![("b".into(), PacketCounts { sent, lost })] };
+        let link = |sent, lost| HealthSample { stalled: None, links: vec![("b".into(), PacketCounts { sent, lost })] };
         run(&mut it, LOSS_WINDOW, link(200, 0), HEALTHY);
         run(&mut it, ONSET_WINDOW, link(10, 1), HEALTHY);
         assert!(!it.world.node.health.probes(&it.view()).is_empty());
@@ -464,7 +528,7 @@ mod tests {
             let mut it = follower();
             for (sent, lost) in [(50, 0)].into_iter().chain([50, 50, 100].into_iter().zip(lost)) {
                 let links = [("b", lost), ("c", 20)].map(|(peer, lost)| (peer.into(), PacketCounts { sent, lost }));
-                run(&mut it, HEALTH_PERIOD, HealthSample { stalled: 0.0, links: links.into() }, HEALTHY);
+                run(&mut it, HEALTH_PERIOD, HealthSample { stalled: None, links: links.into() }, HEALTHY);
             }
             it.world.node.health.published().loss_percent
         };

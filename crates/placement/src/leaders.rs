@@ -6,10 +6,11 @@
 use std::time::Duration;
 
 use rand::Rng;
-use wire::{Condition, Health, Member, ReplicaId, Roster};
+use wire::{Condition, Member, ReplicaId, Roster};
 
 use crate::{
     PeerReport, View,
+    health::stalled_share,
     params::{HANDOVER_INTERVAL, MAX_SUCCESSOR_LAG, MIN_STALLED, SLOW_FACTOR},
 };
 
@@ -142,10 +143,6 @@ pub fn abdicate(reason: &str, group: &GroupView, view: &View) -> Option<Handover
 /// A node admits to its stalls some samples before it calls itself slow. A lead that it got meanwhile would have to leave again.
 fn stalls_beyond(share: f32, member: &Member, view: &View) -> bool {
     view.peers.report(&member.addr).is_some_and(|peer| stalled_share(peer.health) >= share.max(MIN_STALLED))
-}
-
-fn stalled_share(health: Health) -> f32 {
-    f32::from(health.stalled_percent.unwrap_or(0)) / 100.0
 }
 
 fn paced(to: &Member, reason: String, view: &View) -> Handover {

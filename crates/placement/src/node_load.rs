@@ -145,11 +145,12 @@ impl NodeLoad {
     pub fn sample_health(
         &mut self,
         sample: HealthSample,
+        zone: Option<&str>,
         peers: &dyn Peers,
         records: &BTreeMap<Addr, NodeRecord>,
         now: Duration,
     ) {
-        self.health.sample(sample, self.leader_load > 0, peers, records, now);
+        self.health.sample(sample, self.leader_load > 0, zone, peers, records, now);
     }
 
     /// Adds up all of the node's replicas afresh.

@@ -51,7 +51,11 @@ pub const HEALTH_SAMPLES: usize = 4;
 pub const SLOW_FACTOR: f32 = 2.0;
 /// A node that cannot run for less than this share of the time is not slow, however well its peers do.
 pub const MIN_STALLED: f32 = 0.2;
-/// The same, for the share of packets lost. Above 1%, retransmission timeouts reach a caller's p99.
+/// A peer that stalls for this share of the time shows that the trouble is not one node's alone.
+pub const NOTABLE_STALLED: f32 = MIN_STALLED / SLOW_FACTOR;
+/// A node that has had such a peer within this span is slow only if it has stood out throughout.
+pub const CROWDED_WINDOW: Duration = Duration::from_secs(2);
+/// A node that loses less than this share of its packets is not slow either. Above 1%, retransmission timeouts reach a caller's p99.
 pub const MIN_LOSS: f32 = 0.02;
 /// Packet loss is measured over this span.
 pub const LOSS_WINDOW: Duration = Duration::from_secs(1);

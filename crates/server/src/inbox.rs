@@ -21,8 +21,8 @@ pub enum Message {
     Event(Event),
     /// Another node has connected.
     Peer(Box<PeerConnection>),
-    /// The share of time since the last such message in which the process could not run.
-    Stalled(f32),
+    /// The share of time since the last such message in which the process could not run, if that is known.
+    Stalled(Option<f32>),
     DiskFailed(io::Error),
     Resolved(Addr, Vec<SocketAddr>),
     Drill(Control),

@@ -4,6 +4,11 @@ use super::{inquiries::Inquiries, load};
 use crate::{Node, context::network, group::Groups};
 
 impl Node {
+    /// Whether a peer stalls, and needs to know whether this node does. The driver should then sample that closely.
+    pub fn is_compared(&self) -> bool {
+        self.cx.load.health.is_compared(self.cx.env.now)
+    }
+
     /// Counts the idle ticks that have passed.
     #[inline]
     pub(super) fn skip_ticks(&mut self) {
@@ -25,7 +30,7 @@ impl Node {
         let cx = &self.cx;
         let is_serving =
             self.cluster().is_some() && self.is_enrolled() && cx.lease.is_held() && cx.load.stopping.is_none();
-        let is_sound = !cx.condition().is_slow()
+        let is_sound = !(cx.condition().is_slow() && self.replicas.with_lead(true).next().is_some())
             && cx.env.disk_stall.is_calm()
             && !cx.load.health.is_probing()
             && cx.clock.latest_time(cx.env.now).is_some();

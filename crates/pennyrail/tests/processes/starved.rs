@@ -69,3 +69,22 @@ fn known_bug_47_payments_at_one_starved_node_are_answered_within_a_second() {
     let body = json!({ "from": from.to_string(), "to": to.to_string(), "amount": 1 }).to_string();
     assert_within(longest_wait(&bench, follower, 768, "POST /v1/transfers", &body, limit), limit);
 }
+
+/// Each round begins when the nodes have gone back to long sleeps, in which some notice the stops sooner than others.
+#[test]
+#[ignore = "long"]
+fn no_node_is_called_slow_when_all_begin_to_stutter_together() {
+    let bench = Bench::start(5);
+    for round in 0..8 {
+        thread::sleep(Duration::from_millis(3_000));
+        for _ in 0..12 {
+            bench.cluster.nodes.iter().for_each(|node| node.pause().unwrap());
+            thread::sleep(Duration::from_millis(40));
+            bench.cluster.nodes.iter().for_each(|node| node.resume().unwrap());
+            thread::sleep(Duration::from_millis(65));
+        }
+        let (_, status) = bench.http(0, &bench.cluster.admin, "GET /v1/status", "");
+        let slow = status["nodes"].as_array().unwrap().iter().find(|node| node["slow"] == true);
+        assert_eq!(slow, None, "in round {round}");
+    }
+}
