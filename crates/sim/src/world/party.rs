@@ -31,36 +31,43 @@ impl fmt::Debug for Party {
     }
 }
 
-/// A set of up to 16 nodes and 16 clients.
+/// A set of nodes and clients, with a bit for each. The last bit stands for all those from `MAX_NAMED` on.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct Parties(u32);
+pub struct Parties {
+    nodes: u64,
+    clients: u64,
+}
+
+/// So many nodes, and so many clients, can be named one by one.
+const MAX_NAMED: usize = u64::BITS as usize - 1;
 
 impl Parties {
-    pub const NODES: Parties = Parties(0xffff);
-    pub const CLIENTS: Parties = Parties(0xffff << 16);
+    pub const NODES: Parties = Parties { nodes: u64::MAX, clients: 0 };
+    pub const CLIENTS: Parties = Parties { nodes: 0, clients: u64::MAX };
 
     pub fn node(node: usize) -> Parties {
         Party::Node(node).into()
     }
 
     pub fn contains(self, party: Party) -> bool {
-        match party {
-            // A crowd's further clients cannot be named one by one.
-            Party::Client(16..) => self.0 & Parties::CLIENTS.0 == Parties::CLIENTS.0,
-            _ => self.0 & Parties::from(party).0 != 0,
-        }
+        let (bits, number) = match party {
+            Party::Node(node) => (self.nodes, node),
+            Party::Client(client) => (self.clients, client),
+        };
+        bits & (1 << number.min(MAX_NAMED)) != 0
     }
 
     pub fn without(self, other: Parties) -> Parties {
-        Parties(self.0 & !other.0)
+        Parties { nodes: self.nodes & !other.nodes, clients: self.clients & !other.clients }
     }
 }
 
 impl From<Party> for Parties {
     fn from(party: Party) -> Parties {
         match party {
-            Party::Node(node) => Parties(1 << node),
-            Party::Client(client) => Parties(1 << 16 << client),
+            Party::Node(node @ ..MAX_NAMED) => Parties { nodes: 1 << node, clients: 0 },
+            Party::Client(client @ ..MAX_NAMED) => Parties { nodes: 0, clients: 1 << client },
+            _ => panic!("{party:?} is beyond the {MAX_NAMED} that a fault can name"),
         }
     }
 }
@@ -69,7 +76,7 @@ impl BitOr for Parties {
     type Output = Parties;
 
     fn bitor(self, other: Parties) -> Parties {
-        Parties(self.0 | other.0)
+        Parties { nodes: self.nodes | other.nodes, clients: self.clients | other.clients }
     }
 }
 
@@ -83,12 +90,14 @@ impl FromIterator<Party> for Parties {
 impl fmt::Debug for Parties {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let list = |set: Parties| {
-            let all = (0..16).map(Party::Node).chain((0..16).map(Party::Client));
+            let all = (0..MAX_NAMED).map(Party::Node).chain((0..MAX_NAMED).map(Party::Client));
             all.filter(|party| set.contains(*party)).collect::<Vec<_>>()
         };
         match *self {
             Parties::CLIENTS => f.write_str("clients"),
-            set if set.contains(Party::Node(15)) => write!(f, "nodes but {:?}", list(Parties::NODES.without(set))),
+            set if set.contains(Party::Node(MAX_NAMED)) => {
+                write!(f, "nodes but {:?}", list(Parties::NODES.without(set)))
+            }
             set => write!(f, "{:?}", list(set)),
         }
     }
