@@ -1,12 +1,16 @@
 //! A gate's token: what it may pay, and what it may learn.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
+use access::{Keyring, Membership, TokenState};
 use client::{Credentials, Denial, Error, Fee, Hold, Instruction, PayError, Rejection, Unknown, Wait, new_transfer_id};
 use ledger::{AccountId, Fact, HoldTerm, Lifetime, Transfer};
 use serde_json::{Value, json};
 use server::local::ask;
-use wire::{Answer, Grant, Op};
+use wire::{Answer, Grant, Op, Token};
 
 use crate::{
     harness::{Bench, assert_fails, currency, wallet},
@@ -229,6 +233,15 @@ fn a_loads_distributors_take_the_scope_reserve() {
     assert_eq!(bench.runtime.block_on(others.set_frozen(distributor, true, 0)).err(), forbidden);
 }
 
+/// What a node knows of a caller whose token has this grant.
+fn state_of(grant: Grant) -> Arc<TokenState> {
+    let membership =
+        Membership { credentials: Credentials::new("nodes"), first_token: None, servers: None, links: None };
+    let (keyring, secret) = (Keyring::new(&membership), access::new_secret());
+    keyring.learn([Token { fingerprint: access::fingerprint(&secret), grant, revoked: false }].iter(), true);
+    keyring.admit(&secret, 100).map(|permit| permit.token().clone()).unwrap_or_else(|_| panic!("the token was refused"))
+}
+
 #[test]
 fn a_rejection_shows_the_balance_only_to_a_token_that_may_read() {
     let bench = start();
@@ -257,7 +270,25 @@ fn a_rejection_shows_the_balance_only_to_a_token_that_may_read() {
             assert_eq!(problem["code"], "insufficient_funds");
             assert_eq!(problem.to_string().contains(&BALANCE.to_string()), may_read, "{problem}");
         }
+        let look_up = format!("GET /v1/accounts/1001/transfers/{}", dear.transfer.id);
+        let (_, past) = bench.http(0, &token, &look_up, "");
+        assert!(past["code"] == "insufficient_funds" && (may_read || past["balance"].is_null()), "{past}");
+
+        // A node conceals nothing from the client that its router uses, so that client must.
+        let proxy = bench.client_with(&bench.cluster.admin).on_behalf_of(&state_of(grant(scopes, None)));
+        assert_eq!(bench.runtime.block_on(proxy.transfer(dear.clone(), Wait::Committed)), replayed);
+        let past = bench.runtime.block_on(proxy.look_up(wallet(), dear.transfer.id)).unwrap().unwrap();
+        assert_eq!(past.record.fact, Fact::Rejected(reason));
     }
+}
+
+#[test]
+fn a_query_in_the_path_frees_no_payment_from_its_tokens_limits() {
+    let bench = start();
+    let token = bench.token(grant(&["read"], None)).0;
+    let pay = |token| bench.http(0, token, "POST /v1/transfers?amount=2", &as_json(&fare(OPERATOR, 1)).to_string()).0;
+    assert_eq!([pay(&token), pay(&bench.cluster.admin)], [403, 201]);
+    assert_eq!(bench.http(0, &token, "GET /v1/accounts/1001?id=7", "").1["balance"], BALANCE - 1);
 }
 
 #[test]

@@ -419,9 +419,8 @@ fn assert_only_the_secret_sees_status(bench: &Bench, node: usize, stolen: &Crede
     });
 }
 
-#[test]
-#[ignore = "long"]
-fn a_voter_on_an_old_folder_shows_no_status_to_a_token_whose_revocation_never_reached_the_archive() {
+/// After a power cut only the first node of three starts, on a folder from before a token's revocation. The archive never had it.
+fn roll_one_voter_back_past_a_revocation() -> (Bench, Credentials) {
     let mut bench = Bench::start(3);
     block_the_archives_list(&bench);
     let (stolen, id) = stolen_token(&bench);
@@ -433,6 +432,13 @@ fn a_voter_on_an_old_folder_shows_no_status_to_a_token_whose_revocation_never_re
     bench.cluster.nodes.iter_mut().for_each(|node| node.lose_power().unwrap());
     fs::remove_dir_all(&data).and_then(|()| fs::rename(&old, &data)).unwrap();
     start_and_wait(&mut bench);
+    (bench, stolen)
+}
+
+#[test]
+#[ignore = "long"]
+fn a_voter_on_an_old_folder_shows_no_status_to_a_token_whose_revocation_never_reached_the_archive() {
+    let (bench, stolen) = roll_one_voter_back_past_a_revocation();
     assert_only_the_secret_sees_status(&bench, 0, &stolen);
 }
 
@@ -450,18 +456,7 @@ fn a_node_that_outlives_the_others_tells_its_operator_to_use_the_nodes_secret() 
 /// A voter whose folder is old could otherwise be made to vote, and undo a payment.
 #[test]
 fn a_revoked_token_cannot_trust_one_old_folder_of_three_though_the_archive_never_had_the_revocation() {
-    let mut bench = Bench::start(3);
-    block_the_archives_list(&bench);
-    let (stolen, id) = stolen_token(&bench);
-    let (data, old) = (bench.cluster.nodes[0].data.clone(), bench.dir.path().join("old"));
-    bench.cluster.nodes[0].kill();
-    assert!(Command::new("cp").arg("-a").args([&data, &old]).status().unwrap().success());
-    bench.cluster.nodes[0].start().unwrap();
-    revoke_without(&bench, 1, id, &[]);
-    bench.cluster.nodes.iter_mut().for_each(|node| node.lose_power().unwrap());
-    fs::remove_dir_all(&data).and_then(|()| fs::rename(&old, &data)).unwrap();
-
-    start_and_wait(&mut bench);
+    let (mut bench, stolen) = roll_one_voter_back_past_a_revocation();
     let trust =
         |bench: &Bench| ask(&bench.cluster.nodes[0].addr, &stolen, Op::Admin(AdminOp::Trust(ledger::Prefix::ROOT)));
     for _ in 0..3 {
