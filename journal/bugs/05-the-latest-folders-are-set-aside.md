@@ -63,7 +63,7 @@ So after `trust --without-archive` a shard is not repaired until the archive is 
 
 **What was tried to break it.** A second reader cut the power at each stage of a split and of a merge, and overruled both sides. Sealed handoffs finished, and the others went on or were aborted once the archive was back.
 But a giver that was copying stopped taking payments for as long as the archive was away, once its uncopied changes reached their bound, since it could neither copy nor abort. That bound now holds no overruled group back:
-`disks/overruled-shard-serves-beside-its-copy` committed 256 of 1,500 payments before. A third reader then brought the archive back under load: the split was aborted, and all 4,000 payments committed. The seeds fail on any outdated shard, and [those that were run](58-a-power-cut-with-a-copy-older-than-its-replica.md) had none.
+`many-seeds/overruled-shard-serves-beside-its-copy` committed 256 of 1,500 payments before. A third reader then brought the archive back under load: the split was aborted, and all 4,000 payments committed. The seeds fail on any outdated shard, and [those that were run](58-a-power-cut-with-a-copy-older-than-its-replica.md) had none.
 
 ## What stays open
 

@@ -10,7 +10,7 @@ It took a pause of 2 s at those nodes during the copy, or of 0.5 s at the giver'
 **Fix.** One rule, in `crates/client/src/nodes.rs`, for this and [bug 81](81-drain-believes-a-node-without-its-volume.md): a node is empty only on the word of every shard's leader. Each must have heard of the drain, and must then confirm its route.
 A leader that has heard of it chooses that node no more, and aborts an unsealed split that has chosen it. A seal may be in the log already, so a silent node is empty only while no shard is splitting.
 
-**Tests.** `a_silent_node_is_not_called_empty_while_a_split_that_has_chosen_it_goes_on`, in `crates/pennyrail/tests/processes/isolation.rs`, and the script `nodes/drain-aborts-a-split`. Both testers' cases now lose nothing.
+**Tests.** `a_silent_node_is_not_called_empty_while_a_split_that_has_chosen_it_goes_on`, in `crates/pennyrail/tests/processes/isolation.rs`, and the script `many-seeds/drain-aborts-a-split`. Both testers' cases now lose nothing.
 
 **The first fix fell short.** A second tester found four more ways, on real processes.
 

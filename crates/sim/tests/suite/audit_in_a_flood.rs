@@ -6,6 +6,8 @@ use client::{Ask, Reply, Wait};
 use ledger::{AccountId, Prefix, Transfer, TransferId};
 use sim::{Fault, Shape, World};
 
+use crate::fixtures::chosen_seeds;
+
 const MS: Duration = Duration::from_millis(1);
 
 /// The reserve, and a merchant on the other shard.
@@ -17,7 +19,7 @@ struct Stadium {
 }
 
 impl Stadium {
-    fn new() -> Stadium {
+    fn new(seed: u64) -> Stadium {
         let shape = Shape {
             clients: 2,
             max_depth: 1,
@@ -26,7 +28,7 @@ impl Stadium {
             event_cost: Duration::from_micros(1),
             ..Shape::plain(6)
         };
-        let (mut world, currency) = (World::new(shape, 1, 0).unwrap(), "PNY".parse().unwrap());
+        let (mut world, currency) = (World::new(shape, seed, 0).unwrap(), "PNY".parse().unwrap());
         let from = AccountId::reserve(currency);
         let is_elsewhere = |id: &AccountId| Prefix::of(id.key(), 1) != Prefix::of(from.key(), 1);
         let (to, supply) = ((1..).map(AccountId::from).find(is_elsewhere).unwrap(), 1_000_000.try_into().unwrap());
@@ -58,8 +60,8 @@ impl Stadium {
 
 /// The merchant is paid 20,000 times a second for 5 s, while each write to its shard's disks takes up to so much longer. There is an
 /// audit in each second.
-fn assert_audited(delay: Duration) {
-    let mut stadium = Stadium::new();
+fn assert_audited(seed: u64, delay: Duration) {
+    let mut stadium = Stadium::new(seed);
     for &node in &stadium.merchants_nodes {
         stadium.world.inject(Fault::SlowDisk { node, delay }).unwrap();
     }
@@ -76,7 +78,7 @@ fn assert_audited(delay: Duration) {
 
 #[test]
 fn a_flood_stops_no_audit() {
-    assert_audited(400 * MS);
+    chosen_seeds().unwrap_or(1..2).for_each(|seed| assert_audited(seed, 400 * MS));
 }
 
 /// Every shard can be reached, and the payer's is under its soft limit for receipts, so it goes on taking transfers.
@@ -84,13 +86,13 @@ fn a_flood_stops_no_audit() {
 #[test]
 #[should_panic(expected = "an audit was refused")]
 fn known_bug_37_nor_does_one_whose_credits_take_two_seconds() {
-    assert_audited(800 * MS);
+    assert_audited(1, 800 * MS);
 }
 
 #[test]
 #[ignore = "long"]
 fn the_backlog_of_an_outage_is_audited_as_soon_as_the_shard_is_back() {
-    let mut stadium = Stadium::new();
+    let mut stadium = Stadium::new(1);
     stadium.pay(1);
     let pause = |&node| stadium.world.inject(Fault::Pause { node, suspended: false }).unwrap();
     let pauses = Vec::from_iter(stadium.merchants_nodes.iter().map(pause));

@@ -9,6 +9,8 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use sim::{Fault, Party, Shape, Weather, World};
 use wire::{Failpoint, Note, Role, Stage};
 
+use crate::fixtures::{ask_at_once, chosen_seeds, fund};
+
 const MS: Duration = Duration::from_millis(1);
 const RIDERS: u128 = 256;
 
@@ -19,18 +21,9 @@ struct Cluster {
 
 impl Cluster {
     fn new(shape: Shape, splits: &[&str]) -> Cluster {
-        let (mut world, currency) = (World::new(shape, 0, 0).unwrap(), "PNY".parse().unwrap());
-        let mut ask_all = |asks: Vec<Ask>| {
-            asks.into_iter().for_each(|ask| _ = world.ask(0, ask).unwrap());
-            world.settle().unwrap();
-            world.date()
-        };
-        ask_all(vec![Ask::Issue(currency, 1_000_000_000.try_into().unwrap())]);
-        let date = ask_all((1..=RIDERS).map(|id| Ask::Open(id.into(), currency)).collect());
-        let (from, amount) = (AccountId::reserve(currency), 1_000_000.try_into().unwrap());
-        let top_up = |to: u128| Transfer { id: TransferId::new(date, to), from, to: to.into(), amount };
-        ask_all((1..=RIDERS).map(|to| Ask::Pay(top_up(to), Wait::Settled)).collect());
-        splits.iter().for_each(|prefix| _ = ask_all(vec![Ask::Split(prefix.parse().unwrap())]));
+        let mut world = World::new(shape, chosen_seeds().map_or(0, |seeds| seeds.start), 0).unwrap();
+        fund(&mut world, 1..=RIDERS, 1_000_000, ask_at_once);
+        splits.iter().for_each(|prefix| ask_at_once(&mut world, vec![Ask::Split(prefix.parse().unwrap())]));
         Cluster { world, rng: SmallRng::seed_from_u64(0) }
     }
 

@@ -2,20 +2,17 @@
 //!
 //! `cargo test -p sim --test suite crowd:: -- --nocapture` prints each second of each run.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
-use client::{Ask, Wait};
-use disk::Sizes;
-use ledger::{AccountId, Prefix, Transfer, TransferId};
-use node::Limits;
-use rand::{Rng, SeedableRng, rngs::SmallRng};
-use sim::{Capacity, Fault, Shape, World};
+use client::Ask;
+use ledger::Prefix;
+use rand::{SeedableRng, rngs::SmallRng};
+use sim::{Fault, Shape, World};
 use wire::{Note, Policy, Stage};
 
+use crate::fixtures::crowd::{ACCOUNTS, CLIENTS, cluster, pay, shape};
+
 const MS: Duration = Duration::from_millis(1);
-const MICROS: Duration = Duration::from_micros(1);
-const CLIENTS: usize = 10_000;
-const ACCOUNTS: u128 = 256;
 
 /// About the most that one leader commits in a second, when each payment has its own frame and its own answer.
 const BEST_RATE: u32 = 9_000;
@@ -45,44 +42,8 @@ impl Crowd {
 
     /// The same, under any seed, where no prefix can be longer than `max_depth`.
     fn with_depth(seed: u64, max_depth: u8, nodes: usize, clients: usize, autoscale: bool, splits: &[&str]) -> Crowd {
-        let shape = Shape {
-            nodes,
-            machines: nodes,
-            zones: 0,
-            clients,
-            replicas: 3,
-            max_depth,
-            policy: Policy { autoscale, ..Policy::default() },
-            memory_bytes: 1 << 30,
-            limits: Limits::default(),
-            sizes: Sizes::default(),
-            network_latency: 200 * MICROS,
-            disk_latency: 200 * MICROS,
-            event_cost: 8 * MICROS,
-            capacity: Capacity { frame_cost: 50 * MICROS, packet_cost: 50 * MICROS, ..Capacity::default() },
-        };
-        let (mut world, currency) = (World::new(shape, seed, 0).unwrap(), "PNY".parse().unwrap());
-        let mut ask_all = |asks: Vec<Ask>| {
-            for (client, ask) in asks.into_iter().enumerate() {
-                world.ask(client, ask).and_then(|_| world.run_for(MS / 2)).unwrap();
-            }
-            world.settle().unwrap();
-            world.date()
-        };
-        ask_all(vec![Ask::Issue(currency, 1_000_000_000.try_into().unwrap())]);
-        let date = ask_all((1..=ACCOUNTS).map(|id| Ask::Open(id.into(), currency)).collect());
-        let (from, amount) = (AccountId::reserve(currency), 1_000_000.try_into().unwrap());
-        let top_up = |to: u128| Transfer { id: TransferId::new(date, to), from, to: to.into(), amount };
-        ask_all((1..=ACCOUNTS).map(|to| Ask::Pay(top_up(to), Wait::Settled)).collect());
-        for prefix in splits {
-            ask_all(vec![Ask::Split(prefix.parse().unwrap())]);
-        }
-        let depth = (splits.len() + 1).ilog2() as u8;
-        let in_each_shard =
-            BTreeMap::from_iter((1..=ACCOUNTS).map(AccountId::from).map(|id| (Prefix::of(id.key(), depth), id)));
-        for account in in_each_shard.into_values() {
-            ask_all(vec![Ask::Read(account); clients]);
-        }
+        let policy = Policy { autoscale, ..Policy::default() };
+        let mut world = cluster(Shape { clients, max_depth, policy, ..shape(nodes) }, seed, splits);
         world.take_notes();
         Crowd { first: world.calls().len(), start: world.now(), world, rng: SmallRng::seed_from_u64(seed) }
     }
@@ -93,13 +54,7 @@ impl Crowd {
 
     fn offer_for(&mut self, rate: u32, span: Duration) {
         for _ in 0..(span * rate).as_secs() {
-            let from = self.rng.random_range(1..=ACCOUNTS);
-            let to = 1 + (from + self.rng.random_range(0..ACCOUNTS - 1)) % ACCOUNTS;
-            let id = TransferId::new(self.world.date(), self.world.calls().len() as _);
-            let transfer = Transfer { id, from: from.into(), to: to.into(), amount: 1.try_into().unwrap() };
-            self.world
-                .ask(self.rng.random_range(0..self.world.shape().clients), Ask::Pay(transfer, Wait::Committed))
-                .unwrap();
+            pay(&mut self.world, &mut self.rng, |_| true);
             self.world.run_for(Duration::from_secs(1) / rate).unwrap();
         }
     }
@@ -348,8 +303,18 @@ fn known_bug_37_saturated_machines_replace_a_leader_within_a_second() {
 }
 
 #[test]
+fn a_range_is_sealed_for_two_seconds_at_most_though_its_machines_become_a_thousand_times_slower() {
+    assert_seal_is_short(1000);
+}
+
+#[test]
 #[should_panic(expected = "still sealed")]
 fn known_bug_43_a_range_is_sealed_for_two_seconds_at_most_though_its_machines_are_starved() {
+    assert_seal_is_short(4000);
+}
+
+/// At the seal, every machine becomes so many times slower than a sound one.
+fn assert_seal_is_short(factor: u32) {
     let mut crowd = saturated(1);
     let reaches = |crowd: &mut Crowd, wanted: Stage, within: u32| {
         (0..within / 10).any(|_| {
@@ -362,7 +327,7 @@ fn known_bug_43_a_range_is_sealed_for_two_seconds_at_most_though_its_machines_ar
     let is_sealed = reaches(&mut crowd, Stage::Sealed, 20_000);
     assert!(is_sealed, "the split was never sealed");
     for node in 0..6 {
-        crowd.world.inject(Fault::SlowCpu { node, factor: 4000 }).unwrap();
+        crowd.world.inject(Fault::SlowCpu { node, factor }).unwrap();
     }
     assert!(reaches(&mut crowd, Stage::Activated, 2_000), "the range is still sealed after 2 s");
 }

@@ -2,98 +2,18 @@
 
 use std::time::Duration;
 
-use client::{Ask, Wait};
-use disk::Sizes;
-use ledger::{AccountId, Prefix, Transfer, TransferId};
-use node::Limits;
-use rand::{Rng, SeedableRng, rngs::SmallRng};
-use sim::{Call, Capacity, Fault, Parties, Party, Shape, World};
-use wire::{Policy, Role};
+use client::Ask;
+use ledger::AccountId;
+use sim::{Call, Fault, Parties};
 
-const MICROS: Duration = Duration::from_micros(1);
+use crate::fixtures::crowd::{ACCOUNTS, assert_prompt, cluster, offer, shape, shards};
+
 const SECOND: Duration = Duration::from_secs(1);
-const CLIENTS: usize = 10_000;
-const ACCOUNTS: u128 = 256;
-
-/// A cluster that has been split evenly in these steps, and whose shards every client has read from.
-fn cluster(seed: u64, nodes: usize, splits: &[&str]) -> World {
-    let shape = Shape {
-        nodes,
-        machines: nodes,
-        zones: 0,
-        clients: CLIENTS,
-        replicas: 3,
-        max_depth: 4,
-        policy: Policy { autoscale: false, ..Policy::default() },
-        memory_bytes: 1 << 30,
-        limits: Limits::default(),
-        sizes: Sizes::default(),
-        network_latency: 200 * MICROS,
-        disk_latency: 200 * MICROS,
-        event_cost: 8 * MICROS,
-        capacity: Capacity { frame_cost: 50 * MICROS, packet_cost: 50 * MICROS, ..Capacity::default() },
-    };
-    let (mut world, currency) = (World::new(shape, seed, 0).unwrap(), "PNY".parse().unwrap());
-    let mut ask_all = |asks: Vec<Ask>| {
-        for (client, ask) in asks.into_iter().enumerate() {
-            world.ask(client, ask).and_then(|_| world.run_for(500 * MICROS)).unwrap();
-        }
-        world.settle().unwrap();
-        world.date()
-    };
-    ask_all(vec![Ask::Issue(currency, 1_000_000_000.try_into().unwrap())]);
-    let date = ask_all((1..=ACCOUNTS).map(|id| Ask::Open(id.into(), currency)).collect());
-    let (from, amount) = (AccountId::reserve(currency), 1_000_000.try_into().unwrap());
-    let top_up = |to: u128| Transfer { id: TransferId::new(date, to), from, to: to.into(), amount };
-    ask_all((1..=ACCOUNTS).map(|to| Ask::Pay(top_up(to), Wait::Settled)).collect());
-    splits.iter().for_each(|prefix| _ = ask_all(vec![Ask::Split(prefix.parse().unwrap())]));
-    let shard = |id: AccountId| (Prefix::of(id.key(), (splits.len() + 1).ilog2() as u8), id);
-    for account in std::collections::BTreeMap::from_iter((1..=ACCOUNTS).map(|id| shard(id.into()))).into_values() {
-        ask_all(vec![Ask::Read(account); CLIENTS]);
-    }
-    world
-}
-
-/// Payments between random accounts, from random clients. Those of a payer that is not `wanted` are left out.
-fn offer(world: &mut World, rate: u32, seconds: u32, is_wanted: impl Fn(AccountId) -> bool) {
-    let rng = &mut SmallRng::seed_from_u64(world.calls().len() as u64);
-    for _ in 0..rate * seconds {
-        let from = rng.random_range(1..=ACCOUNTS);
-        let to = 1 + (from + rng.random_range(0..ACCOUNTS - 1)) % ACCOUNTS;
-        let id = TransferId::new(world.date(), world.calls().len() as _);
-        let transfer = Transfer { id, from: from.into(), to: to.into(), amount: 1.try_into().unwrap() };
-        if is_wanted(transfer.from) {
-            world.ask(rng.random_range(0..CLIENTS), Ask::Pay(transfer, Wait::Committed)).unwrap();
-        }
-        world.run_for(SECOND / rate).unwrap();
-    }
-}
-
-/// Each shard, with its nodes. The leader's is first.
-fn shards(world: &World) -> Vec<(Prefix, Vec<usize>)> {
-    let leaders = world.nodes().flat_map(|node| world.replicas(node)).filter(|it| it.role == Role::Leader);
-    Vec::from_iter(leaders.map(|mut it| {
-        it.roster.voters.sort_by_key(|voter| voter.replica != it.replica);
-        (it.marker.unwrap().prefix, it.roster.voters.iter().map(|voter| Party::node_at(&voter.addr)).collect())
-    }))
-}
-
-/// A call that is still open counts as ending now.
-fn assert_prompt<'a>(world: &World, calls: impl Iterator<Item = &'a Call>, limit: Duration) {
-    let mut waits = Vec::from_iter(calls.map(|call| call.reply.as_ref().map_or(world.now(), |it| it.0) - call.start));
-    waits.sort();
-    let (late, count) = (waits.iter().filter(|wait| **wait > limit).count(), waits.len());
-    let (median, longest) = (waits[count / 2], waits[count - 1]);
-    assert!(
-        late == 0,
-        "{late} of {count} payments waited over {limit:?}: the median {median:.1?}, the longest {longest:.1?}"
-    );
-}
 
 /// Two of the four nodes lose their power. Half of the shards keep their majority, and have ample room for their own load.
 /// The others' callers try for so many seconds. Five is the library's timeout.
 fn serve_beside_dead_shards(seed: u64, are_called: bool, seconds: u32, limit: Duration) {
-    let mut world = cluster(seed, 4, &["", "0", "1", "00", "01", "10", "11"]);
+    let mut world = cluster(shape(4), seed, &["", "0", "1", "00", "01", "10", "11"]);
     let lost_with = |pair: [usize; 2]| {
         let lost = shards(&world).into_iter().filter(|(_, nodes)| pair.iter().all(|node| nodes.contains(node)));
         Vec::from_iter(lost.map(|(prefix, _)| prefix))
@@ -136,7 +56,7 @@ fn known_bug_24_saturated_survivors_answer_within_a_second_while_a_crowd_calls_t
 /// Every node is up, and tells the crowd that the shard is lost. Then they can reach each other again.
 #[test]
 fn a_crowd_soon_finds_a_shard_whose_nodes_had_all_called_it_lost() {
-    let mut world = cluster(1, 3, &[]);
+    let mut world = cluster(shape(3), 1, &[]);
     let cut = world.inject(Fault::Cut { from: Parties::NODES, to: Parties::NODES, both_ways: true }).unwrap();
     offer(&mut world, 100, 4, |_| true);
     world.heal(cut).unwrap();
@@ -150,7 +70,7 @@ fn a_crowd_soon_finds_a_shard_whose_nodes_had_all_called_it_lost() {
 #[test]
 fn a_crowd_that_reaches_only_the_last_node_soon_hears_that_the_shard_is_back() {
     for last in 0..3 {
-        let mut world = cluster(1, 3, &[]);
+        let mut world = cluster(shape(3), 1, &[]);
         let away = Vec::from_iter((0..3).filter(|&node| node != last).map(|node| {
             world.inject(Fault::Cut { from: Parties::CLIENTS, to: Parties::node(node), both_ways: true }).unwrap();
             world.inject(Fault::Pause { node, suspended: false }).unwrap()
@@ -165,7 +85,7 @@ fn a_crowd_that_reaches_only_the_last_node_soon_hears_that_the_shard_is_back() {
 /// The dead nodes led two shards that outlive them. A caller that had to ask who leads the second would wait 120 ms first.
 #[test]
 fn a_crowd_that_asks_about_one_shard_in_an_outage_learns_the_new_leaders_of_others() {
-    let mut world = cluster(1, 4, &["", "0", "1", "00", "01", "10", "11"]);
+    let mut world = cluster(shape(4), 1, &["", "0", "1", "00", "01", "10", "11"]);
     let shards = shards(&world);
     let is_lost = |nodes: &[usize], dead: [usize; 2]| dead.iter().all(|node| nodes.contains(node));
     let moved = |dead: [usize; 2]| {

@@ -2,54 +2,14 @@
 
 use std::time::Duration;
 
-use client::{Ask, Wait};
-use disk::Sizes;
-use ledger::{AccountId, Hold, Outcome, Prefix, Transfer, TransferId};
-use node::Limits;
-use sim::{Capacity, Fault, Shape, World};
-use wire::Policy;
+use client::Ask;
+use ledger::{Hold, Outcome, TransferId};
+use sim::{Fault, World};
+
+use crate::fixtures::riders::{RIDERS, cluster};
 
 const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
-const RIDERS: u128 = 256;
-
-/// Every shard's prefix has `depth` bits, and every rider has money.
-fn cluster(nodes: usize, depth: u8, seed: u64) -> World {
-    let shape = Shape {
-        nodes,
-        machines: nodes,
-        zones: 0,
-        clients: 1,
-        replicas: 3,
-        max_depth: depth,
-        policy: Policy { autoscale: false, ..Policy::default() },
-        memory_bytes: 1 << 30,
-        limits: Limits::default(),
-        sizes: Sizes::default(),
-        network_latency: MS / 5,
-        disk_latency: MS / 5,
-        event_cost: Duration::from_micros(1),
-        capacity: Capacity::default(),
-    };
-    let (mut world, currency) = (World::new(shape, seed, 0).unwrap(), "PNY".parse().unwrap());
-    let mut ask_all = |asks: Vec<Ask>| {
-        asks.into_iter().for_each(|ask| _ = world.ask(0, ask).unwrap());
-        world.settle().unwrap();
-        world.date()
-    };
-    ask_all(vec![Ask::Issue(currency, 1_000_000_000.try_into().unwrap())]);
-    let date = ask_all((0..RIDERS).map(|rider| Ask::Open(rider.into(), currency)).collect());
-    let (from, amount) = (AccountId::reserve(currency), 1000.try_into().unwrap());
-    let top_up = |to: u128| Transfer { id: TransferId::new(date, to), from, to: to.into(), amount };
-    ask_all((0..RIDERS).map(|to| Ask::Pay(top_up(to), Wait::Settled)).collect());
-    let mut shards = vec![Prefix::ROOT];
-    for _ in 0..depth {
-        ask_all(shards.iter().map(|&shard| Ask::Split(shard)).collect());
-        shards = shards.iter().flat_map(|shard| shard.halves().unwrap()).collect();
-    }
-    world.run_for(10 * SECOND).unwrap();
-    world
-}
 
 /// Opens a hold of a minute every 2 ms, for 4 s. Gives the most by which one of them was given less.
 fn shortfall(world: &mut World) -> Duration {

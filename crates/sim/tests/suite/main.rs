@@ -12,6 +12,7 @@ mod days;
 mod dead_shards;
 mod distant_spare;
 mod elections;
+mod fixtures;
 mod growth;
 mod hold_clocks;
 mod hold_lifetimes;

@@ -106,6 +106,26 @@ fn nobody_writes_to_a_released_node_even_to_place_a_split_or_a_repair() {
     }
 }
 
+/// The `first` nodes hand the shard to their heirs, and are switched off. The sleeper, which knows only them, must be put to use.
+fn assert_finds_the_heirs(world: &mut World, (sleeper, sleeper_off): (usize, FaultId), first: &[usize], heir: usize) {
+    world.run_for(5 * SECOND).unwrap();
+    for &node in first {
+        hear_from(world, heir);
+        assign(world, node, Intent::Drain);
+        world.run_for(3 * SECOND).unwrap();
+        assert_eq!(world.replicas(node), []);
+        power_off(world, node);
+    }
+
+    world.set_seeds(first);
+    world.heal(sleeper_off).unwrap();
+    world.run_for(5 * SECOND).unwrap();
+    hear_from(world, heir);
+    world.ask(0, Ask::Split(Prefix::ROOT)).unwrap();
+    world.run_for(3 * SECOND).unwrap();
+    assert_eq!(world.replicas(sleeper).len(), 1);
+}
+
 #[test]
 fn a_node_comes_back_although_every_node_that_it_knew_to_be_on_is_off() {
     let mut world = cluster(96, 1);
@@ -117,22 +137,7 @@ fn a_node_comes_back_although_every_node_that_it_knew_to_be_on_is_off() {
     let sleeper_off = release(&mut world, sleeper);
 
     heirs_off.into_iter().for_each(|fault| world.heal(fault).unwrap());
-    world.run_for(5 * SECOND).unwrap();
-    for &node in &first {
-        hear_from(&mut world, heirs[0]);
-        assign(&mut world, node, Intent::Drain);
-        world.run_for(3 * SECOND).unwrap();
-        assert_eq!(world.replicas(node), []);
-        power_off(&mut world, node);
-    }
-
-    world.set_seeds(&first);
-    world.heal(sleeper_off).unwrap();
-    world.run_for(5 * SECOND).unwrap();
-    hear_from(&mut world, heirs[0]);
-    world.ask(0, Ask::Split(Prefix::ROOT)).unwrap();
-    world.run_for(3 * SECOND).unwrap();
-    assert_eq!(world.replicas(sleeper).len(), 1);
+    assert_finds_the_heirs(&mut world, (sleeper, sleeper_off), &first, heirs[0]);
 }
 
 /// It never hears that it is released, so only what it synced before its offer can make it search.
@@ -151,22 +156,7 @@ fn a_node_that_lost_power_during_its_release_comes_back_although_the_nodes_that_
     world.heal(deaf).unwrap();
 
     heirs_off.into_iter().for_each(|fault| world.heal(fault).unwrap());
-    world.run_for(5 * SECOND).unwrap();
-    for &node in &first {
-        hear_from(&mut world, heirs[0]);
-        assign(&mut world, node, Intent::Drain);
-        world.run_for(3 * SECOND).unwrap();
-        assert_eq!(world.replicas(node), []);
-        power_off(&mut world, node);
-    }
-
-    world.set_seeds(&first);
-    world.heal(sleeper_off).unwrap();
-    world.run_for(5 * SECOND).unwrap();
-    hear_from(&mut world, heirs[0]);
-    world.ask(0, Ask::Split(Prefix::ROOT)).unwrap();
-    world.run_for(3 * SECOND).unwrap();
-    assert_eq!(world.replicas(sleeper).len(), 1);
+    assert_finds_the_heirs(&mut world, (sleeper, sleeper_off), &first, heirs[0]);
 }
 
 #[test]

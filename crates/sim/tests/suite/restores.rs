@@ -9,6 +9,8 @@ use placement::node_load::max_accounts;
 use rand::{SeedableRng, rngs::SmallRng};
 use sim::{Capacity, Fault, Party, Shape, World};
 
+use crate::fixtures::chosen_seeds;
+
 const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
 const NODES: usize = 12;
@@ -61,13 +63,13 @@ fn narrow_links() -> Capacity {
 #[test]
 fn shards_that_are_restored_together_do_not_all_find_room_on_one_spare() {
     let old = backed_up();
-    (0..3).for_each(|seed| restore(&old, Duration::ZERO, narrow_links(), seed));
+    chosen_seeds().unwrap_or(0..3).for_each(|seed| restore(&old, Duration::ZERO, narrow_links(), seed));
 }
 
 #[test]
 fn copies_that_the_first_node_to_join_cannot_hold_go_to_later_nodes() {
     let old = backed_up();
-    (0..3).for_each(|seed| restore(&old, SECOND, narrow_links(), seed));
+    chosen_seeds().unwrap_or(0..3).for_each(|seed| restore(&old, SECOND, narrow_links(), seed));
 }
 
 #[test]

@@ -39,11 +39,16 @@ impl Cast {
                 vec![sim::Party::node_at(&next.ok_or("it has no follower")?.addr)]
             }
             "followers" => followers.collect(),
+            "unnamed" => followers.filter(is_unnamed).collect(),
             "outsider" => world.nodes().filter(|node| !holds(*node, giver)).filter(is_unnamed).take(1).collect(),
             "idle" => world.nodes().filter(|node| world.replicas(*node).is_empty()).collect(),
             "replicas" => members(giver).collect(),
             "receiver" => vec![leader(receiver()?)?],
             "newcomer" => members(receiver()?).filter(is_unnamed).take(1).collect(),
+            "newcomers" => {
+                let group = receiver()?;
+                members(group).filter(|node| leader(group) != Ok(*node)).collect()
+            }
             _ => return Err(format!("no node plays the part {part}").into()),
         };
         self.0.insert(name.into(), nodes);

@@ -61,8 +61,8 @@ pub enum Command {
         min_nodes: u32,
     },
     /// Names the `leader`, a `follower`, the `successor` (who campaigns first), the `followers` or the `replicas` of the
-    /// shard that has this prefix's first key, or an `outsider` to it; the `idle` nodes; or the `receiver` (its leader) or a `newcomer` (a follower) in a
-    /// handoff of that key.
+    /// shard that has this prefix's first key, its `unnamed` followers, or an `outsider` to it; the `idle` nodes; or the `receiver`
+    /// (its leader), a `newcomer` (a follower) or the `newcomers` in a handoff of that key.
     Name(String, String, Bits),
     /// Opens and funds an account, or `count` of them, whose keys start so.
     Open {
@@ -163,6 +163,8 @@ pub enum Command {
     ),
     Drain(String, #[arg(key = "undo", optional)] bool),
     Remove(String),
+    /// The first client asks this node for its status, and so turns to it first afterwards.
+    HearFrom(String),
     /// From their next start, these nodes play a build with such formats.
     Install(String, Formats),
     /// From their next start, the first nodes name the machine of the second.

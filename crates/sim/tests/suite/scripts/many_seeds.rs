@@ -5,7 +5,7 @@ use std::{sync::LazyLock, time::Duration};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rayon::prelude::*;
 
-use super::Runner;
+use super::{Runner, play_under};
 
 const STRAIN: &str = include_str!("../../../scripts/many-seeds/strain");
 
@@ -77,9 +77,7 @@ fn a_swamped_cluster_commits_everything_and_keeps_nobody_waiting_five_seconds() 
 #[test]
 fn a_repair_outlasts_a_change_of_leader_whoever_wins() {
     let script = include_str!("../../../scripts/nodes/repair-outlasts-a-change-of-leader");
-    (0..20).into_par_iter().for_each(|seed| {
-        assert_eq!(goldenscript::generate(&mut Runner::new(seed), script).unwrap(), script, "with seed {seed}");
-    });
+    play_under(0..20, script);
 }
 
 /// Its node is never silent for long, as when it stops at a full disk and is started again.
@@ -182,16 +180,21 @@ const SLEEPER: &str = include_str!("../../../scripts/many-seeds/sleeper-does-not
 /// Who leads, and whose vote comes first, is chance.
 #[test]
 fn a_sleeper_whose_vote_is_not_needed_does_not_renew_a_deferred_doubt() {
-    (0..20).into_par_iter().for_each(|seed| {
-        let output = goldenscript::generate(&mut Runner::new(seed), SLEEPER).unwrap();
-        assert!(output == SLEEPER, "with seed {seed}: {output}");
-    });
+    play_under(0..50, SLEEPER);
+}
+
+/// Both of the others start at one instant, and under a few seeds they split their votes.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "t2: no answer yet")]
+fn known_bug_122_a_sleeper_that_decides_a_split_vote_leaves_its_shard_serving() {
+    play_under(0..300, &SLEEPER.replace("run 5ms\n", ""));
 }
 
 #[test]
 #[should_panic(expected = "t2: no answer yet")]
 fn known_bug_122_a_sleeper_whose_vote_is_needed_does_not_renew_a_deferred_doubt() {
-    let script = SLEEPER.replace("kill second\nheal kill\n", "unplug second\nheal kill\n");
+    let script = SLEEPER.replace("kill second\n", "unplug second\n").replace("run 5ms\nheal kill\n", "");
     assert_eq!(goldenscript::generate(&mut Runner::new(0), &script).unwrap(), script);
 }
 
@@ -250,4 +253,69 @@ fn splits_for_heat_do_not_depend_on_the_seed() {
     };
     let runs = Vec::from_iter((0..scripts.len()).flat_map(|script| (0..8).map(move |seed| (script, seed))));
     assert_eq!(runs.into_par_iter().filter(differs).collect::<Vec<_>>(), []);
+}
+
+#[test]
+#[ignore = "long"]
+fn scripts_with_elections_and_repairs_in_their_setup_do_not_depend_on_the_seed() {
+    for script in [
+        include_str!("../../../scripts/disks/leader-with-a-deferred-doubt-is-no-lost-copy"),
+        include_str!("../../../scripts/disks/left-behind-beside-late-mounts-and-a-stale-route"),
+        include_str!("../../../scripts/disks/old-copy-beside-its-replacement"),
+        include_str!("../../../scripts/disks/overruled-new-group-is-repaired-once-compared"),
+        include_str!("../../../scripts/nodes/drain-at-a-stale-node"),
+    ] {
+        play_under(0..16, script);
+    }
+}
+
+/// Under each seed the output must be the script's own, or the same with `other` in place of `written`. Some seed must give its own.
+fn play_either_way(seeds: u64, script: &str, written: &str, other: &str) {
+    let variant = script.replace(written, other);
+    let is_as_written = |&seed: &u64| {
+        let output = goldenscript::generate(&mut Runner::new(seed), script).unwrap();
+        assert!(output == script || output == variant, "with seed {seed}: {output}");
+        output == script
+    };
+    assert!((0..seeds).into_par_iter().filter(is_as_written).count() > 0, "no seed gave {written:?}");
+}
+
+/// Which of the two callers hears first is chance.
+#[test]
+fn a_drain_aborts_a_split() {
+    let script = include_str!("../../../scripts/many-seeds/drain-aborts-a-split");
+    let refusal = "split root: refused: the shard became busy, or the receiver did not answer\n";
+    play_either_way(20, script, &format!("{refusal}drained: done\n"), &format!("drained: done\n{refusal}"));
+}
+
+/// Whether the giver's leader also leads the new group is chance.
+#[test]
+fn an_overruled_shard_serves_beside_its_copy() {
+    let script = include_str!("../../../scripts/many-seeds/overruled-shard-serves-beside-its-copy");
+    play_either_way(24, script, "chief: 2 trusted", "chief: 1 trusted");
+}
+
+/// The giver may end the handoff before or after the payment is answered.
+#[test]
+fn a_repaired_receiver_is_found_by_the_givers_followers() {
+    let script = include_str!("../../../scripts/many-seeds/repaired-receiver-is-found-by-the-givers-followers");
+    let paid = "t1: committed as entry 2 of the payer, leaving 70\n";
+    play_either_way(12, script, &format!("\n{paid}split of root: released\n"), &format!(", released\n{paid}"));
+}
+
+/// About one copy in a hundred ends only after the laggard has been found silent. The drain then waits, so the drained voter has the payment.
+#[test]
+fn a_replica_that_was_left_behind_beside_a_late_mount_serves_nobody() {
+    let script = include_str!("../../../scripts/many-seeds/left-behind-beside-a-late-mount");
+    let written = "gone: no replica\nt2: no answer yet";
+    play_either_way(12, script, written, "gone: root in epoch 1\nt2: rejected, as the payer had 0");
+}
+
+/// Under some seeds the node that is destroyed first is the leader, which has told nobody yet.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "t1: no answer yet")]
+fn known_bug_195_an_overruling_outlasts_the_leader_that_has_just_confirmed_it() {
+    let script = include_str!("../../../scripts/disks/overruled-new-group-is-repaired-once-compared");
+    play_under(0..24, &script.replace("run 200ms\n", ""));
 }

@@ -8,12 +8,13 @@ mod many_seeds;
 mod story;
 mod theatre;
 
-use std::{error::Error, path::Path, time::Duration};
+use std::{error::Error, ops::Range, path::Path, time::Duration};
 
 use check::{Outage, Time};
 use goldenscript::Context;
 use ledger::Prefix;
 use node::Limits;
+use rayon::prelude::*;
 use test_each_file::test_each_path;
 
 use self::{command::Command, theatre::Theatre};
@@ -39,9 +40,11 @@ test_each_path! { in "crates/sim/scripts/beyond-the-fault-model" as beyond_the_f
 fn assert_forks(path: &Path) {
     let script = std::fs::read_to_string(path).unwrap();
     let line = 1 + script.lines().position(|line| line.starts_with("pay t2")).unwrap();
-    let failure = goldenscript::generate(&mut Runner::new(0), &script).unwrap_err().to_string();
-    let has_forked = failure.contains("replicas differ") || failure.contains("two leaders");
-    assert!(has_forked && failure.contains(&format!("line {line}")), "{failure}");
+    for seed in 0..10 {
+        let failure = goldenscript::generate(&mut Runner::new(seed), &script).unwrap_err().to_string();
+        let has_forked = failure.contains("replicas differ") || failure.contains("two leaders");
+        assert!(has_forked && failure.contains(&format!("line {line}")), "with seed {seed}: {failure}");
+    }
 }
 
 #[test]
@@ -59,8 +62,27 @@ fn a_sealed_splits_new_group_is_repaired_after_a_power_cut() {
     goldenscript::generate(&mut Runner::new(0), &script).unwrap();
 }
 
+/// Plays it under seed 0, or under each of a range such as `SEEDS=0..50`.
 fn play(script: &Path) {
-    goldenscript::run(&mut Runner::new(0), script).unwrap();
+    match crate::fixtures::chosen_seeds() {
+        Some(seeds) => play_under(seeds, &std::fs::read_to_string(script).unwrap()),
+        None => goldenscript::run(&mut Runner::new(0), script).unwrap(),
+    }
+}
+
+/// Every line must be as written, under every seed. A failure names each seed's first line that is not.
+fn play_under(seeds: Range<u64>, script: &str) {
+    let failure = |seed| match goldenscript::generate(&mut Runner::new(seed), script) {
+        Ok(output) if output == script => None,
+        Ok(output) => {
+            let same = output.lines().zip(script.lines()).take_while(|(found, written)| found == written).count();
+            let [found, written] = [&output, script].map(|text| text.lines().nth(same).unwrap_or_default());
+            Some(format!("seed {seed}, line {}: {found:?} instead of {written:?}", same + 1))
+        }
+        Err(failure) => Some(format!("seed {seed}, {failure}")),
+    };
+    let failures: Vec<String> = seeds.into_par_iter().filter_map(failure).collect();
+    assert!(failures.is_empty(), "it failed under {} seeds:\n{}", failures.len(), failures.join("\n"));
 }
 
 struct Runner {
@@ -101,7 +123,7 @@ impl goldenscript::Runner for Runner {
 #[test]
 #[should_panic(expected = "the split waits")]
 fn known_bug_122_a_repaired_new_group_is_found_though_it_can_send_to_none_of_the_givers() {
-    let script = include_str!("../../../scripts/hard-cases/repaired-receiver-is-found-by-the-givers-followers");
+    let script = include_str!("../../../scripts/many-seeds/repaired-receiver-is-found-by-the-givers-followers");
     let script = script.replace("cut spares head\ncut spares deputy\n", "cut spares givers\n");
     let output = goldenscript::generate(&mut Runner::new(0), &script).unwrap();
     assert!(output.contains("t1: committed"), "the split waits: {output}");

@@ -113,6 +113,10 @@ impl Theatre {
             }
             Command::Drain(name, undo) => self.assign(name, if *undo { Intent::Serve } else { Intent::Drain })?,
             Command::Remove(name) => self.assign(name, Intent::Removed)?,
+            Command::HearFrom(name) => {
+                let call = self.world.ask(0, Ask::Status(Some(Party::Node(self.cast.nodes(name)?[0]).addr())))?;
+                self.run_until(SECOND, |theatre| !theatre.world.calls()[call].is_open())?;
+            }
             Command::Install(name, formats) => {
                 self.cast.nodes(name)?.into_iter().for_each(|node| self.world.install(node, *formats))
             }
