@@ -1662,3 +1662,59 @@ A second reader found no assertion or limit weaker in them, or in the outside ch
 
 - The seeds' clients always linger, so no seed sends at once. Lending and dialling aside come in the same seeds, so neither runs alone.
 - The seeds' operator names lost disks from every running node's status, even across partitions. That may be gentler than the blind `trust` that it replaced.
+
+## Weakened tests that were made strict again
+
+The author of this section and the next made these changes. **No second reader has checked them yet.**
+
+| what was lost | now |
+| --- | --- |
+| The concealing in `Client` had no test | `a_rejection_shows_the_balance_*` pays and looks up through `on_behalf_of`, and `router-shows-the-balance` is planted. A look-up over HTTP cannot show the rule: it gives no token a rejection's balance. |
+| No planted bug made a bundled read stale | `bundled-reads-without-a-quorum` |
+| None reached a token's revocation of itself | `own-revocation-is-always-confirmed` |
+| The seeds' clients always lingered, and lending came only with dialling aside | A fifth of the seeds send at once, and the three choices are independent. Some listed seeds take another course for it. |
+| A cut named only 16 nodes | It names 63, and "all nodes" means any number. Naming a further one panics. Nodes 16 to 31 had been taken for clients. The case of 24 nodes passes with its nodes cut off. |
+| Nothing guarded a seal on machines that are 1,000 times slower | An ordinary test does, with the first body of `known_bug_43_a_range_is_sealed_*`. |
+| A path with a query was not tried | `a_query_in_the_path_frees_no_payment_from_its_tokens_limits` |
+
+`Revived` and the filter of `trust-in-a-broken-log` had been narrowed already. **These are still weaker than they were:**
+
+- The `disaster` seeds release their holds before the date jumps, and the outside check's scenes of leaps allow 120 tries. Both excuse a wait like that of bug 175.
+- `known_bug_47_*` has 768 callers. With 128 it goes either way, so it could be neither a test nor an expected failure.
+- No test shows that a thread of the edge which is held up finds itself late.
+- The seeds' operator names lost disks across partitions.
+- The changes that their readers found justified are as they were.
+
+## Every script under other seeds
+
+`SEEDS=0..16` played all the scripts that are compared with their own text. **Thirteen failed under some seed, and none gave a wrong answer.** Two more had been reported, and were played too.
+"After" counts the seeds under which the changed script then passed, with none failing.
+
+| script | failed | cause | change | after |
+| --- | --- | --- | --- | --- |
+| `overruled-new-group-is-repaired-once-compared` | 11 of 16 | It named the winner of an election. Behind that, 5 seeds showed **[bug 195](../bugs/195-an-overruling-is-lost-with-its-leader.md)**. | It names whoever leads, and waits 200 ms before the first loss. That is gentler, so the form with no wait is an expected failure. | 100 |
+| `sleeper-does-not-renew-a-doubt` | 4 of 100 | In the seed that was traced, the two others campaigned in one tick, so the sleeper's vote was needed. That is **open bug 122**. | They start 5 ms apart, and it has 50 seeds where it had 20. The old form is an expected failure. | 200 |
+| `old-copy-beside-its-replacement` | 6 of 16 | It needed an unsynced write to survive. Without it no disk shows the demotion, and the shard stays without a leader unless the old copy is trusted too. [Bug 125](../bugs/125-an-old-copy-beside-its-replacement.md) puts that beyond the fault model. | The old copy's node loses power at the same instant, and the others one roster later. | 200 |
+| `leader-with-a-deferred-doubt-is-no-lost-copy` | 11 of 16 | It named the winner of an election. | The same lines, sorted. | 200 |
+| `drain-at-a-stale-node` | 7 of 16 | The client's time ran out before it had reached the stale node. | It hears from that node first. | 100 |
+| `left-behind-beside-late-mounts-and-a-stale-route` | 3 of 16 | A node that it meant to name had a name already. | It unplugs however many followers have none. | 100 |
+| `clone-trusted-elsewhere` | 3 of 32 did not fork | Probably a packet that was on its way told the laggard of the clone. | The two isolations overlap by 10 ms. All three scripts of its folder must fork under 10 seeds. | 200 |
+| `14-power-cut-at-every-stage` | 3 of 16 | The order of two lines. | The split too must end within the payment's 5 s. | 100 |
+| `drain-aborts-a-split` | 6 of 16 | The order of two lines. | None. It is in `many-seeds`, with either order. | 20 |
+| `repaired-receiver-is-found-by-the-givers-followers` | 8 of 16 | The same. | The same. | 12 |
+| `overruled-shard-serves-beside-its-copy` | 12 of 16 | One node leads both groups, or does not. | None. It is in `many-seeds`, with either count, and some seed must give the written one. | 24 |
+| `left-behind-beside-a-late-mount` | 1 of 16 | The copy ended after the laggard was found silent. The drain waited, and the second payment was rightly rejected. | The same, with either ending. | 12 |
+
+**Three still pass by their seed.** They are unchanged, since the ledger may be what falls short:
+
+| script | failed | what happens |
+| --- | --- | --- |
+| `overload/flood-meets-a-merge` | 5 of 16 | The merge is not sealed while the flood lasts. Under seed 6 that took 10.5 s, of which 3.6 came after the flood and the slow disks had ended. Seed 0 takes 5.8 s. The cause was not traced. |
+| `overload/dead-shard-refuses-only-its-own` | 2 of 16 | 162 or 163 receipts wait, for a limit of 160. Probably payments that are proposed and not yet applied are not counted. |
+| `nodes/steep-dusk` | 1 of 16 | One of four shards has not split in time, under seed 14. |
+
+Five tests in Rust had been suspected, or lie beside one that was: the two of `restores.rs` with narrow links, `a_flood_stops_no_audit`, `a_copy_that_has_arrived_*` and `fragments_are_joined_*`.
+They take `SEEDS` too, and passed under 3 to 14. So the node that was once given 990 accounts for its 853 was not seen again, and is not explained.
+
+The setups that `crowd.rs`, `dead_shards.rs`, `long_pause.rs`, `hold_lifetimes.rs`, `one_wrong_clock.rs` and `catching_up.rs` repeated are in `crates/sim/tests/suite/fixtures`, with the same calls in the same order.
+Two tests of `release.rs` share their ending, and two of `revocation.rs` their beginning.
