@@ -15,6 +15,16 @@ pub fn last_multiple_of(period: Duration) -> Instant {
     Instant::now() - Duration::from_nanos_u128(since_1970().as_nanos() % period.as_nanos())
 }
 
+/// Reads the clocks of one moment. A pause between two of them would look like a step of the wall clock.
+pub fn read(start: Instant, skew_ms: i64) -> Now {
+    loop {
+        let now = now(start.elapsed(), skew_ms);
+        if start.elapsed().saturating_sub(now.elapsed).as_millis() == 0 {
+            return now;
+        }
+    }
+}
+
 pub fn now(elapsed: Duration, skew_ms: i64) -> Now {
     let uptime = rustix::time::clock_gettime(rustix::time::ClockId::Boottime).try_into().unwrap_or_default();
     Now { elapsed, wall: Timestamp((since_1970().as_millis() as u64).saturating_add_signed(skew_ms)), uptime }

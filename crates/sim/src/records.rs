@@ -20,6 +20,8 @@ struct Records {
 
 /// How far a key's date may be ahead of the time at which it is taken.
 const MAX_KEY_LEAD: Duration = Duration::from_secs(10);
+/// For how long after its date format 3 may capture a hold.
+const MAX_CAPTURE_DELAY: Duration = Duration::from_millis(50);
 
 impl World {
     /// For a world that has finished. Its history has been checked, so the payers' answers are the truth.
@@ -28,6 +30,7 @@ impl World {
         self.await_archive(within)?;
         let records = Records::of(self.archived_records().into_iter()).map_err(Failure::Misrecorded)?;
         self.check_dates(&records)?;
+        self.check_captures(&records)?;
         let wrong = self.calls().iter().find(|call| !records.agree_with(call, self.calls()));
         wrong.map_or(Ok(()), |call| Err(Failure::Misrecorded(format!("the archive disagrees with {call:?}"))))
     }
@@ -56,6 +59,31 @@ impl World {
                 return Err(Failure::Misrecorded(format!(
                     "{record:?} or its key is dated after {call:?} was answered"
                 )));
+            }
+        }
+        Ok(())
+    }
+
+    /// No capture may be paid that was first asked for after its hold's date. Once most clocks have been wrong, that is by the
+    /// clock which dated the capture, and the hold's lifetime must have passed too.
+    fn check_captures(&self, records: &Records) -> Result<(), Failure> {
+        let (mut seen, mut holds) = (HashSet::new(), BTreeMap::new());
+        for call in self.calls() {
+            if let (Ask::Hold(hold), Some((answered, Reply::Held(Ok(held))))) = (&call.ask, &call.reply) {
+                let over = *answered + Duration::from_secs(hold.expires_in.seconds());
+                holds.entry((hold.account, hold.id)).or_insert((held.expires.plus(MAX_CAPTURE_DELAY), over));
+            }
+            if let Some((transfer, terms, _)) = call.ask.payment()
+                && seen.insert((transfer.from, transfer.id))
+                && let Some(&(expires, over)) = terms.captures_hold().and_then(|id| holds.get(&(transfer.from, id)))
+                && let Some(record) = records.outcomes.get(&(transfer.from, transfer.id))
+                && record.entry().is_some()
+            {
+                let answered = call.reply.as_ref().filter(|_| call.paid().is_some() && call.start > over);
+                let by_its_date = answered.map(|(answered, _)| record.at.minus(*answered - call.start));
+                if self.earliest_date(call.start).or(by_its_date) > Some(expires) {
+                    return Err(Failure::Misrecorded(format!("{call:?} captured a hold that was overdue")));
+                }
             }
         }
         Ok(())

@@ -54,6 +54,8 @@ pub(crate) struct Env {
     pub next_turn_on_beat: Duration,
     /// Whether this turn is one in which leaders may propose.
     pub is_on_beat: bool,
+    /// Whether the node is in a turn. An event may be younger than its `now`, if the process was paused between the two.
+    pub is_in_turn: bool,
 }
 
 impl Env {
@@ -83,6 +85,7 @@ impl Env {
             next_turn: now,
             next_turn_on_beat: Duration::MAX,
             is_on_beat: true,
+            is_in_turn: false,
         }
     }
 

@@ -363,7 +363,7 @@ impl Archiving {
         }
         let records = pace.records(FORGOTTEN_PER_RECORD, excess / limits.file_rows, self.forgets_in_flight, limits);
         let Some(forgetting) = self.forgetting.as_mut().filter(|_| records > 0) else { return false };
-        let Some(time) = cx.clock.latest_time(cx.env.now) else { return false };
+        let Some(time) = cx.clock.date(cx.env.now) else { return false };
         for records in slices(records, MAX_COMMAND_SLICES * limits.slice_records) {
             let Some(spans) = forgetting.step(shard, time, records) else {
                 self.forgetting = None;

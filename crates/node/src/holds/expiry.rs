@@ -76,7 +76,8 @@ pub(crate) fn awaits_expiry(
     let mut needed = terms.total(transfer.amount);
     if let Some(id) = terms.captures_hold() {
         let Some(hold) = holds.iter().find(|hold| hold.id == id) else { return false };
-        if hold.expires <= latest.map_or(Timestamp(u64::MAX), |_| clock.kept_at_most()) {
+        let mut timers = shard.timed_holds(Some(transfer.from)).take_while(|it| it.account == transfer.from);
+        if clock.may_be_overdue(hold.expires, timers.find(|it| it.id == id).and_then(|it| it.lifetime)) {
             return true;
         } else if needed <= hold.amount.get() {
             return false;

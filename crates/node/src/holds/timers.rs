@@ -186,7 +186,9 @@ fn judge(hold: &TimedHold, age: Duration, earliest: Option<Timestamp>, clock: &C
     let left = hold.lifetime.map(|lifetime| Duration::from_secs(lifetime.seconds()).saturating_sub(age));
     // Without the lifetime, the key's date must prove that too, and it may have been ahead of the hold's opening.
     let callers_time = hold.id.date().plus(age).minus(left.map_or(FUTURE_TOLERANCE, |_| Duration::ZERO));
-    let has_witness = clock.kept().unwrap_or_default().max(callers_time) >= hold.expires;
+    // Clocks that have stepped may have dated the hold, and once its lifetime is over it would only keep its payer waiting.
+    let has_witness = clock.kept().unwrap_or_default().max(callers_time) >= hold.expires
+        || left.is_some() && clock.standing() == Standing::SteppedForward;
     if has_witness && earliest >= Some(hold.expires) && left.is_none_or(|left| left.is_zero()) {
         return Some(Timing::Expired);
     }
@@ -194,7 +196,7 @@ fn judge(hold: &TimedHold, age: Duration, earliest: Option<Timestamp>, clock: &C
     if is_counted_out && kept_beyond_the_clocks(clock) >= Some(hold.expires) {
         return Some(Timing::Expired);
     }
-    let time = clock.latest_time(env.now).filter(|_| clock.standing() == Standing::Confirmed)?;
+    let time = clock.latest().filter(|_| clock.standing() == Standing::Confirmed)?;
     let end = left.map_or(hold.expires, |left| time.plus(left));
     let is_checked = env.now - clock.checked_at() < age && jumps_since(hold.id, clock, env).is_none();
     // Format 3 has only the hold's date to put it in, and a much later one would hide that the hold is overdue.

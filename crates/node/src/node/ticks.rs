@@ -33,7 +33,7 @@ impl Node {
         let is_sound = !(cx.condition().is_slow() && self.replicas.with_lead(true).next().is_some())
             && cx.env.disk_stall.is_calm()
             && !cx.load.health.is_probing()
-            && cx.clock.latest_time(cx.env.now).is_some();
+            && cx.clock.date(cx.env.now).is_some();
         is_serving && is_sound && self.waiting.is_idle() && self.inquiries.is_idle() && self.census.is_idle()
     }
 

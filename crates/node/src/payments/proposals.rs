@@ -89,6 +89,8 @@ pub(crate) struct Proposals {
     commands: VecDeque<Queued>,
     /// How many commands those two queues stand for.
     queued: usize,
+    /// While commands must [wait](Clock::wait) for their date: a moment, and how many of `commands` were queued by then.
+    waiting: Option<(Duration, usize)>,
     reads: Reads,
     /// Accounts with holds that were due by that time.
     expired: Option<(Vec<AccountId>, Timestamp)>,
@@ -173,6 +175,7 @@ impl Proposals {
                 waiter => self.commands.push_back((command, waiter)),
             }
         }
+        self.waiting = None;
         self.queued -= withdrawn.len();
         self.len -= withdrawn.len();
         self.due.take_if(|_| self.commands.is_empty() && self.steps.is_empty() && self.reads.len == 0);
@@ -222,8 +225,10 @@ impl Proposals {
             self.in_flight.push_back(Proposal { index, proposed, waiters, reads: Reads::default() });
         }
         // In a tie, `withdraw_dated` has left only commands that make no use of their entry's date.
-        let at = if clock.is_tied() { Some(clock.time(env.now)) } else { clock.latest_time(env.now) };
+        let at = if clock.is_tied() { Some(clock.time(env.now)) } else { clock.date(env.now) };
         let (Some(due), Some(at)) = (self.due, at) else { return };
+        let datable = self.count_datable(clock.wait(), env);
+        let limit = if datable == 0 { 0 } else { limit };
         let is_held_back = limit == 0 && self.steps.is_empty() && self.reads.len == 0;
         if is_held_back || self.in_flight.len() >= MAX_IN_FLIGHT || !group.consensus.can_propose() {
             return;
@@ -235,7 +240,7 @@ impl Proposals {
 
         // One step goes in each entry, because a replica applies a whole entry in one turn and a step may be large.
         // Steps keep their order, which `ParcelDedup` relies on.
-        let mut ahead = 0;
+        let (mut ahead, behind) = (0, self.commands.len() - datable);
         if let Some(step) = self.steps.pop_front() {
             self.commands.push_front(step);
             ahead += 1;
@@ -247,7 +252,8 @@ impl Proposals {
             self.len += 1;
             ahead += 1;
         }
-        let (commands, waiters, work) = self.take_commands(ahead, limit);
+        let (commands, waiters, work) = self.take_commands(ahead, limit, behind);
+        self.waiting.iter_mut().for_each(|(_, count)| *count -= behind + datable - self.commands.len());
         let index = group.consensus.propose(&encode(&Batch { at, commands }));
         self.in_flight.push_back(Proposal {
             index,
@@ -264,10 +270,23 @@ impl Proposals {
         }
     }
 
-    /// Takes the first `ahead` commands, and more until they come to `limit`. Returns them, their waiters and their work.
-    fn take_commands(&mut self, ahead: usize, limit: usize) -> (Vec<Command>, Vec<Waiter>, usize) {
+    /// How many of `commands` have waited this long. They wait in rounds, so one may wait for twice as long.
+    fn count_datable(&mut self, wait: Duration, env: &mut Env) -> usize {
+        self.waiting.take_if(|&mut (_, count)| count == 0 || wait.is_zero());
+        if wait.is_zero() || self.commands.is_empty() {
+            return self.commands.len();
+        }
+        let (since, count) = *self.waiting.get_or_insert((env.now, self.commands.len()));
+        if env.is_due(since + wait) { count } else { 0 }
+    }
+
+    /// Takes the first `ahead` commands, and more until they come to `limit` or only `behind` are left.
+    /// Returns them, their waiters and their work.
+    fn take_commands(&mut self, ahead: usize, limit: usize, behind: usize) -> (Vec<Command>, Vec<Waiter>, usize) {
         let (mut commands, mut waiters, mut work) = (Vec::with_capacity(self.queued.min(ahead + limit)), Vec::new(), 0);
-        while let Some((command, mut waiter)) = self.commands.pop_front_if(|_| commands.len() < ahead || work < limit) {
+        while self.commands.len() > behind
+            && let Some((command, mut waiter)) = self.commands.pop_front_if(|_| commands.len() < ahead || work < limit)
+        {
             if let Waiter::Payers(payments) = &mut waiter {
                 if payments.calls.len() > limit - work {
                     self.commands.push_front((None, Waiter::Payers(payments.split_off(limit - work))));

@@ -45,9 +45,14 @@ pub(super) struct Estimate {
     pub keeps_time: bool,
     /// The sum of the gaps that the kept time has not been carried over.
     pub missed: Duration,
-    /// The earliest and the latest that the wall clocks allow.
+    /// The earliest that the wall clocks allow.
     pub earliest: Running,
-    pub latest: Running,
+    /// The time that dates entries. It is the node's own wall clock, unless an answer refutes that.
+    pub date: Running,
+    /// By how much the wall clocks may be ahead of that, for all that the answers prove. It is about the delay of a question.
+    pub slack: Duration,
+    /// The kept time at the last check in which most clocks agreed with it.
+    pub confirmed: Timestamp,
     /// By how much the time may be later still: every clock may be behind the log.
     pub leeway: Duration,
     pub jumps: Jumps,
@@ -70,7 +75,9 @@ impl Estimate {
             keeps_time: false,
             missed: Duration::from_millis(u64::MAX / 2),
             earliest: wall,
-            latest: wall,
+            date: wall,
+            slack: Duration::ZERO,
+            confirmed: Timestamp::default(),
             leeway: Duration::ZERO,
             jumps,
             pending_jumps: jumps,
@@ -90,13 +97,8 @@ impl Estimate {
     /// Goes by a majority that agrees. `counted` is the node's count of time.
     pub fn follow(&mut self, most: Majority, readings: &[Reading], own: Timestamp, counted: Duration, env: &Env) {
         let Bounds { low, high } = most.time;
-        let latest = if most.spread <= MAX_JITTER {
-            // A slow answer may match two clocks that differ. The later wins, since this machine may have been frozen.
-            let shown = readings.iter().map(|it| it.wall.low.minus(MAX_JITTER)).filter(|&it| it <= high);
-            self.closest(Bounds { low: shown.fold(low, Timestamp::max), high }, own)
-        } else {
-            self.guess(readings, own).max(low).min(high.plus(ROUNDING))
-        };
+        let likely = if most.spread <= MAX_JITTER { closest(most.time, own) } else { self.guess(readings, own).low };
+        let date = likely.clamp(low.minus(ROUNDING), high.clamp(low, low.plus(MAX_SKEW)).plus(ROUNDING));
         self.earliest = Running { origin: low, own };
 
         // A node whose two times are both ahead of most clocks has witnessed no step. Its clocks are fast.
@@ -114,8 +116,7 @@ impl Estimate {
             (self.standing, self.step) = (step, Some((step, since)));
             // Format 3 cannot give an open hold a timer for the rest of its lifetime.
             let is_harmless = step == Standing::SteppedForward && env.format >= Format::V4;
-            let timeout =
-                if is_harmless { lead(low, kept).clamp(MIN_STEP_TIMEOUT, STEP_TIMEOUT) } else { STEP_TIMEOUT };
+            let timeout = if is_harmless { step_timeout(lead(low, kept)) } else { STEP_TIMEOUT };
             let (has_lasted, length) = (counted >= since + timeout, lead(low, kept));
             if step == Standing::SteppedForward {
                 let last = self.jumps.last.max(kept.plus(env.now).minus(counted.saturating_sub(since)));
@@ -128,14 +129,25 @@ impl Estimate {
         });
         if disputed.is_none() {
             (self.standing, self.step, self.missed) = (Standing::Confirmed, None, Duration::ZERO);
+            self.confirmed = low.plus(env.now);
         }
         self.keeps_time |= disputed.is_none() || inherited.is_some();
-        let counts = readings.iter().filter_map(|it| it.kept).map(|it| it.low).filter(|&it| it <= latest);
+        let counts = readings.iter().filter_map(|it| it.kept).map(|it| it.low).filter(|&it| it <= date);
         let origin = disputed.unwrap_or_else(|| counts.fold(low, Timestamp::max));
         self.kept = Some(Running { origin, own });
-        self.latest = Running { origin: latest.max(disputed.unwrap_or_default()), own };
+        self.date_by(date.max(disputed.unwrap_or_default()), high, own);
         self.leeway = if self.keeps_time { Duration::ZERO } else { MAX_OUTAGE };
         (self.is_tied, self.passed) = (false, Some(origin.min(low).plus(env.now)));
+    }
+
+    fn date_by(&mut self, origin: Timestamp, latest: Timestamp, own: Timestamp) {
+        (self.date, self.slack) = (Running { origin, own }, lead(latest, origin));
+    }
+
+    /// From the date to the latest that the wall clocks may show.
+    pub fn expected(&self, own: Timestamp) -> Bounds {
+        let Bounds { low, high } = self.date.at(own);
+        Bounds { low, high: high.plus(self.slack) }
     }
 
     /// Whether the clocks had agreed on a later time than this, and the others cannot have followed a step since.
@@ -147,14 +159,12 @@ impl Estimate {
 
     /// Goes by the clocks in reach, which may all be wrong, unless they are tied. `asked` is when the check began.
     pub fn make_do(&mut self, readings: &[Reading], own: Timestamp, asked: Duration) {
-        let expected = (self.keeps_time && !self.is_tied).then(|| self.latest.at(own));
+        let expected = (self.keeps_time && !self.is_tied).then(|| self.expected(own));
         let winners =
             without_losers(readings, Known { passed: self.passed.unwrap_or_default().minus(asked), expected });
         match &winners {
             Some(winners) => self.go_by(winners, own),
-            None => {
-                self.latest = Running { origin: readings.iter().fold(own, |it, other| it.max(other.wall.high)), own }
-            }
+            None => self.date_by(readings.iter().fold(own, |it, other| it.max(other.wall.high)), own, own),
         }
         // Either of a node's two times may be the right one. One that keeps none is held against this node's log.
         let logged = self.kept(own).filter(|_| !self.keeps_time).unwrap_or_default();
@@ -179,14 +189,15 @@ impl Estimate {
             }
         }
         let kept = self.kept(own).unwrap_or_default();
-        self.latest = Running { origin: guess.max(kept), own };
+        self.date_by(guess.low.max(kept), guess.high, own);
         let are_behind_the_log = !self.keeps_time && readings.iter().all(|it| it.wall.high.plus(MAX_SKEW) < kept);
         self.leeway = if are_behind_the_log { MAX_OUTAGE } else { Duration::ZERO };
     }
 
     /// The likeliest time, where no majority decides it. A wall clock that a kept time bears out is better than one that
     /// none does, and one that is behind a kept time is wrong. A later clock wins if it is near enough to be right too.
-    fn guess(&self, readings: &[Reading], own: Timestamp) -> Timestamp {
+    /// Gives a date by that clock, and the latest that it may show.
+    fn guess(&self, readings: &[Reading], own: Timestamp) -> Bounds {
         let kept = readings.iter().filter_map(|it| it.kept).chain(self.kept.map(|kept| kept.at(own)));
         let kept = kept.max_by_key(|kept| kept.low).unwrap_or(Bounds::exactly(Timestamp::default()));
         let mut best = Vec::from_iter(readings.iter().filter(|it| is_borne_out(it, readings)).map(|it| it.wall));
@@ -197,20 +208,21 @@ impl Estimate {
             middle = best.len().saturating_sub(1) / 2;
         }
         best.sort_by_key(|wall| wall.low);
-        let Some(&median) = best.get(middle) else { return kept.high };
+        let Some(&median) = best.get(middle) else { return Bounds::exactly(kept.high) };
         let walls = readings.iter().map(|it| it.wall).filter(|wall| wall.is_near(median, MAX_SKEW));
-        walls.map(|wall| self.closest(wall, own)).max().unwrap_or(median.high)
+        walls.fold(median, |it, wall| Bounds { low: it.low.max(closest(wall, own)), high: it.high.max(wall.high) })
     }
+}
 
-    /// A date by these bounds. Their width is the delay of some answer, so the node's own times are better if they fit.
-    /// A wall clock that has left the last date may fit only because the answer was slow, so that date must fit too.
-    fn closest(&self, bounds: Bounds, own: Timestamp) -> Timestamp {
-        let fits = |time: &Timestamp| Bounds::exactly(*time).is_near(bounds, ROUNDING);
-        let before =
-            Some(self.latest.at(own).high).filter(|&it| !Bounds::exactly(it).is_near(Bounds::exactly(own), MAX_JITTER));
-        let before = before.map(|it| if fits(&it) { it } else { bounds.high });
-        [own].into_iter().chain(before).filter(fits).max().unwrap_or(bounds.high)
-    }
+/// A date by these bounds, whose width is the delay of some answer. It is the node's own wall clock if that fits them, and
+/// otherwise matches their early end. So no delay puts a date ahead, and entries wait out what it may be behind.
+fn closest(bounds: Bounds, own: Timestamp) -> Timestamp {
+    if Bounds::exactly(own).is_near(bounds, ROUNDING) { own } else { bounds.high.min(bounds.low.plus(MAX_JITTER)) }
+}
+
+/// For how long a step forward of this length must last, at least, before any node's kept time follows it.
+pub(super) fn step_timeout(length: Duration) -> Duration {
+    length.clamp(MIN_STEP_TIMEOUT, STEP_TIMEOUT)
 }
 
 /// Whether some node has counted its way to this time.

@@ -20,7 +20,7 @@ pub(super) const MAX_OUTAGE: Duration = Duration::from_mins(15);
 pub(super) const MAX_PANEL: usize = 31;
 /// A check waits no longer for the nodes that have not answered. A shard cannot work with a longer round trip.
 pub(super) const CHECK_TIMEOUT: Duration = Duration::from_millis(500);
-/// A check that gets a slower answer begins again, once. Such an answer would match a clock that has lost a whole gap.
+/// A check that gets a slower answer begins again, once. Such an answer would match a count that has lost a whole gap.
 pub(super) const MAX_ROUND_TRIP: Duration = MAX_GAP.saturating_sub(MAX_JITTER);
 /// The least time between two checks, and between two questions to one node.
 pub(super) const URGENT_INTERVAL: Duration = Duration::from_millis(100);

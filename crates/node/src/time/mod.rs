@@ -17,7 +17,7 @@ use std::{
     time::Duration,
 };
 
-use ledger::Timestamp;
+use ledger::{Lifetime, Timestamp};
 use wire::{Addr, Format, Jumps, Note, PeerMessage};
 
 pub(crate) use self::{
@@ -28,7 +28,7 @@ pub(crate) use self::{
 };
 use self::{
     check::{Answer, Check, Witnesses, narrow_size, quorum},
-    estimate::{Estimate, is_contested, is_vouched},
+    estimate::{Estimate, is_contested, is_vouched, step_timeout},
     limits::{
         BUSY_INTERVAL, CHECK_TIMEOUT, IDLE_INTERVAL, MAX_GAP, MAX_ROUND_TRIP, OUTLIER_TIMEOUT, RECORD_INTERVAL,
         ROUNDING, URGENT_INTERVAL,
@@ -54,8 +54,10 @@ pub(crate) struct Clock {
     arrived: Vec<Arrival>,
     peers: BTreeMap<Addr, Peer>,
     check: Option<Check>,
-    /// Whether that replaces one which was dropped for a slow answer. It then takes any answer, since a link may always be slow.
+    /// Whether that replaces one which was dropped for a slow answer. It then takes slower ones, since a link may always be slow.
     is_asking_again: bool,
+    /// Whether quick answers have borne out the node's wall clock, and nothing has spoken against it since.
+    is_steady: bool,
     /// What `own` was when that began. A round trip lacks any time in which the machine was suspended, but this shows it.
     own_at_check: Timestamp,
     witnesses: Option<Witnesses>,
@@ -100,6 +102,7 @@ impl Clock {
             peers: BTreeMap::new(),
             check: None,
             is_asking_again: false,
+            is_steady: false,
             own_at_check: own,
             witnesses: None,
             checked_at: now.elapsed,
@@ -127,9 +130,9 @@ impl Clock {
 
     fn follow_own_clocks(&mut self, own: Timestamp, span: Duration) {
         let has_moved = |from| !Bounds::exactly(from).is_near(Bounds::exactly(own), MAX_JITTER);
-        let Estimate { kept, earliest, latest, missed, .. } = &mut self.estimate;
+        let Estimate { kept, earliest, date, missed, .. } = &mut self.estimate;
         if has_moved(self.own) {
-            let times = [&mut self.count, earliest, latest].into_iter().chain(kept.as_mut());
+            let times = [&mut self.count, earliest, date].into_iter().chain(kept.as_mut());
             times.for_each(|time| time.skip_step(self.own, own));
         }
         if span > MAX_GAP {
@@ -149,7 +152,7 @@ impl Clock {
 
     fn begin_afresh(&mut self) {
         (self.estimate.standing, self.check, self.interval) = (Standing::Unknown, None, Duration::ZERO);
-        self.is_asking_again = false;
+        (self.is_asking_again, self.is_steady) = (false, false);
     }
 
     /// Takes the times in a packet from a node of this cluster.
@@ -199,14 +202,14 @@ impl Clock {
 
     /// Says whether the open check has had an answer.
     fn take_arrivals(&mut self, env: &mut Env) -> bool {
-        let (own, now, latest) = (self.own, env.now, self.estimate.latest.at(self.own).high);
+        let (own, now, date) = (self.own, env.now, self.estimate.date.at(self.own).high);
         let (mut has_answers, mut surprise) = (false, Duration::ZERO);
         for Arrival { from, wall, kept, question } in self.arrived.drain(..) {
             let peer = self.peers.entry(from.clone()).or_default();
             (peer.heard, peer.shown) = (now, wall.max(kept.unwrap_or_default()));
             let round_trip = question.and_then(|question| self.check.as_ref()?.round_trip(question, env));
-            // A slow answer fits a clock that is behind by its delay. That it came suggests that a stall is over.
-            if round_trip > Some(MAX_ROUND_TRIP) && !self.is_asking_again {
+            // A slow answer proves little. That it came suggests that a stall is over.
+            if round_trip > Some(if self.is_asking_again { MAX_SKEW } else { MAX_ROUND_TRIP }) {
                 (self.check, self.interval, self.is_asking_again) = (None, Duration::ZERO, true);
             }
             if let Some(check) = &mut self.check {
@@ -216,9 +219,7 @@ impl Clock {
                     check.answers.insert(from, Answer { wall: running(wall), kept: kept.map(running), round_trip });
                     // An answer may be the first sign of a freeze, so entries wait for the rest of the check.
                     let shown = peer.shown.minus(now);
-                    if peer.known <= latest.plus(MAX_SKEW)
-                        && shown > latest.plus(MAX_GAP).max(peer.known.plus(ROUNDING))
-                    {
+                    if peer.known <= date.plus(MAX_SKEW) && shown > date.plus(MAX_GAP).max(peer.known.plus(ROUNDING)) {
                         self.estimate.standing = Standing::Unknown;
                     }
                     (peer.known, has_answers) = (shown.plus(round_trip), true);
@@ -227,8 +228,8 @@ impl Clock {
                 }
             }
             // A clock that races must not cancel one check after another.
-            let most = if peer.known > latest.plus(MAX_SKEW) { MAX_GAP } else { Duration::MAX };
-            surprise = surprise.max(lead(peer.shown.minus(now), latest.max(peer.known)).min(most));
+            let most = if peer.known > date.plus(MAX_SKEW) { MAX_GAP } else { Duration::MAX };
+            surprise = surprise.max(lead(peer.shown.minus(now), date.max(peer.known)).min(most));
         }
         // Either that peer's clock has jumped, or this machine has been frozen with both of its own.
         if surprise > MAX_GAP {
@@ -240,10 +241,10 @@ impl Clock {
     }
 
     fn begin_check(&mut self, members: &Members, env: &mut Env) {
-        let latest = self.estimate.latest.at(self.own).high;
+        let date = self.estimate.date.at(self.own).high;
         self.peers.retain(|_, peer| {
             peer.known = peer.known.max(peer.shown.minus(peer.heard));
-            env.now < peer.heard + if peer.known > latest.plus(MAX_JITTER) { OUTLIER_TIMEOUT } else { IDLE_INTERVAL }
+            env.now < peer.heard + if peer.known > date.plus(MAX_JITTER) { OUTLIER_TIMEOUT } else { IDLE_INTERVAL }
         });
         self.interval = if self.estimate.kept.is_some() { IDLE_INTERVAL } else { URGENT_INTERVAL };
         self.own_at_check = self.own;
@@ -271,7 +272,7 @@ impl Clock {
         let is_confirmed = majority.is_some_and(|it| {
             (is_over || it.spread <= MAX_JITTER)
                 && is_vouched(it.time, &readings)
-                && (check.is_wide || check.is_unanimous(self.estimate.latest.at(own), own))
+                && (check.is_wide || check.is_unanimous(self.estimate.expected(own), own))
         });
         if !is_confirmed && !check.is_wide {
             if is_over {
@@ -288,9 +289,8 @@ impl Clock {
                     self.interval = self.interval.min(BUSY_INTERVAL);
                 }
             }
-            // A node whose own clock is wrong dates entries ahead by up to the delay of the answers, so it tries for quicker ones.
-            let is_vague = lead(self.estimate.latest.origin, self.estimate.earliest.origin) > MAX_JITTER / 2;
-            if is_vague && self.estimate.latest.origin != own && majority.is_some_and(|it| it.spread <= MAX_JITTER) {
+            self.is_steady = self.estimate.date.origin == own && (self.is_steady || self.estimate.slack <= MAX_JITTER);
+            if !self.wait().is_zero() {
                 self.interval = self.interval.min(URGENT_INTERVAL);
             }
             if check.is_wide {
@@ -398,9 +398,33 @@ impl Clock {
     }
 
     /// The date for an entry. None while the node waits for a check, and in a tie.
-    pub fn latest_time(&self, elapsed: Duration) -> Option<Timestamp> {
+    pub fn date(&self, elapsed: Duration) -> Option<Timestamp> {
         let is_known = self.standing() != Standing::Unknown && !self.is_tied();
-        is_known.then(|| self.estimate.latest.at(self.own).high.plus(elapsed))
+        is_known.then(|| self.estimate.date.at(self.own).high.plus(elapsed))
+    }
+
+    /// For how long a command must have waited before it is dated, so that its date is not before its call.
+    /// A steady clock is allowed more, so that distant or busy peers delay no payment.
+    pub fn wait(&self) -> Duration {
+        self.estimate.slack.saturating_sub(if self.is_steady { MAX_ROUND_TRIP } else { MAX_JITTER })
+    }
+
+    /// The latest that the wall clocks may show. None whenever there is no date.
+    pub fn latest(&self) -> Option<Timestamp> {
+        self.date(self.read_at).map(|date| date.plus(self.estimate.slack))
+    }
+
+    /// Whether a hold's date may have come. `lifetime` is its timer's, if that has one.
+    ///
+    /// It goes by the clocks that may have dated the hold. So the kept time can speak against clocks that have stepped forward
+    /// only while every hold like this that was opened since the step would still have its timer, and time left on it.
+    pub fn may_be_overdue(&self, expires: Timestamp, lifetime: Option<Lifetime>) -> bool {
+        let Some(latest) = self.latest() else { return true };
+        // The kept time may lack the delay of an answer.
+        let kept = self.kept_at_most().plus(MAX_SKEW);
+        let confirmed = self.estimate.confirmed;
+        let followed = confirmed.plus(step_timeout(lead(latest, kept)));
+        latest >= expires && kept >= expires.min(followed).min(lifetime.map_or(expires, |it| it.end(confirmed)))
     }
 
     /// A time that has passed by the wall clocks, but for a step back that the node has seen. None unless they have been checked lately.
@@ -413,15 +437,15 @@ impl Clock {
     }
 
     /// What the kept time would be if every gap that it has left out was a pause.
-    pub fn kept_at_most(&self) -> Timestamp {
-        let latest = self.estimate.latest.at(self.own).high;
+    fn kept_at_most(&self) -> Timestamp {
+        let date = self.estimate.date.at(self.own).high;
         let with_gaps = self.estimate.kept.map(|kept| kept.at(self.own).high.plus(self.estimate.missed));
-        with_gaps.map_or(latest, |time| time.min(latest)).plus(self.read_at)
+        with_gaps.map_or(date, |time| time.min(date)).plus(self.read_at)
     }
 
     /// The latest date that a right clock may show. None while the node waits for a check, and in a tie.
     pub fn latest_possible(&self) -> Option<Timestamp> {
-        self.latest_time(self.read_at).map(|time| time.plus(self.estimate.leeway))
+        self.latest().map(|time| time.plus(self.estimate.leeway))
     }
 
     /// How far this node's wall clock is ahead of any time that its count allows.
@@ -451,7 +475,7 @@ mod tests {
             node.handle(now, Event::Packet(from.into(), testing::packet(vec![PeerMessage::ThisTime(question)])));
             node.turn(now).for_each(drop);
             assert_eq!(node.cx.clock.check.as_ref().is_none_or(|check| !check.answers.is_empty()), has_quorum);
-            assert_eq!(node.cx.clock.latest_time(now.elapsed).is_some(), has_quorum);
+            assert_eq!(node.cx.clock.date(now.elapsed).is_some(), has_quorum);
         }
     }
 }

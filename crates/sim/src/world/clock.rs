@@ -29,6 +29,11 @@ impl Clock {
         *self = Clock { set_at: now, read: self.now(now).elapsed, rate, skew_ms, ..*self };
     }
 
+    /// Moves the monotonic clock ahead at once.
+    pub fn leap(&mut self, span: Duration) {
+        self.read += span;
+    }
+
     pub fn now(&self, now: Duration) -> Now {
         let passed = now - self.set_at;
         let elapsed = self.read + if self.rate == 100 { passed } else { passed * self.rate / 100 };

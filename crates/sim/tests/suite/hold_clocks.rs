@@ -1,6 +1,7 @@
 //! A minority of wrong clocks must not close a hold early, nor date an entry before it was sent.
 
 mod deadlines;
+mod late_captures;
 mod out_of_reach;
 mod slow_answers;
 mod steps_back;

@@ -18,6 +18,10 @@ impl Leader {
     pub(super) fn take_data(&mut self, request: PendingRequest, group: &Group, cx: &mut Context) {
         let Op::Data(op) = &request.op else { unreachable!("the request is not an application's") };
         let shard = &group.shard;
+        // Whether a hold is overdue must be judged by a reading of the clocks from after the request was sent.
+        if !cx.env.is_in_turn && op.payment().is_some_and(|(it, _)| !shard.open_holds(it.from).is_empty()) {
+            return cx.returned.push(request);
+        }
         let command = match *op {
             DataOp::Pay(transfer) => self.pay(transfer, Terms::NONE, &request, group, cx),
             DataOp::PayWith(ref it) => self.pay(it.transfer, &it.terms, &request, group, cx),

@@ -55,3 +55,62 @@ fn slow_answers_from_all_peers_do_not_uphold_a_date_from_before_a_freeze() {
         world.heal(cut).unwrap();
     });
 }
+
+/// Delays every packet between the leader and its peers by this much, and gives the leader.
+fn distance_the_followers(world: &mut World, delay: Duration) -> usize {
+    let [leader, followers @ ..] = roles(world);
+    followers.into_iter().for_each(|node| _ = world.inject(Fault::Distant { node, delay }).unwrap());
+    world.run_for(SECOND).unwrap();
+    leader
+}
+
+/// Opens holds for some seconds. Each must be dated this many milliseconds after its call.
+#[track_caller]
+fn assert_dated(world: &mut World, after_ms: RangeInclusive<i64>) {
+    for serial in 10..30 {
+        let surplus = surplus_ms(world, serial);
+        assert!(after_ms.contains(&surplus), "a hold is dated {surplus} ms after its call");
+    }
+}
+
+/// Each answer takes longer than the suspension did, so none refutes the time from before that.
+#[test]
+fn a_clock_that_is_behind_dates_nothing_early_however_many_checks_are_slow() {
+    for mut world in [cluster(0, 3), cluster_of_format_3(3)] {
+        let node = distance_the_followers(&mut world, 150 * MS);
+        let pause = world.inject(Fault::Pause { node, suspended: true }).unwrap();
+        world.run_for(140 * MS).unwrap();
+        set_clocks(&mut world, &[node], -HOUR_MS);
+        world.heal(pause).unwrap();
+        assert_dated(&mut world, -52..=700);
+    }
+}
+
+/// The wall clock runs on through a suspension and the monotonic one does not, so the first seems to step. A slow start is alike.
+#[test]
+fn slow_answers_move_no_date_off_a_right_clock() {
+    for mut world in [cluster(0, 3), cluster_of_format_3(3)] {
+        let node = distance_the_followers(&mut world, 45 * MS);
+        let pause = world.inject(Fault::Pause { node, suspended: true }).unwrap();
+        world.run_for(90 * MS).and_then(|()| world.heal(pause)).and_then(|()| world.run_for(150 * MS)).unwrap();
+        assert_dated(&mut world, 0..=10);
+    }
+}
+
+/// The leader's clock is within a second of what its only peer's answers allow.
+#[test]
+fn slow_answers_let_no_clock_date_entries_over_a_second_ahead() {
+    let mut world = cluster(0, 3);
+    let node = distance_the_followers(&mut world, 150 * MS);
+    world.inject(kill((node + 1) % 3)).unwrap();
+    set_clocks(&mut world, &[node], 1100);
+    world.run_for(2 * SECOND).unwrap();
+    let (id, amount) = (TransferId::new(world.date(), 1), 900.try_into().unwrap());
+    let hold = Hold { id, account: RIDER.into(), amount, expires_in: 60.try_into().unwrap() };
+    let call = world.ask(0, Ask::Hold(hold)).unwrap();
+    await_answers(&mut world);
+    let Outcome::Held { expires } = world.calls()[call].paid().unwrap().outcome else { panic!("no hold was opened") };
+    // The commit took a round trip.
+    let proposed = world.date().minus(300 * MS);
+    assert!(expires <= hold.expires_in.end(proposed).plus(SECOND), "the date is over a second ahead");
+}
