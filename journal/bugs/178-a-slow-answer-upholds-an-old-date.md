@@ -1,6 +1,6 @@
 # 178. A slow answer upheld a date from before a freeze
 
-**Fixed, unless two checks in a row get only slow answers.** Entries were dated early by the length of a short freeze. No balance was wrong.
+**Fixed, by [waiting](#waiting-replaces-the-guesses).** Entries were dated early by the length of a short freeze. No balance was wrong.
 
 **How it showed.** Seed 2182 of `--faults clocks` dated a payment 230 ms before its call, where the simulator allows 225. Only the leader's clock was wrong, so the run is within the fault model. Later changes of timing took that seed elsewhere.
 
@@ -34,10 +34,34 @@ Two runs still failed, for different causes. Counting at most 50 ms of a round t
 | Seed 299 of `--faults clocks`, 333 ms early | A late check ended on its first answer, which took 690 ms. The leader's wall clock was 372 ms behind, and fitted it. The next check waited for a silent peer, and entries did not. | An answer that took over 200 ms makes the check begin again, once. |
 | Both clocks frozen for 300 ms, and both peers stalled | The slow answers were a wrong guess: no check was open. The payment overtook the stalled packets. The uptime showed the freeze, but was read only if another clock had moved. | A suspension that the uptime shows makes entries wait for a check. |
 
-Each of the last two tests in `slow_answers.rs` fails without its rule, and each rule has a planted bug. Seeds 0 to 499 of `--faults clocks` pass.
+The third and fourth tests in `slow_answers.rs` each failed without its rule. Seeds 0 to 499 of `--faults clocks` pass.
 
 Two options were rejected without a run. Refusing every slow answer would stop a cluster whose links are always slow. Dating by the late end would put a right leader ahead by the length of any stall.
 
 **Price.** A node with a peer over 200 ms away may ask twice for each check. Entries that wait for such a check wait for the second too.
 
-**What is left.** The second check takes any answer. If its answers are slow too, a clock that is behind by less than their delay, and under a second, still fits them. This is read from the code, and no run has shown it.
+## Waiting replaces the guesses
+
+Those rules still chose between the node's own clock and the late end of an answer, and each choice was wrong somewhere.
+
+| run | what happened |
+| --- | --- |
+| Peers 150 ms away, and a suspension of 140 ms | The second check took any answer, and entries were dated 140 ms early. |
+| [`clone_beside_its_original`](../verification/independent-check-zones.md), with every clock right | Entries were 85 to 95 ms ahead after a restart. The server's monotonic clock starts from zero again once the folder is open, so a slow start looks like a step. After a step a node went by the late end, and one of its passes took 89 ms. That is read from the code. In the simulator, such a seeming step put dates ahead by the question's whole delay. |
+
+No choice can be right. A clock that is behind by *d*, with answers that take *d*, sees just what a right clock does whose questions take *d*. But a node need not choose.
+If a command waits for *d* and is then dated by the node's own clock, its date is between its call and its answer in both runs.
+
+**The rule.** A node dates by its wall clock if that fits the answers, and otherwise within 50 ms of their early end. Commands wait for as long as the late end is over 50 ms beyond the date.
+That deletes the first rule above, the rule that the last date must fit too, and their price.
+
+- A clock that quick answers have borne out is allowed 200 ms. Otherwise every distant or busy peer would delay payments, and cause more checks.
+- Waiting cannot mend a clock that is ahead. So a date is at most a second beyond the majority's early end, and an answer that took over a second never counts.
+- The server reads its clocks again if a millisecond passed while it read them, since that too looked like a step.
+
+**Price.** A leader that has had no quick answer since it started, or whose clock is wrong, delays transfers by a question's delay beyond 50 ms, or twice that under load.
+
+**What no check can show.** A machine that is frozen with its uptime too, and then hears only packets that were delayed as long, sees a run without a freeze.
+It dates early by the freeze until its next check ends, and checks are 3 s apart at most. Only a question before every entry could tell, at a round trip for each payment.
+
+**The tests** are the last three in `slow_answers.rs`. While every clock is right, the seeds allow a date 2 ms after its answer, where they allowed 4 s. Without the fix, 4 of 200 seeds of `--faults clocks` fail that.
