@@ -56,6 +56,16 @@ fn slow_answers_from_all_peers_do_not_uphold_a_date_from_before_a_freeze() {
     });
 }
 
+#[test]
+fn stalled_answers_do_not_pass_a_leap_off_as_time() {
+    let story = |world: &mut World| {
+        let stall = world.inject(Fault::Stall { from: Parties::NODES, to: Parties::NODES }).unwrap();
+        leap_all(world, 300);
+        world.run_for(350 * MS).and_then(|()| world.heal(stall)).unwrap();
+    };
+    assert_lasted(time_a_hold(&mut cluster(0, 3), Duration::ZERO, story), 60..=62);
+}
+
 /// Delays every packet between the leader and its peers by this much, and gives the leader.
 fn distance_the_followers(world: &mut World, delay: Duration) -> usize {
     let [leader, followers @ ..] = roles(world);
