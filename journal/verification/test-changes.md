@@ -1694,7 +1694,7 @@ The author of this section and the next made these changes. **No second reader h
 | --- | --- | --- | --- | --- |
 | `overruled-new-group-is-repaired-once-compared` | 11 of 16 | It named the winner of an election. Behind that, 5 seeds showed **[bug 195](../bugs/195-an-overruling-is-lost-with-its-leader.md)**. | It names whoever leads, and waits 200 ms before the first loss. That is gentler, so the form with no wait is an expected failure. | 100 |
 | `sleeper-does-not-renew-a-doubt` | 4 of 100 | In the seed that was traced, the two others campaigned in one tick, so the sleeper's vote was needed. That is **open bug 122**. | They start 5 ms apart, and it has 50 seeds where it had 20. The old form is an expected failure. | 200 |
-| `old-copy-beside-its-replacement` | 6 of 16 | It needed an unsynced write to survive. Without it no disk shows the demotion, and the shard stays without a leader unless the old copy is trusted too. [Bug 125](../bugs/125-an-old-copy-beside-its-replacement.md) puts that beyond the fault model. | The old copy's node loses power at the same instant, and the others one roster later. | 200 |
+| `old-copy-beside-its-replacement` | 6 of 16 | It needed an unsynced write to survive. Without it no disk shows the demotion, and the shard stays without a leader unless the old copy is trusted too. [Bug 125](../bugs/125-an-old-copy-beside-its-replacement.md) puts that beyond the fault model. | The old copy's node loses power before the demotion is proposed, and the others one roster after it. | 200 |
 | `leader-with-a-deferred-doubt-is-no-lost-copy` | 11 of 16 | It named the winner of an election. | The same lines, sorted. | 200 |
 | `drain-at-a-stale-node` | 7 of 16 | The client's time ran out before it had reached the stale node. | It hears from that node first. | 100 |
 | `left-behind-beside-late-mounts-and-a-stale-route` | 3 of 16 | A node that it meant to name had a name already. | It unplugs however many followers have none. | 100 |
@@ -1704,6 +1704,10 @@ The author of this section and the next made these changes. **No second reader h
 | `repaired-receiver-is-found-by-the-givers-followers` | 8 of 16 | The same. | The same. | 12 |
 | `overruled-shard-serves-beside-its-copy` | 12 of 16 | One node leads both groups, or does not. | None. It is in `many-seeds`, with either count, and some seed must give the written one. | 24 |
 | `left-behind-beside-a-late-mount` | 1 of 16 | The copy ended after the laggard was found silent. The drain waited, and the second payment was rightly rejected. | The same, with either ending. | 12 |
+
+Some were tried with their rule taken out. Without the fix of bug 125, `old-copy-beside-its-replacement` fails under 200 seeds of 200. **Its first rewrite failed under only 112, and not under seed 0**,
+since it cut that node's power after the demotion was committed. The sleeper's script fails under 50 of 50. `split-goes-on-to-a-drained-node`, `a-second-leader-is-in-no-doubt`,
+`replacements-end-a-new-groups-doubt` and the three new planted bugs were caught, the bundled read by seed 53. Those edits were applied directly, some of them together, and not by `plant`. The other scripts were not tried so.
 
 **Three still pass by their seed.** They are unchanged, since the ledger may be what falls short:
 
