@@ -98,6 +98,21 @@ impl Archive {
         stream::iter(parts).try_for_each_concurrent(MAX_CHECKS, async |part| self.read_part(part).await.map(drop)).await
     }
 
+    /// Keeps a salvage's report beside its backup. It must come before the manifest.
+    pub async fn write_salvage_report(&self, name: BackupName, report: String) -> Result<(), Error> {
+        self.create_once(name, &report_path(name), report.into()).await
+    }
+
+    /// Whether a salvage has made this backup.
+    pub async fn is_salvaged(&self, name: BackupName) -> Result<bool, Error> {
+        Ok(self.store.size(&report_path(name)).await?.is_some())
+    }
+
+    /// For parts that no manifest names.
+    pub async fn delete_parts(&self, parts: impl Iterator<Item = PartId>) -> Result<(), Error> {
+        self.store.delete_all(parts.map(part_path).collect()).await
+    }
+
     /// Deletes nothing outside the backup's own folder.
     pub async fn delete_backup(&self, name: BackupName) -> Result<(), Error> {
         let paths = self.objects(name).await?.into_iter().map(|object| object.path);
@@ -118,6 +133,10 @@ impl Archive {
 
 fn manifest_path(name: BackupName) -> Path {
     format!("{FOLDER}/{name}/manifest").into()
+}
+
+fn report_path(name: BackupName) -> Path {
+    format!("{FOLDER}/{name}/salvage.json").into()
 }
 
 fn part_path(PartId { backup, copy, number }: PartId) -> Path {

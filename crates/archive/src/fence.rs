@@ -31,6 +31,9 @@ pub struct FenceState {
     pub awaited: BTreeMap<u64, Duration>,
     /// Whether the cluster is older than its chain, so that it may have nodes of a version that takes no lease.
     pub began_late: bool,
+    /// Whether a salvage has ended the cluster, so that a node which reads this halts.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_halted: bool,
     /// The cluster that has replaced this one, and the address of its archive. No link follows one that has this.
     pub successor: Option<(u64, String)>,
 }
@@ -50,7 +53,16 @@ impl fmt::Display for Place {
 
 impl FenceState {
     fn first(place: Place, lease: Duration, awaited: BTreeMap<u64, Duration>) -> FenceState {
-        FenceState { number: 1, place, lease, longest: lease, awaited, began_late: false, successor: None }
+        FenceState {
+            number: 1,
+            place,
+            lease,
+            longest: lease,
+            awaited,
+            began_late: false,
+            is_halted: false,
+            successor: None,
+        }
     }
 
     fn late(place: Place) -> FenceState {
@@ -206,6 +218,15 @@ impl Fence {
     /// Lets a reader of that archive skip the places where the fence has been before.
     pub async fn copy_to(&self, archive: &Archive) -> Result<(), Error> {
         archive.create_link(&self.state).await
+    }
+
+    /// Gives no more leases, and leaves the chain open for the restore that follows a salvage. It is safe to repeat.
+    pub async fn halt(&mut self) -> Result<(), Error> {
+        self.refresh().await?;
+        match self.state.is_halted {
+            true => self.check_open(),
+            false => self.append(FenceState { is_halted: true, ..self.state.clone() }).await,
+        }
     }
 
     /// Ends the chain, so that no node gets another lease. It fails if the state is no longer the last link.

@@ -60,6 +60,12 @@ impl Archive {
         is_ours.then_some(()).ok_or_else(|| Error::Foreign(self.location.clone()))
     }
 
+    /// The archive that this one's cluster was restored from, if it was.
+    pub async fn parent(&self) -> Result<Option<Archive>, Error> {
+        let Some(location) = Ancestors::list(&self.store).await?.into_iter().next() else { return Ok(None) };
+        Archive::open_with(location, &self.variables).await.map(Some)
+    }
+
     /// Whether an ancestor has a file of this name. They are asked only about the days that they have files of, so after the
     /// day of the restore this cluster archives without them.
     pub(crate) async fn inherits(&self, file: FileId) -> Result<bool, Error> {

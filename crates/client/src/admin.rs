@@ -17,7 +17,7 @@ use crate::{
 const SPLIT_ROUTE_TIMEOUT: Duration = Duration::from_secs(1);
 const ASK_AGAIN: Duration = Duration::from_millis(20);
 /// How often a node is asked how its backup is going.
-const BACKUP_POLL: Duration = Duration::from_millis(100);
+pub(crate) const BACKUP_POLL: Duration = Duration::from_millis(100);
 /// A backup is given up once this many questions in a row have had no answer. With the usual timeout that takes a minute.
 const MAX_UNANSWERED: u32 = 12;
 /// For each step of the search for another node to audit. The caller has waited for one audit already.

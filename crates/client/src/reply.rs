@@ -46,6 +46,8 @@ pub enum Reply {
     Audited(Result<Vec<Total>, Error>),
     /// How far a backup has got.
     Backup(Result<BackupProgress, Error>),
+    /// One node's answer to a step of a salvage.
+    Salvage(Result<wire::SalvageAnswer, Error>),
     /// The tokens that one node knows.
     Tokens(Result<Vec<Arc<Token>>, Error>),
     /// The node has the token on disk. It lists every node that it knows, which includes all that have enrolled with it.
@@ -241,6 +243,7 @@ pub(crate) enum Kind {
     Trusted,
     Audited,
     Backup,
+    Salvage,
     Tokens,
     TokenPut,
 }
@@ -288,6 +291,7 @@ impl Kind {
             (Kind::Audited, Answer::Audited(totals)) => Reply::Audited(Ok(totals)),
             (Kind::Audited, Answer::Unaudited(shards)) => self.failed(Error::Unaudited(shards)),
             (Kind::Backup, Answer::Backup(progress)) => Reply::Backup(Ok(progress)),
+            (Kind::Salvage, Answer::Salvage(answer)) => Reply::Salvage(Ok(answer)),
             (Kind::Tokens, Answer::Tokens(tokens)) => Reply::Tokens(Ok(tokens)),
             (Kind::TokenPut, Answer::TokenPut(nodes)) => Reply::TokenPut(Ok(nodes)),
             (_, Answer::Denied(denial)) => self.failed(Error::Denied(denial)),
@@ -318,6 +322,7 @@ impl Kind {
             Kind::Trusted => Reply::Trusted(Err(error)),
             Kind::Audited => Reply::Audited(Err(error)),
             Kind::Backup => Reply::Backup(Err(error)),
+            Kind::Salvage => Reply::Salvage(Err(error)),
             Kind::Tokens => Reply::Tokens(Err(error)),
             Kind::TokenPut => Reply::TokenPut(Err(error)),
         }

@@ -116,6 +116,8 @@ pub enum Ask {
     AuditAt(Addr),
     /// Ends in [`Reply::Backup`]. The first ask with this number starts one at that node, and repeats ask after it.
     Backup(Addr, u64),
+    /// Ends in [`Reply::Salvage`], from that node, or from any.
+    Salvage(Option<Addr>, Box<wire::SalvageStep>),
     /// Ends in [`Reply::Tokens`]: a page of them, from any node.
     TokensAfter(Option<Fingerprint>),
     /// Ends in [`Reply::Tokens`]: the one with this id, if that node knows it.
@@ -170,6 +172,7 @@ impl Ask {
             Ask::Reach(..) => Kind::Reached,
             Ask::Audit | Ask::AuditAt(_) => Kind::Audited,
             Ask::Backup(..) => Kind::Backup,
+            Ask::Salvage(..) => Kind::Salvage,
             Ask::TokensAfter(_) | Ask::TokenAt(..) => Kind::Tokens,
             Ask::PutTokenAt(..) => Kind::TokenPut,
         }
@@ -226,6 +229,7 @@ impl Ask {
             Ask::Census(node) => (Op::Admin(AdminOp::Census), node),
             Ask::Audit => (Op::Admin(AdminOp::Audit), None),
             Ask::AuditAt(node) => (Op::Admin(AdminOp::Audit), Some(node)),
+            Ask::Salvage(node, step) => (Op::Admin(AdminOp::Salvage(step)), node),
             Ask::Backup(node, request) => (Op::Admin(AdminOp::Backup(request)), Some(node)),
             Ask::TokensAfter(after) => (Op::Admin(AdminOp::TokensAfter(after)), None),
             Ask::TokenAt(node, id) => (Op::Admin(AdminOp::TokenAt(node.clone(), id)), Some(node)),
@@ -484,7 +488,7 @@ impl<T: Clone> Session<T> {
                 (at >= started && node.as_ref().is_none_or(|node| node == addr)).then_some(why)
             });
             let why = match (kind, reason) {
-                (Kind::Status | Kind::NodeRecords | Kind::Routes, Some(Unavailable::NoOwner)) => {
+                (Kind::Status | Kind::NodeRecords | Kind::Routes | Kind::Salvage, Some(Unavailable::NoOwner)) => {
                     Unknown::TokenUnchecked
                 }
                 _ => reason.map(Unknown::Unavailable).or(incompatibility).unwrap_or(Unknown::Silence),

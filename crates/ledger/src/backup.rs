@@ -144,11 +144,7 @@ impl Restored {
 
     /// The links by which the buckets lead to their archived records, each with its bucket's lowest key.
     pub fn links(&self) -> impl Iterator<Item = (Key, Link)> {
-        let buckets = self.shards.iter().flat_map(|Shard { store, .. }| {
-            std::iter::successors(store.first_bucket(Prefix::ROOT, Key(0)), |&(key, _)| {
-                store.first_bucket(Prefix::ROOT, Key(store.prefix_of(key).last().0.checked_add(1)?))
-            })
-        });
+        let buckets = self.shards.iter().flat_map(|shard| shard.store.keyed_buckets());
         buckets.flat_map(|(key, bucket)| bucket.catalogue.iter().map(move |&link| (key, link)))
     }
 
@@ -161,7 +157,7 @@ impl Restored {
 }
 
 impl Shard {
-    fn keep_only(&mut self, marker: Marker) {
+    pub(crate) fn keep_only(&mut self, marker: Marker) {
         let ancestors = std::iter::successors(Some(marker.prefix), |prefix| prefix.parent());
         ancestors.filter_map(Prefix::sibling).for_each(|other| self.store.clear(other));
         while self.store.sweep() {}

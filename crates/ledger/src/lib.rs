@@ -15,6 +15,7 @@ mod holds;
 mod opening;
 mod outbox;
 mod refund;
+mod salvage;
 mod secret;
 mod shard;
 mod snapshot;
@@ -33,6 +34,7 @@ pub use history::{
 pub use holds::TimedHold;
 pub use outbox::Outbox;
 pub use refund::{Mark, Original};
+pub use salvage::{Evidence, Provenance, Remnant, RemnantReader, SalvageReport, Salvaged, salvage};
 pub use secret::HashSecret;
 pub use shard::Shard;
 pub use snapshot::{CopyId, Restore, Slice};

@@ -131,7 +131,7 @@ fn disks_lost(status: &Status) -> Option<Finding> {
     let summary = format!("The folders on {wiped} are not those that held {lost}, and too few copies are left.");
     let advice = format!(
         "{} Never put back an old copy of one. If they are destroyed, those keys never serve again in this cluster: \
-         restore the whole ledger from a backup, as docs/guides/backup.md says.",
+         save the rest with `pennyrail salvage`, and restore its backup, as docs/guides/salvage.md says.",
         put_folders_back(&status.shards, has_lost_its_disks)?
     );
     finding(Severity::Critical, "disks_lost", summary, advice)
@@ -171,7 +171,7 @@ fn no_majority(status: &Status, survey: &Survey) -> Option<Finding> {
     });
     let advice = format!(
         "Bring back {needed}, with the same data folder. {restarts}{receivers}{folders}Nothing is lost while those disks exist; never \
-         put back an old copy of one. If they are destroyed, restore the ledger as docs/guides/backup.md says."
+         put back an old copy of one. If they are destroyed, run `pennyrail salvage`, as docs/guides/salvage.md says."
     );
     finding(Severity::Critical, "no_majority", format!("No majority, and so no payments, for {lost}."), advice)
 }

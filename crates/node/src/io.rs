@@ -176,6 +176,8 @@ pub enum ArchiveResult {
     Lease(Result<Lease, String>),
     /// Another result of a look at the fence: a restore has replaced this cluster.
     FenceClosed,
+    /// Another: a salvage has ended it.
+    Halted,
     /// The lease that an earlier run on this machine has left in the witness. This is the result of no task.
     KeptLease(Lease),
     /// None if the archive could not be read, or belongs to nobody.

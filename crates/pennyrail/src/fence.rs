@@ -79,6 +79,7 @@ fn describe(cluster: u64, fence: &Fence) -> String {
         lines.push(format!("It is closed: cluster {successor:016x} has replaced it, with its archive at {archive}."));
         return lines.join("\n");
     }
+    lines.extend(state.is_halted.then(|| "It gives no more leases, since a salvage has ended the cluster.".into()));
     let (lease, wait) = (format_duration(state.lease), format_duration(wire::time_to_outlast(state.longest)));
     lines.push(format!("A lease lasts {lease}. A replacement would wait {wait}."));
     lines

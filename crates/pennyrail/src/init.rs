@@ -96,6 +96,7 @@ impl Args {
         backup.manifest.policy.autoscale &= !self.no_autoscale;
         let replicas = self.replicas.unwrap_or(backup.manifest.cluster_config.replicas);
         println!("Copies of each shard: {replicas}. The cluster serves once it has nodes on that many machines.");
+        let is_salvaged = source.is_salvaged(name).await?;
         let bar = restore::progress_bar();
         let founded = successor.found(&source, backup, &restore::show(&bar)).await;
         bar.finish_and_clear();
@@ -115,11 +116,14 @@ impl Args {
             ),
             None => println!("This is a rehearsal: the live ledger is untouched, and the money here is only a copy."),
         }
-        println!(
-            "Payments, holds, freezes and tokens made after the backup's cut are lost here, and a retry of such a key is \
-             judged afresh.\nTo list the archived ones: pennyrail backups lost {name} --from {from}\n\
-             Keep that archive: the older history is read from it."
-        );
+        match is_salvaged {
+            true => println!("What may be lost is in backups/{name}/salvage.json at {from}."),
+            false => println!(
+                "Payments, holds, freezes and tokens made after the backup's cut are lost here, and a retry of such a key is \
+                 judged afresh.\nTo list the archived ones: pennyrail backups lost {name} --from {from}"
+            ),
+        }
+        println!("Keep that archive: the older history is read from it.");
         Ok(())
     }
 }

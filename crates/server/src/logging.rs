@@ -38,6 +38,10 @@ pub fn log(note: &Note) {
         Note::BackedUp { name, trouble: Some(why) } => {
             warn!(event = "backup_failed", %name, why, "the backup is given up")
         }
+        Note::Halted => warn!(
+            event = "halted",
+            "a salvage has ended this cluster; keep this node running until `pennyrail salvage` has printed a backup's name"
+        ),
         Note::Checkpointed => debug!(event = "checkpointed", "the older log is deleted"),
     }
 }

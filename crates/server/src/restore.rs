@@ -16,10 +16,10 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use archive::{Archive, Error, Fence, FenceState};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use ledger::{GroupId, HashSecret, Restore, Restored, Shard};
+use ledger::{GroupId, HashSecret, Provenance, Remnant, RemnantReader, Restored};
 use node::Config;
 use tokio::time::timeout;
-use wire::{BackupName, ClusterConfig, ClusterId, Fingerprint, Format, Grant, Manifest, Origin, ShardCopy, Token};
+use wire::{BackupName, ClusterConfig, ClusterId, Fingerprint, Format, Grant, Manifest, Origin, StoredCopy, Token};
 
 use crate::{ArchivePlace, DataFolder, FencePlan};
 
@@ -70,31 +70,33 @@ impl Backup {
         let manifest = source.manifest(name).await?;
         let (total, done) = (source.size_of_parts(&manifest).await?, AtomicU64::new(0));
         let count = |bytes| progress("bytes read", done.fetch_add(bytes, Relaxed) + bytes, total);
-        let shards = stream::iter(&manifest.shards).map(|shard| read_shard(source, &manifest, shard, &count));
-        let shards = shards.buffer_unordered(crate::cores()).try_collect().await?;
+        let (cut, depth) = (manifest.cut, manifest.cluster_config.max_depth);
+        let read = |shard| read_copy(source, manifest.copy(shard), Provenance::Past, cut, depth, &count);
+        let copies = stream::iter(&manifest.shards).map(read).buffer_unordered(crate::cores());
+        let shards = copies.map_ok(|copy| copy.shard).try_collect().await?;
         let ledger = Restored::new(shards, || GroupId(rand::random())).map_err(|why| damaged(name, why.0))?;
         Ok(Backup { manifest, ledger })
     }
 }
 
-async fn read_shard(
+/// Reads one copy, up to the ending of this `cut` if it is a backup's. `count` is told the size of each part.
+pub(crate) async fn read_copy(
     source: &Archive,
-    manifest: &Manifest,
-    copy: &ShardCopy,
+    copy: StoredCopy,
+    provenance: Provenance,
+    cut: u64,
+    max_depth: u8,
     count: &impl Fn(u64),
-) -> Result<Shard, Error> {
-    let mut restore = Restore::at_cut(manifest.cut, manifest.cluster_config.max_depth, HashSecret::new(rand::random()));
-    let mut parts = stream::iter(manifest.parts(copy)).map(|part| source.read_part(part)).buffered(READ_AHEAD);
+) -> Result<Remnant, Error> {
+    let mut reader = RemnantReader::new(provenance, cut, max_depth, HashSecret::new(rand::random()));
+    let mut parts = stream::iter(copy.parts()).map(|part| source.read_part(part)).buffered(READ_AHEAD);
     while let Some((slices, bytes)) = parts.try_next().await? {
-        let absorb = move || (slices.iter().find_map(|slice| restore.absorb(slice).transpose()), restore);
-        let ending;
-        (ending, restore) = tokio::task::spawn_blocking(absorb).await.expect("decoding a backup has panicked");
+        let absorb = move || slices.iter().try_for_each(|slice| reader.absorb(slice)).map(|()| reader);
+        let absorbed = tokio::task::spawn_blocking(absorb).await.expect("decoding a backup has panicked");
+        reader = absorbed.map_err(|why| damaged(copy.backup, why.0))?;
         count(bytes);
-        if let Some(shard) = ending {
-            return shard.map_err(|why| damaged(manifest.name, why.0));
-        }
     }
-    Err(damaged(manifest.name, "a shard's copy ends before the cut"))
+    reader.finish().map_err(|why| damaged(copy.backup, why.0))
 }
 
 fn damaged(name: BackupName, why: &str) -> Error {

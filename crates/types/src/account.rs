@@ -17,6 +17,8 @@ const RESERVES: u64 = 0x5245_5345_5256_0045;
 const CASHIERS: u64 = 0x4341_5348_4945_0052;
 /// Likewise for every logbook: "LOGBOOK".
 const LOGBOOKS: u64 = 0x4c4f_4742_4f4f_004b;
+/// Likewise for every loss account: "LOSSES".
+const LOSSES: u64 = 0x4c4f_5353_4553_0000;
 /// The top of every distributor's id, before its currency: "CASH".
 const DISTRIBUTORS: u64 = 0x4341_5348;
 /// The low word of a distributor's id is this, but for its last bits. It can never change, or a repeated load would pay
@@ -78,6 +80,11 @@ impl AccountId {
         self.0 == LOGBOOKS
     }
 
+    /// The account on which a salvage books what it cannot rebuild.
+    pub fn loss(currency: Currency) -> AccountId {
+        AccountId(LOSSES, u32::from(currency).into())
+    }
+
     /// The ids among which a load finds the accounts that carry the reserve's money to those that it funds.
     pub fn distributors(currency: Currency) -> impl Iterator<Item = AccountId> {
         let high = DISTRIBUTORS << 32 | u64::from(u32::from(currency));
@@ -91,7 +98,7 @@ impl AccountId {
 
     /// Whether it is the reserve or works for it, so that to use it takes the same authority.
     pub fn serves_reserve(self) -> bool {
-        self.is_reserve() || self.is_cashier() || self.is_logbook() || self.is_distributor()
+        self.is_reserve() || self.is_cashier() || self.is_logbook() || self.is_distributor() || self.0 == LOSSES
     }
 
     /// `mix(mix(high) ^ low)`, over the id's two 64-bit halves. Stored data depends on this: it can never change.
@@ -134,6 +141,9 @@ impl FromStr for AccountId {
         const MAX_DIGITS: usize = u128::MAX.ilog10() as usize + 1;
         if let Some(code) = text.strip_prefix("reserve:") {
             return code.parse().map(AccountId::reserve);
+        }
+        if let Some(code) = text.strip_prefix("loss:") {
+            return code.parse().map(AccountId::loss);
         }
         let id = if text.len() <= MAX_DIGITS && text.bytes().all(|byte| byte.is_ascii_digit()) {
             text.parse().ok()

@@ -54,6 +54,11 @@ impl Cursors {
         inside.fold(steps.get(prefix.first()), |highest, step| highest.max(step.number))
     }
 
+    /// Each stream, with its highest cursor.
+    pub fn peaks(&self) -> impl Iterator<Item = (Stream, u64)> {
+        self.0.keys().map(|&stream| (stream, self.highest(stream, Prefix::ROOT)))
+    }
+
     /// Raises the cursors under `prefix` to at least `number`.
     pub fn raise(&mut self, stream: Stream, prefix: Prefix, number: u64) {
         let steps = self.0.entry(stream).or_default();
@@ -83,7 +88,7 @@ impl Cursors {
     }
 
     /// Raises each cursor to at least the other's.
-    pub(crate) fn include(&mut self, other: &Cursors) {
+    pub fn include(&mut self, other: &Cursors) {
         for (&stream, others) in &other.0 {
             let steps = self.0.entry(stream).or_default();
             *steps = steps.combine(others, u64::max);

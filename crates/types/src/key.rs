@@ -62,6 +62,18 @@ impl Prefix {
         self.overlaps(other).then_some(if self.depth > other.depth { self } else { other })
     }
 
+    /// The fewest prefixes that hold its keys which none of `covered` reaches.
+    pub fn without(self, covered: &[Prefix]) -> Vec<Prefix> {
+        let inside: Vec<_> = covered.iter().filter_map(|other| other.intersection(self)).collect();
+        if inside.is_empty() {
+            vec![self]
+        } else if inside.contains(&self) {
+            Vec::new()
+        } else {
+            self.halves().into_iter().flatten().flat_map(|half| half.without(&inside)).collect()
+        }
+    }
+
     /// The 0-half and the 1-half.
     pub fn halves(self) -> Option<[Prefix; 2]> {
         (self.depth < 64).then(|| [self.first, self.last()].map(|key| Prefix::of(key, self.depth + 1)))

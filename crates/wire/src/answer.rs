@@ -131,6 +131,7 @@ pub enum Answer {
     StatusAndFacts(Box<NodeStatus>, Box<crate::Facts>),
     /// Whether every group has shown that it has all of its voters.
     Whole(bool),
+    Salvage(crate::SalvageAnswer),
 }
 
 // No rarer answer may make a payment's larger.

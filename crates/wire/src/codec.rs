@@ -141,6 +141,7 @@ table! {
         39 Census in AdminOp,
         40 StatusOf(node: Addr) in AdminOp,
         41 SetReplicasIf(edit: Box<PolicyEdit>, replicas: u8, version: u64) in AdminOp,
+        42 Salvage(step: Box<crate::SalvageStep>) in AdminOp,
     }
     write {
         Op::Peer(op) => Flat::Peer(op),

@@ -26,6 +26,7 @@ pub use admin::counters::{Counters, HandoffReport, Histogram};
 pub use admin::lease::{DEFAULT_LEASE, LEASES, LeaseStatus, renewal_interval, time_to_outlast};
 pub use admin::note::{Failpoint, Note, Stage};
 pub use admin::op::AdminOp;
+pub use admin::salvage::{LogEnd, SalvageAnswer, SalvageStep, Survivor};
 pub use admin::status::{DiskSpace, Facts, HttpStatus, NodeStatus, ReplicaStatus, Role};
 pub use admin::trust::{DiskFate, Trust};
 pub use answer::{Answer, Unavailable};
@@ -42,7 +43,9 @@ pub use peer::packet::{
     RaftMessage, SnapshotEnd, SnapshotSlice,
 };
 pub use request::{Op, Relay, Request, Response};
-pub use stored::backup::{BackupName, BackupProgress, BackupStatus, CopyProgress, Manifest, PartId, ShardCopy};
+pub use stored::backup::{
+    BackupName, BackupProgress, BackupStatus, CopyProgress, Manifest, PartId, ShardCopy, StoredCopy,
+};
 pub use stored::failure_domain::{FailureDomain, Spread, Zones};
 pub use stored::format::{Format, Formats, Unsupported};
 pub use stored::member::{Addr, Boot, ClusterId, DiskId, Member, ReplicaId, Roster, Route, RouteVersion};

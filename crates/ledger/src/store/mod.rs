@@ -150,6 +150,11 @@ impl Store {
         numbers.find_map(|number| Some((self.key(number), self.buckets[number].as_deref()?)))
     }
 
+    /// Every bucket that holds anything, with its lowest key.
+    pub fn keyed_buckets(&self) -> impl Iterator<Item = (Key, &Bucket)> {
+        self.buckets.iter().enumerate().filter_map(|(number, bucket)| Some((self.key(number), bucket.as_deref()?)))
+    }
+
     /// The prefix of this key's bucket.
     pub fn prefix_of(&self, key: Key) -> Prefix {
         Prefix::of(key, self.depth)

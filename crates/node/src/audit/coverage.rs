@@ -12,14 +12,7 @@ pub(crate) fn shards_in(prefix: Prefix, routes: &Routes) -> Vec<Prefix> {
 
 /// The parts of `prefix` that none of `covered` reaches.
 pub(crate) fn gaps(prefix: Prefix, covered: &[Prefix]) -> Vec<Prefix> {
-    let inside: Vec<_> = covered.iter().filter_map(|other| other.intersection(prefix)).collect();
-    if inside.is_empty() {
-        vec![prefix]
-    } else if inside.contains(&prefix) {
-        Vec::new()
-    } else {
-        prefix.halves().into_iter().flatten().flat_map(|half| gaps(half, &inside)).collect()
-    }
+    prefix.without(covered)
 }
 
 #[cfg(test)]

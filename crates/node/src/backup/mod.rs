@@ -2,5 +2,6 @@
 
 pub(crate) mod coordinator;
 pub(crate) mod fence;
+pub(crate) mod halt;
 mod timeouts;
 pub(crate) mod upload;

@@ -69,6 +69,8 @@ pub(crate) enum Record {
     DiskFate(wire::DiskFate),
     /// Since [`Format::V4`].
     Jumps(wire::Jumps),
+    /// A salvage has ended this cluster, which served in that format. Since [`Format::V4`].
+    Halted(Format),
 }
 
 /// Why a group has yet to be compared with the archive, though its replicas are vouched for. The strictest comes last.

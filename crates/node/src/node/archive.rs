@@ -9,6 +9,7 @@ impl Node {
             ArchiveResult::Fenced | ArchiveResult::FenceClosed => {
                 self.fence = Some(Fence::seen(&self.cx.hints, &mut self.cx.env))
             }
+            ArchiveResult::Halted => self.halt(self.cx.env.format),
             ArchiveResult::Lease(result) => self.cx.lease.looked(result, &mut self.cx.hints),
             ArchiveResult::KeptLease(lease) => self.cx.lease.recall(lease),
             ArchiveResult::Foreign(reason) => self.cx.archive.found_foreign(reason, &self.cx.env),

@@ -34,7 +34,7 @@ impl Node {
     pub(super) fn receive(&mut self, from: &Addr, message: PeerMessage) {
         let cx = &mut self.cx;
         match message {
-            _ if self.lost_disks.includes_own => {}
+            _ if self.lost_disks.includes_own || self.salvage.halt.is_some() => {}
             PeerMessage::Raft(_)
             | PeerMessage::RaftWithBoots(..)
             | PeerMessage::Snapshot(_)
@@ -101,6 +101,7 @@ impl Node {
             }
             PeerMessage::WhatTime(question) => cx.clock.answer(from, question, &mut cx.env),
             PeerMessage::Jumps(jumps) => cx.clock.hear_jumps(jumps),
+            PeerMessage::Halted(format) => self.halt(format),
             PeerMessage::Fenced => self.fence = Some(Fence::seen(&self.cx.hints, &mut self.cx.env)),
             PeerMessage::WhatLease(question) => cx.lease.hear_question(from, question),
             PeerMessage::ThisLease { question, left, length } => {

@@ -59,7 +59,7 @@ impl Node {
     }
 
     /// Returns the answer, after its cost in records.
-    fn show(&self, view: View, caller: &Caller) -> (u32, Answer) {
+    pub(super) fn show(&self, view: View, caller: &Caller) -> (u32, Answer) {
         match view {
             View::Status | View::StatusAndFacts => {
                 let checks_tokens = matches!((&view, caller), (View::Status, Caller::Node(..)));

@@ -36,6 +36,7 @@ pub struct Recovery {
     /// Each sync of the log takes whole blocks of this size.
     pub(crate) block_bytes: u64,
     pub(crate) is_fenced: bool,
+    pub(crate) halted: Option<Format>,
 }
 
 impl Recovery {
@@ -89,6 +90,7 @@ impl Recovery {
             Record::MemoryQuota(node, quota) if node.as_str() == NOWHERE => self.lost_disks.merge_quota(quota),
             Record::MemoryQuota(node, quota) => _ = self.quotas.insert(node, quota),
             Record::Fenced => self.is_fenced = true,
+            Record::Halted(format) => self.halted = Some(format),
             Record::DiskFate(fate) => _ = self.lost_disks.merge(fate),
             Record::Created(origin) => {
                 self.replicas.entry(origin.member.replica).or_insert_with(|| Recovered::new(origin));

@@ -9,6 +9,7 @@ mod load;
 mod money;
 pub mod nodes;
 mod policy;
+mod salvage;
 mod shards;
 mod status;
 mod tokens;
@@ -90,6 +91,11 @@ pub enum Command {
     /// Stop any node that you are unsure of, or give a prefix that leaves out the shards that it held at that copy's date.
     /// It needs the nodes' secret in PENNYRAIL_TOKEN.
     Trust(Remote<trust::Trust>),
+    /// End a cluster in which a shard has lost its majority for good, and write a backup of all that survives
+    ///
+    /// Every node stops serving, and never serves on its folder again. The last line is the backup's name, for `init --restore`.
+    /// It changes nothing unless some shard has lost its majority. If it is interrupted, run it again.
+    Salvage(Remote<salvage::Salvage>),
 }
 
 impl Command {
@@ -122,6 +128,7 @@ impl Command {
             Command::Upgrade(remote) => remote.run(),
             Command::Token(command) => command.run(),
             Command::Trust(remote) => remote.run(),
+            Command::Salvage(remote) => remote.run(),
         }
     }
 }

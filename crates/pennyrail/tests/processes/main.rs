@@ -31,6 +31,7 @@ mod releases;
 mod replica_counts;
 mod revocation;
 mod rollback;
+mod salvage;
 mod samples;
 mod schema;
 mod signals;

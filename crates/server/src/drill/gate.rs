@@ -59,7 +59,7 @@ impl Gate {
                     ArchiveResult::Checked(_) | ArchiveResult::Fenced | ArchiveResult::Foreign(_) => {
                         ArchiveResult::Checked(cut)
                     }
-                    ArchiveResult::Lease(_) | ArchiveResult::FenceClosed => {
+                    ArchiveResult::Lease(_) | ArchiveResult::FenceClosed | ArchiveResult::Halted => {
                         ArchiveResult::Lease(cut.map(|()| Default::default()))
                     }
                     kept @ ArchiveResult::KeptLease(_) => kept,

@@ -57,13 +57,26 @@ impl ArchivePlace {
     }
 
     pub(crate) fn connect_promptly(&self, cluster: ClusterId) -> Result<Archive, archive::Error> {
-        let location = match self {
+        Archive::new(self.location(cluster)?, cluster.0)
+    }
+
+    /// As another program would name it. None if that depends on a cluster which the node has yet to join.
+    pub(crate) fn address(&self, cluster: Option<ClusterId>) -> Option<String> {
+        let location =
+            if let ArchivePlace::At(location) = self { location.clone() } else { self.location(cluster?).ok()? };
+        Some(match location {
+            Location::Folder(folder) => std::path::absolute(folder).ok()?.display().to_string(),
+            bucket => bucket.to_string(),
+        })
+    }
+
+    fn location(&self, cluster: ClusterId) -> io::Result<Location> {
+        Ok(match self {
             ArchivePlace::At(location) => location.clone(),
             ArchivePlace::Beside(data) => {
                 Location::Folder(data.canonicalize()?.with_file_name(format!("archive-{:016x}", cluster.0)))
             }
-        };
-        Archive::new(location, cluster.0)
+        })
     }
 }
 

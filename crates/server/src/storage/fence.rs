@@ -89,6 +89,9 @@ fn machine_boot() -> Option<u64> {
 impl Lookout {
     async fn look(&mut self, look: Look) -> ArchiveResult {
         let trouble = match self.read(&look).await {
+            _ if self.fence.as_ref().is_some_and(|it| it.state().is_halted && it.check_open().is_ok()) => {
+                return ArchiveResult::Halted;
+            }
             Ok(Ok(length)) => {
                 self.lease = Lease::new(look.since, length);
                 if let Some((file, boot)) = &self.witness {

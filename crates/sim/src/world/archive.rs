@@ -33,6 +33,7 @@ pub type Files = BTreeMap<FileId, Contents>;
 pub struct Backups {
     pub parts: BTreeMap<PartId, Vec<Bytes>>,
     pub manifests: BTreeMap<BackupName, Manifest>,
+    pub salvaged: BTreeSet<BackupName>,
 }
 
 impl Backups {
@@ -123,6 +124,7 @@ impl World {
         }
         let result = match task {
             ArchiveTask::Check => ArchiveResult::Checked(result),
+            ArchiveTask::LookAtFence { .. } if result.is_ok() && self.leases.is_halted => ArchiveResult::Halted,
             ArchiveTask::LookAtFence { since, .. } => {
                 ArchiveResult::Lease(result.map(|()| self.grant_lease(node, since)))
             }

@@ -218,6 +218,8 @@ impl World {
             Reply::Settled(Ok(())) => Path::Settled,
             Reply::Begun(Err(Error::Conflict(_))) => Path::HandoffRefused,
             Reply::Trusted(Ok(1..)) => Path::OperatorTrusted,
+            Reply::Audited(Err(Error::Conflict(why))) if why.starts_with("a salvage") => return Ok(()),
+            Reply::Salvage(Ok(_) | Err(Error::Conflict(_))) => return Ok(()),
             Reply::Backup(Ok(_) | Err(Error::Unknown(_))) => return Ok(()),
             Reply::Routes(Ok(_)) if matches!(self.calls[call].ask, Ask::Routes(_)) => return Ok(()),
             Reply::NodeRecords(Ok(_)) | Reply::Status(Ok(_)) | Reply::Whole(_) => return Ok(()),
@@ -256,8 +258,12 @@ impl World {
 
     /// The calls, as the checker wants them.
     pub(crate) fn history(&self) -> History {
+        self.history_of(&self.calls)
+    }
+
+    pub(crate) fn history_of(&self, calls: &[Call]) -> History {
         let mut history = History::default();
-        for call in &self.calls {
+        for call in calls {
             let (start, reply) = (call.start.into(), call.reply.as_ref().map(|(at, reply)| ((*at).into(), reply)));
             match call.ask {
                 _ if let Some((transfer, terms, wait)) = call.ask.payment() => {

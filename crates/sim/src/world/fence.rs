@@ -27,13 +27,15 @@ pub struct Leases {
     /// Whether the fence is in a third place, which no fault of the archive touches. It is unless a test says otherwise, so
     /// that the lack of a lease cannot hide a shard that fails to wait for the archive.
     pub is_apart: bool,
+    /// Whether a salvage has ended the cluster.
+    pub is_halted: bool,
     /// Looks draw from a stream of their own, as the network does, so that they leave the course of other faults alone.
     pub rng: SmallRng,
 }
 
 impl Leases {
     pub fn new(seed: u64) -> Leases {
-        Leases { length: wire::DEFAULT_LEASE, is_apart: true, rng: SmallRng::seed_from_u64(!seed) }
+        Leases { length: wire::DEFAULT_LEASE, is_apart: true, is_halted: false, rng: SmallRng::seed_from_u64(!seed) }
     }
 }
 
@@ -112,7 +114,7 @@ impl World {
     }
 
     /// One that has lost its disk may find nobody to join. It then holds nothing, and knows of no archive.
-    fn is_in_cluster(&self, node: usize) -> bool {
+    pub(super) fn is_in_cluster(&self, node: usize) -> bool {
         self.hosts[node].process.as_ref().is_some_and(|process| process.node.cluster().is_some())
     }
 

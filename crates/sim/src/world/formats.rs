@@ -8,7 +8,7 @@ use crate::Failure;
 /// The format that introduced a message, or the latest command that it carries.
 fn since(message: &PeerMessage) -> Format {
     let own = match message {
-        PeerMessage::Mail(_) => Format::V4,
+        PeerMessage::Mail(_) | PeerMessage::Halted(_) => Format::V4,
         PeerMessage::Request(request)
         | PeerMessage::Forward(wire::Envelope { payload: wire::Payload::Request(request), .. })
             if matches!(request.op, wire::Op::Peer(wire::PeerOp::Lull(_))) =>

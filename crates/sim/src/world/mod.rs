@@ -18,6 +18,7 @@ mod party;
 mod process;
 mod resizing;
 mod restore;
+mod salvage;
 mod sockets;
 mod traffic;
 mod trust;
@@ -434,7 +435,9 @@ impl World {
                 self.hosts[to].tell(self.now, Event::Packet(self.addrs[from].clone(), packet));
             }
             (Party::Client(client), Party::Node(node), Message::Request(request)) => {
-                let request = Request { token: TokenId(client as u32 % TOKENS + 1), ..request };
+                let has_secret = matches!(request.op, wire::Op::Admin(wire::AdminOp::Salvage(_)));
+                let token = if has_secret { TokenId::NONE } else { TokenId(client as u32 % TOKENS + 1) };
+                let request = Request { token, ..request };
                 if self.shape.capacity.frame_cost.is_zero() {
                     self.hosts[node].tell(self.now, Event::Requests(ClientId(client as u64), vec![request]));
                 } else {

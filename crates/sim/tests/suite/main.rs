@@ -36,6 +36,7 @@ mod replica_counts;
 mod reservations;
 mod restores;
 mod rollback;
+mod salvage;
 mod scripts;
 mod seeds;
 mod sleepers;

@@ -4,5 +4,6 @@ pub(crate) mod counters;
 pub(crate) mod lease;
 pub(crate) mod note;
 pub(crate) mod op;
+pub(crate) mod salvage;
 pub(crate) mod status;
 pub(crate) mod trust;

@@ -57,6 +57,8 @@ pub enum Note {
     },
     /// The clocks in reach have come to differ with nothing to decide between them, or that has ended.
     ClocksTied(bool),
+    /// A salvage has ended the cluster.
+    Halted,
 }
 
 /// How far a handoff has got.

@@ -28,6 +28,8 @@ pub enum AdminOp {
     Audit,
     /// `Backup`, at once. The first request with this number starts a backup at this node, and repeats ask after it.
     Backup(u64),
+    /// `Salvage`, as the step says. Only a node that supports [`Format::V4`] can read it.
+    Salvage(Box<crate::SalvageStep>),
 
     /// `Begun` or `Conflict`. The prefix must be exactly a shard's.
     Split(Prefix),
@@ -98,7 +100,7 @@ impl AdminOp {
             AssignIf(..) | NodeVersion(_) | EditPolicyIf(..) | SetReplicasIf(..) | ProbeEdit(..) | EditPolicy(_)
             | Upgrade(_) => Some(Key(0)),
             Status | StatusAndFacts | StatusOf(_) | NodeRecords | ReceiverRoster(_) | Reach(_) | Census => None,
-            Audit | Backup(_) | ProbeAssign(..) => None,
+            Audit | Backup(_) | Salvage(_) | ProbeAssign(..) => None,
             TokensAfter(_) | TokenAt(..) | PutTokenAt(..) => None,
             TrustWithout(_) | TrustWithoutArchive(_) | Trust(_) | TrustBrokenLogs(_) | MayTrust => None,
             Assign(..) | SetPolicy(_) | Tokens | PutToken(..) => None,

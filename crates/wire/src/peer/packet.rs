@@ -112,6 +112,8 @@ pub enum PeerMessage {
     Jumps(Jumps),
     /// Since [`Format::V4`].
     Mail(Vec<crate::ShortEnvelope>),
+    /// A salvage has ended this cluster, which served in that format. It answers any other packet. Since [`Format::V4`].
+    Halted(Format),
 }
 
 /// The jumps forward of most clocks that the cluster has taken into its time, though no node saw that time pass.

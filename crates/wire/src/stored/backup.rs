@@ -84,6 +84,20 @@ pub struct PartId {
     pub number: u32,
 }
 
+/// One replica's copy in the archive.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StoredCopy {
+    pub backup: BackupName,
+    pub id: u64,
+    pub parts: u32,
+}
+
+impl StoredCopy {
+    pub fn parts(self) -> impl Iterator<Item = PartId> {
+        (0..self.parts).map(move |number| PartId { backup: self.backup, copy: self.id, number })
+    }
+}
+
 /// It is written last, so a backup that has one is complete.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -101,8 +115,11 @@ pub struct Manifest {
 impl Manifest {
     /// One shard's parts, in order.
     pub fn parts(&self, shard: &ShardCopy) -> impl Iterator<Item = PartId> + use<> {
-        let (backup, copy) = (self.name, shard.id);
-        (0..shard.parts).map(move |number| PartId { backup, copy, number })
+        self.copy(shard).parts()
+    }
+
+    pub fn copy(&self, shard: &ShardCopy) -> StoredCopy {
+        StoredCopy { backup: self.name, id: shard.id, parts: shard.parts }
     }
 }
 

@@ -37,6 +37,7 @@ impl Node {
             _ if op.is_trust() && self.enrolment.has_credentials() && token != TokenId::NONE => {
                 Answer::Conflict(NEEDS_SECRET.into())
             }
+            AdminOp::Salvage(step) => self.take_salvage_step(token, *step),
             AdminOp::MayTrust => Answer::Trusted(0),
             AdminOp::Trust(prefix) | AdminOp::TrustBrokenLogs(prefix) => {
                 self.replicas.refuse_trust_without_names(prefix, &self.cx.env)

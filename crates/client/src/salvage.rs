@@ -1,0 +1,277 @@
+//! The cluster's part in a salvage: who is left, whether any shard is lost, and which replica speaks for each group.
+//!
+//! **Invariant:** no node is halted unless some keys have no majority among the nodes that answer, and the operator has named
+//! every node that does not.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use tokio::time::sleep;
+use types::{GroupId, Prefix};
+use wire::{
+    Addr, BackupName, ClusterId, LogEnd, NodeRecord, ReplicaId, ReplicaStatus, Roster, Route, SalvageAnswer,
+    SalvageStep, Stage, StoredCopy, Survivor, Token,
+};
+
+use crate::{
+    Ask, Client, Error, Reply, Unknown,
+    admin::BACKUP_POLL,
+    client::{ask, ask_all},
+};
+
+/// A replica's copy is given up once it has failed this often.
+const MAX_COPY_FAILURES: u32 = 3;
+
+/// The nodes that have answered one round of a salvage.
+#[derive(Clone, Debug)]
+pub struct Survivors(pub Vec<Survivor>);
+
+/// The surviving replica of a group that has the latest log.
+#[derive(Clone, Debug)]
+pub struct LatestReplica {
+    /// Its node.
+    pub node: Addr,
+    /// Its id.
+    pub replica: ReplicaId,
+    /// Whether so many voters survive that it must have every committed entry.
+    pub has_majority: bool,
+}
+
+/// A group's surviving replicas, the one with the latest log last.
+struct Group<'a>(Vec<(&'a Addr, &'a ReplicaStatus, &'a LogEnd)>);
+
+impl<'a> Group<'a> {
+    fn latest(&self) -> (&'a Addr, &'a ReplicaStatus, &'a LogEnd) {
+        self.0[self.0.len() - 1]
+    }
+
+    /// Those under which an entry may have been committed that the latest log lacks.
+    fn rosters(&self) -> impl Iterator<Item = &'a Roster> {
+        let applied = self.0.iter().map(|(_, it, _)| &it.roster).max_by_key(|roster| roster.version);
+        let is_later = move |roster: &&Roster| applied.is_none_or(|applied| roster.version > applied.version);
+        applied.into_iter().chain(self.latest().2.rosters.iter().filter(is_later))
+    }
+
+    fn has(&self, voter: ReplicaId, counts: fn(&ReplicaStatus) -> bool) -> bool {
+        self.0.iter().any(|(_, it, _)| it.replica == voter && counts(it))
+    }
+
+    /// An unvouched disk may be an old copy, so it counts only if every voter is there.
+    fn has_majority(&self) -> bool {
+        self.rosters().all(|roster| {
+            roster.is_quorum(|voter| self.has(voter, |it| it.vouched))
+                || roster.voters.iter().all(|voter| self.has(voter.replica, |_| true))
+        })
+    }
+
+    /// Whether it can serve again, with `trust` if need be.
+    fn can_elect(&self) -> bool {
+        let may_vote = |voter| self.has(voter, |it| !it.cannot_be_trusted());
+        self.rosters().any(|roster| roster.is_quorum(may_vote)) && self.0.iter().all(|(_, it, _)| !it.outdated)
+    }
+
+    fn state(&self) -> &'a ReplicaStatus {
+        self.0.iter().map(|(_, it, _)| *it).max_by_key(|it| it.applied).expect("a group has no replica")
+    }
+
+    fn touches(&self, prefix: Prefix) -> bool {
+        let ReplicaStatus { marker, handoff, .. } = self.state();
+        marker.is_some_and(|it| it.prefix.overlaps(prefix)) || handoff.is_some_and(|it| it.0.moving().overlaps(prefix))
+    }
+}
+
+impl Survivors {
+    fn groups(&self) -> BTreeMap<GroupId, Group<'_>> {
+        let mut groups = BTreeMap::new();
+        for Survivor { status, logs, .. } in &self.0 {
+            for (replica, log) in status.replicas.iter().zip(logs) {
+                groups.entry(replica.group).or_insert(Group(Vec::new())).0.push((&status.addr, replica, log));
+            }
+        }
+        groups.values_mut().for_each(|group| group.0.sort_by_key(|(_, it, log)| (log.last, it.applied, it.replica)));
+        groups
+    }
+
+    /// One for each group. It is final once every node has halted.
+    pub fn latest_replicas(&self) -> Vec<LatestReplica> {
+        let of = |group: Group| {
+            let (node, latest, _) = group.latest();
+            LatestReplica { node: node.clone(), replica: latest.replica, has_majority: group.has_majority() }
+        };
+        self.groups().into_values().map(of).collect()
+    }
+
+    /// The keys that these nodes can never serve.
+    pub fn stopped_keys(&self) -> Vec<Prefix> {
+        let (mut groups, mut served) = (self.groups(), Vec::new());
+        groups.retain(|_, group| group.can_elect());
+        for ReplicaStatus { marker, handoff, .. } in groups.values().map(Group::state) {
+            let sealed = handoff.filter(|(_, stage)| *stage == Stage::Sealed).map(|(handoff, _)| handoff);
+            served.extend(marker.filter(|_| sealed.is_none_or(|it| it.is_split())).map(|marker| marker.prefix));
+            served.extend(sealed.filter(|it| groups.contains_key(&it.receiving_group())).map(|it| it.moving()));
+        }
+        Prefix::ROOT.without(&served)
+    }
+
+    /// Whether an earlier salvage has begun, so that there is no way back.
+    pub fn has_halted(&self) -> bool {
+        self.0.iter().any(|node| node.is_halted)
+    }
+
+    /// Checks that `lost` has the name or address of each node that is missing, and of no other. The error is for the operator.
+    fn check_names(&self, lost: &[String], records: &[NodeRecord], routes: &[Arc<Route>]) -> Result<(), String> {
+        let is = |text: &str, (name, addr): (&str, &Addr)| text == name || text == addr.as_str();
+        let is_named = |node| lost.iter().any(|text| is(text, node));
+        let (groups, stopped) = (self.groups(), self.stopped_keys());
+        let members = |keys: &[Prefix]| {
+            let routed = routes.iter().filter(|it| keys.iter().any(|keys| it.marker.prefix.overlaps(*keys)));
+            let held = groups.values().filter(|group| keys.iter().any(|keys| group.touches(*keys)));
+            Vec::from_iter(routed.map(|it| &it.roster).chain(held.flat_map(Group::rosters)).flat_map(|it| &it.voters))
+        };
+        let voters = members(&[Prefix::ROOT]);
+        let known = records.iter().map(|it| (&*it.name, &it.addr)).chain(voters.iter().map(|it| (&*it.name, &it.addr)));
+        if let Some(stranger) = lost.iter().find(|text| !known.clone().any(|node| is(text, node))) {
+            return Err(format!("the cluster has no node {stranger}; see `pennyrail nodes`"));
+        }
+
+        let running = || self.0.iter().map(|node| &node.status);
+        let disks = BTreeSet::from_iter(running().map(|node| node.disk));
+        let gone = members(&stopped).into_iter().filter(|it| !disks.contains(&it.disk)).map(|it| (&*it.name, &it.addr));
+        let silent = records.iter().filter(|it| it.intent.is_on() && running().all(|node| node.addr != it.addr));
+        let missing = BTreeSet::from_iter(gone.chain(silent.map(|it| (&*it.name, &it.addr))));
+        let runs = |text: &&String| running().any(|it| is(text, (&it.name, &it.addr)));
+        let is_missing = |text: &&String| missing.iter().any(|node| is(text, *node));
+        if let Some(present) = lost.iter().filter(runs).find(|text| !is_missing(text) && !self.has_halted()) {
+            return Err(format!(
+                "{present} is running, and no stopped shard misses a disk of its; leave it out of --lost"
+            ));
+        }
+        match Vec::from_iter(missing.iter().filter(|node| !is_named(**node)).map(|(name, _)| *name)).join(",") {
+            unnamed if unnamed.is_empty() => Ok(()),
+            unnamed => Err(format!(
+                "that would also give up the disks of {unnamed}. Start those nodes on their own folders if you can. If the \
+                 disks are gone for good, add them to --lost"
+            )),
+        }
+    }
+}
+
+fn refusal(why: &str) -> Error {
+    Error::Conflict(format!("this has changed nothing, because {why}"))
+}
+
+impl Client {
+    /// Checks that a salvage is called for, if the nodes with these names or addresses are `lost`. It changes nothing.
+    pub async fn plan_salvage(&self, lost: &[String]) -> Result<Survivors, Error> {
+        let routes = self.routes(None).await?;
+        let SalvageAnswer::NodeRecords(records) =
+            ask!(self, Ask::Salvage(None, SalvageStep::NodeRecords.into()), Reply::Salvage)?
+        else {
+            return Err(Unknown::Misunderstood.into());
+        };
+        let routed = routes.iter().flat_map(|route| route.roster.members()).map(|member| member.addr.clone());
+        let on = records.iter().filter(|record| record.intent.is_on()).map(|record| record.addr.clone());
+        let mut nodes = BTreeSet::from_iter(on.chain(routed));
+        let (earlier, _) = self.salvage_round(&nodes, SalvageStep::Survey).await?;
+        let replicas = earlier.0.iter().flat_map(|node| &node.status.replicas);
+        nodes.extend(replicas.flat_map(|replica| replica.roster.members()).map(|member| member.addr.clone()));
+        let (survivors, silent) = self.salvage_round(&nodes, SalvageStep::Survey).await?;
+
+        let answering =
+            if survivors.has_halted() { BTreeMap::new() } else { self.prompt_statuses(Vec::from_iter(nodes)).await };
+        if let Some(node) = silent.iter().find_map(|node| answering.get(node)) {
+            let name = &node.name;
+            return Err(refusal(&format!(
+                "{name} is running, but it has an earlier version, or cannot be reached from here"
+            )));
+        }
+        survivors.check_names(lost, &records, &routes).map_err(|why| refusal(&why))?;
+        // A round takes a moment, so it may meet neither the giver nor the receiver of some keys. Two rounds will not.
+        let before = earlier.stopped_keys();
+        let is_stopped = survivors.stopped_keys().iter().any(|keys| before.iter().any(|it| it.overlaps(*keys)));
+        if survivors.0.is_empty() || !is_stopped && !survivors.has_halted() {
+            return Err(refusal("no shard has lost its majority. If one does not serve, see `pennyrail status`"));
+        }
+        Ok(survivors)
+    }
+
+    /// **Ends the cluster for good.** Returns the same nodes, once each has halted.
+    pub async fn halt(&self, cluster: ClusterId, survivors: &Survivors) -> Result<Survivors, Error> {
+        let members = survivors.0.iter().map(|node| &node.status).filter(|node| node.cluster_config.is_some());
+        let nodes = members.clone().map(|node| node.addr.clone()).collect();
+        let (halted, _) = self.salvage_round(&nodes, SalvageStep::Halt(cluster)).await?;
+        match { members }.find(|node| halted.0.iter().all(|it| it.status.disk != node.disk)) {
+            Some(node) => Err(Error::Conflict(format!("{} has stopped answering", node.name))),
+            None => Ok(halted),
+        }
+    }
+
+    /// Returns those that have answered, and the others.
+    async fn salvage_round(&self, nodes: &BTreeSet<Addr>, step: SalvageStep) -> Result<(Survivors, Vec<Addr>), Error> {
+        let answers =
+            ask_all!(self, nodes.iter().map(|node| Ask::Salvage(Some(node.clone()), step.into())), Reply::Salvage);
+        let (mut survivors, mut silent) = (Vec::new(), Vec::new());
+        for (node, answer) in nodes.iter().zip(answers) {
+            match answer {
+                Ok(SalvageAnswer::Survivor(survivor)) if survivor.status.addr == *node => survivors.push(*survivor),
+                Ok(_) | Err(Error::Unknown(Unknown::Silence | Unknown::Version(_)) | Error::Invalid(_)) => {
+                    silent.push(node.clone())
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok((Survivors(survivors), silent))
+    }
+
+    /// Has halted nodes copy these replicas to that backup's folder. `progress` is told how many are there.
+    pub async fn copy_remnants(
+        &self,
+        backup: BackupName,
+        latest_replicas: &[LatestReplica],
+        mut progress: impl FnMut(usize),
+    ) -> Result<Vec<StoredCopy>, Error> {
+        let (mut copies, mut failures) = (BTreeMap::new(), vec![0; latest_replicas.len()]);
+        loop {
+            let open =
+                Vec::from_iter(latest_replicas.iter().enumerate().filter(|(place, _)| !copies.contains_key(place)));
+            let ask =
+                |it: &LatestReplica| Ask::Salvage(Some(it.node.clone()), SalvageStep::Copy(backup, it.replica).into());
+            let answers = ask_all!(self, open.iter().map(|(_, it)| ask(it)), Reply::Salvage);
+            for (&(place, LatestReplica { node, .. }), answer) in open.iter().zip(answers) {
+                match answer {
+                    Ok(SalvageAnswer::Copied(copy)) => _ = copies.insert(place, copy),
+                    Ok(_) => {}
+                    Err(_) if failures[place] < MAX_COPY_FAILURES => failures[place] += 1,
+                    Err(why) => return Err(Error::Conflict(format!("{node} cannot copy a replica: {why}"))),
+                }
+            }
+            progress(copies.len());
+            if copies.len() == latest_replicas.len() {
+                return Ok(copies.into_values().collect());
+            }
+            sleep(BACKUP_POLL).await;
+        }
+    }
+
+    /// Every token that one of these halted nodes knows. One is revoked if any of them says so.
+    pub async fn salvage_tokens(&self, halted: &Survivors) -> Result<Vec<Arc<Token>>, Error> {
+        let mut tokens = BTreeMap::<_, Arc<Token>>::new();
+        for node in BTreeMap::from_iter(halted.0.iter().map(|it| (it.tokens, &it.status.addr))).into_values() {
+            let mut after = None;
+            while let SalvageAnswer::Tokens(page) =
+                ask!(self, Ask::Salvage(Some(node.clone()), SalvageStep::TokensAfter(after).into()), Reply::Salvage)?
+                && let Some(last) = page.last()
+            {
+                after = Some(last.fingerprint);
+                for token in page {
+                    if tokens.get(&token.fingerprint).is_none_or(|known| !known.revoked) {
+                        tokens.insert(token.fingerprint, token);
+                    }
+                }
+            }
+        }
+        Ok(tokens.into_values().collect())
+    }
+}

@@ -1,0 +1,191 @@
+//! Salvage: one sound ledger from what is left of a cluster in which some shards have lost their majority.
+//!
+//! [`pieces`] picks the latest state of each key. A key whose state may be out of date is *exposed*. [`replay`] brings those
+//! keys up to the archive, [`pairing`] gives every debit its credits and every credit its debit, and [`losses`] books what
+//! cannot be rebuilt.
+//!
+//! **Invariant:** a key that is not exposed keeps every record that it had. No key of a payment is paid twice, no balance is
+//! negative or below its holds, and each supply adds up, with nothing in flight.
+//!
+//! A clock only decides how much of the archive is read first. If too little was, the money does not add up, and more is read.
+
+mod losses;
+mod pairing;
+mod pieces;
+mod replay;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use self::pieces::Pieces;
+use crate::{
+    AccountId, BACKUP_CUT_STRIDE, Command, Currency, Excerpt, FileId, GroupId, HashSecret, Instruction, Invalid,
+    Prefix, Record, Restore, Restored, Shard, Timestamp, Wanted,
+};
+
+/// By how much the archive is read from before the oldest exposed state, in each attempt. The first outlasts a credit's way
+/// and the error of any clock that the cluster accepts. The later ones are for credits that had waited for a shard.
+const LOOK_BACKS: [Duration; 3] = [Duration::from_secs(30), Duration::from_mins(30), Duration::from_hours(24)];
+
+/// A copy of a shard that has survived.
+pub struct Remnant {
+    /// It has applied only committed entries.
+    pub shard: Shard,
+    /// The later entries of its log.
+    pub tail: Vec<(Timestamp, Vec<Command>)>,
+    pub provenance: Provenance,
+}
+
+/// Where a remnant comes from. The most reliable comes last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Provenance {
+    /// It is a state that the shard once had, as in a backup. Its tail is not used.
+    Past,
+    /// It has the latest log of a minority, so it may lack committed entries, and its tail may have been overwritten.
+    Minority,
+    /// It has the latest log of a majority, and so every committed entry.
+    Majority,
+}
+
+/// What a salvage reads. Each call must give the same whenever it is repeated, or more records.
+pub trait Evidence {
+    type Error: From<Invalid>;
+
+    /// One for each group that has a surviving replica, and one for each shard of a backup that may be needed.
+    fn remnants(&mut self) -> Result<Vec<Remnant>, Self::Error>;
+
+    /// Shows the records of every file that this cluster has written since that time, whether or not a shard has named it.
+    fn scan(&mut self, since: Timestamp, each: &mut dyn FnMut(Record)) -> Result<(), Self::Error>;
+
+    /// Reads these parts of files, in the cluster's archive or its ancestors.
+    fn read(&mut self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Excerpt>, Self::Error>;
+}
+
+pub struct Salvaged {
+    pub ledger: Restored,
+    /// A number for the backup's cut, which is above all that any shard has taken.
+    pub cut: u64,
+    pub report: SalvageReport,
+}
+
+/// What a salvage may have lost, and what it has made up for.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct SalvageReport {
+    /// The exposed ranges in key order, each with the time from which its answers may be lost, by its leaders' clocks.
+    pub exposed: Vec<(Prefix, Timestamp)>,
+    /// How many entries were taken from the archive.
+    pub replayed: u64,
+    /// How many credits were made that were in flight or lost.
+    pub credited: u64,
+    /// The lost debits that were made again from their credits. One lacks each leg that was lost too, and names no hold.
+    pub rebuilt: Vec<Instruction>,
+    /// The payments to and from the loss accounts, in order.
+    pub losses: Vec<Instruction>,
+    /// The money whose owner is not known, which the loss account holds. If negative, the money whose source is not known, which it has paid.
+    pub unexplained: BTreeMap<Currency, i128>,
+    /// By how much a supply was raised, because its reserve and cashiers could not cover the losses.
+    pub issued: BTreeMap<Currency, u64>,
+}
+
+/// Why an attempt has been given up.
+enum Setback<E> {
+    /// The evidence shows that the remnant at this place deserves no more than this provenance.
+    Demoted(usize, Provenance),
+    /// The money does not add up, and more of the archive can be read.
+    Unbalanced,
+    /// The evidence cannot be one ledger's. An overwritten tail may explain that.
+    Impossible(Invalid),
+    Failed(E),
+}
+
+impl<E> From<Invalid> for Setback<E> {
+    fn from(invalid: Invalid) -> Self {
+        Setback::Impossible(invalid)
+    }
+}
+
+/// `now` dates the entries that it makes.
+pub fn salvage<E: Evidence>(
+    evidence: &mut E,
+    max_depth: u8,
+    now: Timestamp,
+    new_group: impl FnMut() -> GroupId,
+) -> Result<Salvaged, E::Error> {
+    let (mut demoted, mut look_backs) = (BTreeMap::new(), &LOOK_BACKS[..]);
+    loop {
+        let mut remnants = evidence.remnants()?;
+        demoted.iter().for_each(|(&place, &provenance): (&usize, _)| remnants[place].provenance = provenance);
+        let cut = remnants.iter().map(|it| it.shard.cut_number()).max().unwrap_or(0);
+        let unproven = remnants.iter().position(|it| it.provenance == Provenance::Minority && !it.tail.is_empty());
+        match attempt(remnants, evidence, max_depth, look_backs, now) {
+            Ok((pieces, report)) => {
+                let cut = (cut + 1).next_multiple_of(BACKUP_CUT_STRIDE);
+                return Ok(Salvaged { ledger: Restored::new(pieces.into_shards(cut), new_group)?, cut, report });
+            }
+            Err(Setback::Demoted(place, provenance)) => _ = demoted.insert(place, provenance),
+            Err(Setback::Impossible(why)) => _ = demoted.insert(unproven.ok_or(why)?, Provenance::Past),
+            Err(Setback::Unbalanced) => look_backs = &look_backs[1..],
+            Err(Setback::Failed(error)) => return Err(error),
+        }
+    }
+}
+
+fn attempt<E: Evidence>(
+    remnants: Vec<Remnant>,
+    evidence: &mut E,
+    max_depth: u8,
+    look_backs: &[Duration],
+    now: Timestamp,
+) -> Result<(Pieces, SalvageReport), Setback<E::Error>> {
+    let mut pieces = Pieces::choose(remnants, max_depth)?;
+    let mut report = SalvageReport { exposed: pieces.exposed().collect(), ..SalvageReport::default() };
+    let horizon = report.exposed.iter().map(|(_, since)| *since).min().unwrap_or(now).minus(look_backs[0]);
+    let archived = replay::gather(&pieces, evidence, horizon.minus(look_backs[0]))?;
+    pairing::check_tails(&pieces, evidence)?;
+    let replayed = replay::replay(&mut pieces, &archived, evidence)?;
+    report.replayed = replayed.len() as u64;
+    let orphans = pairing::settle(&mut pieces, archived, &replayed, (horizon, now), evidence, &mut report)?;
+    report.unexplained = losses::unexplained(&pieces, &orphans);
+    if !report.unexplained.is_empty() && look_backs.len() > 1 {
+        return Err(Setback::Unbalanced);
+    }
+    losses::book(&mut pieces, orphans, now, &mut report)?;
+    Ok((pieces, report))
+}
+
+impl SalvageReport {
+    /// The time from which answers about this account may be lost, if any may.
+    pub fn exposed_since(&self, account: AccountId) -> Option<Timestamp> {
+        self.exposed.iter().find(|(prefix, _)| prefix.contains(account.key())).map(|(_, since)| *since)
+    }
+}
+
+/// Reads a copy's slices. Those after its ending are the entries of its tail.
+pub struct RemnantReader {
+    restore: Restore,
+    remnant: Option<Remnant>,
+    provenance: Provenance,
+}
+
+impl RemnantReader {
+    /// A backup's copy is read up to the ending of its `cut`. For any other that is 0.
+    pub fn new(provenance: Provenance, cut: u64, max_depth: u8, secret: HashSecret) -> RemnantReader {
+        RemnantReader { restore: Restore::at_cut(cut, max_depth, secret), remnant: None, provenance }
+    }
+
+    pub fn absorb(&mut self, slice: &[u8]) -> Result<(), Invalid> {
+        match (&mut self.remnant, self.provenance) {
+            (None, provenance) => {
+                self.remnant = self.restore.absorb(slice)?.map(|shard| Remnant { shard, tail: Vec::new(), provenance })
+            }
+            (Some(_), Provenance::Past) => {}
+            (Some(remnant), _) => {
+                remnant.tail.push(postcard::from_bytes(slice).map_err(|_| Invalid("a log entry could not be decoded"))?)
+            }
+        }
+        Ok(())
+    }
+
+    pub fn finish(self) -> Result<Remnant, Invalid> {
+        self.remnant.ok_or(Invalid("a shard's copy ends before the cut"))
+    }
+}

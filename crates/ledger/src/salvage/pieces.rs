@@ -1,0 +1,221 @@
+//! Picks the latest surviving state of every key.
+//!
+//! **Invariant:** the pieces cover each key once. One is not exposed only if a majority's log shows that nobody can have changed
+//! its keys since: its group serves them, or has sealed them for a receiver whose majority still waits for them.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
+
+use super::{Evidence, Provenance, Remnant, Setback};
+use crate::{
+    Absence, AccountId, Applied, Currency, Epoch, GroupId, HashSecret, Invalid, Key, Marker, Outcome, Prefix, Progress,
+    Query, QueryResult, Record, Shard, Timestamp, TransferId,
+    books::Books,
+    cut::Cuts,
+    store::{Copier, Found},
+};
+
+/// The records that are moved from one store to another at a time.
+const BATCH_RECORDS: u32 = 1 << 16;
+
+/// A payer and one of its keys.
+pub(super) type PaymentKey = (AccountId, TransferId);
+
+pub(super) struct Piece {
+    pub prefix: Prefix,
+    /// It serves exactly that prefix.
+    pub shard: Shard,
+    /// The place of its remnant.
+    pub source: usize,
+    /// If it is exposed: the time of its latest record that is known to be committed.
+    pub exposed_since: Option<Timestamp>,
+}
+
+pub(super) struct Pieces {
+    /// In key order.
+    pub all: Vec<Piece>,
+    /// The places of the remnants whose tails have been applied, and may never have been committed.
+    pub unproven_tails: BTreeSet<usize>,
+    /// The outcomes that those tails have made, each with the place of its remnant.
+    pub unproven: BTreeMap<PaymentKey, (usize, Outcome)>,
+}
+
+/// The keys that a remnant holds, after what ranks it among the others that hold them. The best is the greatest.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Clone, Copy)]
+struct Offer {
+    is_current: bool,
+    epoch: Epoch,
+    is_sealed: bool,
+    cut: u64,
+    provenance: Provenance,
+    /// Of two that tie, the replica comes before the backup.
+    source: Reverse<usize>,
+    prefix: Prefix,
+}
+
+impl Pieces {
+    pub fn choose<E>(mut remnants: Vec<Remnant>, max_depth: u8) -> Result<Pieces, Setback<E>> {
+        // Every key was once in the empty first shard.
+        let secret = remnants.first().map_or(HashSecret::new(0), |it| it.shard.store.secret());
+        let shard = Shard::root(GroupId(0), max_depth, secret);
+        remnants.push(Remnant { shard, tail: Vec::new(), provenance: Provenance::Past });
+
+        let times = Vec::from_iter(remnants.iter().map(|it| latest_times(&it.shard)));
+        let mut pieces = Pieces { all: Vec::new(), unproven_tails: BTreeSet::new(), unproven: BTreeMap::new() };
+        for (source, remnant) in remnants.iter_mut().enumerate() {
+            pieces.apply_tail(source, remnant)?;
+        }
+        let (mut taken, mut won) = (Vec::new(), vec![Vec::new(); remnants.len()]);
+        for offer in offers(&remnants).into_iter().rev() {
+            let free = offer.prefix.without(&taken);
+            won[offer.source.0].extend(free.iter().map(|&prefix| Offer { prefix, ..offer }));
+            taken.extend(free);
+        }
+        for (source, (remnant, won)) in remnants.into_iter().zip(won).enumerate() {
+            let Some((last, others)) = won.split_last() else { continue };
+            let copies =
+                others.iter().map(|offer| copy(&remnant.shard, offer.prefix)).collect::<Result<Vec<_>, _>>()?;
+            for (&Offer { prefix, epoch, is_current, .. }, mut shard) in
+                others.iter().zip(copies).chain([(last, remnant.shard)])
+            {
+                shard.keep_only(Marker { prefix, epoch, group: GroupId(0) });
+                shard.is_outdated = false;
+                let latest = times[source].range(prefix.first()..=prefix.last()).map(|(_, time)| *time).max();
+                let exposed_since = (!is_current).then(|| latest.unwrap_or_default());
+                pieces.all.push(Piece { prefix, shard, source, exposed_since });
+            }
+        }
+        pieces.all.sort_by_key(|piece| piece.prefix);
+        Ok(pieces)
+    }
+
+    fn apply_tail<E>(&mut self, source: usize, remnant: &mut Remnant) -> Result<(), Setback<E>> {
+        let Remnant { shard, tail, provenance } = remnant;
+        if *provenance == Provenance::Majority {
+            tail.drain(..).for_each(|(at, commands)| shard.apply_all(at, commands, drop));
+        } else if *provenance == Provenance::Minority && !tail.is_empty() {
+            self.unproven_tails.insert(source);
+            // A delivery to a deposed leader leaves out what its successor has acknowledged, so the tail's cursors may pass
+            // receipts that it has not credited. Only those that a closing parcel brings are kept.
+            let mut cursors = shard.cursors.clone();
+            for (at, command) in tail.drain(..).flat_map(|(at, all)| all.into_iter().map(move |it| (at, it))) {
+                let (transfer, awaited) = (command.transfer(), shard.taking().map(|it| it.handoff().moving()));
+                let result = shard.apply(at, command);
+                if let (Some(transfer), Ok(Applied::Paid { outcome, replayed: false })) = (transfer, result) {
+                    self.unproven.insert((transfer.from, transfer.id), (source, outcome));
+                }
+                if let Some(moved) = awaited.filter(|it| shard.serves(it.first())) {
+                    cursors.include(&shard.cursors.clipped(moved));
+                }
+            }
+            shard.cursors = cursors;
+        }
+        match provenance {
+            _ if !shard.is_broken() => Ok(()),
+            Provenance::Past => Err(Invalid("a surviving shard contradicts itself").into()),
+            _ => Err(Setback::Demoted(source, Provenance::Past)),
+        }
+    }
+
+    pub fn exposed(&self) -> impl Iterator<Item = (Prefix, Timestamp)> {
+        self.all.iter().filter_map(|piece| Some((piece.prefix, piece.exposed_since?)))
+    }
+
+    fn place(&self, key: Key) -> usize {
+        self.all.partition_point(|piece| piece.prefix.first() <= key) - 1
+    }
+
+    pub fn of(&self, key: Key) -> &Piece {
+        &self.all[self.place(key)]
+    }
+
+    pub fn is_exposed(&self, key: Key) -> bool {
+        self.of(key).exposed_since.is_some()
+    }
+
+    pub fn find(&self, account: AccountId) -> Option<Found> {
+        self.of(account.key()).shard.store.find(account)
+    }
+
+    pub fn sequence(&self, account: AccountId) -> u64 {
+        self.find(account).map_or(0, |found| found.account.sequence)
+    }
+
+    pub fn books(&mut self, key: Key, at: Timestamp) -> Books<'_> {
+        let place = self.place(key);
+        self.all[place].shard.books(at).expect("a piece serves no keys")
+    }
+
+    /// The account, which is opened again if its opening was lost.
+    pub fn open(&mut self, id: AccountId, currency: Currency, at: Timestamp) -> Result<Found, Invalid> {
+        let books = self.books(id.key(), at);
+        let found = books.store.find(id).unwrap_or_else(|| {
+            let empty = books.empty_account(id, currency);
+            books.store.edit(id.key()).open(empty)
+        });
+        (found.account.currency == currency).then_some(found).ok_or(Invalid("an account has entries in two currencies"))
+    }
+
+    /// The payer's outcome for this key, however old.
+    pub fn look_up<E: Evidence>(
+        &self,
+        (payer, id): PaymentKey,
+        evidence: &mut E,
+    ) -> Result<Option<Record>, Setback<E::Error>> {
+        let begun = self.of(payer.key()).shard.search(Query::Outcome { payer, id }, Absence::NONE);
+        let mut progress = begun.expect("a piece does not serve its keys")?;
+        while let Progress::Unfinished(search) = progress {
+            let excerpts = evidence.read(search.wants()).map_err(Setback::Failed)?;
+            progress = search.absorb(excerpts)?;
+        }
+        Ok(if let Progress::Found(QueryResult::Outcome(Some(record))) = progress { Some(*record) } else { None })
+    }
+
+    pub fn into_shards(self, cut: u64) -> Vec<Shard> {
+        self.all.into_iter().map(|piece| Shard { cuts: Cuts::after(cut), ..piece.shard }).collect()
+    }
+}
+
+fn offers(remnants: &[Remnant]) -> BTreeSet<Offer> {
+    let is_whole = |it: &Remnant| it.provenance == Provenance::Majority && !it.shard.is_outdated();
+    let awaited = remnants.iter().filter(|it| is_whole(it)).filter_map(|it| Some(it.shard.taking()?.handoff()));
+    let (awaited, mut offers) = (BTreeSet::from_iter(awaited), BTreeSet::new());
+    for (source, remnant @ &Remnant { ref shard, provenance, .. }) in remnants.iter().enumerate() {
+        let offer = |prefix, epoch, is_sealed, is_current| Offer {
+            is_current: is_current && is_whole(remnant),
+            epoch,
+            is_sealed,
+            cut: shard.cut_number(),
+            provenance,
+            source: Reverse(source),
+            prefix,
+        };
+        offers.extend(shard.served().and(shard.marker()).map(|it| offer(it.prefix, it.epoch, false, true)));
+        let sealed = shard.giving().filter(|giving| giving.is_sealed()).map(|giving| giving.handoff());
+        offers.extend(sealed.map(|it| offer(it.moving(), it.giver.epoch, true, awaited.contains(&it))));
+    }
+    offers
+}
+
+/// The time of the last record of each bucket, or of its latest archived entry.
+fn latest_times(Shard { store, .. }: &Shard) -> BTreeMap<Key, Timestamp> {
+    let times = store.keyed_buckets().filter_map(|(key, bucket)| {
+        let end = bucket.history.positions().end;
+        let last = bucket.history.range(end.saturating_sub(1)..end).next().map(|(_, record, _)| record.at());
+        Some((key, last.or_else(|| bucket.catalogue.iter().rev().find_map(|link| Some(link.times?.1)))?))
+    });
+    times.collect()
+}
+
+/// A shard with a copy of what this one holds under the prefix.
+fn copy(shard: &Shard, prefix: Prefix) -> Result<Shard, Invalid> {
+    let mut copy = Shard::root(GroupId(0), shard.store.depth(), shard.store.secret());
+    let mut copier = Copier::new(&shard.store, prefix);
+    while !copier.has_walked_all() {
+        copy.store.absorb(prefix, &copier.step(&shard.store, BATCH_RECORDS))?;
+    }
+    copy.cursors = shard.cursors.clone();
+    Ok(copy)
+}

@@ -1,0 +1,133 @@
+//! `pennyrail salvage`.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::Context;
+use archive::Location;
+use clap::Args;
+use client::{Client, Error};
+use http::Problem;
+use indicatif::HumanCount;
+use ledger::{AccountId, Instruction, Timestamp};
+use serde_json::{Value, json};
+use server::salvage::{Outcome, Plan};
+
+use super::{Action, Report, audit};
+use crate::restore::{progress_bar, show};
+
+/// The window that is printed is wider by this at both ends, which is more than an entry's date can be off.
+const MAX_DATE_ERROR: Duration = Duration::from_secs(5);
+
+const UNFINISHED: &str = "the salvage is unfinished, and the cluster may have stopped for good. Keep every folder, mend what \
+                          follows, and run the same command again";
+
+#[derive(Args)]
+pub struct Salvage {
+    /// The nodes whose disks are gone for good, by name or address. If any is left out, nothing is done, and you are told which
+    #[arg(long, value_name = "NODE", value_delimiter = ',', required = true)]
+    lost: Vec<String>,
+    /// The cluster's archive, which this command reads and writes [default: where the nodes have it]
+    #[arg(long, value_name = "PLACE", env = "PENNYRAIL_ARCHIVE", value_parser = crate::typed::archive)]
+    archive: Option<Location>,
+}
+
+impl Action for Salvage {
+    async fn act(self, client: &Client) -> Result<Report, Problem> {
+        self.run(client).await.map_err(|error| match error.downcast_ref::<Error>() {
+            Some(refusal) if error.chain().count() == 1 => refusal.clone().into(),
+            _ => Problem::unavailable(format!("{error:#}")),
+        })
+    }
+}
+
+impl Salvage {
+    async fn run(self, client: &Client) -> anyhow::Result<Report> {
+        let lost = Vec::from_iter(self.lost.iter().map(|name| name.trim().to_owned()));
+        let (mut plan, bar) = (Plan::new(client, &lost, self.archive).await?, progress_bar());
+        let outcome = plan.carry_out(client, &show(&bar), |outcome| format!("{:#}\n", as_json(outcome))).await;
+        bar.finish_and_clear();
+        let outcome = outcome.context(UNFINISHED)?;
+        Ok(Report::new(as_text(&outcome, &plan.location), as_json(&outcome)))
+    }
+}
+
+fn date(time: Timestamp) -> String {
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time.0)).to_string()
+}
+
+/// Each exposed range, with the first and the last time of its window.
+fn windows(outcome: &Outcome) -> impl Iterator<Item = [String; 3]> {
+    let until = outcome.manifest.name.0.plus(MAX_DATE_ERROR);
+    outcome
+        .report
+        .exposed
+        .iter()
+        .map(move |(keys, since)| [keys.to_string(), date(since.minus(MAX_DATE_ERROR)), date(until)])
+}
+
+fn as_json(outcome @ Outcome { manifest, report, .. }: &Outcome) -> Value {
+    let payment = |Instruction { transfer, terms }: &Instruction| {
+        let fees = terms.fees.iter().map(|fee| json!({ "to": fee.to.to_string(), "amount": fee.amount }));
+        let [key, from, to] = [transfer.id.to_string(), transfer.from.to_string(), transfer.to.to_string()];
+        json!({ "key": key, "from": from, "to": to, "amount": transfer.amount, "fees": Value::from_iter(fees) })
+    };
+    let exposed =
+        windows(outcome).map(|[prefix, since, until]| json!({ "prefix": prefix, "since": since, "until": until }));
+    let currencies = outcome.totals.iter().map(|total| {
+        json!({
+            "code": total.currency.to_string(),
+            "supply": total.supply,
+            "loss_account": AccountId::loss(total.currency).to_string(),
+            "advanced": advanced(outcome, AccountId::loss(total.currency)),
+            "unexplained": report.unexplained.get(&total.currency).map_or(0, |amount| *amount as i64),
+            "issued": report.issued.get(&total.currency).unwrap_or(&0),
+        })
+    });
+    json!({
+        "name": manifest.name.to_string(),
+        "cluster": format!("{:016x}", manifest.cluster_config.cluster.0),
+        "exposed": Value::from_iter(exposed),
+        "currencies": Value::from_iter(currencies),
+        "rebuilt": Value::from_iter(report.rebuilt.iter().map(payment)),
+        "losses": Value::from_iter(report.losses.iter().map(payment)),
+    })
+}
+
+fn advanced(outcome: &Outcome, loss: AccountId) -> u64 {
+    outcome.report.losses.iter().filter(|it| it.transfer.from == loss).map(|it| it.transfer.amount.get()).sum()
+}
+
+fn as_text(outcome @ Outcome { manifest, report, accounts, totals }: &Outcome, archive: &Location) -> String {
+    let (name, cluster) = (manifest.name, manifest.cluster_config.cluster.0);
+    let mut lines = vec![format!("Cluster {cluster:016x} has ended. Accounts saved: {}.", HumanCount(*accounts))];
+    lines.extend(totals.iter().map(audit::line));
+    lines.push(format!(
+        "Entries taken from the archive: {}. Credits completed: {}. Debits rebuilt from their credits: {}.",
+        HumanCount(report.replayed),
+        HumanCount(report.credited),
+        HumanCount(report.rebuilt.len() as u64)
+    ));
+    for code in totals.iter().map(|total| total.currency) {
+        lines.push(format!("The account loss:{code} has advanced {}.", advanced(outcome, AccountId::loss(code))));
+        lines.extend(report.unexplained.get(&code).map(|&amount| match amount {
+            0.. => format!("It holds {amount} whose owner is not known."),
+            _ => format!("It has written off {} whose payer is not known.", -amount),
+        }));
+        lines.extend(
+            report.issued.get(&code).map(|it| format!("The reserve was short, so the supply has risen by {it}.")),
+        );
+    }
+    lines.extend(
+        windows(outcome).map(|[keys, since, until]| format!("May be lost: {keys}* from {since} until {until}")),
+    );
+    lines.push(match report.exposed.is_empty() {
+        true => "Nothing that was confirmed is lost.".into(),
+        false => "After the restore, send those accounts' requests of that time again, with the same keys.".into(),
+    });
+    lines.push(format!("The details are in backups/{name}/salvage.json in the archive."));
+    lines.push(format!(
+        "Restore with `init --restore {name} --from {archive} --replace {cluster:016x}`. The backup's name is"
+    ));
+    lines.push(name.to_string());
+    lines.join("\n")
+}

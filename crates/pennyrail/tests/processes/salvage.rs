@@ -1,0 +1,210 @@
+//! Salvage, by the commands that an operator runs.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    process::Output,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    thread,
+    time::{Duration, SystemTime},
+};
+
+use client::{Bulk, Commit, Wait};
+use ledger::{AccountId, Prefix, Transfer};
+use serde_json::Value;
+use tempfile::tempdir;
+use wire::PolicyEdit;
+
+use crate::{
+    backups::{archive, back_up, cluster_of, forgetful, rehearse, replace_from, said},
+    harness::{Bench, TEST_TIMEOUT, assert_fails, currency, eventually, top_up},
+    rollback::wait_until_archived,
+    tokens::grant,
+};
+
+const RIDERS: u64 = 200;
+const FUNDS: u64 = 1_000_000;
+
+fn words(bench: &Bench, lost: &str) -> Vec<String> {
+    let nodes = Vec::from_iter(bench.cluster.nodes.iter().map(|node| node.addr.as_str())).join(",");
+    ["salvage", "--timeout=2s", "--node", &nodes, "--lost", lost].map(String::from).into()
+}
+
+fn salvage(bench: &Bench, lost: &str) -> Output {
+    bench.run_as_nodes(words(bench, lost))
+}
+
+/// The report of the backup whose name is the output's last line.
+fn report(bench: &Bench, output: Output) -> Value {
+    let path = archive(bench).join("backups").join(said(output).lines().last().unwrap()).join("salvage.json");
+    serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
+}
+
+fn may_be_lost(report: &Value, payer: AccountId, answered: SystemTime) -> bool {
+    report["exposed"].as_array().unwrap().iter().any(|range| {
+        let [prefix, since] = ["prefix", "since"].map(|field| range[field].as_str().unwrap());
+        prefix.parse::<Prefix>().unwrap().contains(payer.key()) && answered >= humantime::parse_rfc3339(since).unwrap()
+    })
+}
+
+fn rider(number: u64) -> AccountId {
+    u128::from(2000 + number % RIDERS).into()
+}
+
+#[test]
+#[ignore = "long"]
+fn a_salvage_under_load_keeps_what_healthy_shards_confirm_and_its_lost_nodes_cannot_spend() {
+    let mut bench = Bench::start_with(6, true);
+    let bulk = Bulk { accounts: 2000..2000 + RIDERS, currency: currency(), balance: Some(FUNDS.try_into().unwrap()) };
+    bench.runtime.block_on(bench.client.load(bulk, |_| {})).unwrap();
+    bench.cluster.set_policy(PolicyEdit { min_nodes: Some(6), ..PolicyEdit::default() }, TEST_TIMEOUT).unwrap();
+    bench.cluster.split_to(8, TEST_TIMEOUT).unwrap();
+    let ((shop, _), (revoked, id)) = (bench.token(grant(&["read"], None)), bench.token(grant(&["read"], None)));
+    bench.runtime.block_on(bench.client.revoke_token(id)).unwrap();
+    let first = bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap().remove(0);
+    let survivor = first.roster.voters.iter().find(|voter| voter.addr != first.leader).unwrap();
+    let lost = Vec::from_iter(first.roster.voters.iter().filter(|it| *it != survivor).map(|it| it.name.to_string()));
+
+    let (client, runtime) = (bench.client.with_timeout(Duration::from_millis(300)), bench.runtime.handle().clone());
+    let is_done = AtomicBool::new(false);
+    let (output, sent) = thread::scope(|scope| {
+        let load = scope.spawn(|| {
+            let mut sent = Vec::<(Transfer, Option<(Commit, SystemTime)>)>::new();
+            for round in (0..).take_while(|_| !is_done.load(Relaxed)) {
+                let pay = |payer| Transfer { from: rider(payer), to: rider(payer + 1 + round % 97), ..top_up() };
+                let transfers = Vec::from_iter((0..RIDERS).filter(|payer| (payer + round) % 3 > 0).map(pay));
+                let outcomes = runtime.block_on(client.transfer_batch(&transfers, Wait::Committed));
+                sent.extend(
+                    transfers.into_iter().zip(outcomes.into_iter().map(|it| Some((it.ok()?, SystemTime::now())))),
+                );
+                thread::sleep(Duration::from_millis(10));
+            }
+            sent
+        });
+        thread::sleep(Duration::from_millis(500));
+        // The survivor misses the last payments of its shards.
+        let lagging = bench.cluster.nodes.iter().position(|node| node.addr == survivor.addr).unwrap();
+        bench.cluster.nodes[lagging].kill();
+        thread::sleep(Duration::from_secs(1));
+        bench.cluster.nodes.iter_mut().filter(|node| lost.contains(&node.name)).for_each(|node| node.kill());
+        bench.cluster.nodes[lagging].start().unwrap();
+        thread::sleep(Duration::from_secs(1));
+        let output = bench.run(words(&bench, &lost.join(",")));
+        is_done.store(true, Relaxed);
+        (output, load.join().unwrap())
+    });
+    let report = report(&bench, output);
+    assert!(!report["rebuilt"].as_array().unwrap().is_empty());
+    assert!((0..RIDERS).any(|number| !may_be_lost(&report, rider(number), SystemTime::now())));
+
+    // The lost nodes are a majority of the first shard, and no other node is left to tell them.
+    for node in &mut bench.cluster.nodes {
+        if lost.contains(&node.name) { node.start().unwrap() } else { assert!(node.stop().unwrap()) }
+    }
+    let late =
+        Vec::from_iter((0..RIDERS).map(|payer| Transfer { from: rider(payer), to: rider(payer + 1), ..top_up() }));
+    let hasty = bench.client_with(&bench.nodes_secret()).with_timeout(Duration::from_secs(3));
+    assert!(runtime.block_on(hasty.transfer_batch(&late, Wait::Committed)).iter().all(Result::is_err));
+    bench.cluster.nodes.iter_mut().for_each(|node| node.kill());
+
+    let (id, new) = (cluster_of(&archive(&bench)), tempdir().unwrap());
+    let (output, command) =
+        replace_from(&archive(&bench), &bench, report["name"].as_str().unwrap(), &id, &new, &["--stopped", &id]);
+    said(output);
+    bench.cluster.nodes[0].command = command;
+    bench.cluster.nodes[0].start().unwrap();
+    let (client, mut balances) = (bench.client_with(&bench.cluster.admin), BTreeMap::new());
+    for sent in sent.chunks(500) {
+        let transfers = Vec::from_iter(sent.iter().map(|(transfer, _)| *transfer));
+        for ((transfer, first), retry) in
+            sent.iter().zip(runtime.block_on(client.transfer_batch(&transfers, Wait::Settled)))
+        {
+            let retry = retry.unwrap();
+            if let Some((first, _)) = first.filter(|(_, answered)| !may_be_lost(&report, transfer.from, *answered)) {
+                assert_eq!((retry.replayed, retry.sequence, retry.balance), (true, first.sequence, first.balance));
+            }
+            *balances.entry(transfer.from).or_insert(FUNDS) -= 1;
+            *balances.entry(transfer.to).or_insert(FUNDS) += 1;
+        }
+    }
+    let shop = bench.client_with(&shop);
+    for (account, balance) in balances {
+        eventually(|| (runtime.block_on(shop.account(account)).unwrap().unwrap().balance == balance).then_some(()));
+    }
+    assert!(runtime.block_on(bench.client_with(&revoked).account(rider(0))).is_err());
+    assert!(said(bench.run(["audit"])).contains("supply 1000000000 ="));
+}
+
+#[test]
+#[ignore = "long"]
+fn a_salvage_that_is_not_called_for_changes_nothing() {
+    let mut bench = Bench::start(3);
+    assert_fails(&salvage(&bench, "n9"), "has no node n9");
+    assert_fails(&salvage(&bench, "n2,n3"), "n2 is running");
+    bench.cluster.nodes[2].kill();
+    assert_fails(&salvage(&bench, "n3"), "no shard has lost its majority");
+    bench.cluster.nodes[1].kill();
+    assert_fails(&salvage(&bench, "n3"), "give up the disks of n2");
+    assert_fails(&bench.run(words(&bench, "n2,n3")), "nodes' secret");
+    let other = Bench::start(1);
+    let elsewhere = words(&bench, "n2,n3").into_iter().chain([format!("--archive={}", archive(&other).display())]);
+    assert_fails(&bench.run_as_nodes(elsewhere), "archive of another cluster");
+    eventually(|| {
+        String::from_utf8(bench.run_as_nodes(["status"]).stdout).ok().filter(|it| it.contains("pennyrail salvage"))
+    });
+
+    bench.cluster.nodes[1].start().unwrap();
+    bench.pay(1);
+    assert!(!archive(&bench).join("backups").exists());
+}
+
+#[test]
+fn a_salvage_that_was_interrupted_can_be_run_again_after_a_reboot() {
+    let mut bench = Bench::start(3);
+    bench.pay(5);
+    eventually(|| {
+        let applied = Vec::from_iter(bench.cluster.statuses().iter().map(|node| node.replicas[0].applied));
+        (applied == [applied[0]; 3]).then_some(())
+    });
+    // The lost machines have been replaced with empty ones.
+    bench.cluster.nodes[1..].iter_mut().for_each(|node| node.wipe().unwrap());
+    bench.cluster.nodes[1..].iter_mut().for_each(|node| node.start().unwrap());
+    let operator = bench.client_with(&bench.nodes_secret());
+    bench
+        .cluster
+        .nodes
+        .iter()
+        .for_each(|it| drop(bench.runtime.block_on(operator.status(Some(it.addr.clone()))).unwrap()));
+    let obstacle = archive(&bench).join("backups");
+    fs::write(&obstacle, "").unwrap();
+    assert_fails(&salvage(&bench, "n2,n3"), "run the same command again");
+    assert_fails(&bench.run(["status"]), "a salvage has ended this cluster");
+    assert_eq!(["GET /servez", "GET /readyz"].map(|probe| bench.http(0, &bench.cluster.admin, probe, "").0), [503; 2]);
+
+    fs::remove_file(&obstacle).unwrap();
+    bench.cluster.nodes[0].lose_power().and_then(|()| bench.cluster.nodes[0].start()).unwrap();
+    eventually(|| {
+        String::from_utf8(bench.run_as_nodes(["status"]).stderr).ok().filter(|it| it.contains("a salvage has ended"))
+    });
+    let report = report(&bench, salvage(&bench, "n2,n3"));
+    assert_eq!(rehearse(&bench, report["name"].as_str().unwrap(), 1).balance(), 5);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_shard_with_no_replica_left_is_salvaged_from_its_backup_and_the_archive() {
+    let mut bench = forgetful(4);
+    bench.pay(3);
+    back_up(&bench);
+    let later = top_up();
+    bench.runtime.block_on(bench.client.transfer_batch(&[later], Wait::Settled)).remove(0).unwrap();
+    wait_until_archived(&bench);
+    let voters = bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap().remove(0).roster.voters;
+    let lost = Vec::from_iter(voters.iter().map(|voter| voter.name.to_string()));
+    bench.cluster.nodes.iter_mut().filter(|node| lost.contains(&node.name)).for_each(|node| node.wipe().unwrap());
+
+    let report = report(&bench, salvage(&bench, &lost.join(",")));
+    let new = rehearse(&bench, report["name"].as_str().unwrap(), 1);
+    assert!(new.runtime.block_on(new.client.transfer_batch(&[later], Wait::Settled)).remove(0).unwrap().replayed);
+    assert_eq!(new.balance(), 4);
+}

@@ -1,0 +1,203 @@
+//! The order of a salvage's steps, and the reads and writes of the archive that [`ledger::salvage`] needs.
+//!
+//! **Invariant:** nothing is changed until the loss, the archive and the fence have been checked. Every later step can be
+//! repeated. The manifest comes last, so a backup exists only of a cluster that has halted, and whose fence gives no more leases.
+
+use anyhow::{Context, Result, ensure};
+use archive::{Archive, Error, Fence, Location};
+use client::{Client, Survivors};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use ledger::{
+    Evidence, Excerpt, FileId, GroupId, Prefix, Provenance, Record, Remnant, SalvageReport, Salvaged, Shard, Timestamp,
+    Total, Wanted,
+};
+use tokio::{runtime::Handle, task::block_in_place};
+use wire::{BackupName, Format, Manifest, Origin, PartId, ShardCopy, StoredCopy};
+
+use crate::restore::{Progress, read_copy};
+
+/// A part holds one slice of this many records, which makes it 3 to 4 MB.
+const PART_RECORDS: u32 = 1 << 17;
+/// The files of history that are fetched at once, for each core.
+const FILES_PER_CORE: usize = 2;
+
+/// A salvage that is called for, and has changed nothing yet.
+pub struct Plan {
+    survivors: Survivors,
+    pub archive: Archive,
+    pub location: Location,
+    /// None if the cluster is of a format that needs none, and has none.
+    fence: Option<Fence>,
+}
+
+/// A salvage whose backup is complete.
+pub struct Outcome {
+    pub manifest: Manifest,
+    pub report: SalvageReport,
+    pub accounts: u64,
+    pub totals: Vec<Total>,
+}
+
+impl Plan {
+    /// With no `location`, the archive is where the nodes have it.
+    pub async fn new(client: &Client, lost: &[String], location: Option<Location>) -> Result<Plan> {
+        let survivors = client.plan_salvage(lost).await?;
+        let check = async {
+            let named = survivors.0.iter().find_map(|node| node.archive.as_ref()?.parse().ok());
+            let location = location.or(named).context("name the archive with --archive, or in PENNYRAIL_ARCHIVE")?;
+            let archive = Archive::open(location.clone()).await?;
+            let mut clusters = survivors.0.iter().filter_map(|node| Some(node.status.cluster_config?.cluster.0));
+            ensure!(clusters.all(|it| it == archive.cluster()), "{location} is the archive of another cluster");
+            archive.probe(rand::random()).await?;
+            let fence = match Fence::find_original(&archive).await {
+                Err(Error::NoFence(_)) if format(&survivors) < Format::V4 => None,
+                found => Some(found.context("the fence cannot be used; see `pennyrail fence`")?),
+            };
+            Ok((archive, location, fence))
+        };
+        let (archive, location, fence) = check.await.context("this has changed nothing")?;
+        Ok(Plan { survivors, archive, location, fence })
+    }
+
+    /// Ends the cluster, and writes the backup. `describe` makes the report that is kept beside it.
+    pub async fn carry_out(
+        &mut self,
+        client: &Client,
+        progress: Progress<'_>,
+        describe: impl Fn(&Outcome) -> String,
+    ) -> Result<Outcome> {
+        let (archive, halted) =
+            (&self.archive, client.halt(wire::ClusterId(self.archive.cluster()), &self.survivors).await?);
+        if let Some(fence) = &mut self.fence {
+            fence.halt().await?;
+        }
+        let mut times = Vec::from_iter(halted.0.iter().map(|node| node.time));
+        times.sort();
+        let name = BackupName(*times.get(times.len() / 2).context("no node of the cluster answers")?);
+        let (latest, informed) = (halted.latest_replicas(), halted.0.iter().max_by_key(|node| node.policy_version));
+        let status = &informed.context("no node of the cluster answers")?.status;
+        let cluster_config = status.cluster_config.context("a halted node has no cluster")?;
+
+        let count = |done| progress("replicas copied", done as u64, latest.len() as u64);
+        let copies = client.copy_remnants(name, &latest, count).await?;
+        let tokens = client.salvage_tokens(&halted).await?;
+        let provenances =
+            latest.iter().map(|it| if it.has_majority { Provenance::Majority } else { Provenance::Minority });
+        let backup = latest_backup(archive, cluster_config.origin).await?;
+        let mut evidence =
+            Stored { archive, copies: provenances.zip(copies.clone()).collect(), backup, cluster_config, progress };
+        let Salvaged { ledger, cut, report } = block_in_place(|| {
+            ledger::salvage(&mut evidence, cluster_config.max_depth, name.0, || GroupId(rand::random()))
+        })?;
+
+        let (accounts, totals) = (ledger.shards().iter().map(Shard::accounts).sum(), ledger.totals().to_vec());
+        let (count, mut shards) = (ledger.shards().len() as u64, Vec::new());
+        let writes = stream::iter(ledger.into_shards()).map(|shard| write_shard(archive, name, shard));
+        let mut writes = writes.buffered(crate::cores());
+        while let Some(shard) = writes.try_next().await? {
+            shards.push(shard);
+            progress("shards written", shards.len() as u64, count);
+        }
+        let manifest =
+            Manifest { format: format(&halted), name, cluster_config, cut, shards, policy: status.policy, tokens };
+        let outcome = Outcome { manifest, report, accounts, totals };
+        archive.write_salvage_report(name, describe(&outcome)).await?;
+        archive.write_manifest(&outcome.manifest).await?;
+        // They only take room, and go with the backup if they cannot go now.
+        _ = archive.delete_parts(copies.into_iter().flat_map(StoredCopy::parts)).await;
+        Ok(outcome)
+    }
+}
+
+/// The format in which the cluster has served. A node that missed an upgrade may hold no lease, so the earliest counts.
+fn format(survivors: &Survivors) -> Format {
+    let members = survivors.0.iter().filter(|node| !node.status.replicas.is_empty());
+    members.map(|node| node.status.format).min().unwrap_or(Format::V4)
+}
+
+/// The cluster's latest intact backup, or else the one that it was restored from, with the archive that holds it.
+async fn latest_backup(archive: &Archive, origin: Origin) -> Result<Option<(Archive, Manifest)>> {
+    let mut places = Vec::from_iter(archive.backups().await?.into_iter().map(|name| (archive.patient(), name)));
+    if let Origin::Replacement(name) | Origin::Rehearsal(name) = origin {
+        places.extend(archive.parent().await?.map(|parent| (parent, name)));
+    }
+    let (mut backups, is_unusable) =
+        (Vec::new(), |it: &Error| matches!(it, Error::BadBackup(..) | Error::NoBackup(..)));
+    for (place, name) in places {
+        match place.manifest(name).await {
+            // An earlier salvage has made entries that the cluster never had.
+            Ok(_) if place.cluster() == archive.cluster() && place.is_salvaged(name).await? => {}
+            Err(error) if is_unusable(&error) => {}
+            manifest => backups.push((place, manifest?)),
+        }
+    }
+    backups.sort_by_key(|(_, manifest)| manifest.cut);
+    while let Some((place, manifest)) = backups.pop() {
+        match place.check_parts(manifest.name).await {
+            Err(error) if is_unusable(&error) => tracing::warn!("{error}, so an earlier one is used if need be"),
+            checked => return Ok(checked.map(|()| Some((place, manifest)))?),
+        }
+    }
+    Ok(None)
+}
+
+/// The evidence, as the archive holds it.
+struct Stored<'a> {
+    archive: &'a Archive,
+    copies: Vec<(Provenance, StoredCopy)>,
+    backup: Option<(Archive, Manifest)>,
+    cluster_config: wire::ClusterConfig,
+    progress: Progress<'a>,
+}
+
+impl Evidence for Stored<'_> {
+    type Error = anyhow::Error;
+
+    fn remnants(&mut self) -> Result<Vec<Remnant>> {
+        let depth = self.cluster_config.max_depth;
+        Handle::current().block_on(async {
+            let read =
+                |&(provenance, copy): &(_, StoredCopy)| read_copy(self.archive, copy, provenance, 0, depth, &drop);
+            let mut remnants: Vec<Remnant> =
+                stream::iter(&self.copies).map(read).buffered(crate::cores()).try_collect().await?;
+            let Some((place, manifest)) = &self.backup else { return Ok(remnants) };
+            let whole = remnants.iter().filter(|it| it.provenance == Provenance::Majority && !it.shard.is_outdated());
+            let others = Prefix::ROOT.without(&Vec::from_iter(whole.filter_map(|it| it.shard.served())));
+            let needed = manifest.shards.iter().filter(|it| others.iter().any(|keys| keys.overlaps(it.marker.prefix)));
+            let read = |shard| read_copy(place, manifest.copy(shard), Provenance::Past, manifest.cut, depth, &drop);
+            remnants.extend(stream::iter(needed).map(read).buffered(crate::cores()).try_collect::<Vec<_>>().await?);
+            Ok(remnants)
+        })
+    }
+
+    fn scan(&mut self, since: Timestamp, each: &mut dyn FnMut(Record)) -> Result<()> {
+        Handle::current().block_on(async {
+            let files = self.archive.files_since(since).await?;
+            let reads = stream::iter(&files).map(|&file| self.archive.records(file));
+            let (mut reads, mut done) = (reads.buffered(FILES_PER_CORE * crate::cores()), 0);
+            while let Some(records) = reads.try_next().await? {
+                records.into_iter().for_each(&mut *each);
+                done += 1;
+                (self.progress)("files of history read", done, files.len() as u64);
+            }
+            Ok(())
+        })
+    }
+
+    fn read(&mut self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Excerpt>> {
+        Ok(Handle::current().block_on(self.archive.read_all(parts))?)
+    }
+}
+
+async fn write_shard(archive: &Archive, backup: BackupName, mut shard: Shard) -> Result<ShardCopy> {
+    let marker = shard.marker().context("a salvaged shard has no marker")?;
+    let (copy, id) = (shard.start_copy(), rand::random());
+    for number in 0.. {
+        let slice = shard.next_slice(copy, PART_RECORDS);
+        archive.write_part(PartId { backup, copy: id, number }, vec![slice.contents]).await?;
+        if slice.last {
+            return Ok(ShardCopy { marker, id, parts: number + 1 });
+        }
+    }
+    unreachable!("a shard has more parts than can be numbered")
+}

@@ -1,0 +1,124 @@
+//! Salvages a world, as `pennyrail salvage` does a cluster.
+
+use std::time::Duration;
+
+use client::{Ask, Reply, Survivors};
+use ledger::{
+    Evidence, Excerpt, FileId, GroupId, HashSecret, Invalid, Provenance, Record, Remnant, RemnantReader, SalvageReport,
+    Salvaged, Timestamp, Wanted,
+};
+use rand::{Rng, rngs::SmallRng};
+use wire::{Addr, BackupName, Manifest, PartId, SalvageAnswer, SalvageStep, ShardCopy, StoredCopy};
+
+use super::{Party, World};
+use crate::Failure;
+
+/// With no fault, a node answers a step, and completes a copy, within this time.
+const STEP_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(2);
+
+impl World {
+    /// Asks each running node in turn. With `halts`, that ends the cluster.
+    pub(crate) fn survivors(&mut self, halts: bool) -> Result<Survivors, Failure> {
+        let mut survivors = Vec::new();
+        for node in Vec::from_iter(self.nodes().filter(|&node| self.is_in_cluster(node))) {
+            let step = if halts { SalvageStep::Halt(self.cluster) } else { SalvageStep::Survey };
+            if let SalvageAnswer::Survivor(survivor) = self.take_step(&Party::Node(node).addr(), step)? {
+                survivors.push(*survivor);
+            }
+        }
+        Ok(Survivors(survivors))
+    }
+
+    /// Tells one node to halt, and waits for nothing, like a salvage that is interrupted at once.
+    pub(crate) fn begin_halt(&mut self, node: usize) -> Result<usize, Failure> {
+        self.ask(0, Ask::Salvage(Some(Party::Node(node).addr()), SalvageStep::Halt(self.cluster).into()))
+    }
+
+    fn take_step(&mut self, node: &Addr, step: SalvageStep) -> Result<SalvageAnswer, Failure> {
+        let (ask, deadline) = (Ask::Salvage(Some(node.clone()), step.into()), self.now + STEP_TIMEOUT);
+        let mut call = self.ask(0, ask.clone())?;
+        while self.now < deadline {
+            self.run_for(POLL)?;
+            match &self.calls[call].reply {
+                Some((_, Reply::Salvage(Ok(SalvageAnswer::Copying) | Err(_)))) => call = self.ask(0, ask.clone())?,
+                Some((_, Reply::Salvage(Ok(answer)))) => return Ok(answer.clone()),
+                _ => {}
+            }
+        }
+        Err(Failure::Stuck(format!("{node} does not complete {step:?}")))
+    }
+
+    /// Ends the cluster, and adds the salvaged backup to its others. It may be repeated.
+    pub(crate) fn salvage(&mut self, rng: &mut SmallRng) -> Result<(BackupName, SalvageReport), Failure> {
+        let halted = self.survivors(true)?;
+        self.leases.is_halted = true;
+        let (name, mut copies) = (BackupName(self.date()), Vec::new());
+        for latest in halted.latest_replicas() {
+            if let SalvageAnswer::Copied(copy) =
+                self.take_step(&latest.node, SalvageStep::Copy(name, latest.replica))?
+            {
+                self.trace(|| format!("the salvage has {latest:?}"));
+                copies.push((if latest.has_majority { Provenance::Majority } else { Provenance::Minority }, copy, 0));
+            }
+        }
+        let ordinary = self.backups.manifests.values().filter(|it| !self.backups.salvaged.contains(&it.name));
+        if let Some(backup) = ordinary.max_by_key(|manifest| manifest.cut) {
+            copies.extend(backup.shards.iter().map(|shard| (Provenance::Past, backup.copy(shard), backup.cut)));
+        }
+        let Salvaged { ledger, cut, report } =
+            ledger::salvage(&mut Stored { world: self, copies }, self.shape.max_depth, name.0, || {
+                GroupId(rng.random())
+            })
+            .map_err(|why| Failure::BadBackup(name, why.0.into()))?;
+        self.trace(|| format!("{report:#?}"));
+
+        let mut shards = Vec::new();
+        for mut shard in ledger.into_shards() {
+            let (copy, id) = (shard.start_copy(), rng.random());
+            let contents = shard.next_slice(copy, u32::MAX).contents;
+            self.backups.parts.insert(PartId { backup: name, copy: id, number: 0 }, vec![contents]);
+            shards.extend(shard.marker().map(|marker| ShardCopy { marker, id, parts: 1 }));
+        }
+        let status = &halted.0[0].status;
+        let (format, policy, cluster_config) =
+            (status.format, status.policy, status.cluster_config.expect("it has halted"));
+        self.backups
+            .manifests
+            .insert(name, Manifest { format, name, cluster_config, cut, shards, policy, tokens: Vec::new() });
+        self.backups.salvaged.insert(name);
+        Ok((name, report))
+    }
+}
+
+struct Stored<'a> {
+    world: &'a World,
+    /// Each with the cut at which it ends.
+    copies: Vec<(Provenance, StoredCopy, u64)>,
+}
+
+impl Evidence for Stored<'_> {
+    type Error = Invalid;
+
+    fn remnants(&mut self) -> Result<Vec<Remnant>, Invalid> {
+        let read = |&(provenance, copy, cut): &(_, StoredCopy, _)| {
+            let mut reader = RemnantReader::new(provenance, cut, self.world.shape.max_depth, HashSecret::new(0));
+            copy.parts()
+                .flat_map(|part| &self.world.backups.parts[&part])
+                .try_for_each(|slice| reader.absorb(slice))?;
+            reader.finish()
+        };
+        self.copies.iter().map(read).collect()
+    }
+
+    /// A file counts as written at the time of its latest record, which is as early as it can have been.
+    fn scan(&mut self, since: Timestamp, each: &mut dyn FnMut(Record)) -> Result<(), Invalid> {
+        let files = self.world.archive.values().filter(|file| file.rows().any(|row| row.record.at >= since));
+        files.flat_map(|file| file.rows()).for_each(|row| each(row.record.clone()));
+        Ok(())
+    }
+
+    fn read(&mut self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Excerpt>, Invalid> {
+        Ok(parts.into_iter().map(|(file, wanted)| self.world.archive[&file].excerpt(wanted)).collect())
+    }
+}

@@ -1,0 +1,28 @@
+//! Seeds in which shards lose their majority, and a new cluster starts from a salvage.
+
+use std::ops::Range;
+
+use ledger::SalvageReport;
+use rayon::prelude::*;
+use sim::seeded::{self, Faults};
+
+fn reports(seeds: Range<u64>) -> Vec<SalvageReport> {
+    let hint = "to see why: cargo run --release -p sim -- trace --faults salvage";
+    let run =
+        |seed| seeded::run(Faults::Salvage, seed, 0).unwrap_or_else(|why| panic!("seed {seed}: {why}\n{hint} {seed}"));
+    seeds.into_par_iter().filter_map(|seed| run(seed).salvage).collect()
+}
+
+#[test]
+fn a_salvage_keeps_all_that_it_does_not_name() {
+    reports(0..24);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_salvage_replays_the_archive_rebuilds_debits_and_draws_on_the_loss_account() {
+    let reports = reports(24..600);
+    assert!(reports.iter().any(|it| it.exposed.len() > 1 && it.replayed > 0 && it.credited > 0));
+    assert!(reports.iter().any(|it| it.rebuilt.iter().any(|payment| !payment.terms.fees.is_empty())));
+    assert!(reports.iter().any(|it| !it.losses.is_empty() && it.issued.is_empty()));
+}

@@ -1,0 +1,35 @@
+# Salvage
+
+## The problem
+
+Two machines of nine were destroyed 30 s after a backup. `backup` was then refused, and a restore 86 s later lost 25,033 confirmed payments. Healthy shards had paid 22,341 of them, and the dead shards' last replica held nearly all the rest.
+
+## The options
+
+| question | option | verdict |
+| --- | --- | --- |
+| How to get one state of the healthy shards | an audit's cut, while they serve | It loses what they confirm after the cut, needs a leader for each, and never covers a range that is sealed for a dead receiver. |
+| | halt every node, and take each group's latest log | **Chosen.** It is a power cut, which the ledger already survives, and treats healthy and lost groups alike. |
+| Where the tail is applied | on the node | A second run could not go back to the committed state. |
+| | in the pure function | **Chosen.** The price is that every shard is written to the archive twice. |
+| How debits and credits are paired | by receipt numbers, as the first sketch did | A credit's record has no number, a deposed leader gives out the same numbers as its successor, and archived rows bring no cursors. |
+| | by payer, key, payee and amount, with committed cursors as a second witness | **Chosen.** |
+| Who pays for a debit whose funding is lost | a loss account that goes negative | Every balance is unsigned, in stored data and in every client. |
+| | the reserve, through the loss account | **Chosen.** The supply is raised only if the reserve and the cashiers are empty. |
+| How returning nodes are stopped | close the fence | Only a restore can, since the closing link names the successor. And a fenced node exits, so its replicas could not be read again. |
+| | a link that halts | **Chosen.** A disk that turns up late can join a second salvage. |
+
+## What the design first missed
+
+Each was found by reading the rules, before any run.
+
+- After a split, the upper half's receipts stay with the lower half. So a payment between two healthy shards can lose its receipt.
+- A delivery leaves out acknowledged receipts. In a deposed leader's tail it raises the cursor past credits that only the successor had.
+- A deposed leader's tail may pay from the half that its successor has given away, which would make money.
+- A second salvage must not start from the first one's backup, which has entries that the cluster never made.
+
+## Not built
+
+- Salvage while the healthy shards go on serving.
+- A receiver's staged records as a source. They have no cursors until the closing parcel. If the giver has no replica left, the range falls back to the backup and the archive.
+- A narrower window for a shard with no replica. The archive does not say up to when it is complete.
