@@ -61,6 +61,9 @@ That deletes the first rule above, the rule that the last date must fit too, and
 
 **Price.** A leader that has had no quick answer since it started, or whose clock is wrong, delays transfers by a question's delay beyond 50 ms, or twice that under load.
 
+**A short hold, found on the way.** Among peers 150 ms away, part of a step of all clocks by 340 ms passed for time, since the delay seemed to explain why every count was behind.
+A count that is behind the wall clock in its own answer is now allowed no delay. The test is `answers_that_are_always_slow_do_not_pass_a_step_off_as_time`.
+
 **What no check can show.** A machine that is frozen with its uptime too, and then hears only packets that were delayed as long, sees a run without a freeze.
 It dates early by the freeze until its next check ends, and checks are 3 s apart at most. Only a question before every entry could tell, at a round trip for each payment.
 

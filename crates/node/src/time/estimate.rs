@@ -227,8 +227,12 @@ pub(super) fn step_timeout(length: Duration) -> Duration {
 
 /// Whether some node has counted its way to this time.
 pub(super) fn is_vouched(time: Bounds, readings: &[Reading]) -> bool {
-    let mut kept = readings.iter().filter_map(|it| it.kept);
-    kept.any(|kept| time.low <= kept.high.plus(MAX_JITTER) && kept.low <= time.high.plus(MAX_SKEW))
+    readings.iter().filter_map(|it| Some((it.wall, it.kept?))).any(|(wall, kept)| {
+        // No delay explains that a count is behind the wall clock in the same answer.
+        let has_missed_it = wall.is_near(time, MAX_JITTER) && lead(wall.low, kept.low) > MAX_JITTER;
+        let counted = if has_missed_it { kept.low } else { kept.high };
+        time.low <= counted.plus(MAX_JITTER) && kept.low <= time.high.plus(MAX_SKEW)
+    })
 }
 
 /// Whether no node has counted its way to this time, and over a quarter have to another. The clocks that show it may then be

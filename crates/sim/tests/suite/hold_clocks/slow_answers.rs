@@ -66,6 +66,18 @@ fn stalled_answers_do_not_pass_a_leap_off_as_time() {
     assert_lasted(time_a_hold(&mut cluster(0, 3), Duration::ZERO, story), 60..=62);
 }
 
+#[test]
+fn answers_that_are_always_slow_do_not_pass_a_step_off_as_time() {
+    let story = |world: &mut World| {
+        let [_, followers @ ..] = roles(world);
+        let delays = followers.map(|node| world.inject(Fault::Distant { node, delay: 150 * MS }).unwrap());
+        set_clocks(world, &[0, 1, 2], 340);
+        world.run_for(5 * SECOND).unwrap();
+        delays.into_iter().for_each(|delay| world.heal(delay).unwrap());
+    };
+    assert_lasted(time_a_hold(&mut cluster(0, 3), Duration::ZERO, story), 60..=62);
+}
+
 /// Delays every packet between the leader and its peers by this much, and gives the leader.
 fn distance_the_followers(world: &mut World, delay: Duration) -> usize {
     let [leader, followers @ ..] = roles(world);
