@@ -19,6 +19,8 @@ pub trait Folder: Clone {
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     fn remove(&self, name: &str) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+    /// Whether its disk has no room for files that are kept only for speed.
+    fn is_nearly_full(&self) -> bool;
 }
 
 /// A power cut may undo any part of what was written since the last [`File::sync`]. So it may with what was written

@@ -29,6 +29,7 @@ struct State {
     /// How many more changes succeed.
     fuse: Option<u32>,
     attachment: u64,
+    is_nearly_full: bool,
 }
 
 /// The name that went, and the name that came.
@@ -59,6 +60,10 @@ impl Contents {
     fn flatten(&mut self) {
         self.unsynced.splice(..0, self.cached.drain(..));
         self.settle();
+    }
+
+    fn size(&self) -> u64 {
+        self.layers().map(|(offset, bytes)| offset + bytes.len()).fold(0, usize::max) as u64
     }
 
     fn layers(&self) -> impl Iterator<Item = (usize, &Vec<u8>)> {
@@ -170,6 +175,16 @@ impl Memory {
         lock(&self.0).fuse = changes;
     }
 
+    /// Makes the folder say that its disk is nearly full, until the next power cut.
+    pub fn set_nearly_full(&self) {
+        lock(&self.0).is_nearly_full = true;
+    }
+
+    /// The size of all its files.
+    pub fn bytes(&self) -> u64 {
+        lock(&self.0).names.values().map(|inode| lock(inode).size()).sum()
+    }
+
     fn change(&self) -> io::Result<MutexGuard<'_, State>> {
         let mut state = lock(&self.0);
         if let Some(left) = &mut state.fuse {
@@ -222,6 +237,10 @@ impl Folder for Memory {
         state.name_changes.clear();
         Ok(())
     }
+
+    fn is_nearly_full(&self) -> bool {
+        lock(&self.0).is_nearly_full
+    }
 }
 
 pub struct MemoryFile {
@@ -233,7 +252,7 @@ impl File for MemoryFile {
     const BLOCK_BYTES: usize = 64;
 
     fn size(&self) -> io::Result<u64> {
-        Ok(lock(&self.inode).layers().map(|(offset, bytes)| offset + bytes.len()).fold(0, usize::max) as u64)
+        Ok(lock(&self.inode).size())
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {

@@ -217,9 +217,17 @@ impl<F: Folder> Segments<F> {
         self.head.start = start;
         self.publish()?;
         // What a whole round from one checkpoint to the next did not need, the following round will not need either.
-        for unused in std::mem::replace(&mut self.retired, freed.collect()) {
-            self.folder.remove(&Name::Segment(unused).text())?;
-        }
+        self.remove_retired()?;
+        self.retired = freed.collect();
         Ok(())
+    }
+
+    /// Gives up the retired segments if a snapshot may need their room.
+    pub fn make_room(&mut self) -> io::Result<()> {
+        if self.folder.is_nearly_full() { self.remove_retired() } else { Ok(()) }
+    }
+
+    fn remove_retired(&mut self) -> io::Result<()> {
+        self.retired.drain(..).try_for_each(|unused| self.folder.remove(&Name::Segment(unused).text()))
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A file system may tell the device of every block that it frees, and the log's syncs queue behind that. Six nodes that
 //! each freed 200 MB a second held the syncs on their shared disk for 60 ms at a time. So space is freed only as fast
-//! as it must be: in proportion to what waits. The files have no names by now, so a crash frees them too.
+//! as it must be: in proportion to what waits, or at once on a disk that is nearly full.
+//! The files have no names by now, so a crash frees them too.
 
 use std::{
     fs::File,
@@ -16,9 +17,11 @@ use std::{
     time::Duration,
 };
 
+use crate::directory::is_nearly_full;
+
 const PAUSE: Duration = Duration::from_millis(10);
-/// A step frees this fraction of what waits, so what waits is about half a minute's deletions.
-const STEPS: u64 = 3000;
+/// A step frees this fraction of what waits, so what waits is about three seconds' deletions.
+const STEPS: u64 = 300;
 const MIN_STEP_BYTES: u64 = 128 << 10;
 /// Files that may wait. More are freed at once: a full disk is worse than a slow one.
 const QUEUE: usize = 128;
@@ -41,7 +44,7 @@ pub fn shred(file: File) {
 }
 
 fn shorten((file, mut bytes): (File, u64)) {
-    while bytes > 0 {
+    while bytes > 0 && !is_nearly_full(&file) {
         let step = (WAITING_BYTES.load(Ordering::Relaxed) / STEPS).max(MIN_STEP_BYTES);
         // A file that ends inside a block would have the rest of that block written with zeros.
         let step = bytes - bytes.saturating_sub(step) / MIN_STEP_BYTES * MIN_STEP_BYTES;
@@ -50,4 +53,5 @@ fn shorten((file, mut bytes): (File, u64)) {
         let _ = file.set_len(bytes);
         thread::sleep(PAUSE);
     }
+    WAITING_BYTES.fetch_sub(bytes, Ordering::Relaxed);
 }

@@ -62,7 +62,7 @@ pub struct Limits {
     /// How long a shard remembers an archived id. After that, its payer's older ids must be looked up.
     pub retry_window: Duration,
     /// Records of history on one shard, 50 to 90 bytes each, beyond which it forgets archived ones early. It does so
-    /// too beyond an even part of any voter's `max_unarchived`. Here and in the next limit,
+    /// sooner [beside other replicas](Limits::remembered_within). Here and in the next limit,
     /// a record with terms [counts as several](ledger::Shard::records).
     pub remembered_records: u64,
     /// Unarchived records on one shard, at which it refuses new transfers: the budget for the archive's outages.
@@ -97,14 +97,23 @@ pub fn max_unarchived(memory_bytes: u64) -> u64 {
     (memory_bytes / 4 / 90).max(1_000_000)
 }
 
+/// A shard remembers so many records if its voters have room for as many unarchived ones.
+const MIN_REMEMBERED_RECORDS: u64 = 1_000_000;
+
 impl Limits {
+    /// The records that a shard remembers, given its even `part` of a voter's `max_unarchived`. A node's shards together use a
+    /// quarter of that limit, so that splitting them adds nothing to its memory, its snapshots or its log.
+    pub(crate) fn remembered_within(&self, part: u64) -> u64 {
+        self.remembered_records.min(part).min(MIN_REMEMBERED_RECORDS.max(part / 4))
+    }
+
     /// Sets the limits that follow from a node's memory. One shard may remember records in a 32nd of it, and keep unarchived
     /// ones in an eighth. On a small node it is the limit on all shards together that binds.
     pub fn fit_to(&mut self, memory_bytes: u64) {
         let usual = Limits::default();
         self.max_accounts = crate::max_accounts(memory_bytes);
         self.max_unarchived = max_unarchived(memory_bytes);
-        self.remembered_records = (self.max_unarchived / 8).max(usual.remembered_records / 4);
+        self.remembered_records = (self.max_unarchived / 8).max(MIN_REMEMBERED_RECORDS);
         self.unarchived_records = (self.max_unarchived / 2).max(usual.unarchived_records);
     }
 }

@@ -72,7 +72,7 @@ pub enum Event {
     Busy(f32),
     /// Whether the machine is about to be taken away with its disk. A node that starts on such a disk is told before its first turn.
     Notice(bool),
-    /// It is only shown in the status.
+    /// The room on the disk. The less there is, the more often it must be sent.
     DiskSpace(wire::DiskSpace),
     /// The load on the HTTP server. It is only shown in the status. Moving shards would not relieve it.
     HttpStatus(Box<wire::HttpStatus>),

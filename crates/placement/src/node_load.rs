@@ -82,6 +82,7 @@ pub struct NodeLoad {
     pub copies: u32,
     /// The accounts in all of its replicas.
     pub accounts: u64,
+    pub is_short_of_disk: bool,
     /// When it was asked to stop.
     pub stopping: Option<Duration>,
     /// It hands over one lead at a time, and sees the effect before this time comes.
@@ -210,6 +211,8 @@ impl NodeLoad {
             Condition::OutOfMemory
         } else if let Some(slow) = self.health.condition() {
             slow
+        } else if self.is_short_of_disk {
+            Condition::ShortOfDisk
         } else if self.is_overworked() || self.accounts > limits.accounts_that_fit {
             Condition::Strained
         } else {

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use types::{Handoff, Marker, Prefix};
-use wire::NodeCapacity;
+use wire::{Condition, NodeCapacity};
 
 use crate::{
     ShardLoad, ShardView, View, merge,
@@ -49,7 +49,7 @@ impl Constraints {
         self,
         reshard: Reshard,
         accounts: u64,
-        mut givers: impl Iterator<Item = &'a NodeCapacity>,
+        mut givers: impl Iterator<Item = &'a NodeCapacity> + Clone,
         receivers: &[NodeCapacity],
     ) -> Result<(), &'static str> {
         let is_busy = |node: &NodeCapacity| node.copies > self.max_copies;
@@ -57,7 +57,11 @@ impl Constraints {
         let leader_load = |node: &NodeCapacity| node.leader_load.max(node.copies.saturating_mul(IDLE_LEADER_LOAD));
         let is_loaded = |node: &NodeCapacity| node.heat > self.max_heat || leader_load(node) > self.max_leader_load;
         let is_full = |node: &NodeCapacity| node.accounts + accounts > node.accounts_that_fit;
+        let is_short = |node: &NodeCapacity| node.condition == Condition::ShortOfDisk;
+        // The nodes of a merge's giver may hold the sibling too.
+        let lacks_disk = receivers.iter().any(is_short) || reshard != Reshard::Split && givers.clone().any(is_short);
         match reshard {
+            _ if lacks_disk => Err("a node that would take part is short of disk"),
             _ if givers.any(is_busy) || receivers.iter().any(is_busy) => Err("its nodes are in other copies"),
             Reshard::Split if is_loaded(&receivers[0]) => Err("no node has room to lead another shard"),
             Reshard::Merge(_) if receivers.iter().any(is_full) => Err("the sibling's nodes are short of memory"),

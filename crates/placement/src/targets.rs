@@ -263,6 +263,7 @@ impl Need {
 
     pub fn fits(&self, node: &NodeCapacity) -> bool {
         node.accounts.saturating_add(self.accounts) <= node.accounts_that_fit
+            && node.condition != Condition::ShortOfDisk
     }
 
     /// Adds to `chosen` until it has `count` nodes, or no other is allowed.

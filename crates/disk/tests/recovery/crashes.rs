@@ -113,6 +113,19 @@ fn trimming_bounds_the_folder() {
 }
 
 #[test]
+fn a_disk_that_is_nearly_full_keeps_no_segments_for_later() {
+    let machine = Machine::default();
+    let mut run = machine.start();
+    machine.folder.set_nearly_full();
+    commit(&mut run, (1..200).filter(|number| number % 10 != 0).chain([200]));
+    let before = machine.folder.bytes();
+    run.log.trim();
+    commit(&mut run, [201]);
+    assert!(machine.folder.bytes() < before / 4);
+    assert_eq!(machine.start().node.writes, [200, 201]);
+}
+
+#[test]
 fn the_drills_power_cut_loses_just_what_was_not_synced() {
     let machine = Machine::default();
     let mut run = machine.start();

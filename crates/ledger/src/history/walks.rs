@@ -132,6 +132,11 @@ impl Forgetting {
         Forgetting { window, held, excess: held.saturating_sub(limit), walk: Walk::default(), partial: None }
     }
 
+    /// Makes the pass leave out the buckets before this key's.
+    pub fn starting_at(self, key: Key) -> Forgetting {
+        Forgetting { walk: Walk(Some(key)), ..self }
+    }
+
     /// The spans of one `Forget` command, of up to `records` records. None once the pass is over.
     pub fn step(&mut self, shard: &Shard, now: Timestamp, records: u32) -> Option<Vec<Span>> {
         self.walk.current(shard)?;

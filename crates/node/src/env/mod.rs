@@ -41,6 +41,8 @@ pub(crate) struct Env {
     /// The bytes of entries that all replicas keep in memory for members that lag.
     pub kept_log: Share,
     pub disk_stall: DiskStall,
+    /// The room on the disk, when the driver last measured it.
+    pub free_bytes: u64,
     pub output: Output,
     /// Shards that have ended, and are not freed yet.
     pub garbage: Garbage,
@@ -77,6 +79,7 @@ impl Env {
             wal,
             kept_log: Share::default(),
             disk_stall: DiskStall::default(),
+            free_bytes: u64::MAX,
             output: Output::default(),
             garbage: Garbage::default(),
             metrics: Metrics::default(),

@@ -130,7 +130,7 @@ impl Budget {
 /// A job that copies a shard while the shard grows.
 pub(crate) struct CopyJob {
     pub job: Job,
-    /// The shard's running count of commands and records, at the last step.
+    /// The shard's running count of commands and records, as far as steps have made up for it.
     inflow: u64,
     records_per_inflow: u64,
 }
@@ -147,10 +147,18 @@ impl CopyJob {
 
     /// The number of records in the step that is about to be taken.
     pub fn step_size(&mut self, priority: Priority, inflow: u64, limits: &Limits) -> u32 {
-        let added = inflow.saturating_sub(std::mem::replace(&mut self.inflow, inflow));
         let slice = u64::from(limits.slice_records);
-        let needed = added * self.records_per_inflow;
-        (slice * priority.slices()).max(needed).min(slice * MAX_STEP_SLICES) as u32
+        let needed = self.arrears(inflow) * self.records_per_inflow;
+        let size = needed.clamp(slice * priority.slices(), slice * MAX_STEP_SLICES);
+        // A frugal copy has no margin, so later steps make up for what this one cannot.
+        let is_frugal = self.records_per_inflow == FRUGAL_RECORDS_PER_INFLOW;
+        self.inflow = inflow - if is_frugal { needed.saturating_sub(size) / self.records_per_inflow } else { 0 };
+        size as u32
+    }
+
+    /// The inflow that no step has made up for.
+    pub fn arrears(&self, inflow: u64) -> u64 {
+        inflow.saturating_sub(self.inflow)
     }
 }
 

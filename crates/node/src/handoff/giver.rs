@@ -37,6 +37,13 @@ const MAX_ROUNDS: u32 = 100;
 const WINDOW: u64 = 8;
 /// The size of a sealed range's parcels. A window of these keeps both groups busy, and leaves time for heartbeats.
 const SEALED_PARCEL_SLICES: u32 = 8;
+/// Each step of a merge has a slice for so many accounts of the giver, up to as many as a replica imports in under a millisecond.
+/// Neither shard can split until the merge has ended, and its nodes have time to spare.
+const ACCOUNTS_PER_MERGED_SLICE: u64 = 500_000;
+const MAX_MERGED_SLICES: u64 = 4;
+/// So much inflow that the first pass has not made up for counts as one uncopied change. Unlike a change it takes no memory,
+/// so payments are slowed for it only after some seconds of a busy shard's load.
+const ARREARS_PER_CHANGE: u64 = 16;
 /// Detours share their links with heartbeats, so large parcels are paced to this rate.
 const DETOUR_BYTES_PER_MS: usize = 10_000;
 /// So much goes at once, since a busy node's next turn may be long in coming.
@@ -61,6 +68,8 @@ pub(crate) struct Giver {
     pub present_roster: Option<Roster>,
     /// Whether an audit keeps it from sealing just now.
     pub is_in_lull: bool,
+    /// Whether the moving range's old records are being forgotten, so that the copy need not carry them.
+    pub is_lightening: bool,
     /// Why this leader no longer wants the handoff.
     withdrawn: Option<&'static str>,
     /// The receiver has every parcel before `imported`. Those before `sent` are on their way.
@@ -127,6 +136,7 @@ impl Giver {
             first_members: voters.into_iter().map(|member| member.addr).collect(),
             present_roster: None,
             is_in_lull: false,
+            is_lightening: false,
             withdrawn: None,
             imported: 0,
             sent: 0,
@@ -195,6 +205,12 @@ impl Giver {
     /// Whether the seal is near. Any change made now might have to be sent between the seal and the activation.
     pub fn is_about_to_seal(&self, env: &Env) -> bool {
         self.stage < Stage::Sealed && self.packed_at.is_some_and(|packed_at| env.now - packed_at <= CONVERGE_TIMEOUT)
+    }
+
+    /// How far the first pass has fallen behind what is added to the shard, counted as changes. Those show only what is added behind the walk.
+    pub fn arrears(&self, group: &Group) -> u64 {
+        let is_walking = group.shard.giving().is_some_and(|giving| !giving.is_packed()) && !self.is_lightening;
+        if is_walking { self.copy.arrears(group.inflow()) / ARREARS_PER_CHANGE } else { 0 }
     }
 
     /// Sends the receiver what it lacks.
@@ -400,8 +416,16 @@ impl Giver {
         let records = if giving.is_sealed() {
             net.env.config.limits.slice_records * SEALED_PARCEL_SLICES
         } else {
-            slots.next_step(&mut self.copy, priority, group.inflow(), net.env)?
+            let slices = if self.handoff.is_split() { 0 } else { group.shard.size() / ACCOUNTS_PER_MERGED_SLICE };
+            let least = net.env.config.limits.slice_records * slices.min(MAX_MERGED_SLICES) as u32;
+            slots.next_step(&mut self.copy, priority, group.inflow(), net.env)?.max(least)
         };
+        if self.is_lightening && !giving.is_packed() && !giving.is_sealed() {
+            // Empty parcels show each side that the other is still there.
+            self.copy = CopyJob::frugal(group.inflow());
+            self.copy.job.rest(net.env.now + IDLE_INTERVAL);
+            return Some(Step::Pack { handoff: self.handoff, imported, records: 0 });
+        }
         Some(Step::Pack { handoff: self.handoff, imported, records })
     }
 

@@ -99,6 +99,8 @@ pub(crate) struct Proposals {
     in_flight: VecDeque<Proposal>,
     /// Keeps commands from changing a moving range faster than the handoff copies it.
     copy: Backpressure,
+    /// How far that copy's first pass has fallen behind. It slows commands as uncopied changes do, but never stops them.
+    pub copy_arrears: u64,
     /// The number of the last audit cut that this leader proposed.
     cut: u64,
     own_steps: u64,
@@ -203,9 +205,11 @@ impl Proposals {
     fn entry_limit(&mut self, group: &Group, env: &Env) -> usize {
         // An overruled group neither copies nor aborts, so nothing would ever make room.
         let unsealed = group.shard.giving().filter(|giving| !giving.is_sealed() && !group.consensus.is_overruled());
-        let backlog = unsealed.map_or(0, |giving| giving.unpacked_changes() as u64);
+        let bounds = Bounds::uncopied(&env.config.limits);
+        let arrears = self.copy_arrears.min(bounds.hard() / 2);
+        let backlog = unsealed.map_or(0, |giving| arrears.max(giving.unpacked_changes() as u64));
         self.copy.observe(backlog, env.now);
-        let room = self.copy.room(backlog, Bounds::uncopied(&env.config.limits), env.now).unwrap_or(u64::MAX);
+        let room = self.copy.room(backlog, bounds, env.now).unwrap_or(u64::MAX);
         env.config.limits.batch_commands.min(room.div_ceil(CHANGES_PER_COMMAND) as usize)
     }
 

@@ -8,11 +8,12 @@ use std::collections::BTreeMap;
 
 use wire::{Note, ReplicaId};
 
-use super::set::Replicas;
+use super::{disk_room, set::Replicas};
 use crate::{Effect, Tokens, cluster::lost_disks::LostDisks, context::Context, env::wal::Record};
 
 /// A node whose snapshots are small does not let its log reach the limit. It checkpoints once the log is this many times
 /// their size, and at least `MIN_LOG_BYTES`. Every sync takes a block, so even a quiet node's log would reach any limit.
+/// A node that is short of disk checkpoints once the snapshots are only this many times the log.
 const LOG_PER_SNAPSHOT: u64 = 8;
 const MIN_LOG_BYTES: u64 = 8 << 20;
 
@@ -31,7 +32,9 @@ impl Checkpoint {
             // opening of its accounts.
             let snapshot_bytes: u64 = replicas.values().map(|replica| replica.group.shard.copy_bytes()).sum();
             let limit = cx.env.config.limits.log_bytes.min(MIN_LOG_BYTES.max(LOG_PER_SNAPSHOT * snapshot_bytes));
-            if cx.env.wal.bytes() > limit.max(snapshot_bytes) {
+            let early_limit = MIN_LOG_BYTES.min(limit / LOG_PER_SNAPSHOT).max(snapshot_bytes / LOG_PER_SNAPSHOT);
+            let bytes = cx.env.wal.bytes();
+            if bytes > limit.max(snapshot_bytes) || bytes > early_limit && disk_room::is_short(replicas, &cx.env) {
                 self.restate(replicas, tokens, lost_disks, cx);
             }
             return;

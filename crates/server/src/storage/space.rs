@@ -1,4 +1,4 @@
-//! Measures the room on the data folder's disk, so that status can warn before a write fails and the node stops.
+//! Measures the room on the data folder's disk, so that the node can save room, and status can warn, before a write fails.
 
 use std::{
     fs, io,
@@ -12,17 +12,19 @@ use wire::DiskSpace;
 
 use crate::inbox::{InboxSender, Message};
 
-const MEASURE_INTERVAL: Duration = Duration::from_secs(2);
+/// Within these bounds, the room is measured again before a disk that takes a megabyte a millisecond could fill a quarter of it.
+const MEASURE_INTERVAL: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(2)];
 /// Room for the log to grow between checkpoints, and for a few new replicas.
 const MAX_MARGIN_BYTES: u64 = 1 << 30;
 
-/// Posts an [`Event::DiskSpace`] every few seconds, for as long as the process lives.
+/// Posts an [`Event::DiskSpace`] again and again, for as long as the process lives.
 pub(crate) fn watch(folder: PathBuf, to_loop: InboxSender) -> io::Result<()> {
     let watch = move || {
         loop {
             // A disk that cannot be measured fails the node's next write, which says more.
-            to_loop.post(Message::Event(Event::DiskSpace(measure(&folder).unwrap_or_default())));
-            thread::sleep(MEASURE_INTERVAL);
+            let space = measure(&folder).inspect(|&space| to_loop.post(Message::Event(Event::DiskSpace(space))));
+            let pause = space.map_or(Duration::MAX, |space| Duration::from_millis(space.free_bytes >> 22));
+            thread::sleep(pause.clamp(MEASURE_INTERVAL[0], MEASURE_INTERVAL[1]));
         }
     };
     thread::Builder::new().name("space".into()).spawn(watch).map(drop)

@@ -34,7 +34,8 @@ fn since(message: &PeerMessage) -> Format {
 
 pub fn check(packet: &Packet) -> Result<(), Failure> {
     let is_old = packet.format < Formats::OF_THIS_BUILD.newest;
-    if is_old && packet.messages.iter().any(|message| since(message) > packet.format) {
+    let is_early = packet.condition == wire::Condition::ShortOfDisk && packet.format < Format::V4;
+    if is_early || is_old && packet.messages.iter().any(|message| since(message) > packet.format) {
         return Err(Failure::EarlyCommand(packet.format));
     }
     Ok(())

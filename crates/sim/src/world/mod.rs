@@ -354,6 +354,16 @@ impl World {
         self.hosts[node].process.as_ref().map_or(0, |process| process.node.log_bytes())
     }
 
+    /// Tells the node how much room is left on its disk, which is a small one of this size. Returns the size of its files.
+    pub fn measure_disk(&mut self, node: usize, size: u64) -> u64 {
+        let host = &mut self.hosts[node];
+        let used = host.folder.bytes();
+        host.folder.set_nearly_full();
+        let space = wire::DiskSpace { free_bytes: size.saturating_sub(used), wanted_bytes: 0 };
+        host.tell(self.now, node::Event::DiskSpace(space));
+        used
+    }
+
     /// The names in the node's folder.
     pub fn files(&self, node: usize) -> Vec<String> {
         self.hosts[node].folder.list().expect("a fake folder can always be listed")

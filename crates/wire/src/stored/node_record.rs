@@ -82,6 +82,8 @@ pub enum Condition {
     Degraded,
     /// It is drained, released or about to stop, or has another cluster's archive. It takes no lead and no replica.
     Leaving,
+    /// Its disk has hardly room for a checkpoint, so its shards take no handoff. Since format 4.
+    ShortOfDisk,
 }
 
 impl Condition {

@@ -1,7 +1,8 @@
 //! Takes what other shards ask: deliveries, the steps of a handoff, and the cuts of audits and backups.
 
 use ledger::{Command, Handoff, Step};
-use wire::{Answer, Op, PeerOp, Unavailable};
+use placement::Peers;
+use wire::{Answer, Condition, Op, PeerOp, Unavailable};
 
 use crate::{
     context::{Context, PendingRequest},
@@ -72,10 +73,12 @@ impl Leader {
     }
 }
 
-/// Whether a voter of the receiver is on a full node. One that also holds the giver gets its room back when the handoff ends.
+/// Whether a voter of the receiver is on a full node. One that also holds the giver gets its memory back when the handoff ends.
 fn overfills_a_node(handoff: Handoff, receiver: &Group, cx: &Context) -> bool {
     let giver = cx.hints.routes().get(handoff.moving().first());
     let gives =
         |node: &wire::Addr| giver.is_some_and(|route| route.roster.voters.iter().any(|voter| voter.addr == *node));
-    receiver.consensus.roster().voters.iter().any(|voter| cx.quotas.is_full(&voter.addr) && !gives(&voter.addr))
+    let is_short_of_disk = |node| cx.peers.report(node).is_some_and(|it| it.condition == Condition::ShortOfDisk);
+    let is_full = |node| cx.quotas.is_full(node) && !gives(node) || is_short_of_disk(node);
+    cx.load.is_short_of_disk || receiver.consensus.roster().voters.iter().any(|voter| is_full(&voter.addr))
 }

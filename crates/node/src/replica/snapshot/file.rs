@@ -11,17 +11,19 @@ pub(super) const WINDOW: u64 = 8;
 /// A snapshot file that is being written.
 pub(super) struct File {
     pub id: SnapshotId,
-    /// Slices handed to the driver.
+    /// Slices handed to the driver, and their size.
     pub appended: u64,
+    pub bytes: u64,
 }
 
 impl File {
     pub fn new(env: &mut Env) -> File {
-        File { id: SnapshotId(env.rng.random()), appended: 0 }
+        File { id: SnapshotId(env.rng.random()), appended: 0, bytes: 0 }
     }
 
     pub fn append(&mut self, slice: Bytes, last: bool, env: &mut Env) {
         self.appended += 1;
+        self.bytes += slice.len() as u64;
         env.output.write_snapshot(self.id, SnapshotWrite::Append(slice));
         if last {
             env.output.write_snapshot(self.id, SnapshotWrite::Finish);

@@ -19,6 +19,7 @@ use self::{
     save::Saving,
     send::Outgoing,
 };
+use super::disk_room::admits_snapshot;
 use crate::{
     Effect, SnapshotId, SnapshotWrite,
     consensus::{Boots, Position, Start},
@@ -35,6 +36,8 @@ use crate::{
 pub(crate) struct Snapshots {
     /// The one that the log names.
     pub saved: Option<Saved>,
+    /// Its [estimated size](Shard::copy_bytes), or 0 if it is from before the node's start.
+    pub saved_bytes: u64,
     saving: Option<Saving>,
     pub outgoing: Outgoing,
     pub incoming: Incoming,
@@ -47,7 +50,20 @@ impl Snapshots {
 
     /// Starts a snapshot, or takes its next slice if that is due.
     pub fn save(&mut self, group: &mut Group, slots: &mut Slots, env: &mut Env) {
-        self.saving.get_or_insert_with(|| Saving::new(group, env)).advance(group, slots, env);
+        if admits_snapshot(group.shard.copy_bytes(), env) {
+            self.saving.get_or_insert_with(|| Saving::new(group, env)).advance(group, slots, env);
+        }
+    }
+
+    /// Deletes the unfinished files for which the disk has no room. Their copies begin again later.
+    pub fn abandon_without_room(&mut self, group: &mut Group, env: &mut Env) {
+        let has_room = admits_snapshot(group.shard.copy_bytes(), env);
+        if let Some(saving) = self.saving.take_if(|saving| saving.is_copying() && !has_room) {
+            saving.abandon(&mut group.shard, env);
+        }
+        if !admits_snapshot(self.incoming.unfinished_bytes(), env) {
+            self.incoming.abandon(env);
+        }
     }
 
     pub fn appended(&mut self, file: SnapshotId, env: &mut Env) {
@@ -60,6 +76,7 @@ impl Snapshots {
     /// Takes the news that a file is synced. Returns whether the group has been restarted from it.
     pub fn finished(&mut self, file: SnapshotId, group: &mut Group, env: &mut Env) -> bool {
         if let Some(saved) = self.saving.take_if(|saving| saving.file() == file).and_then(Saving::finish) {
+            self.saved_bytes = group.shard.copy_bytes();
             self.adopt(saved, false, group, env);
         }
         let mut incoming = std::mem::take(&mut self.incoming);
@@ -93,6 +110,7 @@ impl Snapshots {
         self.abandon(group, env);
         let SnapshotEnd { index, term, commands, roster } = snapshot.end.clone();
         let (replica, hard_state) = (group.consensus.id(), group.consensus.hard_state());
+        self.saved_bytes = shard.copy_bytes();
         self.adopt(snapshot, true, group, env);
         env.wal.append(&Record::Appended { replica, hard_state, entries: Vec::new() });
 

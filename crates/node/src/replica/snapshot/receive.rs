@@ -89,6 +89,11 @@ impl Incoming {
         })
     }
 
+    /// The size of its file so far, if more is to come.
+    pub(super) fn unfinished_bytes(&self) -> u64 {
+        self.receiving.as_ref().filter(|it| matches!(it.state, State::Copying(_))).map_or(0, |it| it.file.bytes)
+    }
+
     pub fn awaits_write(&self) -> bool {
         let awaits = |it: &Receiving| !it.unwritten.is_empty() || matches!(it.state, State::Syncing(..));
         self.receiving.as_ref().is_some_and(awaits)

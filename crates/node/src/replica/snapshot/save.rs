@@ -11,6 +11,15 @@ use crate::{
     group::Group,
 };
 
+/// So much growth of the node's log counts as one command of inflow. That pays for about three times as many bytes of the snapshot,
+/// so a checkpoint ends before the log has grown by a third of the snapshots, whichever replicas or parcels fill it.
+const LOG_BYTES_PER_INFLOW: u64 = 32;
+
+/// A running count of what the snapshot must outrun.
+fn inflow(group: &Group, env: &Env) -> u64 {
+    group.inflow() + env.wal.bytes() / LOG_BYTES_PER_INFLOW
+}
+
 pub(crate) struct Saving {
     file: File,
     /// The slices that the driver has taken.
@@ -25,7 +34,7 @@ enum State {
 
 impl Saving {
     pub(super) fn new(group: &mut Group, env: &mut Env) -> Saving {
-        let state = State::Copying { copy: group.shard.start_copy(), job: CopyJob::frugal(group.inflow()) };
+        let state = State::Copying { copy: group.shard.start_copy(), job: CopyJob::frugal(inflow(group, env)) };
         Saving { file: File::new(env), written: 0, state }
     }
 
@@ -33,7 +42,7 @@ impl Saving {
     pub(super) fn advance(&mut self, group: &mut Group, slots: &mut Slots, env: &mut Env) {
         let State::Copying { copy, job } = &mut self.state else { return };
         if self.file.appended < self.written + WINDOW
-            && let Some(records) = slots.next_step(job, Priority::Low, group.inflow(), env)
+            && let Some(records) = slots.next_step(job, Priority::Low, inflow(group, env), env)
         {
             let slice = group.shard.next_slice(*copy, records);
             self.file.append(slice.contents, slice.last, env);
@@ -41,6 +50,10 @@ impl Saving {
                 self.state = State::Syncing(group.snapshot_end());
             }
         }
+    }
+
+    pub(super) fn is_copying(&self) -> bool {
+        matches!(self.state, State::Copying { .. })
     }
 
     pub(super) fn file(&self) -> SnapshotId {
