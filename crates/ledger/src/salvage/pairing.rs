@@ -55,7 +55,7 @@ pub(super) fn remembered(shard: &Shard) -> impl Iterator<Item = Record> {
 
 /// A tail may have paid from keys that another remnant has won. Unless that one has the same outcome, the tail was overwritten.
 pub(super) fn check_tails<E: Evidence>(pieces: &Pieces, evidence: &mut E) -> Result<(), Setback<E::Error>> {
-    for (&key, &(source, outcome)) in &pieces.unproven {
+    for (&(key, source), &outcome) in &pieces.unproven {
         if pieces.look_up(key, evidence)?.and_then(|record| record.outcome()) != Some(outcome) {
             return Err(Setback::Demoted(source, Provenance::Past));
         }
@@ -75,7 +75,7 @@ pub(super) fn settle<E: Evidence>(
     let (mut orphans, mut numbers) = (Vec::new(), BTreeMap::<Stream, u64>::new());
     for (key, Payment { debit, receipts, mut credits }) in payments(pieces, archived) {
         let mut unpaired = Vec::from_iter(credits.iter().map(|credit| credit.transfer));
-        let tail = pieces.unproven.get(&key).map(|&(source, _)| source);
+        let tail = Some(pieces.of(key.0.key()).source).filter(|&source| pieces.unproven.contains_key(&(key, source)));
         let mut is_recent = credits.iter().any(|credit| credit.at >= horizon);
         for leg in debit.as_ref().map_or(receipts, legs) {
             let payee = pieces.of(leg.transfer.to.key());

@@ -38,8 +38,8 @@ pub(super) struct Pieces {
     pub all: Vec<Piece>,
     /// The places of the remnants whose tails have been applied, and may never have been committed.
     pub unproven_tails: BTreeSet<usize>,
-    /// The outcomes that those tails have made, each with the place of its remnant.
-    pub unproven: BTreeMap<PaymentKey, (usize, Outcome)>,
+    /// The outcomes that those tails have made, by their keys and their remnants' places.
+    pub unproven: BTreeMap<(PaymentKey, usize), Outcome>,
 }
 
 /// The keys that a remnant holds, after what ranks it among the others that hold them. The best is the greatest.
@@ -104,7 +104,7 @@ impl Pieces {
                 let (transfer, awaited) = (command.transfer(), shard.taking().map(|it| it.handoff().moving()));
                 let result = shard.apply(at, command);
                 if let (Some(transfer), Ok(Applied::Paid { outcome, replayed: false })) = (transfer, result) {
-                    self.unproven.insert((transfer.from, transfer.id), (source, outcome));
+                    self.unproven.insert(((transfer.from, transfer.id), source), outcome);
                 }
                 if let Some(moved) = awaited.filter(|it| shard.serves(it.first())) {
                     cursors.include(&shard.cursors.clipped(moved));

@@ -13,6 +13,7 @@ mod opening;
 mod payments;
 mod receipts;
 mod refunds;
+mod salvage;
 mod snapshots;
 mod support;
 mod terms;

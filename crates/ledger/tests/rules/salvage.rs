@@ -1,0 +1,287 @@
+//! Salvages random ledgers in which money is tight, from any mix of old states, overwritten tails and archived files.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use ledger::*;
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+
+use crate::support::*;
+
+const ACCOUNTS: u128 = 8;
+
+/// A group, with its whole log.
+struct Group {
+    birth: Option<Handoff>,
+    log: Vec<(Timestamp, Command)>,
+    shard: Shard,
+}
+
+struct Cluster {
+    rng: SmallRng,
+    now: Timestamp,
+    groups: Vec<Group>,
+    /// Each with the time of its writing.
+    files: BTreeMap<FileId, (Timestamp, Contents)>,
+    /// Every payment that was sent, with its answer and the time of that.
+    sent: Vec<(Instruction, Option<(Outcome, Timestamp)>)>,
+    /// For each remnant: its group, how much of the log it has applied, and its tail.
+    remnants: Vec<(usize, usize, Tail, Provenance)>,
+}
+
+type Tail = Vec<(Timestamp, Command)>;
+
+fn newborn(birth: Option<Handoff>) -> Shard {
+    birth.map_or_else(|| Shard::root(GroupId(0), DEPTH, SECRET), |split| Shard::waiting(split, DEPTH, SECRET))
+}
+
+fn payment(instruction: &Instruction) -> Command {
+    let findings = Findings { fee_payees: vec![Payee::Holds(pny()); 2], ..Findings::default() }.into();
+    let (instruction, payee) = (instruction.clone().into(), Payee::Holds(pny()));
+    Command::PayWith { instruction, payee, absence: Absence::default(), findings }
+}
+
+impl Cluster {
+    fn new(seed: u64, supply: u64) -> Cluster {
+        let (rng, groups) =
+            (SmallRng::seed_from_u64(seed), vec![Group { birth: None, log: vec![], shard: newborn(None) }]);
+        let mut cluster = Cluster { rng, now: NOW, groups, files: BTreeMap::new(), sent: vec![], remnants: vec![] };
+        cluster.commit(0, Command::Issue { currency: pny(), supply: supply.try_into().unwrap() }).unwrap();
+        for account in (1..=ACCOUNTS).map(AccountId::from) {
+            cluster.commit(0, Command::Open { account, currency: pny() }).unwrap();
+            cluster.pay(0, transfer(cluster.sent.len() as u64, AccountId::reserve(pny()), account, 10).into());
+        }
+        // It stands for a backup.
+        cluster.remnants.push((0, cluster.groups[0].log.len(), vec![], Provenance::Past));
+        cluster.commit(0, Command::Cut(1)).unwrap();
+        cluster
+    }
+
+    fn commit(&mut self, group: usize, command: impl Into<Command>) -> Result<Applied, Refusal> {
+        let (group, command) = (&mut self.groups[group], command.into());
+        self.now.0 += self.rng.random_range(1..2000);
+        group.log.push((self.now, command.clone()));
+        group.shard.apply(self.now, command)
+    }
+
+    fn pay(&mut self, group: usize, instruction: Instruction) {
+        let answer = match self.commit(group, payment(&instruction)) {
+            Ok(Applied::Paid { outcome, .. }) => Some((outcome, self.now)),
+            _ => None,
+        };
+        self.sent.push((instruction, answer));
+    }
+
+    fn any_instruction(&mut self) -> Instruction {
+        let (from, fees) = (self.rng.random_range(0..ACCOUNTS), *[0, 0, 1, 2].choose(&mut self.rng).unwrap());
+        let id = TransferId::new(self.now, self.rng.random());
+        let mut leg = || {
+            let to = (1 + (from + self.rng.random_range(1..ACCOUNTS)) % ACCOUNTS).into();
+            Fee { to, amount: self.rng.random_range(1..8).try_into().unwrap() }
+        };
+        let (Fee { to, amount }, fees) = (leg(), (0..fees).map(|_| leg()).collect());
+        Instruction {
+            transfer: Transfer { id, from: (1 + from).into(), to, amount },
+            terms: Terms { fees, ..Terms::default() },
+        }
+    }
+
+    fn step(&mut self) {
+        let [group, other] = [(); 2].map(|()| {
+            let key = Key(self.rng.random());
+            let holds = |it: &Group| it.shard.serves(key);
+            self.groups.iter().position(holds).unwrap_or_else(|| self.rng.random_range(0..self.groups.len()))
+        });
+        match self.rng.random_range(0..20) {
+            0..9 => {
+                let instruction = self.any_instruction();
+                let owner = self.groups.iter().position(|it| it.shard.serves(instruction.transfer.from.key()));
+                self.pay(owner.unwrap_or(group), instruction);
+            }
+            9..15 => self.deliver(group, other),
+            15 => self.archive(group),
+            _ => self.hand_off(group),
+        }
+    }
+
+    fn deliver(&mut self, from: usize, to: usize) {
+        let outboxes = Vec::from_iter(self.groups[from].shard.outboxes());
+        let Some((&(stream, outbox), prefix)) = outboxes.choose(&mut self.rng).zip(self.groups[to].shard.served())
+        else {
+            return;
+        };
+        let receipts = Vec::from_iter(outbox.after(0).filter(|it| prefix.contains(it.to.key())).copied());
+        let (numbers, terms) = (receipts.iter().map(|it| it.number).collect(), outbox.terms_of(&receipts));
+        let delivery = Delivery { stream, prefix, after: 0, through: outbox.last(), receipts, terms };
+        self.commit(to, Command::Deliver(delivery.into())).unwrap();
+        if self.rng.random_ratio(3, 4) {
+            self.commit(from, Command::Acknowledge { stream, numbers }).unwrap();
+        }
+    }
+
+    fn archive(&mut self, group: usize) {
+        let (mut collecting, file) = (Collecting::default(), FileId::new(Day::of(self.now), self.rng.random()));
+        while collecting.step(&self.groups[group].shard, 8) && self.rng.random_ratio(9, 10) {}
+        self.files.insert(file, (self.now, collecting.contents));
+        for collected in collecting.steps {
+            if self.rng.random_ratio(9, 10) && self.commit(group, Command::Archived(file, collected.clone())).is_ok() {
+                self.commit(group, Command::Forget(collected.spans)).unwrap();
+            }
+        }
+    }
+
+    /// Takes the next step of the group's handoff, or begins one. A group's id is its place.
+    fn hand_off(&mut self, group: usize) {
+        let shard = &self.groups[group].shard;
+        let Some(handoff) = shard.giving().map(Giving::handoff).or(shard.taking().map(Taking::handoff)) else {
+            return self.begin(group);
+        };
+        let [giver, receiver] = [handoff.giver.group, handoff.receiving_group()].map(|id| id.0 as usize);
+        let (giving, taker) = (self.groups[giver].shard.giving().unwrap(), &self.groups[receiver].shard);
+        let next = taker.taking().filter(|it| it.handoff() == handoff).map(Taking::next);
+        _ = match next.map(|next| giving.parcels().iter().find(|it| it.number == next).cloned()) {
+            None => self.commit(giver, Step::Discard(taker.marker().unwrap())),
+            Some(Some(parcel)) => self.commit(receiver, Step::Import { handoff, parcel }),
+            Some(None) if giving.is_packed() => self.commit(giver, Step::Seal(handoff)),
+            Some(None) => self.commit(giver, Step::Pack { handoff, imported: 0, records: 1000 }),
+        };
+    }
+
+    fn begin(&mut self, group: usize) {
+        let giver = self.groups[group].shard.marker().unwrap();
+        let free = self.groups.iter().map(|it| &it.shard).filter(|it| it.giving().is_none() && it.taking().is_none());
+        let sibling = free
+            .filter_map(Shard::marker)
+            .find(|it| giver.prefix.is_upper() && Some(it.prefix) == giver.prefix.sibling());
+        let new = Receiver::New(GroupId(self.groups.len() as u64));
+        let handoff = Handoff { giver, receiver: sibling.filter(|_| self.rng.random()).map_or(new, Receiver::Sibling) };
+        if !handoff.is_split() {
+            self.commit(handoff.receiving_group().0 as usize, Step::Expect(handoff)).unwrap();
+        } else if giver.prefix.depth() < 2 {
+            self.groups.push(Group { birth: Some(handoff), log: vec![], shard: newborn(Some(handoff)) });
+        } else {
+            return;
+        }
+        self.commit(group, Step::Begin { handoff, address: Bytes::new() }).unwrap();
+    }
+
+    fn lose_some_disks(&mut self) {
+        for group in 0..self.groups.len() {
+            let log = self.groups[group].log.clone();
+            let applied = log.len().saturating_sub(self.rng.random_range(0..30));
+            let mut tail = log[applied..].to_vec();
+            let provenance = match self.rng.random_range(0..8) {
+                0 => continue,
+                1..4 => Provenance::Minority,
+                _ => Provenance::Majority,
+            };
+            if provenance == Provenance::Minority {
+                // A deposed leader is sent some of the requests and deliveries that its successor gets, and some others.
+                let later = tail.split_off(self.rng.random_range(0..=tail.len()));
+                let share = *[0.0, 0.2, 0.5].choose(&mut self.rng).unwrap();
+                for (at, command) in later {
+                    if self.rng.random_bool(share) && matches!(command, Command::PayWith { .. } | Command::Deliver(_)) {
+                        tail.push((Timestamp(at.0 - 1), command));
+                    } else if self.rng.random_bool(share / 2.0) {
+                        let unanswered = self.any_instruction();
+                        tail.push((at, payment(&unanswered)));
+                        self.sent.push((unanswered, None));
+                    }
+                }
+            }
+            self.remnants.insert(0, (group, applied, tail, provenance));
+        }
+    }
+
+    fn look_up(&mut self, ledger: &Restored, Transfer { from: payer, id, .. }: Transfer) -> Option<Record> {
+        let search = |shard: &Shard| shard.search(Query::Outcome { payer, id }, Absence::default()).ok();
+        let mut progress = ledger.shards().iter().find_map(search).unwrap().unwrap();
+        while let Progress::Unfinished(search) = progress {
+            let excerpts = self.read(search.wants()).unwrap();
+            progress = search.absorb(excerpts).unwrap();
+        }
+        if let Progress::Found(QueryResult::Outcome(record)) = progress { record.map(|it| *it) } else { None }
+    }
+}
+
+impl Evidence for Cluster {
+    type Error = Invalid;
+
+    fn remnants(&mut self) -> Result<Vec<Remnant>, Invalid> {
+        let remnants = self.remnants.iter().cloned().map(|(group, applied, tail, provenance)| {
+            let mut shard = newborn(self.groups[group].birth);
+            self.groups[group].log[..applied].iter().for_each(|(at, command)| _ = shard.apply(*at, command.clone()));
+            Remnant { shard, tail: tail.into_iter().map(|(at, command)| (at, vec![command])).collect(), provenance }
+        });
+        Ok(remnants.collect())
+    }
+
+    fn scan(&mut self, since: Timestamp, each: &mut dyn FnMut(Record)) -> Result<(), Invalid> {
+        let files = self.files.values().filter(|(written, _)| *written >= since);
+        files.flat_map(|(_, file)| file.rows()).for_each(|row| each(row.record.clone()));
+        Ok(())
+    }
+
+    fn read(&mut self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Excerpt>, Invalid> {
+        Ok(parts.into_iter().map(|(file, wanted)| self.files[&file].1.excerpt(wanted)).collect())
+    }
+}
+
+/// Every balance must be the sum of the payments that the salvaged ledger shows by their keys, each paid once.
+fn salvage_and_check(seed: u64, supply: u64) -> SalvageReport {
+    let mut cluster = Cluster::new(seed, supply);
+    (0..cluster.rng.random_range(30..300)).for_each(|_| cluster.step());
+    cluster.lose_some_disks();
+    let now = cluster.now;
+    let Salvaged { ledger, report, .. } = salvage(&mut cluster, DEPTH, now, || GroupId(1)).unwrap();
+    assert_eq!(report.unexplained, BTreeMap::new(), "seed {seed}");
+
+    let supply = supply + report.issued.get(&pny()).unwrap_or(&0);
+    let mut balances = BTreeMap::from([(AccountId::reserve(pny()), supply as i64)]);
+    for (sent, answer) in cluster.sent.clone().into_iter().chain(report.losses.iter().map(|it| (it.clone(), None))) {
+        let record = cluster.look_up(&ledger, sent.transfer);
+        if let Some((outcome, at)) = answer
+            && report.exposed_since(sent.transfer.from).is_none_or(|since| at <= since)
+        {
+            assert_eq!(
+                record.as_ref().map(|it| it.answer(&sent.transfer, &sent.terms).0),
+                Some(outcome),
+                "seed {seed}"
+            );
+        }
+        let Some(debit @ Record { fact: Fact::Debited(..), .. }) = record else { continue };
+        let mut unpaid = Vec::from_iter(sent.terms.legs(sent.transfer));
+        for leg in debit.terms().legs(debit.transfer) {
+            unpaid.remove(unpaid.iter().position(|it| *it == leg).unwrap_or_else(|| panic!("seed {seed}: {debit:?}")));
+            *balances.entry(leg.from).or_default() -= leg.amount.get() as i64;
+            *balances.entry(leg.to).or_default() += leg.amount.get() as i64;
+        }
+    }
+    for (account, balance) in balances {
+        let owner = ledger.shards().iter().find(|shard| shard.serves(account.key())).unwrap();
+        assert_eq!(owner.balance(account) as i64, balance, "seed {seed}, account {account}");
+    }
+    for (stream, outbox) in ledger.shards().iter().flat_map(Shard::outboxes) {
+        let next = ReceiptId { stream, number: outbox.last() + 1 };
+        let is_swallowed = |payee| ledger.shards().iter().any(|it| it.is_credited(AccountId::from(payee), next));
+        assert!(!(1..=ACCOUNTS).any(is_swallowed), "seed {seed}: a cursor has passed {next:?}");
+    }
+    report
+}
+
+#[test]
+fn a_salvaged_ledger_has_paid_each_of_its_keys_once_and_lost_only_what_it_names() {
+    let reports = Vec::from_iter((0..1500).map(|seed| salvage_and_check(seed, SUPPLY)));
+    assert!(reports.iter().filter(|it| !it.losses.is_empty()).count() > 20);
+    assert!(reports.iter().all(|it| it.issued.is_empty()));
+}
+
+#[test]
+fn a_salvage_raises_the_supply_only_by_what_an_empty_reserve_must_advance() {
+    let reports = Vec::from_iter((0..300).map(|seed| salvage_and_check(seed, 10 * ACCOUNTS as u64)));
+    assert!(reports.iter().any(|it| !it.issued.is_empty()));
+    for SalvageReport { issued, losses, .. } in reports {
+        let advances = losses.iter().map(|it| it.transfer).filter(|it| it.from == AccountId::loss(pny()));
+        assert_eq!(issued.values().sum::<u64>(), advances.map(|it| it.amount.get()).sum::<u64>());
+    }
+}
