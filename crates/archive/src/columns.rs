@@ -9,8 +9,8 @@ use std::{
 
 use bytes::Bytes;
 use ledger::{
-    AccountId, Currency, Entry, Fact, FileId, HoldTerm, Key, ReceiptId, Record, Rejection, Row, Rows, Stream, Terms,
-    Timestamp, Transfer, TransferId,
+    AccountId, Amount, Currency, Entry, Fact, FileId, HoldEnd, HoldTerm, Key, ReceiptId, Record, Rejection, Row, Rows,
+    Stream, Terms, Timestamp, Transfer, TransferId,
 };
 use parquet::{
     basic::{Compression, Encoding, ZstdLevel},
@@ -116,11 +116,30 @@ fn kind(fact: Fact) -> &'static str {
         Fact::Rejected(Rejection::HoldNotOpen) => "hold_not_open",
         Fact::Rejected(Rejection::TooManyHolds) => "too_many_holds",
         Fact::Held => "hold",
+        Fact::Opened(_) => "opened",
+        Fact::Frozen => "frozen",
+        Fact::Thawed => "thawed",
+        Fact::HoldClosed(HoldEnd::Captured) => "hold_captured",
+        Fact::HoldClosed(HoldEnd::Released) => "hold_released",
+        Fact::HoldClosed(HoldEnd::Expired) => "hold_expired",
     }
 }
 
+/// The sign of the column `amount`. It is 0 where the record's amount means nothing.
+fn sign(fact: Fact) -> i64 {
+    match fact {
+        Fact::Issued(_) | Fact::Credited(_) | Fact::HoldClosed(_) => 1,
+        Fact::Opened(_) | Fact::Frozen | Fact::Thawed => 0,
+        Fact::Debited(..) | Fact::Rejected(_) | Fact::Refunded | Fact::Held => -1,
+    }
+}
+
+fn currency(record: &Record) -> Option<Currency> {
+    if let Fact::Opened(currency) = record.fact { Some(currency) } else { Some(record.entry()?.currency) }
+}
+
 /// The sequence number and the balance that the record shows.
-pub fn state(record: &Record) -> Option<(u64, u64)> {
+fn state(record: &Record) -> Option<(u64, u64)> {
     match record.fact {
         Fact::Rejected(
             Rejection::InsufficientFunds { sequence, balance } | Rejection::FundsHeld { sequence, balance },
@@ -145,14 +164,13 @@ fn write_columns(group: &mut Group, zstd: &mut Compressor, rows: &[&Row]) -> Res
     write_ids(group, SCHEMA.column(ACCOUNT), zstd, records().map(|it| it.account().into()))?;
     write_column::<ByteArrayType>(group, records().map(|it| Some(text(kind(it.fact)))))?;
     write_numbers(group, records().map(|it| Some(state(it)?.0)))?;
-    let amounts =
-        records().map(|it| Some(it.terms().total(it.transfer.amount) as i64 * if is_payers(it) { -1 } else { 1 }));
+    let amounts = records().map(|it| Some(it.terms().total(it.transfer.amount) as i64 * sign(it.fact)));
     write_column::<Int64Type>(group, amounts)?;
     write_numbers(group, records().map(|it| Some(state(it)?.1)))?;
     let mut codes = BTreeMap::new();
     let mut code =
         |currency: Currency| codes.entry(currency).or_insert_with(|| Bytes::from(currency.to_string())).clone();
-    write_column::<ByteArrayType>(group, records().map(|it| Some(code(it.entry()?.currency).into())))?;
+    write_column::<ByteArrayType>(group, records().map(|it| Some(code(currency(it)?).into())))?;
     write_ids(group, SCHEMA.column(TRANSFER), zstd, records().map(|it| it.transfer.id.into()))?;
     let counterparties = records().map(|it| if is_payers(it) { it.transfer.to } else { it.transfer.from }.into());
     write_ids(group, SCHEMA.column(COUNTERPARTY), zstd, counterparties)?;
@@ -340,6 +358,12 @@ fn decode(mut reader: Reader) -> Result<Vec<Row>> {
             b"hold_not_open" => Fact::Rejected(Rejection::HoldNotOpen),
             b"too_many_holds" => Fact::Rejected(Rejection::TooManyHolds),
             b"hold" => Fact::Held,
+            b"opened" => Fact::Opened(currency()?),
+            b"frozen" => Fact::Frozen,
+            b"thawed" => Fact::Thawed,
+            b"hold_captured" => Fact::HoldClosed(HoldEnd::Captured),
+            b"hold_released" => Fact::HoldClosed(HoldEnd::Released),
+            b"hold_expired" => Fact::HoldClosed(HoldEnd::Expired),
             _ => return None,
         };
         let (account, other, amount) = (accounts[at].into(), counterparties[at].into(), amounts[at]?);
@@ -356,7 +380,8 @@ fn decode(mut reader: Reader) -> Result<Vec<Row>> {
         // The column has all that the payer paid, so that an account's entries add up to its balance.
         let amount =
             terms.fees.iter().try_fold(amount.unsigned_abs(), |rest, fee| rest.checked_sub(fee.amount.get()))?;
-        let transfer = Transfer { id: transfers[at].into(), from, to, amount: amount.try_into().ok()? };
+        let amount = if sign(fact) == 0 { Amount::MIN } else { amount.try_into().ok()? };
+        let transfer = Transfer { id: transfers[at].into(), from, to, amount };
         let previous = files[at].and_then(NonZeroU64::new).map(FileId);
         Some(Row { record: Record { at: Timestamp(times[at]?), transfer, fact, terms: terms.boxed() }, previous })
     };

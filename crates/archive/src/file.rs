@@ -36,14 +36,12 @@ pub fn encode(id: FileId, Contents { pieces, forks, active }: Contents) -> Bytes
 }
 
 /// Rows are large and seldom share a key, so this sorts pointers by key alone, and then looks closer at the ties.
+/// Both sorts are stable: the change feed relies on each account's rows staying in the order of their commits.
 fn in_order(pieces: &[Vec<Row>]) -> Vec<&Row> {
     let mut keyed = Vec::from_iter(pieces.iter().flatten().map(|row| (row.record.account().key(), row)));
     keyed.sort_by_key(|&(key, _)| key);
     for ties in keyed.chunk_by_mut(|one, next| one.0 == next.0) {
-        ties.sort_by_key(|(_, Row { record, .. })| {
-            let sequence = columns::state(record).map(|(sequence, _)| sequence);
-            (record.account(), sequence, record.entry().is_none(), record.transfer.id)
-        });
+        ties.sort_by_key(|(_, row)| row.record.account());
     }
     keyed.into_iter().map(|(_, row)| row).collect()
 }

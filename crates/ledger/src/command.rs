@@ -60,6 +60,8 @@ pub enum Command {
     IssueAs { currency: Currency, supply: Amount, opener: Opener },
     /// `Open`, likewise. Since format 3.
     OpenAs { account: AccountId, currency: Currency, opener: Opener },
+    /// Begins era 1, from which dates never fall and every change of an account has a record. Since format 4.
+    BeginFeed,
 }
 
 /// What a leader has found out about the time of one hold.

@@ -3,7 +3,7 @@
 //! **Invariant:** at most one change is ever made from each version of an account. Every change raises the version, even
 //! one that leaves the account as it was, so it also fences off every earlier request that is still on its way.
 
-use crate::{Applied, Refusal, SetFrozen, books::Books, store::Restrictions};
+use crate::{Amount, Applied, Fact, Refusal, SetFrozen, books::Books, store::Restrictions};
 
 impl Books<'_> {
     pub(crate) fn set_frozen(&mut self, change: SetFrozen) -> Result<Applied, Refusal> {
@@ -16,6 +16,8 @@ impl Books<'_> {
         if current.version == version {
             let changed = Restrictions { frozen, version: version + 1, nonce, ..current.clone() };
             self.store.edit(id.key()).restrict(&account, changed);
+            let fact = if frozen { Fact::Frozen } else { Fact::Thawed };
+            self.record_change(&account, fact, u128::from(version + 1).into(), Amount::MIN);
         } else if !is_retry {
             return Err(Refusal::OtherVersion(current.version));
         }

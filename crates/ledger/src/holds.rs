@@ -4,7 +4,7 @@
 //! captures it, by a release, or by its expiry. All three are commands in the account's own log, so the log orders them and
 //! no clock decides a race. A hold moves no money, so no other shard and no audit needs to know of it.
 //!
-//! A closed hold leaves no trace but the outcome of its opening. That is enough: a duplicate of the opening finds that
+//! A closed hold leaves no trace but its records. That is enough: a duplicate of the opening finds its
 //! outcome, in memory or in the archive, and is only a replay.
 //!
 //! A hold expires by its deadline, unless it has a *timer*. That counts for how long the hold has surely been open, and only
@@ -13,8 +13,8 @@
 use std::time::Duration;
 
 use crate::{
-    Absence, AccountId, Applied, Fact, Findings, Instruction, Lifetime, Outcome, Payee, Refusal, Terms, Timestamp,
-    Timing, Transfer, TransferId,
+    Absence, AccountId, Applied, Fact, Findings, HoldEnd, Instruction, Lifetime, Outcome, Payee, Refusal, Terms,
+    Timestamp, Timing, Transfer, TransferId,
     books::Books,
     store::{Found, OpenHold, Restrictions, StoredRecord, Timer},
 };
@@ -40,7 +40,7 @@ impl Books<'_> {
         terms: &Terms,
         lifetime: Lifetime,
     ) -> Outcome {
-        let (current, expires) = (self.store.restrictions(payer), lifetime.end(self.at));
+        let (current, expires) = (self.store.restrictions(payer), lifetime.end(self.at.date()));
         let holds =
             [&current.holds[..], &[OpenHold { id: transfer.id, amount: transfer.amount, expires, delay_ms: 0 }]]
                 .concat();
@@ -56,7 +56,7 @@ impl Books<'_> {
         let applied = self.pay(*transfer, terms, Payee::Unchecked, absence, Findings::NONE)?;
         if let Applied::Paid { outcome: Outcome::Held { .. }, replayed: false } = applied {
             let timer = Timer { id: transfer.id, lifetime: terms.opens_hold(), age: Duration::ZERO };
-            self.change_restrictions(transfer.from, |restrictions| restrictions.timers.push(timer));
+            self.change_restrictions(transfer.from, HoldEnd::Expired, |restrictions| restrictions.timers.push(timer));
         }
         Ok(applied)
     }
@@ -65,7 +65,7 @@ impl Books<'_> {
     pub(crate) fn time_holds(&mut self, timings: &[(AccountId, TransferId, Timing)]) -> Result<Applied, Refusal> {
         let served = self.served;
         for &(account, id, timing) in timings.iter().filter(|(account, ..)| served.contains(account.key())) {
-            self.change_restrictions(account, |Restrictions { holds, timers, .. }| {
+            self.change_restrictions(account, HoldEnd::Expired, |Restrictions { holds, timers, .. }| {
                 let Some(place) = holds.iter().position(|hold| hold.id == id) else { return };
                 let timer = timers.extract_if(.., |timer| timer.id == id).next();
                 match timing {
@@ -90,25 +90,29 @@ impl Books<'_> {
         Ok(Applied::Done)
     }
 
-    fn change_restrictions(&mut self, account: AccountId, change: impl FnOnce(&mut Restrictions)) {
+    /// Any hold that the change closes is recorded with this `end`.
+    fn change_restrictions(&mut self, account: AccountId, end: HoldEnd, change: impl FnOnce(&mut Restrictions)) {
         let Some(account) = self.store.find(account) else { return };
         let mut restrictions = self.store.restrictions(&account).clone();
         change(&mut restrictions);
-        if restrictions != *self.store.restrictions(&account) {
+        let before = self.store.restrictions(&account);
+        if restrictions != *before {
+            let closed = Vec::from_iter(before.holds.iter().copied().filter(|it| restrictions.hold(it.id).is_none()));
             self.store.edit(account.key).restrict(&account, restrictions);
+            closed.iter().for_each(|hold| self.record_change(&account, Fact::HoldClosed(end), hold.id, hold.amount));
         }
     }
 
     pub(crate) fn release_hold(&mut self, account: AccountId, id: TransferId) -> Result<Applied, Refusal> {
         self.check_owner(account.key())?;
-        Ok(Applied::Released { was_open: self.close_holds(account, |hold| hold.id == id) })
+        Ok(Applied::Released { was_open: self.close_holds(account, HoldEnd::Released, |hold| hold.id == id) })
     }
 
     /// An account that is served elsewhere is left to its owner.
-    pub(crate) fn expire_holds(&mut self, accounts: &[AccountId]) -> Result<Applied, Refusal> {
-        let (served, now) = (self.served, self.at);
+    pub(crate) fn expire_holds(&mut self, accounts: &[AccountId], now: Timestamp) -> Result<Applied, Refusal> {
+        let served = self.served;
         for &account in accounts.iter().filter(|account| served.contains(account.key())) {
-            self.change_restrictions(account, |Restrictions { holds, timers, .. }| {
+            self.change_restrictions(account, HoldEnd::Expired, |Restrictions { holds, timers, .. }| {
                 holds.retain(|hold| hold.deadline() > now || timers.iter().any(|timer| timer.id == hold.id))
             });
         }
@@ -116,9 +120,14 @@ impl Books<'_> {
     }
 
     /// Says whether it closed any.
-    pub(crate) fn close_holds(&mut self, account: AccountId, is_closed: impl Fn(&OpenHold) -> bool) -> bool {
+    pub(crate) fn close_holds(
+        &mut self,
+        account: AccountId,
+        end: HoldEnd,
+        is_closed: impl Fn(&OpenHold) -> bool,
+    ) -> bool {
         let mut has_closed = false;
-        self.change_restrictions(account, |Restrictions { holds, timers, .. }| {
+        self.change_restrictions(account, end, |Restrictions { holds, timers, .. }| {
             for hold in holds.extract_if(.., |hold| is_closed(hold)) {
                 timers.retain(|timer| timer.id != hold.id);
                 has_closed = true;

@@ -8,6 +8,7 @@ mod backup;
 mod books;
 mod command;
 mod cut;
+mod feed;
 mod freezing;
 mod handoff;
 mod history;

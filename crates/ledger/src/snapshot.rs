@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cursors, HashSecret, Invalid, Prefix, Shard,
+    Cursors, FeedTime, HashSecret, Invalid, Prefix, Shard,
     backup::BackupCopy,
     cut::Cuts,
     state::ShardState,
@@ -160,6 +160,7 @@ impl Restore {
             cuts: Cuts::after(cut),
             copies: Copies::default(),
             unserved_unarchived: 0,
+            present: FeedTime::START,
             is_broken: false,
             is_outdated,
         };
@@ -167,6 +168,7 @@ impl Restore {
             return Err(Invalid("snapshot digest mismatch"));
         }
         shard.recount_unserved();
+        shard.adopt_present();
         Ok(Some(shard))
     }
 }

@@ -45,6 +45,7 @@ pub fn found_restored<F: Folder>(
     let files = groups.iter().map(|&(_, file)| file).collect();
     disk.found_with_snapshots(config.entropy, files, |identity, mut snapshots| {
         for (mut shard, &(_, file)) in shards.into_iter().zip(&groups) {
+            shard.end_feed(manifest.cluster_config.cluster.0);
             let (copy, mut is_whole) = (shard.start_copy(), false);
             while !is_whole {
                 let slice = shard.next_slice(copy, config.limits.slice_records);

@@ -11,6 +11,13 @@ use crate::{AccountId, Amount, Currency, Key, Prefix, Terms, TransferId};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Stream(#[serde(with = "crate::key::boundary")] pub Key);
 
+impl Stream {
+    /// No shard has an odd lowest key. The cursors of such streams keep other numbers that must move with the keys.
+    pub fn carries_receipts(self) -> bool {
+        self.0.0.is_multiple_of(2)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ReceiptId {
     pub stream: Stream,

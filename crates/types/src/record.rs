@@ -1,10 +1,10 @@
-//! One record for each change of a balance, each rejection, each hold that is opened, and each payment that has been refunded.
+//! One record for each change of an account, each rejection, and each payment that has been refunded.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{AccountId, Currency, Outcome, ReceiptId, Rejection, Terms, Timestamp, Transfer};
 
-/// What a transfer did to one account. A record never changes, and is the same on every replica.
+/// What happened to one account. A record never changes, and is the same on every replica.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Record {
     /// By the clock of the leader that proposed it.
@@ -27,6 +27,22 @@ pub enum Fact {
     Refunded,
     /// A hold was opened. Its transfer is from the account to itself, and its terms give its lifetime.
     Held,
+    /// The account was opened. Its transfer is from the account to itself, with the nil id and the least amount. Since format 4.
+    Opened(Currency),
+    /// Its transfer is like that of an opening, but the id is the [version](Record::version). Since format 4.
+    Frozen,
+    /// The account was thawed. Its transfer is like that of a freeze. Since format 4.
+    Thawed,
+    /// Its transfer is the one that opened the hold. Since format 4.
+    HoldClosed(HoldEnd),
+}
+
+/// Why a hold was closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum HoldEnd {
+    Captured,
+    Released,
+    Expired,
 }
 
 /// An account as one change of its balance left it. The account and the sequence number name an entry for ever.
@@ -51,7 +67,7 @@ impl Record {
     pub fn account(&self) -> AccountId {
         match self.fact {
             Fact::Issued(_) | Fact::Credited(_) => self.transfer.to,
-            Fact::Debited(..) | Fact::Rejected(_) | Fact::Refunded | Fact::Held => self.transfer.from,
+            _ => self.transfer.from,
         }
     }
 
@@ -59,7 +75,7 @@ impl Record {
     pub fn entry(&self) -> Option<Entry> {
         match self.fact {
             Fact::Issued(entry) | Fact::Debited(entry, _) | Fact::Credited(entry) => Some(entry),
-            Fact::Rejected(_) | Fact::Refunded | Fact::Held => None,
+            _ => None,
         }
     }
 
@@ -68,12 +84,17 @@ impl Record {
         self.entry().map(|entry| entry.sequence)
     }
 
+    /// The version that a freeze or a thaw gave the account.
+    pub fn version(&self) -> Option<u64> {
+        matches!(self.fact, Fact::Frozen | Fact::Thawed).then(|| u128::from(self.transfer.id) as u64)
+    }
+
     /// What it added to the account's balance.
     pub fn signed_amount(&self) -> i64 {
         match self.fact {
             Fact::Issued(_) | Fact::Credited(_) => self.transfer.amount.get() as i64,
             Fact::Debited(..) => -(self.terms().total(self.transfer.amount) as i64),
-            Fact::Rejected(_) | Fact::Refunded | Fact::Held => 0,
+            _ => 0,
         }
     }
 
@@ -89,6 +110,7 @@ impl Record {
                 Some(Outcome::Held { expires })
             }
             Fact::Issued(_) | Fact::Credited(_) | Fact::Refunded => None,
+            Fact::Opened(_) | Fact::Frozen | Fact::Thawed | Fact::HoldClosed(_) => None,
         }
     }
 
@@ -101,7 +123,7 @@ impl Record {
 
     /// Whether a look-up must be able to find it by its transfer's payer and id: it is an outcome or a refund's mark.
     pub fn is_keyed(&self) -> bool {
-        !matches!(self.fact, Fact::Issued(_) | Fact::Credited(_))
+        matches!(self.fact, Fact::Debited(..) | Fact::Rejected(_) | Fact::Refunded | Fact::Held)
     }
 
     /// What a later transfer with this payer and id is told, and whether that is a replay.

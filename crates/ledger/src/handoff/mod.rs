@@ -35,6 +35,7 @@ impl Shard {
         let result = self.take_step(step);
         if self.served() != served {
             self.recount_unserved();
+            self.adopt_present();
         } else if served.is_some() {
             // No step changes a served record, and no other command changes a frozen or staged one.
             self.unserved_unarchived = self.unserved_unarchived + self.unarchived() - unarchived;

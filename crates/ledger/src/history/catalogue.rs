@@ -11,7 +11,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FileId, Key, Timestamp, digest, store::Store};
+use crate::{FeedTime, FileId, Key, Timestamp, digest, store::Store};
 
 const FAN_OUT: usize = 8;
 /// From this level up, a file lists the accounts that are active under its forks. Listing takes a pass over all of a
@@ -27,8 +27,7 @@ pub struct Link {
     pub start: u64,
     /// The earliest and the latest date among the ids of the outcomes and refunds' marks, if there are any.
     pub dates: Option<(Timestamp, Timestamp)>,
-    /// The earliest and the latest time among the entries, if there are any. After a wrong clock, these need not be the
-    /// times of the first entry and the last.
+    /// The bits of its [feed times](Link::feed_times), which in era 0 are plain dates.
     pub times: Option<(Timestamp, Timestamp)>,
 }
 
@@ -40,6 +39,19 @@ pub struct Fold {
 }
 
 impl Link {
+    /// The earliest and the latest among its records. In era 0 only entries count, and after a wrong clock these need not be the
+    /// times of the first entry and the last.
+    pub(crate) fn feed_times(&self) -> Option<(FeedTime, FeedTime)> {
+        self.times.map(|(earliest, latest)| (FeedTime(earliest.0), FeedTime(latest.0)))
+    }
+
+    /// A span that covers the time of each of its entries. A fork across eras may have any time.
+    pub(super) fn entry_times(&self) -> Option<(Timestamp, Timestamp)> {
+        let (earliest, latest) = self.feed_times()?;
+        let is_one_era = earliest.era() == latest.era();
+        Some(if is_one_era { (earliest.date(), latest.date()) } else { (Timestamp(0), Timestamp(u64::MAX)) })
+    }
+
     pub(super) fn may_hold(&self, date: Timestamp) -> bool {
         self.dates.is_some_and(|(oldest, newest)| (oldest..=newest).contains(&date))
     }
@@ -65,7 +77,7 @@ impl Fold {
 }
 
 /// Enters the bucket's next archived records, the first of which is at `start`. `dates` cover their outcomes' ids,
-/// and `times` cover their entries.
+/// and `times` are as a link has them.
 pub(super) fn extend(
     store: &mut Store,
     key: Key,

@@ -7,7 +7,8 @@ use crate::{AccountId, Fact, FileId, Key, Period, Record, TransferId};
 
 #[derive(Clone, Debug, Default)]
 pub struct Contents {
-    /// In any order, and in small pieces: one block of them all would be fresh memory, which the serving thread waits for.
+    /// Each account's rows are in the order of their commits. The pieces are small:
+    /// one block of them all would be fresh memory, which the serving thread waits for.
     pub pieces: Vec<Vec<Row>>,
     /// Parts of buckets' catalogues, by each bucket's lowest key.
     pub forks: BTreeMap<Key, Vec<Link>>,

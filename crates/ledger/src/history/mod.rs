@@ -127,11 +127,11 @@ impl Books<'_> {
             Some(hull.map_or((moment, moment), |(first, last)| (first.min(moment), last.max(moment))))
         };
         for (_, record, guess) in bucket.history.range(span.positions()) {
-            if record.is_entry() {
-                times = widened(times, record.at());
-                if last.replace(record.account()) != last {
-                    accounts.push(Sought { id: record.account(), key: span.key, guess });
-                }
+            if record.is_entry() || record.time().era() > 0 {
+                times = widened(times, Timestamp(record.time().0));
+            }
+            if record.is_entry() && last.replace(record.account()) != last {
+                accounts.push(Sought { id: record.account(), key: span.key, guess });
             }
             if record.is_keyed() {
                 dates = widened(dates, record.id().date());

@@ -41,7 +41,7 @@ impl Seek {
     }
 
     fn descend(&mut self, links: &[Link]) {
-        let may_hold = |link: &&Link| match (self.start, link.times) {
+        let may_hold = |link: &&Link| match (self.start, link.entry_times()) {
             (_, None) => false,
             (Start::Position(before), Some(times)) => link.start < before && self.period.overlaps(times),
             (Start::Row(file, time), Some((earliest, latest))) => {

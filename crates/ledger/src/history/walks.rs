@@ -13,18 +13,21 @@ use crate::{
 const ACCOUNTS_PER_RECORD: u64 = 32;
 
 /// One archive file, as it is collected. All its records are of one day, so that a reader of that day needs no other file.
+/// They are also of one era, which only the links to the file name.
 #[derive(Default)]
 pub struct Collecting {
     pub contents: Contents,
     pub rows: u64,
     /// The day of its first record, once it has one.
     pub day: Option<Day>,
+    /// Likewise its era.
+    era: Option<u16>,
     /// Each makes one `Archived` command.
     pub steps: Vec<Collected>,
     walk: Walk,
     /// The positions collected so far in the bucket where the last step stopped.
     partial: Option<Range<u64>>,
-    /// The first bucket in which it stopped at a record of another day.
+    /// The first bucket in which it stopped at a record of another day or era.
     other_day: Option<Key>,
 }
 
@@ -51,8 +54,8 @@ impl Collecting {
             let mut held = if taken.start == archived { bucket.history.positions().end } else { taken.end };
             let (start, mut end) = (taken.end, held.min(taken.end + left));
             for (position, stored, guess) in bucket.history.range(start..end) {
-                let day = Day::of(stored.at());
-                if *self.day.get_or_insert(day) != day {
+                let (day, era) = (Day::of(stored.at()), stored.time().era());
+                if (*self.day.get_or_insert(day), *self.era.get_or_insert(era)) != (day, era) {
                     (held, end) = (position, position);
                     self.other_day.get_or_insert(key);
                     break;
@@ -91,7 +94,7 @@ impl Collecting {
         self.walk.current(shard).is_some()
     }
 
-    /// Whether it passed over records because they were of another day.
+    /// Whether it passed over records because they were of another day or era.
     pub fn has_met_another_day(&self) -> bool {
         self.other_day.is_some()
     }

@@ -9,7 +9,7 @@ use super::{
     Bucket, Change, Counts, Found, Guess, Header, Openers, Part, Place, Restrictions, Store, StoredAccount,
     StoredRecord, accounts::Base, chunks::Copied, dates::DateSpan,
 };
-use crate::{AccountId, Amount, Currency, HashSecret, Key, Link, Receipt, Stream, Terms, Timestamp, digest};
+use crate::{AccountId, Amount, Currency, FeedTime, HashSecret, Key, Link, Receipt, Stream, Terms, Timestamp, digest};
 
 pub(crate) struct Editor<'a> {
     key: Key,
@@ -17,6 +17,7 @@ pub(crate) struct Editor<'a> {
     secret: &'a HashSecret,
     bucket: &'a mut Bucket,
     digest: &'a mut Wrapping<u64>,
+    latest: &'a mut FeedTime,
     counts: &'a mut Counts,
     streams: &'a mut BTreeSet<Stream>,
     currencies: &'a mut BTreeSet<Currency>,
@@ -30,7 +31,8 @@ impl Store {
     #[inline(always)]
     pub fn edit(&mut self, key: Key) -> Editor<'_> {
         let number = self.number(key);
-        let Store { secret, buckets, digests, counts, streams, currencies, expiries, timed, changed, .. } = self;
+        let Store { secret, buckets, digests, latest, counts, streams, currencies, expiries, timed, changed, .. } =
+            self;
         let bucket = buckets[number].get_or_insert_with(Bucket::new);
         Editor {
             key,
@@ -38,6 +40,7 @@ impl Store {
             secret,
             bucket,
             digest: &mut digests[number],
+            latest: &mut latest[number],
             counts,
             streams,
             currencies,
@@ -85,6 +88,7 @@ impl Editor<'_> {
     /// In place of any with the same start.
     pub fn link(&mut self, link: Link) {
         replace(self.digest, self.bucket.relink(link.start, Some(link)), Some(link));
+        *self.latest = link.feed_times().map_or(*self.latest, |(_, last)| last.max(*self.latest));
         self.note(Part::Link(link.start), |key| Change::Link(key, link));
     }
 
@@ -163,6 +167,7 @@ impl Editor<'_> {
     pub fn append_for(&mut self, slot: Guess, record: &StoredRecord, terms: &Terms) -> u64 {
         let position = self.bucket.history.positions().end;
         self.bucket.history.push(self.secret, record, slot);
+        *self.latest = record.time().max(*self.latest);
         self.counts.records += 1;
         self.counts.appended += 1;
         self.counts.unarchived += u64::from(position >= self.bucket.header.archived);

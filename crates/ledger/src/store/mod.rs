@@ -42,7 +42,8 @@ pub(crate) use self::{
 use self::{bucket::Part, change::Change, openers::Openers};
 pub use self::{garbage::Garbage, openers::MAX_OPENERS, restrictions::OpenHold, terms::max_records_of};
 use crate::{
-    Absence, AccountId, Currency, HashSecret, Key, Link, Outbox, Prefix, Record, Stream, Timestamp, TransferId,
+    Absence, AccountId, Currency, FeedTime, HashSecret, Key, Link, Outbox, Prefix, Record, Stream, Timestamp,
+    TransferId,
 };
 
 /// A place in the store, in the order that a copy walks it.
@@ -59,6 +60,8 @@ pub(crate) struct Store {
     buckets: Vec<Option<Box<Bucket>>>,
     /// Apart from the buckets, so that those of any prefix can be added up in microseconds.
     digests: Vec<Wrapping<u64>>,
+    /// The latest feed time of each bucket's records, so that the feed visits only the buckets that have news. It is derived.
+    latest: Vec<FeedTime>,
     streams: BTreeSet<Stream>,
     /// Of every account that has been in the store, so that no search is made for any other.
     currencies: BTreeSet<Currency>,
@@ -105,6 +108,7 @@ impl Store {
             secret,
             buckets: std::iter::repeat_with(|| None).take(1 << depth).collect(),
             digests: vec![Wrapping(0); 1 << depth],
+            latest: vec![FeedTime::START; 1 << depth],
             streams: BTreeSet::new(),
             currencies: BTreeSet::new(),
             expiries: BTreeSet::new(),
@@ -226,6 +230,7 @@ impl Store {
         assert!(prefix.depth() <= self.depth, "a prefix is deeper than the store's buckets");
         let numbers = self.numbers(prefix);
         self.digests[numbers.clone()].fill(Wrapping(0));
+        self.latest[numbers.clone()].fill(FeedTime::START);
         self.streams.retain(|stream| !prefix.contains(stream.0));
         self.expiries.retain(|(_, number)| !numbers.contains(number));
         self.timed.retain(|&(key, _)| !prefix.contains(key));

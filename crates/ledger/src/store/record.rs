@@ -4,22 +4,35 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 use super::tape::{self, LONGEST_ROW, Row};
 use crate::{
-    AccountId, Currency, Entry, Fact, Key, ReceiptId, Record, Rejection, Stream, Timestamp, Transfer, TransferId, Words,
+    AccountId, Currency, Entry, Fact, FeedTime, HoldEnd, Key, ReceiptId, Record, Rejection, Stream, Timestamp,
+    Transfer, TransferId, Words,
 };
 
 /// It always makes a record.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct StoredRecord(pub(super) Row);
 
-/// The kinds of record. Those from `DEBITED` on are [keyed](Record::is_keyed), and those up to it are entries.
+/// The kinds of record. Those from `DEBITED` to `HELD` are [keyed](Record::is_keyed), and those up to `DEBITED` are entries.
 const ISSUED: u64 = 0;
 const CREDITED: u64 = 1;
 const DEBITED: u64 = 2;
 const REJECTED: u64 = 3;
 const REFUNDED: u64 = 4;
 const HELD: u64 = 5;
-/// The kind shares a number with an entry's currency, or with a rejection's reason.
+const CHANGED: u64 = 6;
+/// The kind shares a number with a detail: an entry's currency, a rejection's reason, or what has changed.
 const KINDS: u64 = 8;
+/// From era 1 on, that number has this in place of a kind. Above it come the kind, the detail, and the era less one.
+const IN_AN_ERA: u64 = 7;
+const DETAILS: u64 = 1 << 32;
+
+/// What has changed.
+const OPENED: u64 = 0;
+const FROZEN: u64 = 1;
+const THAWED: u64 = 2;
+const HOLD_CAPTURED: u64 = 3;
+const HOLD_RELEASED: u64 = 4;
+const HOLD_EXPIRED: u64 = 5;
 
 /// The reasons for a rejection.
 const INSUFFICIENT_FUNDS: u64 = 0;
@@ -38,7 +51,7 @@ const TOO_MANY_HOLDS: u64 = 11;
 impl StoredRecord {
     /// `previous` is the low bits of the position of the account's entry before this one.
     #[inline(always)]
-    pub fn new(at: Timestamp, transfer: Transfer, fact: Fact, previous: u32) -> StoredRecord {
+    pub fn new(at: FeedTime, transfer: Transfer, fact: Fact, previous: u32) -> StoredRecord {
         let of = |entry: Entry| (u32::from(entry.currency).into(), entry.sequence, entry.balance);
         let (kind, (detail, sequence, balance), receipt) = match fact {
             Fact::Issued(entry) => (ISSUED, of(entry), None),
@@ -47,18 +60,32 @@ impl StoredRecord {
             Fact::Rejected(rejection) => (REJECTED, pack_rejection(rejection), None),
             Fact::Refunded => (REFUNDED, (0, 0, 0), None),
             Fact::Held => (HELD, (0, 0, 0), None),
+            Fact::Opened(currency) => (CHANGED, (OPENED, u32::from(currency).into(), 0), None),
+            Fact::Frozen => (CHANGED, (FROZEN, 0, 0), None),
+            Fact::Thawed => (CHANGED, (THAWED, 0, 0), None),
+            Fact::HoldClosed(HoldEnd::Captured) => (CHANGED, (HOLD_CAPTURED, 0, 0), None),
+            Fact::HoldClosed(HoldEnd::Released) => (CHANGED, (HOLD_RELEASED, 0, 0), None),
+            Fact::HoldClosed(HoldEnd::Expired) => (CHANGED, (HOLD_EXPIRED, 0, 0), None),
         };
         let Transfer { id, from, to, amount } = transfer;
-        let (own, other) = if kind >= DEBITED { (from, to) } else { (to, from) };
+        let (own, other) = match kind {
+            ISSUED | CREDITED => (to, from),
+            CHANGED => (from, 0.into()),
+            _ => (from, to),
+        };
+        let head = match u64::from(at.era()) {
+            0 => detail * KINDS + kind,
+            era => (((era - 1) * DETAILS + detail) * KINDS + kind) * KINDS + IN_AN_ERA,
+        };
         let ([own, other], id_bits) = ([own, other].map(u128::from), u128::from(id));
         StoredRecord([
-            detail * KINDS + kind,
+            head,
             (own >> 64) as u64,
             own as u64,
             (id_bits >> 64) as u64,
             id_bits as u64,
             // The two are close, and a stream's key has only its top bits.
-            at.0 ^ id.date().0,
+            at.date().0 ^ id.date().0,
             receipt.map_or(0, |receipt| receipt.stream.0.0.swap_bytes()),
             receipt.map_or(0, |receipt| receipt.number),
             (other >> 64) as u64,
@@ -84,21 +111,35 @@ impl StoredRecord {
 
     #[inline(always)]
     fn read(&self) -> Option<Record> {
-        let [kind, _, _, _, _, _, stream, number, other_high, other_low, amount, sequence, balance, _] = self.0;
-        let currency = || Currency::try_from(u32::try_from(kind / KINDS).ok()?).ok();
-        let entry = || Some(Entry { currency: currency()?, sequence, balance });
+        let [_, _, _, _, _, _, stream, number, other_high, other_low, amount, sequence, balance, _] = self.0;
+        let detail = self.head() / KINDS % DETAILS;
+        let currency = |code: u64| Currency::try_from(u32::try_from(code).ok()?).ok();
+        let entry = || Some(Entry { currency: currency(detail)?, sequence, balance });
         let receipt = (number > 0).then_some(ReceiptId { stream: Stream(Key(stream.swap_bytes())), number });
-        let fact = match kind % KINDS {
+        let fact = match self.kind() {
             ISSUED => Fact::Issued(entry()?),
             CREDITED => Fact::Credited(entry()?),
             DEBITED => Fact::Debited(entry()?, receipt),
             HELD => Fact::Held,
-            REJECTED => Fact::Rejected(unpack_rejection(kind / KINDS, sequence, balance)?),
+            REJECTED => Fact::Rejected(unpack_rejection(detail, sequence, balance)?),
             REFUNDED => Fact::Refunded,
+            CHANGED => match detail {
+                OPENED => Fact::Opened(currency(sequence)?),
+                FROZEN => Fact::Frozen,
+                THAWED => Fact::Thawed,
+                HOLD_CAPTURED => Fact::HoldClosed(HoldEnd::Captured),
+                HOLD_RELEASED => Fact::HoldClosed(HoldEnd::Released),
+                HOLD_EXPIRED => Fact::HoldClosed(HoldEnd::Expired),
+                _ => return None,
+            },
             _ => return None,
         };
         let (own, other) = (self.account(), join(other_high, other_low).into());
-        let (from, to) = if self.is_keyed() { (own, other) } else { (other, own) };
+        let (from, to) = match self.kind() {
+            ISSUED | CREDITED => (other, own),
+            CHANGED => (own, own),
+            _ => (own, other),
+        };
         let transfer = Transfer { id: self.id(), from, to, amount: amount.try_into().ok()? };
         Some(Record::new(self.at(), transfer, fact))
     }
@@ -115,19 +156,35 @@ impl StoredRecord {
     }
 
     #[inline(always)]
+    fn is_in_an_era(&self) -> bool {
+        self.0[0] % KINDS == IN_AN_ERA
+    }
+
+    /// The number whose lowest digit is the kind.
+    #[inline(always)]
+    fn head(&self) -> u64 {
+        if self.is_in_an_era() { self.0[0] / KINDS } else { self.0[0] }
+    }
+
+    #[inline(always)]
+    fn kind(&self) -> u64 {
+        self.head() % KINDS
+    }
+
+    #[inline(always)]
     pub fn is_keyed(&self) -> bool {
-        self.0[0] % KINDS >= DEBITED
+        (DEBITED..=HELD).contains(&self.kind())
     }
 
     /// If it is a refund's mark, the payer of the refunded payment.
     #[inline(always)]
     pub fn refunded_payer(&self) -> Option<AccountId> {
-        (self.0[0] % KINDS == REFUNDED).then(|| join(self.0[8], self.0[9]).into())
+        (self.kind() == REFUNDED).then(|| join(self.0[8], self.0[9]).into())
     }
 
     #[inline(always)]
     pub fn is_entry(&self) -> bool {
-        self.0[0] % KINDS <= DEBITED
+        self.kind() <= DEBITED
     }
 
     #[inline(always)]
@@ -143,6 +200,12 @@ impl StoredRecord {
     #[inline(always)]
     pub fn at(&self) -> Timestamp {
         Timestamp(self.0[5] ^ self.id().date().0)
+    }
+
+    #[inline(always)]
+    pub fn time(&self) -> FeedTime {
+        let era = if self.is_in_an_era() { self.head() / KINDS / DETAILS + 1 } else { 0 };
+        FeedTime::new(era as u16, self.at())
     }
 
     pub fn previous(&self) -> u32 {

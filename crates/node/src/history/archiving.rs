@@ -10,7 +10,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use ledger::{
-    ArchiveMark, Collected, Collecting, Command, Contents, FileId, Forgetting, GroupId, Handoff, Prefix, Shard, Terms,
+    ArchiveMark, Collected, Collecting, Command, Contents, FileId, Forgetting, GroupId, Handoff, Prefix, Shard,
     max_records_of,
 };
 use rand::Rng;
@@ -197,12 +197,12 @@ impl Archiving {
         self.appended = shard.appended();
     }
 
-    /// Whether a new transfer may add its records, the payer's and the payees'. If so, they are counted.
-    pub fn admits_transfer(&mut self, terms: &Terms, group: &Group, quotas: &MemoryQuotas, env: &Env) -> bool {
+    /// Whether a new transfer or account may add so many records. If so, they are counted.
+    pub fn admits(&mut self, records: u64, group: &Group, quotas: &MemoryQuotas, env: &Env) -> bool {
         let shard = &group.shard;
         shard.served_unarchived() < quotas.restraint(group.consensus.roster()).transfers_until
             && self.backpressure.admits(
-                max_records_of(terms),
+                records,
                 shard.served_unarchived(),
                 Bounds::unarchived(&env.config.limits),
                 env.now,

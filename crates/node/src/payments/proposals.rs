@@ -7,6 +7,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use ledger::{Absence, AccountId, Collected, Command, Shard, Terms, Timestamp, Transfer};
+use wire::Format;
 
 use super::bundle::{Bundle, Call, Pay, Read};
 use crate::{
@@ -228,8 +229,9 @@ impl Proposals {
             let (proposed, waiters) = (env.now, vec![Waiter::Expiry]);
             self.in_flight.push_back(Proposal { index, proposed, waiters, reads: Reads::default() });
         }
-        // In a tie, `withdraw_dated` has left only commands that make no use of their entry's date.
-        let at = if clock.is_tied() { Some(clock.time(env.now)) } else { clock.date(env.now) };
+        // In a tie, `withdraw_dated` has left only commands whose records can do with the date of the shard's last entry.
+        let undated = || if env.format >= Format::V4 { Timestamp(0) } else { clock.time(env.now) };
+        let at = if clock.is_tied() { Some(undated()) } else { clock.date(env.now) };
         let (Some(due), Some(at)) = (self.due, at) else { return };
         let datable = self.count_datable(clock.wait(), env);
         let limit = if datable == 0 { 0 } else { limit };
@@ -249,9 +251,12 @@ impl Proposals {
             self.commands.push_front(step);
             ahead += 1;
         }
+        let lacks_feed = group.shard.served().is_some() && group.shard.present().era() == 0;
+        let begin_feed = (lacks_feed && env.format >= Format::V4 && !clock.is_tied()).then_some(Command::BeginFeed);
         // Anything queued may have been caused after another shard took this cut, so the cut goes first.
-        if std::mem::replace(&mut self.cut, latest_cut) < latest_cut {
-            self.commands.push_front((Some(Command::Cut(latest_cut)), Waiter::Nobody));
+        let cut = (std::mem::replace(&mut self.cut, latest_cut) < latest_cut).then_some(Command::Cut(latest_cut));
+        for command in begin_feed.into_iter().chain(cut) {
+            self.commands.push_front((Some(command), Waiter::Nobody));
             self.queued += 1;
             self.len += 1;
             ahead += 1;

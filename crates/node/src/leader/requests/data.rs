@@ -1,6 +1,6 @@
 //! Takes what applications ask: payments, reads, openings, holds and freezes.
 
-use ledger::{Absence, AccountId, Command, Payee, Shard, Terms, Transfer};
+use ledger::{Absence, AccountId, Command, Payee, Shard, Terms, Transfer, max_records_of};
 use wire::{Answer, DataOp, Op, Unavailable};
 
 use crate::{
@@ -13,6 +13,9 @@ use crate::{
         timeouts::FUTURE_TOLERANCE,
     },
 };
+
+/// Freezes and thaws go on until the shard holds this many budgets of unarchived records, which is one more than credits may fill.
+const MAX_BUDGETS_FOR_FREEZES: u64 = 3;
 
 impl Leader {
     pub(super) fn take_data(&mut self, request: PendingRequest, group: &Group, cx: &mut Context) {
@@ -33,12 +36,12 @@ impl Leader {
             DataOp::Read(account) | DataOp::ReadHold { account, .. } => return self.read(account, request),
             DataOp::Search(query) => return self.read(query.account(), request),
             DataOp::Open { account, currency } => {
-                may_open(account, &request, group, cx).map(|()| Command::Open { account, currency })
+                self.admit_opening(account, &request, group, cx).map(|()| Command::Open { account, currency })
             }
             DataOp::ProbeOpen { account, currency } => may_open(account, &request, group, cx)
                 .and_then(|()| probe(account, Command::Open { account, currency }, shard)),
             DataOp::OpenAs { account, currency, opener } => {
-                may_open(account, &request, group, cx).map(|()| Command::OpenAs { account, currency, opener })
+                self.admit_opening(account, &request, group, cx).map(|()| Command::OpenAs { account, currency, opener })
             }
             DataOp::Issue { currency, supply } => Ok(Command::Issue { currency, supply }),
             DataOp::ProbeIssue { currency, supply } => {
@@ -46,6 +49,11 @@ impl Leader {
             }
             DataOp::IssueAs { currency, supply, opener } => Ok(Command::IssueAs { currency, supply, opener }),
             DataOp::ReleaseHold { account, id } => Ok(Command::ReleaseHold { account, id }),
+            DataOp::SetFrozen(_)
+                if shard.served_unarchived() / MAX_BUDGETS_FOR_FREEZES >= cx.env.config.limits.unarchived_records =>
+            {
+                Err(Answer::Retry(Unavailable::ArchiveBehind))
+            }
             DataOp::SetFrozen(change) => Ok(Command::SetFrozen(change)),
             DataOp::ProbeFrozen(probe) => match shard.account(probe.account) {
                 // Versions only rise, so that the account has reached this one stays true.
@@ -57,6 +65,20 @@ impl Leader {
             }
         };
         self.propose_or_answer(command, request, &mut cx.env);
+    }
+
+    /// A new account adds a record, so it waits for the archive as a transfer does.
+    fn admit_opening(
+        &mut self,
+        account: AccountId,
+        request: &PendingRequest,
+        group: &Group,
+        cx: &Context,
+    ) -> Result<(), Answer> {
+        may_open(account, request, group, cx)?;
+        let has_room =
+            self.archiving.admits(1, group, &cx.quotas, &cx.env) || group.shard.currency_of(account).is_some();
+        has_room.then_some(()).ok_or(Answer::Retry(Unavailable::ArchiveBehind))
     }
 
     /// Queues the payments that need nothing but an entry, and adds the others to `singles`.
@@ -140,7 +162,7 @@ impl Leader {
             Unavailable::OutOfMemory
         } else if let Some(reason) = others.find_map(|payee| self.receipts.admit(payee, shard.receipts(), env).err()) {
             reason
-        } else if !self.archiving.admits_transfer(terms, group, &cx.quotas, env) {
+        } else if !self.archiving.admits(max_records_of(terms), group, &cx.quotas, env) {
             Unavailable::ArchiveBehind
         } else {
             return None;

@@ -1,0 +1,88 @@
+//! Dates the records so that one [`FeedTime`] can say how far a consumer has read, for any keys in any shards.
+//!
+//! **Invariant:** a key's *present* never falls, and every record has the present as its feed time. So the records before the
+//! present are all there, and no later leader or owner can add to them. The present moves with the key, as a cursor does.
+
+use std::time::Duration;
+
+use crate::{Applied, FeedTime, Key, Prefix, Refusal, Shard, Stream, Timestamp};
+
+/// The present is kept as this stream's cursor.
+const PRESENT: Stream = Stream(Key(u64::MAX - 2));
+
+/// An entry that is dated up to this far before the present gets the present's date, which covers two leaders whose clocks are each
+/// a second off. An earlier one begins an era, or a clock that was once a year ahead would date a year of records.
+const MAX_DATE_CORRECTION: Duration = Duration::from_secs(3);
+
+/// The present at which the keys left this cluster in a backup is kept as this stream's cursor.
+fn ending(cluster: u64) -> Stream {
+    Stream(Key(cluster | 1))
+}
+
+impl Shard {
+    /// No record of the keys that it serves will ever be added before this. It is [`FeedTime::START`] until the feed has begun.
+    pub fn present(&self) -> FeedTime {
+        self.present
+    }
+
+    pub(crate) fn begin_feed(&mut self, at: Timestamp) -> Result<Applied, Refusal> {
+        if self.present.era() == 0 {
+            self.set_present(FeedTime::new(1, at));
+        }
+        Ok(Applied::Done)
+    }
+
+    /// The feed time for the records of an entry with this date. An entry dated 0 has no date of its own, and takes the present's.
+    #[inline(always)]
+    pub(crate) fn date(&mut self, at: Timestamp) -> FeedTime {
+        if self.present.date() == at { self.present } else { self.move_present(at) }
+    }
+
+    #[inline(never)]
+    fn move_present(&mut self, at: Timestamp) -> FeedTime {
+        let era = self.present.era();
+        if era == 0 {
+            return FeedTime::new(0, at);
+        }
+        let has_stepped_back = at != Timestamp(0) && at.plus(MAX_DATE_CORRECTION) < self.present.date();
+        let time = FeedTime::new(era.saturating_add(has_stepped_back.into()), at);
+        if time > self.present {
+            self.set_present(time);
+        }
+        self.present
+    }
+
+    fn set_present(&mut self, time: FeedTime) {
+        if let Some(served) = self.served() {
+            self.cursors.raise(PRESENT, served, time.0);
+            self.present = time;
+        }
+    }
+
+    /// Follows a change of the served keys. After a merge, the present has the later era and the later date of the two halves.
+    pub(crate) fn adopt_present(&mut self) {
+        self.present = FeedTime::START;
+        let Some(served) = self.served() else { return };
+        let [low, high] = [self.cursors.lowest(PRESENT, served), self.cursors.highest(PRESENT, served)].map(FeedTime);
+        self.present = high;
+        if low != high {
+            self.set_present(FeedTime::new(high.era(), high.date().max(low.date())));
+        }
+    }
+
+    /// Notes that the shard has all that this cluster recorded before the present, and may lack the rest. A restore does so
+    /// for the cluster of its backup. Only the first call for a cluster counts.
+    pub fn end_feed(&mut self, cluster: u64) {
+        if let Some(served) = self.served()
+            && self.present != FeedTime::START
+            && self.cursors.highest(ending(cluster), served) == 0
+        {
+            self.cursors.raise(ending(cluster), served, self.present.0);
+        }
+    }
+
+    /// Up to when these keys have the same records as they had in another cluster.
+    pub fn shared_with(&self, cluster: u64, keys: Prefix) -> FeedTime {
+        FeedTime(self.cursors.lowest(ending(cluster), keys))
+    }
+}

@@ -1,0 +1,4 @@
+//! A shard's part in the change feed. The feed stores nothing of its own: its events are records of the history.
+
+mod dating;
+mod recording;
