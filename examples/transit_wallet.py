@@ -11,6 +11,7 @@ run again for that day: what it has done is replayed, and nothing is paid twice.
 
 import argparse
 import os
+import sys
 from collections.abc import Callable
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
@@ -116,6 +117,37 @@ class BackOffice:
         resolve(event, lambda key: self.ledger.transfer(key, transfer | {"reference": event.name}))
 
 
+class Notifier:
+    """Tells a rider what has happened to the card, whichever gate or till did it. Standard error is the phone."""
+
+    RIGHTS: models.NewToken = {"name": "notifier", "scopes": ["feed"]}
+
+    def __init__(self, ledger: Client) -> None:
+        self.ledger = ledger
+        # A real notifier stores its cursor after each page, and so misses nothing while it is down.
+        self.cursor = ledger.changes(cursor="now")["cursor"]
+
+    def catch_up(self, card: str) -> None:
+        for page in self.ledger.follow(cursor=self.cursor):
+            for change in page["events"]:
+                if change["account"] == card and (message := self._message(change)):
+                    print(f"notification: {message}", file=sys.stderr)
+            self.cursor = page["cursor"]
+            if page["caught_up"]:
+                return
+
+    @staticmethod
+    def _message(change: models.ChangeEvent) -> str | None:
+        match change["type"]:
+            case "entry":
+                return f"{change['amount']:+} for {change.get('reference', 'a payment')}, leaving {change['balance']}"
+            case "frozen" | "thawed":
+                return f"your card is {change['type']}"
+            case "hold_closed" if change["reason"] == "expired":
+                return "you did not tap out"
+        return None
+
+
 def play(day: datetime, office: BackOffice, gate: Gate) -> None:
     def event(name: str) -> Event:
         return Event(name, day)
@@ -161,10 +193,12 @@ def main() -> None:
 
     admin = Client(options.nodes, os.environ["PENNYRAIL_TOKEN"])
     reserve = admin.create_currency(CURRENCY, 1_000_000_000)["reserve"]
-    tokens = [admin.create_token(rights) for rights in [BackOffice.RIGHTS, Gate.RIGHTS]]
-    office, gate = (Client(options.nodes, token["token"]) for token in tokens)
+    tokens = [admin.create_token(rights) for rights in [BackOffice.RIGHTS, Gate.RIGHTS, Notifier.RIGHTS]]
+    office, gate, feed = (Client(options.nodes, token["token"]) for token in tokens)
     try:
+        notifier = Notifier(feed)
         play(datetime.fromisoformat(options.day).replace(tzinfo=UTC), BackOffice(office, reserve), Gate(gate))
+        notifier.catch_up(RIDER)
     finally:
         for token in tokens:
             admin.revoke_token(token["id"])

@@ -10,6 +10,7 @@ import sys
 from collections.abc import AsyncIterator, Awaitable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
+from itertools import takewhile
 from typing import Any, assert_never
 
 import pennyrail
@@ -40,6 +41,15 @@ def unchecked_outcomes_are_type_errors(outcome: Outcome[object]) -> None:
         print(outcome.code)  # type: ignore[union-attr]
 
 
+def has_events(page: pennyrail.models.Changes) -> bool:
+    return bool(page["events"])
+
+
+async def while_there_are_events(pages: AsyncIterator[pennyrail.models.Changes]) -> AsyncIterator[object]:
+    while has_events(page := await anext(pages)):
+        yield page
+
+
 def begin(client: Client | AsyncClient, name: str, *args: Any) -> object:
     match name, args:
         case "new_key", ():
@@ -49,6 +59,11 @@ def begin(client: Client | AsyncClient, name: str, *args: Any) -> object:
         case "entries", (account, page_size, *times):
             period = dict(zip(["since", "until"], map(datetime.fromisoformat, times)))
             return client.entries(account, page_size=page_size, **period)
+        case "changes", (cursor,):
+            return client.changes(cursor=cursor)
+        case "follow", (limit,):
+            pages = client.follow(limit=limit)
+            return takewhile(has_events, pages) if isinstance(pages, Iterator) else while_there_are_events(pages)
     return getattr(client, name)(*args)
 
 

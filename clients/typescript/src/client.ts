@@ -11,8 +11,12 @@ import { type Options, RefusedRetry, Transport } from "./transport.js";
 /** A node that changes a token waits up to 2 s for a shard that is down, and as long again for a node that is. */
 const TOKEN_WAIT_MS = 4_000;
 
+/** How long each request of a follower waits for an event. */
+const FOLLOWER_WAIT_MS = 2_000;
+
 // The fields by which each success is told from a proxy's own JSON.
 const ACCOUNT = ["id", "currency", "key"];
+const CHANGES = ["events", "cursor", "caught_up"];
 const CURRENCY = ["code", "supply", "reserve"];
 const HOLD = ["id", "account", "amount", "expires_at"];
 const PAST_TRANSFER = ["id", "status", "from", "to", "amount", "time"];
@@ -26,6 +30,20 @@ export interface EntriesOptions {
   until?: Date;
   /** How many entries one request asks for. The default is 100. */
   pageSize?: number;
+}
+
+export interface FeedOptions {
+  /** Only the accounts whose keys start with these bits. */
+  prefix?: string;
+  /** That of an earlier page for this prefix, or `"now"`. The default is the ledger's beginning. */
+  cursor?: string;
+  /** The most events on a page. The default is 1,000. */
+  limit?: number;
+}
+
+export interface ChangesOptions extends FeedOptions {
+  /** With no event to give, wait this long for one, or half of the client's timeout if that is less. */
+  waitMs?: number;
 }
 
 /** A handle to a cluster. Each call goes first to the node that last answered, and then to the others in turn. */
@@ -95,6 +113,25 @@ export class Client {
       yield* page.entries;
       if (!page.next) return;
       query.set("cursor", page.next);
+    }
+  }
+
+  /** One page of the change feed. */
+  async changes({ prefix = "", cursor = "", limit = 1000, waitMs = 0 }: ChangesOptions = {}): Promise<models.Changes> {
+    const nodeWaitMs = Math.floor(Math.min(waitMs, this.#transport.timeoutMs / 2));
+    const target = `/v1/changes?${new URLSearchParams({ prefix, cursor, limit: String(limit), wait_ms: String(nodeWaitMs) })}`;
+    return (await this.#transport.send<models.Changes>("GET", target, CHANGES, undefined, undefined, { nodeWaitMs })).body;
+  }
+
+  /** Every page of the change feed from there on, through any outage. After 2 s with no event, a page is empty. */
+  async *follow(options: FeedOptions = {}): AsyncGenerator<models.Changes> {
+    for (;;) {
+      // A retry from `now` starts later than the first attempt did, so that one must not wait.
+      const asked = this.changes({ ...options, waitMs: options.cursor === "now" ? 0 : FOLLOWER_WAIT_MS });
+      const page = await asked.catch((error) => (error instanceof NoAnswer ? null : Promise.reject(error)));
+      if (!page) continue;
+      options = { ...options, cursor: page.cursor };
+      yield page;
     }
   }
 

@@ -1,6 +1,6 @@
 /** The TypeScript client of Pennyrail. Start at `Client`. The JSON of requests and answers is typed in `models`. */
 
-export { Client, type EntriesOptions } from "./client.js";
+export { type ChangesOptions, Client, type EntriesOptions, type FeedOptions } from "./client.js";
 export { NoAnswer, Refused } from "./errors.js";
 export { keyFor, newKey } from "./keys.js";
 export type * as models from "./models.js";

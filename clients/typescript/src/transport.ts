@@ -58,7 +58,7 @@ export class Transport {
    */
   #suspectsFirst = false;
   readonly headers: Record<string, string>;
-  readonly #timeoutMs: number;
+  readonly timeoutMs: number;
   readonly #attemptTimeoutMs: number;
 
   constructor(nodes: readonly string[], token: string, { timeoutMs = 10_000, attemptTimeoutMs = 2_000 }: Options) {
@@ -68,7 +68,7 @@ export class Transport {
     this.#nodes = nodes.map((node) => node.trim().replace(/\/+$/, ""));
     // Some firewalls refuse a request that names no user agent.
     this.headers = { Authorization: `Bearer ${token.trim()}`, "Content-Type": "application/json", "User-Agent": "pennyrail" };
-    this.#timeoutMs = timeoutMs;
+    this.timeoutMs = timeoutMs;
     this.#attemptTimeoutMs = attemptTimeoutMs;
   }
 
@@ -92,7 +92,7 @@ export class Transport {
   /** Makes attempts until one is a success, or throws `Refused` or `NoAnswer`. */
   async retry<T>(attempt: (node: string, limits: Limits) => Promise<Result<T>>, expected: Expectations): Promise<Answer<T>> {
     const { nodeWaitMs = 0, mayEndToken = false, began = performance.now(), chosen } = expected;
-    const deadline = began + this.#timeoutMs;
+    const deadline = began + this.timeoutMs;
     let attemptTimeoutMs = this.#attemptTimeoutMs + nodeWaitMs;
     let backoffMs = MIN_BACKOFF_MS;
     let addressTimeoutMs = MIN_ADDRESS_TIMEOUT_MS;
@@ -100,7 +100,7 @@ export class Transport {
     // The last reason that a node itself gave for waiting. It says more than a later silence, or refusal of the token.
     let excuse: string | undefined;
     let isRetry = false;
-    const isBrief = this.#timeoutMs < 2 * attemptTimeoutMs;
+    const isBrief = this.timeoutMs < 2 * attemptTimeoutMs;
     const skipped = this.#suspectsFirst && Math.random() < 0.5 ? 1 : 0;
     for (;;) {
       let retryAfterMs = 0;
@@ -111,7 +111,7 @@ export class Transport {
         const leftMs = deadline - performance.now();
         if (leftMs <= 0) {
           this.#suspectsFirst ||= isBrief;
-          throw new NoAnswer(`no answer in ${this.#timeoutMs} ms; ${withExcuse(reason, excuse)}`);
+          throw new NoAnswer(`no answer in ${this.timeoutMs} ms; ${withExcuse(reason, excuse)}`);
         }
         const timeoutMs = Math.ceil(Math.min(attemptTimeoutMs, leftMs, MAX_TIMER_MS));
         const result = await attempt(node, { timeoutMs, addressTimeoutMs });

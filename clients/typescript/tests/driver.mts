@@ -49,6 +49,14 @@ async function perform(name: string, args: any[]): Promise<unknown> {
     for await (const entry of client.entries(account, { pageSize, since, until })) entries.push(entry);
     return entries;
   }
+  if (name === "changes") return client.changes({ cursor: args[0] });
+  if (name === "follow") {
+    const pages = [];
+    for await (const page of client.follow({ limit: args[0] })) {
+      if (page.events.length === 0) return pages;
+      pages.push(page);
+    }
+  }
   const method = name.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
   const result = await (client as any)[method](...args);
   return result?.kind ? describe(result) : (result ?? null);

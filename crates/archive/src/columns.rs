@@ -9,8 +9,8 @@ use std::{
 
 use bytes::Bytes;
 use ledger::{
-    AccountId, Amount, Currency, Entry, Fact, FileId, HoldEnd, HoldTerm, Key, ReceiptId, Record, Rejection, Row, Rows,
-    Stream, Terms, Timestamp, Transfer, TransferId,
+    AccountId, Amount, Currency, Entry, Fact, FileId, HoldEnd, HoldTerm, Key, KeyRange, ReceiptId, Record, Rejection,
+    Row, Rows, Stream, Terms, Timestamp, Transfer, TransferId,
 };
 use parquet::{
     basic::{Compression, Encoding, ZstdLevel},
@@ -134,10 +134,6 @@ fn sign(fact: Fact) -> i64 {
     }
 }
 
-fn currency(record: &Record) -> Option<Currency> {
-    if let Fact::Opened(currency) = record.fact { Some(currency) } else { Some(record.entry()?.currency) }
-}
-
 /// The sequence number and the balance that the record shows.
 fn state(record: &Record) -> Option<(u64, u64)> {
     match record.fact {
@@ -157,7 +153,6 @@ pub fn write(mut group: Group, zstd: &mut Compressor, rows: &[&Row]) -> Result<L
 /// Writes every column, in the schema's order.
 fn write_columns(group: &mut Group, zstd: &mut Compressor, rows: &[&Row]) -> Result<()> {
     let records = || rows.iter().map(|row| &row.record);
-    let is_payers = Record::is_keyed;
     let receipt = |record: &Record| if let Fact::Debited(_, receipt) = record.fact { receipt } else { None };
     let text = |text: &'static str| ByteArray::from(Bytes::from(text));
 
@@ -170,9 +165,9 @@ fn write_columns(group: &mut Group, zstd: &mut Compressor, rows: &[&Row]) -> Res
     let mut codes = BTreeMap::new();
     let mut code =
         |currency: Currency| codes.entry(currency).or_insert_with(|| Bytes::from(currency.to_string())).clone();
-    write_column::<ByteArrayType>(group, records().map(|it| Some(code(currency(it)?).into())))?;
+    write_column::<ByteArrayType>(group, records().map(|it| Some(code(it.currency()?).into())))?;
     write_ids(group, SCHEMA.column(TRANSFER), zstd, records().map(|it| it.transfer.id.into()))?;
-    let counterparties = records().map(|it| if is_payers(it) { it.transfer.to } else { it.transfer.from }.into());
+    let counterparties = records().map(|it| it.counterparty().into());
     write_ids(group, SCHEMA.column(COUNTERPARTY), zstd, counterparties)?;
     write_numbers(group, records().map(|it| Some(it.at.0)))?;
     write_numbers(group, records().map(|it| Some(receipt(it)?.stream.0.0)))?;
@@ -313,6 +308,14 @@ pub fn read(group: &RowGroup, account: AccountId, which: Rows) -> Result<Vec<Row
     let mut rows = near.map_or(Ok(Vec::new()), |near| decode(reader(ACCOUNT, near)))?;
     rows.retain(|row| which.include(&row.record));
     Ok(rows)
+}
+
+/// Reads the rows of these keys.
+pub fn read_keys(group: &RowGroup, keys: KeyRange) -> Result<Vec<Row>> {
+    let Column::Ids(ids) = &group.columns[ACCOUNT] else { unreachable!("the accounts are not a column of ids") };
+    let key = |id: &u128| AccountId::from(*id).key();
+    let rows = ids.partition_point(|id| key(id) < keys.first)..ids.partition_point(|id| key(id) <= keys.last);
+    if rows.is_empty() { Ok(Vec::new()) } else { decode(Reader { group, next: ACCOUNT, rows }) }
 }
 
 pub fn read_all(group: &RowGroup) -> Result<Vec<Row>> {

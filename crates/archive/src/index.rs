@@ -116,9 +116,12 @@ impl Index {
 
     /// The groups among which the account's rows lie, if it has any.
     pub fn groups_of(&self, account: AccountId) -> &[Group] {
-        let rank = rank(account);
-        let first = self.groups.partition_point(|group| *group.ranks.end() < rank);
-        &self.groups[first..self.groups.partition_point(|group| *group.ranks.start() <= rank)]
+        self.groups_between(rank(account), rank(account))
+    }
+
+    pub fn groups_between(&self, lowest: Rank, highest: Rank) -> &[Group] {
+        let first = self.groups.partition_point(|group| *group.ranks.end() < lowest);
+        &self.groups[first..self.groups.partition_point(|group| *group.ranks.start() <= highest)]
     }
 
     pub fn block_of(&self, bucket: Key) -> Option<&Block> {

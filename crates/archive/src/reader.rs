@@ -11,7 +11,7 @@ use std::{any::Any, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use ledger::{AccountId, Excerpt, FileId, Key, Link, Row, Rows, Wanted};
+use ledger::{AccountId, Excerpt, FileId, Key, KeyRange, Link, Period, Row, Rows, Wanted};
 use parquet::errors::ParquetError;
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter, sync::Cache};
 use tokio::sync::Semaphore;
@@ -86,6 +86,7 @@ impl Reader {
                 Excerpt::Rows(Vec::from_iter(self.newest(&index, account, which).await?))
             }
             Wanted::Rows(account, which) => Excerpt::Rows(self.rows(&index, account, which).await?),
+            Wanted::Keys(keys, period) => Excerpt::Rows(self.rows_of_keys(&index, keys, period).await?),
         })
     }
 
@@ -123,6 +124,21 @@ impl Reader {
         Ok(rows)
     }
 
+    async fn rows_of_keys(&self, index: &Index, keys: KeyRange, period: Period) -> Result<Vec<Row>, Error> {
+        let (mut rows, groups) = (Vec::new(), index.groups_between((keys.first, 0), (keys.last, u64::MAX)));
+        for group in groups.iter().filter(|group| period.overlaps(group.times)) {
+            let own = columns::read_keys(&*self.open(index.file, group).await?, keys).map_err(damaged(index.file))?;
+            rows.extend(own.into_iter().filter(|row| period.contains(row.record.at)));
+            // Searches share this thread, and a payment may be waiting for one.
+            tokio::task::yield_now().await;
+        }
+        Ok(rows)
+    }
+
+    async fn open(&self, file: FileId, group: &Group) -> Result<Arc<RowGroup>, Error> {
+        self.part(file, &group.rows, RowGroup::memory, |bytes| RowGroup::open(bytes, &group.layout)).await
+    }
+
     /// The last of the rows. It fetches none of the groups before that one.
     async fn newest(&self, index: &Index, account: AccountId, which: Rows) -> Result<Option<Row>, Error> {
         for group in index.groups_of(account).iter().rev() {
@@ -137,9 +153,7 @@ impl Reader {
         if !self.may_hold(file, group, account, which).await? {
             return Ok(Vec::new());
         }
-        let open = |bytes: &[u8]| RowGroup::open(bytes, &group.layout);
-        let opened = self.part(file, &group.rows, RowGroup::memory, open).await?;
-        columns::read(&opened, account, which).map_err(damaged(file))
+        columns::read(&*self.open(file, group).await?, account, which).map_err(damaged(file))
     }
 
     async fn may_hold(&self, file: FileId, group: &Group, account: AccountId, which: Rows) -> Result<bool, Error> {

@@ -3,6 +3,7 @@
 
 mod attempts;
 mod existence;
+mod feed;
 mod freezes;
 mod history;
 mod holds;
@@ -25,6 +26,7 @@ use types::AccountId;
 
 use crate::{attempts::Fate, mention::Mention, progress::Ranges, timeline::Timeline, totals::Gains};
 pub use crate::{
+    feed::{Chain, FeedPage, check_chain, check_chains_agree},
     history::{Audit, Freeze, History, Open, Paid, Payment, Read, Release, Settlement, Time},
     run::{Outage, Run, TimedHandoff},
     slice::Slice,

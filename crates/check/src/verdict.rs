@@ -23,9 +23,19 @@ pub enum Promise {
     Frozen,
     Held,
     Isolated,
+    FeedDelivers,
+    FeedInOrder,
+    FeedCommitted,
+    FeedStable,
+    FeedComplete,
 }
 
 impl Promise {
+    /// Those that one consumer of the change feed can judge.
+    pub const OF_A_CONSUMER: [Promise; 4] =
+        [Promise::FeedDelivers, Promise::FeedInOrder, Promise::FeedCommitted, Promise::FeedComplete];
+
+    /// All but those of the change feed.
     pub const ALL: [Promise; 13] = [
         Promise::Durable,
         Promise::AtMostOnce,
@@ -59,6 +69,11 @@ impl fmt::Display for Promise {
             Promise::Frozen => "a frozen account pays nothing new, until it is thawed",
             Promise::Held => "held money is kept for its hold, which is closed once",
             Promise::Isolated => "while a shard is out, the others answer each call within a second",
+            Promise::FeedDelivers => "the feed gives every committed event",
+            Promise::FeedInOrder => "the feed gives each account's events once, and in order",
+            Promise::FeedCommitted => "the feed gives nothing that was not committed",
+            Promise::FeedStable => "an event is the same whenever the feed gives it",
+            Promise::FeedComplete => "the feed is complete as far as it says",
         })
     }
 }
@@ -127,7 +142,7 @@ impl Verdict {
         }
     }
 
-    pub(crate) fn absorb(&mut self, other: Verdict) {
+    pub fn absorb(&mut self, other: Verdict) {
         other.violations.into_iter().for_each(|violation| self.keep(violation));
         other.broken.into_iter().for_each(|(promise, count)| *self.broken.entry(promise).or_default() += count);
         self.transfers.offered += other.transfers.offered;

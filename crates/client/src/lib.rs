@@ -32,6 +32,7 @@ mod cashiers;
 mod client;
 mod contact;
 mod driver;
+mod feed;
 mod history;
 mod holds;
 mod ids;
@@ -49,6 +50,7 @@ pub use bulk::{Bulk, BulkError};
 pub use cashiers::Refill;
 pub use client::{Client, ConnectError};
 pub use contact::Contact;
+pub use feed::{Changes, FeedCursor, FeedError, Follower, Reading};
 pub use history::PastTransfer;
 pub use holds::Release;
 pub use ids::{new_transfer_id, transfer_id_for};
@@ -60,9 +62,9 @@ pub use session::{Ask, Session, Wait};
 pub use tokens::Spread;
 pub use trust::{Revival, Trusted};
 pub use types::{
-    Account, AccountId, Amount, Bookmark, Currency, Entry, Fact, Fee, Handoff, Hold, HoldTerm, Instruction, Invalid,
-    Key, Lifetime, Page, Period, Prefix, Query, ReceiptId, Record, Reference, Rejection, SetFrozen, Terms, Timestamp,
-    Total, Transfer, TransferId,
+    Account, AccountId, Amount, Bookmark, Currency, Entry, EventId, Fact, Fee, Handoff, Hold, HoldEnd, HoldTerm,
+    Instruction, Invalid, Key, Lifetime, Page, Period, Prefix, Query, ReceiptId, Record, Reference, Rejection,
+    SetFrozen, Terms, Timestamp, Total, Transfer, TransferId,
 };
 pub use wire::{
     Addr, BackupName, BackupProgress, Basis, Denial, Format, Formats, Grant, Intent, NodeRecord, NodeStatus, Policy,

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use types::{Account, Handoff, Outcome, Page, Prefix, QueryResult, ReceiptId, Record, Rejection, Timestamp, Total};
+use types::{
+    Account, FeedAnswer, Handoff, Outcome, Page, Prefix, QueryResult, ReceiptId, Record, Rejection, Timestamp, Total,
+};
 use wire::{Addr, Answer, BackupProgress, Denial, NodeRecord, NodeStatus, Roster, Route, Token, Unavailable};
 
 /// How a [`Session`](crate::Session)'s call ended. Each [`Ask`](crate::Ask) names the variant that answers it.
@@ -22,6 +24,8 @@ pub enum Reply {
     Statement(Result<Option<Page>, Error>),
     /// The payer's record of a transfer, or `None` if it has none yet.
     LookedUp(Result<Option<Box<Record>>, Error>),
+    /// One shard's answer about the change feed.
+    Feed(Result<Box<FeedAnswer>, Error>),
     /// An account has been opened, or a currency created.
     Opened(Result<Opened, Error>),
     /// A split or a merge has begun.
@@ -231,6 +235,7 @@ pub(crate) enum Kind {
     Read,
     Statement,
     LookedUp,
+    Feed,
     Opened,
     Begun,
     Routes,
@@ -269,6 +274,7 @@ impl Kind {
             (Kind::Read | Kind::Done, Answer::OtherVersion(version)) => self.failed(Error::OtherVersion(version)),
             (Kind::Statement, Answer::Found(QueryResult::Statement(page))) => Reply::Statement(Ok(page)),
             (Kind::LookedUp, Answer::Found(QueryResult::Outcome(record))) => Reply::LookedUp(Ok(record)),
+            (Kind::Feed, Answer::Feed(answer)) => Reply::Feed(Ok(answer)),
             (Kind::Opened, Answer::Opened { created }) => Reply::Opened(Ok(Opened { created })),
             (Kind::Opened, Answer::OpenerForgotten) => self.failed(Unknown::Opener.into()),
             (Kind::Opened, Answer::UnknownCurrency) => self.failed(Error::UnknownCurrency),
@@ -310,6 +316,7 @@ impl Kind {
             Kind::Read => Reply::Read(Err(error)),
             Kind::Statement => Reply::Statement(Err(error)),
             Kind::LookedUp => Reply::LookedUp(Err(error)),
+            Kind::Feed => Reply::Feed(Err(error)),
             Kind::Opened => Reply::Opened(Err(error)),
             Kind::Begun => Reply::Begun(Err(error)),
             Kind::Routes => Reply::Routes(Err(error)),

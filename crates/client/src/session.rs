@@ -7,8 +7,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use routing::{Calls, Dialling, Routes, Target, Work};
 use types::{
-    AccountId, Amount, Currency, Handoff, Hold, Instruction, Opener, Prefix, Query, ReceiptId, SetFrozen, Terms,
-    Transfer, TransferId,
+    AccountId, Amount, Currency, FeedQuery, Handoff, Hold, Instruction, Opener, Prefix, Query, ReceiptId, SetFrozen,
+    Terms, Transfer, TransferId,
 };
 use wire::{
     Addr, AdminOp, Answer, DataOp, Denial, Fingerprint, Format, Intent, NodesDigest, Op, Policy, PolicyEdit, Request,
@@ -52,6 +52,8 @@ pub enum Ask {
     ReleaseHold(AccountId, TransferId),
     /// Ends in [`Reply::Statement`] or [`Reply::LookedUp`].
     Search(Query),
+    /// Ends in [`Reply::Feed`]. A [`Reading`](crate::Reading) makes these. The cluster must write [`Format::V4`].
+    Feed(Box<FeedQuery>),
     /// Ends in [`Reply::Opened`]. A [probe](DataOp::ProbeOpen) goes first, and the opening is sent only if that finds no
     /// account. So the call never takes its own earlier attempt for somebody else's.
     Open(AccountId, Currency),
@@ -154,6 +156,7 @@ impl Ask {
             Ask::Search(Query::Statement { .. }) => Kind::Statement,
             Ask::Search(Query::Outcome { .. } | Query::RefundMark { .. }) => Kind::LookedUp,
             Ask::Open(..) | Ask::EnsureOpen(..) | Ask::Issue(..) => Kind::Opened,
+            Ask::Feed(_) => Kind::Feed,
             Ask::Split(_) | Ask::Merge(_) => Kind::Begun,
             Ask::Routes(_) => Kind::Routes,
             Ask::Status(_) | Ask::StatusThrough(..) => Kind::Status,
@@ -189,6 +192,7 @@ impl Ask {
             Ask::Hold(hold) => (Op::pay(hold.into()), None),
             Ask::ReleaseHold(account, id) => (Op::Data(DataOp::ReadHold { account, id }), None),
             Ask::Search(query) => (Op::Data(DataOp::Search(query)), None),
+            Ask::Feed(query) => (Op::Data(DataOp::Feed(query)), None),
             Ask::Open(account, currency) => (Op::Data(DataOp::ProbeOpen { account, currency }), None),
             Ask::EnsureOpen(account, currency) => (Op::Data(DataOp::Open { account, currency }), None),
             Ask::Issue(currency, supply) => (Op::Data(DataOp::ProbeIssue { currency, supply }), None),

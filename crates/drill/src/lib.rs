@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `scenario`, `load` | the file, and the operations that it stands for |
 //! | `fleet` | the client processes |
+//! | `feed` | the consumers of the change feed |
 //! | `site`, `operator` | a cluster of the drill's own; setting up and reading back |
 //! | `watch`, `conduct`, `audits` | what the nodes say, the events, and the audits |
 //! | `scheduler` | stops the nodes that the ledger releases, and starts those that it wants |
@@ -18,6 +19,7 @@ mod balances;
 mod bench;
 mod clock;
 mod conduct;
+mod feed;
 mod fleet;
 mod histogram;
 mod judge;

@@ -5,7 +5,10 @@ use std::{
     fs::File,
     num::NonZero,
     path::Path,
-    sync::Mutex,
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread,
     time::{Duration, SystemTime},
 };
@@ -21,6 +24,7 @@ use crate::{
     audits::{self, Audits},
     clock::Clock,
     conduct::{Conductor, Occurrence},
+    feed::{self, Followed},
     fleet::{Fleet, Orders, Packed, read_file, write_file},
     load::{Book, Part},
     operator::{self, Operator},
@@ -59,6 +63,7 @@ pub struct Watched {
     pub log: Vec<Entry>,
     pub occurrences: Vec<Occurrence>,
     pub audits: Audits,
+    pub consumers: Vec<Followed>,
     /// None if the nodes are not the drill's own.
     pub usage: Option<Usage>,
     /// In each second, if there was a scheduler.
@@ -129,7 +134,9 @@ impl Play<'_> {
             Conductor { scenario, watch, operator, site, occurrences: Mutex::default(), failure: Mutex::default() };
         let mut usage = Usage::default();
         let mut calm_log = None;
-        let (audits, machines_off) = thread::scope(|scope| {
+        let (nodes, is_calm) = (Vec::from_iter(self.nodes.values()), AtomicBool::new(false));
+        let (audits, consumers, machines_off) = thread::scope(|scope| {
+            let consumers = scope.spawn(|| feed::run(scenario.feed.consumers, &nodes, clock, &is_calm));
             let scheduler = scenario.scheduler.zip(site).map(|(it, site)| Scheduler::new(it, operator, site, watch));
             let scheduler = scope.spawn(move || scheduler.map_or(Ok(Vec::new()), |scheduler| scheduler.run(end)));
             let audits = scope.spawn(|| audits::run(operator, Book::new(scenario).currency, clock, end));
@@ -166,15 +173,21 @@ impl Play<'_> {
                     break;
                 }
             }
+            is_calm.store(true, Relaxed);
+            let consumers = consumers.join().expect("it does not panic")?;
             policy.join().expect("it does not panic")?;
-            anyhow::Ok((audits.join().expect("it does not panic"), scheduler.join().expect("it does not panic")?))
+            anyhow::Ok((
+                audits.join().expect("it does not panic"),
+                consumers,
+                scheduler.join().expect("it does not panic")?,
+            ))
         })?;
         let log = calm_log.unwrap_or_else(|| watch.stop());
         if let Some(failure) = conductor.failure.into_inner().expect("a thread panicked while it held this lock") {
             return Err(failure.context("the drill could not do one of its events"));
         }
         let occurrences = conductor.occurrences.into_inner().expect("a thread panicked while it held this lock");
-        Ok(Watched { markers, log, occurrences, audits, machines_off, usage: site.map(|_| usage) })
+        Ok(Watched { markers, log, occurrences, audits, consumers, machines_off, usage: site.map(|_| usage) })
     }
 }
 

@@ -42,6 +42,8 @@ pub enum Code {
     IdInFuture,
     /// There has been a change since that version was read, which an earlier attempt may have made.
     VersionMismatch,
+    /// The change feed's cursor is from beyond a restore's cut, or from another ledger.
+    CursorLost,
     /// The body is over the limit.
     BodyTooLarge,
     /// The payer has too little money that is not held.
@@ -90,6 +92,7 @@ impl Code {
             MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             BodyIncomplete => StatusCode::REQUEST_TIMEOUT,
             Conflict | IdInFuture | VersionMismatch => StatusCode::CONFLICT,
+            CursorLost => StatusCode::GONE,
             BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             InsufficientFunds | UnknownAccount | CurrencyMismatch => StatusCode::UNPROCESSABLE_ENTITY,
             UnknownPayment | RefundExceedsPayment | AlreadyRefunded => StatusCode::UNPROCESSABLE_ENTITY,

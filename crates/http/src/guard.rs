@@ -70,6 +70,7 @@ fn need(method: &str, path: &str) -> Need {
         ("POST", "/v1/transfers" | "/v1/transfers/batch") => Need::Token,
         ("POST", "/v1/holds") | ("DELETE", "/v1/accounts/{id}/holds/{key}") => Need::Token,
         ("GET", "/v1/currencies/{code}/cashiers/version") => Need::Scope(Scope::Read),
+        ("GET", "/v1/changes") => Need::Scope(Scope::Feed),
         ("PUT", "/v1/currencies/{code}/cashiers") => Need::Scope(Scope::Reserve),
         _ => Need::Scope(Scope::Admin),
     }
@@ -86,7 +87,7 @@ fn weight(need: &Need, path: &str) -> u32 {
         // The handler of a batch or a refill spends for all its transfers at once: a part spent here could leave nothing for the rest.
         (Need::Token, "/v1/transfers/batch") | (Need::Scope(Scope::Reserve), _) => 0,
         (Need::Scope(Scope::Read), path) if path != "/v1/accounts/{id}" => Op::HEAVY,
-        (Need::Nothing, _) => Op::HEAVY,
+        (Need::Nothing | Need::Scope(Scope::Feed), _) => Op::HEAVY,
         _ => 1,
     }
 }

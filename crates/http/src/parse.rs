@@ -260,24 +260,23 @@ fn batch_by_transfer(body: &[u8]) -> Result<(Vec<Instruction>, Wait), Problem> {
     Ok((transfers.collect::<Result<_, _>>()?, wait(fields.wait).map_err(|problem| problem.of_batch("the body"))?))
 }
 
-/// The query of `GET /v1/accounts/{id}/entries`. An empty value is the same as none.
-pub fn page(query: &str) -> Result<(Period, u16, Option<Bookmark>), Problem> {
-    let refusal = || Problem::invalid("the query takes one each of limit (from 1 to 1000), cursor, since and until");
-    let [mut limit, mut cursor, mut since, mut until] = [None; 4];
+/// The value of each of these names, where an empty one is the same as none. None if the query repeats a name, or has another.
+pub(crate) fn query<'a, const N: usize>(query: &'a str, names: [&str; N]) -> Option<[Option<&'a str>; N]> {
+    let mut values = [None; N];
     for pair in query.split_terminator('&') {
-        let earlier = match pair.split_once('=').unwrap_or((pair, "")) {
-            ("limit", value) => limit.replace(value),
-            ("cursor", value) => cursor.replace(value),
-            ("since", value) => since.replace(value),
-            ("until", value) => until.replace(value),
-            _ => return Err(refusal()),
-        };
-        if earlier.is_some() {
-            return Err(refusal());
+        let (name, value) = pair.split_once('=').unwrap_or((pair, ""));
+        if values[names.iter().position(|known| *known == name)?].replace(value).is_some() {
+            return None;
         }
     }
-    let [limit, cursor, since, until] =
-        [limit, cursor, since, until].map(|value| value.filter(|value| !value.is_empty()));
+    Some(values.map(|value| value.filter(|value| !value.is_empty())))
+}
+
+/// The query of `GET /v1/accounts/{id}/entries`.
+pub fn page(query: &str) -> Result<(Period, u16, Option<Bookmark>), Problem> {
+    let refusal = || Problem::invalid("the query takes one each of limit (from 1 to 1000), cursor, since and until");
+    let names = ["limit", "cursor", "since", "until"];
+    let [limit, cursor, since, until] = self::query(query, names).ok_or_else(refusal)?;
     let Ok(limit @ 1..=Query::MAX_LIMIT) = limit.map_or(Ok(20), str::parse) else { return Err(refusal()) };
     // A bare `+` stays one, since a time has no spaces and callers often forget to escape that of an offset.
     let [since, until] = [since, until].map(|time| time.map(|time| percent_decode_str(time).decode_utf8_lossy()));

@@ -9,7 +9,7 @@ use axum::{
     http::{StatusCode, header},
     response::{IntoResponse, Response},
 };
-use client::{Error, PayError, Unknown};
+use client::{Error, FeedError, PayError, Unknown};
 use serde::Serialize;
 use types::{AccountId, Rejection, TransferId};
 use utoipa::ToSchema;
@@ -207,6 +207,15 @@ impl From<Error> for Problem {
                 Problem::new(Code::OutOfMemory, reason)
             }
             Error::Unknown(_) | Error::Unaudited(_) | Error::Unconfirmed(_) => Problem::unavailable(error),
+        }
+    }
+}
+
+impl From<FeedError> for Problem {
+    fn from(error: FeedError) -> Problem {
+        match error {
+            FeedError::CursorLost => Problem::new(Code::CursorLost, error),
+            FeedError::Failed(error) => error.into(),
         }
     }
 }

@@ -111,7 +111,8 @@ pub struct CurrencyCode(pub String);
 pub struct Prefix(pub String);
 
 /// `read` is any balance, statement, audit or status. `open` is opening wallets, `pay` is paying from them, and
-/// `reserve` is paying from a reserve or a cashier. `freeze` is freezing and thawing accounts. `admin` is everything.
+/// `reserve` is paying from a reserve or a cashier. `freeze` is freezing and thawing accounts. `feed` is the change feed.
+/// `admin` is everything.
 #[derive(ToSchema)]
 #[schema(rename_all = "lowercase")]
 pub enum Scope {
@@ -120,6 +121,7 @@ pub enum Scope {
     Pay,
     Reserve,
     Freeze,
+    Feed,
     Admin,
 }
 

@@ -21,6 +21,9 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(25);
 /// Outlasts any failover or handoff in which the shards keep their majorities.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// The longest that a request for the change feed waits for an event. It leaves time for a call that fails after that.
+pub(crate) const MAX_WAIT: Duration = REQUEST_TIMEOUT.saturating_sub(CALL_TIMEOUT.saturating_mul(2));
+
 /// From a transfer's commit to its credits. After that it is answered as committed.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(1);
 

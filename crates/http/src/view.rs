@@ -125,7 +125,7 @@ pub struct Terms {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub refund_of: Option<String>,
-    /// The key of the hold that it captures. A payee's entry does not show it.
+    /// The key of the hold that it captures, or that an event is about. A payee's entry does not show it.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub hold: Option<String>,
@@ -307,7 +307,7 @@ impl From<Page> for Statement {
                 amount,
                 balance,
                 currency: currency.to_string(),
-                counterparty: if amount < 0 { record.transfer.to } else { record.transfer.from }.to_string(),
+                counterparty: record.counterparty().to_string(),
                 terms: record.terms().into(),
                 time: rfc3339(record.at),
             })
@@ -362,7 +362,7 @@ pub(crate) fn as_text<S: serde::Serializer>(value: &impl std::fmt::Display, json
     json.collect_str(value)
 }
 
-fn rfc3339(time: Timestamp) -> String {
+pub(crate) fn rfc3339(time: Timestamp) -> String {
     // The format ends with the year 9999, and a wrong clock need not.
     const LAST_MILLISECOND: u64 = 253_402_300_799_999;
     humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time.0.min(LAST_MILLISECOND))).to_string()

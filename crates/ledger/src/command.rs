@@ -60,8 +60,8 @@ pub enum Command {
     IssueAs { currency: Currency, supply: Amount, opener: Opener },
     /// `Open`, likewise. Since format 3.
     OpenAs { account: AccountId, currency: Currency, opener: Opener },
-    /// Begins era 1, from which dates never fall and every change of an account has a record. Since format 4.
-    BeginFeed,
+    /// Begins this [era](crate::FeedTime), unless it has begun. Since format 4.
+    BeginEra(u16),
 }
 
 /// What a leader has found out about the time of one hold.

@@ -27,6 +27,7 @@ mod store;
 pub use backup::{BACKUP_CUT_STRIDE, BackupCut, BackupSlice, Restored};
 pub use command::{Applied, Command, Findings, Payee, Refusal, Step, Timing};
 pub use cut::{Cut, InFlight};
+pub use feed::{FeedProgress, Replay};
 pub use handoff::{Giving, Taking};
 pub use history::{
     Absence, ArchiveMark, Collected, Collecting, Contents, Excerpt, Fold, Forgetting, Link, MARKS, MarkQuery, Progress,

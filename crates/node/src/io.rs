@@ -3,7 +3,9 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
-use ledger::{ArchiveMark, Contents, Excerpt, FileId, GroupId, MarkQuery, Query, Timestamp, Wanted};
+use ledger::{
+    ArchiveMark, Contents, Excerpt, FeedAnswer, FeedQuery, FileId, GroupId, MarkQuery, Query, Timestamp, Wanted,
+};
 use placement::{HealthSample, MachineLoad};
 use serde::{Deserialize, Serialize};
 use wire::{
@@ -163,6 +165,11 @@ pub enum ArchiveTask {
         query: Query,
         parts: Vec<(FileId, Wanted)>,
     },
+    /// Reads what the replay wants until it has its answer to this query of the change feed.
+    Replay {
+        query: FeedQuery,
+        replay: Box<ledger::Replay>,
+    },
 }
 
 /// The result of an [`ArchiveTask`]. An error is a sentence for the operator.
@@ -194,6 +201,8 @@ pub enum ArchiveResult {
     RevocationsWritten(Result<BTreeSet<Fingerprint>, String>),
     /// An excerpt for each part, in order. None if any of them could not be read.
     Read(Query, Option<Vec<Excerpt>>),
+    /// None if any file could not be read.
+    Replayed(Box<(FeedQuery, Option<FeedAnswer>)>),
     /// The files that the driver now knows to be missing or damaged. This is the result of no task.
     Lost(Vec<FileId>),
     /// Tokens that have been revoked in any cluster of this ledger, before a restore or after it. This is the result of no task.

@@ -123,6 +123,11 @@ struct Scenario {
     /// Send the load over HTTP, to any node, instead of in the binary protocol to the leaders
     #[arg(long)]
     http: bool,
+    // It is off so that a run compares with those recorded without consumers. Give it to check the feed under a scenario's
+    // faults, or to measure its cost. See journal/decisions/change-feed.md.
+    /// Follow the change feed with this many consumers, in a scenario that has no `feed` table of its own
+    #[arg(long, value_name = "N")]
+    consumers: Option<u32>,
 }
 
 #[derive(Args)]
@@ -184,7 +189,8 @@ impl Drill {
 
 impl Scenario {
     fn source(self) -> Result<Source> {
-        Ok(Source { text: read_text(&self.file)?, scale: self.scale, seed: self.seed, http: self.http })
+        let feed = self.consumers.map(|count| format!("\n[feed]\nconsumers = {count}\n")).unwrap_or_default();
+        Ok(Source { text: read_text(&self.file)? + &feed, scale: self.scale, seed: self.seed, http: self.http })
     }
 }
 

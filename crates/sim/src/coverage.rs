@@ -97,6 +97,11 @@ pub enum Path {
     PeriodSought,
     IdleTimeSkipped,
     PageSkipsWrongTimes,
+
+    FeedFileRead,
+    FeedForkRead,
+    FeedPageInTrouble,
+    FeedCompletenessFell,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

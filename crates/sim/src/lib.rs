@@ -11,6 +11,7 @@ mod calm;
 mod coverage;
 mod dates;
 mod failure;
+mod feed;
 mod operator;
 mod records;
 mod restrictions;
@@ -19,4 +20,7 @@ mod world;
 
 pub use coverage::{Coverage, Path};
 pub use failure::Failure;
-pub use world::{Call, Capacity, Damage, Fault, FaultId, Group, Parties, Party, Sent, Shape, Traffic, Weather, World};
+pub use world::{
+    Call, Capacity, Consumer, Damage, Fault, FaultId, Group, Habits, Parties, Party, Sent, Shape, Traffic, Weather,
+    World,
+};

@@ -71,6 +71,16 @@ impl Record {
         }
     }
 
+    /// The transfer's other account.
+    pub fn counterparty(&self) -> AccountId {
+        if self.is_keyed() { self.transfer.to } else { self.transfer.from }
+    }
+
+    /// None unless the account was opened or its balance changed.
+    pub fn currency(&self) -> Option<Currency> {
+        if let Fact::Opened(currency) = self.fact { Some(currency) } else { Some(self.entry()?.currency) }
+    }
+
     /// None unless the balance changed.
     pub fn entry(&self) -> Option<Entry> {
         match self.fact {

@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use types::{
-    Account, AccountId, Currency, Cursors, Handoff, Marker, Outcome, Prefix, QueryResult, Stream, Sums, Total,
+    Account, AccountId, Currency, Cursors, FeedAnswer, Handoff, Marker, Outcome, Prefix, QueryResult, Stream, Sums,
+    Total,
 };
 
 use crate::{
@@ -132,6 +133,7 @@ pub enum Answer {
     /// Whether every group has shown that it has all of its voters.
     Whole(bool),
     Salvage(crate::SalvageAnswer),
+    Feed(Box<FeedAnswer>),
 }
 
 // No rarer answer may make a payment's larger.

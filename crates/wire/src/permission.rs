@@ -1,6 +1,6 @@
 //! Who may ask what, what they may see of the answer, and what a request costs their token.
 
-use types::{AccountId, Outcome, Query, QueryResult, Record, Terms, Transfer};
+use types::{AccountId, Outcome, Query, QueryResult, Record, Terms, Transfer, Want};
 
 use crate::{AdminOp, Answer, DataOp, Denial, Fingerprint, Grant, Intent, NodesDigest, Op, Scope, TokenId};
 
@@ -62,6 +62,7 @@ impl Grant {
             DataOp::AwaitCredit { .. } => self.has(Scope::Pay) || self.has(Scope::Reserve) || self.has(Scope::Read),
             DataOp::Search(Query::Outcome { payer, .. }) => self.has(Scope::Read) || self.may_pay_from(*payer),
             DataOp::Read(_) | DataOp::Search(Query::Statement { .. }) => self.has(Scope::Read),
+            DataOp::Feed(_) => self.has(Scope::Feed),
             DataOp::Issue { .. } | DataOp::ProbeIssue { .. } | DataOp::IssueAs { .. } => self.has(Scope::Admin),
             DataOp::Search(Query::RefundMark { .. }) => false,
         }
@@ -130,6 +131,7 @@ impl Op {
         match self {
             Op::Data(DataOp::PayWith(instruction)) => 1 + instruction.terms.fees.len() as u32,
             Op::Data(DataOp::Routes | DataOp::Search(Query::Statement { .. })) => Op::HEAVY,
+            Op::Data(DataOp::Feed(query)) if !matches!(query.want, Want::Present | Want::News) => Op::HEAVY,
             Op::Admin(NodeRecords | Status | StatusAndFacts | StatusOf(_) | Census | Audit) => Op::HEAVY,
             _ => 1,
         }

@@ -3,7 +3,7 @@
 use std::{fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use types::{Instruction, Key, Opener, Terms, Transfer};
+use types::{FeedQuery, Instruction, Key, Opener, Terms, Transfer};
 
 use crate::{AdminOp, Answer, DataOp, PeerOp, TokenId};
 
@@ -78,6 +78,10 @@ impl Op {
     #[inline]
     pub fn payment(&self) -> Option<(Transfer, &Terms)> {
         if let Op::Data(op) = self { op.payment() } else { None }
+    }
+
+    pub fn feed_query(&self) -> Option<FeedQuery> {
+        if let Op::Data(DataOp::Feed(query)) = self { Some(**query) } else { None }
     }
 
     /// The opening or the issue that follows this probe, by this call. Any other operation stays as it is.

@@ -16,8 +16,12 @@ from .outcomes import Committed, Conflict, Outcome, Rejected, Unknown
 # A node that changes a token waits up to 2 s for a shard that is down, and as long again for a node that is.
 _TOKEN_WAIT = 4.0
 
+# How many milliseconds each request of a follower waits for an event.
+_FOLLOWER_WAIT_MS = 2000
+
 # The fields by which each success is told from a proxy's own JSON.
 _ACCOUNT = {"id", "currency", "key"}
+_CHANGES = {"events", "cursor", "caught_up"}
 _CURRENCY = {"code", "supply", "reserve"}
 _HOLD = {"id", "account", "amount", "expires_at"}
 _PAST_TRANSFER = {"id", "status", "from", "to", "amount", "time"}
@@ -90,6 +94,32 @@ class Calls:
             if (cursor := page.get("next")) is None:
                 return
             query["cursor"] = cursor
+
+    async def changes(
+        self, *, prefix: str = "", cursor: str | None = None, limit: int = 1000, wait_ms: int = 0
+    ) -> models.Changes:
+        """One page of the change feed, from an earlier page's cursor, from `"now"`, or from the beginning.
+
+        With no event to give it waits for one, up to `wait_ms` or half of the client's timeout.
+        """
+        wait_ms = int(min(wait_ms, 1000 * self._transport.timeout / 2))
+        query = urlencode({"prefix": prefix, "cursor": cursor or "", "limit": limit, "wait_ms": wait_ms})
+        answer = await self._transport.send("GET", f"/v1/changes?{query}", _CHANGES, node_wait=wait_ms / 1000)
+        return cast(models.Changes, answer.body)
+
+    async def follow(
+        self, *, prefix: str = "", cursor: str | None = None, limit: int = 1000
+    ) -> AsyncGenerator[models.Changes, None]:
+        """Every page of the change feed from there on, through any outage. After 2 s with no event, a page is empty."""
+        while True:
+            try:
+                # A retry from `now` starts later than the first attempt did, so that one must not wait.
+                wait_ms = 0 if cursor == "now" else _FOLLOWER_WAIT_MS
+                page = await self.changes(prefix=prefix, cursor=cursor, limit=limit, wait_ms=wait_ms)
+            except NoAnswer:
+                continue
+            cursor = page["cursor"]
+            yield page
 
     async def create_currency(self, code: str, supply: int) -> models.Currency:
         """Creates a currency, unless it exists with this supply."""

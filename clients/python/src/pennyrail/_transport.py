@@ -73,7 +73,7 @@ class Transport:
         # Whether a call with no time for two nodes has run out of it since the last answer. Half of the calls then ask the
         # first node last. They are chosen by chance, so that no pattern of calls keeps in step with the choice.
         self._suspects_first = False
-        self._timeout = timeout
+        self.timeout = timeout
         self._attempt_timeout = attempt_timeout
         token = token.removeprefix("\ufeff").strip()
         self.headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
@@ -120,9 +120,9 @@ class Transport:
         node may itself wait. With `may_end_token`, an earlier attempt may be the reason why the token is refused, so
         that is no answer.
         """
-        deadline = began + self._timeout
+        deadline = began + self.timeout
         attempt_timeout, backoff = self._attempt_timeout + node_wait, _MIN_BACKOFF
-        is_brief, passes_first = self._timeout < 2 * attempt_timeout, self._suspects_first and random.random() < 0.5
+        is_brief, passes_first = self.timeout < 2 * attempt_timeout, self._suspects_first and random.random() < 0.5
         reason, is_retry = "no node was asked", False
         # The last reason that a node itself gave for waiting. It says more than a later silence, or refusal of the token.
         excuse: str | None = None
@@ -133,7 +133,7 @@ class Transport:
                 left = deadline - time.monotonic()
                 if left <= 0:
                     self._suspects_first |= is_brief
-                    raise NoAnswer(f"no answer in {self._timeout} s; {_with_excuse(reason, excuse)}")
+                    raise NoAnswer(f"no answer in {self.timeout} s; {_with_excuse(reason, excuse)}")
                 result = await attempt(node, min(attempt_timeout, left, _MAX_ATTEMPT))
                 if isinstance(result, Failure):
                     if not result.is_from_node and node != self.nodes[0]:
@@ -160,7 +160,7 @@ class Transport:
             await self.runtime.sleep(max(0, min(pause, deadline - time.monotonic())))
             backoff = min(2 * backoff, _MAX_BACKOFF)
             # If every node was too slow, the request itself may need longer.
-            attempt_timeout = min(2 * attempt_timeout, self._timeout)
+            attempt_timeout = min(2 * attempt_timeout, self.timeout)
 
     def _others(self, node: str) -> list[str]:
         return [other for other in self.nodes if other != node]

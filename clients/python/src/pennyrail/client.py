@@ -2,16 +2,18 @@
 
 import os
 import ssl
-from collections.abc import Iterator, Sequence
+from collections.abc import AsyncGenerator, Iterator, Sequence
 from contextlib import suppress
 from datetime import datetime
-from typing import Self
+from typing import Self, TypeVar
 
 from . import models
 from ._calls import Calls
 from ._runtime import Asyncio, Threads, run_blocking
 from ._transport import Transport
 from .outcomes import Outcome
+
+T = TypeVar("T")
 
 
 class AsyncClient(Calls):
@@ -116,10 +118,20 @@ class Client:
         self, account: str, *, since: datetime | None = None, until: datetime | None = None, page_size: int = 100
     ) -> Iterator[models.Entry]:
         """An account's entries, newest first, from `since` up to but not including `until`. It pages as needed."""
-        entries = self._calls().entries(account, since=since, until=until, page_size=page_size)
-        with suppress(StopAsyncIteration):
-            while True:
-                yield run_blocking(entries.asend(None))
+        yield from _blocking(self._calls().entries(account, since=since, until=until, page_size=page_size))
+
+    def changes(
+        self, *, prefix: str = "", cursor: str | None = None, limit: int = 1000, wait_ms: int = 0
+    ) -> models.Changes:
+        """One page of the change feed, from an earlier page's cursor, from `"now"`, or from the beginning.
+
+        With no event to give it waits for one, up to `wait_ms` or half of the client's timeout.
+        """
+        return run_blocking(self._calls().changes(prefix=prefix, cursor=cursor, limit=limit, wait_ms=wait_ms))
+
+    def follow(self, *, prefix: str = "", cursor: str | None = None, limit: int = 1000) -> Iterator[models.Changes]:
+        """Every page of the change feed from there on, through any outage. After 2 s with no event, a page is empty."""
+        yield from _blocking(self._calls().follow(prefix=prefix, cursor=cursor, limit=limit))
 
     def _start(self) -> None:
         self._transport = Transport(Threads(), *self._settings)
@@ -130,3 +142,9 @@ class Client:
         if self._owned[0] != os.getpid():
             self._start()
         return self._owned[1]
+
+
+def _blocking(items: AsyncGenerator[T, None]) -> Iterator[T]:
+    with suppress(StopAsyncIteration):
+        while True:
+            yield run_blocking(items.asend(None))

@@ -14,7 +14,7 @@ use wire::{Addr, Stage};
 use crate::{
     CALM,
     balances::Balances,
-    clock,
+    clock, feed,
     fleet::{Batch, Packed},
     load::{Book, SUPPLY},
     outside::Outside,
@@ -82,6 +82,9 @@ pub fn judge(
     let load = |slice| batches.par_iter().chain(&finals).map(|it| Ok(share(it.unpack()?, slice, &run))).collect();
     let verdict: Result<_> = check::check_in_slices::<Vec<_>, _>(&run, count, &watched.audits.answered, load);
     let mut verdict = verdict.context("a history is damaged")?;
+    let history = || batches.iter().chain(&finals).flat_map(Packed::unpack).map(|it| share(it, Slice::WHOLE, &run));
+    let circumstances = feed::Circumstances { start, clock_error, has_true_clocks };
+    let feed_lags = feed::judge(&watched.consumers, circumstances, history, &mut verdict)?;
     let tally = |batches: &[Packed]| {
         Tally::of(batches.iter().flat_map(Packed::unpack), &picture.handoffs, &watched.occurrences, scenario.end(), end)
     };
@@ -95,7 +98,7 @@ pub fn judge(
         verdict.violations.insert(0, check::Violation { promise, what, operations: Vec::new() });
         *verdict.broken.entry(promise).or_default() += 1;
     }
-    let findings = Findings { verdict, tally, picture, outages: run.outages, watched };
+    let findings = Findings { verdict, tally, feed_lags, picture, outages: run.outages, watched };
     let report = Report::new(&scenario, &source, findings);
     eprintln!("Checked in {:.1} s", began.elapsed().as_secs_f64());
     Ok(report)

@@ -75,7 +75,8 @@ fn judged(scale: f64, tamper: impl FnMut(Account) -> Account) -> Report {
     let reading = Reading { source: source.clone(), began: start + scenario.end(), unreadable: Vec::new() };
     let balances = Balances { reading, batches: finals.collect() };
     let (log, occurrences, audits, usage, machines_off) = Default::default();
-    let watched = Some(Watched { markers: vec![ROOT], log, occurrences, audits, usage, machines_off });
+    let watched =
+        Some(Watched { markers: vec![ROOT], log, occurrences, audits, consumers: Vec::new(), usage, machines_off });
     let heading = Heading { source, part: Part::WHOLE, start, nodes: Vec::new(), watched };
     judge(vec![Recording { heading, batches }], &Outside::default(), Duration::ZERO, |_, _| Ok(balances)).unwrap()
 }

@@ -41,6 +41,7 @@ const TIDY: OwnPromise = ("tidy", "no replica, handoff or receipt is left behind
 pub struct Findings {
     pub verdict: Verdict,
     pub tally: Tally,
+    pub feed_lags: Latencies,
     /// As it was at the end of the calm.
     pub picture: Picture,
     pub outages: Vec<Outage>,
@@ -72,6 +73,7 @@ pub struct Report {
     pub late_ms: Percentiles,
     pub settle_ms: Percentiles,
     pub read_ms: Percentiles,
+    pub feed_ms: Percentiles,
     pub handoff_ms: Percentiles,
     pub handoff_whole_ms: Percentiles,
     pub handoff_seal_ms: Percentiles,
@@ -169,11 +171,15 @@ pub struct Point {
 
 impl Report {
     pub(crate) fn new(scenario: &Scenario, source: &Source, findings: Findings) -> Report {
-        let Findings { verdict, mut tally, picture, outages, watched } = findings;
+        let Findings { verdict, mut tally, feed_lags, picture, outages, watched } = findings;
         // Only of its own nodes can a drill tell whether they stopped.
         let stays_up = watched.usage.as_ref().map(|usage| (STAYS_UP, usage.deaths.clone()));
-        let (promises, violations) =
-            judgements(&verdict, &tally.exercised, stays_up.into_iter().chain([(TIDY, picture.leftovers())]));
+        let (promises, violations) = judgements(
+            &verdict,
+            &tally.exercised,
+            scenario.feed.consumers > 0,
+            stays_up.into_iter().chain([(TIDY, picture.leftovers())]),
+        );
         let backups = watched.occurrences.iter().filter_map(|it| BackedUp::of(it, &tally)).collect();
         let recoveries = recoveries(&watched.occurrences, &tally);
         let events: Vec<_> = watched.occurrences.into_iter().map(|it| Fired::new(it, &picture)).collect();
@@ -254,6 +260,7 @@ impl Report {
             late_ms: tally.late.in_ms(),
             settle_ms: tally.overall(|second| &second.settle),
             read_ms: tally.read.in_ms(),
+            feed_ms: feed_lags.in_ms(),
             handoff_ms: tally.handoff(),
             handoff_whole_ms: tally.whole.in_ms(),
             handoff_seal_ms: tally.seal.in_ms(),
@@ -294,6 +301,7 @@ impl Report {
 fn judgements(
     verdict: &Verdict,
     exercised: &Exercised,
+    has_consumers: bool,
     own: impl Iterator<Item = (OwnPromise, Vec<String>)>,
 ) -> (Vec<Judged>, Vec<Violation>) {
     let name = |promise: Promise| serde_json::json!(promise).as_str().unwrap_or_default().to_owned();
@@ -307,7 +315,8 @@ fn judgements(
     let count = |promise| verdict.broken.get(&promise).copied().unwrap_or(0);
     // Isolation is listed only in a scenario that asks for it.
     let listed = Promise::ALL.into_iter().filter(|&it| it != Promise::Isolated || verdict.calls_beside_outages > 0);
-    let is_exercised = |it| it == Promise::Isolated || exercised.contains(it);
+    let listed = listed.chain(Promise::OF_A_CONSUMER.into_iter().filter(|_| has_consumers));
+    let is_exercised = |it| it == Promise::Isolated || Promise::OF_A_CONSUMER.contains(&it) || exercised.contains(it);
     let mut promises = Vec::from_iter(listed.map(|it| judged(name(it), it.to_string(), count(it), is_exercised(it))));
     let checked = verdict.violations.iter().cloned();
     let mut violations: Vec<_> =

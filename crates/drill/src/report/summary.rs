@@ -89,6 +89,7 @@ impl Report {
             ("commit, while moving", self.handoff_ms),
             ("settle", self.settle_ms),
             ("read", self.read_ms),
+            ("feed", self.feed_ms),
             ("generator's own lag", self.generator_lag_ms),
         ] {
             writeln!(f, "  {name:<20}{p50:9.2}{p99:9.2}{p999:9.2}{max:9.2}{:>13}", HumanCount(count).to_string())?;

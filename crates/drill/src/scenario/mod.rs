@@ -48,6 +48,8 @@ pub struct Scenario {
     pub accounts: Accounts,
     pub clients: Clients,
     #[serde(default)]
+    pub feed: Feed,
+    #[serde(default)]
     pub expect: Expect,
     #[serde(default, rename = "flow")]
     pub flows: Vec<Flow>,
@@ -108,6 +110,13 @@ pub struct Clients {
     /// Over HTTP, the transfers that came while a client's connections were busy go as one batch.
     #[serde(default)]
     pub gather: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Feed {
+    /// They share the change feed by prefix.
+    pub consumers: u32,
 }
 
 /// Which connections a client has when the load starts.
@@ -194,6 +203,11 @@ impl Scenario {
         require(zones > 0 || round_trip == 0.0, "`zone_round_trip_ms` needs `zones`")?;
         let mut named_zones = self.events.iter().flat_map(Event::zones);
         require(named_zones.all(|zone| zone.get() <= zones), "an event names a zone beyond the cluster's `zones`")?;
+        let consumers = self.feed.consumers;
+        require(
+            consumers.count_ones() <= 1 && consumers <= 1024,
+            "`consumers` must be 0, or a power of two up to 1024",
+        )?;
         require(clients.count >= 1, "`count` of `[clients]` must be at least 1")?;
         require(
             accounts.riders.checked_add(accounts.merchants).is_some_and(|sum| sum < u32::MAX),

@@ -25,9 +25,9 @@ impl Shard {
         self.present
     }
 
-    pub(crate) fn begin_feed(&mut self, at: Timestamp) -> Result<Applied, Refusal> {
-        if self.present.era() == 0 {
-            self.set_present(FeedTime::new(1, at));
+    pub(crate) fn begin_era(&mut self, era: u16, at: Timestamp) -> Result<Applied, Refusal> {
+        if self.present.era() < era {
+            self.set_present(FeedTime::new(era, at.max(self.present.date())));
         }
         Ok(Applied::Done)
     }

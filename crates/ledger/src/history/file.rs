@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Link;
-use crate::{AccountId, Fact, FileId, Key, Period, Record, TransferId};
+use crate::{AccountId, Fact, FileId, Key, KeyRange, Period, Record, TransferId};
 
 #[derive(Clone, Debug, Default)]
 pub struct Contents {
@@ -25,7 +25,7 @@ pub struct Row {
     pub previous: Option<FileId>,
 }
 
-/// A part of a file. It is small however busy the account.
+/// A part of a file. That of one account is small, however busy the account is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wanted {
     /// That of the bucket with this lowest key.
@@ -33,6 +33,8 @@ pub enum Wanted {
     /// The same, if its level is 2 or more; unless the file can tell that the account has no entry under it.
     ForkWith(Key, AccountId),
     Rows(AccountId, Rows),
+    /// Every row of these keys in the period, by key, and each account's in the file's order. It can be large.
+    Keys(KeyRange, Period),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,6 +88,12 @@ impl Contents {
             }
             Wanted::Fork(bucket) | Wanted::ForkWith(bucket, _) => {
                 Excerpt::Fork(self.forks.get(&bucket).cloned().unwrap_or_default())
+            }
+            Wanted::Keys(keys, period) => {
+                let is_wanted = |it: &&Row| keys.contains(it.record.account().key()) && period.contains(it.record.at);
+                let mut rows = Vec::from_iter(self.rows().filter(is_wanted).cloned());
+                rows.sort_by_key(|row| row.record.account().key());
+                Excerpt::Rows(rows)
             }
             Wanted::Rows(account, which) => {
                 let is_wanted = |row: &&Row| row.record.account() == account && which.include(&row.record);

@@ -10,7 +10,7 @@ use super::{
     tape::{Rows, Tape},
     terms::TermsTable,
 };
-use crate::{AccountId, HashSecret, Record, TransferId};
+use crate::{AccountId, FeedTime, HashSecret, Record, TransferId};
 
 /// What adding a record reads comes first, as in a [`Bucket`](super::Bucket).
 #[derive(Default)]
@@ -35,6 +35,11 @@ impl History {
     #[inline(always)]
     pub fn range(&self, positions: Range<u64>) -> impl Iterator<Item = (u64, StoredRecord, Guess)> {
         Records(self.records.rows(positions))
+    }
+
+    /// Where the records that it holds reach this feed time, which must not be of era 0.
+    pub fn position_of(&self, time: FeedTime) -> u64 {
+        self.records.partition_point(|row| StoredRecord(row).time() < time)
     }
 
     /// The whole of the record that is stored at this position.

@@ -42,7 +42,7 @@ pub(crate) use self::{
 use self::{bucket::Part, change::Change, openers::Openers};
 pub use self::{garbage::Garbage, openers::MAX_OPENERS, restrictions::OpenHold, terms::max_records_of};
 use crate::{
-    Absence, AccountId, Currency, FeedTime, HashSecret, Key, Link, Outbox, Prefix, Record, Stream, Timestamp,
+    Absence, AccountId, Currency, FeedTime, HashSecret, Key, KeyRange, Link, Outbox, Prefix, Record, Stream, Timestamp,
     TransferId,
 };
 
@@ -157,6 +157,18 @@ impl Store {
     /// Every bucket that holds anything, with its lowest key.
     pub fn keyed_buckets(&self) -> impl Iterator<Item = (Key, &Bucket)> {
         self.buckets.iter().enumerate().filter_map(|(number, bucket)| Some((self.key(number), bucket.as_deref()?)))
+    }
+
+    /// The buckets of these keys that have a record from this feed time on, each with its lowest key.
+    pub fn buckets_since(&self, keys: KeyRange, since: FeedTime) -> impl Iterator<Item = (Key, &Bucket)> {
+        let numbers = self.number(keys.first)..self.number(keys.last) + 1;
+        let recent = self.latest[numbers.clone()].iter().zip(numbers).filter(move |(latest, _)| **latest >= since);
+        recent.filter_map(|(_, number)| Some((self.key(number), self.buckets[number].as_deref()?)))
+    }
+
+    /// No record of these keys is after this.
+    pub fn latest(&self, keys: KeyRange) -> FeedTime {
+        self.latest[self.number(keys.first)..=self.number(keys.last)].iter().copied().max().unwrap_or_default()
     }
 
     /// The prefix of this key's bucket.

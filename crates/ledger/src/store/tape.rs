@@ -86,6 +86,18 @@ impl Tape {
         Rows { tape: self, positions, number, page: self.page(number), offset }
     }
 
+    /// The position of the first row that fails the test, which all later rows must fail too. It is quickest near the end.
+    #[inline(always)]
+    pub fn partition_point(&self, test: impl Fn(Row) -> bool) -> u64 {
+        let passes = |page: &Page| page.room(0).is_some_and(|room| test(unpack(room)));
+        let page = match &self.last {
+            Some(last) if passes(last) => Some(last),
+            _ => self.earlier.get(self.earlier.partition_point(passes).wrapping_sub(1)),
+        };
+        let mut rows = self.rows(page.map_or(0, |page| page.first)..u64::MAX);
+        rows.find(|&(_, row, _)| !test(row)).map_or(self.positions.end, |(position, ..)| position)
+    }
+
     /// Appends these rows to `out` as they are packed. It must hold them all, and at least one.
     pub fn copy(&self, positions: Range<u64>, out: &mut Vec<u8>) {
         let ((mut number, mut start), mut position) = (self.find(positions.start), positions.start);

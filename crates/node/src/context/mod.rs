@@ -19,7 +19,7 @@ pub(crate) use self::{
     network::{Network, NetworkMut, network},
     pending::{CensusRpc, Check, LeaderRpc, LongRead, PendingRequest, RpcTag, View},
     placing::Placing,
-    timeouts::{PENDING_TIMEOUT, RPC_TIMEOUT},
+    timeouts::{PENDING_TIMEOUT, RESULT_TTL, RPC_TIMEOUT},
 };
 use crate::{
     cluster::{gossip::Hints, overlay::Overlay, peers::Peers, quotas::MemoryQuotas},

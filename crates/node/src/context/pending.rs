@@ -69,6 +69,8 @@ impl PendingRequest {
 pub(crate) enum LongRead {
     /// The leader of this group has applied an entry that it proposed after the request arrived.
     Statement(GroupId, Box<PendingRequest>),
+    /// It asks this group for the events of a stretch of the change feed, or for a window.
+    Feed(GroupId, Box<PendingRequest>),
     View(Caller, View),
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 pub(super) const IDLE_SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How long a result that nobody has fetched is kept. Callers retry sooner than this.
-pub(super) const RESULT_TTL: Duration = Duration::from_secs(1);
+pub(crate) const RESULT_TTL: Duration = Duration::from_secs(1);
 
 /// The pause between health checks of an archive that is failing.
 pub(super) const ARCHIVE_RECHECK_INTERVAL: Duration = Duration::from_secs(1);

@@ -105,6 +105,7 @@ impl Output {
             if let Paid { .. }
             | Account(_)
             | Found(_)
+            | Answer::Feed(_)
             | Opened { .. }
             | Released { .. }
             | HoldIsOpen

@@ -27,7 +27,9 @@ impl Node {
     pub(crate) fn serve_readers(&mut self) {
         while let Some((token, read)) = self.cx.readers.next(&mut self.cx.env) {
             let records = match read {
-                LongRead::Statement(group, request) => self.read_statement(group, *request),
+                LongRead::Statement(group, request) | LongRead::Feed(group, request) => {
+                    self.read_history(group, *request)
+                }
                 LongRead::View(caller, view) => {
                     let (records, answer) = self.show(view, &caller);
                     self.cx.env.output.answer(caller, answer);
@@ -38,7 +40,7 @@ impl Node {
         }
         for read in self.cx.readers.expire(self.cx.env.now) {
             let caller = match read {
-                LongRead::Statement(_, request) => request.caller,
+                LongRead::Statement(_, request) | LongRead::Feed(_, request) => request.caller,
                 LongRead::View(caller, _) => caller,
             };
             self.cx.env.output.answer(caller, Answer::Retry(Unavailable::SearchesFull));
@@ -46,10 +48,13 @@ impl Node {
     }
 
     /// Returns its cost in records.
-    fn read_statement(&mut self, group: GroupId, request: PendingRequest) -> u32 {
+    fn read_history(&mut self, group: GroupId, request: PendingRequest) -> u32 {
         match (self.replicas.leader_mut(group), &request.op) {
             (Some(replica), &Op::Data(DataOp::Search(query))) => {
                 self.cx.search_at_cost(query, request, &replica.group.shard)
+            }
+            (Some(replica), Op::Data(DataOp::Feed(query))) => {
+                self.replays.read(**query, request, &replica.group.shard, &mut self.cx.env)
             }
             _ => {
                 self.cx.returned.push(request);

@@ -78,6 +78,7 @@ impl Node {
         load::probe_links(cx);
         self.other_zones.tick(self.http.connections > 0, &self.replicas, cx);
         cx.lease.tick(&mut cx.hints, &cx.peers, &mut cx.env);
+        self.replays.tick(&mut cx.env);
         cx.archive.tick(cx.peers.any_reaches_archive(), cx.lease.is_denied(), &mut cx.env);
         let leads_first_key = self.replicas.first_led().is_some();
         self.census.tick(network!(cx));

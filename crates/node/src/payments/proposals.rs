@@ -68,7 +68,8 @@ impl Waiter {
 #[derive(Default)]
 pub(crate) struct Reads {
     pub bundles: Vec<Bundle<Read>>,
-    pub singles: Vec<(AccountId, PendingRequest)>,
+    /// Each with its account. A query of the change feed has none.
+    pub singles: Vec<(Option<AccountId>, PendingRequest)>,
     len: usize,
 }
 
@@ -104,6 +105,8 @@ pub(crate) struct Proposals {
     pub copy_arrears: u64,
     /// The number of the last audit cut that this leader proposed.
     cut: u64,
+    /// The latest era that any shard is known to have begun.
+    pub era: u16,
     own_steps: u64,
     len: usize,
 }
@@ -145,7 +148,7 @@ impl Proposals {
         }
     }
 
-    pub fn read(&mut self, account: AccountId, request: PendingRequest) {
+    pub fn read(&mut self, account: Option<AccountId>, request: PendingRequest) {
         self.count_reads(1);
         self.reads.singles.push((account, request));
     }
@@ -251,11 +254,11 @@ impl Proposals {
             self.commands.push_front(step);
             ahead += 1;
         }
-        let lacks_feed = group.shard.served().is_some() && group.shard.present().era() == 0;
-        let begin_feed = (lacks_feed && env.format >= Format::V4 && !clock.is_tied()).then_some(Command::BeginFeed);
+        let era = if env.format >= Format::V4 && !clock.is_tied() { self.era.max(1) } else { 0 };
+        let is_behind = group.shard.served().is_some() && group.shard.present().era() < era;
         // Anything queued may have been caused after another shard took this cut, so the cut goes first.
         let cut = (std::mem::replace(&mut self.cut, latest_cut) < latest_cut).then_some(Command::Cut(latest_cut));
-        for command in begin_feed.into_iter().chain(cut) {
+        for command in is_behind.then_some(Command::BeginEra(era)).into_iter().chain(cut) {
             self.commands.push_front((Some(command), Waiter::Nobody));
             self.queued += 1;
             self.len += 1;

@@ -2,6 +2,7 @@
 
 pub mod audit;
 mod backup;
+mod changes;
 mod freezing;
 mod history;
 mod holds;
@@ -54,6 +55,8 @@ pub enum Command {
     Statement(Remote<history::Statement>),
     /// Show what became of a transfer
     Transfer(Remote<history::LookUp>),
+    /// Print the change feed, one event a line, as JSON
+    Changes(Remote<changes::Changes>),
     /// Open and fund many accounts
     Load(Remote<load::Load>),
     /// Check that balances and credits in flight add up to each supply
@@ -112,6 +115,7 @@ impl Command {
             Command::Thaw(remote) => remote.run(),
             Command::Statement(remote) => remote.run(),
             Command::Transfer(remote) => remote.run(),
+            Command::Changes(remote) => remote.run(),
             Command::Load(remote) => remote.run(),
             Command::Audit(remote) => remote.run(),
             Command::Backup(remote) => remote.run(),
@@ -135,6 +139,9 @@ impl Command {
 
 /// What one command does, once it has a client.
 pub trait Action: Args {
+    /// If so, its report is not printed.
+    const PRINTS_AS_IT_GOES: bool = false;
+
     async fn act(self, client: &Client) -> Result<Report, Problem>;
 }
 
@@ -197,6 +204,7 @@ impl<A: Action> Remote<A> {
         });
         let mut out = std::io::stdout();
         match &result {
+            Ok(_) if A::PRINTS_AS_IT_GOES => {}
             Ok(report) if json => writeln!(out, "{}", report.json)?,
             Ok(report) => writeln!(out, "{}", report.text)?,
             Err(problem) if json => writeln!(out, "{}", serde_json::json!(problem))?,

@@ -34,7 +34,7 @@ impl Command {
 pub struct Create {
     /// Who it is for
     name: String,
-    /// Any of read, open, pay, reserve, freeze and admin
+    /// Any of read, open, pay, reserve, freeze, feed and admin
     #[arg(long, value_name = "SCOPE,...", value_delimiter = ',', required = true, value_parser = crate::typed::word)]
     scopes: Vec<String>,
     /// The only accounts that it may pay from [default: any]

@@ -67,6 +67,7 @@ impl Gate {
                     ArchiveResult::Written(file, _) => ArchiveResult::Written(file, cut),
                     ArchiveResult::MarkWritten(mark, _) => ArchiveResult::MarkWritten(mark, cut),
                     ArchiveResult::Read(query, _) => ArchiveResult::Read(query, None),
+                    ArchiveResult::Replayed(ended) => ArchiveResult::Replayed(Box::new((ended.0, None))),
                     ArchiveResult::Marks(group, _) => ArchiveResult::Marks(group, cut.map(|()| Vec::new())),
                     ArchiveResult::PartWritten(part, _) => ArchiveResult::PartWritten(part, cut),
                     ArchiveResult::ManifestWritten(_) => ArchiveResult::ManifestWritten(cut.map(|()| true)),

@@ -4,7 +4,7 @@ use std::{thread, time::Duration};
 
 use access::Credentials;
 use anyhow::{Context, Result, ensure};
-use axum::body::{Body, BodyDataStream, to_bytes};
+use axum::body::{Body, BodyDataStream, Bytes, to_bytes};
 use hyper::{
     Request, StatusCode,
     client::conn::http1::{SendRequest, handshake},
@@ -124,14 +124,24 @@ impl ControlLink {
         Ok(Notes { body: self.begin("GET", "notes", String::new()).await?.into_data_stream(), unread: Vec::new() })
     }
 
+    /// Any path of the HTTP API.
+    pub async fn get(&mut self, path: &str, within: Duration) -> Result<Bytes> {
+        let body = self.send("GET", path, String::new(), within).await?;
+        Ok(timeout(within, to_bytes(body, usize::MAX)).await??)
+    }
+
     async fn call(&mut self, method: &str, control: &str, body: String) -> Result<Vec<u8>> {
         Ok(timeout(TIMEOUT, to_bytes(self.begin(method, control, body).await?, usize::MAX)).await??.into())
     }
 
     async fn begin(&mut self, method: &str, control: &str, body: String) -> Result<Body> {
+        self.send(method, &format!("/drill/{control}"), body, TIMEOUT).await
+    }
+
+    async fn send(&mut self, method: &str, path: &str, body: String, within: Duration) -> Result<Body> {
         let request = Request::builder()
             .method(method)
-            .uri(format!("/drill/{control}"))
+            .uri(path)
             .header("host", &self.remote.http)
             .header("authorization", format!("Bearer {}", self.remote.credentials.secret().reveal()))
             .header("content-type", "application/json")
@@ -140,7 +150,7 @@ impl ControlLink {
             self.requests.ready().await?;
             self.requests.send_request(request).await
         };
-        let response = timeout(TIMEOUT, response).await.context("the node did not answer")?;
+        let response = timeout(within, response).await.context("the node did not answer")?;
         const ADVICE: &str = "check PENNYRAIL_TOKEN and PENNYRAIL_CA";
         let response = response.with_context(|| format!("the node did not answer in HTTP; {ADVICE}"))?;
         ensure!(response.status() == StatusCode::OK, "the node answered {}; {ADVICE}", response.status());

@@ -14,7 +14,7 @@ use std::{
 };
 
 use archive::{Archive, Location, WRITE_TIMEOUT};
-use ledger::{Excerpt, FileId, Query, Wanted};
+use ledger::{Excerpt, FeedAnswer, FileId, Query, Replay, Wanted};
 use node::{ArchiveResult, ArchiveTask, Event};
 use tokio::{
     runtime::{Builder, Runtime},
@@ -83,6 +83,8 @@ impl ArchivePlace {
 pub struct Archiver {
     writing: WorkerPool,
     searching: WorkerPool,
+    /// It shares the searches' threads, but has its own cache and its own limit on requests, which a replay of the feed fills.
+    replaying: WorkerPool,
     watching: Once,
 }
 
@@ -117,11 +119,10 @@ impl Archiver {
         let searchers = (std::thread::available_parallelism()?.get() / CORES_PER_SEARCH_THREAD).clamp(1, 4);
         writing.thread_name("archive").worker_threads(1);
         searching.thread_name("search").worker_threads(searchers);
-        Ok(Archiver {
-            writing: WorkerPool::spawn(writing, place.clone(), to_loop.clone())?,
-            searching: WorkerPool::spawn(searching, place, to_loop)?,
-            watching: Once::new(),
-        })
+        let (writing, searching) = (spawn(writing)?, spawn(searching)?);
+        let [writing, searching, replaying] =
+            [writing, searching, searching].map(|runtime| WorkerPool::new(runtime, place.clone(), to_loop.clone()));
+        Ok(Archiver { writing, searching, replaying, watching: Once::new() })
     }
 
     pub fn start(&self, cluster: ClusterId, task: ArchiveTask) {
@@ -134,18 +135,23 @@ impl Archiver {
                 self.searching.runtime.spawn(self.searching.store.clone().watch_lost_files(cluster));
             });
         }
-        let pool = if matches!(task, ArchiveTask::Read { .. }) { &self.searching } else { &self.writing };
+        let pool = match task {
+            ArchiveTask::Read { .. } => &self.searching,
+            ArchiveTask::Replay { .. } => &self.replaying,
+            _ => &self.writing,
+        };
         pool.start(cluster, task);
     }
 }
 
+fn spawn(mut threads: Builder) -> io::Result<&'static Runtime> {
+    let runtime =
+        threads.max_blocking_threads(BLOCKING_THREADS).thread_keep_alive(IDLE_THREAD_TIMEOUT).enable_all().build()?;
+    Ok(Box::leak(Box::new(runtime)))
+}
+
 impl WorkerPool {
-    fn spawn(mut threads: Builder, place: ArchivePlace, to_loop: InboxSender) -> io::Result<WorkerPool> {
-        let runtime = threads
-            .max_blocking_threads(BLOCKING_THREADS)
-            .thread_keep_alive(IDLE_THREAD_TIMEOUT)
-            .enable_all()
-            .build()?;
+    fn new(runtime: &'static Runtime, place: ArchivePlace, to_loop: InboxSender) -> WorkerPool {
         let store = Arc::new(Store {
             place,
             archive: OnceLock::new(),
@@ -156,7 +162,7 @@ impl WorkerPool {
             probe_from: Mutex::default(),
             lost: Mutex::default(),
         });
-        Ok(WorkerPool { runtime: Box::leak(Box::new(runtime)), store })
+        WorkerPool { runtime, store }
     }
 
     fn start(&self, cluster: ClusterId, task: ArchiveTask) {
@@ -244,6 +250,16 @@ impl Store {
         result
     }
 
+    async fn replay(&self, cluster: ClusterId, mut replay: Box<Replay>) -> Result<FeedAnswer, archive::Error> {
+        loop {
+            let excerpts = self.archive(cluster)?.read_all(replay.wants()).await?;
+            let damaged = |file| archive::Error::Damaged(file, "it lacks what its link promises".into());
+            if let Some(answer) = replay.absorb(excerpts).map_err(damaged)? {
+                return Ok(answer);
+            }
+        }
+    }
+
     fn lost(&self) -> MutexGuard<'_, BTreeMap<FileId, Wanted>> {
         self.lost.lock().expect("a thread panicked while it held this lock")
     }
@@ -295,6 +311,10 @@ impl Store {
             ArchiveTask::FindBackup(until) => {
                 let find = async { self.archive(cluster)?.newest_backup(until).await };
                 ArchiveResult::BackupFound(self.report(find.await))
+            }
+            ArchiveTask::Replay { query, replay } => {
+                let answer = self.within(TASK_TIMEOUT, self.replay(cluster, replay)).await;
+                ArchiveResult::Replayed(Box::new((query, answer.ok())))
             }
             ArchiveTask::Read { query, parts } => {
                 // The reader limits and times its own requests, so that what it has cached waits for none of them.

@@ -16,7 +16,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 use wire::{BackupName, BackupProgress, Policy};
 
 use super::{
-    ARCHIVED_WITHIN, Adversary, Faults, Report, conclude, contend,
+    ARCHIVED_WITHIN, Adversary, Faults, Report, conclude, consumers, contend,
     fence::{self, Strays},
     load::Load,
     nemesis::Nemesis,
@@ -47,6 +47,7 @@ pub fn simulate(faults: Faults, rng: &mut SmallRng, verbosity: u8) -> Result<Rep
     contend(&mut old, &mut load, &mut foes, Duration::from_secs(rng.random_range(6..=12)))?;
     old.finish(vec![Outage { prefix: Prefix::ROOT, from: Time(0), until: Time::NEVER, total: true }])?;
     old.check_records(ARCHIVED_WITHIN)?;
+    old.check_feed()?;
     if operator.done.is_empty() {
         operator.insist(&mut old)?;
     }
@@ -66,6 +67,7 @@ pub fn simulate(faults: Faults, rng: &mut SmallRng, verbosity: u8) -> Result<Rep
     new.trace(|| format!("a new cluster starts from backup {name}"));
 
     let mut load = Load::start(&mut new, SmallRng::from_rng(rng))?;
+    let safe_consumers = consumers::carry_over(&old, &mut new, began(name), &mut rng.clone());
     let unsent = old.calls().iter().filter(|call| call.ask.payment().is_some()).rev().collect();
     let mut retries = Retries { unsent, sent: Vec::new() };
     new.back_up(0);
@@ -90,7 +92,8 @@ pub fn simulate(faults: Faults, rng: &mut SmallRng, verbosity: u8) -> Result<Rep
     new.settle()?;
     retries.check(&new, began(name))?;
     new.check_audits()?;
-    conclude(new)
+    let report = conclude(&mut new)?;
+    consumers::check_none_lost(&new, &safe_consumers).map(|()| report)
 }
 
 impl<A: Adversary, B: Adversary> Adversary for (A, &mut B) {

@@ -88,5 +88,5 @@ pub(super) fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Fail
         return Err(Failure::Stuck(format!("after {:?}, {open:?} has not ended", blow.fault)));
     }
     world.finish(Vec::new())?;
-    conclude(world)
+    conclude(&mut world)
 }

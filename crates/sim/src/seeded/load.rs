@@ -30,6 +30,7 @@ pub struct Load {
     calls_due: Duration,
     handoff_due: Duration,
     audit_due: Duration,
+    consumers_due: Duration,
 }
 
 impl Load {
@@ -41,15 +42,17 @@ impl Load {
             world.ask(0, Ask::Issue(*currency, amount(SUPPLY)))?;
         }
         let count = pick(&mut rng, &[4, 8, 16]) * currencies.len();
-        let accounts = currencies.iter().cycle().take(count).map(|it| (rng.random::<u128>().into(), *it)).collect();
+        let accounts: Vec<(AccountId, _)> =
+            currencies.iter().cycle().take(count).map(|it| (rng.random::<u128>().into(), *it)).collect();
         let pace = (pick(&mut rng, &[200, 400]), pick(&mut rng, &[500, 1000]));
-        let (calls_due, handoff_due, audit_due) = Default::default();
+        let (calls_due, handoff_due, audit_due, consumers_due) = Default::default();
         // From a copy, so that the other callers draw the same numbers with or without these.
         let mut copy = rng.clone();
         let late = LateCallers::new(SmallRng::from_rng(&mut copy));
         let freezers = Freezers::new(SmallRng::from_rng(&mut copy));
         let merchants = Merchants::new(SmallRng::from_rng(&mut copy));
         let riders = Riders::new(SmallRng::from_rng(&mut copy));
+        super::consumers::add_some(world, &Vec::from_iter(accounts.iter().map(|it| it.0)), &mut copy);
         Ok(Load {
             rng,
             currencies,
@@ -64,6 +67,7 @@ impl Load {
             calls_due,
             handoff_due,
             audit_due,
+            consumers_due,
         })
     }
 
@@ -75,10 +79,13 @@ impl Load {
             .min(self.freezers.due())
             .min(self.merchants.due())
             .min(self.riders.due())
+            .min(self.consumers_due)
     }
 
     pub fn act(&mut self, world: &mut World) -> Result<(), Failure> {
         let now = world.now();
+        world.run_consumers()?;
+        self.consumers_due = world.consumers_due();
         if now >= self.calls_due {
             // While keys are on the move, calls come thick and fast.
             let is_moving = world.groups().values().any(|group| group.giving.is_some() && group.serving.is_some());

@@ -36,7 +36,7 @@ pub fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Failure> {
     world.run_for(SPREAD_WITHIN)?;
     check_field(&world, |edit| edit.split_above)?;
     check_field(&world, |edit| edit.merge_after)?;
-    conclude(world)
+    conclude(&mut world)
 }
 
 fn check_field<T: PartialEq>(world: &World, field: fn(&PolicyEdit) -> Option<T>) -> Result<(), Failure> {

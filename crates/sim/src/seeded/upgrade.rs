@@ -37,7 +37,7 @@ pub fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Failure> {
     world.finish(vec![Outage { prefix: Prefix::ROOT, from: Time(0), until: Time::NEVER, total: true }])?;
     check_restarts(&mut world)?;
     world.settle()?;
-    conclude(world)
+    conclude(&mut world)
 }
 
 /// A node that forgot its format would soon hear it again, but meanwhile its folder would not refuse the old version.

@@ -174,6 +174,18 @@ impl World {
                 let newest = self.backups.manifests.range(..=BackupName(until)).next_back();
                 ArchiveResult::BackupFound(result.map(|()| newest.map(|(&name, _)| name)))
             }
+            ArchiveTask::Replay { query, mut replay } => {
+                let answer = loop {
+                    let parts = replay.wants();
+                    self.coverage.count_if(matches!(parts[..], [(_, Wanted::Fork(_)), ..]), Path::FeedForkRead);
+                    self.coverage.count_if(matches!(parts[..], [(_, Wanted::Keys(..)), ..]), Path::FeedFileRead);
+                    let excerpts = parts.into_iter().map(|(file, wanted)| self.archive[&file].excerpt(wanted));
+                    if let Some(answer) = replay.absorb(excerpts.collect()).expect("a file lacks a fork") {
+                        break answer;
+                    }
+                };
+                ArchiveResult::Replayed(Box::new((query, result.is_ok().then_some(answer))))
+            }
             ArchiveTask::Read { query, parts } => {
                 self.coverage.count_if(result.is_ok(), Path::FileRead);
                 self.look_ups.asked.insert(query);
@@ -217,6 +229,7 @@ impl World {
             | ArchiveTask::WriteManifest(_)
             | ArchiveTask::WriteRevocations(_)
             | ArchiveTask::FindBackup(_) => 0,
+            ArchiveTask::Replay { .. } => self.archived_rows().take(GROUP_ROWS).count(),
             ArchiveTask::WritePart(_, slices) => slices.iter().map(Bytes::len).sum::<usize>() / ROW_BYTES as usize,
             ArchiveTask::Write { files, .. } => files.iter().map(|(_, contents)| contents.rows().count()).sum(),
             ArchiveTask::Read { parts, .. } => {
@@ -252,6 +265,8 @@ fn refusal(task: &ArchiveTask) -> Option<ArchiveResult> {
         ArchiveTask::WriteManifest(_) => ArchiveResult::ManifestWritten(Err(fenced())),
         ArchiveTask::WriteRevocations(_) => ArchiveResult::RevocationsWritten(Err(fenced())),
         ArchiveTask::FindBackup(_) => ArchiveResult::BackupFound(Err(fenced())),
-        ArchiveTask::FindOwner | ArchiveTask::ReadMarks(..) | ArchiveTask::Read { .. } => return None,
+        ArchiveTask::FindOwner | ArchiveTask::ReadMarks(..) | ArchiveTask::Read { .. } | ArchiveTask::Replay { .. } => {
+            return None;
+        }
     })
 }

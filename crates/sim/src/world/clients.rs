@@ -129,6 +129,7 @@ impl World {
         for (call, reply) in self.clients[client].replies().collect::<Vec<_>>() {
             self.trace(|| format!("c{client} hears #{call}: {reply:?}"));
             (self.now, call).hash(&mut self.fingerprint);
+            let Some(reply) = self.divert_to_consumer(call, reply) else { continue };
             self.count_reply(call, &reply)?;
             let call = &mut self.calls[call];
             match (&call.ask, reply) {

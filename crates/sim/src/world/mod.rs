@@ -4,6 +4,7 @@ mod archive;
 mod capacity;
 mod clients;
 mod clock;
+mod consumers;
 mod fault;
 mod fence;
 mod formats;
@@ -45,6 +46,7 @@ pub(crate) use self::fence::Stray;
 pub use self::{
     capacity::Capacity,
     clients::Call,
+    consumers::{Consumer, Habits},
     fault::{Damage, Fault, FaultId, Weather},
     invariants::Group,
     party::{Parties, Party},
@@ -150,6 +152,9 @@ pub struct World {
     invariants: Invariants,
     calls: Vec<Call>,
     open_calls: usize,
+    consumers: Vec<Consumer>,
+    /// Whether the cluster was founded in a format with no change feed.
+    pub(crate) began_without_feed: bool,
     /// The accounts and reserves that some call has been told that it created.
     created: BTreeSet<ledger::AccountId>,
     notes: Vec<(usize, Note)>,
@@ -169,6 +174,7 @@ impl World {
     pub fn of_build(formats: Formats, shape: Shape, seed: u64, verbosity: u8) -> Result<World, Failure> {
         let mut world = World::unfounded(shape, seed, verbosity);
         world.hosts.iter_mut().for_each(|host| host.formats = formats);
+        world.began_without_feed = formats.newest < wire::Format::V4;
         let Shape { replicas, max_depth, policy, .. } = world.shape;
         let (config, cluster_config) = (world.config(0), ClusterConfig::new(world.cluster, replicas, max_depth));
         startup::found(world.disk(0), &config, cluster_config, policy)
@@ -214,6 +220,8 @@ impl World {
             invariants: Invariants::default(),
             calls: Vec::new(),
             open_calls: 0,
+            consumers: Vec::new(),
+            began_without_feed: false,
             created: BTreeSet::new(),
             notes: Vec::new(),
             last_ballot: None,

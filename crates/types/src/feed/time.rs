@@ -16,6 +16,8 @@ pub struct FeedTime(pub u64);
 impl FeedTime {
     /// No record is before it.
     pub const START: FeedTime = FeedTime(0);
+    /// Where era 1 starts.
+    pub const FIRST_ERA: FeedTime = FeedTime(1 << FeedTime::DATE_BITS);
     /// As many as a key's date has.
     const DATE_BITS: u32 = 48;
     const MAX_DATE: u64 = (1 << FeedTime::DATE_BITS) - 1;

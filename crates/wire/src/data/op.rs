@@ -1,8 +1,8 @@
 //! The operations of an application.
 
 use types::{
-    AccountId, Amount, Currency, FreezeProbe, Instruction, Key, Opener, Query, ReceiptId, SetFrozen, Terms, Transfer,
-    TransferId,
+    AccountId, Amount, Currency, FeedQuery, FreezeProbe, Instruction, Key, Opener, Query, ReceiptId, SetFrozen, Terms,
+    Transfer, TransferId,
 };
 
 use crate::RouteVersion;
@@ -21,6 +21,8 @@ pub enum DataOp {
     Read(AccountId),
     /// `Found`: a page of a statement, or what became of a transfer. It is linearizable too.
     Search(Query),
+    /// `Feed`, or `Conflict` before format 4.
+    Feed(Box<FeedQuery>),
 
     /// `Opened`, `UnknownCurrency`, or `Conflict` if it exists with another currency.
     Open { account: AccountId, currency: Currency },
@@ -91,6 +93,7 @@ impl DataOp {
             | DataOp::ReadHold { account, .. }
             | DataOp::ReleaseHold { account, .. } => Some(account.key()),
             DataOp::PayWith(instruction) => Some(instruction.transfer.from.key()),
+            DataOp::Feed(query) => Some(query.stretch.keys.first),
             DataOp::Search(query) => Some(query.account().key()),
             DataOp::Issue { currency, .. } | DataOp::ProbeIssue { currency, .. } | DataOp::IssueAs { currency, .. } => {
                 Some(AccountId::reserve(*currency).key())

@@ -85,6 +85,8 @@ pub enum Scope {
     Freeze,
     /// Opening wallets. It is apart from `Pay`, because an account is never deleted and takes memory for ever.
     Open,
+    /// The change feed, of all accounts. Since format 4.
+    Feed,
 }
 
 /// Why a request was not looked at.
@@ -132,9 +134,11 @@ impl Grant {
         if !(1..=Grant::MAX_NAME_BYTES).contains(&self.name.len()) || !self.name.chars().all(is_plain) {
             Err("a token's name is 1 to 64 letters, digits, dots, dashes and underscores")
         } else if self.scopes.is_empty() {
-            Err("a token needs at least one scope: read, open, pay, reserve, freeze or admin")
+            Err("a token needs at least one scope: read, open, pay, reserve, freeze, feed or admin")
         } else if (lists().next().is_some() || self.max_amount.is_some()) && self.scopes.contains(&Scope::Admin) {
             Err("an admin token cannot be limited to accounts or to an amount, since it could make itself another")
+        } else if lists().next().is_some() && self.scopes.contains(&Scope::Feed) {
+            Err("a token with the scope feed cannot be limited to accounts, since the feed shows them all")
         } else if lists().any(|count| count == 0) || lists().sum::<usize>() > Grant::MAX_ACCOUNTS {
             Err("a token's payers and payees are 100 at most in all, and a list of them must not be empty")
         } else if self.connections == 0 || self.rate == Some(0) {

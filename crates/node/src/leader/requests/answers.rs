@@ -1,6 +1,6 @@
 //! Answers the requests of an entry when it is applied.
 
-use ledger::{AccountId, Applied, Cut, Giving, Outcome, Prefix, Query, Refusal, Transfer};
+use ledger::{AccountId, Applied, Cut, FeedProgress, Giving, Outcome, Prefix, Query, Refusal, Transfer};
 use wire::{Answer, DataOp, Note, Op, PeerOp, Stage, Unavailable};
 
 use crate::{
@@ -171,7 +171,16 @@ fn answer_reads(Bundle { mut origin, calls, .. }: Bundle<Read>, group: &Group, c
     }
 }
 
-fn answer_read(account: AccountId, request: PendingRequest, group: &Group, cx: &mut Context) {
+fn answer_present(request: PendingRequest, group: &Group, cx: &mut Context) {
+    let cluster = cx.env.cluster_config().cluster.0;
+    match request.op.feed_query().map(|query| group.shard.read_feed(query, cluster, &mut 0)) {
+        Some(FeedProgress::Done(present)) => cx.env.output.answer(request.caller, Answer::Feed(present.into())),
+        _ => cx.env.output.answer(request.caller, Answer::Retry(Unavailable::NoOwner)),
+    }
+}
+
+fn answer_read(account: Option<AccountId>, request: PendingRequest, group: &Group, cx: &mut Context) {
+    let Some(account) = account else { return answer_present(request, group, cx) };
     match group.shard.account(account) {
         Ok(_) if let Op::Data(DataOp::Search(Query::Statement { .. })) = request.op => {
             cx.read_in_turn(request.token, LongRead::Statement(group.id, Box::new(request)))

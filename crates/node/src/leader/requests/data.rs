@@ -1,10 +1,10 @@
 //! Takes what applications ask: payments, reads, openings, holds and freezes.
 
-use ledger::{Absence, AccountId, Command, Payee, Shard, Terms, Transfer, max_records_of};
+use ledger::{Absence, AccountId, Command, Payee, Shard, Terms, Transfer, Want, max_records_of};
 use wire::{Answer, DataOp, Op, Unavailable};
 
 use crate::{
-    context::{Context, PendingRequest},
+    context::{Context, LongRead, PendingRequest},
     group::Group,
     holds::expiry::awaits_expiry,
     leader::Leader,
@@ -35,6 +35,13 @@ impl Leader {
             }
             DataOp::Read(account) | DataOp::ReadHold { account, .. } => return self.read(account, request),
             DataOp::Search(query) => return self.read(query.account(), request),
+            DataOp::Feed(ref query) => {
+                return match query.want {
+                    Want::Present => self.proposals.read(None, request),
+                    Want::News => self.watchers.push(request, shard, &mut cx.env),
+                    _ => cx.read_in_turn(request.token, LongRead::Feed(group.id, Box::new(request))),
+                };
+            }
             DataOp::Open { account, currency } => {
                 self.admit_opening(account, &request, group, cx).map(|()| Command::Open { account, currency })
             }

@@ -56,6 +56,6 @@ impl Leader {
         if !is_relayed {
             self.placement.count_read(account.key(), &request.caller);
         }
-        self.proposals.read(account, request);
+        self.proposals.read(Some(account), request);
     }
 }

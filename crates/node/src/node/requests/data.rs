@@ -1,7 +1,7 @@
 //! Admits and dispatches what applications ask: payments, reads, openings, holds and freezes.
 
-use ledger::{AccountId, Query, Shard, Transfer, TransferId};
-use wire::{Answer, DataOp, Denial, Op, Unavailable};
+use ledger::{AccountId, FeedQuery, Query, Shard, Transfer, TransferId};
+use wire::{Answer, DataOp, Denial, Format, Op, Unavailable};
 
 use super::{
     admission::Sender,
@@ -20,6 +20,7 @@ impl Node {
             DataOp::Routes => return self.cx.read_in_turn(sender.token, LongRead::View(sender.caller, View::Routes)),
             DataOp::Cluster => Answer::Cluster(self.cluster()),
             _ if self.cx.env.cluster_config.is_none() => Answer::Retry(Unavailable::NoOwner),
+            DataOp::Feed(_) if self.cx.env.format < Format::V4 => Answer::Conflict(FeedQuery::NEEDS_UPGRADE.into()),
             DataOp::WhoLeads { key, known } => {
                 return self.with_inquiries(|it, evidence, env| it.take(sender.caller, key, known, evidence, env));
             }
@@ -62,6 +63,7 @@ pub(super) fn is_late(cx: &Context) -> impl Fn(TransferId) -> bool + use<> {
 fn problem(op: &DataOp) -> Option<&'static str> {
     match op.payment() {
         Some((transfer, terms)) => terms.validate(transfer).err().map(|invalid| invalid.0),
+        None if let DataOp::Feed(query) = op => (!query.stretch.is_possible()).then_some("no cursor leads there"),
         None => op.opening()?.0.is_reserve().then_some("that id is kept for a reserve; choose another"),
     }
 }

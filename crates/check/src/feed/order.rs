@@ -1,0 +1,116 @@
+//! Replays each account from its events. Each must follow from those before it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use types::{Account, AccountId, EventId, Fact, HoldEnd, Record, TransferId};
+
+use super::Chain;
+use crate::Promise;
+
+pub(super) struct Accounts {
+    chain: Chain,
+    states: BTreeMap<AccountId, State>,
+    /// Kept only where events may come twice.
+    seen: BTreeSet<Option<EventId>>,
+}
+
+/// An account as its events have left it. What they have not shown is None.
+#[derive(Default)]
+struct State {
+    /// The sequence number and the balance.
+    entry: Option<(u64, u64)>,
+    /// The version, and whether it is frozen.
+    freeze: Option<(u64, bool)>,
+    holds: Vec<(TransferId, u64)>,
+    /// The hold that its last event closed for a capture.
+    captured: Option<TransferId>,
+    is_known_from_opening: bool,
+}
+
+impl Accounts {
+    pub fn new(chain: Chain) -> Accounts {
+        Accounts { chain, states: BTreeMap::new(), seen: BTreeSet::new() }
+    }
+
+    /// False for a repeat, where those are allowed.
+    pub fn take(&mut self, event: &Record) -> Result<bool, &'static str> {
+        let Chain { prefix, starts_now, has_old_history, .. } = self.chain;
+        if has_old_history && !self.seen.insert(event.event_id()) {
+            return Ok(false);
+        }
+        let is_first = !self.states.contains_key(&event.account());
+        let state = self.states.entry(event.account()).or_default();
+        state.follow(event, has_old_history)?;
+        require(prefix.contains(event.account().key()), "an event is not under the prefix")?;
+        match event.fact {
+            Fact::Opened(_) => require(is_first, "an opening is not its account's first event")?,
+            _ => require(!is_first || starts_now || has_old_history, "an account's first event is not its opening")?,
+        }
+        Ok(true)
+    }
+
+    /// Compares an account with its final read.
+    pub fn compare(&self, last: &Account) -> Result<(), (Promise, &'static str)> {
+        let missing = |is_missing: bool| {
+            require(!is_missing, "an account's last events never came").map_err(|it| (Promise::FeedDelivers, it))
+        };
+        let Some(state) = self.states.get(&last.id) else {
+            return missing(!self.chain.starts_now && (!self.chain.has_old_history || last.sequence > 0));
+        };
+        let (entry, freeze) = ((last.sequence, last.balance), (last.version, last.frozen));
+        missing(state.entry.is_some_and(|it| it.0 < entry.0) || state.freeze.is_some_and(|it| it.0 < freeze.0))?;
+        let sees_every_end =
+            self.chain.ends_after_finals && (state.is_known_from_opening || !self.chain.has_old_history);
+        missing(sees_every_end && state.holds.iter().map(|(_, amount)| amount).sum::<u64>() > last.held)?;
+        let agrees = state.entry.is_none_or(|it| it == entry) && state.freeze.is_none_or(|it| it == freeze);
+        require(agrees, "an account's events lead to another state").map_err(|it| (Promise::FeedCommitted, it))
+    }
+}
+
+impl State {
+    fn follow(&mut self, event: &Record, has_old_history: bool) -> Result<(), &'static str> {
+        let (hold, captured) = ((event.transfer.id, event.transfer.amount.get()), self.captured.take());
+        if let Some(entry) = event.entry() {
+            let follows = |(sequence, balance): (u64, u64)| {
+                (sequence + 1, balance.checked_add_signed(event.signed_amount()))
+                    == (entry.sequence, Some(entry.balance))
+            };
+            let before = self.entry.replace((entry.sequence, entry.balance));
+            require(before.is_none_or(follows), "an entry does not follow from the one before it")?;
+        }
+        if let Some(version) = event.version() {
+            let before = self.freeze.replace((version, event.fact == Fact::Frozen));
+            require(before.is_none_or(|it| it.0 + 1 == version), "a version does not follow the one before it")?;
+        }
+        match event.fact {
+            Fact::Opened(_) => {
+                (self.entry, self.freeze, self.is_known_from_opening) = (Some((0, 0)), Some((0, false)), true)
+            }
+            Fact::Held => {
+                require(!self.holds.contains(&hold), "a hold was opened twice")?;
+                self.holds.push(hold);
+            }
+            Fact::HoldClosed(end) => {
+                self.captured = (end == HoldEnd::Captured).then_some(hold.0);
+                let was_open = self.holds.extract_if(.., |open| *open == hold).count() > 0;
+                require(was_open || !self.is_known_from_opening, "a hold was closed that was not open")?;
+            }
+            Fact::Rejected(_) | Fact::Refunded => return Err("a record that changes nothing came as an event"),
+            Fact::Issued(_) | Fact::Debited(..) | Fact::Credited(_) | Fact::Frozen | Fact::Thawed => {}
+        }
+        let captures = event.terms().captures_hold();
+        require(
+            captures == captured || captured.is_none() && has_old_history,
+            "a capture and its hold's end are apart",
+        )?;
+        let spends = matches!(event.fact, Fact::Debited(..) | Fact::Held) && captures.is_none();
+        require(
+            !spends || self.freeze.is_none_or(|(_, frozen)| !frozen),
+            "a payment came between a freeze and its thaw",
+        )
+    }
+}
+
+fn require(holds: bool, otherwise: &'static str) -> Result<(), &'static str> {
+    holds.then_some(()).ok_or(otherwise)
+}

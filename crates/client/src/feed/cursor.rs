@@ -1,0 +1,124 @@
+//! A consumer's place in the change feed, and its text.
+//!
+//! It names keys and feed times, but no shard, node or file. Once a window has been read, one feed time stands for the whole prefix.
+
+use std::{fmt, str::FromStr};
+
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use serde::{Deserialize, Serialize};
+use types::{FeedTime, Head, Invalid, Key, KeyRange, Prefix, Stretch, Timestamp};
+
+/// Where a consumer of the change feed goes on. It works at any node, for ever. Store it as text.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FeedCursor {
+    pub(super) prefix: Prefix,
+    pub(super) source: Source,
+    /// The latest era that any shard has shown.
+    pub(super) era: u16,
+    /// They cover the prefix in key order. Each is what is left to read of the last window.
+    pub(super) stretches: Vec<Stretch>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Source {
+    Beginning,
+    Now,
+    /// This cluster has given it.
+    Cluster(#[serde(with = "postcard::fixint::le")] u64),
+}
+
+/// Consumers store this, so it may only gain variants.
+#[derive(Serialize, Deserialize)]
+enum Packed {
+    First { prefix: Prefix, source: Source, era: u16, stretches: Vec<PackedStretch> },
+}
+
+/// Its numbers are made small: the key's bits are reversed, and each time is XORed with one that is close to it.
+#[derive(Serialize, Deserialize)]
+struct PackedStretch {
+    first: u64,
+    since: u64,
+    until: u64,
+    head: Option<(u64, u32)>,
+}
+
+impl FeedCursor {
+    /// Before the first event of the accounts under this prefix.
+    pub fn beginning(prefix: Prefix) -> FeedCursor {
+        let all = Stretch { keys: prefix.into(), since: FeedTime::START, until: FeedTime::START, head: None };
+        FeedCursor { prefix, source: Source::Beginning, era: 0, stretches: vec![all] }
+    }
+
+    /// After the events that have been committed when it is used.
+    pub fn now(prefix: Prefix) -> FeedCursor {
+        FeedCursor { source: Source::Now, ..FeedCursor::beginning(prefix) }
+    }
+
+    /// Reads what a caller gives for this prefix: a cursor's text, `now`, or nothing for the beginning.
+    pub fn given(prefix: Prefix, text: &str) -> Result<FeedCursor, Invalid> {
+        let cursor = match text {
+            "" => FeedCursor::beginning(prefix),
+            "now" => FeedCursor::now(prefix),
+            text => text.parse()?,
+        };
+        let other = Invalid("it was made for another prefix; give the same prefix as for the page before");
+        (cursor.prefix == prefix).then_some(cursor).ok_or(other)
+    }
+
+    /// It has passed every event that is or ever will be dated before this. None while it is in history from before format 4, or
+    /// from before the ledger's dates last stepped back.
+    pub fn complete_until(&self) -> Option<Timestamp> {
+        let lowest = self.stretches.iter().map(|stretch| stretch.since).min()?;
+        (lowest.era() > 0 && lowest.era() == self.era).then(|| lowest.date())
+    }
+
+    fn unpack(bytes: &[u8]) -> Option<FeedCursor> {
+        let (bytes, _) = bytes.split_last_chunk().filter(|(bytes, sum)| **sum == checksum(bytes))?;
+        let Packed::First { prefix, source, era, stretches: packed } = postcard::from_bytes(bytes).ok()?;
+        let (mut stretches, mut since) = (Vec::<Stretch>::new(), 0);
+        for it in packed {
+            let keys = KeyRange { first: Key(it.first.reverse_bits() ^ prefix.first().0), last: prefix.last() };
+            match stretches.last_mut() {
+                Some(before) => before.keys.last = Key(keys.first.0.checked_sub(1)?),
+                None if keys.first != prefix.first() => return None,
+                None => {}
+            }
+            since ^= it.since;
+            let head = it.head.map(|(time, passed)| Head { time: FeedTime(time ^ since), passed });
+            stretches.push(Stretch { keys, since: FeedTime(since), until: FeedTime(it.until ^ since), head });
+        }
+        let is_possible = !stretches.is_empty() && stretches.iter().all(|stretch| stretch.is_possible());
+        is_possible.then_some(FeedCursor { prefix, source, era, stretches })
+    }
+}
+
+fn checksum(bytes: &[u8]) -> [u8; 4] {
+    crc32fast::hash(bytes).to_le_bytes()
+}
+
+impl fmt::Display for FeedCursor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let &FeedCursor { prefix, source, era, .. } = self;
+        let pack = |before: &mut u64, &Stretch { keys, since: FeedTime(since), until, head }| {
+            Some(PackedStretch {
+                first: (keys.first.0 ^ prefix.first().0).reverse_bits(),
+                since: since ^ std::mem::replace(before, since),
+                until: until.0 ^ since,
+                head: head.map(|head| (head.time.0 ^ since, head.passed)),
+            })
+        };
+        let packed = Packed::First { prefix, source, era, stretches: self.stretches.iter().scan(0, pack).collect() };
+        let mut bytes = postcard::to_stdvec(&packed).expect("a cursor could not be encoded");
+        bytes.extend(checksum(&bytes));
+        f.write_str(&BASE64_URL_SAFE_NO_PAD.encode(bytes))
+    }
+}
+
+impl FromStr for FeedCursor {
+    type Err = Invalid;
+
+    fn from_str(text: &str) -> Result<FeedCursor, Invalid> {
+        let cursor = BASE64_URL_SAFE_NO_PAD.decode(text).ok().and_then(|bytes| FeedCursor::unpack(&bytes));
+        cursor.ok_or(Invalid("give that of an earlier page, unchanged, or `now`"))
+    }
+}

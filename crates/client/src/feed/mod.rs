@@ -1,0 +1,85 @@
+//! The change feed: every change of every account under a prefix, from any time on.
+
+mod cursor;
+mod reading;
+
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use tokio::time::{Instant, sleep};
+use types::{FeedAnswer, FeedQuery, Want};
+use wire::Format;
+
+pub use self::{
+    cursor::FeedCursor,
+    reading::{Changes, FeedError, Reading},
+};
+use crate::{Ask, Client, Error, Reply, Unknown};
+
+/// The pause after a round or a call has failed, which a client that fails fast may do at once.
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Reads one page of the change feed after another.
+pub struct Follower {
+    client: Client,
+    cursor: FeedCursor,
+    limit: u32,
+}
+
+impl Client {
+    /// Up to `limit` events from the cursor on, and 10,000 at most. With none to give, it waits up to `wait` for one.
+    pub async fn changes(&self, cursor: &FeedCursor, limit: u32, wait: Duration) -> Result<Changes, FeedError> {
+        let (began, client) = (Instant::now(), self.with_timeout(Reading::ROUND_TIMEOUT));
+        let mut reading = Reading::new(cursor.clone(), limit, wait, self.timeout);
+        loop {
+            let routes = self.driver.map(self.timeout).await.map_err(Error::from)?;
+            let asks = reading.asks(&routes, began.elapsed());
+            let is_watching = matches!(asks.first(), Some(Ask::Feed(query)) if query.want == Want::News);
+            let replies = if is_watching { client.until_news(asks).await } else { client.call(asks).await };
+            if reading.absorb(replies, began.elapsed())? {
+                return reading.finish();
+            }
+            if reading.is_in_trouble() {
+                sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Follows the change feed from this cursor, in pages of up to `limit` events.
+    pub fn follow(&self, cursor: FeedCursor, limit: u32) -> Follower {
+        Follower { client: self.clone(), cursor, limit }
+    }
+
+    /// Fails unless the cluster has been upgraded to a format with a change feed. It takes the scope `read`.
+    pub async fn check_feed(&self) -> Result<(), Error> {
+        let has_feed = self.status(None).await?.format >= Format::V4;
+        has_feed.then_some(()).ok_or_else(|| Error::Conflict(FeedQuery::NEEDS_UPGRADE.into()))
+    }
+
+    /// The first reply that has news or has failed answers for all.
+    async fn until_news(&self, asks: Vec<Ask>) -> Vec<Reply> {
+        let (count, quiet) = (asks.len(), Reply::Feed(Ok(FeedAnswer::News(false).into())));
+        let mut calls = FuturesUnordered::from_iter(asks.into_iter().map(|ask| self.call(vec![ask])));
+        while let Some(mut replies) = calls.next().await {
+            if let Some(reply @ Reply::Feed(_)) = replies.pop().filter(|reply| *reply != quiet) {
+                return vec![reply; count];
+            }
+        }
+        vec![quiet; count]
+    }
+}
+
+impl Follower {
+    /// The next page. It is empty if there has been no event for as long as the client's timeout.
+    /// It retries for as long as the ledger is unavailable. Dropping the future loses no event.
+    pub async fn next(&mut self) -> Result<Changes, FeedError> {
+        loop {
+            match self.client.changes(&self.cursor, self.limit, self.client.timeout).await {
+                Err(FeedError::Failed(Error::Unknown(Unknown::Silence | Unknown::Unavailable(_)))) => {
+                    sleep(RETRY_INTERVAL).await
+                }
+                page => return page.inspect(|page| self.cursor = page.cursor.clone()),
+            }
+        }
+    }
+}

@@ -1,0 +1,355 @@
+//! Reads one page of the change feed from all the shards under a prefix, with no sockets and no clock.
+//!
+//! It asks every shard for its present, and the earliest of those ends a *window*. It reads that window from the lowest key to the
+//! highest, a few shards at a time, and only then opens the next.
+//!
+//! **Invariant:** a key's place moves only past events that are in the page. All keys that answer end a window at one place, so a
+//! cursor has stretches only for the shards that are being read or are down, however many others there are.
+
+use std::time::Duration;
+
+use routing::Routes;
+use types::{FeedAnswer, FeedQuery, FeedTime, Key, Present, Record, Stretch, Want};
+
+use super::cursor::{FeedCursor, Source};
+use crate::{Ask, Error, Reply, Unknown};
+
+/// The shards that are read at once. Each may leave two stretches in the cursor.
+const MAX_PARALLEL_READS: usize = 16;
+/// The separate ranges of keys that a window may leave out because they do not answer. Each leaves two stretches too.
+const MAX_GAPS: usize = 16;
+/// A longer window may reach into the archive, so a shard is asked where it should end.
+const MAX_UNMEASURED_WINDOW_MS: u64 = 30_000;
+
+/// One page of the change feed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Changes {
+    /// Each has an [id](Record::event_id). An account's are in the order of their commits.
+    pub events: Vec<Record>,
+    /// Where the next page starts.
+    pub cursor: FeedCursor,
+    /// Whether the cursor has passed every event that was committed before the call.
+    pub caught_up: bool,
+}
+
+/// Why there is no page.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FeedError {
+    /// The cursor may have passed events that this ledger does not have.
+    #[error(
+        "the cursor is from after the backup that this ledger was restored from, or from another ledger; \
+         go on from an older cursor, or from the beginning"
+    )]
+    CursorLost,
+    /// The same cursor may be used again.
+    #[error(transparent)]
+    Failed(#[from] Error),
+}
+
+/// A page that is being read. To drive it, make each round of [`asks`](Reading::asks), and [`absorb`](Reading::absorb) the replies.
+pub struct Reading {
+    /// The cursor that it started from, but for its source and era, which are kept current.
+    cursor: FeedCursor,
+    limit: usize,
+    wait: Duration,
+    timeout: Duration,
+    events: Vec<Record>,
+    parts: Vec<Part>,
+    stage: Stage,
+    /// The parts that the last round asked about.
+    asked: Vec<usize>,
+    /// The cluster that has answered.
+    cluster: Option<u64>,
+    /// Whether an answer has shown the routes to be out of date, or has not come.
+    wants_routes: bool,
+    /// Why a part has been left out of the last window.
+    trouble: Option<Error>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// Between two windows.
+    Resting,
+    Probing,
+    Measuring,
+    Reading,
+    Watching,
+}
+
+/// Keys at one place, which one shard is thought to serve.
+#[derive(Clone, Copy)]
+struct Part {
+    stretch: Stretch,
+    /// What its shard has said for this window, if this call has opened the window.
+    present: Option<Present>,
+    is_left_out: bool,
+    /// Every event that was committed before the call is before this.
+    horizon: Option<FeedTime>,
+}
+
+impl Part {
+    fn is_unread(&self) -> bool {
+        self.stretch.since < self.stretch.until && !self.is_left_out
+    }
+
+    /// Whether it is known to have no event in the window. In era 0 a record's date says nothing of its feed time.
+    fn is_quiet(&self) -> bool {
+        self.stretch.since.era() > 0 && self.present.is_some_and(|present| present.latest < self.stretch.since)
+    }
+
+    fn end_window_at(&mut self, until: FeedTime) {
+        self.stretch.until = until.max(self.stretch.reach());
+    }
+
+    fn finish(&mut self) {
+        (self.stretch.since, self.stretch.head) = (self.stretch.until, None);
+    }
+
+    /// Keeps its keys up to this one, and returns the others.
+    fn split_after(&mut self, key: Key) -> Option<Part> {
+        let rest;
+        (self.stretch, rest) = self.stretch.split_after(key);
+        rest.map(|stretch| Part { stretch, ..*self })
+    }
+}
+
+impl Reading {
+    /// The most events on a page.
+    pub const MAX_LIMIT: u32 = 10_000;
+    /// For each round of asks. It outlasts a failover, and is as long as a shard that is down delays the others' events.
+    pub const ROUND_TIMEOUT: Duration = Duration::from_secs(1);
+
+    /// A page of up to `limit` events. With none to give it waits up to `wait` for one, and it is given up `timeout` after that.
+    pub fn new(cursor: FeedCursor, limit: u32, wait: Duration, timeout: Duration) -> Reading {
+        let part = |&stretch: &Stretch| Part { stretch, present: None, is_left_out: false, horizon: None };
+        let parts = Vec::from_iter(cursor.stretches.iter().map(part));
+        Reading {
+            stage: if parts.iter().any(Part::is_unread) { Stage::Reading } else { Stage::Resting },
+            parts,
+            cursor,
+            limit: limit.clamp(1, Reading::MAX_LIMIT) as usize,
+            wait,
+            timeout,
+            events: Vec::new(),
+            asked: Vec::new(),
+            cluster: None,
+            wants_routes: false,
+            trouble: None,
+        }
+    }
+
+    /// Whether it has events, and is full or has read its window.
+    fn is_ready(&self) -> bool {
+        // Another round is not worth the last quarter of a page.
+        4 * self.events.len() > 3 * self.limit || !self.events.is_empty() && self.stage != Stage::Reading
+    }
+
+    /// Whether it has passed every event that was committed before it began.
+    fn has_caught_up(&self) -> bool {
+        let has_passed = |part: &Part| part.horizon.is_some_and(|horizon| horizon <= part.stretch.since);
+        matches!(self.stage, Stage::Resting | Stage::Watching) && self.parts.iter().all(has_passed)
+    }
+
+    /// Whether a shard has failed to answer for the last window. A driver should then pause between rounds.
+    pub fn is_in_trouble(&self) -> bool {
+        self.stage == Stage::Resting && self.trouble.is_some()
+    }
+
+    /// The next round. `elapsed` is the time since the page was begun.
+    pub fn asks(&mut self, routes: &Routes, elapsed: Duration) -> Vec<Ask> {
+        if matches!(self.stage, Stage::Resting | Stage::Watching) {
+            match elapsed < self.wait && self.has_caught_up() && self.trouble.is_none() {
+                true => self.stage = Stage::Watching,
+                false => self.start_probing(),
+            }
+        }
+        self.divide(routes);
+        let places = |is_asked: fn(&Part) -> bool| {
+            self.parts.iter().enumerate().filter(move |(_, part)| is_asked(part)).map(|(place, _)| place)
+        };
+        let has_events = |part: &Part| part.is_unread() && !part.is_quiet();
+        let room = self.limit - self.events.len();
+        let want;
+        (self.asked, want) = match self.stage {
+            Stage::Resting | Stage::Watching => (places(|_| true).collect(), Want::News),
+            Stage::Probing => (places(|part| part.present.is_none() && !part.is_left_out).collect(), Want::Present),
+            Stage::Measuring => {
+                let furthest_behind = places(has_events).min_by_key(|&place| self.parts[place].stretch.since);
+                (Vec::from_iter(furthest_behind), Want::Window)
+            }
+            Stage::Reading => {
+                let asked = Vec::from_iter(places(has_events).take(MAX_PARALLEL_READS.min(room)));
+                let limit = (room / asked.len().max(1)) as u32;
+                (asked, Want::Events { limit })
+            }
+        };
+        let cluster = if let Source::Cluster(cluster) = self.cursor.source { cluster } else { 0 };
+        let ask = |&place: &usize| Ask::Feed(Box::new(FeedQuery { cluster, stretch: self.parts[place].stretch, want }));
+        let routes = std::mem::take(&mut self.wants_routes).then_some(Ask::Routes(None));
+        self.asked.iter().map(ask).chain(routes).collect()
+    }
+
+    /// Takes the reply to each ask of the round, in order. Returns whether it is time to [`finish`](Reading::finish).
+    pub fn absorb(&mut self, replies: Vec<Reply>, elapsed: Duration) -> Result<bool, FeedError> {
+        let (stage, mut has_news) = (self.stage, false);
+        // An answer may add a part, which moves only those that have had theirs.
+        for (place, reply) in std::mem::take(&mut self.asked).into_iter().zip(replies).rev() {
+            let Reply::Feed(answer) = reply else { unreachable!("each ask has its own kind of reply") };
+            match (stage, answer.map(|answer| *answer)) {
+                (Stage::Watching, Ok(FeedAnswer::News(is_news))) => has_news |= is_news,
+                (Stage::Watching, Err(Error::Unknown(_))) => has_news = true,
+                (Stage::Probing, Ok(FeedAnswer::Present(present))) => self.take_present(place, present)?,
+                (Stage::Measuring, Ok(FeedAnswer::Window(until))) => {
+                    self.parts.iter_mut().for_each(|part| part.end_window_at(until.min(part.stretch.until)))
+                }
+                (Stage::Reading, Ok(FeedAnswer::Events { events, rest })) => self.take_events(place, events, rest),
+                (Stage::Reading, Ok(FeedAnswer::OtherCluster)) => has_news = true,
+                (_, Err(error @ Error::Unknown(_))) => self.leave_out(place, error),
+                (_, Err(error)) => return Err(error.into()),
+                (_, Ok(_)) => return Err(Error::from(Unknown::Misunderstood).into()),
+            }
+        }
+        match stage {
+            _ if has_news => self.start_probing(),
+            Stage::Probing if self.parts.iter().all(|it| it.present.is_some() || it.is_left_out) => self.open_window(),
+            Stage::Measuring | Stage::Reading => self.pass_quiet_parts(),
+            Stage::Resting | Stage::Probing | Stage::Watching => {}
+        }
+        // After a wait, one more window brings the cursor up to date.
+        let has_waited = elapsed >= self.wait && self.has_caught_up() && stage != Stage::Watching;
+        Ok(self.is_ready() || has_waited || elapsed >= self.wait.saturating_add(self.timeout))
+    }
+
+    /// The page as it stands. It fails if trouble has kept it from any event and from any progress.
+    pub fn finish(self) -> Result<Changes, FeedError> {
+        let (caught_up, stretches) = (self.has_caught_up(), self.stretches());
+        let lowest = |all: &[Stretch]| all.iter().map(|it| (it.since, it.keys.first, it.head)).min();
+        let has_moved = !self.events.is_empty() || lowest(&stretches) > lowest(&self.cursor.stretches);
+        if self.cursor.source == Source::Now || !caught_up && !has_moved {
+            return Err(self.trouble.unwrap_or(Unknown::Silence.into()).into());
+        }
+        Ok(Changes { events: self.events, cursor: FeedCursor { stretches, ..self.cursor }, caught_up })
+    }
+
+    /// Cuts the parts where the routes say that shards end.
+    fn divide(&mut self, routes: &Routes) {
+        for part in std::mem::take(&mut self.parts) {
+            let mut rest = Some(part);
+            while let Some(mut part) = rest {
+                rest = part.split_after(routes.span_of(part.stretch.keys.first).last());
+                self.parts.push(part);
+            }
+        }
+    }
+
+    fn start_probing(&mut self) {
+        for part in &mut self.parts {
+            (part.present, part.is_left_out) = (None, false);
+            part.end_window_at(FeedTime::START);
+        }
+        self.parts.dedup_by(|next, one| {
+            let joins = one.horizon.is_some() == next.horizon.is_some() && join(&mut one.stretch, next.stretch);
+            one.horizon = one.horizon.max(next.horizon.filter(|_| joins));
+            joins
+        });
+        self.stage = Stage::Probing;
+    }
+
+    fn take_present(&mut self, place: usize, present: Present) -> Result<(), FeedError> {
+        let part = &mut self.parts[place];
+        let is_foreign = matches!(self.cursor.source, Source::Cluster(cluster) if cluster != present.cluster);
+        if is_foreign && part.stretch.reach() > present.shared {
+            return Err(FeedError::CursorLost);
+        }
+        let rest = part.split_after(present.last);
+        part.present = Some(present);
+        part.horizon.get_or_insert(present.latest.next().max(FeedTime::FIRST_ERA));
+        (self.cluster, self.cursor.era) = (Some(present.cluster), self.cursor.era.max(present.time.era()));
+        if let Some(rest) = rest {
+            self.parts.insert(place + 1, rest);
+            self.wants_routes = true;
+        }
+        Ok(())
+    }
+
+    fn take_events(&mut self, place: usize, mut events: Vec<Record>, rest: Option<Stretch>) {
+        self.events.append(&mut events);
+        let part = &mut self.parts[place];
+        match rest {
+            None => part.finish(),
+            Some(stretch) if stretch.keys.first == part.stretch.keys.first => part.stretch = stretch,
+            Some(stretch) => {
+                let rest = Part { stretch, ..*part };
+                part.stretch.keys.last = Key(stretch.keys.first.0 - 1);
+                part.finish();
+                self.parts.insert(place + 1, rest);
+            }
+        }
+    }
+
+    /// With too many gaps already, a part that fails in the middle of a window is asked again.
+    fn leave_out(&mut self, place: usize, error: Error) {
+        (self.trouble, self.wants_routes) = (Some(error), true);
+        if self.stage == Stage::Probing || self.stretches().len() < 2 * (MAX_GAPS + MAX_PARALLEL_READS) {
+            self.parts[place].is_left_out = true;
+            self.parts[place].end_window_at(FeedTime::START);
+        }
+    }
+
+    fn open_window(&mut self) {
+        self.stage = Stage::Resting;
+        let runs = self.parts.chunk_by(|one, next| one.is_left_out == next.is_left_out);
+        let gaps = runs.filter(|run| run[0].is_left_out).count();
+        self.trouble.take_if(|_| gaps == 0);
+        let until = self.parts.iter().filter_map(|part| Some(part.present?.time)).min();
+        let Some((cluster, until)) = self.cluster.zip(until) else { return };
+        let source = self.cursor.source;
+        // Every key must be judged before a cursor becomes this cluster's.
+        let is_judged = source == Source::Beginning || source == Source::Cluster(cluster);
+        if gaps > if is_judged { MAX_GAPS } else { 0 } {
+            return;
+        }
+        for part in self.parts.iter_mut().filter(|part| !part.is_left_out) {
+            // The two clusters may have put the last records of era 0 in different files.
+            if !is_judged && part.stretch.since.era() == 0 {
+                (part.stretch.since, part.stretch.head) = (FeedTime::START, None);
+            }
+            part.end_window_at(until);
+            if source == Source::Now {
+                part.finish();
+            }
+        }
+        if !is_judged {
+            self.cursor.era = self.parts.iter().filter_map(|part| Some(part.present?.time.era())).max().unwrap_or(0);
+        }
+        if source != Source::Now || self.has_caught_up() {
+            self.cursor.source = Source::Cluster(cluster);
+        }
+        self.pass_quiet_parts();
+        let is_long = |part: &Part| part.stretch.until.0 - part.stretch.since.0 > MAX_UNMEASURED_WINDOW_MS;
+        if self.parts.iter().any(|part| part.is_unread() && !part.is_quiet() && is_long(part)) {
+            self.stage = Stage::Measuring;
+        }
+    }
+
+    /// A quiet part waits for those before it, or every other shard could leave a stretch in the cursor.
+    fn pass_quiet_parts(&mut self) {
+        let unread = self.parts.iter_mut().filter(|part| part.is_unread());
+        unread.take_while(|part| part.is_quiet()).for_each(Part::finish);
+        self.stage = if self.parts.iter().any(Part::is_unread) { Stage::Reading } else { Stage::Resting };
+    }
+
+    /// The parts, with neighbours at one place joined.
+    fn stretches(&self) -> Vec<Stretch> {
+        let mut stretches = Vec::from_iter(self.parts.iter().map(|part| part.stretch));
+        stretches.dedup_by(|next, one| join(one, *next));
+        stretches
+    }
+}
+
+/// Extends a stretch over the next if that is at the same place, and says whether it did.
+fn join(one: &mut Stretch, next: Stretch) -> bool {
+    let joins = (next.since, next.until, next.head) == (one.since, one.until, None);
+    one.keys.last = if joins { next.keys.last } else { one.keys.last };
+    joins
+}

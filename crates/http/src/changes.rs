@@ -1,0 +1,221 @@
+//! The change feed.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use axum::{Extension, Json, extract::RawQuery};
+use client::{FeedCursor, Reading};
+use serde::Serialize;
+use types::{AccountId, Currency, EventId, Fact, HoldEnd, Outcome, Record, Terms, TransferId};
+use utoipa::ToSchema;
+
+use crate::{
+    Problem,
+    guard::CallersClient,
+    parse,
+    problem::MEDIA_TYPE,
+    schema,
+    timeouts::MAX_WAIT,
+    view::{self, as_text},
+};
+
+/// The events on a page, unless the caller asks for another number.
+pub const DEFAULT_LIMIT: u32 = 1000;
+
+/// Whether the cluster has been seen to have a feed. A program of format 3 would drop the connection on which it was asked for one.
+#[derive(Clone, Default)]
+pub(crate) struct HasFeed(Arc<AtomicBool>);
+
+/// One page of the change feed.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Changes {
+    /// Each account's are in the order of their commits.
+    pub events: Vec<ChangeEvent>,
+    /// Where the next page starts.
+    pub cursor: String,
+    /// In RFC 3339. The cursor has passed every event that is, or ever will be, before this time. Null if the feed cannot tell.
+    pub complete_until: Option<String>,
+    /// Whether the cursor has passed every event that was committed before the request was sent.
+    pub caught_up: bool,
+}
+
+/// One change of one account. The fields that its type does not have are left out.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct ChangeEvent {
+    /// The same whenever this event is delivered again, and no other event's.
+    #[serde(serialize_with = "as_text")]
+    #[schema(value_type = String)]
+    id: EventId,
+    r#type: ChangeType,
+    #[serde(serialize_with = "as_text")]
+    #[schema(value_type = String)]
+    account: AccountId,
+    /// By the cluster's clocks, in RFC 3339.
+    time: String,
+    /// Of an `entry`: how many times the balance has changed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    sequence: Option<u64>,
+    /// Of an `entry`: the transfer's idempotency key.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = String, required = false)]
+    transfer: Option<Text<TransferId>>,
+    /// What an `entry` added to the balance, so negative for a debit; or what a hold reserved.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    amount: Option<i64>,
+    /// Just after an `entry`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    balance: Option<u64>,
+    /// Of an `entry`, and of `opened`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = String, required = false)]
+    currency: Option<Text<Currency>>,
+    /// Of an `entry`: the other account.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = String, required = false)]
+    counterparty: Option<Text<AccountId>>,
+    #[serde(flatten)]
+    terms: view::Terms,
+    /// Of `frozen` and `thawed`: the account's new version.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    version: Option<u64>,
+    /// Of `held`, in RFC 3339.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    expires_at: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    reason: Option<HoldEnding>,
+}
+
+/// Later versions will add types. Pass over any that you do not know.
+#[derive(Debug, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum ChangeType {
+    Entry,
+    Opened,
+    Frozen,
+    Thawed,
+    Held,
+    HoldClosed,
+}
+
+/// Why a hold was closed.
+#[derive(Debug, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum HoldEnding {
+    Captured,
+    Released,
+    Expired,
+}
+
+#[derive(Debug, Serialize)]
+#[serde(transparent)]
+struct Text<T: std::fmt::Display>(#[serde(serialize_with = "as_text")] T);
+
+impl ChangeEvent {
+    fn of(record: &Record) -> Option<ChangeEvent> {
+        let (r#type, reason) = match record.fact {
+            Fact::Issued(_) | Fact::Debited(..) | Fact::Credited(_) => (ChangeType::Entry, None),
+            Fact::Opened(_) => (ChangeType::Opened, None),
+            Fact::Frozen => (ChangeType::Frozen, None),
+            Fact::Thawed => (ChangeType::Thawed, None),
+            Fact::Held => (ChangeType::Held, None),
+            Fact::HoldClosed(HoldEnd::Captured) => (ChangeType::HoldClosed, Some(HoldEnding::Captured)),
+            Fact::HoldClosed(HoldEnd::Released) => (ChangeType::HoldClosed, Some(HoldEnding::Released)),
+            Fact::HoldClosed(HoldEnd::Expired) => (ChangeType::HoldClosed, Some(HoldEnding::Expired)),
+            Fact::Rejected(_) | Fact::Refunded => return None,
+        };
+        let (entry, transfer) = (record.entry(), record.transfer);
+        let (amount, terms) = match r#type {
+            ChangeType::Held | ChangeType::HoldClosed => {
+                let hold = Some(transfer.id.to_string());
+                (Some(transfer.amount.get() as i64), view::Terms { hold, ..Terms::NONE.into() })
+            }
+            _ => (entry.map(|_| record.signed_amount()), record.terms().into()),
+        };
+        Some(ChangeEvent {
+            id: record.event_id()?,
+            r#type,
+            account: record.account(),
+            time: view::rfc3339(record.at),
+            sequence: record.sequence(),
+            transfer: entry.map(|_| Text(transfer.id)),
+            amount,
+            balance: entry.map(|entry| entry.balance),
+            currency: record.currency().map(Text),
+            counterparty: entry.map(|_| Text(record.counterparty())),
+            terms,
+            version: record.version(),
+            expires_at: match record.outcome() {
+                Some(Outcome::Held { expires }) => Some(view::rfc3339(expires)),
+                _ => None,
+            },
+            reason,
+        })
+    }
+}
+
+impl From<&client::Changes> for Changes {
+    fn from(page: &client::Changes) -> Changes {
+        let mut events = Vec::with_capacity(page.events.len());
+        events.extend(page.events.iter().filter_map(ChangeEvent::of));
+        let complete_until = page.cursor.complete_until().map(view::rfc3339);
+        Changes { events, cursor: page.cursor.to_string(), complete_until, caught_up: page.caught_up }
+    }
+}
+
+/// Read the change feed
+///
+/// Every committed change of the accounts under a prefix, in order for each account. Ask again with each page's `cursor`,
+/// at any node. After an error, ask again with the same one.
+#[utoipa::path(
+    get, path = "/v1/changes",
+    params(
+        ("prefix" = Option<schema::Prefix>, Query, description = "Only the accounts whose keys start with these bits"),
+        ("cursor" = Option<String>, Query,
+         description = "That of an earlier page for this prefix, or `now`. With none, the ledger's beginning"),
+        ("limit" = Option<u32>, Query, minimum = 1, maximum = 10_000, description = "At most this many; 1000 if left out"),
+        ("wait_ms" = Option<u64>, Query, description = "With no event to give, wait this long for one, or 15 s if that is less"),
+    ),
+    responses(
+        (status = 200, description = "One page", body = Changes),
+        (status = 410, description = "The cursor is from beyond a restore's cut", body = Problem, content_type = MEDIA_TYPE),
+        (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
+    )
+)]
+pub(crate) async fn get_changes(
+    CallersClient(client): CallersClient,
+    Extension(HasFeed(has_feed)): Extension<HasFeed>,
+    RawQuery(query): RawQuery,
+) -> Result<Json<Changes>, Problem> {
+    let (cursor, limit, wait) = read_query(query.as_deref().unwrap_or_default())?;
+    if !has_feed.load(Relaxed) {
+        client.check_feed().await?;
+        has_feed.store(true, Relaxed);
+    }
+    Ok(Json(Changes::from(&client.changes(&cursor, limit, wait).await?)))
+}
+
+fn read_query(query: &str) -> Result<(FeedCursor, u32, Duration), Problem> {
+    let refusal =
+        || Problem::invalid("the query takes one each of prefix, cursor, limit (from 1 to 10000) and wait_ms");
+    let names = ["prefix", "cursor", "limit", "wait_ms"];
+    let [prefix, cursor, limit, wait_ms] = parse::query(query, names).ok_or_else(refusal)?;
+    let Ok(limit @ 1..=Reading::MAX_LIMIT) = limit.map_or(Ok(DEFAULT_LIMIT), str::parse) else { return Err(refusal()) };
+    let wait = Duration::from_millis(wait_ms.map_or(Ok(0), str::parse).map_err(|_| refusal())?);
+    let prefix = parse::text("prefix", prefix.unwrap_or_default())?;
+    Ok((read_cursor(prefix, cursor.unwrap_or_default())?, limit, wait.min(MAX_WAIT)))
+}
+
+pub fn read_cursor(prefix: types::Prefix, text: &str) -> Result<FeedCursor, Problem> {
+    FeedCursor::given(prefix, text).map_err(|invalid| Problem::invalid(format!("cursor: {invalid}")))
+}
