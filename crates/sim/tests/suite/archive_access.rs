@@ -119,6 +119,11 @@ fn a_backup_is_completed_through_a_narrow_link() {
         }
         world.settle().unwrap();
     }
+    // The records of the openings take the same link, and leave the shard a retry window later.
+    while world.replicas(leader(&world))[0].records > 0 {
+        assert!(world.now() < 400 * SECOND, "the openings never leave the shard");
+        world.run_for(SECOND).unwrap();
+    }
     let began = world.now();
     loop {
         let call = world.ask(0, Ask::Backup(Party::Node(0).addr(), 1)).unwrap();

@@ -75,7 +75,7 @@ fn a_full_node_opens_no_more_holds_until_some_are_closed_and_still_pays() {
 fn without_the_archive_a_shard_takes_fewer_transfers_the_more_terms_they_have() {
     let taken = |terms: Terms| {
         let stuck = Capacity { archive_bandwidth: Some(1), ..Capacity::default() };
-        let mut world = cluster(Limits { unarchived_records: 141, ..Limits::default() }, stuck);
+        let mut world = cluster(Limits { unarchived_records: 152, ..Limits::default() }, stuck);
         let is_taken = |&number: &u128| {
             let payment = pay(&world, number, terms.clone());
             succeeds(&mut world, payment)
@@ -84,7 +84,7 @@ fn without_the_archive_a_shard_takes_fewer_transfers_the_more_terms_they_have() 
     };
     let reference = Terms { reference: Some("x".repeat(64).parse().unwrap()), ..Terms::default() };
     let fees = Terms { fees: vec![Fee { to: 2.into(), amount: 1.try_into().unwrap() }], ..Terms::default() };
-    // The top-ups and the issue have left room for 120 records.
+    // The openings, the top-ups and the issue have left room for 120 records.
     assert_eq!([Terms::default(), reference, fees].map(taken), [60, 15, 20]);
 }
 
