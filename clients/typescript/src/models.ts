@@ -42,6 +42,48 @@ export interface components {
          * @example 250
          */
         Amount: number;
+        /** @description One change of one account. The fields that its type does not have are left out. */
+        ChangeEvent: components["schemas"]["Terms"] & {
+            account: string;
+            /** @description What an `entry` added to the balance, so negative for a debit; or what a hold reserved. */
+            amount?: number;
+            /** @description Just after an `entry`. */
+            balance?: number;
+            /** @description Of an `entry`: the other account. */
+            counterparty?: string;
+            /** @description Of an `entry`, and of `opened`. */
+            currency?: string;
+            /** @description Of `held`, in RFC 3339. */
+            expires_at?: string;
+            /** @description The same whenever this event is delivered again, and no other event's. */
+            id: string;
+            reason?: components["schemas"]["HoldEnding"];
+            /** @description Of an `entry`: how many times the balance has changed. */
+            sequence?: number;
+            /** @description By the cluster's clocks, in RFC 3339. */
+            time: string;
+            /** @description Of an `entry`: the transfer's idempotency key. */
+            transfer?: string;
+            type: components["schemas"]["ChangeType"];
+            /** @description Of `frozen` and `thawed`: the account's new version. */
+            version?: number;
+        };
+        /**
+         * @description Later versions will add types. Pass over any that you do not know.
+         * @enum {string}
+         */
+        ChangeType: "entry" | "opened" | "frozen" | "thawed" | "held" | "hold_closed";
+        /** @description One page of the change feed. */
+        Changes: {
+            /** @description Whether the cursor has passed every event that was committed before the request was sent. */
+            caught_up: boolean;
+            /** @description In RFC 3339. The cursor has passed every event that is, or ever will be, before this time. Null if the feed cannot tell. */
+            complete_until?: string | null;
+            /** @description Where the next page starts. */
+            cursor: string;
+            /** @description Each account's are in the order of their commits. */
+            events: components["schemas"]["ChangeEvent"][];
+        };
         /**
          * @description Stable: programs should go by this.
          *
@@ -62,6 +104,7 @@ export interface components {
          *     | `conflict` | 409 | The request does not fit the ledger's state. |
          *     | `id_in_future` | 409 | The key is dated ahead of the cluster's clocks. |
          *     | `version_mismatch` | 409 | There has been a change since that version was read, which an earlier attempt may have made. |
+         *     | `cursor_lost` | 410 | The change feed's cursor is from beyond a restore's cut, or from another ledger. |
          *     | `body_too_large` | 413 | The body is over the limit. |
          *     | `insufficient_funds` | 422 | The payer has too little money that is not held. |
          *     | `unknown_account` | 422 | The payer or a payee does not exist. |
@@ -81,7 +124,7 @@ export interface components {
          *     | `out_of_memory` | 507 | A node has no memory for another account. |
          * @enum {string}
          */
-        Code: "invalid_request" | "invalid_batch" | "unauthorized" | "forbidden" | "account_not_found" | "transfer_not_found" | "hold_not_found" | "token_not_found" | "node_not_found" | "not_found" | "method_not_allowed" | "body_incomplete" | "conflict" | "id_in_future" | "version_mismatch" | "body_too_large" | "insufficient_funds" | "unknown_account" | "currency_mismatch" | "account_frozen" | "unknown_payment" | "refund_exceeds_payment" | "already_refunded" | "hold_not_open" | "too_many_holds" | "idempotency_conflict" | "unknown_currency" | "version_required" | "over_limit" | "outcome_unknown" | "unavailable" | "out_of_memory";
+        Code: "invalid_request" | "invalid_batch" | "unauthorized" | "forbidden" | "account_not_found" | "transfer_not_found" | "hold_not_found" | "token_not_found" | "node_not_found" | "not_found" | "method_not_allowed" | "body_incomplete" | "conflict" | "id_in_future" | "version_mismatch" | "cursor_lost" | "body_too_large" | "insufficient_funds" | "unknown_account" | "currency_mismatch" | "account_frozen" | "unknown_payment" | "refund_exceeds_payment" | "already_refunded" | "hold_not_open" | "too_many_holds" | "idempotency_conflict" | "unknown_currency" | "version_required" | "over_limit" | "outcome_unknown" | "unavailable" | "out_of_memory";
         Currency: {
             code: string;
             /** @description The account in which the supply starts. A top-up is a transfer from it. */
@@ -129,6 +172,11 @@ export interface components {
             /** @description The idempotency key, by which it is captured or released. */
             id: string;
         };
+        /**
+         * @description Why a hold was closed.
+         * @enum {string}
+         */
+        HoldEnding: "captured" | "released" | "expired";
         NewHold: {
             account: components["schemas"]["AccountId"];
             amount: components["schemas"]["Amount"];
@@ -167,6 +215,11 @@ export interface components {
          * @example 1001
          */
         Payer: string;
+        /**
+         * @description The bits that a shard's keys start with. The empty one is every key.
+         * @example 01
+         */
+        Prefix: string;
         /** @description An RFC 9457 problem. */
         Problem: {
             /** @description With `insufficient_funds`, if the token has `read`: the payer's balance at the rejection, with what was held. */
@@ -194,10 +247,11 @@ export interface components {
         RejectionCode: "insufficient_funds" | "unknown_account" | "currency_mismatch" | "account_frozen" | "unknown_payment" | "refund_exceeds_payment" | "already_refunded" | "hold_not_open" | "too_many_holds";
         /**
          * @description `read` is any balance, statement, audit or status. `open` is opening wallets, `pay` is paying from them, and
-         *     `reserve` is paying from a reserve or a cashier. `freeze` is freezing and thawing accounts. `admin` is everything.
+         *     `reserve` is paying from a reserve or a cashier. `freeze` is freezing and thawing accounts. `feed` is the change feed.
+         *     `admin` is everything.
          * @enum {string}
          */
-        Scope: "read" | "open" | "pay" | "reserve" | "freeze" | "admin";
+        Scope: "read" | "open" | "pay" | "reserve" | "freeze" | "feed" | "admin";
         Statement: {
             /** @description Newest first. None is left out, except by `since` and `until`. */
             entries: components["schemas"]["Entry"][];
@@ -210,7 +264,7 @@ export interface components {
             expires_in_s?: number;
             /** @description The payer was also debited for these. A payee's entry does not show them. */
             fees?: components["schemas"]["Fee"][];
-            /** @description The key of the hold that it captures. A payee's entry does not show it. */
+            /** @description The key of the hold that it captures, or that an event is about. A payee's entry does not show it. */
             hold?: string;
             reference?: string;
             /** @description The key of the payment that this refunds. */
@@ -316,6 +370,9 @@ export type AccountChange = components['schemas']['AccountChange'];
 export type AccountId = components['schemas']['AccountId'];
 export type NewAccount = components['schemas']['NewAccount'];
 export type Amount = components['schemas']['Amount'];
+export type ChangeEvent = components['schemas']['ChangeEvent'];
+export type ChangeType = components['schemas']['ChangeType'];
+export type Changes = components['schemas']['Changes'];
 export type Code = components['schemas']['Code'];
 export type Currency = components['schemas']['Currency'];
 export type CurrencyCode = components['schemas']['CurrencyCode'];
@@ -324,6 +381,7 @@ export type Entry = components['schemas']['Entry'];
 export type Fee = components['schemas']['Fee'];
 export type NewFee = components['schemas']['NewFee'];
 export type Hold = components['schemas']['Hold'];
+export type HoldEnding = components['schemas']['HoldEnding'];
 export type NewHold = components['schemas']['NewHold'];
 export type IdempotencyKey = components['schemas']['IdempotencyKey'];
 export type Lifetime = components['schemas']['Lifetime'];
@@ -331,6 +389,7 @@ export type Limit = components['schemas']['Limit'];
 export type PastStatus = components['schemas']['PastStatus'];
 export type PastTransfer = components['schemas']['PastTransfer'];
 export type Payer = components['schemas']['Payer'];
+export type Prefix = components['schemas']['Prefix'];
 export type Problem = components['schemas']['Problem'];
 export type Reference = components['schemas']['Reference'];
 export type RejectionCode = components['schemas']['RejectionCode'];
@@ -365,6 +424,7 @@ export const STATUSES: Record<Code, number> = {
     "conflict": 409,
     "id_in_future": 409,
     "version_mismatch": 409,
+    "cursor_lost": 410,
     "body_too_large": 413,
     "insufficient_funds": 422,
     "unknown_account": 422,

@@ -55,6 +55,14 @@ In the currency's smallest unit.
 """
 
 
+ChangeType: TypeAlias = Literal[
+    "entry", "opened", "frozen", "thawed", "held", "hold_closed"
+]
+"""
+Later versions will add types. Pass over any that you do not know.
+"""
+
+
 Code: TypeAlias = Literal[
     "invalid_request",
     "invalid_batch",
@@ -71,6 +79,7 @@ Code: TypeAlias = Literal[
     "conflict",
     "id_in_future",
     "version_mismatch",
+    "cursor_lost",
     "body_too_large",
     "insufficient_funds",
     "unknown_account",
@@ -109,6 +118,7 @@ Stable: programs should go by this.
 | `conflict` | 409 | The request does not fit the ledger's state. |
 | `id_in_future` | 409 | The key is dated ahead of the cluster's clocks. |
 | `version_mismatch` | 409 | There has been a change since that version was read, which an earlier attempt may have made. |
+| `cursor_lost` | 410 | The change feed's cursor is from beyond a restore's cut, or from another ledger. |
 | `body_too_large` | 413 | The body is over the limit. |
 | `insufficient_funds` | 422 | The payer has too little money that is not held. |
 | `unknown_account` | 422 | The payer or a payee does not exist. |
@@ -178,6 +188,12 @@ class Hold(TypedDict):
     """
 
 
+HoldEnding: TypeAlias = Literal["captured", "released", "expired"]
+"""
+Why a hold was closed.
+"""
+
+
 IdempotencyKey: TypeAlias = str
 """
 A UUIDv7: new for each payment, and the same for its retries. It belongs to the paying account.
@@ -202,6 +218,12 @@ What became of a key. `held`: it opened a hold, which may have been closed since
 Payer: TypeAlias = str
 """
 An account's id, or `cashier:` and a currency's code for the cashier that tops up the payee.
+"""
+
+
+Prefix: TypeAlias = str
+"""
+The bits that a shard's keys start with. The empty one is every key.
 """
 
 
@@ -254,10 +276,11 @@ The codes after which a key has not moved money, and never will.
 """
 
 
-Scope: TypeAlias = Literal["read", "open", "pay", "reserve", "freeze", "admin"]
+Scope: TypeAlias = Literal["read", "open", "pay", "reserve", "freeze", "feed", "admin"]
 """
 `read` is any balance, statement, audit or status. `open` is opening wallets, `pay` is paying from them, and
-`reserve` is paying from a reserve or a cashier. `freeze` is freezing and thawing accounts. `admin` is everything.
+`reserve` is paying from a reserve or a cashier. `freeze` is freezing and thawing accounts. `feed` is the change feed.
+`admin` is everything.
 """
 
 
@@ -276,7 +299,7 @@ class Terms(TypedDict):
     """
     hold: NotRequired[str]
     """
-    The key of the hold that it captures. A payee's entry does not show it.
+    The key of the hold that it captures, or that an event is about. A payee's entry does not show it.
     """
     reference: NotRequired[str]
     refund_of: NotRequired[str]
@@ -361,6 +384,79 @@ Wait: TypeAlias = Literal["committed", "settled"]
 
 class NewAccount(TypedDict):
     currency: CurrencyCode
+
+
+class ChangeEvent(Terms):
+    """
+    One change of one account. The fields that its type does not have are left out.
+    """
+
+    account: str
+    amount: NotRequired[int]
+    """
+    What an `entry` added to the balance, so negative for a debit; or what a hold reserved.
+    """
+    balance: NotRequired[int]
+    """
+    Just after an `entry`.
+    """
+    counterparty: NotRequired[str]
+    """
+    Of an `entry`: the other account.
+    """
+    currency: NotRequired[str]
+    """
+    Of an `entry`, and of `opened`.
+    """
+    expires_at: NotRequired[str]
+    """
+    Of `held`, in RFC 3339.
+    """
+    id: str
+    """
+    The same whenever this event is delivered again, and no other event's.
+    """
+    reason: NotRequired[HoldEnding]
+    sequence: NotRequired[int]
+    """
+    Of an `entry`: how many times the balance has changed.
+    """
+    time: str
+    """
+    By the cluster's clocks, in RFC 3339.
+    """
+    transfer: NotRequired[str]
+    """
+    Of an `entry`: the transfer's idempotency key.
+    """
+    type: ChangeType
+    version: NotRequired[int]
+    """
+    Of `frozen` and `thawed`: the account's new version.
+    """
+
+
+class Changes(TypedDict):
+    """
+    One page of the change feed.
+    """
+
+    caught_up: bool
+    """
+    Whether the cursor has passed every event that was committed before the request was sent.
+    """
+    complete_until: NotRequired[str | None]
+    """
+    In RFC 3339. The cursor has passed every event that is, or ever will be, before this time. Null if the feed cannot tell.
+    """
+    cursor: str
+    """
+    Where the next page starts.
+    """
+    events: list[ChangeEvent]
+    """
+    Each account's are in the order of their commits.
+    """
 
 
 class Entry(Terms):
@@ -480,6 +576,7 @@ STATUSES: dict[Code, int] = {
     "conflict": 409,
     "id_in_future": 409,
     "version_mismatch": 409,
+    "cursor_lost": 410,
     "body_too_large": 413,
     "insufficient_funds": 422,
     "unknown_account": 422,

@@ -1,6 +1,7 @@
 //! Valid histories must pass, and each kind of wrong one must be caught under its own promise.
 
 mod answers;
+mod feed;
 mod isolation;
 mod model;
 mod restrictions;

@@ -312,7 +312,8 @@ impl Reading {
         for part in self.parts.iter_mut().filter(|part| !part.is_left_out) {
             // The two clusters may have put the last records of era 0 in different files.
             if !is_judged && part.stretch.since.era() == 0 {
-                (part.stretch.since, part.stretch.head) = (FeedTime::START, None);
+                part.stretch.since = FeedTime::START;
+                part.stretch.head.take_if(|head| head.time.era() == 0);
             }
             part.end_window_at(until);
             if source == Source::Now {

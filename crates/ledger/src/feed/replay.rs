@@ -15,8 +15,8 @@ const MAX_FILES: usize = 32;
 const WINDOW_FILES: usize = 8;
 /// The buckets by which a window is chosen.
 pub(super) const SAMPLED_BUCKETS: usize = 8;
-/// A busy bucket's file is read in slices of time, with about this many records each. That is a row group.
-const SLICE_RECORDS: u64 = 4096;
+/// A busy bucket's file is read in slices of time, with about this many records each, which fill an answer.
+const SLICE_RECORDS: u64 = 1024;
 
 #[derive(Debug)]
 pub struct Replay {

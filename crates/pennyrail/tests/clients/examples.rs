@@ -97,7 +97,9 @@ fn wallet(up: &Up, nodes: &[&str]) -> Command {
 
 #[track_caller]
 fn finish_the_day(up: &Up, nodes: &[&str]) {
-    let output = wallet(up, nodes).stderr(Stdio::inherit()).output().unwrap();
+    let output = wallet(up, nodes).output().unwrap();
+    let phone = String::from_utf8(output.stderr).unwrap();
+    assert!(phone.ends_with("notification: your card is thawed\n"), "{phone}");
     assert_eq!((String::from_utf8(output.stdout).unwrap().as_str(), output.status.success()), (THE_DAY, true));
     assert_the_day_was_paid_once(up);
 }

@@ -12,6 +12,7 @@ mod history;
 mod holds;
 mod input;
 mod library;
+mod midnight;
 mod openapi;
 mod packages;
 mod places;

@@ -12,6 +12,7 @@ mod disks;
 mod edge;
 mod fairness;
 mod faulty_disk;
+mod feed;
 mod freezes;
 mod harness;
 mod isolation;

@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use check::{FeedPage, Time};
 use client::{Error, FeedCursor, FeedError, Reading, Reply};
-use ledger::Prefix;
+use ledger::{FeedAnswer, Prefix};
 
 use super::World;
 use crate::{Failure, Path};
 
-/// A consumer's asks have tags from here on, apart from the calls. Below it are the consumer's number, and the ask's place in its round.
+/// A consumer's asks have tags from here on, apart from the calls. Below it are the consumer's number, and a count of its asks.
 const FIRST_TAG: usize = 1 << 60;
-const PLACES: usize = 1 << 20;
+const MAX_ASKS: usize = 1 << 40;
 
 /// As the library's default.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -41,6 +41,8 @@ pub struct Consumer {
     /// The page that it is reading, and since when.
     open: Option<(Reading, Duration)>,
     round: Vec<Option<Reply>>,
+    /// How many asks it has made, with those of that round.
+    asks: usize,
 }
 
 impl Consumer {
@@ -67,6 +69,7 @@ impl World {
             due,
             open: None,
             round,
+            asks: 0,
         });
         self.consumers.len() - 1
     }
@@ -135,7 +138,13 @@ impl World {
     /// Keeps a reply to a consumer's ask, and returns any other.
     pub(super) fn divert_to_consumer(&mut self, tag: usize, reply: Reply) -> Option<Reply> {
         let Some(tag) = tag.checked_sub(FIRST_TAG) else { return Some(reply) };
-        self.consumers[tag / PLACES].round[tag % PLACES] = Some(reply);
+        let Consumer { round, asks, .. } = &mut self.consumers[tag / MAX_ASKS];
+        match (tag % MAX_ASKS + round.len()).checked_sub(*asks) {
+            // As in the library, the first news ends a round.
+            Some(_) if reply == Reply::Feed(Ok(FeedAnswer::News(true).into())) => round.fill(Some(reply)),
+            Some(place) => round[place] = Some(reply),
+            None => {}
+        }
         None
     }
 
@@ -157,9 +166,11 @@ impl World {
         };
         let asks = reading.asks(self.clients[client].routes(), now - began);
         (consumer.round, consumer.open) = (vec![None; asks.len()], Some((reading, began)));
+        let first_tag = FIRST_TAG + number * MAX_ASKS + consumer.asks;
+        consumer.asks += asks.len();
         self.trace(|| format!("consumer {number} asks {asks:?}"));
-        for (place, ask) in asks.into_iter().enumerate() {
-            self.clients[client].start(now, ask, now + Reading::ROUND_TIMEOUT, FIRST_TAG + number * PLACES + place);
+        for (tag, ask) in (first_tag..).zip(asks) {
+            self.clients[client].start(now, ask, now + Reading::ROUND_TIMEOUT, tag);
         }
         self.drain_client(client)
     }

@@ -12,6 +12,7 @@ mod days;
 mod dead_shards;
 mod distant_spare;
 mod elections;
+mod feed;
 mod fixtures;
 mod growth;
 mod heavy_handoffs;

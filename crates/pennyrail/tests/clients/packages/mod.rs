@@ -71,6 +71,7 @@ mod gathering;
 in_each_language![
     keys_are_those_of_the_rust_library,
     every_call_reaches_the_ledger,
+    a_follower_of_the_feed_outlasts_its_timeout,
     every_wallet_operation_survives_a_lost_answer,
     a_refusal_is_final_only_if_no_attempt_can_still_take_effect,
     a_freeze_succeeds_only_if_it_made_the_change,
@@ -175,6 +176,22 @@ fn keys_are_those_of_the_rust_library(language: Language) {
         [(); 2].map(|()| package.call(json!(["new_key"])).as_str().unwrap().parse::<client::TransferId>().unwrap());
     assert!(before <= first.date() && second.date() <= client::new_transfer_id().date());
     assert_ne!(u128::from(first) as u64, u128::from(second) as u64);
+}
+
+fn a_follower_of_the_feed_outlasts_its_timeout(language: Language) {
+    let up = Up::with_accounts(2, 5);
+    let mut replies = [Reply::Faithful, UNAVAILABLE, Reply::Lost].into_iter();
+    let flaky = proxy(up.url(0), move |_| replies.next().unwrap_or(Reply::Faithful));
+    let pages = Driver::start(language, &[&flaky], &up.token, SHORT).call(json!(["follow", 4]));
+    let whole = Driver::start(language, &all_nodes(&up), &up.token, LONG).call(json!(["changes", ""]));
+    let sorted = |pages: &[Value]| {
+        let mut events =
+            Vec::from_iter(pages.iter().flat_map(|page| page["events"].as_array().unwrap()).map(Value::to_string));
+        events.sort();
+        events
+    };
+    assert!(pages[3].is_object(), "{pages}");
+    assert_eq!(sorted(pages.as_array().unwrap()), sorted(&[whole]));
 }
 
 fn every_call_reaches_the_ledger(language: Language) {

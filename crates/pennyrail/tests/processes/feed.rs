@@ -1,0 +1,172 @@
+//! The change feed, over HTTP and from the command line.
+
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
+
+use serde_json::{Value, json};
+use wire::{Format, Grant, Scope};
+
+use crate::{
+    backups::{back_up, forgetful, rehearse, said},
+    harness::{Bench, TEST_TIMEOUT, eventually},
+    samples::{self, ACCOUNTS},
+};
+
+fn get(bench: &Bench, node: usize, query: &str) -> (u16, Value) {
+    bench.web(node, &bench.cluster.admin).send(&format!("GET /v1/changes?{query}"), "").unwrap()
+}
+
+/// Reads from each node in turn until a page has caught up. Returns the events by account, and the last cursor.
+fn catch_up(bench: &Bench, query: &str, cursor: &str) -> (Vec<Value>, String) {
+    let (mut events, mut cursor) = (Vec::new(), cursor.to_owned());
+    for node in (0..bench.cluster.nodes.len()).cycle() {
+        let (status, page) =
+            eventually(|| Some(get(bench, node, &format!("{query}&cursor={cursor}"))).filter(|it| it.0 != 503));
+        assert_eq!(status, 200, "{page}");
+        events.extend(page["events"].as_array().unwrap().iter().cloned());
+        cursor = page["cursor"].as_str().unwrap().into();
+        if page["caught_up"] == true {
+            break;
+        }
+    }
+    (by_account(events), cursor)
+}
+
+fn by_account(mut events: Vec<Value>) -> Vec<Value> {
+    events.sort_by_key(|event| event["account"].to_string());
+    events
+}
+
+fn story(events: &[Value], account: &str) -> String {
+    let tell = |event: &Value| {
+        let fields = ["type", "amount", "version", "reason"].map(|field| &event[field]);
+        Vec::from_iter(fields.iter().filter(|it| !it.is_null()).map(|it| it.to_string().replace('"', ""))).join(" ")
+    };
+    Vec::from_iter(events.iter().filter(|event| event["account"] == account).map(tell)).join(", ")
+}
+
+#[track_caller]
+fn assert_entries_are_the_statements(bench: &Bench, events: &[Value]) {
+    for account in ACCOUNTS {
+        let own = events.iter().filter(|event| event["account"] == account && event["type"] == "entry");
+        let entries = own.rev().cloned().map(|mut event| {
+            event.as_object_mut().unwrap().retain(|field, _| !["id", "type", "account"].contains(&field.as_str()));
+            event
+        });
+        let request = format!("GET /v1/accounts/{account}/entries?limit=60");
+        assert_eq!(
+            Value::from_iter(entries),
+            bench.web(0, &bench.cluster.admin).send(&request, "").unwrap().1["entries"]
+        );
+    }
+}
+
+#[test]
+fn a_chain_through_a_split_a_restart_and_a_merge_has_what_the_archive_later_gives() {
+    let mut bench = Bench::start(3);
+    samples::leave_every_record(|words| bench.run(words.split(' ')));
+    let (_, first) = get(&bench, 1, "limit=7");
+    bench.cluster.split_to(4, TEST_TIMEOUT).unwrap();
+    bench.pay(50);
+    bench.cluster.nodes[0].kill();
+    bench.pay(50);
+    bench.cluster.nodes[0].start().unwrap();
+    eventually(|| bench.run(["merge", "11"]).status.success().then_some(()));
+    let (later, _) = catch_up(&bench, "limit=13", first["cursor"].as_str().unwrap());
+    let events = by_account([first["events"].as_array().unwrap().clone(), later].concat());
+
+    assert_eq!(story(&events, "1002"), "opened, entry 1000, entry 50, entry -20, frozen 1, thawed 2");
+    let holds = "held 90, hold_closed 90 captured, entry -30, held 80, hold_closed 80 released";
+    assert_eq!(story(&events, "1003"), format!("opened, entry 1000, entry 2, {holds}"));
+    crate::backups::forget_at_once(&mut bench);
+    eventually(|| bench.cluster.statuses().iter().flat_map(|it| &it.replicas).all(|it| it.records == 0).then_some(()));
+    assert_eq!(catch_up(&bench, "limit=1000", "").0, events);
+    let shares = ["0", "10", "110", "111"].map(|prefix| catch_up(&bench, &format!("prefix={prefix}&limit=40"), "").0);
+    assert_eq!(by_account(shares.concat()), events);
+
+    let file = bench.dir.path().join("cursor");
+    let print = || said(bench.run(["changes", "--cursor-file", file.to_str().unwrap()]));
+    assert_eq!(by_account(print().lines().map(|line| line.parse().unwrap()).collect()), events);
+    assert_eq!(print(), "");
+}
+
+#[test]
+fn a_request_waits_for_the_next_event_which_may_be_an_expiry() {
+    let bench = Bench::start(1);
+    bench.pay(1);
+    let began = Instant::now();
+    let (_, idle) = get(&bench, 0, "cursor=now&wait_ms=300");
+    assert!(began.elapsed() >= Duration::from_millis(300) && idle["events"] == json!([]), "{idle}");
+    let next = |page: &Value| get(&bench, 0, &format!("cursor={}&wait_ms=99999", page["cursor"].as_str().unwrap())).1;
+    let held = thread::scope(|scope| {
+        scope.spawn(|| said(bench.run(["hold", "1001", "1", "--expires-in", "1s"])));
+        next(&idle)
+    });
+    let (opening, end) = (&held["events"][0], &next(&held)["events"][0]);
+    assert_eq!((&end["reason"], &end["hold"]), (&json!("expired"), &opening["hold"]), "{end}");
+    assert!(
+        idle["complete_until"].as_str() <= opening["time"].as_str()
+            && opening["time"].as_str() < held["complete_until"].as_str()
+    );
+}
+
+#[test]
+fn the_feed_has_a_scope_of_its_own_and_refuses_what_it_cannot_read() {
+    let bench = Bench::start(1);
+    let status = |scope, path: &str| {
+        let (credentials, _) = bench.token(Grant { scopes: [scope].into(), ..Grant::unlimited("test") });
+        bench.web(0, &credentials).send(&format!("GET /v1/{path}"), "").unwrap().0
+    };
+    let asked = [(Scope::Feed, "changes"), (Scope::Read, "changes"), (Scope::Feed, "accounts/1001")];
+    assert_eq!(asked.map(|(scope, path)| status(scope, path)), [200, 403, 403]);
+
+    let (_, cursor) = catch_up(&bench, "prefix=01", "");
+    let cursors =
+        [format!("prefix=0&cursor={cursor}"), format!("prefix=01&cursor={}", &cursor[1..]), "cursor=then".into()];
+    let others = ["limit=0", "limit=10001", "wait_ms=-1", "prefix=2", "since=1", "limit=1&limit=1"];
+    for query in cursors.iter().map(String::as_str).chain(others) {
+        assert_eq!(get(&bench, 0, query).1["code"], "invalid_request", "{query}");
+    }
+}
+
+#[test]
+fn after_a_restore_a_cursor_from_beyond_the_cut_is_refused_by_name() {
+    let old = forgetful(1);
+    old.pay(3);
+    let (_, before) = catch_up(&old, "limit=2", "");
+    old.pay(2);
+    let name = back_up(&old);
+    old.pay(1);
+    let (lost, beyond) = catch_up(&old, "limit=2", &before);
+
+    let new = rehearse(&old, &name, 1);
+    new.pay(4);
+    let (status, problem) = get(&new, 0, &format!("cursor={beyond}"));
+    assert_eq!((status, &problem["code"]), (410, &json!("cursor_lost")));
+    let (events, _) = catch_up(&new, "limit=2", &before);
+    let shared = events.iter().filter(|event| lost.iter().any(|it| it["id"] == event["id"]));
+    assert_eq!((events.len(), shared.count()), (12, 4));
+}
+
+#[test]
+fn the_feed_begins_with_the_upgrade_and_reaches_back_before_it() {
+    let mut bench = Bench::start_before_the_upgrade(1);
+    crate::backups::forget_at_once(&mut bench);
+    samples::leave_every_record(|words| bench.run(words.split(' ')));
+    assert_eq!(get(&bench, 0, "").0, 409);
+    assert!(!bench.run(["token", "create", "early", "--scopes", "feed"]).status.success());
+    ["upgrade", "freeze 1003"].iter().for_each(|words| _ = said(bench.run(words.split(' '))));
+    let (events, _) = catch_up(&bench, "limit=3", "");
+    assert_eq!(story(&events, "1003"), "entry 1000, entry 2, held 90, entry -30, held 80, frozen 1");
+    assert_entries_are_the_statements(&bench, &events);
+}
+
+#[test]
+fn the_feed_reads_the_archive_of_every_earlier_format() {
+    for format in samples::formats().filter(|&format| format < Format::V4) {
+        let ledger = samples::restore(&samples::sample(format).join("archive"));
+        assert_entries_are_the_statements(&ledger, &catch_up(&ledger, "limit=10", "").0);
+    }
+}

@@ -1,0 +1,258 @@
+//! The library's reader on bare shards, with no nodes between them. That reaches what no simulated cluster does: a thousand shards,
+//! a deep catalogue, and a very busy account.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use client::{Ask, Changes, FeedCursor, FeedError, Reading, Reply, Routes, Unknown};
+use ledger::*;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use wire::{Roster, Route};
+
+const SECRET: HashSecret = HashSecret::new(1);
+const ACCOUNTS: u128 = 2000;
+
+struct Ledger {
+    depth: u8,
+    cluster: u64,
+    /// By their first keys.
+    shards: BTreeMap<Key, Shard>,
+    routes: Routes,
+    down: BTreeSet<Key>,
+    files: Vec<Contents>,
+    now: Timestamp,
+    rng: SmallRng,
+    rows_read: usize,
+}
+
+impl Ledger {
+    fn new(depth: u8, has_feed: bool) -> Ledger {
+        let (shards, currency) = ([(Key(0), Shard::root(GroupId(0), depth, SECRET))].into(), "PNY".parse().unwrap());
+        let (now, rng) = (Timestamp(1_800_000_000_000), SmallRng::seed_from_u64(1));
+        let (routes, down, files) = Default::default();
+        let mut ledger = Ledger { depth, cluster: 1 << 60, shards, routes, down, files, now, rng, rows_read: 0 };
+        ledger.run(Key(0), Command::BeginEra(has_feed.into()));
+        ledger.run(Key(0), Command::Issue { currency, supply: Amount::MAX });
+        for account in (0..ACCOUNTS).map(AccountId::from) {
+            ledger.run(Key(0), Command::Open { account, currency });
+            ledger.pay(AccountId::reserve(currency), account, 1_000_000);
+        }
+        ledger
+    }
+
+    fn owner(&self, key: Key) -> Key {
+        *self.shards.range(..=key).next_back().unwrap().0
+    }
+
+    fn run(&mut self, key: Key, command: Command) {
+        self.shards.get_mut(&self.owner(key)).unwrap().apply(self.now, command).unwrap();
+    }
+
+    fn pay(&mut self, from: AccountId, to: AccountId, amount: u64) {
+        let id = TransferId::new(Timestamp(self.files.len() as u64 + 1), self.rng.random());
+        let transfer = Transfer { id, from, to, amount: amount.try_into().unwrap() };
+        self.run(
+            from.key(),
+            Command::Pay { transfer, payee: Payee::Holds("PNY".parse().unwrap()), absence: Absence::default() },
+        );
+    }
+
+    fn pay_some(&mut self, count: usize) {
+        for _ in 0..count {
+            let payer = self.rng.random_range(1..ACCOUNTS);
+            self.now.0 += self.rng.random_range(0..2);
+            self.pay(payer.into(), (payer % 3 / 2 * (payer - 1)).into(), 1);
+        }
+    }
+
+    fn split_all(&mut self) {
+        for key in Vec::from_iter(self.shards.keys().copied()) {
+            let receiver = Receiver::New(GroupId(self.rng.random()));
+            let handoff = Handoff { giver: self.shards[&key].marker().unwrap(), receiver };
+            self.run(key, Step::Begin { handoff, address: Default::default() }.into());
+            self.run(key, Step::Pack { handoff, imported: 0, records: u32::MAX }.into());
+            self.run(key, Step::Seal(handoff).into());
+            let upper = handoff.moving().first();
+            self.shards.insert(upper, Shard::waiting(handoff, self.depth, SECRET));
+            for parcel in self.shards[&key].giving().unwrap().parcels().clone() {
+                self.run(upper, Step::Import { handoff, parcel }.into());
+            }
+            let markers = [key, upper].map(|key| self.shards[&key].marker().unwrap());
+            self.run(key, Step::Discard(markers[1]).into());
+            let roster = Roster { version: 1, voters: Vec::new(), learners: Vec::new(), leaving: None };
+            markers.iter().for_each(|&marker| _ = self.routes.learn(Route::leaderless(marker, &roster).into()));
+        }
+    }
+
+    /// Each shard writes a file, and forgets what it can. Unless it `is_whole`, the shard names only a part of the file, as when its leader fails.
+    fn archive(&mut self, is_whole: bool) {
+        for shard in self.shards.values_mut() {
+            let mut collecting = Collecting::default();
+            while collecting.step(shard, 7) {}
+            self.files.push(collecting.contents);
+            let file = FileId((self.files.len() as u64).try_into().unwrap());
+            let named = if is_whole { usize::MAX } else { self.rng.random_range(0..=collecting.steps.len()) };
+            collecting
+                .steps
+                .into_iter()
+                .take(named)
+                .for_each(|step| _ = shard.apply(self.now, Command::Archived(file, step)));
+            let mut forgetting = Forgetting::new(shard, Duration::MAX, shard.records() / 4);
+            while let Some(spans) = forgetting.step(shard, self.now, 1000) {
+                shard.apply(self.now, Command::Forget(spans)).unwrap();
+            }
+        }
+    }
+
+    fn answer(&mut self, ask: Ask) -> Reply {
+        let Ask::Feed(query) = ask else { return Reply::Routes(Ok(Vec::new())) };
+        assert!(query.stretch.is_possible(), "{query:?}");
+        let owner = self.owner(query.stretch.keys.first);
+        let Some(shard) = self.shards.get_mut(&owner).filter(|_| !self.down.contains(&owner)) else {
+            return Reply::Feed(Err(Unknown::Silence.into()));
+        };
+        shard.apply_all(self.now, Vec::new(), drop);
+        let answer = match shard.read_feed(*query, self.cluster, &mut 0) {
+            FeedProgress::Done(answer) => answer,
+            FeedProgress::Unfinished(mut replay) => loop {
+                let read = |(file, wanted): (FileId, _)| self.files[file.0.get() as usize - 1].excerpt(wanted);
+                let excerpts = Vec::from_iter(replay.wants().into_iter().map(read));
+                self.rows_read +=
+                    excerpts.iter().map(|it| if let Excerpt::Rows(rows) = it { rows.len() } else { 0 }).sum::<usize>();
+                if let Some(answer) = replay.absorb(excerpts).unwrap() {
+                    break answer;
+                }
+            },
+            FeedProgress::NotHere | FeedProgress::Unarchived => return Reply::Feed(Err(Unknown::Silence.into())),
+        };
+        Reply::Feed(Ok(answer.into()))
+    }
+
+    fn page(&mut self, cursor: &FeedCursor, limit: u32) -> Result<Changes, FeedError> {
+        let cursor = cursor.to_string().parse().unwrap();
+        let mut reading = Reading::new(cursor, limit, Duration::ZERO, Duration::from_millis(20));
+        for elapsed in (0..).map(Duration::from_millis) {
+            self.now.0 += 1;
+            let replies = reading.asks(&self.routes, elapsed).into_iter().map(|ask| self.answer(ask)).collect();
+            if reading.absorb(replies, elapsed)? {
+                break;
+            }
+        }
+        reading.finish().inspect(|page| assert!(page.events.len() <= limit as usize))
+    }
+
+    fn catch_up(&mut self, cursor: &mut FeedCursor, limit: u32) -> Vec<Record> {
+        let mut events = Vec::new();
+        loop {
+            let page = self.page(cursor, limit).unwrap();
+            events.extend(page.events);
+            *cursor = page.cursor;
+            if page.caught_up {
+                return events;
+            }
+        }
+    }
+
+    /// Every event, by account.
+    fn truth(&mut self) -> Vec<Record> {
+        while self.shards.values().any(|shard| shard.unarchived() > 0) {
+            self.archive(true);
+        }
+        by_account(once_each(self.files.iter().flat_map(Contents::rows).map(|row| row.record.clone()).collect()))
+    }
+}
+
+fn once_each(mut records: Vec<Record>) -> Vec<Record> {
+    let mut seen = BTreeSet::from([None]);
+    records.retain(|record| seen.insert(record.event_id()));
+    records
+}
+
+fn by_account(mut events: Vec<Record>) -> Vec<Record> {
+    events.sort_by_key(Record::account);
+    events
+}
+
+#[test]
+fn a_cursor_stays_small_at_a_thousand_shards_that_fail_at_random() {
+    let mut ledger = Ledger::new(11, true);
+    (0..10).for_each(|_| ledger.split_all());
+    let (mut cursor, mut events, mut longest) = (FeedCursor::beginning(Prefix::ROOT), Vec::new(), 0);
+    for round in 0..300 {
+        ledger.pay_some(60);
+        let failing = [0, 0, 1, 10, 16, 300][ledger.rng.random_range(0..6)];
+        ledger.down = (0..failing).map(|_| Key(ledger.rng.random::<u64>() << 54)).collect();
+        if round % 50 == 0 {
+            ledger.archive(false);
+        }
+        if let Ok(page) = ledger.page(&cursor, [3, 40, 1000][round % 3]) {
+            events.extend(page.events);
+            (longest, cursor) = (longest.max(page.cursor.to_string().len()), page.cursor);
+        }
+    }
+    ledger.down.clear();
+    events.extend(ledger.catch_up(&mut cursor, 1000));
+    println!("{} characters at rest, and {longest} at most", cursor.to_string().len());
+    assert!(cursor.to_string().len() <= 50 && longest <= 2000);
+    assert!(by_account(events) == ledger.truth());
+}
+
+#[test]
+fn a_deep_archive_is_read_in_order_through_the_upgrade_and_through_steps_of_the_clocks() {
+    let mut ledger = Ledger::new(3, false);
+    for round in 0..900 {
+        ledger.now.0 = match round {
+            _ if round % 200 == 150 => ledger.now.0 + 30_000_000_000,
+            _ if round % 200 == 160 => ledger.now.0 - 30_000_000_000,
+            _ => ledger.now.0 + ledger.rng.random_range(0..3000) - 1000,
+        };
+        ledger.pay_some(10);
+        ledger.run(Key(0), Command::BeginEra((round >= 400).into()));
+        ledger.pay_some(10);
+        if round == 600 {
+            ledger.split_all();
+        }
+        ledger.archive(round % 5 > 0);
+    }
+    ledger.now.0 += 3000;
+    let truth = ledger.truth();
+    for (depth, limit) in [(0, 1000), (0, 7), (2, 100), (6, 1), (64, 50)] {
+        let prefix = Prefix::of(AccountId::from(0).key(), depth);
+        let events = ledger.catch_up(&mut FeedCursor::beginning(prefix), limit);
+        let own = truth.iter().filter(|event| prefix.contains(event.account().key()));
+        assert!(by_account(once_each(events)).iter().eq(own), "{prefix:?} in pages of {limit}");
+    }
+}
+
+#[test]
+fn a_busy_accounts_file_is_read_in_slices_of_time() {
+    let mut ledger = Ledger::new(3, true);
+    ledger.pay_some(150_000);
+    let truth = ledger.truth();
+    (0..5).for_each(|_| ledger.archive(true));
+    assert!(by_account(ledger.catch_up(&mut FeedCursor::beginning(Prefix::ROOT), 1000)) == truth);
+    assert!(ledger.rows_read < 4 * truth.len(), "{} rows were read for {} events", ledger.rows_read, truth.len());
+}
+
+#[test]
+fn a_restored_ledger_takes_only_the_cursors_from_before_its_cut() {
+    let mut ledger = Ledger::new(4, true);
+    ledger.split_all();
+    let before = ledger.page(&FeedCursor::beginning(Prefix::ROOT), 100).unwrap();
+    ledger.shards.values_mut().for_each(|shard| shard.end_feed(ledger.cluster));
+    let mut beyond = before.cursor.clone();
+    ledger.catch_up(&mut beyond, 1000);
+    ledger.pay_some(100);
+    let in_a_window = ledger.page(&beyond, 10).unwrap().cursor;
+
+    ledger.cluster += 2;
+    assert_eq!(
+        [beyond, in_a_window].map(|cursor| ledger.page(&cursor, 10)),
+        [0; 2].map(|_| Err(FeedError::CursorLost))
+    );
+    let Changes { mut events, mut cursor, .. } = before;
+    events.extend(ledger.catch_up(&mut cursor, 1000));
+    assert!(by_account(events) == ledger.truth());
+}

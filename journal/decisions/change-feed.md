@@ -1,0 +1,32 @@
+# The change feed's cursor
+
+**The problem.** A notifier had to tail Parquet files: 5 s late at the median, with no rows for openings, freezes or expiries. A feed needs a cursor that works at any node and any age, for any prefix, through handoffs, and stays small at 1,000 shards.
+
+## The options
+
+Only the last was built. The others were ruled out by arithmetic, so their figures are estimates.
+
+| a cursor is | why not |
+| --- | --- |
+| a position in each bucket | Positions already move with handoffs and lead into the archive. But there are 16,384 buckets, so a cursor for all keys has 16 to 50 KB, and rows in files have no position. |
+| a log index for each shard, with a lineage of splits and merges | It takes about 10 bytes for each shard, and each record would need its index, in memory and in the archive. Every handoff would have to be remembered for ever. |
+| a date alone | Dates fall when a leader with a slower clock takes over. If they may never fall, clocks that were once a year ahead date a year of entries. |
+| a hybrid logical clock beside each record's date | After such clocks, shards' counters drift apart, and only readers could push them level. A forged cursor could then push them to the end. |
+| **an era and a date** | A small step back is corrected, and a large one begins an era. One number stands for all shards, and is also the time up to which the feed is complete. |
+
+## What it costs
+
+- Events wait for the slowest leader's clock under the prefix. A stretch for each shard would avoid that, and would grow with the cluster.
+- Each page costs an idle shard an entry, as a read of a balance does.
+- An opening is a record, so it waits for the archive's budget as a transfer does.
+
+## Choices within it
+
+- **No new column.** Polars refuses a dataset whose files differ in schema, and a cluster in format 3 must write files that version 0.1.0 reads. So a file holds one era, which its links name, and a freeze keeps its version in `transfer`.
+- **The era takes three bits** of a stored record's first number while it is 1. In the high bits of any number it would have added two bytes or more to each record.
+- **Two rounds for a page**, first for the presents and then for the events. With one, the reader would fetch up to a page from each shard, and throw most of it away.
+- **Eras spread by gossip.** Readers could have spread them, but then any consumer could use them all up.
+
+## What went wrong
+
+- A restored cluster sent every cursor that had not finished its first window back to the beginning, since era 0 may be filed differently there. That repeated events of era 1. Three of 200 seeds with restores found it.
