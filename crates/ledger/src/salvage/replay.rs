@@ -13,7 +13,7 @@ use super::{
     pieces::{PaymentKey, Pieces},
 };
 use crate::{
-    AccountId, Fact, Hold, Invalid, Record, Timestamp,
+    AccountId, Fact, Hold, HoldEnd, Invalid, Record, Timestamp,
     store::{Found, StoredRecord},
 };
 
@@ -83,8 +83,9 @@ pub(super) fn replay<E: Evidence>(
                 _ => false,
             };
             if is_new && (captured.contains(&key.1) || !reopen(pieces, record)) {
-                let stored = StoredRecord::new(record.at, record.transfer, record.fact, 0);
-                pieces.books(account.key(), record.at).store.edit(account.key()).append_with(&stored, record.terms());
+                let books = pieces.books(account.key(), record.at);
+                let stored = StoredRecord::new(books.at, record.transfer, record.fact, 0);
+                books.store.edit(account.key()).append_with(&stored, record.terms());
             }
         }
     }
@@ -108,7 +109,7 @@ fn post(pieces: &mut Pieces, record: &Record) -> Result<bool, Invalid> {
     match record.fact {
         Fact::Issued(_) => books.raise_supply(entry.currency, record.transfer.amount)?,
         Fact::Debited(..) => {
-            books.close_holds(id, |hold| Some(hold.id) == terms.captures_hold());
+            books.close_holds(id, HoldEnd::Captured, |hold| Some(hold.id) == terms.captures_hold());
             terms.refund_of.into_iter().for_each(|payment| books.mark_refunded(record.transfer, payment));
         }
         _ => {}
@@ -124,7 +125,7 @@ fn shed_holds(pieces: &mut Pieces, id: AccountId) {
         && restrictions.held() > found.account.balance
         && let Some(&first) = restrictions.holds.iter().min_by_key(|hold| hold.deadline())
     {
-        books.close_holds(id, |hold| hold.id == first.id);
+        books.close_holds(id, HoldEnd::Released, |hold| hold.id == first.id);
     }
 }
 
