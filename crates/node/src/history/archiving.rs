@@ -11,7 +11,6 @@ use std::{collections::VecDeque, time::Duration};
 
 use ledger::{
     ArchiveMark, Collected, Collecting, Command, Contents, FileId, Forgetting, GroupId, Handoff, Prefix, Shard,
-    max_records_of,
 };
 use rand::Rng;
 use wire::Format;
