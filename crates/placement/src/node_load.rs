@@ -88,6 +88,8 @@ pub struct NodeLoad {
     /// It hands over one lead at a time, and sees the effect before this time comes.
     pub next_handover: Duration,
     pub health: HealthMonitor,
+    /// When one of its shards last began to serve after most of its machines had rebooted.
+    pub power_returned: Option<Duration>,
     replicas: usize,
     /// Its heat in each report since its last copy, newest first. A copy takes all spare time, which hides the load.
     undisturbed_heat: VecDeque<f32>,

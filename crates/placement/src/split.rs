@@ -88,7 +88,9 @@ impl SplitReason {
         let reason = match view.policy.split_above {
             Some(limit) => {
                 let is_over = load.ops() > limit && load.is_recently(|sample| sample.ops > limit);
-                is_over.then_some(SplitReason::Threshold(limit))
+                // What callers have saved up during a power cut is no lasting load, and every shard would split for it.
+                let is_backlog = view.load.power_returned.is_some_and(|at| view.now < at + MIN_SAMPLE_HISTORY);
+                (is_over && !is_backlog).then_some(SplitReason::Threshold(limit))
             }
             None => SplitReason::by_heat(load, view),
         };

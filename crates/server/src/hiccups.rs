@@ -24,7 +24,7 @@ const SLEEP_MICROS: std::ops::Range<u64> = 5_000..15_000;
 const LONG_SLEEP_MICROS: std::ops::Range<u64> = 100_000..125_000;
 /// A share of this much makes the next `CLOSE_SAMPLES` close ones. It is well below what makes a node slow.
 const SUSPECT_SHARE: f32 = 0.05;
-const CLOSE_SAMPLES: u32 = 10;
+const CLOSE_SAMPLES: u32 = 3;
 /// This much lateness is not counted. The node's own busy threads may keep a core for a scheduler's time slice.
 const GRACE: Duration = Duration::from_millis(4);
 

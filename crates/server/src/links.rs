@@ -20,7 +20,7 @@ use mio::{Events, Poll, Registry};
 use node::Event;
 use rustc_hash::FxHashMap;
 use slab::Slab;
-use wire::{Addr, FrameError, Hello, Packet, PacketCounts};
+use wire::{Addr, Envelope, FrameError, Hello, Packet, PacketCounts, Payload, PeerMessage};
 
 use crate::{
     inbox::{InboxSender, Message},
@@ -38,6 +38,9 @@ const READ_BYTES: usize = 1 << 20;
 
 /// The pause after a failure. A node that comes back must hear its leader before its own election timer runs out.
 const BACKOFF: Duration = Duration::from_millis(50);
+/// For gossip, probes and questions about the time, the pause doubles up to this. After a power cut, the nodes that start first
+/// would otherwise dial the others tens of thousands of times a second.
+const MAX_BACKOFF: Duration = Duration::from_millis(500);
 
 /// The time between two sweeps of the links while any is being opened, and otherwise.
 const SWEEP_INTERVAL: [Duration; 2] = [Duration::from_millis(25), Duration::from_secs(1)];
@@ -77,6 +80,8 @@ struct PeerLink {
     last_used: Instant,
     /// The dials that have not reached the node. Each moves the link on to its name's next address.
     failures: usize,
+    /// The first of those since it was last in touch with the node.
+    first_failure: Option<Instant>,
     last_warning: Option<Instant>,
 }
 
@@ -114,6 +119,9 @@ impl PeerLinks {
     pub fn send(&mut self, now: Instant, to: &Addr, packet: Packet) {
         let link = self.link(now, to);
         let State::Through(slot) = link.state else {
+            if link.is_resting(now) && !packet.messages.is_empty() && packet.messages.iter().all(is_repeated_anyway) {
+                return;
+            }
             if link.waiting.len() < MAX_UNSENT_BYTES {
                 wire::encode_packet(&packet, &mut link.waiting);
             }
@@ -255,7 +263,14 @@ impl PeerLinks {
             self.links.remove(&idlest.clone());
         }
         let state = State::Down { retry_at: now };
-        let new = PeerLink { state, waiting: Vec::new(), last_used: now, failures: 0, last_warning: None };
+        let new = PeerLink {
+            state,
+            waiting: Vec::new(),
+            last_used: now,
+            failures: 0,
+            first_failure: None,
+            last_warning: None,
+        };
         let link = self.links.entry(addr.clone()).or_insert(new);
         link.last_used = now;
         link
@@ -328,6 +343,7 @@ impl PeerLinks {
             }
         }
         if has_reached {
+            link.first_failure = None;
             link.back_off(now);
         } else {
             self.give_up_dial(now, &to, connection.into_unsent());
@@ -341,6 +357,7 @@ impl PeerLinks {
         link.back_off(now);
         link.waiting = unsent;
         link.failures += 1;
+        link.first_failure.get_or_insert(now);
         // The other node has no reason to dial again while its own connection is read.
         if let Some(accepted) = self.accepted_from(to) {
             self.switch(now, to, accepted);
@@ -386,9 +403,21 @@ impl PeerLink {
         is_due
     }
 
+    /// Whether its dials have failed for so long, and so lately, that only a packet which somebody waits for is worth another.
+    fn is_resting(&self, now: Instant) -> bool {
+        matches!((self.state, self.first_failure), (State::Down { retry_at }, Some(first))
+            if now < retry_at + (retry_at - BACKOFF - first).min(MAX_BACKOFF) && retry_at > first + BACKOFF)
+    }
+
     fn back_off(&mut self, now: Instant) {
         (self.state, self.waiting) = (State::Down { retry_at: now + BACKOFF }, Vec::new());
     }
+}
+
+/// A node sends these to dozens of others, whether or not they answer.
+fn is_repeated_anyway(message: &PeerMessage) -> bool {
+    use PeerMessage::{Forward, Gossip, WhatTime};
+    matches!(message, Gossip(_) | WhatTime(_) | Forward(Envelope { payload: Payload::Probe, .. }))
 }
 
 fn look_up(addr: Addr, to_loop: InboxSender) -> io::Result<()> {
@@ -407,7 +436,7 @@ mod tests {
     };
 
     use ledger::Timestamp;
-    use wire::{Envelope, MAX_FRAME_BYTES, Payload, PeerMessage, ReplicaId, SnapshotSlice};
+    use wire::{MAX_FRAME_BYTES, ReplicaId, SnapshotSlice};
 
     use super::*;
     use crate::net::{fd_budget::FdBudget, loss::drop_incoming};
@@ -488,11 +517,15 @@ mod tests {
 
         /// One pass of the event loop, in which a small packet is sent.
         fn beat(&mut self, now: Instant) {
+            self.pass(now, Packet { messages: Vec::new(), ..repeat(0) });
+        }
+
+        fn pass(&mut self, now: Instant, packet: Packet) {
             let mut events = Events::with_capacity(8);
             self.poll.poll(&mut events, Some(Duration::from_millis(5))).unwrap();
             self.links.wake(&events).unwrap();
             self.links.receive(now, drop);
-            self.links.send(now, &self.peer, Packet { messages: Vec::new(), ..repeat(0) });
+            self.links.send(now, &self.peer, packet);
             self.links.flush(now);
         }
 
@@ -572,6 +605,21 @@ mod tests {
             answered.is_some()
         });
         assert_eq!(reached, [false, true, true]);
+    }
+
+    #[test]
+    fn a_node_that_is_down_is_seldom_dialled_for_gossip_and_often_for_anything_else() {
+        let dials = |message: PeerMessage| {
+            let (mut pair, began) = (Pair::new(), Instant::now());
+            // The port stays this test's own, and refuses connections.
+            socket2::SockRef::from(&pair.listener).shutdown(std::net::Shutdown::Read).unwrap();
+            for now in (0..100).map(|step| began + BACKOFF * step) {
+                pair.pass(now, Packet { messages: vec![message.clone()], ..repeat(0) });
+            }
+            pair.links.links[&pair.peer].failures
+        };
+        assert!((5..15).contains(&dials(PeerMessage::Gossip(Box::default()))));
+        assert!(dials(PeerMessage::Join) > 40);
     }
 
     /// A leader may fail just then, and its followers have a second to elect another.

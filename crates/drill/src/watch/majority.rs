@@ -46,13 +46,16 @@ impl Picture {
             |node: &Node| !node.ailments.is_empty() || node.is_absent || node.has_lost_a_disk || node.vouched.is_some();
         let troubled =
             BTreeSet::from_iter(self.nodes.iter().filter(|(_, node)| is_troubled(node)).map(|(addr, _)| addr));
+        let ailing = self.nodes.iter().filter(|(_, node)| node.is_awake() && !node.ailments.is_empty());
+        let ailing = Vec::from_iter(ailing.map(|(addr, _)| addr));
         let is_at_risk = |group| self.voters(group).iter().any(|voter| troubled.contains(&voter.addr));
         let shards = self.shards.iter().filter(|(_, group)| is_at_risk(**group) && !self.has_majority(**group));
-        let mut lacking: BTreeSet<_> = shards.map(|(prefix, group)| (*prefix, !self.can_answer(*group))).collect();
+        let mut lacking: BTreeSet<_> =
+            shards.map(|(prefix, group)| (*prefix, !self.can_answer(*group, &ailing))).collect();
         for handoff in self.open_handoffs().map(|progress| progress.handoff) {
             let (giver, receiver) = (handoff.giver.group, handoff.receiving_group());
             if self.has_majority(giver) && !(self.has_majority(receiver) && self.can_meet(giver, receiver)) {
-                lacking.insert((handoff.moving(), !self.can_answer(giver)));
+                lacking.insert((handoff.moving(), !self.can_answer(giver, &ailing)));
             }
         }
         lacking
@@ -77,11 +80,16 @@ impl Picture {
             || able(giver).any(|one| able(receiver).any(|other| self.are_linked(&one.addr, &other.addr)))
     }
 
-    /// Whether every node that is awake can ask some replica whether a payee exists.
-    fn can_answer(&self, group: GroupId) -> bool {
-        let awake = || self.nodes.iter().filter(|(_, node)| node.is_awake()).map(|(addr, _)| addr);
-        let present = || self.voters(group).iter().filter(|voter| self.is_present(voter));
-        present().next().is_some() && awake().all(|asker| present().any(|voter| self.are_linked(asker, &voter.addr)))
+    /// Whether every node that is awake can ask some replica whether a payee exists. Only those of them that are `ailing` can be cut
+    /// from a replica that is not.
+    fn can_answer(&self, group: GroupId, ailing: &[&Addr]) -> bool {
+        let present = Vec::from_iter(self.voters(group).iter().filter(|voter| self.is_present(voter)));
+        let is_linked = |asker: &Addr| present.iter().any(|voter| self.are_linked(asker, &voter.addr));
+        if present.iter().any(|voter| self.ailments(&voter.addr).is_empty()) {
+            ailing.iter().copied().all(is_linked)
+        } else {
+            !present.is_empty() && self.nodes.iter().all(|(addr, node)| !node.is_awake() || is_linked(addr))
+        }
     }
 
     fn voters(&self, group: GroupId) -> &[Member] {

@@ -15,7 +15,7 @@
 //! Among hundreds of shards, some range may be sealed at every moment. So an audit that has lost two cuts asks for a
 //! [lull](super::lull). That round ends when every key is served, and no seal follows it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use ledger::{GroupId, Prefix, Stream, Sums, Tally};
 use routing::{Routes, Target};
@@ -23,7 +23,7 @@ use wire::{Answer, Claim, Format, PeerOp, TokenId, Unavailable};
 
 use super::coverage::{gaps, shards_in};
 use crate::{
-    context::{Network, RpcTag},
+    context::{Network, PENDING_TIMEOUT, RpcTag},
     env::output::Caller,
     flow::shares::Shares,
 };
@@ -36,16 +36,17 @@ const LULL_ROUND: u32 = 4;
 /// The most callers with one token that may wait for the next audit.
 const MAX_CALLERS: usize = 1024;
 
-/// Runs one audit at a time. All the callers that are waiting when it starts share its result.
+/// Runs one audit at a time, and a second beside one that is slow. All the callers that are waiting when one starts share its result.
 #[derive(Default)]
 pub(crate) struct Auditor {
-    running: Option<Audit>,
-    /// Callers that arrived after the running audit began. Its result may be too old for them, so they get the next.
+    running: [Option<Audit>; 2],
+    /// Callers that arrived after the running audits began. Their results may be too old for them, so they get the next.
     next: Vec<(Caller, Claim)>,
     shares: Shares,
 }
 
 struct Audit {
+    began: Duration,
     callers: Vec<Caller>,
     rounds: u32,
     round: Round,
@@ -53,6 +54,8 @@ struct Audit {
 
 #[derive(Default)]
 struct Round {
+    /// Which of the running audits it belongs to.
+    slot: usize,
     number: u64,
     asks_for_lull: bool,
     open_calls: usize,
@@ -76,21 +79,24 @@ impl Auditor {
     }
 
     /// `cut` is the highest that this node has heard of.
-    pub fn answered(&mut self, answer: Answer, cut: &mut u64, net: &mut Network) {
-        let audit = self.running.as_mut().expect("an audit's call was answered while no audit was running");
+    pub fn answered(&mut self, slot: usize, answer: Answer, cut: &mut u64, net: &mut Network) {
+        let audit = self.running[slot].as_mut().expect("an audit's call was answered while no audit was running");
         audit.round.record(answer);
         if let Some(result) = audit.advance(cut, net) {
             audit.callers.drain(..).for_each(|caller| net.env.output.answer(caller, result.clone()));
-            self.running = None;
-            self.start_next(net);
+            self.running[slot] = None;
         }
+        self.start_next(net);
     }
 
     fn start_next(&mut self, net: &mut Network) {
-        if self.running.is_none() && !self.next.is_empty() {
+        if !self.next.is_empty()
+            && self.running.iter().flatten().all(|audit| net.env.now >= audit.began + PENDING_TIMEOUT)
+            && let Some(slot) = self.running.iter().position(Option::is_none)
+        {
             let callers = self.next.drain(..).map(|(caller, _claim)| caller).collect();
-            let audit = Audit { callers, rounds: 1, round: Round::default() };
-            self.running.insert(audit).round.ask(Prefix::ROOT, net);
+            let audit = Audit { began: net.env.now, callers, rounds: 1, round: Round { slot, ..Round::default() } };
+            self.running[slot].insert(audit).round.ask(Prefix::ROOT, net);
         }
     }
 }
@@ -113,7 +119,7 @@ impl Audit {
             } else {
                 for (owner, cursors) in tally.backlogs() {
                     let question = PeerOp::InFlight { key: owner.prefix.first(), number: round.number, cursors };
-                    net.call(question, Target::Owner, RpcTag::Audit);
+                    net.call(question, Target::Owner, RpcTag::Audit(round.slot));
                     round.open_calls += 1;
                 }
                 return None;
@@ -137,10 +143,10 @@ impl Audit {
         }
         self.rounds += 1;
         *round = if self.rounds == LULL_ROUND && net.overlay.is_large() && net.env.format >= Format::V4 {
-            Round { asks_for_lull: true, ..Round::default() }
+            Round { slot: round.slot, asks_for_lull: true, ..Round::default() }
         } else {
             *cut += 1;
-            Round { number: *cut, ..Round::default() }
+            Round { slot: round.slot, number: *cut, ..Round::default() }
         };
         round.ask(Prefix::ROOT, net);
         None
@@ -152,7 +158,7 @@ impl Round {
         for shard in shards_in(prefix, net.hints.routes()) {
             let (key, number) = (shard.first(), self.number);
             let question = if self.asks_for_lull { PeerOp::Lull(key) } else { PeerOp::Cut { key, number } };
-            net.call(question, Target::Owner, RpcTag::Audit);
+            net.call(question, Target::Owner, RpcTag::Audit(self.slot));
             self.open_calls += 1;
         }
     }
@@ -163,7 +169,7 @@ impl Round {
         let tally = Tally::new(cuts.values().map(|(sums, _)| &**sums), backlogs);
         for (owner, streams) in tally.questions() {
             let question = PeerOp::Cursors { key: owner.prefix.first(), number: self.number, streams };
-            net.call(question, Target::Owner, RpcTag::Audit);
+            net.call(question, Target::Owner, RpcTag::Audit(self.slot));
             self.open_calls += 1;
         }
         self.tally = Some(tally);

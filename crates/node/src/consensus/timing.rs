@@ -109,8 +109,15 @@ impl Consensus {
     /// How many of the next ticks would only be counted, if no message came. None would while the group is changing.
     pub fn idle_ticks(&self, env: &Env) -> usize {
         let is_changing = !self.roster.learners.is_empty() || self.roster.leaving.is_some();
-        if is_changing || self.leader().is_none() || self.raw.raft.lead_transferee.is_some() {
+        if is_changing || self.raw.raft.lead_transferee.is_some() {
             0
+        } else if self.leader().is_none() {
+            let elapsed = self.raw.raft.election_elapsed;
+            let next_timer =
+                if elapsed <= STICKINESS_TICKS { STICKINESS_TICKS } else { self.timing.election_ticks - 1 };
+            // The tick after a reset draws the next timeout.
+            let is_waiting = elapsed > 0 && self.detector.countdown.is_none();
+            if is_waiting { next_timer.saturating_sub(elapsed) } else { 0 }
         } else if self.leads() {
             HEARTBEAT_TICKS.saturating_sub(self.timing.silent_ticks + 1)
         } else {

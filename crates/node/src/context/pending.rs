@@ -103,7 +103,8 @@ pub(crate) enum RpcTag {
     },
     /// A question of the round of a census that has this number.
     Census(u64, CensusRpc),
-    Audit,
+    /// Which of the running audits asks.
+    Audit(usize),
     Backup,
     /// A call that times the way to another zone, begun at this moment.
     RoundTrip(std::time::Duration),

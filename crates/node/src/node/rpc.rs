@@ -49,7 +49,7 @@ impl Node {
             RpcTag::TokenCheck(voter) => self.token_checks.answered(voter, answer, &self.tokens, &self.cx.env),
             RpcTag::Twins => self.replicas.heard_about_twins(answer, &self.cx.env),
             RpcTag::Census(round, rpc) => self.census.answered(round, rpc, answer, network!(self.cx)),
-            RpcTag::Audit => self.auditor.answered(answer, &mut self.cx.cut, network!(self.cx)),
+            RpcTag::Audit(slot) => self.auditor.answered(slot, answer, &mut self.cx.cut, network!(self.cx)),
             RpcTag::Backup => self.backups.answered(answer, &self.tokens, &mut self.cx.cut, network!(self.cx)),
             RpcTag::RoundTrip(began) => super::other_zones::note_round_trip(began, answer, &mut self.cx),
             RpcTag::Nobody => {}

@@ -8,6 +8,8 @@
 
 use std::time::Duration;
 
+use super::timeouts::LOST_AFTER;
+
 /// Ticks between rounds of gossip.
 const GOSSIP_TICKS: usize = 20;
 /// A node that is awake anyway skips no more than this many ticks in a row.
@@ -24,11 +26,13 @@ pub(crate) struct Ticker {
     /// How many more may be skipped, as of the end of the last turn.
     idle: usize,
     until_gossip: usize,
+    /// When the node last had all that it needs to serve, or else when it started.
+    last_served: Duration,
 }
 
 impl Ticker {
     pub fn new(now: Duration) -> Ticker {
-        Ticker { next: now, ..Ticker::default() }
+        Ticker { next: now, last_served: now, ..Ticker::default() }
     }
 
     /// When the first tick that cannot be skipped falls.
@@ -47,6 +51,15 @@ impl Ticker {
             self.idle -= 1;
         }
         skips
+    }
+
+    /// Whether the node has only just started, or ceased to serve. What it waits for may then come at any tick. In a long outage
+    /// it leaves its machine's time to the nodes that are starting.
+    pub fn is_hurried(&mut self, is_serving: bool, now: Duration) -> bool {
+        if is_serving {
+            self.last_served = now;
+        }
+        !is_serving && now < self.last_served + LOST_AFTER
     }
 
     /// The node can do without this many of the next ticks.

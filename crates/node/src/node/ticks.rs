@@ -21,20 +21,24 @@ impl Node {
 
     /// Runs last in a turn, and decides how many of the next ticks may be skipped.
     pub(super) fn plan_ticks(&mut self) {
-        let most = if self.is_steady() { usize::MAX } else { 0 };
+        let cx = &self.cx;
+        let is_serving =
+            self.cluster().is_some() && self.is_enrolled() && cx.lease.is_held() && cx.clock.date(cx.env.now).is_some();
+        let most = if !self.ticker.is_hurried(is_serving, cx.env.now) && self.is_steady() { usize::MAX } else { 0 };
         self.ticker.plan(self.replicas.values().map(|replica| replica.idle_ticks(&self.cx.env)).fold(most, usize::min));
     }
 
     /// Whether nothing outside the replicas waits for a tick.
     fn is_steady(&self) -> bool {
         let cx = &self.cx;
-        let is_serving =
-            self.cluster().is_some() && self.is_enrolled() && cx.lease.is_held() && cx.load.stopping.is_none();
         let is_sound = !(cx.condition().is_slow() && self.replicas.with_lead(true).next().is_some())
             && cx.env.disk_stall.is_calm()
-            && !cx.load.health.is_probing()
-            && cx.clock.date(cx.env.now).is_some();
-        is_serving && is_sound && self.waiting.is_idle() && self.inquiries.is_idle() && self.census.is_idle()
+            && !cx.load.health.is_probing();
+        cx.load.stopping.is_none()
+            && is_sound
+            && self.waiting.is_idle()
+            && self.inquiries.is_idle()
+            && self.census.is_idle()
     }
 
     pub(super) fn tick_if_due(&mut self) {

@@ -104,6 +104,11 @@ impl Enrolment {
             // Each other shard that is asked costs three connections.
             if nodes <= MAX_CHEAP_RECORDS || net.env.now >= asking.next_draw {
                 (asking.drawn, asking.next_draw) = (net.env.rng.random(), net.env.now + DRAW_INTERVAL);
+            } else if groups.all().all(|group| group.consensus.leader().is_none())
+                && net.hints.routes().get(Key(asking.drawn)).is_none_or(|route| route.leader().is_none())
+            {
+                // Shards that have elected nobody since a power cut have no vouched replica to show.
+                return;
             }
             net.hints.introduce(net.env);
             let record = net.hints.node_records()[&net.env.config.addr].clone();

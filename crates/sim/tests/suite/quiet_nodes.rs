@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use client::Ask;
 use ledger::AccountId;
-use sim::{Shape, World};
-use wire::Note;
+use sim::{Fault, FaultId, Shape, World};
+use wire::{Note, Policy};
 
 const MS: Duration = Duration::from_millis(1);
 const SECONDS: u32 = 5;
@@ -56,4 +56,36 @@ fn a_node_with_small_snapshots_checkpoints_long_before_its_log_reaches_the_limit
         world.take_notes().iter().any(|(_, note)| *note == Note::Checkpointed)
     });
     assert!(has_checkpointed);
+}
+
+fn cut_power(world: &mut World) -> Vec<FaultId> {
+    let cuts = Vec::from_iter(world.nodes().map(|node| Fault::Crash { node, loses_power: true, damage: None }));
+    cuts.into_iter().map(|cut| world.inject(cut).unwrap()).collect()
+}
+
+#[test]
+fn a_node_that_waits_for_the_others_after_a_power_cut_sleeps_through_most_ticks() {
+    let mut world = at_rest(&[]);
+    let first = cut_power(&mut world)[0];
+    world.heal(first).and_then(|_| world.run_for(1000 * MS)).unwrap();
+    world.count_traffic();
+    world.run_for(1000 * MS).unwrap();
+    let turns = world.traffic(0).unwrap()["turn"].messages;
+    assert!(turns <= 60, "{turns} turns in a second");
+}
+
+#[test]
+fn a_shard_splits_for_a_load_that_lasts_and_not_for_the_backlog_of_a_power_cut() {
+    let mut world = at_rest(&[]);
+    let policy = Policy { autoscale: true, split_above: Some(20), ..Policy::default() };
+    world.ask(0, Ask::ReplacePolicy(policy)).and_then(|_| world.settle()).unwrap();
+    cut_power(&mut world).into_iter().for_each(|cut| world.heal(cut).unwrap());
+    let shards = [(); 2].map(|()| {
+        for _ in 0..500 {
+            world.ask(0, Ask::Read(AccountId::from(world.calls().len() as u128))).unwrap();
+            world.run_for(20 * MS).unwrap();
+        }
+        world.groups().values().filter(|group| group.serving.is_some()).count()
+    });
+    assert!(shards[0] == 1 && shards[1] > 1, "{shards:?}");
 }

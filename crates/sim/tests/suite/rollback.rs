@@ -179,9 +179,12 @@ fn the_latest_folders_serve_again_though_a_shard_has_been_idle_since_the_copy() 
 #[test]
 #[should_panic(expected = "the latest folders are outdated too")]
 fn beyond_the_fault_model_old_copies_of_a_shard_that_has_stored_no_mark_since_outdate_the_latest_folders() {
-    let (world, accounts) = two_shards(6, 0);
-    let nodes = nodes_of(&world, accounts[0][0]).into_iter().map(Party::Node).collect();
-    assert_the_cure_loses_nothing(world, accounts, Some(Fault::Archive { nodes, delay: SECOND, failing: 1.0 }));
+    // A write that fails is stored all the same in half of the cases, so it takes a few runs to have one without a mark.
+    for seed in 0..10 {
+        let (world, accounts) = two_shards(6, seed);
+        let nodes = nodes_of(&world, accounts[0][0]).into_iter().map(Party::Node).collect();
+        assert_the_cure_loses_nothing(world, accounts, Some(Fault::Archive { nodes, delay: SECOND, failing: 1.0 }));
+    }
 }
 
 /// An idle shard's mark calls for no other, or old copies of a cluster that has done nothing since would be outdated.

@@ -45,6 +45,7 @@ struct Step {
 impl Graph {
     pub fn new(routes: &Routes, own: &Addr) -> Graph {
         let mut graph = Graph::default();
+        graph.places.reserve(2 * routes.spans().len());
         for (_, route) in routes.spans() {
             let leader = route.roster.voters.iter().find(|voter| voter.replica == route.leader);
             let leader = leader.map(|leader| graph.add(&leader.addr));

@@ -14,13 +14,11 @@ mod graph;
 mod link;
 mod tags;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use ledger::Key;
 use placement::Peers;
-use wire::{
-    Addr, Answer, DataOp, Envelope, Format, Op, Payload, PeerMessage, PeerOp, Relay, Request, Route, ShortEnvelope,
-};
+use wire::{Addr, Answer, DataOp, Envelope, Format, Op, Payload, PeerMessage, PeerOp, Relay, Request, ShortEnvelope};
 
 use self::{
     bypass::Bypasses,
@@ -40,6 +38,8 @@ const MAX_GATHERED_ITEMS: usize = 256;
 const MAX_GATHERED_AUDIT_RECEIPTS: usize = 1024;
 /// Nodes whose routes differ can pass an envelope in a circle. After this many hops it goes straight to its destination.
 const MAX_HOPS: u8 = 16;
+/// A graph that has carried less than one envelope for each shard is kept so many times as long.
+const QUIET_GRAPH_LIVES: u32 = 4;
 /// A busy node has a post each time that it has carried about this many envelopes, which fill a packet for each neighbour.
 const ENVELOPES_PER_POST: usize = 6 * LETTERS_PER_PACKET;
 
@@ -60,9 +60,12 @@ pub(crate) struct Overlay {
     next_post: Duration,
     tags: Tags,
     bypasses: Bypasses,
-    /// The routes and the number of nodes from which `graph` and `tags` were built, and when they may be built again.
-    built_from: (Vec<Arc<Route>>, usize),
-    next_build: Duration,
+    /// How many routes, and how many changes of nodes, had been learned when `graph` and `tags` were built.
+    built_from: (u64, u64),
+    built_at: Duration,
+    graph_life: Duration,
+    /// The envelopes that it has carried since then.
+    carried_by_graph: usize,
     /// The id of the latest call. Ids rise, so a request with no higher id is a retry.
     latest_call: u64,
     /// The ids of the calls that this node has begun in this turn as a client's gateway or for a refund, in order.
@@ -75,9 +78,11 @@ pub(crate) struct Overlay {
 impl Overlay {
     /// Follows changes in the routes. Nodes need not agree on them: a difference costs only extra hops.
     pub fn review(&mut self, hints: &Hints, peers: &impl Peers, holds_replicas: bool, env: &Env) {
-        let (routes, nodes) = &self.built_from;
-        let present = hints.routes().spans().map(|(_, route)| Arc::as_ptr(route));
-        if env.now >= self.next_build && (*nodes != hints.nodes().len() || !present.eq(routes.iter().map(Arc::as_ptr)))
+        let shards = hints.routes().spans().len();
+        self.carried_by_graph += self.carried;
+        let lives = if self.carried_by_graph < shards { QUIET_GRAPH_LIVES } else { 1 };
+        if env.now >= self.built_at + self.graph_life * lives
+            && self.built_from != (hints.routes_learned(), hints.nodes_learned())
         {
             self.build(hints, env);
         }
@@ -111,9 +116,11 @@ impl Overlay {
         self.round = ROUND_PER_NEIGHBOUR * neighbours.max(1) as u32;
         self.graph = if is_small { Graph::default() } else { graph };
         self.paths = self.graph.paths(own, &[]);
-        self.tags = Tags::new(hints.nodes());
-        self.built_from = (hints.routes().spans().map(|(_, route)| route.clone()).collect(), hints.nodes().len());
-        self.next_build = env.now + GRAPH_LIFE_PER_SHARD * shards as u32;
+        if self.built_from.1 != hints.nodes_learned() {
+            self.tags = Tags::new(hints.nodes());
+        }
+        self.built_from = (hints.routes_learned(), hints.nodes_learned());
+        (self.built_at, self.graph_life, self.carried_by_graph) = (env.now, GRAPH_LIFE_PER_SHARD * shards as u32, 0);
     }
 
     /// Whether nodes forward for each other.
