@@ -96,6 +96,9 @@ Older entries also use these words:
 - [replica-count.md](decisions/replica-count.md): changing the number of replicas.
 - [thousand-nodes.md](decisions/thousand-nodes.md): what grew with the cluster, at a thousand nodes.
 - [zones.md](decisions/zones.md): zones.
+- [change-feed.md](decisions/change-feed.md): the change feed's cursor.
+- [heavy-handoffs.md](decisions/heavy-handoffs.md): heavy handoffs.
+- [salvage.md](decisions/salvage.md): salvage.
 - [test-tiers.md](decisions/test-tiers.md): where the tests' time went.
 - [dependencies.md](decisions/dependencies.md): what we build on, and the traps in `raft`.
 
@@ -147,4 +150,5 @@ That includes zeroing the log's segments before each use.
 - [scale.md](measurements/scale.md): more machines, a thousand nodes, and what breaks first.
 - [production-rush-and-festival.md](measurements/production-rush-and-festival.md): `production-rush` and `festival`: the first runs at full size.
 - [after-the-first-pass.md](measurements/after-the-first-pass.md): full-size runs after the first pass over the request path and the engine.
+- [a-hundred-and-twenty-machines.md](measurements/a-hundred-and-twenty-machines.md): format 4 on 120 small machines.
 - [peers.md](measurements/peers.md): against PostgreSQL, and the cost of a batched transfer.
