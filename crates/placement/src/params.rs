@@ -129,6 +129,11 @@ pub const MIN_OPEN_REQUESTS_TO_SPLIT: usize = 128;
 pub const LONG_WAIT: Duration = Duration::from_millis(32);
 /// A load forecast to grow by this factor could outrun a paced copy, so its split is urgent.
 pub const STEEP_GROWTH: f32 = 1.3;
+/// A shard with this many accounts compares `split_above` with its load at the end of the [`FORECAST_HORIZON`]. A smaller one splits
+/// sooner, and so looks less far ahead.
+pub const FORECAST_ACCOUNTS: u64 = 4_000_000;
+/// It counts on no more growth than this factor, since a rise may end at any moment.
+pub const MAX_FORECAST_GROWTH: f32 = 1.5;
 /// Two shards whose loads differ by this factor are taken to be one split apart.
 pub const UNEVEN_LOAD: f32 = 1.5;
 /// How long heat must last before a shard splits for it. A copy or a checkpoint heats a node too.

@@ -1,6 +1,7 @@
 //! Why a shard should split, and what it will accept of the nodes that are to take its half.
 //!
-//! An operator's threshold and a shard's size are simply obeyed. With no threshold it goes by the node's heat, which
+//! An operator's threshold and a shard's size are simply obeyed, and a large shard acts ahead of a rising load. With
+//! no threshold it goes by the node's heat, which
 //! suits any size of machine.
 //!
 //! **Invariant:** splits for heat end, however slow the cluster is. Each needs a load or a queue of the shard's own,
@@ -18,9 +19,9 @@ use crate::{
     Constraints, ShardLoad, ShardView, View,
     node_load::leader_load,
     params::{
-        COOL, COPY_WAIT, HEADROOM, HOT, HOT_COPY_WAIT, LIGHT_SPLIT_DELAY, LONG_WAIT, MAX_SHARD_ACCOUNTS,
-        MIN_DIVISIBLE_SHARE, MIN_HOT_OPS, MIN_OPEN_REQUESTS_TO_SPLIT, MIN_SAMPLE_HISTORY, MIN_SHARDS_PER_NODE,
-        SATURATED_BUSY, SPLIT_DELAY, STEEP_GROWTH, UNEVEN_LOAD,
+        COOL, COPY_WAIT, FORECAST_ACCOUNTS, HEADROOM, HOT, HOT_COPY_WAIT, LIGHT_SPLIT_DELAY, LONG_WAIT,
+        MAX_FORECAST_GROWTH, MAX_SHARD_ACCOUNTS, MIN_DIVISIBLE_SHARE, MIN_HOT_OPS, MIN_OPEN_REQUESTS_TO_SPLIT,
+        MIN_SAMPLE_HISTORY, MIN_SHARDS_PER_NODE, SATURATED_BUSY, SPLIT_DELAY, STEEP_GROWTH, UNEVEN_LOAD,
     },
     shard_load::Sample,
 };
@@ -31,9 +32,11 @@ pub(crate) fn max_accounts(view: &View) -> u64 {
 }
 
 /// Whether a split cannot afford to be paced: the load is growing steeply, or has saturated the node. A saturated
-/// node's throughput is level or falling, however fast the offered load grows.
+/// node's throughput is level or falling, however fast the offered load grows. A split that is still ahead of the operator's
+/// threshold has time.
 pub fn is_urgent(load: &ShardLoad, view: &View) -> bool {
-    let is_steep = load.ops() >= view.ops_here(MIN_HOT_OPS) && load.growth() >= STEEP_GROWTH;
+    let min_ops = view.ops_here(MIN_HOT_OPS).max(view.policy.split_above.unwrap_or(0));
+    let is_steep = load.ops() >= min_ops && load.growth() >= STEEP_GROWTH;
     view.policy.autoscale && (is_steep || saturates_node(load, view))
 }
 
@@ -67,6 +70,8 @@ pub(crate) enum SplitReason {
     Size,
     /// It takes more than the operator's `split_above`.
     Threshold(u32),
+    /// Its load is rising, and would pass that threshold before a split could end.
+    Forecast(u32),
     /// Its node is hot, or soon will be.
     Heat,
     /// The same, and the split [is urgent](is_urgent).
@@ -90,11 +95,20 @@ impl SplitReason {
                 let is_over = load.ops() > limit && load.is_recently(|sample| sample.ops > limit);
                 // What callers have saved up during a power cut is no lasting load, and every shard would split for it.
                 let is_backlog = view.load.power_returned.is_some_and(|at| view.now < at + MIN_SAMPLE_HISTORY);
-                (is_over && !is_backlog).then_some(SplitReason::Threshold(limit))
+                let reason = is_over.then_some(SplitReason::Threshold(limit));
+                reason.or(SplitReason::by_forecast(limit, load, shard)).filter(|_| !is_backlog)
             }
             None => SplitReason::by_heat(load, view),
         };
         reason.filter(|_| load.divisible_share(max_depth) >= MIN_DIVISIBLE_SHARE)
+    }
+
+    /// A large shard that began to split only at the threshold would be far beyond it by the end, when its copy costs payers most.
+    fn by_forecast(limit: u32, load: &ShardLoad, shard: &ShardView) -> Option<SplitReason> {
+        let share_of_horizon = (shard.accounts as f32 / FORECAST_ACCOUNTS as f32).min(1.0);
+        let growth = (1.0 + (load.growth() - 1.0) * share_of_horizon).min(MAX_FORECAST_GROWTH);
+        let will_pass = |ops: u32| ops <= limit && ops as f32 * growth > limit as f32;
+        (will_pass(load.ops()) && load.is_recently(|it| will_pass(it.ops))).then_some(SplitReason::Forecast(limit))
     }
 
     fn by_heat(load: &ShardLoad, view: &View) -> Option<SplitReason> {
@@ -142,7 +156,7 @@ impl SplitReason {
         };
         let on_a_cool_node = |max_copies| Constraints { max_heat, max_leader_load, max_copies };
         match self {
-            SplitReason::Size | SplitReason::Threshold(_) => {
+            SplitReason::Size | SplitReason::Threshold(_) | SplitReason::Forecast(_) => {
                 let is_hot = load.is_recently(|sample| sample.is_undisturbed && sample.node_heat > HOT);
                 let max_copies = copies(Duration::ZERO, if is_hot { HOT_COPY_WAIT } else { COPY_WAIT })?;
                 Some(Constraints { max_copies, ..Constraints::NONE })
@@ -175,6 +189,7 @@ impl SplitReason {
         match self {
             SplitReason::Size => format!("it holds {} accounts", shard.accounts),
             SplitReason::Threshold(limit) => format!("it takes {ops} a second, over {limit}"),
+            SplitReason::Forecast(limit) => format!("it takes {ops} a second, and will soon take over {limit}"),
             SplitReason::Heat => format!("it takes {ops} a second, and its node's heat is {heat:.2}"),
             SplitReason::Urgent if saturates_node(load, view) => {
                 format!("it takes {ops} a second, and its node cannot keep up")
@@ -297,6 +312,20 @@ mod tests {
         assert_eq!(reason(&it), None);
         it.run(3, 21_000, 0.1);
         assert_eq!(reason(&it), Some(SplitReason::Threshold(20_000)));
+    }
+
+    #[test]
+    fn only_a_large_shard_with_a_rising_load_splits_ahead_of_its_threshold_and_that_is_not_urgent() {
+        for (accounts, rise, is_ahead) in
+            [(FORECAST_ACCOUNTS, 500, true), (FORECAST_ACCOUNTS, 0, false), (1000, 500, false)]
+        {
+            let mut it = Fixture::new();
+            (it.world.policy.split_above, it.world.accounts) = (Some(20_000), accounts);
+            (0..12).rev().for_each(|age| it.sample(16_000 - age * rise, 0.1));
+            let found = SplitReason::by_forecast(20_000, &it.load, &it.world.shard());
+            assert_eq!(found, is_ahead.then_some(SplitReason::Forecast(20_000)));
+            assert!(!is_urgent(&it.load, &it.view()));
+        }
     }
 
     #[test]
