@@ -36,7 +36,7 @@ pub use history::{
 pub use holds::TimedHold;
 pub use outbox::Outbox;
 pub use refund::{Mark, Original};
-pub use salvage::{Evidence, Provenance, Remnant, RemnantReader, SalvageReport, Salvaged, salvage};
+pub use salvage::{Ending, Evidence, Provenance, Remnant, RemnantReader, SalvageReport, Salvaged, salvage};
 pub use secret::HashSecret;
 pub use shard::Shard;
 pub use snapshot::{CopyId, Restore, Slice};

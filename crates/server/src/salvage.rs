@@ -8,8 +8,8 @@ use archive::{Archive, Error, Fence, Location};
 use client::{Client, Survivors};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger::{
-    Evidence, Excerpt, FileId, GroupId, Prefix, Provenance, Record, Remnant, SalvageReport, Salvaged, Shard, Timestamp,
-    Total, Wanted,
+    Ending, Evidence, Excerpt, FileId, GroupId, Prefix, Provenance, Record, Remnant, SalvageReport, Salvaged, Shard,
+    Timestamp, Total, Wanted,
 };
 use tokio::{runtime::Handle, task::block_in_place};
 use wire::{BackupName, Format, Manifest, Origin, PartId, ShardCopy, StoredCopy};
@@ -86,9 +86,9 @@ impl Plan {
         let backup = latest_backup(archive, cluster_config.origin).await?;
         let mut evidence =
             Stored { archive, copies: provenances.zip(copies.clone()).collect(), backup, cluster_config, progress };
-        let Salvaged { ledger, cut, report } = block_in_place(|| {
-            ledger::salvage(&mut evidence, cluster_config.max_depth, name.0, || GroupId(rand::random()))
-        })?;
+        let ending = Ending { cluster: archive.cluster(), max_depth: cluster_config.max_depth, now: name.0 };
+        let Salvaged { ledger, cut, report } =
+            block_in_place(|| ledger::salvage(&mut evidence, ending, || GroupId(rand::random())))?;
 
         let (accounts, totals) = (ledger.shards().iter().map(Shard::accounts).sum(), ledger.totals().to_vec());
         let (count, mut shards) = (ledger.shards().len() as u64, Vec::new());

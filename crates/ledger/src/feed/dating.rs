@@ -81,6 +81,13 @@ impl Shard {
         }
     }
 
+    /// The same for a salvaged shard, whose records are that cluster's only up to the present that these cursors have.
+    pub(crate) fn end_feed_at(&mut self, cluster: u64, committed: &crate::Cursors) {
+        if let Some(served) = self.served() {
+            self.cursors.raise(ending(cluster), served, committed.lowest(PRESENT, served).max(1));
+        }
+    }
+
     /// Up to when these keys have the same records as they had in another cluster.
     pub fn shared_with(&self, cluster: u64, keys: Prefix) -> FeedTime {
         FeedTime(self.cursors.lowest(ending(cluster), keys))

@@ -36,9 +36,9 @@ pub(super) fn book(
         let found = losses.instruction(AccountId::loss(currency), AccountId::loss(currency), missing as u64)?;
         losses.pieces.credit(found.transfer, &found.terms, currency, now)?;
     }
-    for Orphan { at, instruction, currency } in orphans {
+    for Orphan { instruction, currency, .. } in orphans {
         losses.fund(instruction.transfer.from, currency, total(&instruction))?;
-        losses.pieces.debit(&instruction, currency, at)?;
+        losses.pieces.debit(&instruction, currency, now)?;
         losses.report.rebuilt.push(instruction);
     }
     for (&currency, &missing) in unexplained.iter().filter(|(_, missing)| **missing < 0) {

@@ -60,6 +60,15 @@ pub trait Evidence {
     fn read(&mut self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Excerpt>, Self::Error>;
 }
 
+/// The cluster that a salvage ends.
+#[derive(Clone, Copy)]
+pub struct Ending {
+    pub cluster: u64,
+    pub max_depth: u8,
+    /// It dates the entries that the salvage makes.
+    pub now: Timestamp,
+}
+
 pub struct Salvaged {
     pub ledger: Restored,
     /// A number for the backup's cut, which is above all that any shard has taken.
@@ -103,11 +112,9 @@ impl<E> From<Invalid> for Setback<E> {
     }
 }
 
-/// `now` dates the entries that it makes.
 pub fn salvage<E: Evidence>(
     evidence: &mut E,
-    max_depth: u8,
-    now: Timestamp,
+    ending: Ending,
     new_group: impl FnMut() -> GroupId,
 ) -> Result<Salvaged, E::Error> {
     let (mut demoted, mut look_backs) = (BTreeMap::new(), &LOOK_BACKS[..]);
@@ -116,7 +123,7 @@ pub fn salvage<E: Evidence>(
         demoted.iter().for_each(|(&place, &provenance): (&usize, _)| remnants[place].provenance = provenance);
         let cut = remnants.iter().map(|it| it.shard.cut_number()).max().unwrap_or(0);
         let unproven = remnants.iter().position(|it| it.provenance == Provenance::Minority && !it.tail.is_empty());
-        match attempt(remnants, evidence, max_depth, look_backs, now) {
+        match attempt(remnants, evidence, ending, look_backs) {
             Ok((pieces, report)) => {
                 let cut = (cut + 1).next_multiple_of(BACKUP_CUT_STRIDE);
                 return Ok(Salvaged { ledger: Restored::new(pieces.into_shards(cut), new_group)?, cut, report });
@@ -132,11 +139,10 @@ pub fn salvage<E: Evidence>(
 fn attempt<E: Evidence>(
     remnants: Vec<Remnant>,
     evidence: &mut E,
-    max_depth: u8,
+    ending @ Ending { now, .. }: Ending,
     look_backs: &[Duration],
-    now: Timestamp,
 ) -> Result<(Pieces, SalvageReport), Setback<E::Error>> {
-    let mut pieces = Pieces::choose(remnants, max_depth)?;
+    let mut pieces = Pieces::choose(remnants, ending)?;
     let mut report = SalvageReport { exposed: pieces.exposed().collect(), ..SalvageReport::default() };
     let horizon = report.exposed.iter().map(|(_, since)| *since).min().unwrap_or(now).minus(look_backs[0]);
     let archived = replay::gather(&pieces, evidence, horizon.minus(look_backs[0]))?;

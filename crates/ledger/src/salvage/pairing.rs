@@ -8,17 +8,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     Evidence, Provenance, SalvageReport, Setback,
-    pieces::{PaymentKey, Pieces},
-    replay::EntryName,
+    pieces::{EntryName, PaymentKey, Pieces},
 };
 use crate::{
-    Currency, Fact, Fee, Instruction, Invalid, MARKS, Prefix, Receipt, ReceiptId, Record, Shard, Stream, Terms,
-    Timestamp, Transfer,
+    Currency, Fact, Fee, Instruction, Invalid, Prefix, Receipt, ReceiptId, Record, Shard, Stream, Terms, Timestamp,
+    Transfer,
 };
 
 /// A debit that was lost, as its credits show it.
 pub(super) struct Orphan {
-    pub at: Timestamp,
+    /// That of its first credit.
+    at: Timestamp,
     pub instruction: Instruction,
     pub currency: Currency,
 }
@@ -175,7 +175,7 @@ fn close_streams(pieces: &mut Pieces, mut numbers: BTreeMap<Stream, u64>, now: T
         let written = shard.outboxes().map(|(stream, outbox)| (stream, outbox.last()));
         written.chain(shard.cursors.peaks()).for_each(|(stream, number)| raise(&mut numbers, stream, number));
     }
-    numbers.retain(|&stream, _| stream != MARKS);
+    numbers.retain(|&stream, _| stream.carries_receipts());
     for (stream, last) in numbers {
         let store = pieces.books(stream.0, now).store;
         let open = Vec::from_iter(store.outbox(stream).iter().flat_map(|it| it.after(0)).map(|it| it.number));

@@ -8,10 +8,10 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use super::{Evidence, Provenance, Remnant, Setback};
+use super::{Ending, Evidence, Provenance, Remnant, Setback};
 use crate::{
-    Absence, AccountId, Applied, Currency, Epoch, GroupId, HashSecret, Invalid, Key, Marker, Outcome, Prefix, Progress,
-    Query, QueryResult, Record, Shard, Timestamp, TransferId,
+    Absence, AccountId, Applied, Currency, Cursors, Epoch, GroupId, HashSecret, Invalid, Key, Marker, Outcome, Prefix,
+    Progress, Query, QueryResult, Record, Shard, Timestamp, TransferId,
     books::Books,
     cut::Cuts,
     store::{Copier, Found},
@@ -22,6 +22,9 @@ const BATCH_RECORDS: u32 = 1 << 16;
 
 /// A payer and one of its keys.
 pub(super) type PaymentKey = (AccountId, TransferId);
+
+/// An account and a sequence number.
+pub(super) type EntryName = (AccountId, u64);
 
 pub(super) struct Piece {
     pub prefix: Prefix,
@@ -56,7 +59,10 @@ struct Offer {
 }
 
 impl Pieces {
-    pub fn choose<E>(mut remnants: Vec<Remnant>, max_depth: u8) -> Result<Pieces, Setback<E>> {
+    pub fn choose<E>(
+        mut remnants: Vec<Remnant>,
+        Ending { cluster, max_depth, .. }: Ending,
+    ) -> Result<Pieces, Setback<E>> {
         // Every key was once in the empty first shard.
         let secret = remnants.first().map_or(HashSecret::new(0), |it| it.shard.store.secret());
         let shard = Shard::root(GroupId(0), max_depth, secret);
@@ -64,9 +70,8 @@ impl Pieces {
 
         let times = Vec::from_iter(remnants.iter().map(|it| latest_times(&it.shard)));
         let mut pieces = Pieces { all: Vec::new(), unproven_tails: BTreeSet::new(), unproven: BTreeMap::new() };
-        for (source, remnant) in remnants.iter_mut().enumerate() {
-            pieces.apply_tail(source, remnant)?;
-        }
+        let committed = remnants.iter_mut().enumerate().map(|(source, remnant)| pieces.apply_tail(source, remnant));
+        let committed = committed.collect::<Result<Vec<_>, _>>()?;
         let (mut taken, mut won) = (Vec::new(), vec![Vec::new(); remnants.len()]);
         for offer in offers(&remnants).into_iter().rev() {
             let free = offer.prefix.without(&taken);
@@ -82,6 +87,8 @@ impl Pieces {
             {
                 shard.keep_only(Marker { prefix, epoch, group: GroupId(0) });
                 shard.is_outdated = false;
+                shard.adopt_present();
+                shard.end_feed_at(cluster, &committed[source]);
                 let latest = times[source].range(prefix.first()..=prefix.last()).map(|(_, time)| *time).max();
                 let exposed_since = (!is_current).then(|| latest.unwrap_or_default());
                 pieces.all.push(Piece { prefix, shard, source, exposed_since });
@@ -91,8 +98,10 @@ impl Pieces {
         Ok(pieces)
     }
 
-    fn apply_tail<E>(&mut self, source: usize, remnant: &mut Remnant) -> Result<(), Setback<E>> {
+    /// Returns the cursors that are known to be committed.
+    fn apply_tail<E>(&mut self, source: usize, remnant: &mut Remnant) -> Result<Cursors, Setback<E>> {
         let Remnant { shard, tail, provenance } = remnant;
+        let mut committed = None;
         if *provenance == Provenance::Majority {
             tail.drain(..).for_each(|(at, commands)| shard.apply_all(at, commands, drop));
         } else if *provenance == Provenance::Minority && !tail.is_empty() {
@@ -110,10 +119,12 @@ impl Pieces {
                     cursors.include(&shard.cursors.clipped(moved));
                 }
             }
-            shard.cursors = cursors;
+            let others = shard.cursors.peaks().map(|(stream, _)| stream).filter(|stream| !stream.carries_receipts());
+            shard.cursors = shard.cursors.of(&Vec::from_iter(others));
+            shard.cursors.include(committed.insert(cursors));
         }
         match provenance {
-            _ if !shard.is_broken() => Ok(()),
+            _ if !shard.is_broken() => Ok(committed.unwrap_or_else(|| shard.cursors.clone())),
             Provenance::Past => Err(Invalid("a surviving shard contradicts itself").into()),
             _ => Err(Setback::Demoted(source, Provenance::Past)),
         }
@@ -150,11 +161,8 @@ impl Pieces {
 
     /// The account, which is opened again if its opening was lost.
     pub fn open(&mut self, id: AccountId, currency: Currency, at: Timestamp) -> Result<Found, Invalid> {
-        let books = self.books(id.key(), at);
-        let found = books.store.find(id).unwrap_or_else(|| {
-            let empty = books.empty_account(id, currency);
-            books.store.edit(id.key()).open(empty)
-        });
+        let mut books = self.books(id.key(), at);
+        let found = books.store.find(id).unwrap_or_else(|| books.add_account(books.empty_account(id, currency)));
         (found.account.currency == currency).then_some(found).ok_or(Invalid("an account has entries in two currencies"))
     }
 
@@ -204,7 +212,7 @@ fn latest_times(Shard { store, .. }: &Shard) -> BTreeMap<Key, Timestamp> {
     let times = store.keyed_buckets().filter_map(|(key, bucket)| {
         let end = bucket.history.positions().end;
         let last = bucket.history.range(end.saturating_sub(1)..end).next().map(|(_, record, _)| record.at());
-        Some((key, last.or_else(|| bucket.catalogue.iter().rev().find_map(|link| Some(link.times?.1)))?))
+        Some((key, last.or_else(|| bucket.catalogue.iter().rev().find_map(|link| Some(link.feed_times()?.1.date())))?))
     });
     times.collect()
 }

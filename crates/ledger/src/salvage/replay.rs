@@ -8,17 +8,12 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use super::{
-    Evidence, Provenance, Setback, pairing,
-    pieces::{PaymentKey, Pieces},
-};
+use super::{Evidence, Provenance, Setback, pairing, pieces::{EntryName, Pieces}};
 use crate::{
-    AccountId, Fact, Hold, HoldEnd, Invalid, Record, Timestamp,
+    AccountId, Fact, Hold, HoldEnd, Invalid, Record, SetFrozen, Timestamp,
+    books::Books,
     store::{Found, StoredRecord},
 };
-
-/// An account and a sequence number.
-pub(super) type EntryName = (AccountId, u64);
 
 /// The records of recent files that bear on exposed keys, with repeats. It demotes a remnant that one of them contradicts.
 pub(super) fn gather<E: Evidence>(
@@ -61,83 +56,103 @@ pub(super) fn replay<E: Evidence>(
     archived: &[Record],
     evidence: &mut E,
 ) -> Result<BTreeSet<EntryName>, Setback<E::Error>> {
-    let mut records = Vec::from_iter(archived.iter().filter(|it| pieces.is_exposed(it.account().key())));
-    records.sort_by_key(|it| (it.account(), it.sequence().is_none(), it.sequence(), Reverse(it.at)));
+    let has_feed = pieces.all.iter().any(|piece| piece.shard.present().era() > 0)
+        || archived.iter().any(|record| matches!(record.fact, Fact::Opened(_)));
+    for piece in pieces.all.iter_mut().filter(|_| has_feed) {
+        _ = piece.shard.begin_era(1, Timestamp::default());
+    }
     let mut replayed = BTreeSet::new();
-    for records in records.chunk_by(|a, b| a.account() == b.account()) {
-        let account = records[0].account();
-        let (entries, others) = records.split_at(records.partition_point(|it| it.entry().is_some()));
-        for record in entries {
-            if post(pieces, record)? {
-                replayed.extend(record.sequence().map(|sequence| (account, sequence)));
+    for (at, record) in in_order(archived.iter().filter(|it| pieces.is_exposed(it.account().key())).collect()) {
+        let id = record.account();
+        let is_late = Some(record.at) >= pieces.of(id.key()).exposed_since;
+        match record.fact {
+            Fact::Issued(entry) | Fact::Debited(entry, _) | Fact::Credited(entry) => {
+                let (sequence, balance) =
+                    pieces.find(id).map_or((0, 0), |it| (it.account.sequence, it.account.balance));
+                if (sequence + 1, balance.checked_add_signed(record.signed_amount()))
+                    == (entry.sequence, Some(entry.balance))
+                {
+                    let account = pieces.open(id, entry.currency, at)?;
+                    pieces.books(id.key(), at).post_again(account, entry.balance, record)?;
+                    replayed.insert((id, entry.sequence));
+                }
             }
-        }
-        shed_holds(pieces, account);
-        let captured = BTreeSet::from_iter(entries.iter().filter_map(|it| it.terms().captures_hold()));
-        for record in others {
-            let key = (account, record.transfer.id);
-            // To remember a rejection twice does no harm, which saves a search of the archive.
-            let is_new = match record.fact {
-                Fact::Rejected(_) => !is_remembered(pieces, key),
-                Fact::Held => pieces.look_up(key, evidence)?.is_none(),
-                _ => false,
-            };
-            if is_new && (captured.contains(&key.1) || !reopen(pieces, record)) {
-                let books = pieces.books(account.key(), record.at);
-                let stored = StoredRecord::new(books.at, record.transfer, record.fact, 0);
-                books.store.edit(account.key()).append_with(&stored, record.terms());
+            Fact::Rejected(_) | Fact::Held => {
+                if is_late && pieces.look_up((id, record.transfer.id), evidence)?.is_none() {
+                    pieces.books(id.key(), at).decide_again(record);
+                }
             }
+            Fact::Opened(currency) if pieces.find(id).is_none() => _ = pieces.open(id, currency, at)?,
+            Fact::Frozen | Fact::Thawed | Fact::HoldClosed(_) if is_late => {
+                pieces.books(id.key(), at).restrict_again(record)
+            }
+            // A refund's mark is made with its debit.
+            Fact::Opened(_) | Fact::Frozen | Fact::Thawed | Fact::HoldClosed(_) | Fact::Refunded => {}
         }
     }
     Ok(replayed)
 }
 
-fn is_remembered(pieces: &Pieces, (payer, id): PaymentKey) -> bool {
-    pieces.of(payer.key()).shard.store.outcome(payer, id).is_some()
-}
-
-/// Makes the entry again if it is its account's next, and says whether it was.
-fn post(pieces: &mut Pieces, record: &Record) -> Result<bool, Invalid> {
-    let (id, Some(entry)) = (record.account(), record.entry()) else { return Ok(false) };
-    let (sequence, balance) = pieces.find(id).map_or((0, 0), |it| (it.account.sequence, it.account.balance));
-    if (sequence + 1, balance.checked_add_signed(record.signed_amount())) != (entry.sequence, Some(entry.balance)) {
-        return Ok(false);
-    }
-    let account = pieces.open(id, entry.currency, record.at)?;
-    let (mut books, terms) = (pieces.books(id.key(), record.at), record.terms());
-    books.post(account, entry.balance, record.transfer, terms, |_| record.fact);
-    match record.fact {
-        Fact::Issued(_) => books.raise_supply(entry.currency, record.transfer.amount)?,
-        Fact::Debited(..) => {
-            books.close_holds(id, HoldEnd::Captured, |hold| Some(hold.id) == terms.captures_hold());
-            terms.refund_of.into_iter().for_each(|payment| books.mark_refunded(record.transfer, payment));
+/// Each with its date, in the order of those. Where a clock has stepped back, an entry takes the date of its account's last.
+fn in_order(mut records: Vec<&Record>) -> Vec<(Timestamp, &Record)> {
+    records.sort_by_key(|record| (record.account(), record.at));
+    let mut dated = Vec::with_capacity(records.len());
+    for own in records.chunk_by(|a, b| a.account() == b.account()) {
+        let mut entries = Vec::from_iter(own.iter().copied().filter(|it| it.entry().is_some()));
+        entries.sort_by_key(|entry| Reverse(entry.sequence()));
+        let mut at = Timestamp::default();
+        for record in own.iter().map(|&record| record.entry().and_then(|_| entries.pop()).unwrap_or(record)) {
+            at = at.max(record.at);
+            dated.push((at, record));
         }
-        _ => {}
     }
-    Ok(true)
+    dated.sort_by_key(|&(at, _)| at);
+    dated
 }
 
-/// Closes the holds that the account's balance cannot cover, the first to expire first. They were closed in the lost entries.
-fn shed_holds(pieces: &mut Pieces, id: AccountId) {
-    let mut books = pieces.books(id.key(), Timestamp::default());
-    while let Some(found) = books.store.find(id)
-        && let restrictions = books.store.restrictions(&found)
-        && restrictions.held() > found.account.balance
-        && let Some(&first) = restrictions.holds.iter().min_by_key(|hold| hold.deadline())
-    {
-        books.close_holds(id, HoldEnd::Released, |hold| hold.id == first.id);
+impl Books<'_> {
+    fn post_again(&mut self, account: Found, balance: u64, record: &Record) -> Result<(), Invalid> {
+        let (id, terms) = (record.account(), record.terms());
+        self.close_holds(id, HoldEnd::Captured, |hold| Some(hold.id) == terms.captures_hold());
+        self.post(account, balance, record.transfer, terms, |_| record.fact);
+        match (record.fact, terms.refund_of) {
+            (Fact::Issued(entry), _) => self.raise_supply(entry.currency, record.transfer.amount)?,
+            (Fact::Debited(..), Some(payment)) => self.mark_refunded(record.transfer, payment),
+            _ => {}
+        }
+        self.shed_holds(id);
+        Ok(())
     }
-}
 
-/// Opens the record's hold, if it has one and the account has the room, and says whether it has.
-fn reopen(pieces: &mut Pieces, record: &Record) -> bool {
-    let mut books = pieces.books(record.account().key(), record.at);
-    let fits = |found: &Found| {
-        let restrictions = books.store.restrictions(found);
-        restrictions.holds.len() < Hold::MAX_OPEN
-            && restrictions.held() + record.transfer.amount.get() <= found.account.balance
-    };
-    let lifetime = record.terms().opens_hold().filter(|_| record.fact == Fact::Held);
-    let opening = lifetime.zip(books.store.find(record.account()).filter(fits));
-    opening.map(|(lifetime, account)| books.open_hold(&account, record.transfer, record.terms(), lifetime)).is_some()
+    /// For a rejection, or the opening of a hold.
+    fn decide_again(&mut self, record: &Record) {
+        let (id, terms) = (record.account(), record.terms());
+        if let (Fact::Held, Some(account), Some(lifetime)) = (record.fact, self.store.find(id), terms.opens_hold()) {
+            self.open_hold(&account, record.transfer, terms, lifetime);
+            self.shed_holds(id);
+        } else {
+            self.store.edit(id.key()).append_with(&StoredRecord::new(self.at, record.transfer, record.fact, 0), terms);
+        }
+    }
+
+    /// For a freeze, a thaw or the end of a hold. It does nothing if the account has that already.
+    fn restrict_again(&mut self, record: &Record) {
+        let account = record.account();
+        if let Fact::HoldClosed(end) = record.fact {
+            self.close_holds(account, end, |hold| hold.id == record.transfer.id);
+        } else if let Some(version) = record.version().and_then(|version| version.checked_sub(1)) {
+            _ = self.set_frozen(SetFrozen { account, frozen: record.fact == Fact::Frozen, version, nonce: 0 });
+        }
+    }
+
+    /// Closes the holds for which the account has no room, the first to expire first. The records of their ends are lost.
+    fn shed_holds(&mut self, id: AccountId) {
+        while let Some(found) = self.store.find(id)
+            && let restrictions = self.store.restrictions(&found)
+            && (restrictions.held() > found.account.balance || restrictions.holds.len() > Hold::MAX_OPEN)
+            && let Some(&first) = restrictions.holds.iter().min_by_key(|hold| hold.deadline())
+        {
+            self.close_holds(id, HoldEnd::Released, |hold| hold.id == first.id);
+        }
+    }
 }

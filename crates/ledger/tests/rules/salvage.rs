@@ -232,8 +232,8 @@ fn salvage_and_check(seed: u64, supply: u64) -> SalvageReport {
     let mut cluster = Cluster::new(seed, supply);
     (0..cluster.rng.random_range(30..300)).for_each(|_| cluster.step());
     cluster.lose_some_disks();
-    let now = cluster.now;
-    let Salvaged { ledger, report, .. } = salvage(&mut cluster, DEPTH, now, || GroupId(1)).unwrap();
+    let ending = Ending { cluster: 1, max_depth: DEPTH, now: cluster.now };
+    let Salvaged { ledger, report, .. } = salvage(&mut cluster, ending, || GroupId(1)).unwrap();
     assert_eq!(report.unexplained, BTreeMap::new(), "seed {seed}");
 
     let supply = supply + report.issued.get(&pny()).unwrap_or(&0);

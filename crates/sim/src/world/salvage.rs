@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use client::{Ask, Reply, Survivors};
 use ledger::{
-    Evidence, Excerpt, FileId, GroupId, HashSecret, Invalid, Provenance, Record, Remnant, RemnantReader, SalvageReport,
-    Salvaged, Timestamp, Wanted,
+    Ending, Evidence, Excerpt, FileId, GroupId, HashSecret, Invalid, Provenance, Record, Remnant, RemnantReader,
+    SalvageReport, Salvaged, Timestamp, Wanted,
 };
 use rand::{Rng, rngs::SmallRng};
 use wire::{Addr, BackupName, Manifest, PartId, SalvageAnswer, SalvageStep, ShardCopy, StoredCopy};
@@ -66,11 +66,10 @@ impl World {
         if let Some(backup) = ordinary.max_by_key(|manifest| manifest.cut) {
             copies.extend(backup.shards.iter().map(|shard| (Provenance::Past, backup.copy(shard), backup.cut)));
         }
+        let ending = Ending { cluster: self.cluster.0, max_depth: self.shape.max_depth, now: name.0 };
         let Salvaged { ledger, cut, report } =
-            ledger::salvage(&mut Stored { world: self, copies }, self.shape.max_depth, name.0, || {
-                GroupId(rng.random())
-            })
-            .map_err(|why| Failure::BadBackup(name, why.0.into()))?;
+            ledger::salvage(&mut Stored { world: self, copies }, ending, || GroupId(rng.random()))
+                .map_err(|why| Failure::BadBackup(name, why.0.into()))?;
         self.trace(|| format!("{report:#?}"));
 
         let mut shards = Vec::new();

@@ -59,7 +59,7 @@ pub fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Failure> {
     if let Some(late) = old.calls().iter().find(|call| call.start >= ended && call.paid().is_some()) {
         return Err(Failure::TwoLedgers(format!("{late:?}")));
     }
-    verdict::judge(&old, World::restore(&old, name, shape, rng)?, &report)
+    verdict::judge(&old, World::restore(&old, name, shape, rng)?, &report, rng)
 }
 
 /// Switches off most or all of the nodes of a group, and perhaps others. Only the healing of every fault brings them back.

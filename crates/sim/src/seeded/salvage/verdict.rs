@@ -10,16 +10,18 @@ use ledger::{
     Account, AccountId, Fact, Instruction, Outcome, Period, Prefix, Query, Record, Rejection, SalvageReport, Terms,
     Transfer,
 };
+use rand::rngs::SmallRng;
 
 use crate::{
     Call, Failure, World,
-    seeded::{ARCHIVED_WITHIN, Report},
+    seeded::{ARCHIVED_WITHIN, Report, consumers},
 };
 
 /// No more calls are made while this many are open.
 const MAX_OPEN_CALLS: usize = 8;
 
-pub fn judge(old: &World, mut new: World, report: &SalvageReport) -> Result<Report, Failure> {
+pub fn judge(old: &World, mut new: World, report: &SalvageReport, rng: &mut SmallRng) -> Result<Report, Failure> {
+    consumers::carry_over(old, &mut new, Duration::ZERO, rng);
     new.settle()?;
     let made = report.rebuilt.iter().chain(&report.losses).map(|it| Ask::pay(it.clone(), Wait::Committed));
     let made = ask_all(&mut new, made)?;
@@ -60,6 +62,13 @@ pub fn judge(old: &World, mut new: World, report: &SalvageReport) -> Result<Repo
     check_statements(&mut new, &history.finals)?;
     ask_all(&mut new, [Ask::Audit])?;
     new.check_audits()?;
+    match new.check_feed() {
+        Err(Failure::History(violation)) if follows_a_lost_thaw(&violation, report) => {}
+        verdict => verdict?,
+    }
+    let is_safe =
+        |&number: &usize| report.exposed.iter().all(|it| !it.0.overlaps(new.consumers()[number].habits.prefix));
+    consumers::check_none_lost(&new, &Vec::from_iter((0..new.consumers().len()).filter(is_safe)))?;
     if !report.unexplained.is_empty() {
         return Err(Failure::Misrecorded(format!("with all of the archive, {:?} is unexplained", report.unexplained)));
     }
@@ -86,6 +95,13 @@ pub fn judge(old: &World, mut new: World, report: &SalvageReport) -> Result<Repo
         salvage: Some(report.clone()),
         ..Report::default()
     })
+}
+
+/// A debit is rebuilt even if its account is frozen again, because the thaw before it is lost.
+fn follows_a_lost_thaw(violation: &Violation, report: &SalvageReport) -> bool {
+    let text = violation.to_string();
+    text.contains("between a freeze and its thaw")
+        && report.rebuilt.iter().any(|it| text.contains(&it.transfer.id.to_string()))
 }
 
 fn is_issue_of(record: &Record, reserve: &Account) -> bool {
