@@ -8,7 +8,10 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use super::{Evidence, Provenance, Setback, pairing, pieces::{EntryName, Pieces}};
+use super::{
+    Evidence, Provenance, Setback, pairing,
+    pieces::{EntryName, Pieces},
+};
 use crate::{
     AccountId, Fact, Hold, HoldEnd, Invalid, Record, SetFrozen, Timestamp,
     books::Books,

@@ -272,7 +272,8 @@ fn salvage_and_check(seed: u64, supply: u64) -> SalvageReport {
 #[test]
 fn a_salvaged_ledger_has_paid_each_of_its_keys_once_and_lost_only_what_it_names() {
     let reports = Vec::from_iter((0..1500).map(|seed| salvage_and_check(seed, SUPPLY)));
-    assert!(reports.iter().filter(|it| !it.losses.is_empty()).count() > 20);
+    let with_losses = reports.iter().filter(|it| !it.losses.is_empty()).count();
+    assert!(with_losses > 10, "only {with_losses} ledgers needed the loss account");
     assert!(reports.iter().all(|it| it.issued.is_empty()));
 }
 

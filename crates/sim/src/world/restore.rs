@@ -1,6 +1,6 @@
 //! Reading a world's backups, and founding another world from one.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use client::Reply;
 use disk::Memory;
@@ -98,7 +98,11 @@ impl World {
         let key = |record: &Record| (record.account(), record.transfer.id);
         let judged = HashSet::<_>::from_iter(records.iter().filter(|it| it.outcome().is_some()).map(key));
         let stands = |it: &&Record| it.entry().is_some() || it.outcome().is_none() || !judged.contains(&key(it));
-        records.extend(inherited.iter().filter(stands).cloned());
+        // An entry that a salvage has taken from the archive may have got a later date.
+        let entry = |it: &Record| Some((it.account(), it.sequence()?, it.transfer));
+        let dates = HashMap::<_, _>::from_iter(records.iter().filter_map(|it| Some((entry(it)?, it.at))));
+        let is_redated = |it: &Record| entry(it).and_then(|entry| dates.get(&entry)) > Some(&it.at);
+        records.extend(inherited.iter().filter(stands).filter(|it| !is_redated(it)).cloned());
         records
     }
 }

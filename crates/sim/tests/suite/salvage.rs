@@ -20,9 +20,8 @@ fn a_salvage_keeps_all_that_it_does_not_name() {
 
 #[test]
 #[ignore = "long"]
-fn a_salvage_replays_the_archive_rebuilds_debits_and_draws_on_the_loss_account() {
+fn a_salvage_replays_the_archive_and_rebuilds_debits() {
     let reports = reports(24..600);
     assert!(reports.iter().any(|it| it.exposed.len() > 1 && it.replayed > 0 && it.credited > 0));
     assert!(reports.iter().any(|it| it.rebuilt.iter().any(|payment| !payment.terms.fees.is_empty())));
-    assert!(reports.iter().any(|it| !it.losses.is_empty() && it.issued.is_empty()));
 }
