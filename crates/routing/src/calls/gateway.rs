@@ -64,7 +64,7 @@ impl<T> Calls<T> {
         match self.suspicions.get(&(route.marker.prefix, route.version())) {
             Some(suspicion) if suspicion.path != Path::Direct => return None,
             None if let Some(gateway) = self.gateway_beyond_limit(Some(route)) => return Some(gateway.clone()),
-            None if self.spill.is_diverted(now, leader, self.gathering.rate()) => {
+            None if !self.gathering.is_heavy() && self.spill.is_diverted(now, leader, self.gathering.rate()) => {
                 return owner(routes, self.gateway_key).cloned();
             }
             _ => {}

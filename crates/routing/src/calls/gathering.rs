@@ -1,8 +1,8 @@
 //! Decides when a caller sends all of its calls through one [gateway](super::gateway).
 //!
 //! A caller that spreads its calls over a hundred leaders needs a packet for each, and on small machines packets are what
-//! runs out. Through one node its calls fill a frame, and then share the overlay's packets. That adds about 20 ms, so it
-//! pays once most calls queue for nearly as long. Only the caller can tell: the queue may be anywhere on the way.
+//! runs out. Through one node its calls fill a frame, and then share the overlay's packets. That adds 20 ms, or twice that among a hundred
+//! nodes, so it pays once most calls queue for nearly as long. Only the caller can tell: the queue may be anywhere on the way.
 //!
 //! [`spell`](super::spell) says when it stops.
 
@@ -18,8 +18,9 @@ const WINDOW: Duration = Duration::from_millis(500);
 /// So many windows in a row must be congested. A stall of the caller's own machine is shorter.
 const CONGESTED_WINDOWS: u8 = 2;
 
-/// A call has queued if it took this much longer than the fastest.
-const MAX_QUEUEING: Duration = Duration::from_millis(10);
+/// A call has queued if it took this much longer than the fastest, for each doubling of the shards from two.
+/// The way through the overlay grows likewise.
+const MAX_QUEUEING: Duration = Duration::from_millis(5);
 
 /// A gateway needs about this many frames in a window, so a caller that uses fewer has nothing to save.
 const MIN_FRAMES: u32 = 40;
@@ -27,8 +28,9 @@ const MIN_FRAMES: u32 = 40;
 /// Nor has one whose frames hold this many calls already.
 const FULL_FRAME: u32 = 4;
 
-/// Nor has one that makes this many calls a second for each shard. They fill its frames in a few milliseconds.
-const MAX_RATE_PER_SHARD: f32 = 500.0;
+/// A gateway and each node on the way handle calls one by one. A caller that makes more than this many a second would swamp
+/// them, and [fills its own frames](super::frames).
+const MAX_RATE: f32 = 4_000.0;
 
 /// With fewer shards, the pauses that leaders ask for gather calls well enough.
 const MIN_SHARDS: usize = 8;
@@ -60,6 +62,7 @@ pub(super) struct Gathering {
     /// Calls a second, over about the last two windows.
     rate: f32,
     fastest: Duration,
+    max_queueing: Duration,
     /// Whether no answer of the latest frame has been counted.
     is_new_frame: bool,
 }
@@ -73,6 +76,7 @@ impl Gathering {
             window: Window::default(),
             rate: 0.0,
             fastest: Duration::MAX,
+            max_queueing: max_queueing(MIN_SHARDS),
             is_new_frame: false,
         }
     }
@@ -85,6 +89,11 @@ impl Gathering {
         self.rate
     }
 
+    /// Whether the caller makes too many calls for one gateway.
+    pub fn is_heavy(&self) -> bool {
+        self.rate >= MAX_RATE
+    }
+
     pub fn begin_frame(&mut self) {
         self.is_new_frame = true;
     }
@@ -94,7 +103,7 @@ impl Gathering {
         self.fastest = self.fastest.min(latency);
         self.window.answers += 1;
         self.window.frames += u32::from(std::mem::take(&mut self.is_new_frame));
-        self.window.queued += u32::from(latency >= self.fastest + MAX_QUEUEING);
+        self.window.queued += u32::from(latency >= self.fastest + self.max_queueing);
     }
 
     /// Returns whether this call has begun a window in which the caller gathers.
@@ -106,9 +115,10 @@ impl Gathering {
         let window = std::mem::replace(&mut self.window, Window { began: now, ..Window::default() });
         let rate = window.calls as f32 / (now - window.began).as_secs_f32();
         self.rate += (rate - self.rate) * (now - window.began).div_duration_f32(2 * WINDOW).min(1.0);
-        let is_thin = !self.is_ruled_out && shards >= MIN_SHARDS && rate < MAX_RATE_PER_SHARD * shards as f32;
+        let is_thin = !self.is_ruled_out && shards >= MIN_SHARDS && rate < MAX_RATE;
+        self.max_queueing = max_queueing(shards);
         self.state = match self.state {
-            State::Gathering(stay) if stay.lasts(now, rate) => return true,
+            State::Gathering(stay) if stay.lasts(now, rate) && rate < MAX_RATE => return true,
             State::Direct { congested_windows } if window.is_congested() && is_thin => match congested_windows + 1 {
                 CONGESTED_WINDOWS => State::Gathering(self.spell.begin_stay(now, rate, MAX_STAY, rng)),
                 congested_windows => State::Direct { congested_windows },
@@ -117,6 +127,10 @@ impl Gathering {
         };
         self.is_on()
     }
+}
+
+fn max_queueing(shards: usize) -> Duration {
+    MAX_QUEUEING * (shards.max(MIN_SHARDS) / 2).ilog2()
 }
 
 impl Window {
@@ -137,6 +151,9 @@ mod tests {
     struct Caller {
         gathering: Gathering,
         now: Duration,
+        shards: usize,
+        /// The latency of a call that queues.
+        slow: Duration,
     }
 
     impl Caller {
@@ -144,7 +161,7 @@ mod tests {
         fn new() -> Caller {
             let mut gathering = Gathering::new();
             gathering.count_answer(3 * MS);
-            Caller { gathering, now: Duration::ZERO }
+            Caller { gathering, now: Duration::ZERO, shards: MIN_SHARDS, slow: 30 * MS }
         }
 
         /// Makes `rate` calls a second, of which `slow_percent` queue. Returns whether it gathers afterwards.
@@ -152,8 +169,8 @@ mod tests {
             let rng = &mut SmallRng::seed_from_u64(1);
             for call in 0..millis * rate / 1_000 {
                 self.now += 1_000 * MS / rate;
-                self.gathering.count_call(self.now, MIN_SHARDS, rng);
-                let latency = if call * 37 % 100 < slow_percent { 30 * MS } else { 5 * MS };
+                self.gathering.count_call(self.now, self.shards, rng);
+                let latency = if call * 37 % 100 < slow_percent { self.slow } else { 5 * MS };
                 if call % calls_a_frame == 0 {
                     self.gathering.begin_frame();
                 }
@@ -184,6 +201,20 @@ mod tests {
         let mut caller = Caller::new();
         assert!(caller.call(2_000, 400, 80, 1));
         assert!(!caller.call(3_000, 400, 0, 1));
+    }
+
+    #[test]
+    fn a_caller_leaves_its_gateway_once_it_would_swamp_it() {
+        let mut caller = Caller { shards: 128, slow: 50 * MS, ..Caller::new() };
+        assert!(caller.call(1_600, 2_000, 100, 1));
+        assert!(!caller.call(600, 30_000, 100, 1));
+        assert!(!caller.call(2_000, 30_000, 100, 1));
+    }
+
+    #[test]
+    fn a_caller_stays_direct_while_its_queues_are_shorter_than_the_way_through_the_overlay() {
+        let gathers = |shards| Caller { shards, ..Caller::new() }.call(2_000, 400, 100, 1);
+        assert_eq!([8, 128].map(gathers), [true, false]);
     }
 
     #[test]
