@@ -220,7 +220,8 @@ impl<T> Calls<T> {
         while let Some((id, attempt)) = self.first_attempts.next_overdue(now) {
             let (contact, which) =
                 (self.health.of(attempt.node()), (attempt.route.marker.prefix, attempt.route.version()));
-            let is_silent = now >= contact.heard + FIRST_INQUIRY_TIMEOUT / 2 && is_prompt(&attempt.work.op);
+            let usual_silence = FIRST_INQUIRY_TIMEOUT / 2 + 2 * self.frames.round(now);
+            let is_silent = now >= contact.heard + usual_silence && is_prompt(&attempt.work.op);
             let was_quick = || {
                 !contact.round_trip.is_zero()
                     && contact.round_trip.max(2 * self.health.feared_lag(now)) < FIRST_INQUIRY_TIMEOUT

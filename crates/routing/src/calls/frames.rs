@@ -3,6 +3,9 @@
 //! A frame costs both ends about as much as thirty transfers in it. So while a node owes a caller answers, the caller's
 //! next payments and reads *linger* until they are half as many as those, as in Nagle's algorithm. A busy caller thus sends
 //! about two frames in a round trip, and fuller ones as the cluster slows. One with few open calls never waits.
+//!
+//! Among a hundred nodes that would still be a frame for every two or three calls. So a caller with more than a dozen
+//! also keeps to a rate of frames, and the nodes that owe it answers take turns.
 
 #![expect(clippy::disallowed_types, reason = "the keys are nodes' addresses, which no caller chooses")]
 
@@ -11,16 +14,25 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use wire::{Addr, Request};
 
-use super::timeouts::MAX_LINGER;
+use super::timeouts::{MAX_LINGER, MAX_ROUND};
 
 /// A frame of this many requests would gain little by more.
 const FULL_FRAME: usize = 64;
+/// The frames a second that a caller with many nodes keeps to, and how many it may be ahead of that.
+const MAX_FRAME_RATE: u32 = 4_000;
+const BURST: u32 = 128;
+/// At that rate, so many nodes can each have a frame in [`MAX_LINGER`].
+const FEW_NODES: usize = 12;
 
 #[derive(Default)]
 pub(super) struct Frames {
-    by_node: FxHashMap<Addr, Frame>,
-    /// The nodes whose frames hold something, and when each must leave. The earliest is first.
-    begun: Vec<(Addr, Duration)>,
+    frames: Vec<(Addr, Frame)>,
+    /// Each node's place in `frames`.
+    places: FxHashMap<Addr, usize>,
+    /// The places of the frames that hold something, and since when. The earliest is first.
+    begun: Vec<(usize, Duration)>,
+    /// When the rate of frames will have been kept to, as in the generic cell rate algorithm.
+    paid_until: Duration,
 }
 
 /// The next frame for one node.
@@ -35,21 +47,33 @@ struct Frame {
 }
 
 impl Frame {
-    fn may_linger(&self) -> bool {
-        !self.is_urgent && self.requests.len() < FULL_FRAME && 3 * self.requests.len() < self.owed
+    /// Whether more calls are likely to join it, and would be worth a wait.
+    fn may_wait(&self) -> bool {
+        !self.is_urgent && self.requests.len() < FULL_FRAME && self.owed.max(self.usual_length) > 2
+    }
+
+    fn take(&mut self) -> Vec<Request> {
+        (self.is_urgent, self.usual_length) = (false, self.requests.len());
+        std::mem::take(&mut self.requests)
+    }
+
+    fn is_thin(&self) -> bool {
+        3 * self.requests.len() < self.owed
     }
 }
 
 impl Frames {
     /// Adds a first attempt. If it `is_prompt`, it is owed an answer until [`Frames::settle`] is told otherwise.
     pub fn push(&mut self, now: Duration, node: &Addr, request: Request, is_prompt: bool) {
-        let frame = match self.by_node.get_mut(node) {
-            Some(frame) => frame,
-            None => self.by_node.entry(node.clone()).or_default(),
-        };
+        let place = self.places.get(node).copied().unwrap_or_else(|| {
+            self.places.insert(node.clone(), self.frames.len());
+            self.frames.push((node.clone(), Frame::default()));
+            self.frames.len() - 1
+        });
+        let frame = &mut self.frames[place].1;
         if frame.requests.is_empty() {
             frame.requests.reserve_exact(frame.usual_length.next_power_of_two());
-            self.begun.push((node.clone(), now + MAX_LINGER));
+            self.begun.push((place, now));
         }
         frame.owed += usize::from(is_prompt);
         frame.requests.push(request);
@@ -68,30 +92,53 @@ impl Frames {
 
     /// Drops what waits for a connection that has broken.
     pub fn discard(&mut self, node: &Addr) {
-        self.begun.retain(|(other, _)| other != node);
-        self.by_node.get_mut(node).into_iter().for_each(|frame| frame.requests.clear());
+        let Some(&place) = self.places.get(node) else { return };
+        self.begun.retain(|&(other, _)| other != place);
+        self.frames[place].1.requests.clear();
     }
 
     pub fn next_due(&self) -> Option<Duration> {
-        self.begun.first().map(|&(_, due)| due)
+        self.begun.first().map(|&(_, since)| self.next_turn().clamp(since + MAX_LINGER, since + MAX_ROUND))
+    }
+
+    /// How far apart a node's frames are, if the nodes are taking turns. Otherwise zero.
+    pub fn round(&self, now: Duration) -> Duration {
+        let nodes = if self.next_turn() + MAX_LINGER > now && self.paid_until > now { self.frames.len() } else { 0 };
+        (Duration::from_secs(nodes as u64) / MAX_FRAME_RATE).min(MAX_ROUND)
+    }
+
+    /// When the rate of frames allows another.
+    fn next_turn(&self) -> Duration {
+        self.paid_until.saturating_sub(Duration::from_secs(1) * BURST / MAX_FRAME_RATE)
+    }
+
+    pub fn take_all(&mut self) -> impl Iterator<Item = (Addr, Vec<Request>)> {
+        self.begun.drain(..).map(|(place, _)| (self.frames[place].0.clone(), self.frames[place].1.take()))
     }
 
     /// Takes the frames that should not wait beyond `now`.
     pub fn take_due(&mut self, now: Duration) -> Vec<(Addr, Vec<Request>)> {
-        let mut frames = Vec::new();
-        self.begun.retain(|(node, due)| {
-            let frame = self.by_node.get_mut(node).expect("a frame that was begun is missing");
-            let lingers = now < *due && frame.may_linger();
-            if !lingers {
-                (frame.is_urgent, frame.usual_length) = (false, frame.requests.len());
-                frames.push((node.clone(), std::mem::take(&mut frame.requests)));
+        let (mut frames, mut begun) = (Vec::new(), std::mem::take(&mut self.begun));
+        let mut has_turn = self.next_turn() <= now;
+        begun.retain(|&(place, since)| {
+            let (node, frame) = &mut self.frames[place];
+            let is_early = if has_turn { frame.is_thin() && now < since + MAX_LINGER } else { now < since + MAX_ROUND };
+            if is_early && frame.may_wait() {
+                return true;
             }
-            lingers
+            let is_counted = has_turn && frame.requests.len() < FULL_FRAME;
+            frames.push((node.clone(), frame.take()));
+            if is_counted && self.frames.len() > FEW_NODES {
+                self.paid_until = self.paid_until.max(now) + Duration::from_secs(1) / MAX_FRAME_RATE;
+                has_turn = self.next_turn() <= now;
+            }
+            false
         });
+        self.begun = begun;
         frames
     }
 
     fn of(&mut self, node: &Addr) -> &mut Frame {
-        self.by_node.get_mut(node).expect("a node that was sent a request has no frame")
+        &mut self.frames[*self.places.get(node).expect("a node that was sent a request has no frame")].1
     }
 }

@@ -342,7 +342,7 @@ impl<T> Calls<T> {
 
     /// Takes every request that is to be sent, one by one.
     pub fn drain(&mut self) -> impl Iterator<Item = (Addr, Request)> {
-        let frames = self.frames.take_due(Duration::MAX).into_iter();
+        let frames = self.frames.take_all();
         let first =
             frames.flat_map(|(node, requests)| requests.into_iter().map(move |request| (node.clone(), request)));
         self.outgoing.drain(..).chain(first).chain(self.route_fetch.take())

@@ -89,7 +89,13 @@ impl<T> Calls<T> {
             call.attempt = None;
             return self.park(call.deadline, call);
         }
-        self.outgoing.push((node.clone(), call.request(relay)));
+        // A leader that is suspected for a hiccup must not be sent a frame for each new call.
+        let is_first = !call.was_sent && call.may_gather() && matches!(call.target, Target::Owner);
+        if is_first && relay == Relay::No && !self.is_throttled(&node, &call) {
+            self.frames.push(now, &node, call.request(relay), false);
+        } else {
+            self.outgoing.push((node.clone(), call.request(relay)));
+        }
         self.wait_for(now, node, relay, call);
     }
 

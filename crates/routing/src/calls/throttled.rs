@@ -64,6 +64,10 @@ impl<T> Calls<T> {
         throttles.for_each(|(_, throttle)| throttle.pause(Duration::ZERO, now));
     }
 
+    pub(super) fn is_throttled(&self, node: &Addr, call: &Call<T>) -> bool {
+        self.throttles.contains_key(&(node.clone(), call.queue_at(node)))
+    }
+
     /// Whether the call may go to `node` now. If not, it is queued. A question about the cluster is never paused.
     pub(super) fn admit(&mut self, now: Duration, node: &Addr, call: &Call<T>) -> bool {
         if self.throttles.is_empty() {

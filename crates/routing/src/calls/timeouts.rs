@@ -11,6 +11,9 @@ pub(super) const SILENCE: Duration = Duration::from_millis(120);
 /// The longest that a request waits for others to share its frame. It is about the time between a busy node's entries.
 pub(super) const MAX_LINGER: Duration = Duration::from_millis(3);
 
+/// The same, for a caller that has too many nodes to send each a frame that often.
+pub(super) const MAX_ROUND: Duration = Duration::from_millis(20);
+
 /// A node that usually answers sooner than this is asked about once it has owed an answer for this long. A killed process may
 /// take longer than `SILENCE` to close its callers' sockets, though its followers have replaced it by now.
 pub(super) const FIRST_INQUIRY_TIMEOUT: Duration = Duration::from_millis(40);

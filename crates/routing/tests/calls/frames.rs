@@ -1,35 +1,54 @@
 //! How full a caller's frames are, and how long its calls wait for that.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
-use routing::Target;
-use wire::{Answer, DataOp, Op, Response};
+use routing::{Routes, Target};
+use types::{Epoch, GroupId, Key, Marker, Prefix};
+use wire::{Addr, Answer, DataOp, Op, Response, Route};
 
-use crate::world::{World, addr};
+use crate::world::{World, addr, route};
 
 const MS: Duration = Duration::from_millis(1);
 const STEP: Duration = Duration::from_micros(100);
 
 /// For a second, reads at this interval from a leader that is so far away. Gives the calls for each frame, and their longest wait to leave.
 fn read_steadily(interval: Duration, round_trip: Duration) -> (usize, Duration) {
-    let World { mut calls, mut routes, .. } = World::new(0);
-    let (mut unsent, mut arriving) = (VecDeque::new(), VecDeque::<(Duration, Vec<Response>)>::new());
+    read_by(World::new(0).routes, interval, round_trip)
+}
+
+/// Each of 64 shards has a leader of its own.
+fn many_routes() -> Routes {
+    let mut routes = Routes::default();
+    for node in 0..64 {
+        let marker = Marker { prefix: Prefix::of(Key(node << 58), 6), epoch: Epoch(7), group: GroupId(node) };
+        routes.learn(Arc::new(Route { marker, ..(*route(1, [0, 1, 2].map(|it| node as usize + it))).clone() }));
+    }
+    routes
+}
+
+fn read_by(mut routes: Routes, interval: Duration, round_trip: Duration) -> (usize, Duration) {
+    let World { mut calls, .. } = World::new(0);
+    let (mut unsent, mut arriving) = (BTreeMap::new(), VecDeque::<(Duration, Addr, Vec<Response>)>::new());
     let (mut ended, mut frames, mut longest) = (0, 0, Duration::ZERO);
-    for now in (0..10_000).map(|step| step * STEP) {
+    for now in (0..40_000).map(|step| step * STEP / 4) {
         let mut is_fed = calls.next_tick().is_some_and(|due| due <= now);
-        if let Some((_, responses)) = arriving.pop_front_if(|(due, _)| *due <= now) {
-            calls.handle_all(now, &mut routes, &addr(0), responses, |_, _| ended += 1);
+        while let Some((_, node, responses)) = arriving.pop_front_if(|(due, ..)| *due <= now) {
+            calls.handle_all(now, &mut routes, &node, responses, |_, _| ended += 1);
             (frames, is_fed) = (frames + 1, true);
         }
         if now.as_micros().is_multiple_of(interval.as_micros()) {
-            calls.start(now, &routes, Op::Data(DataOp::Read(1.into())), Target::Owner, now + 1_000 * MS, 0);
-            unsent.push_back(now);
+            let read = Op::Data(DataOp::Read(now.as_micros().into()));
+            unsent.insert(calls.start(now, &routes, read, Target::Owner, now + 1_000 * MS, 0), now);
             is_fed = true;
         }
-        for (_, requests) in if is_fed { calls.frames(now) } else { Vec::new() } {
-            longest = unsent.drain(..requests.len()).map(|started| now - started).fold(longest, Duration::max);
+        for (node, requests) in if is_fed { calls.frames(now) } else { Vec::new() } {
+            longest = requests.iter().map(|request| now - unsent[&request.id]).fold(longest, Duration::max);
             let responses = requests.iter().map(|request| Response::new(request.id, Answer::Account(None)));
-            arriving.push_back((now + round_trip, responses.collect()));
+            arriving.push_back((now + round_trip, node, responses.collect()));
         }
     }
     (ended / frames, longest)
@@ -61,4 +80,15 @@ fn a_call_that_may_not_linger_takes_the_others_along() {
     assert_eq!(lengths(&mut world), [0; 0]);
     world.call(Target::Node(addr(0)));
     assert_eq!(lengths(&mut world), [2]);
+}
+
+#[test]
+fn a_busy_caller_with_many_nodes_sends_about_4000_frames_a_second() {
+    let (calls, wait) = read_by(many_routes(), STEP / 4, 8 * MS);
+    assert!(calls >= 9 && wait <= 20 * MS, "{calls} calls in a frame, after {wait:?}");
+}
+
+#[test]
+fn a_caller_with_many_nodes_and_few_calls_makes_none_wait_for_a_turn() {
+    assert!(read_by(many_routes(), 3 * STEP, 8 * MS).1 <= 3 * MS);
 }
