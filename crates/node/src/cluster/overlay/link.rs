@@ -10,7 +10,8 @@ use crate::{
     env::Env,
 };
 
-/// A link may send this many packets in a round for payee checks, since payments wait for those.
+/// A link may send this many packets in a round for payee checks, since payments wait for those. A packet counts once for each
+/// envelope in it, so a busy link, which always has checks, sends once a round.
 const URGENT_PACKETS_PER_ROUND: u32 = 4;
 /// So many letters are worth a packet of their own.
 pub(super) const LETTERS_PER_PACKET: usize = 12;
@@ -31,6 +32,8 @@ pub(super) struct OverlayLink {
     /// The highest in the queue.
     urgency: Urgency,
     last_packet: Duration,
+    /// How many envelopes that held.
+    last_length: u32,
     next_probe: Duration,
     /// When the oldest probe that has not come back must have.
     probe_deadline: Option<Duration>,
@@ -59,13 +62,15 @@ impl OverlayLink {
             Urgency::NextPost => false,
             Urgency::NextRound => env.is_due_on_beat(self.last_packet + round),
             Urgency::Urgent => {
-                let due = self.last_packet + round / URGENT_PACKETS_PER_ROUND;
+                let due = self.last_packet
+                    + round * self.last_length.clamp(1, URGENT_PACKETS_PER_ROUND) / URGENT_PACKETS_PER_ROUND;
                 due <= env.now || env.is_due_on_beat(due)
             }
         }
     }
 
     pub fn send(&mut self, to: &Addr, tags: &Tags, env: &mut Env) {
+        self.last_length = self.queue.len() as u32;
         let mut mail = Vec::new();
         self.queue.retain(|envelope| tags.shorten(envelope).map(|short| mail.push(short)).is_none());
         if !mail.is_empty() {
