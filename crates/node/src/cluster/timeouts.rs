@@ -14,8 +14,8 @@ pub(super) const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
 /// How often a quiet node sends packets for letters and probes alone. Nobody waits for those.
 pub(super) const POST_INTERVAL: Duration = Duration::from_millis(100);
 
-/// With posts as frequent as this, a letter arrives sooner than a reminder and a call would.
-pub(super) const BUSY_POST_INTERVAL: Duration = Duration::from_millis(8);
+/// With posts as frequent as this, a letter arrives about as soon as a call would.
+pub(super) const BUSY_POST_INTERVAL: Duration = Duration::from_millis(16);
 
 /// The overlay's graph is kept this long for each shard, however routes change. Building it takes about a thousandth of that.
 pub(super) const GRAPH_LIFE_PER_SHARD: Duration = Duration::from_millis(1);

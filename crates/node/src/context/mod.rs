@@ -7,7 +7,10 @@ mod pending;
 mod placing;
 mod timeouts;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use ledger::{Absence, AccountId, Currency, GroupId, Mark, Query, Shard};
 use placement::{NodeLoad, Peers as _};
@@ -71,6 +74,8 @@ pub(crate) struct SeenPayees {
     pub inherited: BTreeMap<AccountId, Currency>,
     /// Other shards' accounts that followers have seen paid in this turn. Their node may lead next, with those shards away.
     pub paid: Vec<(AccountId, Currency)>,
+    /// Payees that have just had to be checked, for `receipts::sender`. One that is so seldom paid is likely to be waited for.
+    pub checked: BTreeSet<AccountId>,
 }
 
 impl Context {

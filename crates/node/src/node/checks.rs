@@ -7,6 +7,9 @@ use ledger::Payee;
 use super::Node;
 use crate::context::{Check, network};
 
+/// A payment that is rejected writes no receipt, so nothing else removes its payee from those that were just checked.
+const MAX_CHECKED: usize = 256;
+
 impl Node {
     pub(super) fn check_payees(&mut self) {
         self.payees.fill_cache(&mut self.cx.seen_payees, &mut self.cx.env);
@@ -26,6 +29,13 @@ impl Node {
     }
 
     pub(super) fn conclude_check(&mut self, check: Check, finding: Option<Payee>) {
+        if self.cx.overlay.is_large() && matches!(finding, Some(Payee::Holds(_))) {
+            let checked = &mut self.cx.seen_payees.checked;
+            if checked.len() == MAX_CHECKED {
+                checked.clear();
+            }
+            checked.insert(check.0);
+        }
         if let Some(request) = self.payees.conclude(check, finding, &mut self.cx.waits, network!(self.cx)) {
             self.dispatch(request);
         }

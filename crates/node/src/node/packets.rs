@@ -1,6 +1,6 @@
 //! Hands each message from another node to the part of this one that it is for.
 
-use wire::{Addr, Envelope, Op, Packet, Payload, PeerMessage, PeerOp, Request};
+use wire::{Addr, Create, Envelope, Op, Packet, Payload, PeerMessage, PeerOp, Request};
 
 use crate::{Node, backup::fence::Fence, env::output::Caller, membership::upgrade::follow_format, replica::Replica};
 
@@ -81,8 +81,8 @@ impl Node {
                 let Some(replica) = self.replicas.get_mut(&to) else { return };
                 replica.snapshots.outgoing.iter_mut().for_each(|sending| sending.acknowledged(copy, next, &cx.env));
             }
-            PeerMessage::Create(create) => self.replicas.create(from, *create, 0, cx),
-            PeerMessage::CreateSized(create, accounts) => self.replicas.create(from, *create, accounts, cx),
+            PeerMessage::Create(create) => self.create_replica(from, *create, 0),
+            PeerMessage::CreateSized(create, accounts) => self.create_replica(from, *create, accounts),
             PeerMessage::Request(request) => self.admit(Caller::Node(from.clone(), request.id), request),
             PeerMessage::ThisTime(question) => cx.clock.hear_answer(question),
             PeerMessage::Response(response) => self.answered(from, response),
@@ -116,6 +116,14 @@ impl Node {
                 self.lost_disks.hear_gossip(&gossip, &mut cx.env);
                 cx.hints.hear_gossip(from, *gossip, &mut cx.env)
             }
+        }
+    }
+
+    fn create_replica(&mut self, from: &Addr, create: Create, accounts: u64) {
+        let was_idle = self.replicas.is_empty();
+        self.replicas.create(from, create, accounts, &mut self.cx);
+        if was_idle && !self.replicas.is_empty() && self.cx.overlay.takes_letters(&self.cx.env) {
+            self.payees.copy_cache_of(from, &mut self.cx.env);
         }
     }
 

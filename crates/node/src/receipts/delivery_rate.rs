@@ -4,6 +4,9 @@
 //! receipt. So each sender keeps to its share of a rate that is the same at any size of cluster. That merchant's
 //! receipts use the share up. The shard's other payees have a second share, so that they do not wait behind it.
 //!
+//! Letters are further apart still, since nobody waits for them: a stream writes about as many in a second among a hundred
+//! shards as among twenty, and each holds as many receipts. That does not apply while callers wait for most of a queue's receipts.
+//!
 //! A shard that cannot keep up refuses deliveries. Its senders then limit their size, as TCP does its congestion window,
 //! so that what they offer it stays near what it can take while their backlogs grow.
 
@@ -12,10 +15,18 @@ use std::time::Duration;
 use ledger::AccountId;
 use wire::{Answer, Unavailable};
 
-use crate::{config::Limits, env::Env};
+use super::timeouts::MAX_LETTER_INTERVAL;
+use crate::config::Limits;
 
 /// The deliveries a second that all senders together may make to a shard, from each of their two shares.
 const MAX_RATE: u32 = 4_000;
+/// The letters a second that one stream writes to all shards together.
+const LETTER_RATE: u32 = 1_000;
+/// A letter with so many receipts would gain little by waiting for more.
+const FULL_LETTER: usize = 32;
+/// A reminder outweighs so many receipts, and so many reminders are remembered. Two that are not outweighed end the gathering.
+const REMINDER_WEIGHT: u8 = 3;
+const MAX_REMINDERS: u8 = 4;
 /// A sender may run this many deliveries ahead of a share, so that an ordinary receipt seldom waits.
 const BURST: u32 = 3;
 /// The most that a merchant can lead by in the vote, so that one who has closed for the day soon loses it.
@@ -27,6 +38,11 @@ const MIN_RECEIPTS: usize = 8;
 pub(crate) struct DeliveryRate {
     /// A round after the last delivery. An earlier one would only wait for the same packet as a later one.
     next_round: Duration,
+    /// Until when receipts that nobody waits for gather, and how many have since the last delivery.
+    next_letter: Duration,
+    gathered: usize,
+    /// The weight of the latest reminders, less one for each receipt since.
+    demand: u8,
     /// When each share will have been kept to, as in the generic cell rate algorithm.
     common_share: Duration,
     others_share: Duration,
@@ -39,29 +55,36 @@ pub(crate) struct DeliveryRate {
 }
 
 impl DeliveryRate {
-    /// Takes note of a new receipt.
-    pub fn count(&mut self, payee: AccountId) {
+    /// Takes note of a new receipt. Returns whether that may have brought the next delivery forward.
+    pub fn count(&mut self, payee: AccountId) -> bool {
+        let had_others = self.has_others;
+        (self.gathered, self.demand) = (self.gathered + 1, self.demand.saturating_sub(1));
         self.has_others |= self.largest.is_none_or(|(largest, _)| largest != payee);
         self.largest = match self.largest {
             Some((largest, lead)) if largest == payee => Some((largest, MAX_LEAD.min(lead + 1))),
             Some((largest, lead @ 1..)) => Some((largest, lead - 1)),
             _ => Some((payee, 0)),
         };
+        self.has_others != had_others || self.gathered == FULL_LETTER
     }
 
-    /// Whether a delivery may be made now, in a cluster of so many shards. If not, there will be a turn when it may.
-    pub fn is_due(&mut self, shards: usize, env: &mut Env) -> bool {
+    pub fn reminded(&mut self) {
+        self.demand = (self.demand + REMINDER_WEIGHT).min(MAX_REMINDERS * REMINDER_WEIGHT);
+    }
+
+    /// When the next delivery may be made, in a cluster of so many shards.
+    pub fn due(&mut self, shards: usize, may_gather: bool) -> Duration {
         let due = self.share().saturating_sub(interval(shards) * BURST).max(self.next_round);
-        if due > env.now {
-            env.wake_on_beat(due);
-        }
-        due <= env.now
+        let gathers = may_gather && self.gathered < FULL_LETTER && self.demand <= REMINDER_WEIGHT;
+        if gathers { due.max(self.next_letter) } else { due }
     }
 
     pub fn delivered(&mut self, round: Duration, shards: usize, now: Duration) {
         let share = self.share();
         *share = now.max(*share) + interval(shards);
         (self.next_round, self.has_others) = (now + round, false);
+        let gathering = (Duration::from_secs(shards as u64) / LETTER_RATE).min(MAX_LETTER_INTERVAL);
+        (self.next_letter, self.gathered) = (now + gathering, 0);
     }
 
     /// Lets a call follow at once on the letters that it replaces, if its share allows.

@@ -1,6 +1,7 @@
 //! Carries credits from the payer's shard to the payee's.
 
-pub(crate) mod delivery_rate;
+pub(crate) mod agenda;
+mod delivery_rate;
 pub(crate) mod incoming;
 pub(crate) mod levelling;
 mod queue;

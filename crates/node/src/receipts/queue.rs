@@ -3,11 +3,11 @@
 //! Deliveries are pipelined, as in Go-Back-N: each continues from the last one that is in flight, the receiver refuses one
 //! that would leave a gap, and after any failure the queue is sent again from its front.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use ledger::{Delivery, Outbox, Prefix, Receipt, Stream};
 
-use super::delivery_rate::DeliveryRate;
+use super::{delivery_rate::DeliveryRate, timeouts::BUSY_LETTER_TIMEOUT};
 
 /// Deliveries in flight for one queue: about a round trip through the overlay, at one delivery a round.
 const MAX_IN_FLIGHT: usize = 8;
@@ -22,6 +22,10 @@ pub(super) struct DeliveryQueue {
     pub rate: DeliveryRate,
     /// It sends no letter until the receipts up to this number have been credited.
     hurried: u64,
+    /// The latest receipt that a caller is known or likely to wait for.
+    awaited: u64,
+    /// Its time in its stream's agenda, if it is there.
+    pub appointment: Option<Duration>,
 }
 
 /// The range of numbers in one delivery.
@@ -29,7 +33,8 @@ pub(super) struct DeliveryQueue {
 struct Sent {
     after: u64,
     through: u64,
-    is_letter: bool,
+    /// When it left, if it is a letter.
+    posted: Option<Duration>,
 }
 
 impl DeliveryQueue {
@@ -37,15 +42,28 @@ impl DeliveryQueue {
         self.numbers.len()
     }
 
-    /// Returns whether the receipt is new to it.
-    pub fn push(&mut self, receipt: &Receipt) -> bool {
-        let is_new = receipt.number > self.filled;
-        if is_new {
-            self.filled = receipt.number;
-            self.numbers.push_back(receipt.number);
-            self.rate.count(receipt.to);
+    pub fn has_had(&self, receipt: &Receipt) -> bool {
+        receipt.number <= self.filled
+    }
+
+    /// Returns whether the next delivery may be due sooner for it.
+    pub fn push(&mut self, receipt: &Receipt, is_awaited: bool) -> bool {
+        self.filled = receipt.number;
+        if is_awaited {
+            self.awaited = receipt.number;
         }
-        is_new
+        self.numbers.push_back(receipt.number);
+        self.rate.count(receipt.to) || is_awaited || self.appointment.is_none()
+    }
+
+    /// Whether this receipt has been credited, or is in a delivery that is on its way.
+    fn has_sent(&self, number: u64) -> bool {
+        self.first_unsent().is_none_or(|first| number < first)
+    }
+
+    fn first_unsent(&self) -> Option<u64> {
+        let sent = self.in_flight.last().map_or(0, |delivery| delivery.through);
+        self.numbers.get(self.numbers.partition_point(|&number| number <= sent)).copied()
     }
 
     pub fn has_unsent(&self) -> bool {
@@ -56,10 +74,25 @@ impl DeliveryQueue {
         self.numbers.front().is_some_and(|&first| first <= self.hurried)
     }
 
+    /// Whether a caller waits for a receipt that has yet to be sent.
+    pub fn is_awaited(&self) -> bool {
+        !self.has_sent(self.awaited)
+    }
+
+    /// A caller waits for this receipt. If `letters_are_fast`, it needs a call only once a letter is overdue.
+    pub fn remind(&mut self, number: u64, letters_are_fast: bool, now: Duration) {
+        self.awaited = self.awaited.max(number);
+        self.rate.reminded();
+        let oldest_letter = self.in_flight.iter().find_map(|sent| sent.posted);
+        if !letters_are_fast || oldest_letter.is_some_and(|posted| now >= posted + BUSY_LETTER_TIMEOUT) {
+            self.hurry(number);
+        }
+    }
+
     /// Has the receipts up to this number delivered by a call, and not behind a letter.
     pub fn hurry(&mut self, number: u64) {
         self.hurried = self.hurried.max(number);
-        if self.is_hurried() && self.in_flight.iter().any(|sent| sent.is_letter) {
+        if self.is_hurried() && self.in_flight.iter().any(|sent| sent.posted.is_some()) {
             self.in_flight.clear();
             self.rate.take_back();
         }
@@ -71,6 +104,7 @@ impl DeliveryQueue {
         outbox: &Outbox,
         limit: usize,
         is_letter: bool,
+        now: Duration,
     ) -> Option<Delivery> {
         if self.in_flight.len() == MAX_IN_FLIGHT {
             return None;
@@ -82,7 +116,7 @@ impl DeliveryQueue {
         let mut receipts = Vec::with_capacity(unsent.len().min(limit));
         receipts.extend(outbox.pick(unsent.copied()).take(limit));
         let through = receipts.last().map(|receipt: &Receipt| receipt.number)?;
-        self.in_flight.push(Sent { after, through, is_letter });
+        self.in_flight.push(Sent { after, through, posted: is_letter.then_some(now) });
         Some(Delivery { stream, prefix, after, through, terms: outbox.terms_of(&receipts), receipts })
     }
 
@@ -94,7 +128,7 @@ impl DeliveryQueue {
 
     /// Takes the end of a call that has credited only these receipts, which are in ascending order.
     pub fn failed(&mut self, delivery: &Delivery, credited: &[u64]) {
-        if self.in_flight.contains(&Sent { after: delivery.after, through: delivery.through, is_letter: false }) {
+        if self.in_flight.contains(&Sent { after: delivery.after, through: delivery.through, posted: None }) {
             self.in_flight.clear();
         }
         self.hurry(delivery.through);

@@ -6,25 +6,26 @@
 //! order. When the division of the key space changes, the stream is sorted again for the queues that are new.
 //!
 //! In a large cluster a delivery first goes as a *letter*, which waits for packets and entries that go anyway. It goes as a
-//! call, at once and with retries, if it is large, if a caller waits for one of its receipts, or if its letter has failed.
+//! call, at once and with retries, if it is large, if its letter has failed, or if a caller waits and letters are slow.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     sync::Arc,
     time::Duration,
 };
 
-use ledger::{AccountId, Command, Currency, Delivery, Key, Marker, Outbox, Prefix, ReceiptId, Shard, Stream};
+use ledger::{Command, Delivery, Key, Marker, Outbox, Prefix, ReceiptId, Shard, Stream};
 use routing::Target;
 use wire::{Answer, DeliveryId, Letter, PeerOp, Unavailable};
 
 use super::{
+    agenda::Agenda,
     queue::DeliveryQueue,
     timeouts::{ACKNOWLEDGE_WITHIN, LETTER_TIMEOUT},
 };
 use crate::{
-    cluster::gossip::Hints,
-    context::{LeaderRpc, Network},
+    cluster::{gossip::Hints, overlay::Overlay},
+    context::{LeaderRpc, Network, SeenPayees},
     env::Env,
     flow::backpressure::{Backpressure, Bounds},
     group::Group,
@@ -58,20 +59,13 @@ struct StreamQueues {
     /// Receipts up to this number were written before this leader took the stream over.
     inherited: u64,
     by_prefix: BTreeMap<Prefix, DeliveryQueue>,
-    /// The queues that may have something to send. Among a thousand shards, nearly all of the others are empty.
-    pending: BTreeSet<Prefix>,
+    agenda: Agenda,
     /// Credited, and still to be dropped from the outbox.
     credited: Vec<u64>,
 }
 
 impl ReceiptSender {
-    pub fn advance(
-        &mut self,
-        proposals: &mut Proposals,
-        group: &Group,
-        inherited_payees: &mut BTreeMap<AccountId, Currency>,
-        net: &mut Network,
-    ) {
+    pub fn advance(&mut self, proposals: &mut Proposals, group: &Group, payees: &mut SeenPayees, net: &mut Network) {
         if group.shard.receipts() == 0 {
             return;
         }
@@ -88,23 +82,28 @@ impl ReceiptSender {
             && group.shard.receipts() <= net.env.config.limits.outbox_receipts / POSTED_SHARE;
         self.streams.retain(|&stream, queues| {
             let Some(outbox) = group.shard.outbox(stream) else { return stream == own };
-            if queues.sort(outbox, &self.prefixes, inherited_payees) {
+            if queues.sort(outbox, &self.prefixes, payees) {
                 net.env.wake_by(net.env.now);
             }
-            queues.pending.retain(|&prefix| {
-                let Some(queue) = queues.by_prefix.get_mut(&prefix) else { return false };
+            while let Some((prefix, queue)) = queues.agenda.next_due(&mut queues.by_prefix, net.env) {
                 let leader = net.hints.routes().get(prefix.first()).and_then(|route| route.leader());
                 let addressee = leader.filter(|_| may_post && queue.len() <= MAX_POSTED_RECEIPTS);
                 // A large delivery would overtake the letters, and be refused.
                 if addressee.is_none() {
                     queue.hurry(outbox.last());
                 }
-                while queue.has_unsent() && queue.rate.is_due(shards, net.env) {
-                    let limit = queue.rate.max_receipts(&net.env.config.limits);
+                while queue.has_unsent() {
                     let addressee = addressee.filter(|_| !queue.is_hurried());
-                    let Some(delivery) = queue.next_delivery((stream, prefix), outbox, limit, addressee.is_some())
+                    let due = queue.rate.due(shards, addressee.is_some() && !queue.is_awaited());
+                    if due > net.env.now {
+                        queues.agenda.add(due, prefix, queue);
+                        break;
+                    }
+                    let limit = queue.rate.max_receipts(&net.env.config.limits);
+                    let Some(delivery) =
+                        queue.next_delivery((stream, prefix), outbox, limit, addressee.is_some(), net.env.now)
                     else {
-                        return false;
+                        break;
                     };
                     queue.rate.delivered(round, shards, net.env.now);
                     let delivery = Arc::new(delivery);
@@ -115,8 +114,7 @@ impl ReceiptSender {
                         group.call(PeerOp::Deliver(delivery.clone()), Target::Owner, LeaderRpc::Deliver(delivery), net);
                     }
                 }
-                queue.has_unsent()
-            });
+            }
             // A shard keeps the empty outbox of every stream that a merge has retired.
             stream == own || outbox.after(0).next().is_some()
         });
@@ -182,7 +180,7 @@ impl ReceiptSender {
         });
     }
 
-    pub fn read_letter(&mut self, letter: &Letter, shard: &Shard, env: &Env) {
+    pub fn read_letter(&mut self, letter: &Letter, shard: &Shard, overlay: &Overlay, env: &Env) {
         match *letter {
             Letter::Credited(DeliveryId { stream, prefix, through }) => {
                 self.change_queue(stream, prefix, env, |queue, credited| queue.credit_through(through, credited))
@@ -192,10 +190,12 @@ impl ReceiptSender {
                 if let Some(receipt) = shard.outbox(stream).and_then(|outbox| outbox.get(number))
                     && let Some(prefix) = prefix_of(receipt.to.key(), &self.prefixes)
                 {
-                    self.hurry(DeliveryId { stream, prefix, through: number }, env)
+                    self.change_queue(stream, prefix, env, |queue, _| queue.remind(number, overlay.is_busy(), env.now))
                 }
             }
-            Letter::Deliver(_) => unreachable!("a delivery was handed to a sender"),
+            Letter::Deliver(_) | Letter::WhichPayees(_) | Letter::Payees { .. } => {
+                unreachable!("a sender was handed a letter that is not about its receipts")
+            }
         }
     }
 
@@ -219,11 +219,13 @@ impl ReceiptSender {
         env: &Env,
         change: impl FnOnce(&mut DeliveryQueue, &mut Vec<u64>),
     ) {
-        let Some(StreamQueues { by_prefix, pending, credited, .. }) = self.streams.get_mut(&stream) else { return };
+        let Some(StreamQueues { by_prefix, agenda, credited, .. }) = self.streams.get_mut(&stream) else { return };
         let Some(queue) = by_prefix.get_mut(&prefix) else { return };
         let before = credited.len();
         change(queue, credited);
-        pending.extend(queue.has_unsent().then_some(prefix));
+        if queue.has_unsent() {
+            agenda.add(Duration::ZERO, prefix, queue);
+        }
         self.backpressure.entry(prefix).or_default().drained((credited.len() - before) as u64, env.now);
     }
 }
@@ -237,7 +239,7 @@ impl StreamQueues {
     }
 
     /// Returns whether more are left. A receipt for a key with no route yet is picked up with the next layout.
-    fn sort(&mut self, outbox: &Outbox, prefixes: &[Prefix], payees: &mut BTreeMap<AccountId, Currency>) -> bool {
+    fn sort(&mut self, outbox: &Outbox, prefixes: &[Prefix], payees: &mut SeenPayees) -> bool {
         if self.sorted == outbox.last() {
             return false;
         }
@@ -246,10 +248,13 @@ impl StreamQueues {
             self.sorted = receipt.number;
             if let Some(prefix) = prefix_of(receipt.to.key(), prefixes) {
                 let queue = self.by_prefix.entry(prefix).or_default();
-                let was_idle = !queue.has_unsent();
-                if queue.push(receipt) {
-                    self.pending.extend(was_idle.then_some(prefix));
-                    payees.extend((receipt.number <= self.inherited).then_some((receipt.to, receipt.currency)));
+                if !queue.has_had(receipt) {
+                    if queue.push(receipt, payees.checked.remove(&receipt.to)) {
+                        self.agenda.add(Duration::ZERO, prefix, queue);
+                    }
+                    payees
+                        .inherited
+                        .extend((receipt.number <= self.inherited).then_some((receipt.to, receipt.currency)));
                 }
             }
         }

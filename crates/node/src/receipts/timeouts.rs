@@ -13,8 +13,11 @@ pub(super) const CREDIT_LETTER_WITHIN: Duration = Duration::from_millis(100);
 /// A letter that has had no answer for this long is followed by a call. Among 1,000 quiet nodes, answers take half a second.
 pub(super) const LETTER_TIMEOUT: Duration = Duration::from_millis(1_500);
 
-/// In a busy overlay a letter is as fast as a call, so its sender is reminded only if it has not come in this time.
-pub(super) const BUSY_REMINDER_DELAY: Duration = Duration::from_millis(40);
+/// The same in a busy overlay, if a caller waits. It is under `PENDING_TIMEOUT`, after which that caller asks again.
+pub(super) const BUSY_LETTER_TIMEOUT: Duration = Duration::from_millis(80);
+
+/// The longest that a stream's receipts for one shard gather between two letters.
+pub(super) const MAX_LETTER_INTERVAL: Duration = Duration::from_millis(128);
 
 /// Nobody waits for credited receipts to be dropped, so that may wait this long for an entry that goes anyway.
 pub(super) const ACKNOWLEDGE_WITHIN: Duration = Duration::from_millis(200);

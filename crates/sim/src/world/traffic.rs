@@ -22,7 +22,7 @@ pub struct Sent {
 
 /// By kind. Each message counts under `all`, under its own name, such as `request`, and for some under a closer one, such
 /// as `request.import`. The node's turns are the messages of the kind `turn`, and its writes to the log those of `log`.
-/// Each letter counts as a message of the kind `forward`.
+/// Each letter counts as a message of the kind `forward`. Frames to clients are the packets of `answer`, and not of `all`.
 pub type Traffic = BTreeMap<String, Sent>;
 
 impl World {
@@ -40,6 +40,11 @@ impl World {
         let Some(nodes) = &mut self.traffic else { return };
         nodes[node].entry("turn".into()).or_default().messages += 1;
         for effect in effects {
+            if let Effect::Respond(_, responses) = effect {
+                let answers = nodes[node].entry("answer".into()).or_default();
+                answers.packets += 1;
+                answers.messages += responses.len() as u64;
+            }
             let Effect::Log(write) = effect else { continue };
             let log = nodes[node].entry("log".into()).or_default();
             log.messages += 1;

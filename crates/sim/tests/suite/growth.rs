@@ -321,21 +321,31 @@ fn splits_a_failover_and_an_audit_do_not_make_every_leader_connect_to_one_node()
 #[test]
 #[ignore = "long"]
 fn a_merchant_whom_every_shard_pays_gets_a_few_thousand_deliveries_a_second() {
+    // A delivery makes about three.
+    assert!((4_000..4 * 4_000).contains(&hops_to_a_merchant(Wait::Settled)));
+}
+
+#[test]
+#[ignore = "long"]
+fn a_merchant_whose_credits_nobody_awaits_gets_about_a_thousand_deliveries_a_second() {
+    assert!((1_000..4 * 1_000).contains(&hops_to_a_merchant(Wait::Committed)));
+}
+
+fn hops_to_a_merchant(wait: Wait) -> u64 {
     let mut cluster = Cluster::new(64);
     cluster.reshard(peak_depth());
     cluster.world.run_for(3_000 * MS).unwrap();
     cluster.world.count_traffic();
     let accounts = cluster.accounts.clone();
     for _ in 0..250 {
-        accounts[1..].iter().for_each(|&payer| cluster.pay(payer, accounts[0], 1));
+        accounts[1..].iter().for_each(|&payer| cluster.pay_and(wait, payer, accounts[0], 1));
         cluster.world.run_for(4 * MS).unwrap();
     }
     let traffic = cluster.world.nodes().map(|node| cluster.world.traffic(node).unwrap());
     let hops: u64 = traffic.filter_map(|sent| Some(sent.get("forward.deliver")?.messages)).sum();
     println!("the deliveries of {} receipts made {hops} hops", 250 * (accounts.len() - 1));
-    // A delivery makes about three.
-    assert!((4_000..4 * 4_000).contains(&hops));
     cluster.world.finish(Vec::new()).unwrap();
+    hops
 }
 
 #[test]

@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use client::{Ask, Wait};
-use ledger::{AccountId, Currency, Hold, Prefix, Transfer, TransferId};
+use ledger::{AccountId, Currency, Hold, Key, Prefix, Transfer, TransferId};
 use node::Limits;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use sim::{Capacity, Sent, Shape, World};
@@ -44,17 +44,24 @@ struct Cluster {
     payers: Vec<AccountId>,
     merchants: Vec<AccountId>,
     friends: Vec<AccountId>,
+    /// So many clients take turns to pay.
+    callers: usize,
 }
 
 impl Cluster {
     fn new(shape: Shape, friends: usize) -> Cluster {
+        Cluster::with_merchants(shape, MERCHANTS, friends)
+    }
+
+    /// It has so many `merchants` for each node.
+    fn with_merchants(shape: Shape, merchants: usize, friends: usize) -> Cluster {
         let (nodes, depth) = (shape.nodes, shape.max_depth);
         let mut ids = (1..).map(AccountId::from);
         let [payers, merchants, friends] =
-            [PAYERS * nodes, MERCHANTS * nodes, friends].map(|count| Vec::from_iter(ids.by_ref().take(count)));
+            [PAYERS * nodes, merchants * nodes, friends].map(|count| Vec::from_iter(ids.by_ref().take(count)));
         let accounts = [&payers[..], &merchants, &friends].concat();
         let (world, rng) = (World::new(shape, 0, 0).unwrap(), SmallRng::seed_from_u64(0));
-        let mut cluster = Cluster { world, rng, payers, merchants, friends };
+        let mut cluster = Cluster { world, rng, payers, merchants, friends, callers: 1 };
 
         let currency: Currency = "PNY".parse().unwrap();
         cluster.run([Ask::Issue(currency, 1_000_000_000_000.try_into().unwrap())]);
@@ -82,7 +89,8 @@ impl Cluster {
 
     fn pay(&mut self, from: AccountId, to: AccountId, amount: u64, wait: Wait) {
         let id = TransferId::new(self.world.date(), self.world.calls().len() as u128);
-        self.world.ask(0, Ask::Pay(Transfer { id, from, to, amount: amount.try_into().unwrap() }, wait)).unwrap();
+        let client = self.world.calls().len() % self.callers;
+        self.world.ask(client, Ask::Pay(Transfer { id, from, to, amount: amount.try_into().unwrap() }, wait)).unwrap();
     }
 
     fn hold(&mut self, account: AccountId) {
@@ -259,4 +267,58 @@ fn quiet_work(nodes: usize) -> [u64; 3] {
 fn a_quiet_node_among_256_sends_at_most_a_quarter_more_than_one_among_32() {
     let (small, large) = (quiet_work(32), quiet_work(setting("NODES", 256)));
     assert!(small.iter().zip(large).all(|(small, large)| large <= small + small / 4), "{small:?} and {large:?}");
+}
+
+/// A few application servers pay a cluster that has yet to learn its merchants. Gives an average node's frames of answers, and its
+/// envelopes, for each hundred payments.
+fn gathered_work(nodes: usize) -> [u64; 2] {
+    let (rate, callers) = (setting("RATE", 6_000), setting("CALLERS", 13));
+    let transfers = nodes * rate * setting("MILLIS", 400) / 1_000;
+    let mut shape = Shape { clients: callers, network_latency: MS, ..small_machines(nodes, nodes) };
+    (shape.event_cost, shape.capacity.frame_cost) = (5 * MICROSECOND, 40 * MICROSECOND);
+    let mut cluster = Cluster::with_merchants(shape, 100, 2 * transfers.div_ceil(FRIEND_EVERY));
+    (0..callers).for_each(|client| _ = cluster.world.ask(client, Ask::Routes(None)).unwrap());
+    cluster.run([]);
+    (cluster.callers, cluster.world.clients_linger) = (callers, true);
+    cluster.load(transfers, nodes * rate);
+    let first = cluster.world.calls().len();
+    cluster.world.count_traffic();
+    cluster.load(transfers, nodes * rate);
+    let share = |kind: &str, of| cluster.mean(kind, of) * 100 * nodes as u64 / transfers as u64;
+    for kind in cluster.world.traffic(0).unwrap().keys() {
+        let counts: [fn(&Sent) -> u64; 3] = [|it| it.messages, |it| it.packets, |it| it.bytes];
+        println!("{nodes} nodes: messages, packets and bytes of {kind}: {:?}", counts.map(|of| share(kind, of)));
+    }
+    let work = [share("answer", |it| it.packets), share("forward", |it| it.messages)];
+    cluster.run([]);
+    let [commit, settle] = [Wait::Committed, Wait::Settled].map(|wait| cluster.latency(first, wait));
+    println!("{nodes} nodes: {work:?}; p50 and p99 of {commit:.1?} to commit and {settle:.1?} to settle");
+    work
+}
+
+#[test]
+#[ignore = "long"]
+fn the_payments_of_busy_callers_share_frames_and_letters_among_many_nodes() {
+    let [frames, envelopes] = gathered_work(setting("NODES", 32));
+    assert!(frames < 40 && envelopes < 220, "{frames} frames and {envelopes} envelopes");
+}
+
+#[test]
+fn a_new_shard_on_idle_nodes_knows_the_merchants_that_its_giver_knew() {
+    let mut cluster = Cluster::new(small_machines(56, 16), 0);
+    let upper = Prefix::of(Key(u64::MAX), 4);
+    cluster.run([Ask::Merge(upper)]);
+    cluster.world.run_for(5_000 * MS).unwrap();
+    let payer = *cluster.payers.iter().find(|payer| upper.contains(payer.key())).unwrap();
+    let merchants = Vec::from_iter(cluster.merchants.iter().copied().filter(|it| it.key() < Key(7 << 61)).take(100));
+    let checks = |cluster: &mut Cluster| {
+        cluster.world.count_traffic();
+        merchants.iter().for_each(|&merchant| cluster.pay(payer, merchant, 1, Wait::Committed));
+        cluster.run([]);
+        cluster.world.nodes().any(|node| cluster.world.traffic(node).unwrap().contains_key("forward.currencies_of"))
+    };
+    assert!(checks(&mut cluster) && !checks(&mut cluster));
+    cluster.run([Ask::Split(Prefix::of(payer.key(), 3))]);
+    cluster.world.run_for(500 * MS).unwrap();
+    assert!(!checks(&mut cluster));
 }

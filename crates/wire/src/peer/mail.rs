@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use types::{Delivery, Prefix, ReceiptId, Stream};
+use types::{AccountId, Currency, Delivery, Prefix, ReceiptId, Stream};
 
 /// Each letter stands alone, so it does no harm if it is lost, repeated, late, or taken to the wrong node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, strum::IntoStaticStr)]
@@ -16,6 +16,14 @@ pub enum Letter {
     Returned(DeliveryId),
     /// A caller waits for this receipt to be credited.
     Awaited(ReceiptId),
+    /// Asks for the payees that the node has often needed, from this place in its cache on.
+    WhichPayees(u32),
+    /// Those between two places in the cache. There is no `next` after the last.
+    Payees {
+        first: u32,
+        next: Option<u32>,
+        payees: Box<[(AccountId, Currency)]>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -30,7 +30,7 @@ impl Leader {
             DataOp::PayWith(ref it) => self.pay(it.transfer, &it.terms, &request, group, cx),
             DataOp::AwaitCredit { payee, receipt } if shard.is_credited(payee, receipt) => Err(Answer::Done),
             DataOp::AwaitCredit { payee, receipt } => {
-                self.reminders.push(payee, receipt, cx.env.now);
+                self.reminders.push(payee, receipt);
                 return self.awaiting_credit.push(request);
             }
             DataOp::Read(account) | DataOp::ReadHold { account, .. } => return self.read(account, request),

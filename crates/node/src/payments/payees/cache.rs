@@ -6,6 +6,8 @@ use ledger::{AccountId, Currency, HashSecret};
 const WAYS: usize = 6;
 const ALL_WAYS: u8 = (1 << WAYS) - 1;
 const PAGE_SETS: usize = 32;
+/// To look through so many takes under a millisecond.
+const MAX_SCANNED_PAGES: usize = 256;
 
 #[derive(Clone, Copy)]
 #[repr(C, align(128))]
@@ -85,6 +87,28 @@ impl Cache {
             set.add(account, currency);
         }
         is_new
+    }
+
+    /// For an account that other nodes have needed. One that is paid once here does not replace it.
+    pub fn insert_as_reused(&mut self, account: AccountId, currency: Currency) {
+        if self.insert(account, currency) {
+            self.get(account);
+        }
+    }
+
+    /// About `enough` of the accounts that have been reused, from a page on, and the page at which to go on.
+    pub fn reused_from(&self, first: usize, enough: usize) -> (Vec<(AccountId, Currency)>, Option<usize>) {
+        let mut found = Vec::new();
+        for (number, page) in self.pages.iter().enumerate().skip(first) {
+            if found.len() >= enough || number - first == MAX_SCANNED_PAGES {
+                return (found, Some(number));
+            }
+            for set in page.iter().flat_map(|page| page.iter()) {
+                let ways = (0..WAYS).filter(|way| set.reused >> way & 1 == 1);
+                found.extend(ways.map(|way| (set.accounts[way], set.currencies[way])));
+            }
+        }
+        (found, None)
     }
 
     fn place(&self, account: AccountId) -> (usize, usize) {

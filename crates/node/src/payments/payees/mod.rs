@@ -10,6 +10,7 @@
 
 mod cache;
 mod popular;
+mod warming;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -20,7 +21,7 @@ use std::{
 use ledger::{Account, AccountId, Currency, GroupId, HashSecret, Payee};
 use rand::seq::IteratorRandom;
 use routing::Target;
-use wire::{Answer, PeerOp, Unavailable};
+use wire::{Addr, Answer, PeerOp, Unavailable};
 
 use self::{cache::Cache, popular::Popular};
 use crate::{
@@ -31,11 +32,11 @@ use crate::{
     group::Groups,
 };
 
-/// The list of popular payees is this many times shorter than the cache.
-const POPULAR_SHARE: usize = 16;
 /// Popular payees are cached a few in each turn, since each may touch a fresh page. More than so many are dropped.
 const CACHED_PER_TURN: usize = 16;
 const MAX_HEARD: usize = 1 << 17;
+/// A turn caches one more for each so many that wait. A large cluster finds tens of thousands in a second.
+const HEARD_PER_EXTRA: usize = 128;
 /// Payments may be waiting for the payees of inherited receipts, so turns follow at once until all of those are cached.
 const INHERITED_PER_TURN: usize = 256;
 
@@ -48,6 +49,8 @@ pub(crate) struct Payees {
     is_asking_around: bool,
     /// Popular payees that others have told of, on their way into the cache.
     heard: VecDeque<(AccountId, Currency)>,
+    /// The node whose cache is being copied, and the place in it that was last asked for.
+    awaited_page: Option<(Addr, u32)>,
     cache: Cache,
     popular: Popular,
 }
@@ -55,8 +58,8 @@ pub(crate) struct Payees {
 impl Payees {
     pub fn new(capacity: usize, secret: HashSecret) -> Payees {
         let (unchecked, asked, is_asking_around, heard) = Default::default();
-        let (cache, popular) = (Cache::new(capacity, secret), Popular::new(capacity / POPULAR_SHARE, secret));
-        Payees { unchecked, asked, is_asking_around, heard, cache, popular }
+        let (cache, popular) = (Cache::new(capacity, secret), Popular::new(capacity, secret));
+        Payees { unchecked, asked, is_asking_around, heard, awaited_page: None, cache, popular }
     }
 
     pub fn open_requests(&self) -> usize {
@@ -76,8 +79,12 @@ impl Payees {
         inherited.take(INHERITED_PER_TURN).for_each(|(id, currency)| _ = cache.insert(id, currency));
         if !seen.inherited.is_empty() {
             env.wake_by(env.now);
+        } else if heard.len() > HEARD_PER_EXTRA {
+            env.wake_by(env.now + env.config.limits.tick);
         }
-        heard.drain(..heard.len().min(CACHED_PER_TURN)).for_each(|(id, currency)| _ = cache.insert(id, currency));
+        let share = heard.len().min(CACHED_PER_TURN + heard.len() / HEARD_PER_EXTRA);
+        cache.prefetch(heard.range(..share).map(|&(account, _)| account));
+        heard.drain(..share).for_each(|(id, currency)| cache.insert_as_reused(id, currency));
     }
 
     /// Takes this turn's checks, each with its account's currency if this node knows that.
@@ -162,12 +169,9 @@ impl Payees {
     ) -> Answer {
         let held = accounts.iter().zip(currencies_held_here(accounts, groups));
         let held = Vec::from_iter(held.map(|(&account, held)| held.or_else(|| self.deduce_reserve(account, groups))));
-        let Payees { cache, popular, .. } = self;
-        cache.prefetch(accounts.iter().copied());
+        let (popular, owners) = (&mut self.popular, hints.nodes().len().min(hints.routes().spans().len()));
         for (&account, currency) in accounts.iter().zip(&held).filter_map(|(id, held)| Some((id, (*held)?))) {
-            if !cache.insert(account, currency) {
-                popular.asked_again(account, currency, hints.nodes().len());
-            }
+            popular.asked(account, currency, owners);
         }
         let popular = match asker {
             Caller::Node(node, _) | Caller::Overlay(node, _) => popular.news_for(node),
