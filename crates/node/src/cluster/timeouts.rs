@@ -8,6 +8,10 @@ pub(super) const WRONG_CLUSTER_TIMEOUT: Duration = Duration::from_secs(2);
 /// While a neighbour is used to forward, it is sent a probe this often, which it must forward back.
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 
+/// A quiet node probes a neighbour this often while it uses it, and while it uses only others. Its probes need packets of their
+/// own, and a failed neighbour loses it few envelopes meanwhile.
+pub(super) const QUIET_PROBE_INTERVALS: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(1)];
+
 /// A neighbour that returns no probe for this long is routed around, until it returns one.
 pub(super) const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
 

@@ -120,8 +120,13 @@ impl Env {
 
     /// Whether `time` has come. If not, there will be a turn when it does.
     pub fn is_due(&mut self, time: Duration) -> bool {
+        self.is_due_within(time, Duration::ZERO)
+    }
+
+    /// The same, but that turn may be late by `slack`, so that one which comes anyway will often do.
+    pub fn is_due_within(&mut self, time: Duration, slack: Duration) -> bool {
         if time > self.now {
-            self.wake_by(time);
+            self.wake_by(time.saturating_add(slack));
         }
         time <= self.now
     }

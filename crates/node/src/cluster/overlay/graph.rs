@@ -29,6 +29,8 @@ pub(super) struct Graph {
     first_ring: Vec<(u64, usize)>,
     /// How many of the nodes hold replicas.
     holders: usize,
+    /// The nodes that this one leads or follows.
+    pub partners: Vec<Addr>,
 }
 
 /// A shortest path from one node to every other that can be reached.
@@ -55,6 +57,7 @@ impl Graph {
             }
         }
         graph.holders = graph.nodes.len();
+        graph.partners = graph.neighbours(own).cloned().collect();
         graph.add(own);
         for ring in 0..RINGS {
             let mut order = Vec::from_iter(graph.nodes.iter().map(|node| ring_position(ring, node)).zip(0..));

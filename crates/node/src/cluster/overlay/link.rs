@@ -6,7 +6,7 @@ use wire::{Addr, Answer, Envelope, Format, Letter, Op, Payload, PeerMessage, Pee
 
 use super::tags::Tags;
 use crate::{
-    cluster::timeouts::{POST_INTERVAL, PROBE_INTERVAL, PROBE_TIMEOUT},
+    cluster::timeouts::{POST_INTERVAL, PROBE_TIMEOUT, QUIET_PROBE_INTERVALS},
     env::Env,
 };
 
@@ -34,7 +34,10 @@ pub(super) struct OverlayLink {
     last_packet: Duration,
     /// How many envelopes that held.
     last_length: u32,
-    next_probe: Duration,
+    /// When the oldest envelope in the queue joined it.
+    first_queued: Duration,
+    /// When it last sent a probe, or the end of time while one is queued.
+    last_probe: Option<Duration>,
     /// When the oldest probe that has not come back must have.
     probe_deadline: Option<Duration>,
 }
@@ -49,11 +52,19 @@ impl OverlayLink {
             Payload::Probe if env.format >= Format::V4 => Urgency::NextPost,
             _ => Urgency::NextRound,
         });
+        if self.queue.is_empty() {
+            self.first_queued = env.now;
+        }
         self.queue.push(envelope);
     }
 
     pub fn is_empty(&self) -> bool {
         self.queue.is_empty()
+    }
+
+    /// When its letters stop waiting for one of Raft's packets, if the node is a partner in replication.
+    pub fn end_of_wait(&self) -> Duration {
+        self.first_queued + POST_INTERVAL
     }
 
     /// Whether it may send a packet of its own. A payee check goes in any turn, but does not wake a busy node before its beat.
@@ -79,16 +90,16 @@ impl OverlayLink {
         if self.queue.iter().any(|it| it.payload == Payload::Probe && it.from == env.config.addr) {
             let wait = if env.format >= Format::V4 { POST_INTERVAL } else { Duration::ZERO };
             self.probe_deadline.get_or_insert(env.now + wait + PROBE_TIMEOUT);
-            self.next_probe = env.now + PROBE_INTERVAL;
+            self.last_probe = Some(env.now);
         }
         env.output.send_all(to, self.queue.drain(..).map(PeerMessage::Forward));
         (self.urgency, self.last_packet) = (Urgency::NextPost, env.now);
     }
 
     /// Queues a probe, if one is due.
-    pub fn probe(&mut self, env: &Env) {
-        if env.now >= self.next_probe {
-            self.next_probe = Duration::MAX;
+    pub fn probe(&mut self, interval: Duration, env: &Env) {
+        if self.last_probe.is_none_or(|last| env.now >= last.saturating_add(interval)) {
+            self.last_probe = Some(Duration::MAX);
             self.push(Envelope::new(env.config.addr.clone(), env.config.addr.clone(), Payload::Probe), env);
         }
     }
@@ -103,6 +114,6 @@ impl OverlayLink {
 
     /// Whether it holds nothing that a new link would not.
     pub fn is_idle(&self, now: Duration) -> bool {
-        self.queue.is_empty() && self.probe_deadline.is_none() && now >= self.last_packet + PROBE_INTERVAL
+        self.queue.is_empty() && self.probe_deadline.is_none() && now >= self.last_packet + QUIET_PROBE_INTERVALS[1]
     }
 }

@@ -7,7 +7,8 @@
 //!
 //! An envelope leaves with the next packet that goes to that neighbour anyway. Failing that, a link sends once a round, and
 //! a round is longer the more neighbours a node has, so that its rate of packets is bounded. It sends on a beat, when a busy
-//! node is awake and sending anyway. A few letters are not worth a packet, so they wait for the node's next *post*.
+//! node is awake and sending anyway. A few letters are not worth a packet, so they wait for the node's next *post*. A quiet node
+//! posts nothing to its partners in replication, to which a heartbeat or its answer soon goes.
 
 mod bypass;
 mod graph;
@@ -28,7 +29,10 @@ use self::{
 };
 use super::gossip::Hints;
 use crate::{
-    cluster::timeouts::{ANSWER_TIMEOUT, BUSY_POST_INTERVAL, GRAPH_LIFE_PER_SHARD, POST_INTERVAL, ROUND_PER_NEIGHBOUR},
+    cluster::timeouts::{
+        ANSWER_TIMEOUT, BUSY_POST_INTERVAL, GRAPH_LIFE_PER_SHARD, POST_INTERVAL, PROBE_INTERVAL, QUIET_PROBE_INTERVALS,
+        ROUND_PER_NEIGHBOUR,
+    },
     env::Env,
 };
 
@@ -104,7 +108,8 @@ impl Overlay {
         // A neighbour that seldom lies on a path would otherwise be found to have stopped only by losing an envelope.
         let to_probe = self.graph.neighbours(own).filter(|node| is_in_use || is_unheard(node));
         for neighbour in Vec::from_iter(to_probe.cloned()) {
-            self.forwards(&neighbour, env);
+            let interval = if self.is_quiet() { QUIET_PROBE_INTERVALS[1] } else { PROBE_INTERVAL };
+            self.links.entry(neighbour).or_default().probe(interval, env);
         }
     }
 
@@ -136,6 +141,11 @@ impl Overlay {
     /// Whether letters fill packets so fast that they hardly wait.
     pub fn is_busy(&self) -> bool {
         self.post_interval <= BUSY_POST_INTERVAL
+    }
+
+    /// Whether it carries too little to fill any post.
+    fn is_quiet(&self) -> bool {
+        self.post_interval == POST_INTERVAL
     }
 
     pub fn lengthen(&self, envelope: ShortEnvelope) -> Option<Envelope> {
@@ -224,11 +234,16 @@ impl Overlay {
                 self.enqueue(envelope, None, env);
             }
         }
-        let is_post = self.links.values().any(|link| !link.is_empty()) && env.is_due(self.next_post);
+        let is_quiet = self.is_quiet();
+        let (partners, slack) =
+            if is_quiet { (&self.graph.partners[..], POST_INTERVAL / 3) } else { Default::default() };
+        let is_post = self.links.iter().any(|(node, link)| !link.is_empty() && !partners.contains(node))
+            && env.is_due_within(self.next_post, slack);
         if is_post {
             self.next_post = env.now + self.post_interval;
         }
         for (node, link) in self.links.iter_mut().filter(|(_, link)| !link.is_empty()) {
+            let is_post = if partners.contains(node) { env.is_due_within(link.end_of_wait(), slack) } else { is_post };
             if is_post || env.output.has_messages_for(node) || link.is_due(self.round, env) {
                 link.send(node, &self.tags, env);
             }
@@ -269,8 +284,9 @@ impl Overlay {
 
     /// Whether a neighbour can be relied on to forward. Asking is what has it probed.
     fn forwards(&mut self, neighbour: &Addr, env: &Env) -> bool {
+        let interval = if self.is_quiet() { QUIET_PROBE_INTERVALS[0] } else { PROBE_INTERVAL };
         let link = self.links.entry(neighbour.clone()).or_default();
-        link.probe(env);
+        link.probe(interval, env);
         link.forwards(env.now) && !self.avoided.contains(neighbour)
     }
 }
