@@ -5,8 +5,9 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use placement::params::SLOW_ROUND_TRIP;
 use routing::Target;
-use wire::{Answer, Op, PeerOp, Spread};
+use wire::{Addr, Answer, Op, PeerOp, Spread};
 
 use crate::{
     context::{Context, RPC_TIMEOUT, RpcTag},
@@ -21,6 +22,8 @@ pub(super) struct OtherZones {
     /// When the last round of calls began, unless it had nobody to call.
     called: Option<Duration>,
     silent_rounds: u32,
+    /// The first node that the last round called, and whether it answered quickly. If so, no other zone could change the distance.
+    first: Option<(Addr, bool)>,
 }
 
 impl OtherZones {
@@ -28,8 +31,8 @@ impl OtherZones {
         self.silent_rounds >= MAX_SILENT_ROUNDS
     }
 
-    /// Calls a node that votes beside this one in each of two other zones. A node that holds nothing calls the voters of some
-    /// shard, but only while it `has_http_callers`.
+    /// Calls a node that votes beside this one in each of two other zones, or in one while that is near. A node that holds
+    /// nothing calls the voters of some shard, but only while it `has_http_callers`.
     pub fn tick(&mut self, has_http_callers: bool, replicas: &Replicas, cx: &mut Context) {
         let (now, own) = (cx.env.now, cx.env.config.domain.zone());
         if own.is_none() || !cx.load.health.begin_round_trips(now) {
@@ -48,20 +51,28 @@ impl OtherZones {
         let turn = (cx.env.config.entropy as u32 as usize) + self.silent_rounds as usize;
         let other = cx.hints.routes().pick(turn).filter(|_| has_http_callers).map(|route| &route.roster);
         let held = replicas.values().map(|replica| replica.group.consensus.roster());
+        // A call to its leader shares a packet with the answer to a heartbeat.
+        let leaders = replicas.values().map(|it| &it.group.consensus).filter_map(|it| it.roster().member(it.leader()?));
         let voters = other.filter(|_| is_silent).into_iter().chain(held).chain(other).flat_map(|roster| &roster.voters);
+        let voters = leaders.filter(|_| !is_silent).chain(voters);
+        let calls = if matches!(self.first.take(), Some((_, true))) { 1 } else { 2 };
         let mut zones = BTreeSet::from([own]);
-        for voter in voters.filter(|voter| zones.insert(cx.hints.domain_of(voter).zone())).take(2) {
+        for voter in voters.filter(|voter| zones.insert(cx.hints.domain_of(voter).zone())).take(calls) {
+            self.first.get_or_insert((voter.addr.clone(), false));
             let (op, target) = (Op::Peer(PeerOp::Capacity), Target::Node(voter.addr.clone()));
             cx.calls.start(now, cx.hints.routes(), op, target, now + RPC_TIMEOUT, RpcTag::RoundTrip(now));
             self.called = Some(now);
         }
     }
-}
 
-/// A question waits for the end of this node's turn, and its answer for the start of another. Neither is the network's doing.
-pub(super) fn note_round_trip(began: Duration, answer: Answer, cx: &mut Context) {
-    if let Answer::Capacity(node) = answer {
-        let took = (cx.env.now - began).saturating_sub(2 * cx.delay.standing());
-        cx.load.health.note_round_trip(node.addr, took, cx.env.now);
+    /// A question waits for the end of this node's turn, and its answer for the start of another. Neither is the network's doing.
+    pub fn note_round_trip(&mut self, began: Duration, answer: Answer, cx: &mut Context) {
+        if let Answer::Capacity(node) = answer {
+            let took = (cx.env.now - began).saturating_sub(2 * cx.delay.standing());
+            if let Some((_, is_near)) = self.first.as_mut().filter(|(first, _)| *first == node.addr) {
+                *is_near = took < SLOW_ROUND_TRIP / 2;
+            }
+            cx.load.health.note_round_trip(node.addr, took, cx.env.now);
+        }
     }
 }

@@ -51,7 +51,7 @@ impl Node {
             RpcTag::Census(round, rpc) => self.census.answered(round, rpc, answer, network!(self.cx)),
             RpcTag::Audit(slot) => self.auditor.answered(slot, answer, &mut self.cx.cut, network!(self.cx)),
             RpcTag::Backup => self.backups.answered(answer, &self.tokens, &mut self.cx.cut, network!(self.cx)),
-            RpcTag::RoundTrip(began) => super::other_zones::note_round_trip(began, answer, &mut self.cx),
+            RpcTag::RoundTrip(began) => self.other_zones.note_round_trip(began, answer, &mut self.cx),
             RpcTag::Nobody => {}
             RpcTag::Reserve(reserve) => self.payees.heard_of_reserve(reserve, answer),
             // A request gives up its place among those that wait for a shard, before it may need another.
