@@ -61,7 +61,7 @@ impl Node {
             self.joining.poll(&mut cx.env);
             if cx.env.cluster_config.is_some() {
                 cx.hints.introduce(&mut cx.env);
-                cx.hints.run_anti_entropy(&mut cx.env);
+                cx.hints.run_anti_entropy(!self.replicas.is_empty(), &mut cx.env);
             }
         }
         load::weigh_memory(&self.replicas, gossips, cx);
