@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use client::Ask;
 use ledger::GroupId;
-use wire::{FailureDomain, Note, ReplicaId, Roster};
+use wire::{FailureDomain, Intent, Note, ReplicaId, Roster};
 
 use super::{Parties, Party, World};
 use crate::Failure;
@@ -78,6 +79,15 @@ impl World {
         }
     }
 
+    /// Whether an operator has asked to drain every node of the only other zone, which is allowed.
+    fn is_last_of_two(&self, zone: usize) -> bool {
+        let is_drained = |node| {
+            let addr = Party::Node(node).addr();
+            self.calls().iter().any(|call| matches!(&call.ask, Ask::Assign(it, Intent::Drain) if *it == addr))
+        };
+        self.shape.zones == 2 && self.nodes_in(1 - zone).into_iter().all(is_drained)
+    }
+
     fn check_roster(&self, group: GroupId, roster: &Roster) -> Result<(), Failure> {
         let joining = roster.leaving.and(roster.voters.last()).map(|voter| voter.replica);
         for (absent, zone) in
@@ -85,7 +95,9 @@ impl World {
         {
             let voters = roster.voters.iter().filter(|voter| Some(voter.replica) != absent);
             let most = self.max_per_zone(voters.clone().count().clamp(self.min_voters(), self.shape.replicas.into()));
-            if voters.filter(|voter| self.zone(Party::node_at(&voter.addr)) == Some(zone)).count() > most {
+            if voters.filter(|voter| self.zone(Party::node_at(&voter.addr)) == Some(zone)).count() > most
+                && !self.is_last_of_two(zone)
+            {
                 return Err(Failure::CrowdedZone { zone, group, roster: roster.clone() });
             }
         }
