@@ -29,8 +29,6 @@ pub(super) struct Timing {
     pub last_term_with_leader: u64,
     /// The ticks since this leader last wrote to every member.
     pub silent_ticks: usize,
-    /// When this follower last answered a leader, and in which term.
-    pub last_answer: (Duration, u64),
 }
 
 pub(super) struct Detector {

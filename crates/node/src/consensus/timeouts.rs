@@ -3,8 +3,6 @@
 use std::time::Duration;
 
 pub(super) const HEARTBEAT_TICKS: usize = 5;
-/// A follower that is up to date leaves a heartbeat unanswered if it has answered within so many ticks.
-pub(super) const ANSWER_TICKS: u32 = 8;
 /// Leader stickiness: the longest that a follower trusts a silent leader, and so votes for nobody else.
 pub(super) const STICKINESS_TICKS: usize = 25;
 /// How long a replica that knows no leader waits before it campaigns, or campaigns again. Raft requires the range to

@@ -12,20 +12,13 @@ use super::{
     Consensus,
     state::Timing,
     tail::Raft,
-    timeouts::{
-        ANSWER_TICKS, CHECK_QUORUM_TICKS, ELECTION_TICKS, HEARTBEAT_TICKS, MAX_BACKOFF, STAGGER_TICKS, STICKINESS_TICKS,
-    },
+    timeouts::{CHECK_QUORUM_TICKS, ELECTION_TICKS, HEARTBEAT_TICKS, MAX_BACKOFF, STAGGER_TICKS, STICKINESS_TICKS},
 };
 use crate::env::Env;
 
 impl Timing {
     pub fn new(term: u64) -> Timing {
-        Timing {
-            election_ticks: ELECTION_TICKS.start,
-            last_term_with_leader: term,
-            silent_ticks: 0,
-            last_answer: Default::default(),
-        }
+        Timing { election_ticks: ELECTION_TICKS.start, last_term_with_leader: term, silent_ticks: 0 }
     }
 
     /// Overrides the timeout that Raft draws from the thread's generator, which no seed could replay.
@@ -110,22 +103,6 @@ impl Consensus {
             |it: &raft::Progress| it.state == ProgressState::Replicate && it.matched == raft.raft_log.last_index();
         if raft.prs().iter().all(|(&id, progress)| id == raft.id || keeps_up(progress)) {
             self.timing.silent_ticks = 0;
-        }
-    }
-
-    /// Whether this is an answer to a heartbeat that would only wake the leader, which has lately heard as much. A heartbeat
-    /// commits no further than the leader knows this log to reach, so if all of it is committed, no acknowledgement has been lost.
-    pub(super) fn spares_answer(&mut self, message: &Message, env: &Env) -> bool {
-        let (log, (answered, term)) = (&self.raw.raft.raft_log, self.timing.last_answer);
-        let is_recent = term == message.term && env.now < answered + env.config.limits.tick * ANSWER_TICKS;
-        let is_settled = || self.roster.learners.is_empty() && self.role() == Role::Follower;
-        match message.msg_type {
-            MessageType::MsgHeartbeatResponse if is_recent && log.committed == log.last_index() && is_settled() => true,
-            MessageType::MsgHeartbeatResponse | MessageType::MsgAppendResponse => {
-                self.timing.last_answer = (env.now, message.term);
-                false
-            }
-            _ => false,
         }
     }
 
