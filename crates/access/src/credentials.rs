@@ -44,7 +44,8 @@ impl Credentials {
 
     /// Speaks TLS, and only to the nodes of the cluster whose `ca.pem` has this text. It may hold several authorities.
     pub fn trusting(self, pem: &str) -> Result<Credentials> {
-        let config = tls::client(tls::roots(pem)?).with_no_client_auth();
+        let mut config = tls::client(tls::roots(pem)?).with_no_client_auth();
+        config.enable_secret_extraction = true;
         Ok(Credentials { ca: Some((pem.into(), Arc::new(config))), ..self })
     }
 

@@ -70,12 +70,14 @@ impl Membership {
             // With no resumption, every connection proves itself afresh, and nothing is ever sent back on a link.
             config.send_tls13_tickets = 0;
             config.ignore_client_order = true;
+            config.enable_secret_extraction = true;
             Ok(Arc::new(config))
         };
         let nodes = WebPkiClientVerifier::builder_with_provider(roots.clone(), tls::provider());
         let frames = server(nodes.allow_unauthenticated().build()?)?;
         let http = server(WebPkiClientVerifier::no_client_auth())?;
-        let links = tls::client(roots).with_client_auth_cert(chain, key)?;
+        let mut links = tls::client(roots).with_client_auth_cert(chain, key)?;
+        links.enable_secret_extraction = true;
         Ok(Membership {
             credentials: self.credentials.trusting(&ca)?,
             servers: Some(ServerConfigs { frames, http }),
