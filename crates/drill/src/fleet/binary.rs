@@ -1,8 +1,6 @@
 //! Clients that speak the binary protocol. Each is the library's [`Session`], with its own connection to each node.
 
 use std::{
-    cmp::Reverse,
-    collections::BinaryHeap,
     hash::{BuildHasher, RandomState},
     io,
     sync::Arc,
@@ -21,6 +19,7 @@ use super::{
     clients::Clients,
     recorder::Ticket,
     sockets::{OPENED_AT_ONCE, Sockets},
+    timers::Timers,
 };
 use crate::{
     CALM,
@@ -47,9 +46,7 @@ pub struct BinaryClients {
     /// The clients that have been fed in this turn. Each sends at its end, as the library does after a pass.
     fed: Vec<usize>,
     replies: Vec<(Ticket, Reply)>,
-    /// Holds each client's entry of `next_ticks`, and perhaps later ones that it no longer needs.
-    timers: BinaryHeap<Reverse<(Duration, usize)>>,
-    next_ticks: Vec<Duration>,
+    timers: Timers,
     /// The clients that ask for routes, in turn, and how many times one has.
     fresh: Vec<usize>,
     refreshes: usize,
@@ -75,8 +72,7 @@ impl BinaryClients {
             routes: SharedRoutes::default(),
             fed: Vec::new(),
             replies: Vec::new(),
-            timers: BinaryHeap::new(),
-            next_ticks: vec![Duration::MAX; numbers.len()],
+            timers: Timers::default(),
             fresh: Vec::from_iter(part.clients(stale).len()..numbers.len()),
             refreshes: 0,
         };
@@ -151,10 +147,7 @@ impl BinaryClients {
             broken.iter().for_each(|node| session.unreachable(now, node));
         }
         self.replies.extend(ticketed(session));
-        if let Some(time) = session.next_tick().filter(|time| *time < self.next_ticks[client]) {
-            self.next_ticks[client] = time;
-            self.timers.push(Reverse((time, client)));
-        }
+        self.timers.set(client, session.next_tick());
     }
 }
 
@@ -164,7 +157,14 @@ fn ticketed(session: &mut Session<Option<Ticket>>) -> impl Iterator<Item = (Tick
 
 impl Clients for BinaryClients {
     fn wait(&mut self, events: &mut Events, span: Duration) -> io::Result<()> {
-        self.links.sockets.wait(events, span)
+        self.links.sockets.wait(events, span)?;
+        let ready = events.iter().filter_map(|event| self.links.sockets.get(event.token().0));
+        ready.for_each(|connection| self.prefetch(connection.purpose.client));
+        Ok(())
+    }
+
+    fn prefetch(&self, client: usize) {
+        server::prefetch(&self.sessions[client]);
     }
 
     fn start(&mut self, now: Duration, client: usize, ask: Ask, ticket: Ticket) {
@@ -178,13 +178,9 @@ impl Clients for BinaryClients {
     }
 
     fn tick(&mut self, now: Duration) {
-        while let Some(&Reverse((time, client))) = self.timers.peek().filter(|Reverse((time, _))| *time <= now) {
-            self.timers.pop();
-            if self.next_ticks[client] == time {
-                self.next_ticks[client] = Duration::MAX;
-                self.sessions[client].tick(now);
-                self.fed.push(client);
-            }
+        while let Some(client) = self.timers.take_due(now) {
+            self.sessions[client].tick(now);
+            self.fed.push(client);
         }
         while self.next_refresh().is_some_and(|time| time <= now) {
             let client = self.fresh[self.refreshes % self.fresh.len()];
@@ -200,7 +196,7 @@ impl Clients for BinaryClients {
     }
 
     fn next_tick(&self) -> Option<Duration> {
-        let (timer, unsent) = (self.timers.peek().map(|Reverse((time, _))| *time), !self.fed.is_empty());
+        let (timer, unsent) = (self.timers.next_due(), !self.fed.is_empty());
         [timer, self.next_refresh(), unsent.then_some(Duration::ZERO)].into_iter().flatten().min()
     }
 
@@ -236,7 +232,7 @@ struct ClientSockets {
     hello: Hello,
     sockets: Sockets<Link>,
     /// By node, and then by client.
-    keys: FxHashMap<Addr, FxHashMap<usize, usize>>,
+    keys: FxHashMap<Addr, Vec<Option<u32>>>,
 }
 
 struct Link {
@@ -248,7 +244,7 @@ struct Link {
 
 impl ClientSockets {
     fn key(&self, client: usize, node: &Addr) -> Option<usize> {
-        self.keys.get(node)?.get(&client).copied()
+        self.keys.get(node)?.get(client)?.map(|key| key as usize)
     }
 
     /// Connects these clients to `node`, with the handshakes of TLS.
@@ -265,8 +261,10 @@ impl ClientSockets {
         connect: fn(&mut Sockets<Link>, usize, &Addr, Link) -> io::Result<usize>,
     ) -> io::Result<usize> {
         let key = connect(&mut self.sockets, client, node, Link { client, node: node.clone(), owed_since: None })?;
-        self.keys.entry(node.clone()).or_default().insert(client, key);
-        self.sockets[key].send(|bytes| wire::encode(&self.hello, bytes)).inspect_err(|_| _ = self.close(key))?;
+        let keys = self.keys.entry(node.clone()).or_default();
+        keys.resize(keys.len().max(client + 1), None);
+        keys[client] = Some(key as u32);
+        self.sockets.send(key, |bytes| wire::encode(&self.hello, bytes)).inspect_err(|_| _ = self.close(key))?;
         Ok(key)
     }
 
@@ -285,7 +283,7 @@ impl ClientSockets {
         let sent = if silence > STALL_TIMEOUT && silence > STALL_TIMEOUT + 2 * session.feared_lag(now) {
             Err(io::ErrorKind::TimedOut.into())
         } else if connection.unsent_bytes() < MAX_UNSENT_BYTES {
-            connection.send(|bytes| wire::encode(requests, bytes))
+            self.sockets.send(key, |bytes| wire::encode(requests, bytes))
         } else {
             Ok(())
         };
@@ -294,7 +292,7 @@ impl ClientSockets {
 
     fn close(&mut self, key: usize) -> Addr {
         let Link { client, node, .. } = self.sockets.close(key);
-        self.keys.get_mut(&node).map(|keys| keys.remove(&client));
+        self.keys.get_mut(&node).into_iter().for_each(|keys| keys[client] = None);
         node
     }
 }

@@ -12,6 +12,8 @@ use super::recorder::Ticket;
 pub trait Clients {
     /// Sleeps until a connection needs a turn, or for `span`.
     fn wait(&mut self, events: &mut Events, span: Duration) -> io::Result<()>;
+    /// This client will start a call soon.
+    fn prefetch(&self, client: usize);
     fn start(&mut self, now: Duration, client: usize, ask: Ask, ticket: Ticket);
     /// An error means that a node said something that a history cannot hold.
     fn turn(&mut self, now: Duration, event: &Event) -> Result<()>;

@@ -8,6 +8,7 @@ mod http;
 mod packed;
 mod recorder;
 mod sockets;
+mod timers;
 mod worker;
 
 use std::{

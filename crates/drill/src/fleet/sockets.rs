@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, ErrorKind, Read, Write},
+    mem,
     net::{SocketAddr, ToSocketAddrs},
     ops::{Index, IndexMut},
     os::fd::{AsRawFd, OwnedFd},
@@ -17,6 +18,7 @@ use rustix::{
     process::Resource,
     time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec},
 };
+use server::prefetch;
 use slab::Slab;
 use wire::Addr;
 
@@ -40,8 +42,11 @@ pub struct Sockets<T> {
     timer: OwnedFd,
     connections: Slab<Connection<T>>,
     resolved: FxHashMap<Addr, SocketAddr>,
-    /// Shared, so that an idle connection holds no buffer.
+    /// These are shared, so that they stay in the cache, and an idle connection holds no buffer.
     scratch: Vec<u8>,
+    output: Vec<u8>,
+    /// The connection that had the last turn. The next takes its buffer, if all of that has been used.
+    last_read: usize,
 }
 
 pub struct Connection<T> {
@@ -76,7 +81,16 @@ impl<T> Sockets<T> {
         let (connections, resolved, scratch) = (Slab::new(), FxHashMap::default(), vec![0; 64 << 10]);
         let handshakes =
             credentials.tls().map(|config| Handshakes::new(config.clone(), poll.registry(), has_own_cores));
-        Ok(Sockets { handshakes: handshakes.transpose()?, poll, timer, connections, resolved, scratch })
+        Ok(Sockets {
+            handshakes: handshakes.transpose()?,
+            poll,
+            timer,
+            connections,
+            resolved,
+            scratch,
+            output: Vec::new(),
+            last_read: 0,
+        })
     }
 
     /// Starts to connect. What is sent meanwhile waits.
@@ -121,14 +135,23 @@ impl<T> Sockets<T> {
             rustix::time::timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)?;
         }
         match self.poll.poll(events, span.is_zero().then_some(span)) {
-            Err(error) if error.kind() == ErrorKind::Interrupted => Ok(()),
-            result => result,
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            result => result?,
         }
+        events.iter().filter_map(|event| self.get(event.token().0)).for_each(Connection::prefetch);
+        Ok(())
     }
 
     /// Reads and writes the event's connection. Gives its key, and whether it is broken and must be closed.
     pub fn turn(&mut self, event: &Event) -> Option<(usize, bool)> {
         let Token(key) = event.token();
+        let last = mem::replace(&mut self.last_read, key);
+        if let Ok([last, next]) = self.connections.get_disjoint_mut([last, key])
+            && last.unread.is_empty()
+            && next.unread.is_empty()
+        {
+            next.unread = mem::take(&mut last.unread);
+        }
         let connection = self.connections.get_mut(key)?;
         let is_closing = event.is_read_closed() || event.is_error();
         let mut opened = Ok(());
@@ -140,6 +163,19 @@ impl<T> Sockets<T> {
         }
         let read = opened.and_then(|()| connection.read(&mut self.scratch, is_closing));
         Some((key, read.and_then(|()| connection.flush()).is_err()))
+    }
+
+    /// Sends what `write` appends to a buffer. An error means that the connection is broken.
+    pub fn send(&mut self, key: usize, write: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
+        let connection = &mut self.connections[key];
+        if connection.unsent.is_empty() {
+            connection.unsent = mem::take(&mut self.output);
+        }
+        connection.send(write)?;
+        if connection.unsent.is_empty() {
+            self.output = mem::take(&mut connection.unsent);
+        }
+        Ok(())
     }
 
     pub fn get(&self, key: usize) -> Option<&Connection<T>> {
@@ -191,6 +227,11 @@ impl<T> IndexMut<usize> for Sockets<T> {
 }
 
 impl<T> Connection<T> {
+    pub fn prefetch(&self) {
+        prefetch(self);
+        self.socket.stream().into_iter().for_each(prefetch);
+    }
+
     pub fn is_handshaking(&self) -> bool {
         self.socket.stream().is_err() || self.tls.as_ref().is_some_and(Tls::is_handshaking)
     }
@@ -199,8 +240,7 @@ impl<T> Connection<T> {
         self.unsent.len()
     }
 
-    /// Sends what `write` appends to its buffer. An error means that the connection is broken.
-    pub fn send(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
+    fn send(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
         let end = self.unsent.len();
         write(&mut self.unsent);
         if let Some(tls) = &mut self.tls {

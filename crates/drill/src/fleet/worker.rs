@@ -5,7 +5,7 @@
 
 use std::{
     io::{self, Write},
-    iter::Peekable,
+    iter::{self, Peekable},
     sync::mpsc::{self, SyncSender},
     time::Duration,
 };
@@ -93,7 +93,7 @@ impl<C: Clients> Worker<C> {
         position: impl Fn(u32) -> usize,
         batches: SyncSender<Batch>,
     ) -> Result<()> {
-        let mut events = Events::with_capacity(1024);
+        let (mut events, mut due) = (Events::with_capacity(1024), Vec::new());
         let (mut next_batch, mut next_turn) = (BATCH_EVERY, Duration::ZERO);
         while schedule.peek().is_some() || !self.recorder.is_idle() {
             std::thread::sleep(self.clock.until(next_turn));
@@ -106,10 +106,11 @@ impl<C: Clients> Worker<C> {
                 self.clients.turn(self.clock.elapsed(), event)?;
                 self.record();
             }
-            for _ in 0..self.starts_per_turn {
-                let now = self.clock.elapsed();
-                let Some(planned) = schedule.next_if(|planned| planned.at <= now) else { break };
-                let client = position(planned.client);
+            let now = self.clock.elapsed();
+            let taken = iter::from_fn(|| schedule.next_if(|planned| planned.at <= now)).take(self.starts_per_turn);
+            due.extend(taken.inspect(|planned| self.clients.prefetch(position(planned.client))));
+            for planned in due.drain(..) {
+                let (now, client) = (self.clock.elapsed(), position(planned.client));
                 let (ask, ticket) = self.recorder.begin(planned, client, now);
                 self.clients.start(now, client, ask, ticket);
             }

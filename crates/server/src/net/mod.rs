@@ -5,6 +5,7 @@ pub mod fd_budget;
 pub mod loss;
 pub mod peer_connection;
 pub mod poller;
+pub mod prefetch;
 pub mod socket;
 pub mod source;
 pub mod stream;

@@ -39,6 +39,7 @@ use super::{
     clients::Clients,
     recorder::Ticket,
     sockets::{Connection, OPENED_AT_ONCE, Sockets},
+    timers::Timers,
 };
 use crate::{
     CALM,
@@ -81,7 +82,10 @@ pub struct HttpClients {
     sockets: Sockets<Purpose>,
     pools: Vec<Pool>,
     calls: Slab<Call>,
-    timers: BinaryHeap<Reverse<(Duration, Timer)>>,
+    /// When each connection's request times out.
+    timeouts: Timers,
+    /// When each call's pause ends.
+    pauses: Timers,
     /// When a client's next batch leaves.
     departures: BinaryHeap<Reverse<(Duration, usize)>>,
     last_tick: Duration,
@@ -90,14 +94,6 @@ pub struct HttpClients {
     heard_until: Duration,
     replies: Vec<(Ticket, Reply)>,
     rng: SmallRng,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Timer {
-    /// This connection's request times out, unless it has been answered.
-    Request(usize),
-    /// This call's pause ends.
-    Pause(usize),
 }
 
 struct Purpose {
@@ -110,7 +106,6 @@ struct Purpose {
 struct UnderWay {
     kind: Kind,
     exchange: Exchange,
-    times_out: Duration,
 }
 
 /// A call's kind of wait if it may be batched. Calls queue only behind those of their own kind.
@@ -155,7 +150,8 @@ impl HttpClients {
             sockets: Sockets::new(credentials, *has_own_cores)?,
             pools: part.clients(scenario.clients.count).map(pool).collect(),
             calls: Slab::new(),
-            timers: BinaryHeap::new(),
+            timeouts: Timers::default(),
+            pauses: Timers::default(),
             departures: BinaryHeap::new(),
             last_tick: Duration::ZERO,
             heard_until: Duration::ZERO,
@@ -179,8 +175,8 @@ impl HttpClients {
             let purpose = self.next_purpose(client, None);
             let (node, addr) = (purpose.node, &self.nodes[purpose.node]);
             let key = self.sockets.connect_now(client, addr, purpose).with_context(|| turned_away(addr))?;
-            self.sockets[key]
-                .send(|bytes| self.writer.single(&read, addr, bytes))
+            self.sockets
+                .send(key, |bytes| self.writer.single(&read, addr, bytes))
                 .with_context(|| turned_away(addr))?;
             self.pools[client].idle.push_back(key);
             self.pools[client].open += 1;
@@ -251,8 +247,8 @@ impl HttpClients {
 
     /// Sends a call, with those that have queued behind it if they may be batched.
     fn send(&mut self, now: Duration, key: usize, kind: Kind, first: usize) {
-        let connection = &mut self.sockets[key];
-        let (node, pool) = (connection.purpose.node, &mut self.pools[connection.purpose.client]);
+        let Purpose { client, node, .. } = self.sockets[key].purpose;
+        let pool = &mut self.pools[client];
         pool.lane(kind).busy += 1;
         let mut exchange = Exchange::Single(first);
         if kind.is_some() {
@@ -263,15 +259,15 @@ impl HttpClients {
         ids.iter().for_each(|&id| self.calls[id].last_node = Some(node));
 
         let (addr, Call { ask, failures, .. }) = (&self.nodes[node], &self.calls[first]);
-        let sent = connection.send(|bytes| match kind.filter(|_| ids.len() > 1) {
+        let sent = self.sockets.send(key, |bytes| match kind.filter(|_| ids.len() > 1) {
             Some(wait) => self.writer.batch(ids.iter().map(|&id| &self.calls[id].ask), wait, addr, bytes),
             None => self.writer.single(ask, addr, bytes),
         });
         let settling = SETTLE_TIMEOUT * matches!(ask.payment(), Some((.., Wait::Settled))).into();
         let times_out = self.deadline.min(now + settling + TIMEOUT * (1 << MAX_DOUBLINGS.min(*failures)));
-        connection.purpose.request = Some(UnderWay { kind, exchange, times_out });
+        self.sockets[key].purpose.request = Some(UnderWay { kind, exchange });
         match sent {
-            Ok(()) => self.timers.push(Reverse((times_out, Timer::Request(key)))),
+            Ok(()) => self.timeouts.set(key, Some(times_out)),
             Err(_) => _ = self.close(now, key),
         }
     }
@@ -285,15 +281,16 @@ impl HttpClients {
     }
 
     fn pause(&mut self, id: usize, until: Duration) {
-        self.timers.push(Reverse((until.min(self.deadline), Timer::Pause(id))));
+        self.pauses.set(id, Some(until.min(self.deadline)));
     }
 
     /// Its calls, if it has any, are tried again. Gives their kind, for which the client then has room.
     fn close(&mut self, now: Duration, key: usize) -> Option<Kind> {
         let Purpose { client, request, .. } = self.sockets.close(key);
+        self.timeouts.set(key, None);
         self.pools[client].open -= 1;
         self.pools[client].idle.retain(|idle| *idle != key);
-        let UnderWay { kind, exchange, .. } = request?;
+        let UnderWay { kind, exchange } = request?;
         self.pools[client].lane(kind).busy -= 1;
         exchange.calls().into_iter().for_each(|id| self.retry(now, id, None));
         Some(kind)
@@ -309,6 +306,7 @@ impl HttpClients {
         })?;
         let ended = request.take_if(|_| is_over).map(|request| request.kind);
         if let Some(kind) = ended {
+            self.timeouts.set(key, None);
             *must_close |= is_last;
             self.pools[*client].idle.push_back(key);
             self.pools[*client].lane(kind).busy -= 1;
@@ -353,6 +351,11 @@ impl Clients for HttpClients {
         Ok(())
     }
 
+    fn prefetch(&self, client: usize) {
+        server::prefetch(&self.pools[client]);
+        self.pools[client].idle.front().into_iter().for_each(|&key| self.sockets[key].prefetch());
+    }
+
     fn start(&mut self, now: Duration, client: usize, ask: Ask, ticket: Ticket) {
         let id = self.calls.insert(Call::new(client, ask, ticket));
         self.enqueue(now, id);
@@ -373,34 +376,18 @@ impl Clients for HttpClients {
             self.departures.pop();
             KINDS.into_iter().for_each(|kind| self.serve_queue(now, client, kind));
         }
-        while let Some(&Reverse((time, timer))) = self.timers.peek() {
-            // A timer that is not needed goes early, so that the process does not wake for it.
-            let is_needed = match timer {
-                Timer::Request(key) => self
-                    .sockets
-                    .get(key)
-                    .and_then(|it| it.purpose.request.as_ref())
-                    .is_some_and(|it| it.times_out == time),
-                Timer::Pause(_) => true,
-            };
-            if is_needed && time > self.heard_until {
-                break;
-            }
-            self.timers.pop();
-            match timer {
-                Timer::Pause(id) => self.enqueue(now, id),
-                Timer::Request(key) if is_needed => {
-                    let client = self.sockets[key].purpose.client;
-                    self.close(now, key).into_iter().for_each(|kind| self.serve_queue(now, client, kind));
-                }
-                Timer::Request(_) => {}
-            }
+        while let Some(key) = self.timeouts.take_due(self.heard_until) {
+            let client = self.sockets[key].purpose.client;
+            self.close(now, key).into_iter().for_each(|kind| self.serve_queue(now, client, kind));
+        }
+        while let Some(id) = self.pauses.take_due(self.heard_until) {
+            self.enqueue(now, id);
         }
     }
 
     fn next_tick(&self) -> Option<Duration> {
-        let timer = self.timers.peek().map(|Reverse((time, _))| *time);
-        timer.into_iter().chain(self.departures.peek().map(|Reverse((time, _))| *time)).min()
+        let departure = self.departures.peek().map(|Reverse((time, _))| *time);
+        [self.timeouts.next_due(), self.pauses.next_due(), departure].into_iter().flatten().min()
     }
 
     fn replies(&mut self) -> impl Iterator<Item = (Ticket, Reply)> {
