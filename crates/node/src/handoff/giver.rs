@@ -15,7 +15,10 @@ use rand::seq::IteratorRandom;
 use routing::{Routes, Target};
 use wire::{Addr, Answer, Birth, Create, Intent, Note, Op, PeerOp, ReplicaId, Roster, Stage};
 
-use super::timeouts::{CONVERGE_TIMEOUT, DETOUR_AFTER, IDLE_INTERVAL};
+use super::{
+    lightening::Lightening,
+    timeouts::{CONVERGE_TIMEOUT, DETOUR_AFTER, IDLE_INTERVAL},
+};
 use crate::{
     cluster::{gossip::Hints, overlay::Overlay},
     context::{LeaderRpc, Network},
@@ -40,7 +43,7 @@ const SEALED_PARCEL_SLICES: u32 = 8;
 /// Each step of a merge has a slice for so many accounts of the giver, up to as many as a replica imports in under a millisecond.
 /// Neither shard can split until the merge has ended, and its nodes have time to spare.
 const ACCOUNTS_PER_MERGED_SLICE: u64 = 500_000;
-const MAX_MERGED_SLICES: u64 = 4;
+const MAX_MERGED_SLICES: u64 = 6;
 /// So much inflow that the first pass has not made up for counts as one uncopied change. Unlike a change it takes no memory,
 /// so payments are slowed for it only after some seconds of a busy shard's load.
 const ARREARS_PER_CHANGE: u64 = 16;
@@ -68,8 +71,7 @@ pub(crate) struct Giver {
     pub present_roster: Option<Roster>,
     /// Whether an audit keeps it from sealing just now.
     pub is_in_lull: bool,
-    /// Whether the moving range's old records are being forgotten, so that the copy need not carry them.
-    pub is_lightening: bool,
+    pub lightening: Lightening,
     /// Why this leader no longer wants the handoff.
     withdrawn: Option<&'static str>,
     /// The receiver has every parcel before `imported`. Those before `sent` are on their way.
@@ -136,7 +138,7 @@ impl Giver {
             first_members: voters.into_iter().map(|member| member.addr).collect(),
             present_roster: None,
             is_in_lull: false,
-            is_lightening: false,
+            lightening: Lightening::new(handoff, &group.shard, &net.env.config.limits),
             withdrawn: None,
             imported: 0,
             sent: 0,
@@ -209,7 +211,7 @@ impl Giver {
 
     /// How far the first pass has fallen behind what is added to the shard, counted as changes. Those show only what is added behind the walk.
     pub fn arrears(&self, group: &Group) -> u64 {
-        let is_walking = group.shard.giving().is_some_and(|giving| !giving.is_packed()) && !self.is_lightening;
+        let is_walking = group.shard.giving().is_some_and(|giving| !giving.is_packed());
         if is_walking { self.copy.arrears(group.inflow()) / ARREARS_PER_CHANGE } else { 0 }
     }
 
@@ -420,12 +422,9 @@ impl Giver {
             let least = net.env.config.limits.slice_records * slices.min(MAX_MERGED_SLICES) as u32;
             slots.next_step(&mut self.copy, priority, group.inflow(), net.env)?.max(least)
         };
-        if self.is_lightening && !giving.is_packed() && !giving.is_sealed() {
-            // Empty parcels show each side that the other is still there.
-            self.copy = CopyJob::frugal(group.inflow());
-            self.copy.job.rest(net.env.now + IDLE_INTERVAL);
-            return Some(Step::Pack { handoff: self.handoff, imported, records: 0 });
-        }
+        // Meanwhile, empty parcels show each side that the other is still there.
+        let is_lightening = !giving.is_packed() && !giving.is_sealed() && self.lightening.step(&group.shard, records);
+        let records = if is_lightening { 0 } else { records };
         Some(Step::Pack { handoff: self.handoff, imported, records })
     }
 

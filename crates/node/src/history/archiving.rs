@@ -9,9 +9,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use ledger::{
-    ArchiveMark, Collected, Collecting, Command, Contents, FileId, Forgetting, GroupId, Handoff, Prefix, Shard,
-};
+use ledger::{ArchiveMark, Collected, Collecting, Command, Contents, FileId, Forgetting, GroupId, Prefix, Shard};
 use rand::Rng;
 use wire::Format;
 
@@ -52,8 +50,6 @@ const ROOM_PER_COLLECTED_ROW: u64 = 8;
 /// In each retry window, a shard writes at least this many files and makes at least this many passes to forget records.
 const FILES_PER_RETRY_WINDOW: u32 = 6;
 const PASSES_PER_RETRY_WINDOW: u32 = 30;
-/// A large handoff carries the records of one part in this many of the retry window. Most retries come sooner than that.
-const CARRIED_WINDOW_PARTS: u32 = 20;
 
 /// What archiving borrows from its node for one turn.
 pub(crate) struct ArchivingContext<'a> {
@@ -77,9 +73,6 @@ pub(crate) struct Archiving {
     /// How many files the next write may have. It doubles with each write that succeeds, as in TCP's slow start.
     allowed_files: usize,
     forgetting: Option<Forgetting>,
-    /// Whether a handoff's copy waits for that pass, and the latest handoff that has had such a pass.
-    is_lightening: bool,
-    lightened: Option<Handoff>,
     /// `Archived` and `Forget` commands not yet applied.
     archived_in_flight: usize,
     forgets_in_flight: usize,
@@ -146,8 +139,6 @@ impl Archiving {
             collecting: Collecting::default(),
             allowed_files: 1,
             forgetting: None,
-            is_lightening: false,
-            lightened: None,
             archived_in_flight: 0,
             forgets_in_flight: 0,
             appended: shard.appended(),
@@ -185,10 +176,6 @@ impl Archiving {
         if has_worked && has_slot {
             cx.budget.spend(&mut self.job, Priority::Low, cx.delay, cx.env);
         }
-    }
-
-    pub fn is_lightening(&self) -> bool {
-        self.is_lightening
     }
 
     /// The records that have been added so far pay for no work. Otherwise a pause would end in one long step.
@@ -360,24 +347,9 @@ impl Archiving {
         self.mark_format = env.format;
     }
 
-    /// Begins to forget all but the youngest archived records of the range that a busy shard has begun to give. They would be most
-    /// of the copy, and forgetting one is cheaper than carrying it. The moving range is always the end of the shard.
-    fn lighten_handoff(&mut self, shard: &Shard, remembered: u64, cx: &ArchivingContext) {
-        let limits = &cx.env.config.limits;
-        if let Some(handoff) = shard.giving().map(|giving| giving.handoff())
-            && shard.records() > limits.file_rows
-            && cx.archive.is_reached()
-            && self.lightened.replace(handoff) != Some(handoff)
-        {
-            let pass = Forgetting::new(shard, limits.retry_window / CARRIED_WINDOW_PARTS, remembered);
-            (self.forgetting, self.is_lightening) = (Some(pass.starting_at(handoff.moving().first())), true);
-        }
-    }
-
     fn forget(&mut self, pace: Pace, proposals: &mut Proposals, group: &Group, cx: &mut ArchivingContext) -> bool {
         let (shard, limits) = (&group.shard, &cx.env.config.limits);
         let remembered = limits.remembered_within(cx.quotas.least_part(group.consensus.roster()));
-        self.lighten_handoff(shard, remembered, cx);
         let excess = shard.records().saturating_sub(remembered);
         let is_due = cx.env.now >= self.next_pass || excess >= limits.file_rows;
         if self.forgetting.is_none() && is_due && self.forgets_in_flight == 0 && shard.records() > shard.unarchived() {
@@ -386,16 +358,12 @@ impl Archiving {
             self.forgetting = Some(Forgetting::new(shard, limits.retry_window, remembered - extra));
             self.next_pass = cx.env.now + limits.retry_window / PASSES_PER_RETRY_WINDOW;
         }
-        let (haste, backlog) = if self.is_lightening { (2, u64::MAX) } else { (1, excess / limits.file_rows) };
-        let records = haste * pace.records(FORGOTTEN_PER_RECORD, backlog, self.forgets_in_flight, limits);
+        let records = pace.records(FORGOTTEN_PER_RECORD, excess / limits.file_rows, self.forgets_in_flight, limits);
         let Some(forgetting) = self.forgetting.as_mut().filter(|_| records > 0) else { return false };
-        let Some(time) = cx.clock.date(cx.env.now) else {
-            self.is_lightening = false;
-            return false;
-        };
+        let Some(time) = cx.clock.date(cx.env.now) else { return false };
         for records in slices(records, MAX_COMMAND_SLICES * limits.slice_records) {
             let Some(spans) = forgetting.step(shard, time, records) else {
-                (self.forgetting, self.is_lightening) = (None, false);
+                self.forgetting = None;
                 break;
             };
             if !spans.is_empty() {

@@ -14,6 +14,9 @@ use crate::{
     group::{Batch, Change, Group},
 };
 
+/// A parcel with no records is no larger, and importing it is no work.
+const EMPTY_PARCEL_BYTES: usize = 16;
+
 /// The driver's threads.
 pub trait Appliers: Send {
     /// Whether entries of so many bytes are worth another thread's waking.
@@ -64,7 +67,9 @@ impl Tally {
             self.transfers += usize::from(command.transfer().is_some());
             if let Command::Handoff(step) = command {
                 self.steps += 1;
-                self.imports += usize::from(matches!(**step, Step::Import { .. }));
+                self.imports += usize::from(
+                    matches!(&**step, Step::Import { parcel, .. } if parcel.contents.len() > EMPTY_PARCEL_BYTES),
+                );
             }
         }
     }
