@@ -24,9 +24,3 @@ pub(super) fn is_short(replicas: &Replicas, env: &Env) -> bool {
     let overlap = sizes().map(|(old, new)| old.min(new)).max().unwrap_or(0);
     env.free_bytes < (growth + overlap) / 2 * 3
 }
-
-/// Whether a snapshot of about this size may begin or go on. The size may be several times too high, and only a checkpoint
-/// frees the log. So a snapshot that seems not to fit is tried all the same, until little room is left.
-pub(super) fn admits_snapshot(bytes: u64, env: &Env) -> bool {
-    env.free_bytes >= bytes.min(env.config.limits.log_bytes / 2)
-}

@@ -15,11 +15,11 @@ use ledger::Shard;
 use wire::{Note, SnapshotEnd};
 
 use self::{
+    file::admits_snapshot,
     receive::{Incoming, Received},
     save::Saving,
     send::Outgoing,
 };
-use super::disk_room::admits_snapshot;
 use crate::{
     Effect, SnapshotId, SnapshotWrite,
     consensus::{Boots, Position, Start},
