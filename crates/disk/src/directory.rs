@@ -13,22 +13,14 @@ use std::{
 };
 
 use rustix::{
-    fs::{AtFlags, Dir, Mode, OFlags, fstatvfs, major, minor, mkdirat, openat, renameat, unlinkat},
+    fs::{AtFlags, Dir, Mode, OFlags, major, minor, mkdirat, openat, renameat, unlinkat},
     io::Errno,
 };
 
-use crate::{File, Folder, Stamp, shredder::shred};
+use crate::{File, Folder, Stamp, room::is_nearly_full, shredder::shred};
 
 /// How often a file is tried again while no descriptor is free. A caller's connection may take the next that is, so it is short.
 const OPEN_RETRY_INTERVAL: Duration = Duration::from_millis(1);
-
-/// With less room than this, a disk is nearly full. It is a second or so of a fast disk's writes.
-const MIN_FREE_BYTES: u64 = 1 << 30;
-
-/// Of the disk that holds this file or folder.
-pub(crate) fn is_nearly_full(file: &fs::File) -> bool {
-    fstatvfs(file).is_ok_and(|disk| disk.f_bavail.saturating_mul(disk.f_frsize) < MIN_FREE_BYTES)
-}
 
 /// A folder of the operating system. It is held open and never looked up by its path, because a volume may be mounted
 /// on that path while the node runs, and the node would then write over another disk's files.

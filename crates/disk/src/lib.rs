@@ -18,6 +18,7 @@ mod memory;
 mod open;
 mod power;
 mod replay;
+mod room;
 mod run;
 mod segments;
 mod shredder;

@@ -17,7 +17,7 @@ use std::{
     time::Duration,
 };
 
-use crate::directory::is_nearly_full;
+use crate::room::is_nearly_full;
 
 const PAUSE: Duration = Duration::from_millis(10);
 /// A step frees this fraction of what waits, so what waits is about three seconds' deletions.
