@@ -1,0 +1,13 @@
+//! Whether a disk has room to spare.
+
+use std::fs;
+
+use rustix::fs::fstatvfs;
+
+/// With less room than this, a disk is nearly full. It is a second or so of a fast disk's writes.
+const MIN_FREE_BYTES: u64 = 1 << 30;
+
+/// Of the disk that holds this file or folder.
+pub(crate) fn is_nearly_full(file: &fs::File) -> bool {
+    fstatvfs(file).is_ok_and(|disk| disk.f_bavail.saturating_mul(disk.f_frsize) < MIN_FREE_BYTES)
+}
