@@ -39,6 +39,11 @@ impl Backpressure {
         Backpressure(backpressure)
     }
 
+    pub async fn after_room<T>(self, work: impl Future<Output = T>) -> T {
+        self.wait_for_room().await;
+        work.await
+    }
+
     pub async fn wait_for_room(mut self) {
         let _ = tokio::time::timeout(MAX_WAIT, self.0.wait_for(|is_on| !is_on)).await;
     }

@@ -80,6 +80,31 @@ fn outage_of_all(payments: &[Payment]) -> Option<Unknown> {
     reasons.into_iter().find(|&why| why != Unknown::Silence)
 }
 
+/// What a batch has cost its token before it is parsed. Reading and parsing take time by the byte, so the size is paid for first,
+/// and the rest once it is known.
+pub(crate) struct Prepayment {
+    calls: usize,
+    has_room: bool,
+}
+
+impl Prepayment {
+    /// None if the node is too busy to parse the batch.
+    pub fn make(caller: &TokenState, body: &Result<&[u8], Problem>, load: &mut Load) -> Result<Option<Self>, Problem> {
+        let bytes = body.as_ref().map_or(MAX_BATCH_BYTES, |body| body.len());
+        let calls = bytes.div_ceil(MAX_TRANSFER_BYTES).max(1);
+        caller.spend(calls as u32)?;
+        let has_room = caller.unanswered_transfers.is_within(load.free_for_batches());
+        // A caller should not be told to repeat a batch that can never succeed. But in a flood, parsing would add to the overload.
+        Ok((has_room || load.afford_validation(bytes)).then_some(Prepayment { calls, has_room }))
+    }
+
+    /// Pays for the rest of so many calls, and says whether the node has room for them.
+    pub fn settle(self, caller: &TokenState, calls: usize) -> bool {
+        caller.spend_more(calls.saturating_sub(self.calls) as u32);
+        self.has_room
+    }
+}
+
 /// Pay many
 ///
 /// Each transfer stands alone: they are not atomic, and may be applied in any order. Only an outcome can be final.
@@ -101,18 +126,10 @@ pub(crate) fn post_batch(
     load: &mut Load,
     mut call: impl Calls,
 ) -> Result<Batch, Problem> {
-    // Reading and parsing take time by the byte, so the size is paid for first, and the rest once it is known.
-    let bytes = body.as_ref().map_or(MAX_BATCH_BYTES, |body| body.len());
-    let prepaid = bytes.div_ceil(MAX_TRANSFER_BYTES).max(1);
-    caller.spend(prepaid as u32)?;
-    let has_room = caller.unanswered_transfers.is_within(load.free_for_batches());
-    // A caller should not be told to repeat a batch that can never succeed. But in a flood, parsing would add to the overload.
-    if !has_room && !load.afford_validation(bytes) {
-        return Err(PayError::Unknown(OVERLOADED).into());
-    }
+    let prepayment = Prepayment::make(caller, &body, load)?.ok_or(PayError::Unknown(OVERLOADED))?;
     let (transfers, wait) = parse::batch(body?)?;
     let payees: usize = transfers.iter().map(|transfer| 1 + transfer.terms.fees.len()).sum();
-    caller.spend_more(payees.saturating_sub(prepaid) as u32);
+    let has_room = prepayment.settle(caller, payees);
     transfers.iter().try_for_each(|transfer| caller.permit(&Op::pay(transfer.clone())))?;
     if !has_room {
         return Err(PayError::Unknown(OVERLOADED).into());

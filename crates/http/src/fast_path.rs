@@ -13,12 +13,13 @@ use types::{AccountId, TransferId, UsedKey};
 use wire::{Scope, TokenId};
 
 use crate::{
-    BATCH, ConnectionAuth, HOLDS, Load, MAX_BODY_BYTES, Problem, TRANSFERS,
+    BATCH, ConnectionAuth, HOLDS, Load, MAX_BODY_BYTES, OPENINGS, Problem, TRANSFERS,
     batch::{self, Batch},
     framing::Head,
     holds::{self, Holding, Releasing},
     limits::MAX_BATCH_BYTES,
     money::{self, Payment, Reading},
+    openings::{self, Openings},
     output::{Answer, Calls},
     parse,
 };
@@ -31,6 +32,7 @@ pub(crate) const HOLD: &str = "/v1/accounts/{id}/holds/{key}";
 pub enum FastPath {
     Pay,
     Batch,
+    Openings,
     Hold,
     Release(AccountId, TransferId),
     Read(AccountId),
@@ -41,6 +43,7 @@ impl FastPath {
         match (method, path) {
             ("POST", TRANSFERS) => Some(FastPath::Pay),
             ("POST", BATCH) => Some(FastPath::Batch),
+            ("POST", OPENINGS) => Some(FastPath::Openings),
             ("POST", HOLDS) => Some(FastPath::Hold),
             ("DELETE", path) => {
                 let (account, key) = path.strip_prefix("/v1/accounts/")?.split_once("/holds/")?;
@@ -52,7 +55,7 @@ impl FastPath {
     }
 
     pub fn max_body_bytes(self) -> usize {
-        if self == FastPath::Batch { MAX_BATCH_BYTES } else { MAX_BODY_BYTES }
+        if matches!(self, FastPath::Batch | FastPath::Openings) { MAX_BATCH_BYTES } else { MAX_BODY_BYTES }
     }
 
     /// Charges the request to its token. None if the node cannot yet tell which tokens are valid: ask again after
@@ -66,6 +69,7 @@ impl FastPath {
         let route = match self {
             FastPath::Pay => TRANSFERS,
             FastPath::Batch => BATCH,
+            FastPath::Openings => OPENINGS,
             FastPath::Hold => HOLDS,
             FastPath::Release(..) => HOLD,
             FastPath::Read(_) => ACCOUNT,
@@ -75,6 +79,7 @@ impl FastPath {
             let request = match self {
                 FastPath::Pay => Request::Pay(key()),
                 FastPath::Batch => Request::Batch { is_streamed: batch::wants_lines(head) },
+                FastPath::Openings => Request::Openings,
                 FastPath::Hold => Request::Hold(key()),
                 FastPath::Release(account, id) => Request::Release(Release::new(account, id)),
                 FastPath::Read(account) => Request::Read(account),
@@ -95,6 +100,7 @@ pub struct Admitted {
 enum Request {
     Pay(Result<TransferId, Problem>),
     Batch { is_streamed: bool },
+    Openings,
     Hold(Result<TransferId, Problem>),
     Release(Release),
     Read(AccountId),
@@ -112,6 +118,7 @@ impl Admitted {
         let work = match request {
             Request::Pay(key) => Work::Pay(money::post_transfer(&caller, body?, key?, load, call)?),
             Request::Batch { is_streamed } => Work::Batch(batch::post_batch(&caller, body, is_streamed, load, call)?),
+            Request::Openings => Work::Openings(openings::post_accounts(&caller, body, load, call)?),
             Request::Hold(key) => Work::Hold(holds::post_hold(&caller, body?, key?, load, call)?),
             Request::Release(release) => Work::Release(Releasing::start(&caller, release, load, call)?),
             Request::Read(account) => Work::Read(Reading::start(account, load, call)?),
@@ -131,6 +138,7 @@ pub struct Job {
 enum Work {
     Pay(Payment),
     Batch(Batch),
+    Openings(Openings),
     Hold(Holding),
     Release(Releasing),
     Read(Reading),
@@ -144,6 +152,7 @@ impl Job {
         match (&mut self.work, reply) {
             (Work::Pay(payment), reply) => payment.hear(place, reply, call),
             (Work::Batch(batch), reply) => batch.hear(place, reply, call),
+            (Work::Openings(openings), Reply::Opened(opened)) => openings.hear(place, opened),
             (Work::Hold(holding), Reply::Held(outcome)) => holding.outcome = Some(outcome),
             (Work::Release(releasing), reply) => releasing.hear(reply, call),
             (Work::Read(reading), Reply::Read(found)) => reading.found = Some(found),
@@ -156,6 +165,7 @@ impl Job {
         match &self.work {
             Work::Pay(payment) => payment.is_done(),
             Work::Batch(batch) => batch.is_done(),
+            Work::Openings(openings) => openings.is_done(),
             Work::Hold(holding) => holding.outcome.is_some(),
             Work::Release(releasing) => releasing.outcome.is_some(),
             Work::Read(reading) => reading.found.is_some(),
@@ -172,6 +182,7 @@ impl Job {
         match &mut self.work {
             Work::Pay(payment) => payment.answer(json),
             Work::Batch(batch) => batch.answer(json),
+            Work::Openings(openings) => openings.answer(json),
             Work::Hold(holding) => holding.answer(json),
             Work::Release(releasing) => releasing.answer(json),
             Work::Read(reading) => reading.answer(json),

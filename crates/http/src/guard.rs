@@ -67,7 +67,7 @@ fn need(method: &str, path: &str) -> Need {
         ("GET", "/v1/shards" | "/v1/audit" | "/v1/status" | "/metrics") => Need::Scope(Scope::Read),
         ("GET", "/v1/nodes" | "/v1/fleet" | "/v1/policy") => Need::Scope(Scope::Read),
         ("GET", "/v1/accounts/{id}/transfers/{key}") | ("PUT" | "PATCH", "/v1/accounts/{id}") => Need::Token,
-        ("POST", "/v1/transfers" | "/v1/transfers/batch") => Need::Token,
+        ("POST", "/v1/transfers" | "/v1/transfers/batch" | "/v1/accounts/batch") => Need::Token,
         ("POST", "/v1/holds") | ("DELETE", "/v1/accounts/{id}/holds/{key}") => Need::Token,
         ("GET", "/v1/currencies/{code}/cashiers/version") => Need::Scope(Scope::Read),
         ("GET", "/v1/changes") => Need::Scope(Scope::Feed),
@@ -85,7 +85,7 @@ fn is_for_recovery(path: &str) -> bool {
 fn weight(need: &Need, path: &str) -> u32 {
     match (need, path) {
         // The handler of a batch or a refill spends for all its transfers at once: a part spent here could leave nothing for the rest.
-        (Need::Token, "/v1/transfers/batch") | (Need::Scope(Scope::Reserve), _) => 0,
+        (Need::Token, "/v1/transfers/batch" | "/v1/accounts/batch") | (Need::Scope(Scope::Reserve), _) => 0,
         (Need::Scope(Scope::Read), path) if path != "/v1/accounts/{id}" => Op::HEAVY,
         (Need::Nothing | Need::Scope(Scope::Feed), _) => Op::HEAVY,
         _ => 1,

@@ -39,6 +39,16 @@ pub(crate) struct NewAccount<'a> {
     currency: Field<'a>,
 }
 
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct NewAccounts<'a> {
+    #[schema(value_type = schema::CurrencyCode)]
+    #[serde(borrow)]
+    currency: Field<'a>,
+    #[schema(value_type = Vec<schema::AccountId>, max_items = 1000)]
+    ids: Vec<Field<'a>>,
+}
+
 /// Declares a body with a transfer's fields at the `..`. Serde cannot both flatten a struct and refuse unknown fields.
 macro_rules! with_transfer_fields {
     ($visibility:vis struct $name:ident { $($before:tt)* } .. { $($after:tt)* }) => {
@@ -220,6 +230,15 @@ pub(crate) fn keyed_transfer(id: TransferId, body: &[u8]) -> Result<(Instruction
 /// The body of `POST /v1/transfers/batch`.
 pub fn batch(body: &[u8]) -> Result<(Vec<Instruction>, Wait), Problem> {
     batch_at_once(body).map_or_else(|| batch_by_transfer(body), Ok)
+}
+
+pub(crate) fn accounts(body: &[u8]) -> Result<(Vec<AccountId>, Currency), Problem> {
+    let NewAccounts { currency, ids } = object(body, r#"{"currency": "PNY", "ids": ["1001", "1002"]}"#)?;
+    if ids.len() > MAX_TRANSFERS {
+        return Err(Problem::invalid(format!("ids: send {MAX_TRANSFERS} at most")));
+    }
+    let id = |(place, id)| string("", id).or_else(|_| string(&format!("ids[{place}]"), id));
+    Ok((ids.iter().enumerate().map(id).collect::<Result<_, _>>()?, string("currency", &currency)?))
 }
 
 /// Reads a valid batch in one pass.

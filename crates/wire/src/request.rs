@@ -102,9 +102,10 @@ impl Op {
         }
     }
 
-    /// Whether it is part of an ordinary payment. Such requests are small and many, so they are worth gathering.
+    /// Whether it is part of an ordinary payment, or of a bulk load. Such requests are small and many, so they are worth gathering.
     pub fn is_routine(&self) -> bool {
-        matches!(self, Op::Data(DataOp::Pay(_) | DataOp::PayWith(_) | DataOp::Read(_) | DataOp::AwaitCredit { .. }))
+        use DataOp::*;
+        matches!(self, Op::Data(Pay(_) | PayWith(_) | Read(_) | AwaitCredit { .. } | Open { .. }))
     }
 
     /// The key whose owner must answer. With none, the request is for one node or one group, which the caller names.

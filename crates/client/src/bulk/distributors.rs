@@ -12,7 +12,7 @@
 //! A run draws again when another has taken the distributors' money. It first makes sure, from their statements, that
 //! nothing but loads has.
 
-use types::{AccountId, Amount, Currency, Page, Query};
+use types::{AccountId, Amount, Currency, Key, Page, Query};
 
 use super::{
     BulkError, open_all,
@@ -54,6 +54,11 @@ impl Distributors {
     /// Which distributor pays this account.
     pub fn place(account: AccountId) -> usize {
         (account.key().0 >> (64 - DEPTH)) as usize
+    }
+
+    /// The lowest key of the accounts at this place.
+    pub fn first_key(place: usize) -> Key {
+        Key((place as u64) << (64 - DEPTH))
     }
 
     pub fn series_to(&self, account: AccountId) -> Series {

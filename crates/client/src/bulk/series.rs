@@ -5,12 +5,13 @@
 //! before it is known to have an outcome. So one key at most has an unknown outcome, however many runs have been interrupted, and
 //! whoever sends that key shuts out every delayed packet.
 
-use std::time::{Duration, SystemTime};
+use types::{AccountId, Amount, Fact, Query, ReceiptId, Rejection, Timestamp, Transfer, TransferId};
 
-use types::{AccountId, Amount, Fact, Query, ReceiptId, Rejection, Transfer, TransferId};
-
-use super::{BulkError, CHUNK, WINDOW};
-use crate::{Ask, Client, PayError, Reply, Wait, client::ask_all, transfer_id_for};
+use super::{
+    BulkError,
+    windows::{CHUNK, MAX_WINDOW},
+};
+use crate::{Ask, Client, PayError, Reply, Wait, client::ask_all, ids::key_for};
 
 /// A payee, and the receipt that is on its way there.
 pub type Credit = (AccountId, ReceiptId);
@@ -49,12 +50,15 @@ impl Series {
         id.date() == Series::new(from, to).key(0).date()
     }
 
-    /// No clock can date a key that every run must agree on, so the payee's id does, as a time before 2005. A load funds
-    /// its accounts in the order of their ids, so its keys are later than those that a shard has forgotten.
+    /// No clock can date a key that every run must agree on, so the payee's id does, as a time before 2005. A distributor
+    /// funds its accounts in the order of their ids, so its keys are later than those that a shard has forgotten.
     fn key(self, place: u32) -> TransferId {
         let to = u128::from(self.to);
-        let date = SystemTime::UNIX_EPOCH + Duration::from_millis(to as u64 % (1 << 40));
-        transfer_id_for([&b"load"[..], &to.to_be_bytes(), &place.to_be_bytes()].concat(), date)
+        let mut name = [0; 24];
+        name[..4].copy_from_slice(b"load");
+        name[4..20].copy_from_slice(&to.to_be_bytes());
+        name[20..].copy_from_slice(&place.to_be_bytes());
+        key_for(name, Timestamp(to as u64 % (1 << 40)))
     }
 }
 
@@ -103,7 +107,7 @@ pub async fn pay_all(client: &Client, payments: &[(Series, Amount)]) -> Result<V
 }
 
 pub async fn await_credits(client: &Client, credits: Vec<Credit>) -> Result<(), BulkError> {
-    for credits in credits.chunks(CHUNK as usize * WINDOW) {
+    for credits in credits.chunks(CHUNK * MAX_WINDOW) {
         let asks = credits.iter().map(|&(payee, receipt)| Ask::Settle { payee, receipt });
         ask_all!(client, asks, Reply::Settled).collect::<Result<(), _>>().map_err(BulkError::Settle)?;
     }

@@ -64,10 +64,7 @@ impl Store {
             }
         }
         let mut batch = Batch::new();
-        self.fetch_buckets(accounts, &mut batch, |number, bucket| {
-            bucket.prefetch_for_posting();
-            fetch(self.digests.as_ptr().wrapping_add(number));
-        });
+        self.fetch_buckets(accounts, &mut batch, |number, bucket| self.fetch_for_posting(number, bucket));
         fetch_index_lines(&batch);
         names.iter().for_each(|&(history, hash)| history.outcomes.prefetch(hash));
         batch.iter().for_each(|it| it.bucket.history.records.prefetch_end());
@@ -82,11 +79,9 @@ impl Store {
     /// For opening up to [`PREFETCHED`] accounts.
     pub fn prefetch_openings(&self, accounts: &mut [Sought]) {
         let mut batch = Batch::new();
-        self.fetch_buckets(accounts, &mut batch, |number, bucket| {
-            bucket.prefetch_for_posting();
-            fetch(self.digests.as_ptr().wrapping_add(number));
-        });
+        self.fetch_buckets(accounts, &mut batch, |number, bucket| self.fetch_for_posting(number, bucket));
         fetch_index_lines(&batch);
+        batch.iter().for_each(|it| it.bucket.history.records.prefetch_end());
         let accounts = || batch.iter().map(|it| (&it.bucket.accounts, it.hash));
         accounts().for_each(|(accounts, _)| accounts.prefetch_chunk(accounts.len() as u32));
         accounts().for_each(|(accounts, hash)| accounts.index.prefetch_overflow(hash));
@@ -116,6 +111,13 @@ impl Store {
             fetch_whole_buckets(buckets.clone());
             buckets.for_each(|bucket| bucket.history.records.prefetch(records(bucket)));
         }
+    }
+
+    #[inline(always)]
+    fn fetch_for_posting(&self, number: usize, bucket: &Bucket) {
+        bucket.prefetch_for_posting();
+        fetch(self.digests.as_ptr().wrapping_add(number));
+        fetch(self.latest.as_ptr().wrapping_add(number));
     }
 
     #[inline(always)]

@@ -1,4 +1,4 @@
-//! Plain payments, or reads, that pass through a node together.
+//! Plain payments and openings, or else reads, that pass through a node together.
 //!
 //! A *bundle* holds those that one token's clients have sent for one shard in one turn. It is admitted, dispatched, proposed and
 //! answered as a whole, and a lone call is a bundle of one.
@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use ledger::{AccountId, Key, Payee, Prefix, Transfer};
+use ledger::{Absence, AccountId, Command, Currency, Key, Payee, Prefix, Transfer};
 use wire::{Claim, DataOp, Op, Relay, TokenId};
 
 use crate::{ClientId, context::PendingRequest, env::output::Caller};
@@ -43,18 +43,38 @@ pub(crate) trait Ask: Copy {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Pay {
-    pub transfer: Transfer,
-    /// `Unchecked` until it has been looked up, and if the payer's shard serves it.
-    pub payee: Payee,
+pub(crate) enum Write {
+    Pay {
+        transfer: Transfer,
+        /// `Unchecked` until it has been looked up, and if the payer's shard serves it.
+        payee: Payee,
+    },
+    /// It goes to the leader only once its currency is known to exist.
+    Open { account: AccountId, currency: Currency },
+}
+
+impl Write {
+    pub fn transfer(self) -> Option<Transfer> {
+        if let Write::Pay { transfer, .. } = self { Some(transfer) } else { None }
+    }
+
+    pub fn command(self) -> Command {
+        match self {
+            Write::Pay { transfer, payee } => Command::Pay { transfer, payee, absence: Absence::default() },
+            Write::Open { account, currency } => Command::Open { account, currency },
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
 pub(crate) struct Read(pub AccountId);
 
-impl Ask for Pay {
+impl Ask for Write {
     fn unpack(self) -> (DataOp, Option<Payee>) {
-        (DataOp::Pay(self.transfer), Some(self.payee).filter(|&payee| payee != Payee::Unchecked))
+        match self {
+            Write::Pay { transfer, payee } => (DataOp::Pay(transfer), (payee != Payee::Unchecked).then_some(payee)),
+            Write::Open { account, currency } => (DataOp::Open { account, currency }, None),
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use std::{collections::VecDeque, time::Duration};
 use ledger::{Absence, AccountId, Collected, Command, Shard, Terms, Timestamp, Transfer};
 use wire::Format;
 
-use super::bundle::{Bundle, Call, Pay, Read};
+use super::bundle::{Bundle, Read, Write};
 use crate::{
     context::PendingRequest,
     env::{Env, wal::encode},
@@ -31,7 +31,7 @@ const CHANGES_PER_COMMAND: u64 = 6;
 pub(crate) enum Waiter {
     Caller(PendingRequest),
     /// The callers of several commands in a row.
-    Payers(Bundle<Pay>),
+    Writers(Bundle<Write>),
     /// This leader's own step of a handoff. The giver reads the result from the shard's state.
     Step,
     /// `Archiving` counts these two kinds, to limit how many are outstanding.
@@ -51,16 +51,16 @@ pub(crate) enum Waiter {
 impl Waiter {
     /// How many commands it waits for.
     pub fn commands(&self) -> usize {
-        if let Waiter::Payers(payments) = self { payments.calls.len() } else { 1 }
+        if let Waiter::Writers(writes) = self { writes.calls.len() } else { 1 }
     }
 
     fn payments(&self) -> impl Iterator<Item = (Transfer, &Terms)> {
         let (single, bundled) = match self {
             Waiter::Caller(request) => (request.op.payment(), &[][..]),
-            Waiter::Payers(payments) => (None, &payments.calls[..]),
+            Waiter::Writers(writes) => (None, &writes.calls[..]),
             _ => (None, &[][..]),
         };
-        single.into_iter().chain(bundled.iter().map(|call| (call.ask.transfer, Terms::NONE)))
+        single.into_iter().chain(bundled.iter().filter_map(|call| Some((call.ask.transfer()?, Terms::NONE))))
     }
 }
 
@@ -73,7 +73,7 @@ pub(crate) struct Reads {
     len: usize,
 }
 
-/// [`Waiter::Payers`] has no command of its own, since its commands are made from its calls.
+/// [`Waiter::Writers`] has no command of its own, since its commands are made from its calls.
 type Queued = (Option<Command>, Waiter);
 
 pub(crate) struct Proposal {
@@ -127,12 +127,12 @@ impl Proposals {
         self.len += 1;
     }
 
-    pub fn push_payments(&mut self, payments: Bundle<Pay>) {
-        if !payments.calls.is_empty() {
+    pub fn push_writes(&mut self, writes: Bundle<Write>) {
+        if !writes.calls.is_empty() {
             self.due = Some(Duration::ZERO);
-            self.queued += payments.calls.len();
-            self.len += payments.calls.len();
-            self.commands.push_back((None, Waiter::Payers(payments)));
+            self.queued += writes.calls.len();
+            self.len += writes.calls.len();
+            self.commands.push_back((None, Waiter::Writers(writes)));
         }
     }
 
@@ -172,11 +172,11 @@ impl Proposals {
                 Waiter::Caller(request) if command.as_ref().is_some_and(|it| is_dated(it, &request, shard)) => {
                     withdrawn.push(request)
                 }
-                Waiter::Payers(mut payments) => {
-                    payments.retain(&mut withdrawn, |Pay { transfer, .. }| {
-                        !shard.is_new(transfer.from, transfer.id, Absence::default())
+                Waiter::Writers(mut writes) => {
+                    writes.retain(&mut withdrawn, |write| {
+                        write.transfer().is_none_or(|it| !shard.is_new(it.from, it.id, Absence::default()))
                     });
-                    self.commands.extend((!payments.calls.is_empty()).then_some((None, Waiter::Payers(payments))));
+                    self.commands.extend((!writes.calls.is_empty()).then_some((None, Waiter::Writers(writes))));
                 }
                 waiter => self.commands.push_back((command, waiter)),
             }
@@ -299,17 +299,12 @@ impl Proposals {
         while self.commands.len() > behind
             && let Some((command, mut waiter)) = self.commands.pop_front_if(|_| commands.len() < ahead || work < limit)
         {
-            if let Waiter::Payers(payments) = &mut waiter {
-                if payments.calls.len() > limit - work {
-                    self.commands.push_front((None, Waiter::Payers(payments.split_off(limit - work))));
+            if let Waiter::Writers(writes) = &mut waiter {
+                if writes.calls.len() > limit - work {
+                    self.commands.push_front((None, Waiter::Writers(writes.split_off(limit - work))));
                 }
-                work += payments.calls.len();
-                let pay = |&Call { ask: Pay { transfer, payee }, .. }| Command::Pay {
-                    transfer,
-                    payee,
-                    absence: Absence::default(),
-                };
-                commands.extend(payments.calls.iter().map(pay));
+                work += writes.calls.len();
+                commands.extend(writes.calls.iter().map(|call| call.ask.command()));
             }
             work += command.as_ref().map_or(0, work_of);
             commands.extend(command);
@@ -343,7 +338,7 @@ impl Proposals {
             for waiter in waiters {
                 match waiter {
                     Waiter::Caller(request) => requests.push(request),
-                    Waiter::Payers(payments) => requests.extend(payments.into_requests()),
+                    Waiter::Writers(writes) => requests.extend(writes.into_requests()),
                     _ => {}
                 }
             }

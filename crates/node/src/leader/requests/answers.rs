@@ -9,7 +9,7 @@ use crate::{
     group::Group,
     leader::Leader,
     payments::{
-        bundle::{Bundle, Pay, Read},
+        bundle::{Bundle, Read, Write},
         proposals::Waiter,
     },
 };
@@ -28,8 +28,8 @@ impl Leader {
         assert_eq!(proposal.waiters.iter().map(Waiter::commands).sum::<usize>(), results.len());
         let mut results = results.into_iter();
         for waiter in proposal.waiters {
-            if let Waiter::Payers(payments) = waiter {
-                self.answer_payments(payments, &mut results, group, cx);
+            if let Waiter::Writers(writes) = waiter {
+                self.answer_writes(writes, &mut results, group, cx);
                 continue;
             }
             let result = results.next().expect("a command has no result");
@@ -67,10 +67,10 @@ impl Leader {
         self.review_awaited_credits(has_credited, group, cx);
     }
 
-    /// Takes one result for each payment.
-    fn answer_payments(
+    /// Takes one result for each call.
+    fn answer_writes(
         &mut self,
-        Bundle { mut origin, calls, .. }: Bundle<Pay>,
+        Bundle { mut origin, calls, .. }: Bundle<Write>,
         results: &mut impl Iterator<Item = Result<Applied, Refusal>>,
         group: &Group,
         cx: &mut Context,
@@ -80,12 +80,21 @@ impl Leader {
         for frame in calls.chunk_by(|one, next| one.client == next.client) {
             cx.env.output.expect_answers(frame[0].client, origin.token, frame.len());
             for (call, result) in frame.iter().zip(&mut *results) {
-                let Ok(Applied::Paid { outcome, replayed }) = result else {
-                    answer(origin.single_out(*call), result, group, cx);
-                    continue;
+                let (transfer, outcome, replayed) = match (&call.ask, result) {
+                    (Write::Pay { transfer, .. }, Ok(Applied::Paid { outcome, replayed })) => {
+                        (transfer, outcome, replayed)
+                    }
+                    (_, Ok(Applied::Opened { created })) => {
+                        cx.env.output.answer(origin.caller(call), Answer::Opened { created });
+                        continue;
+                    }
+                    (_, result) => {
+                        answer(origin.single_out(*call), result, group, cx);
+                        continue;
+                    }
                 };
                 if !replayed {
-                    self.placement.load.count_transfer(call.ask.transfer.from.key(), origin.arrival);
+                    self.placement.load.count_transfer(transfer.from.key(), origin.arrival);
                 }
                 cx.load.record_payment(whole_wait);
                 cx.env.metrics.paid(outcome, replayed, latency);

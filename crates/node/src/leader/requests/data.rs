@@ -1,5 +1,7 @@
 //! Takes what applications ask: payments, reads, openings, holds and freezes.
 
+use std::cell::LazyCell;
+
 use ledger::{Absence, AccountId, Command, Payee, Shard, Terms, Transfer, Want, max_records_of};
 use wire::{Answer, DataOp, Op, Unavailable};
 
@@ -9,7 +11,7 @@ use crate::{
     holds::expiry::awaits_expiry,
     leader::Leader,
     payments::{
-        bundle::{Bundle, Pay, Read},
+        bundle::{Bundle, Read, Write},
         timeouts::FUTURE_TOLERANCE,
     },
 };
@@ -88,21 +90,25 @@ impl Leader {
         has_room.then_some(()).ok_or(Answer::Retry(Unavailable::ArchiveBehind))
     }
 
-    /// Queues the payments that need nothing but an entry, and adds the others to `singles`.
-    pub fn take_payments(
+    /// Queues the calls that need nothing but an entry, and adds the others to `singles`.
+    pub fn take_writes(
         &mut self,
-        mut payments: Bundle<Pay>,
+        mut writes: Bundle<Write>,
         singles: &mut Vec<PendingRequest>,
         group: &Group,
         cx: &Context,
     ) {
-        payments.retain(singles, |&mut Pay { transfer, .. }| {
+        let has_memory = LazyCell::new(|| has_memory(group, cx));
+        writes.retain(singles, |write| match *write {
             // Whether a hold defers a payment depends on the payer's others, so each of those must be queued before the next is judged.
-            group.shard.open_holds(transfer.from).is_empty()
-                && transfer.id.validate().is_ok()
-                && self.reason_to_defer(transfer, Terms::NONE, Absence::default(), group, cx).is_none()
+            Write::Pay { transfer, .. } => {
+                group.shard.open_holds(transfer.from).is_empty()
+                    && transfer.id.validate().is_ok()
+                    && self.reason_to_defer(transfer, Terms::NONE, Absence::default(), group, cx).is_none()
+            }
+            Write::Open { .. } => *has_memory && self.archiving.admits(1, group, &cx.quotas, &cx.env),
         });
-        self.proposals.push_payments(payments);
+        self.proposals.push_writes(writes);
     }
 
     pub fn take_reads(&mut self, reads: Bundle<Read>) {

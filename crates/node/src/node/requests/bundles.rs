@@ -1,7 +1,7 @@
-//! Admits a client's frame. Its plain payments and reads join [bundles](crate::payments::bundle), which go to their leaders in the
+//! Admits a client's frame. Its plain payments, openings and reads join [bundles](crate::payments::bundle), which go to their leaders in the
 //! next turn. Any other request is admitted by itself.
 
-use ledger::{AccountId, Payee, Prefix};
+use ledger::{Absence, AccountId, Payee, Prefix};
 use wire::{DataOp, Op, Request, TokenId};
 
 use super::data::is_late;
@@ -10,7 +10,7 @@ use crate::{
     context::{Context, PendingRequest},
     env::output::Caller,
     group::Group,
-    payments::bundle::{Bundle, Call, Origin, Pay, Read},
+    payments::bundle::{Bundle, Call, Origin, Read, Write},
     replica::{Replica, set::Replicas},
 };
 
@@ -37,15 +37,21 @@ impl Node {
         let (Context { env, hints, .. }, waiting) = (&self.cx, &mut self.waiting);
         let (share, room) = waiting.shares.room(token, waiting.open, env.config.limits.open_requests);
         let begin = |key| (hints.routes().span_of(key), Origin { token, arrival: env.now, claim: share.claim(0) });
-        let (payments, reads) = (&mut waiting.payments, &mut waiting.reads);
-        let (first_open, mut taken, mut others) = ([payments.first_open(), reads.first_open()], 0, Vec::new());
+        let (writes, reads) = (&mut waiting.writes, &mut waiting.reads);
+        let (first_open, mut taken, mut others) = ([writes.first_open(), reads.first_open()], 0, Vec::new());
         for request in requests {
             let Request { id, relay, .. } = request;
             match request.op {
                 Op::Data(DataOp::Pay(transfer)) if taken < room && transfer.validate().is_ok() => {
-                    let ask = Pay { transfer, payee: Payee::Unchecked };
-                    payments.add(token, transfer.from.key(), Call { client, id, relay, ask }, begin)
+                    let ask = Write::Pay { transfer, payee: Payee::Unchecked };
+                    writes.add(token, transfer.from.key(), Call { client, id, relay, ask }, begin)
                 }
+                Op::Data(DataOp::Open { account, currency }) if taken < room && !account.is_reserve() => writes.add(
+                    token,
+                    account.key(),
+                    Call { client, id, relay, ask: Write::Open { account, currency } },
+                    begin,
+                ),
                 Op::Data(DataOp::Read(account)) if taken < room => {
                     reads.add(token, account.key(), Call { client, id, relay, ask: Read(account) }, begin)
                 }
@@ -56,7 +62,7 @@ impl Node {
             }
             taken += 1;
         }
-        payments.claim_from(first_open[0]);
+        writes.claim_from(first_open[0]);
         reads.claim_from(first_open[1]);
         waiting.open += taken;
         others
@@ -65,8 +71,8 @@ impl Node {
     /// Hands each new bundle to its leader. What that cannot take as it is, is dispatched singly.
     pub(crate) fn dispatch_bundles(&mut self) {
         let mut singles = Vec::new();
-        for payments in std::mem::take(&mut self.waiting.payments.0) {
-            self.dispatch_payments(payments, &mut singles);
+        for writes in std::mem::take(&mut self.waiting.writes.0) {
+            self.dispatch_writes(writes, &mut singles);
         }
         for reads in self.waiting.reads.0.drain(..) {
             match serving_all(reads.span, &self.replicas, &self.cx) {
@@ -77,22 +83,32 @@ impl Node {
         singles.into_iter().for_each(|request| self.dispatch(request));
     }
 
-    fn dispatch_payments(&mut self, mut payments: Bundle<Pay>, singles: &mut Vec<PendingRequest>) {
-        let Some(group) = serving_all(payments.span, &self.replicas, &self.cx) else {
-            return singles.extend(payments.into_requests());
+    fn dispatch_writes(&mut self, mut writes: Bundle<Write>, singles: &mut Vec<PendingRequest>) {
+        let Some(group) = serving_all(writes.span, &self.replicas, &self.cx) else {
+            return singles.extend(writes.into_requests());
         };
         let is_elsewhere = |payee: &AccountId| !group.shard.serves(payee.key());
-        let payees = Vec::from_iter(payments.calls.iter().map(|call| call.ask.transfer.to).filter(is_elsewhere));
+        let payees = writes.calls.iter().filter_map(|call| Some(call.ask.transfer()?.to));
+        let payees = Vec::from_iter(payees.filter(is_elsewhere));
         let (mut currencies, is_late) = (self.payees.known(&payees, &self.replicas).into_iter(), is_late(&self.cx));
-        payments.retain(singles, |Pay { transfer, payee }| {
-            if is_elsewhere(&transfer.to) {
-                let Some(currency) = currencies.next().flatten() else { return false };
-                *payee = Payee::Holds(currency);
+        let mut issued = None;
+        writes.retain(singles, |write| match write {
+            Write::Pay { transfer, payee } => {
+                if is_elsewhere(&transfer.to) {
+                    let Some(currency) = currencies.next().flatten() else { return false };
+                    *payee = Payee::Holds(currency);
+                }
+                !(is_late(transfer.id) && group.shard.needs_look_up(transfer.from, transfer.id, Absence::default()))
             }
-            !is_late(transfer.id)
+            &mut Write::Open { currency, .. } => {
+                if issued != Some(currency) {
+                    issued = self.payees.known(&[AccountId::reserve(currency)], &self.replicas)[0];
+                }
+                issued == Some(currency)
+            }
         });
         let (leader, group) = self.replicas.leading(group.id);
-        leader.take_payments(payments, singles, group, &self.cx);
+        leader.take_writes(writes, singles, group, &self.cx);
     }
 }
 

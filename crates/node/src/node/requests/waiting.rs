@@ -10,12 +10,12 @@ use crate::{
     env::{Env, output::Caller},
     flow::{lingering::Lingering, shares::Shares, waits::Wait},
     node::timeouts::RELAY_ANSWER_INTERVAL,
-    payments::bundle::{Arrivals, Pay, Read},
+    payments::bundle::{Arrivals, Read, Write},
 };
 
 #[derive(Default)]
 pub(crate) struct Waiting {
-    pub(super) payments: Arrivals<Pay>,
+    pub(super) writes: Arrivals<Write>,
     pub(super) reads: Arrivals<Read>,
     /// Requests that have nowhere to go just now.
     pub(super) requests: Vec<(PendingRequest, Option<Wait>)>,
