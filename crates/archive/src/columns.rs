@@ -1,7 +1,6 @@
 //! Rows as Parquet columns. Analysts read these names, so they can be added to but never changed.
 
 use std::{
-    collections::BTreeMap,
     num::NonZeroU64,
     ops::Range,
     sync::{Arc, LazyLock},
@@ -13,29 +12,20 @@ use ledger::{
     Row, Rows, Stream, Terms, Timestamp, Transfer, TransferId,
 };
 use parquet::{
-    basic::{Compression, Encoding, ZstdLevel},
-    column::{
-        page::{CompressedPage, Page, PageWriter},
-        reader::ColumnReaderImpl,
-        writer::ColumnCloseResult,
-    },
+    basic::{Compression, ZstdLevel},
+    column::reader::ColumnReaderImpl,
     data_type::{ByteArray, ByteArrayType, DataType, FixedLenByteArray, FixedLenByteArrayType, Int64Type},
     errors::{ParquetError, Result},
-    file::{
-        metadata::ColumnChunkMetaData,
-        properties::{EnabledStatistics, WriterProperties},
-        serialized_reader::SerializedPageReader,
-        writer::{SerializedPageWriter, SerializedRowGroupWriter, TrackedWrite},
-    },
-    schema::{
-        parser::parse_message_type,
-        types::{ColumnDescPtr, SchemaDescriptor},
-    },
+    file::{metadata::ColumnChunkMetaData, serialized_reader::SerializedPageReader, writer::SerializedRowGroupWriter},
+    schema::{parser::parse_message_type, types::SchemaDescriptor},
 };
 use serde::{Deserialize, Serialize};
 use zstd::bulk::Compressor;
 
-use crate::fees;
+use crate::{
+    fees,
+    pages::{Cells, Encoded, write_number, write_text},
+};
 
 pub static SCHEMA: LazyLock<SchemaDescriptor> =
     LazyLock::new(|| SchemaDescriptor::new(parse_message_type(MESSAGE).expect("the schema is not valid").into()));
@@ -66,6 +56,11 @@ const SEQUENCE: usize = 2;
 const TRANSFER: usize = 6;
 const COUNTERPARTY: usize = 7;
 const COLUMNS: usize = 17;
+/// Only these are compressed. The other columns are packed so tightly that it saved a hundredth.
+const IDS: [usize; 3] = [ACCOUNT, TRANSFER, COUNTERPARTY];
+
+/// Another thread made the rows, so each is asked for this many rows ahead.
+const PREFETCHED_ROWS: usize = 16;
 
 /// What it takes to decode a row group without Parquet's footer.
 #[derive(Serialize, Deserialize)]
@@ -73,26 +68,6 @@ pub struct Layout {
     rows: usize,
     /// The columns follow each other without a gap.
     column_bytes: [u32; COLUMNS],
-}
-
-type Group<'a> = SerializedRowGroupWriter<'a, Vec<u8>>;
-
-/// Only the ids are compressed. The other columns are packed so tightly that it saved a hundredth.
-pub fn properties() -> WriterProperties {
-    let mut properties = WriterProperties::builder()
-        .set_dictionary_enabled(false)
-        .set_encoding(Encoding::PLAIN)
-        .set_statistics_enabled(EnabledStatistics::None)
-        .set_offset_index_disabled(true)
-        // Lets a query for part of a day skip the files of the rest.
-        .set_column_statistics_enabled("time".into(), EnabledStatistics::Chunk);
-    for few_values in ["kind", "currency", "receipt_stream", "previous_file"] {
-        properties = properties.set_column_dictionary_enabled(few_values.into(), true);
-    }
-    for number in ["sequence", "amount", "balance", "time", "receipt_number"] {
-        properties = properties.set_column_encoding(number.into(), Encoding::DELTA_BINARY_PACKED);
-    }
-    properties.build()
 }
 
 fn kind(fact: Fact) -> &'static str {
@@ -144,96 +119,82 @@ fn state(record: &Record) -> Option<(u64, u64)> {
     }
 }
 
-pub fn write(mut group: Group, zstd: &mut Compressor, rows: &[&Row]) -> Result<Layout> {
-    write_columns(&mut group, zstd, rows)?;
+pub fn write(mut group: SerializedRowGroupWriter<Vec<u8>>, zstd: &mut Compressor, rows: &[&Row]) -> Result<Layout> {
+    for (at, column) in encode(rows).into_iter().enumerate() {
+        column.append_to(&mut group, SCHEMA.column(at), IDS.contains(&at).then_some(zstd))?;
+    }
     let written = group.close()?;
     Ok(Layout { rows: rows.len(), column_bytes: std::array::from_fn(|at| written.column(at).compressed_size() as u32) })
 }
 
-/// Writes every column, in the schema's order.
-fn write_columns(group: &mut Group, zstd: &mut Compressor, rows: &[&Row]) -> Result<()> {
-    let records = || rows.iter().map(|row| &row.record);
-    let receipt = |record: &Record| if let Fact::Debited(_, receipt) = record.fact { receipt } else { None };
-    let text = |text: &'static str| ByteArray::from(Bytes::from(text));
-
-    write_ids(group, SCHEMA.column(ACCOUNT), zstd, records().map(|it| it.account().into()))?;
-    write_column::<ByteArrayType>(group, records().map(|it| Some(text(kind(it.fact)))))?;
-    write_numbers(group, records().map(|it| Some(state(it)?.0)))?;
-    let amounts = records().map(|it| Some(it.terms().total(it.transfer.amount) as i64 * sign(it.fact)));
-    write_column::<Int64Type>(group, amounts)?;
-    write_numbers(group, records().map(|it| Some(state(it)?.1)))?;
-    let mut codes = BTreeMap::new();
-    let mut code =
-        |currency: Currency| codes.entry(currency).or_insert_with(|| Bytes::from(currency.to_string())).clone();
-    write_column::<ByteArrayType>(group, records().map(|it| Some(code(it.currency()?).into())))?;
-    write_ids(group, SCHEMA.column(TRANSFER), zstd, records().map(|it| it.transfer.id.into()))?;
-    let counterparties = records().map(|it| it.counterparty().into());
-    write_ids(group, SCHEMA.column(COUNTERPARTY), zstd, counterparties)?;
-    write_numbers(group, records().map(|it| Some(it.at.0)))?;
-    write_numbers(group, records().map(|it| Some(receipt(it)?.stream.0.0)))?;
-    write_numbers(group, records().map(|it| Some(receipt(it)?.number)))?;
-    write_numbers(group, rows.iter().map(|row| Some(row.previous?.0.get())))?;
-    let terms = || records().map(|it| it.terms.as_deref());
-    write_column::<ByteArrayType>(group, terms().map(|it| Some(it?.reference.as_ref()?.as_str().into())))?;
-    write_column::<ByteArrayType>(group, terms().map(|it| Some(fees::encode(&it?.fees)?.into())))?;
-    write_column::<FixedLenByteArrayType>(group, terms().map(|it| Some(id_cell(it?.refund_of?))))?;
-    write_column::<FixedLenByteArrayType>(group, terms().map(|it| Some(id_cell(it?.captures_hold()?))))?;
-    write_numbers(group, terms().map(|it| Some(it?.opens_hold()?.seconds())))
+/// Gives every column, in the schema's order. It reads each row once.
+fn encode(rows: &[&Row]) -> [Encoded; COLUMNS] {
+    fn cells<T, const N: usize>(rows: &[&Row]) -> [Cells<T>; N] {
+        std::array::from_fn(|_| Cells::new(rows.len()))
+    }
+    let [mut accounts, mut transfers, mut counterparties, mut refunds, mut holds] = cells::<[u8; 16], _>(rows);
+    let [mut sequences, mut amounts, mut balances, mut times, mut numbers, mut lifetimes] = cells::<i64, _>(rows);
+    let ([mut streams, mut files], [mut kinds, mut references]) = (cells::<u64, _>(rows), cells::<&str, _>(rows));
+    let ([mut currencies], [mut fee_lists]) = (cells::<Currency, _>(rows), cells::<Vec<u8>, _>(rows));
+    for (at, Row { record, previous }) in rows.iter().enumerate() {
+        if let Some(&ahead) = rows.get(at + PREFETCHED_ROWS) {
+            let start = std::ptr::from_ref(ahead).cast::<u8>();
+            for offset in [0, size_of::<Row>() / 2, size_of::<Row>() - 1] {
+                branches::prefetch_read_data::<u8, 0>(start.wrapping_add(offset));
+            }
+        }
+        accounts.set(at, id_cell(record.account()));
+        transfers.set(at, id_cell(record.transfer.id));
+        counterparties.set(at, id_cell(record.counterparty()));
+        kinds.set(at, kind(record.fact));
+        amounts.set(at, record.terms().total(record.transfer.amount) as i64 * sign(record.fact));
+        currencies.set(at, record.currency());
+        times.set(at, record.at.0.cast_signed());
+        files.set(at, previous.map(|file| file.0.get()));
+        if let Some((sequence, balance)) = state(record) {
+            sequences.set(at, sequence.cast_signed());
+            balances.set(at, balance.cast_signed());
+        }
+        if let Fact::Debited(_, Some(receipt)) = record.fact {
+            streams.set(at, receipt.stream.0.0);
+            numbers.set(at, receipt.number.cast_signed());
+        }
+        if let Some(terms) = &record.terms {
+            references.set(at, terms.reference.as_ref().map(|reference| reference.as_str()));
+            fee_lists.set(at, fees::encode(&terms.fees));
+            refunds.set(at, terms.refund_of.map(id_cell));
+            holds.set(at, terms.captures_hold().map(id_cell));
+            lifetimes.set(at, terms.opens_hold().map(|lifetime| lifetime.seconds().cast_signed()));
+        }
+    }
+    [
+        accounts.plain(),
+        kinds.with_dictionary(write_text),
+        sequences.deltas(),
+        amounts.deltas(),
+        balances.deltas(),
+        currencies.with_dictionary(|currency, out| write_text(&currency.to_string(), out)),
+        transfers.plain(),
+        counterparties.plain(),
+        // Lets a query for part of a day skip the files of the rest.
+        times.deltas_with_extremes(),
+        streams.with_dictionary(write_number),
+        numbers.deltas(),
+        files.with_dictionary(write_number),
+        references.texts(),
+        fee_lists.texts(),
+        refunds.plain(),
+        holds.plain(),
+        lifetimes.deltas(),
+    ]
 }
 
-fn id_cell(id: TransferId) -> FixedLenByteArray {
-    u128::from(id).to_be_bytes().to_vec().into()
+fn id_cell(id: impl Into<u128>) -> [u8; 16] {
+    id.into().to_be_bytes()
 }
 
 fn id_in(cell: &FixedLenByteArray) -> TransferId {
     u128::from_be_bytes(cell.data().try_into().expect("a cell does not have its column's length")).into()
-}
-
-/// As one page, which is just the ids in a row. The library would count a reference for each.
-fn write_ids(
-    group: &mut Group,
-    column: ColumnDescPtr,
-    zstd: &mut Compressor,
-    ids: impl Iterator<Item = u128>,
-) -> Result<()> {
-    let ids = Vec::from_iter(ids.map(u128::to_be_bytes));
-    let page = Page::DataPage {
-        buf: zstd.compress(ids.as_flattened())?.into(),
-        num_values: ids.len() as u32,
-        encoding: Encoding::PLAIN,
-        def_level_encoding: Encoding::RLE,
-        rep_level_encoding: Encoding::RLE,
-        statistics: None,
-    };
-    let mut bytes = TrackedWrite::new(Vec::new());
-    let written = SerializedPageWriter::new(&mut bytes).write_page(CompressedPage::new(page, size_of_val(&ids[..])))?;
-    let metadata = ColumnChunkMetaData::builder(column)
-        .set_compression(Compression::ZSTD(ZstdLevel::default()))
-        .set_encodings(vec![Encoding::PLAIN, Encoding::RLE])
-        .set_num_values(ids.len() as i64)
-        .set_total_compressed_size(written.compressed_size as i64)
-        .set_total_uncompressed_size(written.uncompressed_size as i64)
-        .build()?;
-    let (bytes_written, rows_written) = (written.bytes_written, ids.len() as u64);
-    let (bloom_filter, column_index, offset_index) = (None, None, None);
-    let close = ColumnCloseResult { bytes_written, rows_written, metadata, bloom_filter, column_index, offset_index };
-    group.append_column(&Bytes::from(bytes.into_inner()?), close)
-}
-
-fn write_numbers(group: &mut Group, all: impl Iterator<Item = Option<u64>>) -> Result<()> {
-    write_column::<Int64Type>(group, all.map(|number| number.map(u64::cast_signed)))
-}
-
-fn write_column<T: DataType>(group: &mut Group, cells: impl Iterator<Item = Option<T::T>>) -> Result<()> {
-    let rows = cells.size_hint().0;
-    let (mut present, mut values) = (Vec::with_capacity(rows), Vec::with_capacity(rows));
-    for cell in cells {
-        present.push(cell.is_some().into());
-        values.extend(cell);
-    }
-    let mut column = group.next_column()?.expect("the archive's schema has too few columns");
-    column.typed::<T>().write_batch(&values, Some(&present), None)?;
-    column.close()
 }
 
 /// A row group as the cache keeps it. Its ids are decompressed, which is most of the work of reading a row.
@@ -253,7 +214,7 @@ impl RowGroup {
         let open = |at: usize| {
             let pages = bytes.split_off(..column_bytes[at] as usize).ok_or_else(|| malformed("a column is missing"))?;
             let pages = Arc::new(Bytes::copy_from_slice(pages));
-            if ![ACCOUNT, TRANSFER, COUNTERPARTY].contains(&at) {
+            if !IDS.contains(&at) {
                 return Ok(Column::Pages(pages));
             }
             // A page of these is just the ids in a row. The library would count a reference for each, at ten times the cost.

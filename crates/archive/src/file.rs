@@ -20,6 +20,8 @@ use crate::{
 
 /// What is fetched to read one row: 200 KB at most. Smaller groups compress worse.
 const GROUP_ROWS: usize = 4096;
+/// Few files take more for each row, so few are copied as they grow.
+const USUAL_ROW_BYTES: usize = 52;
 const BLOCK_FORKS: usize = 128;
 /// At 1 a transfer can take over 100 bytes.
 const ZSTD_LEVEL: i32 = 2;
@@ -32,22 +34,39 @@ type Writer = SerializedFileWriter<Vec<u8>>;
 pub fn encode(id: FileId, Contents { pieces, forks, active }: Contents) -> Bytes {
     let mut active = active.concat();
     active.sort_unstable();
-    write(id, &in_order(&pieces), &Vec::from_iter(forks), &active).expect("rows could not be encoded as Parquet").into()
+    write(id, &pieces, &Vec::from_iter(forks), &active).expect("rows could not be encoded as Parquet").into()
 }
 
-/// Rows are large and seldom share a key, so this sorts pointers by key alone, and then looks closer at the ties.
-/// Both sorts are stable: the change feed relies on each account's rows staying in the order of their commits.
+/// Sorts the rows by key, and then by account. It is stable: the change feed relies on each account's rows staying in the order
+/// of their commits.
+///
+/// Keys are spread evenly, so a counting sort by their leading bits leaves only a row or two in most bins.
 fn in_order(pieces: &[Vec<Row>]) -> Vec<&Row> {
-    let mut keyed = Vec::from_iter(pieces.iter().flatten().map(|row| (row.record.account().key(), row)));
-    keyed.sort_by_key(|&(key, _)| key);
-    for ties in keyed.chunk_by_mut(|one, next| one.0 == next.0) {
-        ties.sort_by_key(|(_, row)| row.record.account());
+    let mut keyed = Vec::with_capacity(pieces.iter().map(Vec::len).sum());
+    pieces.iter().for_each(|rows| keyed.extend(rows.iter().map(|row| (row.record.account().key().0, row))));
+    let Some(keys) = extremes(keyed.iter().map(|&(key, _)| key)) else { return Vec::new() };
+    let shift = (keys.end() - keys.start()).checked_ilog2().unwrap_or(0).saturating_sub(keyed.len().ilog2());
+    let bin = |key: u64| ((key - keys.start()) >> shift) as usize;
+    let mut places = vec![0u32; bin(*keys.end()) + 1];
+    keyed.iter().for_each(|&(key, _)| places[bin(key)] += 1);
+    places.iter_mut().fold(0, |start, place| start + std::mem::replace(place, start));
+    let mut sorted = keyed.clone();
+    for (key, row) in keyed {
+        sorted[places[bin(key)] as usize] = (key, row);
+        places[bin(key)] += 1;
     }
-    keyed.into_iter().map(|(_, row)| row).collect()
+    for rows in sorted.chunk_by_mut(|one, next| bin(one.0) == bin(next.0)) {
+        rows.sort_by(|one, other| {
+            one.0.cmp(&other.0).then_with(|| one.1.record.account().cmp(&other.1.record.account()))
+        });
+    }
+    sorted.into_iter().map(|(_, row)| row).collect()
 }
 
-fn write(file: FileId, rows: &[&Row], forks: &[(Key, Vec<Link>)], active: &[Key]) -> Result<Vec<u8>> {
-    let mut writer = Writer::new(Vec::new(), columns::SCHEMA.root_schema_ptr(), columns::properties().into())?;
+fn write(file: FileId, pieces: &[Vec<Row>], forks: &[(Key, Vec<Link>)], active: &[Key]) -> Result<Vec<u8>> {
+    let rows = in_order(pieces);
+    let bytes = Vec::with_capacity(rows.len() * USUAL_ROW_BYTES);
+    let mut writer = Writer::new(bytes, columns::SCHEMA.root_schema_ptr(), Default::default())?;
     let mut zstd = Compressor::new(ZSTD_LEVEL)?;
     // Many ids share only the first bytes of their dates.
     zstd.set_parameter(CParameter::MinMatch(4))?;

@@ -21,6 +21,7 @@ mod lineage;
 mod location;
 mod marks;
 mod object;
+mod pages;
 mod reader;
 mod revocations;
 mod scan;

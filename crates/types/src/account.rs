@@ -102,6 +102,7 @@ impl AccountId {
     }
 
     /// `mix(mix(high) ^ low)`, over the id's two 64-bit halves. Stored data depends on this: it can never change.
+    #[inline]
     pub fn key(self) -> Key {
         Key(mix(mix(self.0) ^ self.1))
     }

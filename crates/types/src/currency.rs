@@ -35,6 +35,7 @@ impl From<Currency> for u32 {
 impl TryFrom<u32> for Currency {
     type Error = Invalid;
 
+    #[inline]
     fn try_from(packed: u32) -> Result<Self, Invalid> {
         const SHORTEST: u32 = (36u32.pow(3) - 1) / 35; // "000"
         const LONGEST: u32 = ((36u64.pow(7) - 1) / 35 - 1) as u32; // "ZZZZZZ"

@@ -59,11 +59,13 @@ impl Record {
         Record { at, transfer, fact, terms: None }
     }
 
+    #[inline]
     pub fn terms(&self) -> &Terms {
         self.terms.as_deref().unwrap_or(Terms::NONE)
     }
 
     /// Whose record it is. It is filed under that account's key.
+    #[inline]
     pub fn account(&self) -> AccountId {
         match self.fact {
             Fact::Issued(_) | Fact::Credited(_) => self.transfer.to,
@@ -72,16 +74,19 @@ impl Record {
     }
 
     /// The transfer's other account.
+    #[inline]
     pub fn counterparty(&self) -> AccountId {
         if self.is_keyed() { self.transfer.to } else { self.transfer.from }
     }
 
     /// None unless the account was opened or its balance changed.
+    #[inline]
     pub fn currency(&self) -> Option<Currency> {
         if let Fact::Opened(currency) = self.fact { Some(currency) } else { Some(self.entry()?.currency) }
     }
 
     /// None unless the balance changed.
+    #[inline]
     pub fn entry(&self) -> Option<Entry> {
         match self.fact {
             Fact::Issued(entry) | Fact::Debited(entry, _) | Fact::Credited(entry) => Some(entry),
@@ -132,6 +137,7 @@ impl Record {
     }
 
     /// Whether a look-up must be able to find it by its transfer's payer and id: it is an outcome or a refund's mark.
+    #[inline]
     pub fn is_keyed(&self) -> bool {
         matches!(self.fact, Fact::Debited(..) | Fact::Rejected(_) | Fact::Refunded | Fact::Held)
     }

@@ -44,6 +44,7 @@ impl From<Amount> for u64 {
 impl TryFrom<u64> for Amount {
     type Error = Invalid;
 
+    #[inline]
     fn try_from(units: u64) -> Result<Self, Invalid> {
         let invalid = Invalid("an amount is a whole number of the currency's smallest unit, from 1 to 2^53 - 1");
         (1..=Amount::MAX.0).contains(&units).then_some(Amount(units)).ok_or(invalid)
