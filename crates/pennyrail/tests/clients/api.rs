@@ -181,6 +181,30 @@ fn a_batch_has_an_outcome_for_each_transfer_and_is_safe_to_repeat() {
     assert_eq!(up.balance(2), 90);
 }
 
+#[test]
+fn a_batch_of_openings_names_each_failure_and_is_safe_to_repeat() {
+    let up = Up::with_accounts(4, 2);
+    let open = |currency: &str, ids: &[String]| {
+        up.send("POST", "/v1/accounts/batch", json!({ "currency": currency, "ids": ids }))
+    };
+    let ids = Vec::from_iter((1..=1001).map(|id| id.to_string()));
+    open("PNY", &ids).assert_problem(400, "invalid_request");
+    open("PNY", &["7".into(), "seven".into()]).assert_problem(400, "invalid_request");
+    assert_eq!(up.send("PUT", "/v1/currencies/EUR", json!({ "supply": 1 })).status, 201);
+    assert_eq!(open("EUR", &["7".into()]).body, json!({ "open": 1, "failures": [] }));
+    assert_eq!(open("EUR", &[]).body, json!({ "open": 0, "failures": [] }));
+    assert_eq!(open("XXX", &["8".into()]).body["failures"][0]["problem"]["code"], "unknown_currency");
+    for _ in 0..2 {
+        let answer = open("PNY", &ids[..1000]);
+        let [failure] = &answer.body["failures"].as_array().unwrap()[..] else { panic!("{answer:?}") };
+        assert!(
+            answer.body["open"] == 999 && failure["id"] == "7" && failure["problem"]["status"] == 409,
+            "{answer:?}"
+        );
+        assert_eq!([2, 8, 1000].map(|id| up.balance(id)), [100, 0, 0]);
+    }
+}
+
 /// The leader logs the only request and steps down, and the node's next attempt finds the account (bug 73).
 #[test]
 fn the_only_request_that_opens_an_account_is_told_that_it_did() {

@@ -140,7 +140,8 @@ impl Load {
         if unopened > 0 && self.rng.random_ratio(1, if unopened > self.opened / 2 { 1 } else { 40 }) {
             let (account, currency) = self.accounts[self.opened];
             self.opened += 1;
-            return Ask::Open(account, currency);
+            let open = if self.opened.is_multiple_of(3) { Ask::EnsureOpen } else { Ask::Open };
+            return open(account, currency);
         }
         match (self.rng.random_range(0..100), self.sent.last()) {
             (0..2, _) => Ask::Open(self.accounts[0].0, pick(&mut self.rng, &self.currencies)),

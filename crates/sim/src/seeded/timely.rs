@@ -95,7 +95,9 @@ impl Timely {
                 Ask::Read(account) | Ask::ReleaseHold(account, _) => vec![account],
                 Ask::SetFrozen(change) => vec![change.account],
                 Ask::Hold(hold) => vec![hold.account],
-                Ask::Open(account, currency) => vec![account, AccountId::reserve(currency)],
+                Ask::Open(account, currency) | Ask::EnsureOpen(account, currency) => {
+                    vec![account, AccountId::reserve(currency)]
+                }
                 _ => continue,
             };
             let (end, _) = call.reply.as_ref().expect("the run has settled");

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use client::{Ask, Reply, Wait};
+use client::{Ask, Error, Reply, Wait};
 use ledger::{AccountId, Outcome, Prefix, Rejection, Transfer, TransferId};
 use node::Limits;
 use sim::{Capacity, Fault, Shape, World};
@@ -92,6 +92,32 @@ fn each_call_in_a_bundle_gets_its_own_answer_whenever_its_leader_is_paused() {
             pauses.into_iter().for_each(|pause| world.heal(pause).unwrap());
         });
     }
+}
+
+#[test]
+fn an_opening_in_a_bundle_needs_its_own_currency_to_exist() {
+    let mut world = two_shards(Limits::default());
+    let [issued, other, unknown] = ["PNY", "EUR", "XXX"].map(|code| code.parse().unwrap());
+    world.ask(0, Ask::Issue(other, 1.try_into().unwrap())).and_then(|_| world.settle()).unwrap();
+    let mut calls = Vec::new();
+    for (nth, prefix) in (0..10).zip(["00", "1"].into_iter().cycle()) {
+        let openings = [(10 + nth, issued), (20 + nth, unknown), (nth, issued), (nth, other)];
+        calls.push(
+            openings.map(|(nth, currency)| world.ask(0, Ask::EnsureOpen(account(prefix, nth), currency)).unwrap()),
+        );
+    }
+    world.settle().unwrap();
+    for calls in calls {
+        let created = calls.map(|call| match &world.calls()[call].reply {
+            Some((_, Reply::Opened(opened))) => opened.clone().map(|it| it.created),
+            other => panic!("{other:?}"),
+        });
+        assert!(
+            matches!(created, [Ok(true), Err(Error::UnknownCurrency), Ok(false), Err(Error::Conflict(_))]),
+            "{created:?}"
+        );
+    }
+    world.finish(Vec::new()).unwrap();
 }
 
 #[test]

@@ -145,7 +145,9 @@ fn rests_on_a_lost_change(violation: &Violation, old: &World, finals: &[Account]
     let is_lost = |account| finals.iter().all(|it| it.id != account);
     old.calls().iter().filter(|call| may_be_lost(old, call, report)).any(|call| {
         let (account, promise) = match (&call.ask, instruction(&call.ask)) {
-            (&Ask::Open(account, _), _) if is_lost(account) => (account, Promise::Linearizable),
+            (&(Ask::Open(account, _) | Ask::EnsureOpen(account, _)), _) if is_lost(account) => {
+                (account, Promise::Linearizable)
+            }
             (Ask::SetFrozen(change), _) => (change.account, Promise::Frozen),
             (&Ask::ReleaseHold(account, _), _) => (account, Promise::Held),
             (_, Some(it)) if it.terms.hold.is_some() => (it.transfer.from, Promise::Held),
