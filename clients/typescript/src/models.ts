@@ -37,6 +37,10 @@ export interface components {
         NewAccount: {
             currency: components["schemas"]["CurrencyCode"];
         };
+        NewAccounts: {
+            currency: components["schemas"]["CurrencyCode"];
+            ids: components["schemas"]["AccountId"][];
+        };
         /**
          * @description In the currency's smallest unit.
          * @example 250
@@ -193,6 +197,17 @@ export interface components {
          */
         Lifetime: number;
         Limit: number;
+        OpenedAccounts: {
+            /** @description One for each of the other ids, in their order. */
+            failures: components["schemas"]["OpeningFailure"][];
+            /** @description How many of the ids are open with this currency, whichever request opened them. */
+            open: number;
+        };
+        OpeningFailure: {
+            id: components["schemas"]["AccountId"];
+            /** @description What `PUT /v1/accounts/{id}` would have answered. */
+            problem: components["schemas"]["Problem"];
+        };
         /**
          * @description What became of a key. `held`: it opened a hold, which may have been closed since.
          * @enum {string}
@@ -369,6 +384,7 @@ export type Account = components['schemas']['Account'];
 export type AccountChange = components['schemas']['AccountChange'];
 export type AccountId = components['schemas']['AccountId'];
 export type NewAccount = components['schemas']['NewAccount'];
+export type NewAccounts = components['schemas']['NewAccounts'];
 export type Amount = components['schemas']['Amount'];
 export type ChangeEvent = components['schemas']['ChangeEvent'];
 export type ChangeType = components['schemas']['ChangeType'];
@@ -386,6 +402,8 @@ export type NewHold = components['schemas']['NewHold'];
 export type IdempotencyKey = components['schemas']['IdempotencyKey'];
 export type Lifetime = components['schemas']['Lifetime'];
 export type Limit = components['schemas']['Limit'];
+export type OpenedAccounts = components['schemas']['OpenedAccounts'];
+export type OpeningFailure = components['schemas']['OpeningFailure'];
 export type PastStatus = components['schemas']['PastStatus'];
 export type PastTransfer = components['schemas']['PastTransfer'];
 export type Payer = components['schemas']['Payer'];

@@ -82,6 +82,7 @@ fn main() {
         rng: SmallRng::seed_from_u64(1),
         watches: Watches::default(),
     };
+    load.apply("era", vec![Command::BeginEra(1)]);
     (0..number(4, 0)).for_each(|_| load.split(false));
     load.watches = Watches::default();
     let before = resident_bytes();

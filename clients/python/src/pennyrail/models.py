@@ -386,6 +386,11 @@ class NewAccount(TypedDict):
     currency: CurrencyCode
 
 
+class NewAccounts(TypedDict):
+    currency: CurrencyCode
+    ids: list[AccountId]
+
+
 class ChangeEvent(Terms):
     """
     One change of one account. The fields that its type does not have are left out.
@@ -494,6 +499,14 @@ class NewHold(TypedDict):
     expires_in_s: Lifetime
 
 
+class OpeningFailure(TypedDict):
+    id: AccountId
+    problem: Problem
+    """
+    What `PUT /v1/accounts/{id}` would have answered.
+    """
+
+
 PastTransfer = TypedDict(
     "PastTransfer",
     {
@@ -558,6 +571,17 @@ NewTransfer = TypedDict(
         "wait": NotRequired[Wait | None],
     },
 )
+
+
+class OpenedAccounts(TypedDict):
+    failures: list[OpeningFailure]
+    """
+    One for each of the other ids, in their order.
+    """
+    open: int
+    """
+    How many of the ids are open with this currency, whichever request opened them.
+    """
 
 
 STATUSES: dict[Code, int] = {
