@@ -6,8 +6,9 @@ use ledger::{Command, Forgetting, Handoff, Shard, Timestamp};
 
 use crate::config::Limits;
 
-/// The copy carries the records of one part in this many of the retry window. Most retries come sooner than that.
-const CARRIED_WINDOW_PARTS: u32 = 20;
+/// The copy carries the newest record in this many, or one for so many accounts if that is more. Those add little to it, and
+/// they answer most retries.
+const PARTS_PER_CARRIED: u64 = 8;
 /// Forgetting a record takes about as long as importing this many accounts.
 const ACCOUNTS_PER_RECORD: u32 = 3;
 
@@ -21,9 +22,10 @@ pub(crate) struct Lightening {
 
 impl Lightening {
     pub(super) fn new(handoff: Handoff, shard: &Shard, limits: &Limits) -> Lightening {
-        let pass = Forgetting::new(shard, limits.retry_window / CARRIED_WINDOW_PARTS, u64::MAX);
+        let carried = limits.file_rows.max(shard.records().max(shard.accounts()) / PARTS_PER_CARRIED);
+        let pass = Forgetting::new(shard, limits.retry_window, carried);
         // The moving range is always the end of the shard.
-        let pass = (shard.records() > limits.file_rows).then(|| pass.starting_at(handoff.moving().first()));
+        let pass = (shard.records() > carried).then(|| pass.starting_at(handoff.moving().first()));
         Lightening { pass, date: None, command: None }
     }
 

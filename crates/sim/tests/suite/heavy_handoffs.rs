@@ -64,8 +64,9 @@ fn a_handoff_leaves_the_moving_ranges_old_records_to_the_archive_and_no_retry_pa
         let before = records(&world);
         run(&mut world, ask);
 
-        let (forgotten, old) = (before - records(&world), (2 * PAYMENTS * riders_moving) as u64 / RIDERS as u64);
-        assert!(old > 500 && forgotten.abs_diff(old) < 60, "{forgotten} records were forgotten, of {old} old ones");
+        let moved = (2 * (PAYMENTS + young_fares.len()) * riders_moving) as u64 / RIDERS as u64;
+        let forgotten = before - records(&world);
+        assert!((80..90).contains(&(100 * forgotten / moved)), "{forgotten} records were forgotten, of {moved}");
         old_fares.into_iter().step_by(7).chain(young_fares).for_each(|fare| _ = world.ask(0, fare).unwrap());
         world.finish(Vec::new()).unwrap();
     }
