@@ -9,7 +9,6 @@
 //! | [`delay`] | whether the node is *congested*: the one measure, on which the next three depend |
 //! | `node::admission` | what comes first: other nodes' work, then answers, then clients' new requests |
 //! | [`pacing`] | when each caller may send its next frame. `routing::throttle` is the caller's half |
-//! | [`lingering`] | which answers wait to share a frame |
 //! | [`budget`] | when background work may take a step |
 //! | [`backpressure`] | how much may be added to a backlog of receipts, uncopied changes or unarchived records |
 //! | [`links`] | how many bytes of snapshots may be on their way to each node |
@@ -25,7 +24,6 @@ pub(crate) mod batching;
 pub(crate) mod budget;
 pub(crate) mod delay;
 pub(crate) mod intake;
-pub(crate) mod lingering;
 pub(crate) mod links;
 pub(crate) mod pacing;
 pub(crate) mod readers;

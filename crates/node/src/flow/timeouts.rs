@@ -24,9 +24,6 @@ pub(super) const MAX_SLICE_TIME: Duration = Duration::from_secs(2);
 /// What is known of a link is dropped once no copy has used it for this long.
 pub(super) const IDLE_LINK_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The longest that an answer waits for others to share its frame.
-pub(super) const MAX_LINGER: Duration = Duration::from_millis(9);
-
 /// How often the spacing of callers' frames is set.
 pub(super) const SPACING_INTERVAL: Duration = Duration::from_millis(50);
 

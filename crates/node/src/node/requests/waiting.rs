@@ -8,7 +8,7 @@ use wire::{Answer, Claim, DataOp, Op, PeerOp, TokenId, Unavailable};
 use crate::{
     context::PendingRequest,
     env::{Env, output::Caller},
-    flow::{lingering::Lingering, shares::Shares, waits::Wait},
+    flow::{shares::Shares, waits::Wait},
     node::timeouts::RELAY_ANSWER_INTERVAL,
     payments::bundle::{Arrivals, Read, Write},
 };
@@ -24,7 +24,6 @@ pub(crate) struct Waiting {
     /// A gateway's answers, which wait for `next_answers` so that each client gets several in a frame.
     answers: Vec<(Caller, Answer)>,
     next_answers: Duration,
-    pub lingering: Lingering,
     /// Roughly how many requests the whole node holds unanswered. The node's own calls do not count.
     pub(super) open: usize,
     pub(super) shares: Shares,
