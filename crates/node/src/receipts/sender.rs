@@ -33,7 +33,7 @@ use crate::{
 };
 
 /// A queue with more receipts than this sends no letters. They would be held up by its window, and a call costs each little.
-const MAX_POSTED_RECEIPTS: usize = 128;
+const MAX_POSTED_RECEIPTS: usize = 256;
 /// Letters keep receipts in the outbox for longer, so none is sent once it holds one part in this many of its limit.
 const POSTED_SHARE: u64 = 64;
 /// Receipts sorted in one turn, so that a long backlog cannot hold the thread.

@@ -269,9 +269,9 @@ fn a_quiet_node_among_256_sends_at_most_a_quarter_more_than_one_among_32() {
     assert!(small.iter().zip(large).all(|(small, large)| large <= small + small / 4), "{small:?} and {large:?}");
 }
 
-/// A few application servers pay a cluster that has yet to learn its merchants. Gives an average node's frames of answers, and its
-/// envelopes, for each hundred payments.
-fn gathered_work(nodes: usize) -> [u64; 2] {
+/// A few application servers pay a cluster that has yet to learn its merchants. Gives an average node's frames of answers, its
+/// packets to other nodes and its envelopes, for each hundred payments.
+fn gathered_work(nodes: usize) -> [u64; 3] {
     let (rate, callers) = (setting("RATE", 6_000), setting("CALLERS", 13));
     let transfers = nodes * rate * setting("MILLIS", 400) / 1_000;
     let mut shape = Shape { clients: callers, network_latency: MS, ..small_machines(nodes, nodes) };
@@ -289,7 +289,7 @@ fn gathered_work(nodes: usize) -> [u64; 2] {
         let counts: [fn(&Sent) -> u64; 3] = [|it| it.messages, |it| it.packets, |it| it.bytes];
         println!("{nodes} nodes: messages, packets and bytes of {kind}: {:?}", counts.map(|of| share(kind, of)));
     }
-    let work = [share("answer", |it| it.packets), share("forward", |it| it.messages)];
+    let work = [share("answer", |it| it.packets), share("all", |it| it.packets), share("forward", |it| it.messages)];
     cluster.run([]);
     let [commit, settle] = [Wait::Committed, Wait::Settled].map(|wait| cluster.latency(first, wait));
     println!("{nodes} nodes: {work:?}; p50 and p99 of {commit:.1?} to commit and {settle:.1?} to settle");
@@ -299,8 +299,11 @@ fn gathered_work(nodes: usize) -> [u64; 2] {
 #[test]
 #[ignore = "long"]
 fn the_payments_of_busy_callers_share_frames_and_letters_among_many_nodes() {
-    let [frames, envelopes] = gathered_work(setting("NODES", 32));
-    assert!(frames < 40 && envelopes < 220, "{frames} frames and {envelopes} envelopes");
+    let [frames, packets, envelopes] = gathered_work(setting("NODES", 32));
+    assert!(
+        frames < 46 && packets < 44 && envelopes < 220,
+        "{frames} frames, {packets} packets, {envelopes} envelopes"
+    );
 }
 
 #[test]

@@ -68,9 +68,13 @@ impl OverlayLink {
     }
 
     /// Whether it may send a packet of its own. A payee check goes in any turn, but does not wake a busy node before its beat.
-    pub fn is_due(&self, round: Duration, env: &mut Env) -> bool {
+    pub fn is_due(&mut self, is_post: bool, round: Duration, env: &mut Env) -> bool {
+        if is_post {
+            self.urgency = self.urgency.max(Urgency::NextRound);
+        }
         match self.urgency {
             Urgency::NextPost => false,
+            _ if is_post && self.last_packet + round <= env.now => true,
             Urgency::NextRound => env.is_due_on_beat(self.last_packet + round),
             Urgency::Urgent => {
                 let due = self.last_packet

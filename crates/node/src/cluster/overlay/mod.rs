@@ -244,7 +244,7 @@ impl Overlay {
         }
         for (node, link) in self.links.iter_mut().filter(|(_, link)| !link.is_empty()) {
             let is_post = if partners.contains(node) { env.is_due_within(link.end_of_wait(), slack) } else { is_post };
-            if is_post || env.output.has_messages_for(node) || link.is_due(self.round, env) {
+            if env.output.has_messages_for(node) || link.is_due(is_post, self.round, env) {
                 link.send(node, &self.tags, env);
             }
         }
