@@ -23,7 +23,7 @@ pub(crate) fn key_for(name: impl AsRef<[u8]>, date: Timestamp) -> TransferId {
     TransferId::new(date, u128::from_be_bytes(*hash.as_ref().first_chunk().expect("a SHA-256 is too short")))
 }
 
-fn date(time: SystemTime) -> Timestamp {
+pub(crate) fn date(time: SystemTime) -> Timestamp {
     Timestamp(0).plus(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default())
 }
 

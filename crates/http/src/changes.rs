@@ -1,6 +1,7 @@
 //! The change feed.
 
 use std::{
+    io::{self, Write},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -8,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use axum::{Extension, Json, extract::RawQuery};
+use axum::{Extension, extract::RawQuery, http::header::CONTENT_TYPE, response::IntoResponse};
 use client::{FeedCursor, Reading};
 use serde::Serialize;
 use types::{AccountId, Currency, EventId, Fact, HoldEnd, Outcome, Record, Terms, TransferId};
@@ -26,6 +27,8 @@ use crate::{
 
 /// The events on a page, unless the caller asks for another number.
 pub const DEFAULT_LIMIT: u32 = 1000;
+/// With UUIDs for the accounts' ids.
+const USUAL_EVENT_BYTES: usize = 360;
 
 /// Whether the cluster has been seen to have a feed. A program of format 3 would drop the connection on which it was asked for one.
 #[derive(Clone, Default)]
@@ -184,7 +187,8 @@ impl From<&client::Changes> for Changes {
         ("cursor" = Option<String>, Query,
          description = "That of an earlier page for this prefix, or `now`. With none, the ledger's beginning"),
         ("limit" = Option<u32>, Query, minimum = 1, maximum = 10_000, description = "At most this many; 1000 if left out"),
-        ("wait_ms" = Option<u64>, Query, description = "With no event to give, wait this long for one, or 15 s if that is less"),
+        ("wait_ms" = Option<u64>, Query, maximum = 18446744073709551615u64,
+         description = "With no event to give, wait this long for one, or 15 s if that is less"),
     ),
     responses(
         (status = 200, description = "One page", body = Changes),
@@ -196,13 +200,43 @@ pub(crate) async fn get_changes(
     CallersClient(client): CallersClient,
     Extension(HasFeed(has_feed)): Extension<HasFeed>,
     RawQuery(query): RawQuery,
-) -> Result<Json<Changes>, Problem> {
+) -> Result<impl IntoResponse, Problem> {
     let (cursor, limit, wait) = read_query(query.as_deref().unwrap_or_default())?;
     if !has_feed.load(Relaxed) {
         client.check_feed().await?;
         has_feed.store(true, Relaxed);
     }
-    Ok(Json(Changes::from(&client.changes(&cursor, limit, wait).await?)))
+    let page = client.changes(&cursor, limit, wait).await?;
+    Ok(([(CONTENT_TYPE, "application/json")], page_json(page).expect("a page is not JSON")))
+}
+
+/// The JSON of [`Changes`]. Nearly every event is the entry of a plain transfer, which this writes in a third of serde's time.
+fn page_json(mut page: client::Changes) -> io::Result<Vec<u8>> {
+    let events = std::mem::take(&mut page.events);
+    let mut json = serde_json::to_vec(&Changes::from(&page))?;
+    let ending = json.split_off(r#"{"events":["#.len());
+    json.reserve(events.len() * USUAL_EVENT_BYTES + ending.len());
+    let mut code = (None, String::new());
+    for record in &events {
+        let Some(id) = record.event_id() else { continue };
+        if let (Some(entry), None) = (record.entry(), &record.terms) {
+            if code.0 != Some(entry.currency) {
+                code = (Some(entry.currency), entry.currency.to_string());
+            }
+            let (account, time) = (record.account(), view::rfc3339(record.at));
+            let (sequence, transfer, amount) = (entry.sequence, record.transfer.id, record.signed_amount());
+            let (balance, currency, counterparty) = (entry.balance, &code.1, record.counterparty());
+            write!(json, r#"{{"id":"{id}","type":"entry","account":"{account}","time":"{time}","#)?;
+            write!(json, r#""sequence":{sequence},"transfer":"{transfer}","amount":{amount},"#)?;
+            write!(json, r#""balance":{balance},"currency":"{currency}","counterparty":"{counterparty}"}}"#)?;
+        } else {
+            serde_json::to_writer(&mut json, &ChangeEvent::of(record))?;
+        }
+        json.push(b',');
+    }
+    json.pop_if(|last| *last == b',');
+    json.extend(ending);
+    Ok(json)
 }
 
 fn read_query(query: &str) -> Result<(FeedCursor, u32, Duration), Problem> {
@@ -218,4 +252,26 @@ fn read_query(query: &str) -> Result<(FeedCursor, u32, Duration), Problem> {
 
 pub fn read_cursor(prefix: types::Prefix, text: &str) -> Result<FeedCursor, Problem> {
     FeedCursor::given(prefix, text).map_err(|invalid| Problem::invalid(format!("cursor: {invalid}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use types::{Amount, Entry, Prefix, Timestamp, Transfer};
+
+    use super::*;
+
+    #[test]
+    fn a_page_is_written_as_its_schema_would_write_it() {
+        let (from, to) = ("7".parse().unwrap(), "01a2f6d1-b7b9-7c3e-9d41-5be0a6f2c917".parse().unwrap());
+        let transfer =
+            Transfer { id: TransferId::new(Timestamp(5), 6), from, to, amount: Amount::try_from(9).unwrap() };
+        let entry = |code: &str| Entry { currency: code.parse().unwrap(), sequence: 2, balance: 3 };
+        let facts = [Fact::Debited(entry("PNY"), None), Fact::Frozen, Fact::Credited(entry("EUR")), Fact::Refunded];
+        for count in 0..=facts.len() {
+            let events = facts[..count].iter().map(|&fact| Record::new(Timestamp(8), transfer, fact)).collect();
+            let page = client::Changes { events, cursor: FeedCursor::now(Prefix::ROOT), caught_up: true };
+            let expected = serde_json::to_string(&Changes::from(&page)).unwrap();
+            assert_eq!(String::from_utf8(page_json(page).unwrap()).unwrap(), expected);
+        }
+    }
 }

@@ -3,7 +3,7 @@
 mod cursor;
 mod reading;
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep};
@@ -14,10 +14,12 @@ pub use self::{
     cursor::FeedCursor,
     reading::{Changes, FeedError, Reading},
 };
-use crate::{Ask, Client, Error, Reply, Unknown};
+use crate::{Ask, Client, Error, Reply, Unknown, ids};
 
 /// The pause after a round or a call has failed, which a client that fails fast may do at once.
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// A call that may wait lets this much time pass beyond its cursor, since each page costs every shard two requests.
+const MIN_WINDOW_MS: u64 = 10;
 
 /// Reads one page of the change feed after another.
 pub struct Follower {
@@ -31,6 +33,12 @@ impl Client {
     pub async fn changes(&self, cursor: &FeedCursor, limit: u32, wait: Duration) -> Result<Changes, FeedError> {
         let (began, client) = (Instant::now(), self.with_timeout(Reading::ROUND_TIMEOUT));
         let mut reading = Reading::new(cursor.clone(), limit, wait, self.timeout);
+        if let Some(until) = cursor.complete_until()
+            && let age @ ..MIN_WINDOW_MS = ids::date(SystemTime::now()).0.saturating_sub(until.0)
+            && !wait.is_zero()
+        {
+            sleep(wait.min(Duration::from_millis(MIN_WINDOW_MS - age))).await;
+        }
         loop {
             let routes = self.driver.map(self.timeout).await.map_err(Error::from)?;
             let asks = reading.asks(&routes, began.elapsed());

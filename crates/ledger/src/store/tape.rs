@@ -89,6 +89,7 @@ impl Tape {
     /// The position of the first row that fails the test, which all later rows must fail too. It is quickest near the end.
     #[inline(always)]
     pub fn partition_point(&self, test: impl Fn(Row) -> bool) -> u64 {
+        self.last.iter().for_each(|last| fetch_all(&last.bytes[..self.tail]));
         let passes = |page: &Page| page.room(0).is_some_and(|room| test(unpack(room)));
         let page = match &self.last {
             Some(last) if passes(last) => Some(last),

@@ -36,6 +36,7 @@ def breaks_a_rule(case):
         or times != sorted(times)
         or len(accounts) > 100
         or ("admin" in body.get("scopes", []) and bool(accounts or body.get("max_amount")))
+        or ("feed" in body.get("scopes", []) and bool(accounts))
         or ("from" in body and any(number(body["from"]) == number(leg["to"]) for leg in [body, *fees]))
         or sum(leg.get("amount", 0) for leg in [body, *fees]) >> 53
         or (case.operation.label == "PUT /v1/accounts/{id}" and number(unquote(case.path_parameters["id"])) >> 64 == RESERVES)
