@@ -18,8 +18,8 @@ use crate::{
     format::{self, LABEL_BYTES, Name},
 };
 
-/// The most that is written between two syncs off the log's path. The log's own sync may have to wait behind it.
-pub const BACKGROUND_SYNC_BYTES: u64 = 1 << 20;
+/// The most filler that is written between two syncs, however fast the log grows. The log's own sync may have to wait behind it.
+const MAX_FILL_BYTES: u64 = 1 << 20;
 
 /// Set in a label's count of filled bytes if they are filler. Version 0.1.0 filled segments with zeros. It reads a segment that has
 /// this bit as one that was cut short, and so keeps every record.
@@ -167,6 +167,8 @@ pub struct Segments<F: Folder> {
     rng: SmallRng,
     /// Segments that the head no longer names, kept to be used again.
     retired: Vec<u64>,
+    /// The next segment, which the head does not name yet, and how much of its filler it has.
+    unfinished: Option<(Segment<F>, u64)>,
     /// Named by the head, and not yet written to.
     pub spare: Option<Segment<F>>,
 }
@@ -174,11 +176,40 @@ pub struct Segments<F: Folder> {
 impl<F: Folder> Segments<F> {
     /// For a new run, which must be in the log before the head is first published.
     pub fn new(folder: F, head: Head, rng: SmallRng) -> Segments<F> {
-        Segments { folder, head: Head { has_stayed: true, ..head }, rng, retired: Vec::new(), spare: None }
+        let head = Head { has_stayed: true, ..head };
+        Segments { folder, head, rng, retired: Vec::new(), unfinished: None, spare: None }
     }
 
-    /// Makes the next segment, of at least `size` bytes. It is part of the log only after [`Segments::publish`].
+    /// Gives the next segment, of at least `size` bytes, what filler it needs before `end`.
+    pub fn fill(&mut self, size: u64, end: u64) -> io::Result<()> {
+        let (segment, mut offset) = match self.unfinished.take() {
+            Some(unfinished) => unfinished,
+            None => (self.take_file(size)?, 0),
+        };
+        let end = end.min(segment.filled.unwrap_or(0));
+        while offset < end {
+            let piece = offset..end.min(offset + MAX_FILL_BYTES);
+            segment.file.write(offset, &filler::of(segment.salt, piece.clone()))?;
+            segment.file.sync()?;
+            offset = piece.end;
+        }
+        self.unfinished = Some((segment, offset));
+        Ok(())
+    }
+
+    /// Completes the next segment, of at least `size` bytes. It is part of the log only after [`Segments::publish`].
     pub fn prepare(&mut self, size: u64) -> io::Result<Segment<F>> {
+        self.fill(size, u64::MAX)?;
+        let (segment, _) = self.unfinished.take().expect("it has just been filled");
+        segment.file.write(0, &segment.label(self.head.disk))?;
+        segment.file.sync()?;
+        self.folder.sync()?;
+        self.head.last_segment = segment.number;
+        Ok(segment)
+    }
+
+    /// A retired file or a new one, under the next segment's name.
+    fn take_file(&mut self, size: u64) -> io::Result<Segment<F>> {
         let number = self.head.last_segment + 1;
         let name = Name::Segment(number).text();
         let file = match self.retired.pop() {
@@ -191,17 +222,7 @@ impl<F: Folder> Segments<F> {
         let old_size = file.size()?;
         let size = size.max(old_size);
         let filled = if old_size == size { Segment::<F>::min_length(LABEL_BYTES) } else { size };
-        let segment = Segment::<F> { number, file, salt: self.rng.random(), size, filled: Some(filled) };
-        for offset in (0..filled).step_by(BACKGROUND_SYNC_BYTES as usize) {
-            let end = filled.min(offset + BACKGROUND_SYNC_BYTES);
-            segment.file.write(offset, &filler::of(segment.salt, offset..end))?;
-            segment.file.sync()?;
-        }
-        segment.file.write(0, &segment.label(self.head.disk))?;
-        segment.file.sync()?;
-        self.folder.sync()?;
-        self.head.last_segment = number;
-        Ok(segment)
+        Ok(Segment { number, file, salt: self.rng.random(), size, filled: Some(filled) })
     }
 
     pub fn publish(&self) -> io::Result<()> {

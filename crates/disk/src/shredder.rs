@@ -45,7 +45,7 @@ pub fn shred(file: File) {
 
 fn shorten((file, mut bytes): (File, u64)) {
     while bytes > 0 && !is_nearly_full(&file) {
-        let step = (WAITING_BYTES.load(Ordering::Relaxed) / STEPS).max(MIN_STEP_BYTES);
+        let step = (WAITING_BYTES.load(Ordering::Relaxed).saturating_sub(if crate::tries("shred") { 1 << 30 } else { 0 }) / STEPS).max(MIN_STEP_BYTES);
         // A file that ends inside a block would have the rest of that block written with zeros.
         let step = bytes - bytes.saturating_sub(step) / MIN_STEP_BYTES * MIN_STEP_BYTES;
         bytes -= step;
