@@ -45,13 +45,14 @@ pub fn shred(file: File) {
 
 fn shorten((file, mut bytes): (File, u64)) {
     while bytes > 0 && !is_nearly_full(&file) {
-        let step = (WAITING_BYTES.load(Ordering::Relaxed).saturating_sub(if crate::tries("shred") { 1 << 30 } else { 0 }) / STEPS).max(MIN_STEP_BYTES);
-        // A file that ends inside a block would have the rest of that block written with zeros.
-        let step = bytes - bytes.saturating_sub(step) / MIN_STEP_BYTES * MIN_STEP_BYTES;
+        let (scale, allowed) = if crate::tries("shred") { (16, 512 << 20) } else { (1, 0) };
+        let least = MIN_STEP_BYTES * scale;
+        let step = (WAITING_BYTES.load(Ordering::Relaxed).saturating_sub(allowed) * scale / STEPS).max(least);
+        let step = bytes - bytes.saturating_sub(step) / least * least;
         bytes -= step;
         WAITING_BYTES.fetch_sub(step, Ordering::Relaxed);
         let _ = file.set_len(bytes);
-        thread::sleep(PAUSE);
+        thread::sleep(PAUSE * scale as u32);
     }
     WAITING_BYTES.fetch_sub(bytes, Ordering::Relaxed);
 }
