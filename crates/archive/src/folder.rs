@@ -233,7 +233,7 @@ impl OpenFolder {
     fn stage(&self, name: &str, contents: &[u8], pace: Pace) -> io::Result<String> {
         let staged = format!("{name}#{}", rand::random::<u64>());
         let mut file = self.open(&staged, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
-        let written = match if tries("arch") && contents.len() > PIECE_BYTES { Pace::InPieces } else { pace } {
+        let written = match pace {
             Pace::AtOnce => file.write_all(contents),
             Pace::InPieces => contents.chunks(PIECE_BYTES).try_for_each(|piece| {
                 file.write_all(piece)?;
@@ -322,10 +322,4 @@ mod tests {
         assert!(make_with(&root.join("a/d"), fail_at_root).is_ok());
         assert!(make_with(&root.join("e/f/g"), fail_at_root).is_err());
     }
-}
-
-/// Whether the environment's `PENNYRAIL_TRY` names this experiment.
-pub fn tries(name: &str) -> bool {
-    static NAMES: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("PENNYRAIL_TRY").unwrap_or_default());
-    NAMES.contains(name)
 }

@@ -35,9 +35,3 @@ pub use open::{Disk, Opened, Reader, Standing};
 pub use segments::Sizes;
 pub use snapshots::Snapshots;
 pub use witness::KeptLease;
-
-/// Whether the environment's `PENNYRAIL_TRY` names this experiment.
-pub fn tries(name: &str) -> bool {
-    static NAMES: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("PENNYRAIL_TRY").unwrap_or_default());
-    NAMES.contains(name)
-}

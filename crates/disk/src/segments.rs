@@ -18,8 +18,8 @@ use crate::{
     format::{self, LABEL_BYTES, Name},
 };
 
-/// The most filler that is written between two syncs, however fast the log grows. The log's own sync may have to wait behind it.
-const MAX_FILL_BYTES: u64 = 1 << 20;
+/// The most that is written between two syncs off the log's path. The log's own sync may have to wait behind it.
+pub const BACKGROUND_SYNC_BYTES: u64 = 1 << 20;
 
 /// Set in a label's count of filled bytes if they are filler. Version 0.1.0 filled segments with zeros. It reads a segment that has
 /// this bit as one that was cut short, and so keeps every record.
@@ -188,7 +188,7 @@ impl<F: Folder> Segments<F> {
         };
         let end = end.min(segment.filled.unwrap_or(0));
         while offset < end {
-            let piece = offset..end.min(offset + MAX_FILL_BYTES);
+            let piece = offset..end.min(offset + BACKGROUND_SYNC_BYTES);
             segment.file.write(offset, &filler::of(segment.salt, piece.clone()))?;
             segment.file.sync()?;
             offset = piece.end;

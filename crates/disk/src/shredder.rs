@@ -45,14 +45,13 @@ pub fn shred(file: File) {
 
 fn shorten((file, mut bytes): (File, u64)) {
     while bytes > 0 && !is_nearly_full(&file) {
-        let (scale, allowed) = if crate::tries("shred") { (16, 512 << 20) } else { (1, 0) };
-        let least = MIN_STEP_BYTES * scale;
-        let step = (WAITING_BYTES.load(Ordering::Relaxed).saturating_sub(allowed) * scale / STEPS).max(least);
-        let step = bytes - bytes.saturating_sub(step) / least * least;
+        let step = (WAITING_BYTES.load(Ordering::Relaxed) / STEPS).max(MIN_STEP_BYTES);
+        // A file that ends inside a block would have the rest of that block written with zeros.
+        let step = bytes - bytes.saturating_sub(step) / MIN_STEP_BYTES * MIN_STEP_BYTES;
         bytes -= step;
         WAITING_BYTES.fetch_sub(step, Ordering::Relaxed);
         let _ = file.set_len(bytes);
-        thread::sleep(PAUSE * scale as u32);
+        thread::sleep(PAUSE);
     }
     WAITING_BYTES.fetch_sub(bytes, Ordering::Relaxed);
 }

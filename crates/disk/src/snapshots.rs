@@ -13,6 +13,7 @@ use wire::DiskId;
 use crate::{
     Fault, File, Folder,
     format::{self, Kind, LABEL_BYTES, Name, Record},
+    segments::BACKGROUND_SYNC_BYTES,
 };
 
 pub struct Snapshots<F: Folder> {
@@ -73,7 +74,7 @@ impl<F: Folder> Snapshots<F> {
         Record { kind, number: *records, synced: 0, body }.encode(id.0, buffer);
         *records += 1;
         let length = match kind {
-            Kind::Contents if buffer.len() < if crate::tries("snap") { 128 << 10 } else { 1 << 20 } => return Ok(()),
+            Kind::Contents if (buffer.len() as u64) < BACKGROUND_SYNC_BYTES => return Ok(()),
             Kind::Contents => buffer.len() - buffer.len() % F::File::BLOCK_BYTES,
             Kind::Mark => buffer.len(),
         };

@@ -36,7 +36,7 @@ pub(crate) fn max_accounts(view: &View) -> u64 {
 /// threshold has time.
 pub fn is_urgent(load: &ShardLoad, view: &View) -> bool {
     let min_ops = view.ops_here(MIN_HOT_OPS).max(view.policy.split_above.unwrap_or(0));
-    let is_steep = !std::env::var("PENNYRAIL_TRY").is_ok_and(|it| it.contains("calm")) && load.ops() >= min_ops && load.growth() >= STEEP_GROWTH;
+    let is_steep = load.ops() >= min_ops && load.growth() >= STEEP_GROWTH;
     view.policy.autoscale && (is_steep || saturates_node(load, view))
 }
 

@@ -50,7 +50,7 @@ impl ApplierThreads {
     /// None if the machine has no core to spare.
     pub fn for_cores(cores: usize) -> Option<ApplierThreads> {
         let max_threads = cores.saturating_sub(RESERVED_CORES).min(MAX_THREADS);
-        (max_threads > 0 && !disk::tries("inline")).then(|| ApplierThreads { shared: Arc::default(), max_threads })
+        (max_threads > 0).then(|| ApplierThreads { shared: Arc::default(), max_threads })
     }
 }
 

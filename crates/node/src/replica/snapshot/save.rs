@@ -25,7 +25,6 @@ pub(crate) struct Saving {
     /// The slices that the driver has taken.
     written: u64,
     state: State,
-    last: (u64, std::time::Duration),
 }
 
 enum State {
@@ -36,17 +35,15 @@ enum State {
 impl Saving {
     pub(super) fn new(group: &mut Group, env: &mut Env) -> Saving {
         let state = State::Copying { copy: group.shard.start_copy(), job: CopyJob::frugal(inflow(group, env)) };
-        Saving { file: File::new(env), written: 0, state, last: Default::default() }
+        Saving { file: File::new(env), written: 0, state }
     }
 
     /// Takes the next slice, if that is due.
     pub(super) fn advance(&mut self, group: &mut Group, slots: &mut Slots, env: &mut Env) {
         let State::Copying { copy, job } = &mut self.state else { return };
         if self.file.appended < self.written + WINDOW
-            && (!tries("ckpt") || inflow(group, env) >= self.last.0 + 640 || env.is_due(self.last.1))
             && let Some(records) = slots.next_step(job, Priority::Low, inflow(group, env), env)
         {
-            self.last = (inflow(group, env), env.now + std::time::Duration::from_millis(16));
             let slice = group.shard.next_slice(*copy, records);
             self.file.append(slice.contents, slice.last, env);
             if slice.last {
@@ -79,10 +76,4 @@ impl Saving {
         }
         self.file.delete(env);
     }
-}
-
-/// Whether the environment's `PENNYRAIL_TRY` names this experiment.
-pub fn tries(name: &str) -> bool {
-    static NAMES: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("PENNYRAIL_TRY").unwrap_or_default());
-    NAMES.contains(name)
 }
