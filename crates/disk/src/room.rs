@@ -9,5 +9,9 @@ const MIN_FREE_BYTES: u64 = 1 << 30;
 
 /// Of the disk that holds this file or folder.
 pub(crate) fn is_nearly_full(file: &fs::File) -> bool {
-    fstatvfs(file).is_ok_and(|disk| disk.f_bavail.saturating_mul(disk.f_frsize) < MIN_FREE_BYTES)
+    free_bytes(file).is_some_and(|bytes| bytes < MIN_FREE_BYTES)
+}
+
+pub(crate) fn free_bytes(file: &fs::File) -> Option<u64> {
+    fstatvfs(file).ok().map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize))
 }

@@ -17,12 +17,16 @@ use std::{
     time::Duration,
 };
 
-use crate::room::is_nearly_full;
+use crate::room::{free_bytes, is_nearly_full};
 
-const PAUSE: Duration = Duration::from_millis(10);
-/// A step frees this fraction of what waits, so what waits is about three seconds' deletions.
-const STEPS: u64 = 300;
-const MIN_STEP_BYTES: u64 = 128 << 10;
+const PAUSE: Duration = Duration::from_millis(150);
+/// A device may take nearly as long to discard a few blocks as this many bytes.
+const MIN_STEP_BYTES: u64 = 2 << 20;
+/// So much may wait for the smallest steps, but no more than one part in so many of the disk's free space.
+const MAX_UNHURRIED_BYTES: u64 = 512 << 20;
+const FREE_PER_UNHURRIED_BYTE: u64 = 128;
+/// A step frees this fraction of what waits beyond that, which is therefore about three seconds' deletions.
+const STEPS: u64 = 20;
 /// Files that may wait. More are freed at once: a full disk is worse than a slow one.
 const QUEUE: usize = 128;
 
@@ -45,7 +49,8 @@ pub fn shred(file: File) {
 
 fn shorten((file, mut bytes): (File, u64)) {
     while bytes > 0 && !is_nearly_full(&file) {
-        let step = (WAITING_BYTES.load(Ordering::Relaxed) / STEPS).max(MIN_STEP_BYTES);
+        let unhurried = MAX_UNHURRIED_BYTES.min(free_bytes(&file).unwrap_or(0) / FREE_PER_UNHURRIED_BYTE);
+        let step = (WAITING_BYTES.load(Ordering::Relaxed).saturating_sub(unhurried) / STEPS).max(MIN_STEP_BYTES);
         // A file that ends inside a block would have the rest of that block written with zeros.
         let step = bytes - bytes.saturating_sub(step) / MIN_STEP_BYTES * MIN_STEP_BYTES;
         bytes -= step;
