@@ -325,3 +325,17 @@ fn a_new_shard_on_idle_nodes_knows_the_merchants_that_its_giver_knew() {
     cluster.world.run_for(500 * MS).unwrap();
     assert!(!checks(&mut cluster));
 }
+
+#[test]
+fn a_payee_check_waits_for_no_whole_round_in_a_busy_cluster_that_does_not_forward() {
+    let mut cluster = Cluster::new(small_machines(12, 16), 4_000);
+    let first = cluster.world.calls().len();
+    for (payer, payee) in cluster.payers.clone().into_iter().cycle().zip(cluster.friends.clone()) {
+        cluster.pay(payer, payee, 1, Wait::Committed);
+        cluster.world.run_for(25 * MICROSECOND).unwrap();
+    }
+    cluster.run([]);
+    let [median, p99] = cluster.latency(first, Wait::Committed);
+    println!("with a check, the median commit takes {median:?}, and the p99 is {p99:?}");
+    assert!(p99 < 14 * MS);
+}

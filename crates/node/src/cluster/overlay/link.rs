@@ -10,8 +10,8 @@ use crate::{
     env::Env,
 };
 
-/// A link may send this many packets in a round for payee checks, since payments wait for those. A packet counts once for each
-/// envelope in it, so a busy link, which always has checks, sends once a round.
+/// A link may send this many packets in a round for payee checks, since payments wait for those. In a large cluster a packet counts
+/// once for each envelope in it, so a busy link, which always has others' checks to forward, sends once a round.
 const URGENT_PACKETS_PER_ROUND: u32 = 4;
 /// So many letters are worth a packet of their own.
 pub(super) const LETTERS_PER_PACKET: usize = 12;
@@ -68,17 +68,17 @@ impl OverlayLink {
     }
 
     /// Whether it may send a packet of its own. A payee check goes in any turn, but does not wake a busy node before its beat.
-    pub fn is_due(&mut self, is_post: bool, round: Duration, env: &mut Env) -> bool {
+    pub fn is_due(&mut self, is_post: bool, round: Duration, is_large: bool, env: &mut Env) -> bool {
         if is_post {
             self.urgency = self.urgency.max(Urgency::NextRound);
         }
         match self.urgency {
             Urgency::NextPost => false,
-            _ if is_post && self.last_packet + round <= env.now => true,
+            _ if is_post && (!is_large || self.last_packet + round <= env.now) => true,
             Urgency::NextRound => env.is_due_on_beat(self.last_packet + round),
             Urgency::Urgent => {
-                let due = self.last_packet
-                    + round * self.last_length.clamp(1, URGENT_PACKETS_PER_ROUND) / URGENT_PACKETS_PER_ROUND;
+                let counted = if is_large { self.last_length.clamp(1, URGENT_PACKETS_PER_ROUND) } else { 1 };
+                let due = self.last_packet + round * counted / URGENT_PACKETS_PER_ROUND;
                 due <= env.now || env.is_due_on_beat(due)
             }
         }

@@ -234,7 +234,7 @@ impl Overlay {
                 self.enqueue(envelope, None, env);
             }
         }
-        let is_quiet = self.is_quiet();
+        let (is_quiet, is_large) = (self.is_quiet(), self.is_large());
         let (partners, slack) =
             if is_quiet { (&self.graph.partners[..], POST_INTERVAL / 3) } else { Default::default() };
         let is_post = self.links.iter().any(|(node, link)| !link.is_empty() && !partners.contains(node))
@@ -244,7 +244,7 @@ impl Overlay {
         }
         for (node, link) in self.links.iter_mut().filter(|(_, link)| !link.is_empty()) {
             let is_post = if partners.contains(node) { env.is_due_within(link.end_of_wait(), slack) } else { is_post };
-            if env.output.has_messages_for(node) || link.is_due(is_post, self.round, env) {
+            if env.output.has_messages_for(node) || link.is_due(is_post, self.round, is_large, env) {
                 link.send(node, &self.tags, env);
             }
         }
