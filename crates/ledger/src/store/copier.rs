@@ -111,7 +111,7 @@ impl Copier {
         }
         let numbers = store.numbers(self.prefix);
         while let Some(Place { bucket, part }) = self.next {
-            if let Some(contents) = &store.buckets[bucket]
+            if let Some(contents) = store.shelves[bucket].bucket()
                 && let ControlFlow::Break(part) = self.walk(contents, store.key(bucket), part, &mut records)
             {
                 self.next = Some(Place { bucket, part });
@@ -243,8 +243,8 @@ impl Store {
     }
 
     fn check(&self, prefix: Prefix, buckets: usize) -> Option<Check> {
-        let digests = self.digests[self.numbers(prefix)].get(..buckets)?;
-        Some(Check { buckets, digest: combine(digests) })
+        let shelves = self.shelves[self.numbers(prefix)].get(..buckets)?;
+        Some(Check { buckets, digest: combine(shelves) })
     }
 }
 

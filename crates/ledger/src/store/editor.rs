@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, num::Wrapping};
 use serde::Serialize;
 
 use super::{
-    Bucket, Change, Counts, Found, Guess, Header, Openers, Part, Place, Restrictions, Store, StoredAccount,
+    Bucket, Change, Counts, Found, Guess, Header, Openers, Part, Place, Restrictions, Shelf, Store, StoredAccount,
     StoredRecord, accounts::Base, chunks::Copied, dates::DateSpan,
 };
 use crate::{AccountId, Amount, Currency, FeedTime, HashSecret, Key, Link, Receipt, Stream, Terms, Timestamp, digest};
@@ -31,23 +31,10 @@ impl Store {
     #[inline(always)]
     pub fn edit(&mut self, key: Key) -> Editor<'_> {
         let number = self.number(key);
-        let Store { secret, buckets, digests, latest, counts, streams, currencies, expiries, timed, changed, .. } =
-            self;
-        let bucket = buckets[number].get_or_insert_with(Bucket::new);
-        Editor {
-            key,
-            number,
-            secret,
-            bucket,
-            digest: &mut digests[number],
-            latest: &mut latest[number],
-            counts,
-            streams,
-            currencies,
-            expiries,
-            timed,
-            changed,
-        }
+        let Store { secret, shelves, counts, streams, currencies, expiries, timed, changed, .. } = self;
+        let Shelf { bucket, digest, latest } = &mut shelves[number];
+        let bucket = bucket.get_or_insert_with(Bucket::new);
+        Editor { key, number, secret, bucket, digest, latest, counts, streams, currencies, expiries, timed, changed }
     }
 }
 

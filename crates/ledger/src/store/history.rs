@@ -110,7 +110,7 @@ impl History {
     /// For dropping this record, which is keyed.
     #[inline(always)]
     pub fn prefetch_name(&self, secret: &HashSecret, stored: &StoredRecord) {
-        self.outcomes.prefetch(hash(secret, (stored.account(), stored.id(), None)));
+        self.outcomes.prefetch_two(hash(secret, (stored.account(), stored.id(), None)));
     }
 
     pub(super) fn shed(&mut self) -> bool {

@@ -26,6 +26,11 @@ impl<T: Tag<N>, const N: usize> Index<T, N> {
         self.table(hash).inspect(|table| table.prefetch(hash));
     }
 
+    #[inline(always)]
+    pub fn prefetch_two(&self, hash: u32) {
+        self.table(hash).inspect(|table| table.prefetch_two(hash));
+    }
+
     /// The step after [`prefetch`](Index::prefetch).
     #[inline(always)]
     pub fn prefetch_overflow(&self, hash: u32) {

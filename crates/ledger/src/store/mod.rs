@@ -57,11 +57,7 @@ pub(crate) struct Store {
     depth: u8,
     /// Keys the buckets' indexes.
     secret: HashSecret,
-    buckets: Vec<Option<Box<Bucket>>>,
-    /// Apart from the buckets, so that those of any prefix can be added up in microseconds.
-    digests: Vec<Wrapping<u64>>,
-    /// The latest feed time of each bucket's records, so that the feed visits only the buckets that have news. It is derived.
-    latest: Vec<FeedTime>,
+    shelves: Vec<Shelf>,
     streams: BTreeSet<Stream>,
     /// Of every account that has been in the store, so that no search is made for any other.
     currencies: BTreeSet<Currency>,
@@ -73,6 +69,23 @@ pub(crate) struct Store {
     /// What has changed since the copiers were last told. None while there are no copiers.
     changed: Option<Vec<(Place, Change)>>,
     garbage: Garbage,
+}
+
+/// The place of one bucket. Every change of the bucket needs all three fields, so they share a cache line or two.
+#[derive(Default)]
+struct Shelf {
+    bucket: Option<Box<Bucket>>,
+    /// Outside the bucket, so that those of any prefix can be added up in microseconds.
+    digest: Wrapping<u64>,
+    /// The latest feed time of its records, so that the feed visits only the buckets that have news. It is derived.
+    latest: FeedTime,
+}
+
+impl Shelf {
+    #[inline(always)]
+    fn bucket(&self) -> Option<&Bucket> {
+        self.bucket.as_deref()
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -106,9 +119,7 @@ impl Store {
         Store {
             depth,
             secret,
-            buckets: std::iter::repeat_with(|| None).take(1 << depth).collect(),
-            digests: vec![Wrapping(0); 1 << depth],
-            latest: vec![FeedTime::START; 1 << depth],
+            shelves: std::iter::repeat_with(Shelf::default).take(1 << depth).collect(),
             streams: BTreeSet::new(),
             currencies: BTreeSet::new(),
             expiries: BTreeSet::new(),
@@ -136,39 +147,43 @@ impl Store {
     }
 
     pub fn digest(&self) -> u64 {
-        combine(&self.digests)
+        combine(&self.shelves)
     }
 
     #[inline(always)]
     pub fn bucket(&self, key: Key) -> Option<&Bucket> {
-        self.buckets[self.number(key)].as_deref()
+        self.shelves[self.number(key)].bucket()
     }
 
     pub fn buckets(&self, prefix: Prefix) -> impl Iterator<Item = &Bucket> {
-        self.buckets[self.numbers(prefix)].iter().filter_map(Option::as_deref)
+        self.shelves[self.numbers(prefix)].iter().filter_map(Shelf::bucket)
     }
 
     /// The first bucket of `prefix` that holds anything and is not below `from`, with its lowest key.
     pub fn first_bucket(&self, prefix: Prefix, from: Key) -> Option<(Key, &Bucket)> {
         let mut numbers = self.number(from.max(prefix.first()))..self.numbers(prefix).end;
-        numbers.find_map(|number| Some((self.key(number), self.buckets[number].as_deref()?)))
+        numbers.find_map(|number| Some((self.key(number), self.shelves[number].bucket()?)))
     }
 
     /// Every bucket that holds anything, with its lowest key.
     pub fn keyed_buckets(&self) -> impl Iterator<Item = (Key, &Bucket)> {
-        self.buckets.iter().enumerate().filter_map(|(number, bucket)| Some((self.key(number), bucket.as_deref()?)))
+        self.shelves.iter().enumerate().filter_map(|(number, shelf)| Some((self.key(number), shelf.bucket()?)))
     }
 
     /// The buckets of these keys that have a record from this feed time on, each with its lowest key.
     pub fn buckets_since(&self, keys: KeyRange, since: FeedTime) -> impl Iterator<Item = (Key, &Bucket)> {
         let numbers = self.number(keys.first)..self.number(keys.last) + 1;
-        let recent = self.latest[numbers.clone()].iter().zip(numbers).filter(move |(latest, _)| **latest >= since);
-        recent.filter_map(|(_, number)| Some((self.key(number), self.buckets[number].as_deref()?)))
+        let recent = self.shelves[numbers.clone()].iter().zip(numbers).filter(move |(shelf, _)| shelf.latest >= since);
+        recent.filter_map(|(_, number)| Some((self.key(number), self.shelves[number].bucket()?)))
     }
 
     /// No record of these keys is after this.
     pub fn latest(&self, keys: KeyRange) -> FeedTime {
-        self.latest[self.number(keys.first)..=self.number(keys.last)].iter().copied().max().unwrap_or_default()
+        self.shelves[self.number(keys.first)..=self.number(keys.last)]
+            .iter()
+            .map(|shelf| shelf.latest)
+            .max()
+            .unwrap_or_default()
     }
 
     /// The prefix of this key's bucket.
@@ -241,12 +256,10 @@ impl Store {
     pub fn clear(&mut self, prefix: Prefix) {
         assert!(prefix.depth() <= self.depth, "a prefix is deeper than the store's buckets");
         let numbers = self.numbers(prefix);
-        self.digests[numbers.clone()].fill(Wrapping(0));
-        self.latest[numbers.clone()].fill(FeedTime::START);
         self.streams.retain(|stream| !prefix.contains(stream.0));
         self.expiries.retain(|(_, number)| !numbers.contains(number));
         self.timed.retain(|&(key, _)| !prefix.contains(key));
-        for bucket in self.buckets[numbers.clone()].iter_mut().filter_map(Option::take) {
+        for bucket in self.shelves[numbers.clone()].iter_mut().filter_map(|shelf| std::mem::take(shelf).bucket) {
             self.counts.accounts -= bucket.accounts.len() as u64;
             self.counts.receipts -= bucket.outboxes.values().map(|outbox| outbox.len() as u64).sum::<u64>();
             self.counts.restrictions -= bucket.restricted.weight;
@@ -264,13 +277,13 @@ impl Store {
     }
 
     pub fn into_garbage(mut self) -> Garbage {
-        self.buckets.into_iter().flatten().for_each(|bucket| self.garbage.push(bucket));
+        self.shelves.into_iter().filter_map(|shelf| shelf.bucket).for_each(|bucket| self.garbage.push(bucket));
         self.garbage
     }
 
     #[inline(always)]
     fn number(&self, key: Key) -> usize {
-        ((u128::from(key.0) * self.buckets.len() as u128) >> 64) as usize
+        ((u128::from(key.0) * self.shelves.len() as u128) >> 64) as usize
     }
 
     fn numbers(&self, prefix: Prefix) -> Range<usize> {
@@ -285,6 +298,6 @@ impl Store {
 
 /// The digest of a run of buckets. A link or a header does not name its bucket, so each bucket has its own odd weight:
 /// a plain sum would stay the same if one of them were filed under another bucket.
-fn combine(digests: &[Wrapping<u64>]) -> u64 {
-    digests.iter().zip((1..).step_by(2)).map(|(digest, weight)| digest * Wrapping(weight)).sum::<Wrapping<u64>>().0
+fn combine(shelves: &[Shelf]) -> u64 {
+    shelves.iter().zip((1..).step_by(2)).map(|(it, weight)| it.digest * Wrapping(weight)).sum::<Wrapping<u64>>().0
 }

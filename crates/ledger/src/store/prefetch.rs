@@ -1,6 +1,6 @@
 //! Asks the processor for what a batch will need before it is applied, so that it fetches it all at once.
 //!
-//! An account is four dependent loads from memory: its bucket, a line of the index, its chunk and its row. One such load
+//! An account is five dependent loads from memory: its shelf, its bucket, a line of the index, its chunk and its row. One such load
 //! alone takes as long as thirty that overlap. So each loop here goes over the whole batch, reads what the loop before
 //! it asked for, and asks for the next level.
 //!
@@ -12,7 +12,7 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 use super::{
-    Bucket, Guess, Sought, Store, accounts,
+    Bucket, Guess, Shelf, Sought, Store, accounts,
     cache::{fetch, fetch_all},
     history,
 };
@@ -37,7 +37,7 @@ impl Store {
     pub fn prefetch_accounts(&self, accounts: &mut [Sought]) {
         for accounts in accounts.chunks_mut(PREFETCHED) {
             let mut batch = Batch::new();
-            self.fetch_buckets(accounts, &mut batch, |_, bucket| bucket.prefetch_for_reading());
+            self.fetch_buckets(accounts, &mut batch, Bucket::prefetch_for_reading);
             fetch_index_lines(&batch);
             fetch_rows(&mut batch);
         }
@@ -59,16 +59,15 @@ impl Store {
     pub fn prefetch_changes(&self, accounts: &mut [Sought], ids: impl Iterator<Item = (usize, TransferId)>) {
         let mut names = Batch::new();
         for (payer, id) in ids.map(|(place, id)| (&accounts[place], id)) {
-            if let Some(bucket) = self.bucket(payer.key) {
-                names.push((&bucket.history, history::hash(&self.secret, (payer.id, id, None))));
-            }
+            names.push((payer.key, history::hash(&self.secret, (payer.id, id, None))));
         }
+        let names = || names.iter().filter_map(|&(key, hash)| Some((&self.bucket(key)?.history, hash)));
         let mut batch = Batch::new();
-        self.fetch_buckets(accounts, &mut batch, |number, bucket| self.fetch_for_posting(number, bucket));
+        self.fetch_buckets(accounts, &mut batch, Bucket::prefetch_for_posting);
         fetch_index_lines(&batch);
-        names.iter().for_each(|&(history, hash)| history.outcomes.prefetch(hash));
+        names().for_each(|(history, hash)| history.outcomes.prefetch(hash));
         batch.iter().for_each(|it| it.bucket.history.records.prefetch_end());
-        names.iter().for_each(|&(history, hash)| history.outcomes.prefetch_overflow(hash));
+        names().for_each(|(history, hash)| history.outcomes.prefetch_overflow(hash));
         fetch_rows(&mut batch);
         if self.counts.restrictions > 0 {
             batch.iter().for_each(|it| fetch_all(&it.bucket.restricted.bitmap));
@@ -79,7 +78,7 @@ impl Store {
     /// For opening up to [`PREFETCHED`] accounts.
     pub fn prefetch_openings(&self, accounts: &mut [Sought]) {
         let mut batch = Batch::new();
-        self.fetch_buckets(accounts, &mut batch, |number, bucket| self.fetch_for_posting(number, bucket));
+        self.fetch_buckets(accounts, &mut batch, Bucket::prefetch_for_posting);
         fetch_index_lines(&batch);
         batch.iter().for_each(|it| it.bucket.history.records.prefetch_end());
         let accounts = || batch.iter().map(|it| (&it.bucket.accounts, it.hash));
@@ -107,17 +106,10 @@ impl Store {
     /// For a walk that has come to the bucket at this key, and reads these `records` of each bucket.
     pub fn prefetch_ahead(&self, key: Key, records: impl Fn(&Bucket) -> Range<u64>) {
         if self.number(key).is_multiple_of(PREFETCHED_BUCKETS) {
-            let buckets = self.buckets[self.number(key)..].iter().take(PREFETCHED_BUCKETS).filter_map(Option::as_deref);
+            let buckets = self.shelves[self.number(key)..].iter().take(PREFETCHED_BUCKETS).filter_map(Shelf::bucket);
             fetch_whole_buckets(buckets.clone());
             buckets.for_each(|bucket| bucket.history.records.prefetch(records(bucket)));
         }
-    }
-
-    #[inline(always)]
-    fn fetch_for_posting(&self, number: usize, bucket: &Bucket) {
-        bucket.prefetch_for_posting();
-        fetch(self.digests.as_ptr().wrapping_add(number));
-        fetch(self.latest.as_ptr().wrapping_add(number));
     }
 
     #[inline(always)]
@@ -125,12 +117,12 @@ impl Store {
         &'a self,
         accounts: &'a mut [Sought],
         batch: &mut Batch<Wanted<'a>>,
-        fetch: impl Fn(usize, &Bucket),
+        fetch_bucket: impl Fn(&Bucket),
     ) {
+        accounts.iter().for_each(|account| fetch_all(&self.shelves[self.number(account.key)]));
         for Sought { id, key, guess } in accounts {
-            let number = self.number(*key);
-            if let Some(bucket) = self.buckets[number].as_deref() {
-                fetch(number, bucket);
+            if let Some(bucket) = self.bucket(*key) {
+                fetch_bucket(bucket);
                 batch.push(Wanted { bucket, guess, hash: accounts::hash(&self.secret, *id) });
             }
         }

@@ -218,7 +218,7 @@ impl Store {
     pub fn with_expired_holds(&self, prefix: Prefix, now: Timestamp) -> impl Iterator<Item = AccountId> {
         let numbers = self.numbers(prefix);
         let due = self.expiries.range(..=(now, usize::MAX)).filter(move |(_, number)| numbers.contains(number));
-        let buckets = due.filter_map(|&(_, number)| self.buckets[number].as_deref());
+        let buckets = due.filter_map(|&(_, number)| self.shelves[number].bucket());
         let accounts = buckets.flat_map(move |it| it.restricted.expiries.iter().take_while(move |(at, _)| *at <= now));
         accounts.map(|&(_, id)| id)
     }

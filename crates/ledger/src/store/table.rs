@@ -89,6 +89,13 @@ impl<T: Tag<N>, const N: usize> Table<T, N> {
         fetch(self.lines.as_ptr().wrapping_add(self.home(hash)).cast::<u8>());
     }
 
+    /// Prefetches the hash's home line and the next, for a caller that cannot wait to read the first.
+    #[inline(always)]
+    pub fn prefetch_two(&self, hash: u32) {
+        self.prefetch(hash);
+        fetch(self.lines.as_ptr().wrapping_add(self.home(hash)).wrapping_add(1));
+    }
+
     /// Reads the hash's home line, and prefetches the next if a search or an insert may go on to it. It does not branch on that.
     #[inline(always)]
     pub fn prefetch_overflow(&self, hash: u32) {

@@ -20,6 +20,8 @@ pub(super) const LONGEST_ROW: usize = 8 + 8 * WIDTH;
 const HINT_BYTES: usize = 3;
 const ROOM: usize = LONGEST_ROW + 4;
 const PAGE_BYTES: usize = 2048;
+/// The list of pages has this many in a cache line.
+const NEAR_PAGES: usize = 4;
 /// By a number's length in bytes. Any byte is an index, so that none needs checking.
 pub(super) static MASKS: [u64; 256] = {
     let (mut masks, mut length) = ([u64::MAX; 256], 0);
@@ -121,7 +123,10 @@ impl Tape {
     #[inline(always)]
     pub fn prefetch_pages(&self) {
         let len = self.earlier.len();
-        [0, len / 2, len.wrapping_sub(1)].iter().filter_map(|&it| self.earlier.get(it)).for_each(|page| fetch(page));
+        [0, NEAR_PAGES - 1, len.wrapping_sub(NEAR_PAGES), len.wrapping_sub(1)]
+            .iter()
+            .filter_map(|&it| self.earlier.get(it))
+            .for_each(|page| fetch(page));
     }
 
     /// Prefetches these rows, as far as their first two pages go.
@@ -203,13 +208,23 @@ impl Tape {
         (number, (known..position).fold(offset, |offset, _| page.after(offset)))
     }
 
+    /// Archiving seeks rows near the end, and forgetting near the start. A binary search would wait for memory on its way to either.
+    #[inline(always)]
+    fn earlier_page_of(&self, position: u64) -> usize {
+        let is_reached = |page: &Page| page.first <= position;
+        let from_end = self.earlier.iter().rev().take(NEAR_PAGES).position(is_reached);
+        let reached = from_end.map(|later| self.earlier.len() - later);
+        let reached = reached.or_else(|| self.earlier.iter().take(NEAR_PAGES).position(|page| !is_reached(page)));
+        reached.unwrap_or_else(|| self.earlier.partition_point(is_reached)) - 1
+    }
+
     /// The page of a row that it holds, with its number, and the position and offset from which to walk to that row.
     #[inline(always)]
     fn nearest(&self, position: u64) -> (usize, &Page, (u64, usize)) {
         let number = match &self.last {
             Some(last) if last.first <= position => self.earlier.len(),
             _ if position == self.positions.start => 0,
-            _ => self.earlier.partition_point(|page| page.first <= position) - 1,
+            _ => self.earlier_page_of(position),
         };
         let page = self.page(number).expect("a tape holds a row but no page");
         let first = if number == 0 { (self.positions.start, self.head) } else { (page.first, 0) };
