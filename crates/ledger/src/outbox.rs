@@ -3,7 +3,7 @@
 //! They are written in order and nearly all leave within milliseconds, so they are kept in pages of neighbours, where
 //! either costs a bit and no search. Those for a shard that is down stay behind, and must not keep their pages' room.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Deref, sync::Arc};
 
 use crate::{Receipt, Terms};
 
@@ -15,8 +15,8 @@ const RECENT: u64 = 256 * PAGE;
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Outbox {
     pub(crate) last: u64,
-    /// No page is empty. Those that a cut shares are copied on write.
-    pages: BTreeMap<u64, Arc<Page>>,
+    /// No page is empty.
+    pages: BTreeMap<u64, Held>,
     len: usize,
     /// By number, for the receipts that have any.
     pub(crate) terms: BTreeMap<u64, Box<Terms>>,
@@ -30,6 +30,42 @@ struct Page {
     /// What is in `receipts`, and which of those are not acknowledged.
     stored: u64,
     open: u64,
+}
+
+/// A cut copies the recent pages, and shares the others until they are written. To write a page that may be shared takes an atomic
+/// instruction, which waits for every store of the payment before.
+#[derive(Clone, Debug, Eq)]
+enum Held {
+    Recent(Box<Page>),
+    Aged(Arc<Page>),
+}
+
+impl Held {
+    #[inline]
+    fn to_mut(&mut self) -> &mut Page {
+        match self {
+            Held::Recent(page) => page,
+            Held::Aged(page) => Arc::make_mut(page),
+        }
+    }
+}
+
+impl Deref for Held {
+    type Target = Page;
+
+    #[inline]
+    fn deref(&self) -> &Page {
+        match self {
+            Held::Recent(page) => page,
+            Held::Aged(page) => page,
+        }
+    }
+}
+
+impl PartialEq for Held {
+    fn eq(&self, other: &Held) -> bool {
+        **self == **other
+    }
 }
 
 impl Outbox {
@@ -77,7 +113,7 @@ impl Outbox {
         self.len
     }
 
-    /// Its receipts as they are now, without their terms. This copies no page.
+    /// Its receipts as they are now, without their terms. This copies only the recent pages.
     pub(crate) fn share(&self) -> Outbox {
         Outbox { pages: self.pages.clone(), terms: BTreeMap::new(), ..*self }
     }
@@ -85,17 +121,24 @@ impl Outbox {
     /// Returns the receipt that had this number before, if any.
     pub(crate) fn insert(&mut self, receipt: Receipt) -> Option<Receipt> {
         let is_busy = self.len >= PAGE as usize;
-        let page = Arc::make_mut(match self.pages.last_entry() {
-            Some(last) if *last.key() == receipt.number / PAGE => last.into_mut(),
-            _ => self.pages.entry(receipt.number / PAGE).or_default(),
-        });
-        if is_busy && page.stored == 0 && receipt.number == self.last {
-            page.receipts.reserve_exact(PAGE as usize);
-        }
-        let (old, place, bit) = (page.get(receipt.number).copied(), page.place(receipt.number), bit(receipt.number));
-        if page.stored & bit == 0 {
-            page.receipts.insert(place, receipt);
+        let new_page = || match receipt.number == self.last {
+            true if is_busy => {
+                Held::Recent(Page { receipts: Vec::with_capacity(PAGE as usize), ..Page::default() }.into())
+            }
+            true => Held::Recent(Box::default()),
+            false => Held::Aged(Arc::default()),
+        };
+        let page = match self.pages.last_entry() {
+            Some(last) if *last.key() == receipt.number / PAGE => last.into_mut().to_mut(),
+            _ => self.pages.entry(receipt.number / PAGE).or_insert_with(new_page).to_mut(),
+        };
+        let (old, bit) = (page.get(receipt.number).copied(), bit(receipt.number));
+        if page.stored < bit {
+            page.receipts.push(receipt);
+        } else if page.stored & bit == 0 {
+            page.receipts.insert(page.place(receipt.number), receipt);
         } else {
+            let place = page.place(receipt.number);
             page.receipts[place] = receipt;
         }
         (page.stored, page.open) = (page.stored | bit, page.open | bit);
@@ -104,23 +147,39 @@ impl Outbox {
             && let Some(aged) = receipt.number.checked_sub(RECENT + PAGE)
             && let Some(page) = self.pages.get_mut(&(aged / PAGE))
         {
-            Arc::make_mut(page).compact();
+            page.to_mut().compact();
+            *page = Held::Aged(std::mem::take(page.to_mut()).into());
         }
         old
     }
 
-    pub(crate) fn remove(&mut self, number: u64) -> Option<Receipt> {
-        let page = self.pages.get_mut(&(number / PAGE))?;
-        let old = *page.get(number)?;
-        let page = Arc::make_mut(page);
-        page.open &= !bit(number);
-        if page.open == 0 {
-            self.pages.remove(&(number / PAGE));
-        } else if !(number..number.saturating_add(RECENT)).contains(&self.last) {
-            page.compact();
+    /// Drops those of these receipts that it has, and shows each to `dropped` with its terms. Neighbours in the list share the
+    /// search for their page.
+    pub(crate) fn remove(
+        &mut self,
+        numbers: impl IntoIterator<Item = u64>,
+        mut dropped: impl FnMut(&Receipt, Option<Box<Terms>>),
+    ) {
+        let mut numbers = numbers.into_iter().peekable();
+        while let Some(first) = numbers.next() {
+            let Some(page) = self.pages.get_mut(&(first / PAGE)).filter(|page| page.open & bit(first) != 0) else {
+                continue;
+            };
+            let page = page.to_mut();
+            let neighbours = std::iter::from_fn(|| numbers.next_if(|number| number / PAGE == first / PAGE));
+            for number in std::iter::once(first).chain(neighbours) {
+                if let Some(receipt) = page.get(number) {
+                    dropped(receipt, self.terms.remove(&number));
+                    page.open &= !bit(number);
+                    self.len -= 1;
+                }
+            }
+            if page.open == 0 {
+                self.pages.remove(&(first / PAGE));
+            } else if !(first..first.saturating_add(RECENT)).contains(&self.last) {
+                page.compact();
+            }
         }
-        self.len -= 1;
-        Some(old)
     }
 
     /// Frees a page, if there is one. The outbox is of no more use.
@@ -156,6 +215,12 @@ mod tests {
     use super::*;
     use crate::{Amount, mix};
 
+    fn remove(outbox: &mut Outbox, number: u64) -> Option<Receipt> {
+        let mut dropped = None;
+        outbox.remove([number, number], |&receipt, _| assert!(dropped.replace(receipt).is_none()));
+        dropped
+    }
+
     #[test]
     fn it_is_a_sorted_map_whose_room_follows_what_is_open() {
         let (mut outbox, mut model) = (Outbox::default(), BTreeMap::new());
@@ -167,7 +232,7 @@ mod tests {
                 let receipt = Receipt { number, transfer, from: 1.into(), to: 2.into(), amount, currency };
                 assert_eq!(outbox.insert(receipt), model.insert(number, receipt));
             } else {
-                assert_eq!(outbox.remove(number), model.remove(&number));
+                assert_eq!(remove(&mut outbox, number), model.remove(&number));
             }
             assert_eq!((outbox.len(), outbox.get(number + 1)), (model.len(), model.get(&(number + 1))));
             assert!(outbox.after(number).eq(model.range(number + 1..).map(|(_, receipt)| receipt)));
@@ -189,7 +254,7 @@ mod tests {
                 currency,
             });
             if number % 16 > 0 {
-                outbox.remove(number);
+                remove(&mut outbox, number);
             }
         }
         let room: usize = outbox.pages.values().map(|page| page.receipts.capacity()).sum();

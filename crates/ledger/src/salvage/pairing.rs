@@ -181,7 +181,7 @@ fn close_streams(pieces: &mut Pieces, mut numbers: BTreeMap<Stream, u64>, now: T
         let open = Vec::from_iter(store.outbox(stream).iter().flat_map(|it| it.after(0)).map(|it| it.number));
         let mut editor = store.edit(stream.0);
         editor.set_last(last);
-        open.into_iter().for_each(|number| editor.acknowledge(number));
+        editor.acknowledge(open);
         pieces.all.iter_mut().for_each(|piece| piece.shard.cursors.raise(stream, piece.prefix, last));
     }
 }

@@ -121,7 +121,7 @@ impl Store {
             }
             Change::Stream(_, last) => self.edit(key).set_last(last),
             Change::Receipt(_, receipt, ref terms) => self.edit(key).put_receipt(receipt, terms.clone()),
-            Change::Acknowledged(_, number) => self.edit(key).acknowledge(number),
+            Change::Acknowledged(_, number) => self.edit(key).acknowledge([number]),
             Change::Clear(prefix) => self.clear(prefix),
             Change::Openers(_, ref openers) => self.edit(key).set_openers(openers.clone()),
         }

@@ -245,17 +245,19 @@ impl Editor<'_> {
         replace(self.digest, old, Some(receipt));
     }
 
-    /// Drops the stream's receipt, if it has that one.
-    pub fn acknowledge(&mut self, number: u64) {
+    /// Drops those of these receipts that the stream has.
+    pub fn acknowledge(&mut self, numbers: impl IntoIterator<Item = u64>) {
         let stream = Stream(self.key);
-        if let Some(outbox) = self.bucket.outboxes.get_mut(&stream)
-            && let Some(old) = outbox.remove(number)
-        {
-            replace(self.digest, outbox.terms.remove(&number).map(|terms| (old, terms)), None);
+        let Some(outbox) = self.bucket.outboxes.get_mut(&stream) else { return };
+        outbox.remove(numbers, |old @ &Receipt { number, .. }, terms| {
+            replace(self.digest, terms.map(|terms| (old, terms)), None);
             self.counts.receipts -= 1;
             replace(self.digest, Some(old), None);
-            self.note(Part::Outbox(stream, number), |_| Change::Acknowledged(stream, number));
-        }
+            if let Some(changed) = self.changed {
+                let place = Place { bucket: self.number, part: Part::Outbox(stream, number) };
+                changed.push((place, Change::Acknowledged(stream, number)));
+            }
+        });
     }
 
     #[inline(always)]
