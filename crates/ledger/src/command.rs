@@ -107,6 +107,7 @@ impl Command {
     }
 
     /// The payee and the fees' payees that its proposer had found to exist, with their currencies.
+    #[inline(always)]
     pub fn confirmed_payees(&self) -> impl Iterator<Item = (AccountId, Currency)> {
         let (payee, fees, fee_payees) = match self {
             Command::Pay { transfer, payee, .. } => (Some((transfer.to, *payee)), &[][..], &[][..]),

@@ -79,9 +79,18 @@ type Queued = (Option<Command>, Waiter);
 pub(crate) struct Proposal {
     index: u64,
     proposed: Duration,
+    /// What the entry holds, until that is applied.
+    batch: Option<Batch>,
     /// The waiters of the entry's commands, in order.
     pub waiters: Vec<Waiter>,
     pub reads: Reads,
+}
+
+impl Proposal {
+    fn make(batch: Batch, waiters: Vec<Waiter>, reads: Reads, group: &mut Group, env: &Env) -> Proposal {
+        let index = group.consensus.propose(&encode(&batch));
+        Proposal { index, proposed: env.now, batch: Some(batch), waiters, reads }
+    }
 }
 
 #[derive(Default)]
@@ -228,9 +237,8 @@ impl Proposals {
         let limit = self.entry_limit(group, env);
         if let Some((accounts, at)) = self.expired.take_if(|_| limit > 0 && group.consensus.can_propose()) {
             self.copy.spend(accounts.len() as u64 * CHANGES_PER_COMMAND);
-            let index = group.consensus.propose(&encode(&Batch { at, commands: vec![Command::ExpireHolds(accounts)] }));
-            let (proposed, waiters) = (env.now, vec![Waiter::Expiry]);
-            self.in_flight.push_back(Proposal { index, proposed, waiters, reads: Reads::default() });
+            let batch = Batch { at, commands: vec![Command::ExpireHolds(accounts)] };
+            self.in_flight.push_back(Proposal::make(batch, vec![Waiter::Expiry], Reads::default(), group, env));
         }
         // In a tie, `withdraw_dated` has left only commands whose records can do with the date of the shard's last entry.
         let undated = || if env.format >= Format::V4 { Timestamp(0) } else { clock.time(env.now) };
@@ -266,13 +274,8 @@ impl Proposals {
         }
         let (commands, waiters, work) = self.take_commands(ahead, limit, behind);
         self.waiting.iter_mut().for_each(|(_, count)| *count -= behind + datable - self.commands.len());
-        let index = group.consensus.propose(&encode(&Batch { at, commands }));
-        self.in_flight.push_back(Proposal {
-            index,
-            proposed: env.now,
-            waiters,
-            reads: std::mem::take(&mut self.reads),
-        });
+        let reads = std::mem::take(&mut self.reads);
+        self.in_flight.push_back(Proposal::make(Batch { at, commands }, waiters, reads, group, env));
         self.copy.spend(work as u64 * CHANGES_PER_COMMAND);
         batch_timer.record_proposal(env.now);
         if self.commands.is_empty() && self.steps.is_empty() {
@@ -314,6 +317,11 @@ impl Proposals {
         (commands, waiters, work)
     }
 
+    /// Takes what the entry at this index holds, if this leader proposed it. That spares decoding it.
+    pub fn take_batch(&mut self, index: u64) -> Option<Batch> {
+        self.in_flight.front_mut().filter(|proposal| proposal.index == index)?.batch.take()
+    }
+
     /// Takes the proposal for the entry just applied. Every batch that a `Leader` applies is its own, since it is
     /// created only after an entry of its term has been applied.
     pub fn applied(&mut self, index: u64, batch_timer: &mut BatchTimer, env: &mut Env) -> Proposal {
@@ -330,6 +338,7 @@ impl Proposals {
         let queued = Proposal {
             index: 0,
             proposed: Duration::ZERO,
+            batch: None,
             waiters: self.steps.into_iter().chain(self.commands).map(|(_, waiter)| waiter).collect(),
             reads: self.reads,
         };

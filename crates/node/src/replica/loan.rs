@@ -5,7 +5,7 @@
 //! **Invariant:** a *loan* owns its shard, and comes back before the turn reads that replica again. It holds only committed entries,
 //! and applying those is pure. So nothing but time depends on which thread applies them.
 
-use ledger::{AccountId, Command, Currency, Shard, Step};
+use ledger::{AccountId, Command, Currency, Prefix, Shard, Step};
 use wire::{RaftEntry, ReplicaId};
 
 use crate::{
@@ -76,8 +76,13 @@ impl Tally {
 
     pub fn apply_as_follower(&mut self, batch: Batch, shard: &mut Shard) {
         self.count(&batch);
-        let payees = batch.commands.iter().flat_map(Command::confirmed_payees);
-        payees.filter(|(account, _)| !shard.serves(account.key())).for_each(|payee| self.payees.push(payee));
+        let served = shard.served();
+        if served != Some(Prefix::ROOT) {
+            let is_elsewhere = |(account, _): &(AccountId, _)| !served.is_some_and(|it| it.contains(account.key()));
+            for command in &batch.commands {
+                command.confirmed_payees().filter(is_elsewhere).for_each(|payee| self.payees.push(payee));
+            }
+        }
         shard.apply_all(batch.at, batch.commands, drop);
     }
 

@@ -1,12 +1,12 @@
 //! Answers the requests of an entry when it is applied.
 
 use ledger::{AccountId, Applied, Cut, FeedProgress, Giving, Outcome, Prefix, Query, Refusal, Transfer};
-use wire::{Answer, DataOp, Note, Op, PeerOp, Stage, Unavailable};
+use wire::{Answer, DataOp, Note, Op, PeerOp, RaftEntry, Stage, Unavailable};
 
 use crate::{
     context::{Context, LongRead, PendingRequest},
     env::Env,
-    group::Group,
+    group::{Batch, Group},
     leader::Leader,
     payments::{
         bundle::{Bundle, Read, Write},
@@ -21,6 +21,11 @@ const LISTED_SHARE: u64 = 60;
 const PREFETCHED_READS: usize = 64;
 
 impl Leader {
+    /// What the entry holds, if it is a batch that this leader proposed. An index and a term name one entry.
+    pub fn take_batch(&mut self, entry: &RaftEntry) -> Option<Batch> {
+        if entry.term == self.term() { self.proposals.take_batch(entry.index) } else { None }
+    }
+
     /// Answers the callers of the entry just applied.
     pub fn applied(&mut self, results: Vec<Result<Applied, Refusal>>, group: &mut Group, cx: &mut Context) {
         let has_credited = results.iter().any(|result| matches!(result, Ok(Applied::Delivered(_))));
