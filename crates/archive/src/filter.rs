@@ -45,17 +45,15 @@ pub struct BloomFilter(Sbbf);
 /// Describes a group's ids for the index, and gives the bytes of its Bloom filter.
 pub fn build<'a>(records: impl Iterator<Item = &'a Record> + Clone) -> (Ids, Vec<u8>) {
     let first_timely_date = records.clone().map(|record| record.at).min().unwrap_or_default();
-    let outcomes = records.filter(|record| record.is_keyed()).map(|record| record.transfer);
-    let dates = outcomes.clone().map(|transfer| transfer.id.date());
-    let dates = dates.clone().min().zip(dates.max()).map(|(oldest, newest)| oldest..=newest);
-
-    let (mut timely, mut late) = (Vec::new(), Vec::new());
-    for transfer in outcomes {
+    let (mut oldest, mut newest) = (Timestamp(u64::MAX), Timestamp(0));
+    let (mut timely, mut late) = (Vec::with_capacity(records.size_hint().0), Vec::new());
+    for Record { transfer, .. } in records.filter(|record| record.is_keyed()) {
+        (oldest, newest) = (oldest.min(transfer.id.date()), newest.max(transfer.id.date()));
         let key = key(transfer.from, transfer.id);
         if transfer.id.date() < first_timely_date { late.push(fingerprint(&key)) } else { timely.push(key) }
     }
     late.sort_unstable();
-    (Ids { dates, first_timely_date, late }, bloom(timely.into_iter()))
+    (Ids { dates: (oldest <= newest).then_some(oldest..=newest), first_timely_date, late }, bloom(timely.into_iter()))
 }
 
 /// The bytes of a Bloom filter of these keys.

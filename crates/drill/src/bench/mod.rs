@@ -21,7 +21,7 @@ use ledger::{Amount, Prefix, Transfer, TransferId};
 use rand::Rng;
 use server::drill::Remote;
 use tokio::task::JoinSet;
-use wire::Addr;
+use wire::{Addr, Role};
 
 use self::reconcile::Payment;
 use crate::{
@@ -57,6 +57,8 @@ pub struct Figures {
     elapsed: Duration,
     /// Of each request, in microseconds.
     latencies: Histogram<u64>,
+    /// The records that were not in the archive when the load ended.
+    unarchived: u64,
     /// Until the last credit had arrived and the last entry was archived.
     usage: Usage,
 }
@@ -69,6 +71,9 @@ impl fmt::Display for Figures {
         writeln!(f, "transfers_per_second   {:.0}", transfers / self.elapsed.as_secs_f64())?;
         writeln!(f, "request_p50_ms         {:.1}", latency(0.5))?;
         writeln!(f, "request_p99_ms         {:.1}", latency(0.99))?;
+        // A transfer adds two records.
+        let behind = self.elapsed.as_secs_f64() * self.unarchived as f64 / (2.0 * transfers);
+        writeln!(f, "archive_behind_s       {behind:.1}")?;
         writeln!(f, "server_cpu_per_million {:.1}", self.usage.cpu_ms as f64 * 1e3 / transfers)?;
         write!(f, "server_peak_rss_mb     {}", self.usage.peak_rss_bytes >> 20)
     }
@@ -131,12 +136,14 @@ impl Bench {
                 clients.into_iter().zip(0..).map(pay).collect::<JoinSet<_>>().join_all().await
             });
             let elapsed = started.elapsed();
+            let replicas = operator::statuses(&nodes).into_iter().flat_map(|node| node.replicas);
+            let unarchived = replicas.filter(|it| it.role == Role::Leader).map(|it| it.unarchived).sum();
             let logs: Vec<Log> = logs.into_iter().collect::<Result<_>>()?;
             operator::shards_at_rest(&nodes)?;
             until_archived(&nodes)?;
-            anyhow::Ok((logs, elapsed))
+            anyhow::Ok((logs, elapsed, unarchived))
         });
-        let (logs, elapsed) = paid?;
+        let (logs, elapsed, unarchived) = paid?;
 
         let mut latencies = Histogram::new(3)?;
         logs.iter()
@@ -144,7 +151,7 @@ impl Bench {
             .try_for_each(|latency| latencies.record(latency.as_micros() as u64))?;
         let transfers = logs.iter().map(|log| log.payments.len()).sum();
         check(&operator, &traffic.book, logs)?;
-        Ok(Figures { transfers, elapsed, latencies, usage })
+        Ok(Figures { transfers, elapsed, latencies, unarchived, usage })
     }
 
     fn traffic(&self, scenario: &Scenario) -> Result<Traffic> {
