@@ -119,6 +119,7 @@ impl Outbox {
     }
 
     /// Returns the receipt that had this number before, if any.
+    #[inline(always)]
     pub(crate) fn insert(&mut self, receipt: Receipt) -> Option<Receipt> {
         let is_busy = self.len >= PAGE as usize;
         let new_page = || match receipt.number == self.last {
@@ -189,6 +190,7 @@ impl Outbox {
 }
 
 impl Page {
+    #[inline]
     fn get(&self, number: u64) -> Option<&Receipt> {
         (self.open & bit(number) != 0).then(|| &self.receipts[self.place(number)])
     }

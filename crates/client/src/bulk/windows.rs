@@ -15,6 +15,8 @@ use crate::Client;
 
 /// The accounts in one chunk.
 pub const CHUNK: usize = 1024;
+/// So many chunks of one place follow each other, and find its buckets in the cache.
+const RUN: usize = 16;
 /// The chunks under way for one leader, which are three quarters of the requests that a node admits.
 pub const MAX_WINDOW: usize = 12;
 /// The chunks under way for all leaders together.
@@ -69,7 +71,7 @@ impl Windows {
                 let task = task(self.clients[leader % self.clients.len()].clone(), chunk.to_vec());
                 running.spawn(async move { (leader, task.await) });
                 under_way[leader] += 1;
-                turns.push_back((place, chunks));
+                turns.insert(if chunks.len().is_multiple_of(RUN) { turns.len() } else { turn }, (place, chunks));
             }
             let Some(ended) = running.join_next().await else { return Ok(()) };
             let (leader, result) = ended.expect("a task panicked or was cancelled");

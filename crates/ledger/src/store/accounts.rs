@@ -273,7 +273,7 @@ impl Accounts {
     fn sum(&mut self, currency: Currency) -> &mut u128 {
         let is_first = self.balances.first().is_some_and(|&(first, _)| first == currency);
         let place = if is_first { 0 } else { self.place_of_sum(currency) };
-        &mut self.balances[place].1
+        &mut self.balances.as_mut_slice()[place].1
     }
 
     #[inline(never)]

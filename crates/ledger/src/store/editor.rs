@@ -242,7 +242,7 @@ impl Editor<'_> {
             replace(self.digest, old.zip(outbox.terms.insert(number, terms)), None);
         }
         self.counts.receipts += u64::from(old.is_none());
-        replace(self.digest, old, Some(receipt));
+        *self.digest += receipt.digest().wrapping_sub(old.map_or(0, |old| old.digest()));
     }
 
     /// Drops those of these receipts that the stream has.
@@ -252,7 +252,7 @@ impl Editor<'_> {
         outbox.remove(numbers, |old @ &Receipt { number, .. }, terms| {
             replace(self.digest, terms.map(|terms| (old, terms)), None);
             self.counts.receipts -= 1;
-            replace(self.digest, Some(old), None);
+            *self.digest -= old.digest();
             if let Some(changed) = self.changed {
                 let place = Place { bucket: self.number, part: Part::Outbox(stream, number) };
                 changed.push((place, Change::Acknowledged(stream, number)));

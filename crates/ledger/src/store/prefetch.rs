@@ -11,11 +11,7 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use super::{
-    Bucket, Guess, Shelf, Sought, Store, accounts,
-    cache::{fetch, fetch_all},
-    history,
-};
+use super::{Bucket, Guess, Shelf, Sought, Store, accounts, cache::fetch_all, history};
 use crate::{Key, TransferId};
 
 /// Accounts to prefetch at once: enough to keep memory busy, and few enough to stay in the cache.
