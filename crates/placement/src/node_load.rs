@@ -14,9 +14,9 @@ use std::{
 use wire::{Addr, Condition, Intent, NodeRecord, Policy};
 
 use crate::params::{
-    APPLIED_PER_LED, BYTES_PER_ACCOUNT, FULL_MACHINE, HOT, IDLE_LEADER_LOAD, MAX_STEADY_REPORTS, MIN_BYTES_PER_ACCOUNT,
-    MIN_SHARDS_ON_FULL_MACHINES, MIN_STEADY_REPORTS, PENDING_LEADER_LOAD, SAMPLE_PERIOD, SATURATED_BUSY, SLOW_LATENCY,
-    SLOW_SHARE, STRAINED_HEAT,
+    APPLIED_PER_LED, BYTES_PER_ACCOUNT, FULL_MACHINE, FULL_MACHINE_HEAT, HOT, IDLE_LEADER_LOAD, MAX_STEADY_REPORTS,
+    MIN_BYTES_PER_ACCOUNT, MIN_SHARDS_ON_FULL_MACHINES, MIN_STEADY_REPORTS, PENDING_LEADER_LOAD, SAMPLE_PERIOD,
+    SATURATED_BUSY, SLOW_LATENCY, SLOW_SHARE, STRAINED_HEAT,
 };
 use crate::{HealthSample, Limits, Peers, health::HealthMonitor};
 
@@ -186,7 +186,7 @@ impl NodeLoad {
     /// no time to give: whatever it did would be taken from its neighbours.
     pub fn offered_heat(&self, shards: usize) -> f32 {
         let is_full = self.machine.is_some_and(|machine| machine.busy > FULL_MACHINE && machine.is_contended);
-        if is_full && shards >= MIN_SHARDS_ON_FULL_MACHINES { self.heat.max(1.0) } else { self.heat }
+        if is_full && shards >= MIN_SHARDS_ON_FULL_MACHINES { self.heat.max(FULL_MACHINE_HEAT) } else { self.heat }
     }
 
     /// Whether `heat` comes from the load alone, with no copy in it.

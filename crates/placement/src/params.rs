@@ -20,6 +20,8 @@ pub const STRAINED_HEAT: f32 = 0.8;
 pub const SATURATED_BUSY: f32 = 0.9;
 /// A machine whose cores work for this share of their time, for any process, is full.
 pub const FULL_MACHINE: f32 = 0.85;
+/// The heat that a node on a full machine shows to a survey. It is above a saturated node's, and no split for heat accepts it.
+pub const FULL_MACHINE_HEAT: f32 = 2.0;
 /// On a machine with no more cores than this, the kernel's work runs out of CPU before the node's own threads look busy.
 pub const SMALL_MACHINE_CORES: usize = 2;
 /// A payment is slow if its latency within the node is over this: half of the 25 ms target for callers.

@@ -1,13 +1,12 @@
 //! Why a shard should split, and what it will accept of the nodes that are to take its half.
 //!
 //! An operator's threshold and a shard's size are simply obeyed, and a large shard acts ahead of a rising load. With
-//! no threshold it goes by the node's heat, which
-//! suits any size of machine.
+//! no threshold it goes by the node's heat, which suits any size of machine.
 //!
 //! **Invariant:** splits for heat end, however slow the cluster is. Each needs a load or a queue of the shard's own,
 //! and a cool node that would lead less with the half than this one leads now. If the shard is within one node's share of the keys
-//! and of the load, that node must lead nothing. A hot node will do only for a larger shard, and one that is saturated, or on a full
-//! machine, only for a shard that takes far more than most. So an even overload ends with fewer than two shards a node.
+//! and of the load, that node must lead nothing. A hot node will do only for a larger shard, and one that is saturated only for a
+//! shard that takes far more than most. A node on a full machine never does. So an even overload ends with fewer than two shards a node.
 //! Beyond that a split adds overhead and no capacity.
 //!
 //! Keys are hashed, so shards of one depth all grow hot together. Each waits for its nodes to finish the copies that
@@ -19,9 +18,10 @@ use crate::{
     Constraints, ShardLoad, ShardView, View,
     node_load::leader_load,
     params::{
-        COOL, COPY_WAIT, FORECAST_ACCOUNTS, HEADROOM, HOT, HOT_COPY_WAIT, LIGHT_SPLIT_DELAY, LONG_WAIT,
-        MAX_FORECAST_GROWTH, MAX_SHARD_ACCOUNTS, MIN_DIVISIBLE_SHARE, MIN_HOT_OPS, MIN_OPEN_REQUESTS_TO_SPLIT,
-        MIN_SAMPLE_HISTORY, MIN_SHARDS_PER_NODE, SATURATED_BUSY, SPLIT_DELAY, STEEP_GROWTH, UNEVEN_LOAD,
+        COOL, COPY_WAIT, FORECAST_ACCOUNTS, FULL_MACHINE_HEAT, HEADROOM, HOT, HOT_COPY_WAIT, LIGHT_SPLIT_DELAY,
+        LONG_WAIT, MAX_FORECAST_GROWTH, MAX_SHARD_ACCOUNTS, MIN_DIVISIBLE_SHARE, MIN_HOT_OPS,
+        MIN_OPEN_REQUESTS_TO_SPLIT, MIN_SAMPLE_HISTORY, MIN_SHARDS_PER_NODE, SATURATED_BUSY, SPLIT_DELAY, STEEP_GROWTH,
+        UNEVEN_LOAD,
     },
     shard_load::Sample,
 };
@@ -168,7 +168,7 @@ impl SplitReason {
                 // Beside a shard that takes far more than most, the weight of one more lead does not matter.
                 let half = if is_heavy(load, view) { leader_load(half) } else { half };
                 let max_heat = match exceeds_node_share(load, view) {
-                    true if is_heavy(load, view) => f32::INFINITY,
+                    true if is_heavy(load, view) => FULL_MACHINE_HEAT.next_down(),
                     // With less, some node would lead two halves once all such shards had split.
                     true if load.key_share() * view.nodes.len() as f32 >= UNEVEN_LOAD => 1f32.next_down(),
                     _ => COOL,
@@ -276,7 +276,7 @@ mod tests {
         // There are six nodes.
         assert_eq!(max_heat("11", 6_000), 1f32.next_down());
         assert_eq!(max_heat("111", 6_000), COOL);
-        assert_eq!(max_heat("111", 2_000), f32::INFINITY);
+        assert_eq!(max_heat("111", 2_000), FULL_MACHINE_HEAT.next_down());
     }
 
     #[test]
@@ -302,6 +302,23 @@ mod tests {
             constraints.check(Reshard::Split, 10, [].iter(), &[node]).is_ok()
         };
         assert_eq!([accepts(0, 0.5), accepts(2_000, 0.5), accepts(0, 0.95)], [true, false, false]);
+    }
+
+    #[test]
+    fn a_saturated_shard_that_takes_far_more_than_most_does_not_split_onto_a_full_machine() {
+        let mut it = Fixture::new();
+        it.world.peer("b").leader_load = 2_000;
+        it.is_overloaded = true;
+        it.run(5, 50_000, 1.0);
+        let constraints = reason(&it).unwrap().constraints(Duration::ZERO, &it.load, &it.view()).unwrap();
+        let accepts = |busy| {
+            let mut saturated = NodeLoad::default();
+            saturated.report(1.0, None);
+            saturated.machine = Some(MachineLoad { cores: 8, busy, is_contended: true });
+            let node = NodeCapacity { heat: saturated.offered_heat(8), ..capacity("d") };
+            constraints.check(Reshard::Split, 10, [].iter(), &[node]).is_ok()
+        };
+        assert_eq!([accepts(0.5), accepts(0.95)], [true, false]);
     }
 
     #[test]
