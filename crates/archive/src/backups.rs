@@ -88,7 +88,8 @@ impl Archive {
     /// A part's slices, and its size.
     pub async fn read_part(&self, part: PartId) -> Result<(Vec<Bytes>, u64), Error> {
         let contents = self.store.get(&part_path(part)).await?.ok_or_else(|| missing(part))?;
-        Ok((unseal(part.backup, &part_path(part), &contents)?, contents.len() as u64))
+        let open = move || Ok((unseal(part.backup, &part_path(part), &contents)?, contents.len() as u64));
+        tokio::task::spawn_blocking(open).await.expect("unpacking a part has panicked")
     }
 
     /// Reads each of a backup's parts, and keeps none. It fails if any is missing or damaged.

@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 
 use crate::{
-    AccountId, CopyId, GroupId, Invalid, Key, Link, Marker, Prefix, Shard, Tally, Total, TransferId,
+    AccountId, CopyId, Cursors, GroupId, Invalid, Key, Link, Marker, Prefix, Shard, Sums, Tally, Total, TransferId,
     state::{HandoffRole, ShardState},
 };
 
@@ -102,20 +102,8 @@ impl Restored {
     /// been sealed or been activated, so the records that a shard held and did not serve are dropped.
     pub fn new(mut shards: Vec<Shard>, mut new_group: impl FnMut() -> GroupId) -> Result<Restored, Invalid> {
         shards.sort_by_key(|shard| shard.served().map(Prefix::first));
-        let mut next_key = Some(0);
-        for shard in &mut shards {
-            let marker = shard.served().and(shard.marker()).filter(|marker| Some(marker.prefix.first().0) == next_key);
-            let marker = marker.ok_or(Invalid("the shards do not serve every key exactly once"))?;
-            next_key = marker.prefix.last().0.checked_add(1);
-            shard.keep_only(Marker { group: new_group(), ..marker });
-        }
-        if next_key.is_some() {
-            return Err(Invalid("the shards do not serve every key exactly once"));
-        }
-        let totals = audit(&shards);
-        if totals.iter().any(|total| total.excess() != 0) {
-            return Err(Invalid("the balances and the credits in flight do not add up to the supply"));
-        }
+        let outlines = shards.iter_mut().map(|shard| shard.outline(new_group())).collect::<Result<Vec<_>, _>>()?;
+        let totals = Outline::audit(&outlines)?;
         Ok(Restored { shards, totals })
     }
 
@@ -142,12 +130,6 @@ impl Restored {
         self.shards.iter().flat_map(|shard| shard.store.buckets(Prefix::ROOT)).flat_map(|bucket| bucket.sequences())
     }
 
-    /// The links by which the buckets lead to their archived records, each with its bucket's lowest key.
-    pub fn links(&self) -> impl Iterator<Item = (Key, Link)> {
-        let buckets = self.shards.iter().flat_map(|shard| shard.store.keyed_buckets());
-        buckets.flat_map(|(key, bucket)| bucket.catalogue.iter().map(move |&link| (key, link)))
-    }
-
     /// The payer and the id of each payment that still has a receipt. Of the payments from before the cut, only these can
     /// have been credited after it.
     pub fn unacknowledged(&self) -> BTreeSet<(AccountId, TransferId)> {
@@ -157,6 +139,18 @@ impl Restored {
 }
 
 impl Shard {
+    /// Gives a backup's shard to a new group, with only the keys that it served.
+    pub fn outline(&mut self, group: GroupId) -> Result<Outline, Invalid> {
+        self.keep_only(Marker { group, ..self.served().and(self.marker()).ok_or(NOT_ONCE)? });
+        let (sums, cursors) = (self.count().ok_or(NOT_ONCE)?.listed(), self.cursors.clone());
+        Ok(Outline { marker: sums.marker, accounts: self.accounts(), size: self.size(), sums, cursors })
+    }
+
+    /// The links by which the buckets lead to their archived records, each with its bucket's lowest key.
+    pub fn links(&self) -> impl Iterator<Item = (Key, Link)> {
+        self.store.keyed_buckets().flat_map(|(key, bucket)| bucket.catalogue.iter().map(move |&link| (key, link)))
+    }
+
     pub(crate) fn keep_only(&mut self, marker: Marker) {
         let ancestors = std::iter::successors(Some(marker.prefix), |prefix| prefix.parent());
         ancestors.filter_map(Prefix::sibling).for_each(|other| self.store.clear(other));
@@ -167,9 +161,32 @@ impl Shard {
     }
 }
 
-fn audit(shards: &[Shard]) -> Vec<Total> {
-    let sums = Vec::from_iter(shards.iter().filter_map(|shard| Some(shard.count()?.listed())));
-    let mut tally = Tally::new(&sums, BTreeMap::new());
-    shards.iter().zip(&sums).for_each(|(shard, sums)| tally.judge(sums.marker, &shard.cursors));
-    tally.totals().expect("a shard's cursors were left out of an audit")
+const NOT_ONCE: Invalid = Invalid("the shards do not serve every key exactly once");
+
+/// What is kept of a backup's shard for the audit, so that no machine needs the memory for all of them.
+pub struct Outline {
+    pub marker: Marker,
+    pub accounts: u64,
+    pub size: u64,
+    sums: Sums,
+    cursors: Cursors,
+}
+
+impl Outline {
+    /// Fails unless the shards serve every key once, and their money adds up.
+    pub fn audit(outlines: &[Outline]) -> Result<Vec<Total>, Invalid> {
+        let mut prefixes = Vec::from_iter(outlines.iter().map(|outline| outline.marker.prefix));
+        prefixes.sort_by_key(|prefix| prefix.first());
+        let follow = |next, it: Prefix| (next == Some(it.first().0)).then(|| it.last().0.checked_add(1));
+        if prefixes.into_iter().try_fold(Some(0), follow) != Some(None) {
+            return Err(NOT_ONCE);
+        }
+        let mut tally = Tally::new(outlines.iter().map(|outline| &outline.sums), BTreeMap::new());
+        outlines.iter().for_each(|outline| tally.judge(outline.marker, &outline.cursors));
+        let totals = tally.totals().expect("a shard's cursors were left out of an audit");
+        if totals.iter().any(|total| total.excess() != 0) {
+            return Err(Invalid("the balances and the credits in flight do not add up to the supply"));
+        }
+        Ok(totals)
+    }
 }

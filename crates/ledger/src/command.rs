@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Absence, Account, AccountId, Amount, ArchiveMark, Collected, Currency, Delivery, FileId, Handoff, Instruction,
-    Mark, Marker, Opener, Original, Outcome, Parcel, Prefix, SetFrozen, Span, Stream, Timestamp, Transfer, TransferId,
-    Watermark,
+    Mark, Marker, Opener, Original, Outcome, Parcel, Portion, Prefix, SetFrozen, Span, Stream, Timestamp, Transfer,
+    TransferId, Watermark,
 };
 
 /// Any command may be applied late, twice, or in the wrong group: it is then refused, and changes nothing.
@@ -62,6 +62,8 @@ pub enum Command {
     OpenAs { account: AccountId, currency: Currency, opener: Opener },
     /// Begins this [era](crate::FeedTime), unless it has begun. Since format 4.
     BeginEra(u16),
+    /// Takes this portion of a backup's copy, if it is the next. Since format 4.
+    Load(Box<Portion>),
 }
 
 /// What a leader has found out about the time of one hold.

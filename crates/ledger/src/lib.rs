@@ -13,6 +13,7 @@ mod freezing;
 mod handoff;
 mod history;
 mod holds;
+mod loading;
 mod opening;
 mod outbox;
 mod refund;
@@ -24,7 +25,7 @@ mod spending;
 mod state;
 mod store;
 
-pub use backup::{BACKUP_CUT_STRIDE, BackupCut, BackupSlice, Restored};
+pub use backup::{BACKUP_CUT_STRIDE, BackupCut, BackupSlice, Outline, Restored};
 pub use command::{Applied, Command, Findings, Payee, Refusal, Step, Timing};
 pub use cut::{Cut, InFlight};
 pub use feed::{FeedProgress, Replay};
@@ -34,6 +35,7 @@ pub use history::{
     Row, Rows, Search, Span, Wanted,
 };
 pub use holds::TimedHold;
+pub use loading::{LoadPlace, LoadPlan, Loading, Portion};
 pub use outbox::Outbox;
 pub use refund::{Mark, Original};
 pub use salvage::{Ending, Evidence, Provenance, Remnant, RemnantReader, SalvageReport, Salvaged, salvage};

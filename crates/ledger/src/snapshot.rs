@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cursors, FeedTime, HashSecret, Invalid, Prefix, Shard,
+    Cursors, GroupId, HashSecret, Invalid, Prefix, Shard,
     backup::BackupCopy,
     cut::Cuts,
     state::ShardState,
@@ -34,7 +34,7 @@ struct Contents {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Ending {
+pub(crate) struct Ending {
     state: ShardState,
     cursors: Cursors,
     cut: u64,
@@ -145,30 +145,32 @@ impl Restore {
 
     /// Takes the next slice, and gives the shard after the last. After an error, start again with a new `Restore`.
     pub fn absorb(&mut self, contents: &[u8]) -> Result<Option<Shard>, Invalid> {
-        let contents: Contents =
-            postcard::from_bytes(contents).map_err(|_| Invalid("a snapshot slice could not be decoded"))?;
-        self.store.absorb(Prefix::ROOT, &contents.batch)?;
-        self.store.sweep();
-        let ending = contents.ending.filter(|ending| ending.cut >= self.cut);
-        let Some(Ending { state, cursors, cut, is_outdated, digest }) = ending else { return Ok(None) };
-        let empty = Store::new(0, self.store.secret());
-        let store = std::mem::replace(&mut self.store, empty);
-        let mut shard = Shard {
-            state,
-            cursors,
-            store,
-            cuts: Cuts::after(cut),
-            copies: Copies::default(),
-            unserved_unarchived: 0,
-            present: FeedTime::START,
-            is_broken: false,
-            is_outdated,
-        };
-        if shard.digest() != digest {
+        let Some(ending) = absorb_slice(&mut self.store, contents, self.cut)? else { return Ok(None) };
+        let mut shard = Shard::root(GroupId(0), 0, self.store.secret());
+        std::mem::swap(&mut shard.store, &mut self.store);
+        shard.adopt(ending)?;
+        Ok(Some(shard))
+    }
+}
+
+/// Gives the slice's ending, if it has that of this cut or a later one.
+pub(crate) fn absorb_slice(store: &mut Store, slice: &[u8], cut: u64) -> Result<Option<Ending>, Invalid> {
+    let contents: Contents =
+        postcard::from_bytes(slice).map_err(|_| Invalid("a snapshot slice could not be decoded"))?;
+    store.absorb(Prefix::ROOT, &contents.batch)?;
+    store.sweep();
+    Ok(contents.ending.filter(|ending| ending.cut >= cut))
+}
+
+impl Shard {
+    /// Becomes the shard that a copy ends with. It must have that copy's store.
+    pub(crate) fn adopt(&mut self, Ending { state, cursors, cut, is_outdated, digest }: Ending) -> Result<(), Invalid> {
+        (self.state, self.cursors, self.cuts, self.is_outdated) = (state, cursors, Cuts::after(cut), is_outdated);
+        if self.digest() != digest {
             return Err(Invalid("snapshot digest mismatch"));
         }
-        shard.recount_unserved();
-        shard.adopt_present();
-        Ok(Some(shard))
+        self.recount_unserved();
+        self.adopt_present();
+        Ok(())
     }
 }

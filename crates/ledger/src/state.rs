@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Giving, GroupId, Handoff, Key, Marker, Refusal, Taking};
+use crate::{Epoch, Giving, GroupId, Handoff, Key, Loading, Marker, Refusal, Taking};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ShardState {
@@ -17,6 +17,8 @@ pub(crate) enum ShardState {
     Serving(Marker, HandoffRole),
     /// It has given all of its keys to its sibling, and will never serve again.
     Sealed(Giving),
+    /// It has yet to take all of its copy from a backup. Since format 4.
+    Loading(Box<Loading>),
 }
 
 /// A serving shard takes part in one handoff at most, which is why a split cannot start in the middle of a merge.

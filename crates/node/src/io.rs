@@ -155,6 +155,8 @@ pub enum ArchiveTask {
     ReadMarks(GroupId, MarkQuery),
     /// Slices of a shard's copy for a backup.
     WritePart(PartId, Vec<Bytes>),
+    /// Reads a part from the archive that this cluster was restored from.
+    ReadPart(PartId),
     WriteManifest(Box<Manifest>),
     /// The newest complete backup that began no later than this.
     FindBackup(Timestamp),
@@ -194,6 +196,8 @@ pub enum ArchiveResult {
     MarkWritten(ArchiveMark, Result<(), String>),
     Marks(GroupId, Result<Vec<ArchiveMark>, String>),
     PartWritten(PartId, Result<(), String>),
+    /// Its slices. None if it could not be read.
+    PartRead(PartId, Option<Vec<Bytes>>),
     /// False if another backup has the name.
     ManifestWritten(Result<bool, String>),
     BackupFound(Result<Option<BackupName>, String>),

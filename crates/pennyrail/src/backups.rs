@@ -11,7 +11,7 @@ use archive::{Archive, Error, Location, Scrutiny};
 use bytesize::ByteSize;
 use indicatif::{HumanCount, ProgressBar};
 use ledger::{Fact, Record, Timestamp, Transfer};
-use server::restore::Backup;
+use server::restore::AuditedBackup;
 use uuid::Uuid;
 use wire::BackupName;
 
@@ -67,13 +67,13 @@ impl Args {
 }
 
 async fn check(archive: &Archive, name: BackupName) -> Result<()> {
-    let backup = restore::read(archive, name).await?;
+    let backup = restore::audit(archive, name).await?;
     let files = check_history(archive, &backup, Scrutiny::Contents).await?;
     Ok(writeln!(stdout(), "{}\nFiles of history checked: {}.", restore::summary(&backup), HumanCount(files))?)
 }
 
 /// Fails if a restore would leave statements or old keys without an answer.
-pub async fn check_before_restore(archive: &Archive, backup: &Backup) -> Result<()> {
+pub async fn check_before_restore(archive: &Archive, backup: &AuditedBackup) -> Result<()> {
     match check_history(archive, backup, Scrutiny::Index).await {
         Ok(_) => Ok(()),
         Err(error) => anyhow::bail!(
@@ -84,10 +84,10 @@ pub async fn check_before_restore(archive: &Archive, backup: &Backup) -> Result<
     }
 }
 
-async fn check_history(archive: &Archive, backup: &Backup, scrutiny: Scrutiny) -> Result<u64, Error> {
+async fn check_history(archive: &Archive, backup: &AuditedBackup, scrutiny: Scrutiny) -> Result<u64, Error> {
     let spinner = ProgressBar::new_spinner();
     let show = |files| spinner.set_message(format!("{} files of history checked", HumanCount(files)));
-    let files = archive.check_history(backup.manifest.name, backup.ledger.links(), scrutiny, show).await;
+    let files = archive.check_history(backup.manifest.name, backup.links.iter().copied(), scrutiny, show).await;
     spinner.finish_and_clear();
     files
 }

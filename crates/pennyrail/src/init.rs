@@ -29,6 +29,9 @@ pub struct Args {
     no_autoscale: bool,
     #[command(flatten)]
     source: Source,
+    /// Load the backup once this many nodes have joined, so that each loads only its share [default: once none has joined for 3 s]
+    #[arg(long, requires = "restore", value_parser = clap::value_parser!(u32).range(1..))]
+    nodes: Option<u32>,
     // This fences the old cluster, so that only one ledger is live. It is off because a fence cannot be undone, and a
     // restore without one is a harmless rehearsal. Give it only when the old cluster is lost.
     // See journal/decisions/backups.md.
@@ -69,6 +72,7 @@ impl Args {
                 fence,
                 cluster,
                 replicas,
+                nodes: self.nodes,
                 replaces: self.replace,
                 stopped: &self.stopped,
                 destroyed: &self.destroyed,
@@ -88,7 +92,7 @@ impl Args {
 
     async fn restore(&self, successor: Successor<'_>, name: BackupName, from: Location) -> Result<()> {
         let source = Archive::open(from.clone()).await?;
-        let mut backup = restore::read(&source, name).await?;
+        let mut backup = restore::audit(&source, name).await?;
         if !self.source.skip_history_check {
             crate::backups::check_before_restore(&source, &backup).await?;
         }
@@ -96,11 +100,9 @@ impl Args {
         backup.manifest.policy.autoscale &= !self.no_autoscale;
         let replicas = self.replicas.unwrap_or(backup.manifest.cluster_config.replicas);
         println!("Copies of each shard: {replicas}. The cluster serves once it has nodes on that many machines.");
+        self.nodes.inspect(|nodes| println!("No shard is loaded until {nodes} nodes have joined."));
         let is_salvaged = source.is_salvaged(name).await?;
-        let bar = restore::progress_bar();
-        let founded = successor.found(&source, backup, &restore::show(&bar)).await;
-        bar.finish_and_clear();
-        let wait = founded?;
+        let wait = successor.found(&source, backup).await?;
         match self.replace {
             Some(old) if self.destroyed.contains(&old) => {
                 println!("No node of cluster {:016x} may ever run again.", old.0)

@@ -3,8 +3,7 @@
 use anyhow::Result;
 use archive::{Archive, Location};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
-use ledger::Shard;
-use server::restore::Backup;
+use server::restore::{AuditedBackup, Backup};
 use wire::BackupName;
 
 #[derive(clap::Args)]
@@ -46,10 +45,17 @@ pub async fn read(source: &Archive, name: BackupName) -> Result<Backup> {
     Ok(backup?)
 }
 
+pub async fn audit(source: &Archive, name: BackupName) -> Result<AuditedBackup> {
+    let bar = progress_bar();
+    let backup = AuditedBackup::read(source, name, &show(&bar)).await;
+    bar.finish_and_clear();
+    Ok(backup?)
+}
+
 /// What a backup holds.
-pub fn summary(Backup { manifest, ledger }: &Backup) -> String {
-    let (accounts, shards) = (HumanCount(ledger.shards().iter().map(Shard::accounts).sum()), ledger.shards().len());
+pub fn summary(AuditedBackup { manifest, outlines, totals, .. }: &AuditedBackup) -> String {
+    let (accounts, shards) = (HumanCount(outlines.iter().map(|outline| outline.accounts).sum()), outlines.len());
     let mut lines = vec![format!("Backup {} is sound. Accounts: {accounts}. Shards: {shards}.", manifest.name)];
-    lines.extend(ledger.totals().iter().map(crate::remote::audit::line));
+    lines.extend(totals.iter().map(crate::remote::audit::line));
     lines.join("\n")
 }

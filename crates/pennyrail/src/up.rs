@@ -112,27 +112,23 @@ impl Args {
     }
 }
 
-/// Shows how far the first node has got in copying a restored ledger to the others.
+/// Shows how far the nodes have got in loading a restored ledger.
 fn await_copies(cluster: &mut Cluster, stop: &AtomicBool) -> Result<()> {
     let bar = restore::progress_bar();
     while !stop.load(Ordering::Relaxed) {
         if let Some(death) = cluster.nodes.iter_mut().find_map(|node| node.died()) {
             bail!(death);
         }
-        // Replicas may lag, so each group counts by its largest roster.
-        let (mut voters, mut wanted) = (BTreeMap::new(), 0);
-        for status in cluster.statuses() {
-            wanted = status.cluster_config.map_or(wanted, |cluster_config| cluster_config.replicas.into());
-            for replica in status.replicas {
-                let most: &mut usize = voters.entry(replica.group).or_default();
-                *most = replica.roster.voters.len().min(wanted).max(*most);
-            }
+        // Replicas may lag, so a group counts once any of its own has its keys.
+        let mut groups = BTreeMap::<_, bool>::new();
+        for replica in cluster.statuses().into_iter().flat_map(|status| status.replicas) {
+            *groups.entry(replica.group).or_default() |= replica.marker.is_some();
         }
-        let (made, needed) = (voters.values().sum::<usize>() as u64, (voters.len() * wanted) as u64);
+        let (made, needed) = (groups.values().filter(|&&is_loaded| is_loaded).count() as u64, groups.len() as u64);
         if needed > 0 && made == needed {
             break;
         }
-        restore::show(&bar)("replicas made", made, needed);
+        restore::show(&bar)("shards loaded", made, needed);
         thread::sleep(POLL);
     }
     bar.finish_and_clear();

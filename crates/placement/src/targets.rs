@@ -28,6 +28,11 @@ pub fn new_member(node: NodeCapacity, rng: &mut impl Rng) -> Member {
     Member { replica: ReplicaId(rng.random_range(1..=u64::MAX)), name, addr, domain, disk, boot }
 }
 
+/// The nodes on which a restored shard belongs. The routes are left out, since at first they all lead to the founder.
+pub fn first_home(shard: Prefix, view: &View) -> Vec<Addr> {
+    Copysets::of(&View { routes: &Default::default(), ..*view }).home(shard).unwrap_or_default()
+}
+
 /// The candidates for the new group of a split.
 #[derive(Clone, Debug)]
 pub struct NewGroup {

@@ -16,7 +16,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use archive::{Archive, Error, Fence, FenceState};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use ledger::{GroupId, HashSecret, Provenance, Remnant, RemnantReader, Restored};
+use ledger::{GroupId, HashSecret, Key, Link, Outline, Provenance, Remnant, RemnantReader, Restored, Shard, Total};
 use node::Config;
 use tokio::time::timeout;
 use wire::{BackupName, ClusterConfig, ClusterId, Fingerprint, Format, Grant, Manifest, Origin, StoredCopy, Token};
@@ -34,6 +34,15 @@ pub struct Backup {
     pub ledger: Restored,
 }
 
+/// A backup whose money adds up. Its shards have been read a few at a time, and are not kept.
+pub struct AuditedBackup {
+    pub manifest: Manifest,
+    /// In the manifest's order.
+    pub outlines: Vec<Outline>,
+    pub totals: Vec<Total>,
+    pub links: Vec<(Key, Link)>,
+}
+
 /// How far a restore has got: what it is doing, and so much of how much.
 pub type Progress<'a> = &'a dyn Fn(&'static str, u64, u64);
 
@@ -46,6 +55,8 @@ pub struct Successor<'a> {
     pub cluster: ClusterId,
     /// With none, as many as the backup's cluster had.
     pub replicas: Option<u8>,
+    /// How many nodes must join before any shard is loaded. With none, a pause in their joining is waited for.
+    pub nodes: Option<u32>,
     /// The cluster that holds the ledger now, and is to stop. With none, this is a rehearsal.
     pub replaces: Option<ClusterId>,
     /// The clusters of which the operator has declared that no node runs, or will. Their leases are not waited for.
@@ -65,18 +76,46 @@ struct Replaced {
 }
 
 impl Backup {
-    /// Shards are decoded side by side, one for each core. Any error names the backup.
+    /// Any error names the backup.
     pub async fn read(source: &Archive, name: BackupName, progress: Progress<'_>) -> Result<Backup, Error> {
         let manifest = source.manifest(name).await?;
-        let (total, done) = (source.size_of_parts(&manifest).await?, AtomicU64::new(0));
-        let count = |bytes| progress("bytes read", done.fetch_add(bytes, Relaxed) + bytes, total);
-        let (cut, depth) = (manifest.cut, manifest.cluster_config.max_depth);
-        let read = |shard| read_copy(source, manifest.copy(shard), Provenance::Past, cut, depth, &count);
-        let copies = stream::iter(&manifest.shards).map(read).buffer_unordered(crate::cores());
-        let shards = copies.map_ok(|copy| copy.shard).try_collect().await?;
+        let shards = read_shards(source, &manifest, |shard| shard, progress).await?;
         let ledger = Restored::new(shards, || GroupId(rand::random())).map_err(|why| damaged(name, why.0))?;
         Ok(Backup { manifest, ledger })
     }
+}
+
+impl AuditedBackup {
+    /// Any error names the backup.
+    pub async fn read(source: &Archive, name: BackupName, progress: Progress<'_>) -> Result<AuditedBackup, Error> {
+        let manifest = source.manifest(name).await?;
+        let keep = |mut shard: Shard| (shard.outline(GroupId(rand::random())), Vec::from_iter(shard.links()));
+        let (outlines, links): (Vec<_>, Vec<_>) =
+            read_shards(source, &manifest, keep, progress).await?.into_iter().unzip();
+        let outlines = outlines.into_iter().collect::<Result<Vec<_>, _>>().map_err(|why| damaged(name, why.0))?;
+        let totals = Outline::audit(&outlines).map_err(|why| damaged(name, why.0))?;
+        Ok(AuditedBackup { manifest, outlines, totals, links: links.concat() })
+    }
+}
+
+/// Gives what `keep` makes of each shard, in the manifest's order. They are decoded side by side, one for each core.
+async fn read_shards<T: Send + 'static>(
+    source: &Archive,
+    manifest: &Manifest,
+    keep: fn(Shard) -> T,
+    progress: Progress<'_>,
+) -> Result<Vec<T>, Error> {
+    let (total, done) = (source.size_of_parts(manifest).await?, AtomicU64::new(0));
+    let count = |bytes| progress("bytes read", done.fetch_add(bytes, Relaxed) + bytes, total);
+    let (cut, depth) = (manifest.cut, manifest.cluster_config.max_depth);
+    let read = async |(place, shard)| {
+        let copy = read_copy(source, manifest.copy(shard), Provenance::Past, cut, depth, &count).await?;
+        let kept = tokio::task::spawn_blocking(move || keep(copy.shard)).await.expect("auditing a shard has panicked");
+        Ok::<_, Error>((place, kept))
+    };
+    let kept =
+        stream::iter(manifest.shards.iter().enumerate()).map(|shard| read(shard)).buffer_unordered(crate::cores());
+    Ok(kept.try_collect::<BTreeMap<usize, T>>().await?.into_values().collect())
 }
 
 /// Reads one copy, up to the ending of this `cut` if it is a backup's. `count` is told the size of each part.
@@ -104,10 +143,10 @@ fn damaged(name: BackupName, why: &str) -> Error {
 }
 
 impl Successor<'_> {
-    /// Makes an unused folder the first node of a new cluster that holds the backup's ledger. Nothing is served
+    /// Makes an unused folder the first node of a new cluster that will load the backup. Nothing is served
     /// until [`serve`](crate::serve). Returns how long its nodes will then wait for the leases of those that it replaces.
-    pub async fn found(&self, source: &Archive, backup: Backup, progress: Progress<'_>) -> Result<Duration> {
-        let Backup { mut manifest, ledger } = backup;
+    pub async fn found(&self, source: &Archive, backup: AuditedBackup) -> Result<Duration> {
+        let AuditedBackup { mut manifest, outlines, .. } = backup;
         let disk = self.folder.disk(&self.config.addr);
         disk.check_unused().with_context(|| self.folder.unusable())?;
         ensure!(source.cluster() != self.cluster.0, "a restored cluster needs an id of its own");
@@ -142,12 +181,7 @@ impl Successor<'_> {
 
         let replicas = self.replicas.unwrap_or(manifest.cluster_config.replicas);
         let cluster_config = ClusterConfig { cluster: self.cluster, replicas, origin, ..manifest.cluster_config };
-        let (mut saved, shards) = (0, manifest.shards.len() as u64);
-        let count = || {
-            saved += 1;
-            progress("shards written", saved, shards);
-        };
-        startup::found_restored(disk, self.config, cluster_config, &manifest, ledger, count)
+        startup::found_restored(disk, self.config, cluster_config, &manifest, &outlines, self.nodes)
             .with_context(|| self.folder.unusable())?;
         Ok(wait)
     }

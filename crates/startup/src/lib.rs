@@ -5,9 +5,9 @@
 use std::{collections::BTreeSet, thread};
 
 use disk::{Disk, Error, Fault, File, Folder, Opened, Reader};
-use ledger::{Restored, Shard};
+use ledger::{LoadPlan, Outline, Shard};
 use node::{CaughtUp, Config, Damaged, Identity, Node, Now, Recovery, Replay, SnapshotId, SnapshotWrite};
-use wire::{Addr, Boot, ClusterConfig, ClusterId, Format, Manifest, Policy};
+use wire::{Addr, Boot, ClusterConfig, ClusterId, Format, Manifest, Policy, StoredCopy};
 
 /// A replica with fewer entries to replay is replayed on the thread that opens the disk.
 const MIN_ENTRIES_FOR_A_THREAD: usize = 256;
@@ -30,22 +30,26 @@ pub fn found<F: Folder>(
     disk.found_with(config.entropy, |identity| node::found(config, identity, cluster_config, policy))
 }
 
-/// The same, with the shards of a backup. `saved` is called after each has been written.
+/// The same, with an empty shard for each of a backup's, which its own nodes will load once `nodes` have joined.
+/// The outlines are in the manifest's order.
 pub fn found_restored<F: Folder>(
     disk: Disk<F>,
     config: &Config,
     cluster_config: ClusterConfig,
     manifest: &Manifest,
-    restored: Restored,
-    mut saved: impl FnMut(),
+    outlines: &[Outline],
+    nodes: Option<u32>,
 ) -> Result<(), Error> {
-    let shards = restored.into_shards();
-    let groups = shards.iter().filter_map(Shard::marker).map(|marker| (marker.group, SnapshotId(marker.group.0)));
-    let groups = Vec::from_iter(groups);
+    let groups = Vec::from_iter(outlines.iter().map(|it| (it.marker.group, SnapshotId(it.marker.group.0))));
+    let (cluster, cut) = (manifest.cluster_config.cluster.0, manifest.cut);
+    let shards = outlines.iter().zip(&manifest.shards).map(|(&Outline { marker, size, .. }, shard)| {
+        let StoredCopy { id: copy, parts, .. } = manifest.copy(shard);
+        let plan = LoadPlan { marker, size, cluster, cut, copy, parts, nodes };
+        Shard::unloaded(plan, cluster_config.max_depth, config.hash_secret)
+    });
     let files = groups.iter().map(|&(_, file)| file).collect();
     disk.found_with_snapshots(config.entropy, files, |identity, mut snapshots| {
-        for (mut shard, &(_, file)) in shards.into_iter().zip(&groups) {
-            shard.end_feed(manifest.cluster_config.cluster.0);
+        for (mut shard, &(_, file)) in shards.zip(&groups) {
             let (copy, mut is_whole) = (shard.start_copy(), false);
             while !is_whole {
                 let slice = shard.next_slice(copy, config.limits.slice_records);
@@ -53,7 +57,6 @@ pub fn found_restored<F: Folder>(
                 is_whole = slice.last;
             }
             snapshots.write(file, SnapshotWrite::Finish)?;
-            saved();
         }
         Ok(node::found_restored(config, identity, cluster_config, manifest, &groups))
     })

@@ -73,7 +73,8 @@ impl Shard {
 
     /// Whether any key that it serves has yet to reach the mark. That is true of a replica that merely lags, too.
     pub fn is_behind(&self, mark: ArchiveMark) -> bool {
-        self.served().is_some_and(|served| self.lacks(served, mark))
+        let keys = self.served().or(self.loading().map(|loading| loading.plan.marker.prefix));
+        keys.is_some_and(|keys| self.lacks(keys, mark))
     }
 
     /// Whether it has sealed all of its keys for a merge, and one of them has since reached the mark elsewhere.

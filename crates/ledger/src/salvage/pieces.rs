@@ -78,6 +78,9 @@ impl Pieces {
             won[offer.source.0].extend(free.iter().map(|&prefix| Offer { prefix, ..offer }));
             taken.extend(free);
         }
+        if won.last().is_some_and(|it| !it.is_empty()) && remnants.iter().any(|it| it.shard.loading().is_some()) {
+            return Err(Invalid("a shard had not been loaded from its backup; restore that backup again").into());
+        }
         for (source, (remnant, won)) in remnants.into_iter().zip(won).enumerate() {
             let Some((last, others)) = won.split_last() else { continue };
             let copies =

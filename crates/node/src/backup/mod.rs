@@ -3,5 +3,6 @@
 pub(crate) mod coordinator;
 pub(crate) mod fence;
 pub(crate) mod halt;
+pub(crate) mod load;
 mod timeouts;
 pub(crate) mod upload;

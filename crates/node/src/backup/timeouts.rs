@@ -24,6 +24,9 @@ pub(super) const ABANDONED_TIMEOUT: Duration = Duration::from_secs(5);
 /// its node's budget would only add to a burst of writes, and then follow changes for longer.
 pub(super) const STEP_INTERVAL: Duration = Duration::from_millis(10);
 
+/// The pause before a part that could not be read is asked for again.
+pub(super) const PART_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
 /// For how long each run of a fenced node tells the other nodes. A supervisor that starts it again within a second leaves only short gaps.
 pub(super) const TELLING_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) const TELLING_INTERVAL: Duration = Duration::from_millis(100);

@@ -6,6 +6,7 @@ pub(crate) mod leavers;
 pub(crate) mod orders;
 pub(crate) mod release;
 pub(crate) mod repair;
+pub(crate) mod settling;
 pub(crate) mod succession;
 pub(crate) mod survey;
 mod timeouts;

@@ -29,7 +29,11 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use placement::{Need, View, ZoneReturn, node_load::accounts_that_fit, targets::new_member};
+use placement::{
+    Need, View, ZoneReturn,
+    node_load::accounts_that_fit,
+    targets::{first_home, new_member},
+};
 use wire::{Addr, Birth, Create, Format, Intent, Member, NodeCapacity, PeerMessage, ReplicaId, Roster, Spread};
 
 use super::{
@@ -323,6 +327,7 @@ impl Repair {
         let lost = group.consensus.roster().voters.iter().filter(|it| !staying.contains(it) && !is_unmade(it, group));
         let zoned = lost.filter(|voter| voter.present_domain(view.records).zone().is_some());
         need.prefer(zoned.map(|voter| voter.addr.clone()).collect());
+        need.prefer(group.shard.loading().map_or_else(Vec::new, |it| first_home(it.plan.marker.prefix, &view)));
         self.survey = Some((Survey::of(need.candidates(&view, rng), group, &mut cx.net), need));
     }
 
@@ -498,15 +503,19 @@ fn is_unmade(member: &Member, group: &Group) -> bool {
 }
 
 /// The answers of the nodes that seem to have room for the replica. One that has a voter's disk counts the shard already.
-fn spares(survey: &Survey, group: &Group, env: &mut Env) -> Option<Vec<NodeCapacity>> {
-    let (own_limit, own_fit) = (env.config.limits.max_accounts, accounts_that_fit(env.config.memory_bytes));
+pub(super) fn spares(survey: &Survey, group: &Group, env: &mut Env) -> Option<Vec<NodeCapacity>> {
+    let answers = survey.answers(env)?;
     let has_room = |node: &&NodeCapacity| {
-        // Every node's limit is in the same proportion to its memory.
-        let limit = u128::from(own_limit) * u128::from(node.accounts_that_fit) / u128::from(own_fit.max(1));
-        u128::from(node.accounts) + u128::from(group.shard.size()) <= limit
+        u128::from(node.accounts) + u128::from(group.shard.size()) <= max_accounts_of(node, env)
             || group.consensus.roster().voters.iter().any(|voter| voter.disk == node.disk)
     };
-    Some(survey.answers(env)?.iter().filter(has_room).cloned().collect())
+    Some(answers.iter().filter(has_room).cloned().collect())
+}
+
+/// Every node's limit is in the same proportion to its memory.
+pub(super) fn max_accounts_of(node: &NodeCapacity, env: &Env) -> u128 {
+    let (own_limit, own_fit) = (env.config.limits.max_accounts, accounts_that_fit(env.config.memory_bytes));
+    u128::from(own_limit) * u128::from(node.accounts_that_fit) / u128::from(own_fit.max(1))
 }
 
 fn all_answer(group: &Group, env: &Env) -> bool {

@@ -58,6 +58,11 @@ impl Survey {
         self.asked.iter().filter(|node| self.answers.iter().all(|answer| answer.addr != **node)).collect()
     }
 
+    /// Whether every call has been answered, or has timed out.
+    pub fn is_complete(&self) -> bool {
+        self.unanswered == 0
+    }
+
     /// Whether every node has answered, or `timeout` has passed.
     pub fn has_waited(&self, timeout: Duration, env: &mut Env) -> bool {
         self.unanswered == 0 || env.is_due(self.started + timeout)

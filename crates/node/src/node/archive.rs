@@ -47,6 +47,12 @@ impl Node {
                     self.cx.archive.uploaded();
                 }
             }
+            ArchiveResult::PartRead(part, slices) => {
+                let loads = |it: &&mut Replica| it.group.shard.loading().is_some_and(|it| it.plan.copy == part.copy);
+                if let Some(Replica { leader: Some(leader), .. }) = self.replicas.values_mut().find(loads) {
+                    leader.part_read(part.number, slices, &self.cx.env);
+                }
+            }
             ArchiveResult::ManifestWritten(result) => {
                 self.backups.manifest_written(result, &self.cx.clock, network!(self.cx))
             }

@@ -129,7 +129,7 @@ impl Replica {
             replica: consensus.id(),
             group: *id,
             anchor: shard.anchor().0,
-            marker: shard.marker(),
+            marker: shard.marker().filter(|_| shard.loading().is_none()),
             roster: consensus.roster().clone(),
             role: consensus.role(),
             missing: voters.filter(|&voter| consensus.misses(voter, env) || bars_trust(voter)).collect(),

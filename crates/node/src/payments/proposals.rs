@@ -32,7 +32,7 @@ pub(crate) enum Waiter {
     Caller(PendingRequest),
     /// The callers of several commands in a row.
     Writers(Bundle<Write>),
-    /// This leader's own step of a handoff. The giver reads the result from the shard's state.
+    /// This leader's own step of a handoff or of a load. The result is read from the shard's state.
     Step,
     /// `Archiving` counts these two kinds, to limit how many are outstanding.
     Archived,
@@ -130,7 +130,11 @@ impl Proposals {
     pub fn push_by(&mut self, due: Duration, command: Command, waiter: Waiter) {
         self.due = Some(self.due.map_or(due, |other| other.min(due)));
         self.own_steps += u64::from(matches!(waiter, Waiter::Step));
-        let queue = if matches!(command, Command::Handoff(_)) { &mut self.steps } else { &mut self.commands };
+        let queue = if matches!(command, Command::Handoff(_) | Command::Load(_)) {
+            &mut self.steps
+        } else {
+            &mut self.commands
+        };
         queue.push_back((Some(command), waiter));
         self.queued += 1;
         self.len += 1;

@@ -23,7 +23,7 @@ pub fn found(config: &Config, identity: Identity, cluster_config: ClusterConfig,
         .collect()
 }
 
-/// For a ledger that is restored from a backup. Each of these groups starts from a snapshot of its shard.
+/// For a ledger that is restored from a backup. Each of these groups starts from a snapshot that says what to load.
 pub fn found_restored(
     config: &Config,
     identity: Identity,

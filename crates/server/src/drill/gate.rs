@@ -70,6 +70,7 @@ impl Gate {
                     ArchiveResult::Replayed(ended) => ArchiveResult::Replayed(Box::new((ended.0, None))),
                     ArchiveResult::Marks(group, _) => ArchiveResult::Marks(group, cut.map(|()| Vec::new())),
                     ArchiveResult::PartWritten(part, _) => ArchiveResult::PartWritten(part, cut),
+                    ArchiveResult::PartRead(part, _) => ArchiveResult::PartRead(part, None),
                     ArchiveResult::ManifestWritten(_) => ArchiveResult::ManifestWritten(cut.map(|()| true)),
                     ArchiveResult::BackupFound(_) => ArchiveResult::BackupFound(cut.map(|()| None)),
                     ArchiveResult::RevocationsWritten(had) => ArchiveResult::RevocationsWritten(cut.and(had)),

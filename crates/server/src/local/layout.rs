@@ -149,6 +149,7 @@ impl Layout {
         if let Some((backup, from)) = &plan.restore {
             // It shows its own progress, and its own errors.
             init.args(plan.skips_history_check.then_some("--skip-history-check"));
+            init.args(["--nodes", &plan.nodes.to_string()]);
             let status = init.args(["--restore", &backup.to_string(), "--from", &from.to_string()]).status()?;
             ensure!(status.success(), "backup {backup} was not restored");
         } else {

@@ -20,7 +20,7 @@ use tokio::{
     runtime::{Builder, Runtime},
     time::{sleep, timeout},
 };
-use wire::ClusterId;
+use wire::{BackupName, ClusterId};
 
 use crate::inbox::{InboxSender, Message};
 
@@ -101,6 +101,8 @@ struct Store {
     archive: OnceLock<Archive>,
     /// The same archive, for backups.
     patient: OnceLock<Archive>,
+    /// The archive that the cluster was restored from.
+    parent: OnceLock<Archive>,
     /// The archive of the cluster that last welcomed this node, which may yet join another. It remembers how slow the store is.
     welcoming: Mutex<Option<Arc<Archive>>>,
     to_loop: InboxSender,
@@ -156,6 +158,7 @@ impl WorkerPool {
             place,
             archive: OnceLock::new(),
             patient: OnceLock::new(),
+            parent: OnceLock::new(),
             welcoming: Mutex::default(),
             to_loop,
             last_warning: Mutex::default(),
@@ -295,6 +298,10 @@ impl Store {
                 let write = async { self.patient(cluster)?.write_part(part, slices).await };
                 ArchiveResult::PartWritten(part, self.probe_if_failed(self.within(WRITE_TIMEOUT, write).await))
             }
+            ArchiveTask::ReadPart(part) => {
+                let read = async { self.parent(cluster, part.backup).await?.read_part(part).await };
+                ArchiveResult::PartRead(part, self.within(TASK_TIMEOUT, read).await.ok().map(|(slices, _)| slices))
+            }
             ArchiveTask::WriteManifest(manifest) => {
                 let write = async {
                     match self.patient(cluster)?.write_manifest(&manifest).await {
@@ -351,6 +358,15 @@ impl Store {
 
     fn patient(&self, cluster: ClusterId) -> Result<&Archive, archive::Error> {
         self.archive(cluster).map(|archive| self.patient.get_or_init(|| archive.patient()))
+    }
+
+    async fn parent(&self, cluster: ClusterId, backup: BackupName) -> Result<&Archive, archive::Error> {
+        if let Some(parent) = self.parent.get() {
+            return Ok(parent);
+        }
+        let unknown = || archive::Error::BadBackup(backup, "is in no archive that this cluster's descends from".into());
+        let parent = self.archive(cluster)?.parent().await?.ok_or_else(unknown)?;
+        Ok(self.parent.get_or_init(|| parent))
     }
 
     fn welcoming(&self, cluster: ClusterId) -> Result<Arc<Archive>, archive::Error> {

@@ -34,6 +34,8 @@ pub struct Backups {
     pub parts: BTreeMap<PartId, Vec<Bytes>>,
     pub manifests: BTreeMap<BackupName, Manifest>,
     pub salvaged: BTreeSet<BackupName>,
+    /// The parts in the archive that this world was restored from.
+    pub inherited: BTreeMap<PartId, Vec<Bytes>>,
 }
 
 impl Backups {
@@ -159,6 +161,9 @@ impl World {
                 }
                 ArchiveResult::PartWritten(part, result)
             }
+            ArchiveTask::ReadPart(part) => {
+                ArchiveResult::PartRead(part, result.ok().and(self.backups.inherited.get(&part).cloned()))
+            }
             ArchiveTask::WriteManifest(manifest) if self.backups.manifests.contains_key(&manifest.name) => {
                 ArchiveResult::ManifestWritten(result.map(|()| false))
             }
@@ -230,6 +235,9 @@ impl World {
             | ArchiveTask::WriteRevocations(_)
             | ArchiveTask::FindBackup(_) => 0,
             ArchiveTask::Replay { .. } => self.archived_rows().take(GROUP_ROWS).count(),
+            ArchiveTask::ReadPart(part) => {
+                self.backups.inherited[part].iter().map(Bytes::len).sum::<usize>() / ROW_BYTES as usize
+            }
             ArchiveTask::WritePart(_, slices) => slices.iter().map(Bytes::len).sum::<usize>() / ROW_BYTES as usize,
             ArchiveTask::Write { files, .. } => files.iter().map(|(_, contents)| contents.rows().count()).sum(),
             ArchiveTask::Read { parts, .. } => {
@@ -265,7 +273,11 @@ fn refusal(task: &ArchiveTask) -> Option<ArchiveResult> {
         ArchiveTask::WriteManifest(_) => ArchiveResult::ManifestWritten(Err(fenced())),
         ArchiveTask::WriteRevocations(_) => ArchiveResult::RevocationsWritten(Err(fenced())),
         ArchiveTask::FindBackup(_) => ArchiveResult::BackupFound(Err(fenced())),
-        ArchiveTask::FindOwner | ArchiveTask::ReadMarks(..) | ArchiveTask::Read { .. } | ArchiveTask::Replay { .. } => {
+        ArchiveTask::FindOwner
+        | ArchiveTask::ReadMarks(..)
+        | ArchiveTask::ReadPart(_)
+        | ArchiveTask::Read { .. }
+        | ArchiveTask::Replay { .. } => {
             return None;
         }
     })

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use client::Reply;
 use disk::Memory;
-use ledger::{Fact, FileId, GroupId, HashSecret, Record, Restore, Restored, Transfer};
+use ledger::{Fact, FileId, GroupId, HashSecret, Record, Restore, Restored, Shard, Transfer};
 use rand::{Rng, rngs::SmallRng};
 use wire::{BackupName, ClusterConfig, ClusterId, Origin};
 
@@ -18,6 +18,11 @@ impl World {
     }
 
     pub(crate) fn read_backup(&self, name: BackupName, rng: &mut SmallRng) -> Result<Restored, Failure> {
+        let restored = Restored::new(self.read_shards(name)?, || GroupId(rng.random()));
+        restored.map_err(|why| Failure::BadBackup(name, why.0.into()))
+    }
+
+    fn read_shards(&self, name: BackupName) -> Result<Vec<Shard>, Failure> {
         let (manifest, bad) = (&self.backups.manifests[&name], |why: &str| Failure::BadBackup(name, why.into()));
         let read = |copy| {
             let mut restore = Restore::at_cut(manifest.cut, manifest.cluster_config.max_depth, HashSecret::new(0));
@@ -25,8 +30,7 @@ impl World {
             let ending = slices.find_map(|slice| restore.absorb(slice).transpose());
             ending.ok_or_else(|| bad("a copy ends before the cut"))?.map_err(|why| bad(why.0))
         };
-        let shards = manifest.shards.iter().map(read).collect::<Result<_, _>>()?;
-        Restored::new(shards, || GroupId(rng.random())).map_err(|why| bad(why.0))
+        manifest.shards.iter().map(read).collect()
     }
 
     /// A new cluster, which reads the old one's files. The first attempt to found it may meet a failing disk.
@@ -43,17 +47,14 @@ impl World {
         let cluster_config =
             ClusterConfig { cluster: world.cluster, origin: Origin::Replacement(name), ..manifest.cluster_config };
 
+        world.backups.inherited = old.backups.parts.clone();
+        let outline = |mut shard: Shard| shard.outline(GroupId(rng.random())).expect("it has been audited");
+        let outlines = Vec::from_iter(old.read_shards(name)?.into_iter().map(outline));
+        let nodes = rng.random_ratio(3, 4).then_some(world.hosts.len() as u32);
         for fails_after in [Some(rng.random_range(0..40)), None] {
             let config = world.config(0);
             world.hosts[0].folder.fail_after(fails_after);
-            let founded = startup::found_restored(
-                world.disk(0),
-                &config,
-                cluster_config,
-                manifest,
-                old.read_backup(name, rng)?,
-                || {},
-            );
+            let founded = startup::found_restored(world.disk(0), &config, cluster_config, manifest, &outlines, nodes);
             world.hosts[0].mend();
             match founded {
                 Ok(()) => break,
