@@ -27,6 +27,7 @@ const MAX_MOVES_PER_VOTER: usize = 2;
 pub(crate) struct Settling {
     /// How many nodes there are, and when this leader first saw so many.
     joined: (usize, Duration),
+    has_all_nodes: bool,
     pub survey: Option<Survey>,
     next_survey: Duration,
     moves: usize,
@@ -34,17 +35,20 @@ pub(crate) struct Settling {
 }
 
 impl Settling {
-    /// Whether the nodes have all joined. Unless the operator has said how many there are, a pause must show that.
+    /// Whether the nodes have all joined. A pause shows that too, since one may never come. It is longer while some are expected.
     pub fn has_all_nodes(&mut self, loading: &Loading, group: &Group, cx: &Placing) -> bool {
         let (nodes, env) = (cx.net.hints.node_records().len(), &*cx.net.env);
         if self.joined.0 != nodes {
             self.joined = (nodes, env.now);
         }
-        let has_paused = nodes >= env.min_voters().into() && env.now >= self.joined.1 + ZONES_JOIN_TIMEOUT;
-        match loading.plan.nodes {
-            Some(expected) => nodes >= expected as usize,
-            None => has_paused || group.consensus.roster().version > Roster::FIRST_VERSION,
-        }
+        let pause = match (loading.plan.nodes, group.consensus.roster().version == Roster::FIRST_VERSION) {
+            (Some(expected), _) if nodes >= expected as usize => Duration::ZERO,
+            (Some(_), true) => 2 * env.config.limits.replace_after,
+            (Some(_), false) | (None, true) => ZONES_JOIN_TIMEOUT,
+            (None, false) => Duration::ZERO,
+        };
+        self.has_all_nodes |= nodes >= env.min_voters().into() && env.now >= self.joined.1 + pause;
+        self.has_all_nodes || self.may_load(loading)
     }
 
     pub fn may_load(&self, loading: &Loading) -> bool {

@@ -1,13 +1,14 @@
-//! A restored ledger is spread over its nodes as their memory allows.
+//! Each shard of a restored ledger is loaded on its own nodes, as their zones and their memory allow.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use client::Ask;
 use ledger::{Key, Prefix};
 use node::Limits;
 use placement::node_load::max_accounts;
-use rand::{SeedableRng, rngs::SmallRng};
-use sim::{Capacity, Fault, Party, Shape, World};
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
+use sim::{Capacity, Damage, Fault, Parties, Party, Shape, World};
+use wire::{ReplicaStatus, Role};
 
 use crate::fixtures::chosen_seeds;
 
@@ -33,8 +34,8 @@ fn backed_up() -> World {
     world
 }
 
-/// Restores it, and starts all nodes but the first two `late`. Every shard must get its three voters, and no node but the
-/// first may ever hold more than its limit.
+/// Restores it, and starts all nodes but the first two `late`. Every shard must get its three voters, and no node
+/// may ever hold more than its limit.
 fn restore(old: &World, late: Duration, capacity: Capacity, seed: u64) {
     // A copy takes many slices, as a real shard's does.
     let limits = Limits { slice_records: 4, max_accounts: max_accounts(MEMORY), ..Limits::default() };
@@ -47,12 +48,22 @@ fn restore(old: &World, late: Duration, capacity: Capacity, seed: u64) {
     let mut most = 0;
     for _ in 0..1000 {
         world.run_for(20 * MS).unwrap();
-        let held = (1..NODES).map(|node| world.replicas(node).iter().map(|replica| replica.accounts).sum::<u64>());
+        let held = (0..NODES).map(|node| world.replicas(node).iter().map(|replica| replica.accounts).sum::<u64>());
         most = held.fold(most, u64::max);
     }
-    let voters = world.replicas(0).into_iter().map(|replica| replica.roster.voters.len());
-    assert_eq!(Vec::from_iter(voters), [3; 16]);
+    assert_loaded(&mut world);
     assert!(most <= max_accounts(MEMORY), "a node was given {most} accounts, with seed {seed}");
+}
+
+fn leaders(world: &mut World) -> Vec<(usize, ReplicaStatus)> {
+    let replicas = (0..NODES).flat_map(|node| world.replicas(node).into_iter().map(move |replica| (node, replica)));
+    replicas.filter(|(_, replica)| replica.role == Role::Leader).collect()
+}
+
+fn assert_loaded(world: &mut World) {
+    let loaded = Vec::from_iter(leaders(world).into_iter().map(|(_, it)| it).filter(|it| it.marker.is_some()));
+    assert_eq!(Vec::from_iter(loaded.iter().map(|it| it.roster.voters.len().min(3))), [3; 16]);
+    assert_eq!(loaded.iter().map(|it| it.accounts).sum::<u64>(), 3201);
 }
 
 /// If all the copies go to one node, they take some seconds.
@@ -75,4 +86,59 @@ fn copies_that_the_first_node_to_join_cannot_hold_go_to_later_nodes() {
 #[test]
 fn a_node_is_not_overfilled_though_it_stays_the_only_spare_for_seconds() {
     restore(&backed_up(), 5 * SECOND, Capacity::default(), 0);
+}
+
+#[test]
+fn every_node_loads_its_share_and_no_more_and_every_shard_is_in_three_zones() {
+    let old = backed_up();
+    for seed in chosen_seeds().unwrap_or(0..4) {
+        let (shape, rng) = (Shape { zones: 3, ..Shape::plain(NODES) }, &mut SmallRng::seed_from_u64(seed));
+        let mut world = World::restore(&old, old.backups().next().unwrap(), shape, rng).unwrap();
+        let mut held = vec![BTreeSet::new(); NODES];
+        for _ in 0..400 {
+            world.run_for(20 * MS).unwrap();
+            for (node, held) in held.iter_mut().enumerate() {
+                held.extend(world.replicas(node).iter().filter(|it| it.accounts > 0).map(|it| it.group));
+            }
+        }
+        assert_loaded(&mut world);
+        assert_eq!(Vec::from_iter(held.iter().map(BTreeSet::len)), [4; NODES], "seed {seed}");
+        for zone in 0..3 {
+            assert_eq!(BTreeSet::from_iter(held.iter().skip(zone).step_by(3).flatten()).len(), 16, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_load_goes_on_after_a_fault_in_the_middle_of_it() {
+    let old = backed_up();
+    for seed in chosen_seeds().unwrap_or(0..10) {
+        // Checkpoints are taken of shards that are half loaded, and a portion is shorter than a slice.
+        let limits = Limits { slice_records: 4, log_bytes: 32 << 10, ..Limits::default() };
+        let (shape, rng) = (Shape { limits, ..Shape::plain(NODES) }, &mut SmallRng::seed_from_u64(seed));
+        let mut world = World::restore(&old, old.backups().next().unwrap(), shape, rng).unwrap();
+        let portions = rng.random_range(5..20);
+        let node = loop {
+            world.run_for(MS).unwrap();
+            assert!(world.now() < 20 * SECOND, "no shard was seen half loaded, with seed {seed}");
+            let loading =
+                leaders(&mut world).into_iter().filter(|(_, it)| it.marker.is_none() && it.commands > portions);
+            if let Some((node, _)) = loading.choose(rng) {
+                break node;
+            }
+        };
+        let crash = |node, damage| Fault::Crash { node, loses_power: true, damage };
+        let faults = match seed % 5 {
+            0 => vec![crash(node, None)],
+            1 => vec![crash(node, Some(Damage::Wipe).filter(|_| node > 0))],
+            2 => Vec::from_iter((0..NODES).map(|node| crash(node, None))),
+            3 => vec![Fault::Pause { node, suspended: false }],
+            _ => vec![crash(node, None), Fault::Archive { nodes: Parties::NODES, delay: MS, failing: 1.0 }],
+        };
+        let faults = Vec::from_iter(faults.into_iter().map(|fault| world.inject(fault).unwrap()));
+        world.run_for(3 * SECOND).unwrap();
+        faults.into_iter().for_each(|fault| world.heal(fault).unwrap());
+        world.run_for(20 * SECOND).unwrap();
+        assert_loaded(&mut world);
+    }
 }
