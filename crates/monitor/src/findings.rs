@@ -9,7 +9,7 @@ use client::Contact;
 use serde::Serialize;
 use types::GroupId;
 use utoipa::ToSchema;
-use wire::{Addr, Intent, LeaseStatus, Member, NodeStatus, Role, Spread, Stage};
+use wire::{Addr, Intent, LeaseStatus, Member, NodeStatus, Spread, Stage};
 
 use crate::{
     Node, NodeState, Shard, ShardState, Status, Survey,
@@ -60,8 +60,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
     };
     let with_moves = |it: Finding| Finding { advice: it.advice + &if_receivers_have_moved(status, survey), ..it };
     let findings = [
-        restoring(survey, spread),
-        forming(status, spread),
+        restoring(survey, spread).or_else(|| forming(status, spread)),
         outdated(status),
         disks_lost(status).map(with_moves),
         no_majority(status, survey).map(with_moves),
@@ -105,9 +104,8 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
     findings
 }
 
-/// A shard that is being loaded shows no marker. The only other leaders without one are in a handoff.
 fn restoring(survey: &Survey, spread: Spread) -> Option<Finding> {
-    let loading = survey.replicas().filter(|it| it.role == Role::Leader && it.marker.is_none() && it.handoff.is_none());
+    let loading = survey.replicas().filter(|it| it.leads_a_load());
     let count = Some(BTreeSet::from_iter(loading.map(|it| it.group)).len()).filter(|&count| count > 0)?;
     let advice = format!(
         "This ends by itself. If it lasts, check that {spread} have joined, that the nodes have the memory for the ledger, \

@@ -66,7 +66,7 @@ pub enum ShardState {
     NoMajority,
     /// It was started on old copies of its folders, and lacks entries that the archive has.
     Outdated,
-    /// The cluster has never had enough nodes to serve.
+    /// The cluster has never had enough nodes to serve, or a restore has yet to load the shard.
     Forming,
     /// No node that answered knows who owns these keys.
     #[default]
@@ -192,7 +192,7 @@ impl Shard {
         let state = match leader {
             _ if replicas.iter().any(|replica| replica.outdated) => ShardState::Outdated,
             Some(leader) if !leader.vouched && prefix == route.marker.prefix => ShardState::AwaitsArchive,
-            Some(_) if !is_formed => ShardState::Forming,
+            Some(leader) if !is_formed || leader.leads_a_load() => ShardState::Forming,
             Some(_) if is_sealed => ShardState::Sealed,
             Some(_) if found < wanted => ShardState::Short,
             Some(_) => ShardState::Serving,

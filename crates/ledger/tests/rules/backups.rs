@@ -76,3 +76,45 @@ fn a_hold_is_restored_with_its_timer() {
     assert_eq!((&after, after[0].age.as_secs()), (&before, 7));
     assert_eq!(restored.with_expired_holds(after[0].expires).count(), 0);
 }
+
+/// An empty shard that is to load this one's backup, and the portions of that, of one byte each.
+fn unloaded(shard: &mut Shard) -> (Shard, Vec<Command>) {
+    let copy = shard.start_backup(1);
+    shard.step_backup(copy, u32::MAX);
+    shard.run(Command::Cut(1)).unwrap();
+    let mut portions = Vec::new();
+    for mut slice in shard.take_backup_slices(copy).into_iter().map(|slice| slice.contents) {
+        while !slice.is_empty() {
+            let [from, to] = [0, 1].map(|step| LoadPlace { part: 0, offset: portions.len() as u64 + step });
+            let mut rest = slice.split_to(1);
+            let ends = Vec::from_iter(slice.is_empty().then(|| std::mem::take(&mut rest)));
+            portions.push(Command::Load(Box::new(Portion { from, to, ends, rest })));
+        }
+    }
+    let (marker, size) = (shard.marker().unwrap(), shard.size());
+    let plan = LoadPlan { marker, size, cluster: 1, cut: 1, copy: 1, parts: 1, nodes: None };
+    (Shard::unloaded(plan, DEPTH, SECRET), portions)
+}
+
+#[test]
+fn a_shard_serves_nothing_until_its_last_portion_and_takes_none_twice_or_early() {
+    let mut original = funded(&[under("0", 0), under("1", 0)]);
+    let (mut shard, portions) = unloaded(&mut original);
+    assert_eq!(shard.run(portions[1].clone()), Err(Refusal::Stale));
+    for portion in portions {
+        assert_eq!((shard.account(under("0", 0)), shard.size()), (Err(Refusal::NotOwner), original.size()));
+        shard.run(portion.clone()).unwrap();
+        assert_eq!(shard.run(portion), Err(Refusal::Stale));
+        let copy = shard.start_copy();
+        shard = Restore::new(DEPTH, SECRET).absorb(&shard.next_slice(copy, u32::MAX).contents).unwrap().unwrap();
+    }
+    assert_eq!(shard.digest(), original.digest());
+}
+
+#[test]
+fn an_old_copy_from_before_the_end_of_its_load_does_not_load_again() {
+    let mut served = funded(&[under("0", 0)]);
+    let (mut old_copy, portions) = unloaded(&mut served);
+    old_copy.run(Command::Compare(served.next_mark(1).unwrap())).unwrap();
+    assert_eq!(old_copy.run(portions[0].clone()), Err(Refusal::Outdated));
+}

@@ -109,10 +109,20 @@ fn every_node_loads_its_share_and_no_more_and_every_shard_is_in_three_zones() {
     }
 }
 
+/// A group that has never had all its voters cannot vouch for itself after a reboot. No other is helped.
+fn trust_unformed_groups(world: &mut World) {
+    for node in 0..NODES {
+        for replica in world.replicas(node).iter().filter(|it| !it.vouched && it.roster.voters.len() < 3) {
+            let trust = world.trust(node, Prefix::of(replica.anchor, 4), false);
+            world.ask(0, trust).unwrap();
+        }
+    }
+}
+
 #[test]
 fn a_load_goes_on_after_a_fault_in_the_middle_of_it() {
     let old = backed_up();
-    for seed in chosen_seeds().unwrap_or(0..10) {
+    for seed in chosen_seeds().unwrap_or(0..15) {
         // Checkpoints are taken of shards that are half loaded, and a portion is shorter than a slice.
         let limits = Limits { slice_records: 4, log_bytes: 32 << 10, ..Limits::default() };
         let (shape, rng) = (Shape { limits, ..Shape::plain(NODES) }, &mut SmallRng::seed_from_u64(seed));
@@ -123,7 +133,8 @@ fn a_load_goes_on_after_a_fault_in_the_middle_of_it() {
             assert!(world.now() < 20 * SECOND, "no shard was seen half loaded, with seed {seed}");
             let loading =
                 leaders(&mut world).into_iter().filter(|(_, it)| it.marker.is_none() && it.commands > portions);
-            if let Some((node, _)) = loading.choose(rng) {
+            // The shards that stay on the founder begin first, while others are still being formed.
+            if let Some((node, _)) = loading.filter(|&(node, _)| node > 0 || seed % 20 < 10).choose(rng) {
                 break node;
             }
         };
@@ -138,7 +149,9 @@ fn a_load_goes_on_after_a_fault_in_the_middle_of_it() {
         let faults = Vec::from_iter(faults.into_iter().map(|fault| world.inject(fault).unwrap()));
         world.run_for(3 * SECOND).unwrap();
         faults.into_iter().for_each(|fault| world.heal(fault).unwrap());
-        world.run_for(20 * SECOND).unwrap();
+        world.run_for(SECOND).unwrap();
+        trust_unformed_groups(&mut world);
+        world.run_for(19 * SECOND).unwrap();
         assert_loaded(&mut world);
     }
 }

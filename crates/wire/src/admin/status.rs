@@ -112,7 +112,7 @@ pub struct ReplicaStatus {
     pub group: GroupId,
     /// The group's lowest key.
     pub anchor: Key,
-    /// None while it waits for a split to activate it, or for its first snapshot.
+    /// None while it waits for a split to activate it, for its first snapshot, or for the end of its load from a backup.
     pub marker: Option<Marker>,
     pub roster: Roster,
     pub role: Role,
@@ -147,6 +147,11 @@ pub struct ReplicaStatus {
 impl ReplicaStatus {
     pub fn cannot_be_trusted(&self) -> bool {
         self.role != Role::Leader && self.missing.contains(&self.replica)
+    }
+
+    /// Whether it leads a restored shard that is not loaded yet. The only other leaders without a marker are in a handoff.
+    pub fn leads_a_load(&self) -> bool {
+        self.role == Role::Leader && self.marker.is_none() && self.handoff.is_none()
     }
 
     pub fn has_broken_log(&self) -> bool {
