@@ -61,8 +61,9 @@ fn leaders(world: &mut World) -> Vec<(usize, ReplicaStatus)> {
 }
 
 fn assert_loaded(world: &mut World) {
+    let unloaded = Vec::from_iter((0..NODES).flat_map(|node| world.replicas(node)).filter(|it| it.marker.is_none()));
     let loaded = Vec::from_iter(leaders(world).into_iter().map(|(_, it)| it).filter(|it| it.marker.is_some()));
-    assert_eq!(Vec::from_iter(loaded.iter().map(|it| it.roster.voters.len().min(3))), [3; 16]);
+    assert_eq!(Vec::from_iter(loaded.iter().map(|it| it.roster.voters.len().min(3))), [3; 16], "{unloaded:?}");
     assert_eq!(loaded.iter().map(|it| it.accounts).sum::<u64>(), 3201);
 }
 
@@ -109,11 +110,11 @@ fn every_node_loads_its_share_and_no_more_and_every_shard_is_in_three_zones() {
     }
 }
 
-/// A group that has never had all its voters cannot vouch for itself after a reboot. No other is helped.
+/// A group that has never had all its voters cannot vouch for itself after a power cut, which may also tear its log. No other is helped.
 fn trust_unformed_groups(world: &mut World) {
     for node in 0..NODES {
         for replica in world.replicas(node).iter().filter(|it| !it.vouched && it.roster.voters.len() < 3) {
-            let trust = world.trust(node, Prefix::of(replica.anchor, 4), false);
+            let trust = world.trust(node, Prefix::of(replica.anchor, 4), true);
             world.ask(0, trust).unwrap();
         }
     }
