@@ -25,6 +25,7 @@ pub fn schema() -> BTreeSet<String> {
         ledger::{HoldTerm, HoldEnd, Rejection, Outcome, Fact, Receiver, Place, Query, QueryResult, Want, FeedAnswer},
         ledger::{Payee, Original, Mark, Step, Timing, Command},
         wire::{Intent, Condition, Origin, Role, Stage, Scope, Denial, Unavailable, Birth, BackupProgress, CopyProgress},
+        wire::{SalvageStep, SalvageAnswer},
         wire::{Relay, Order, PeerOp, Op, Answer, Letter, Payload, PeerMessage, Hello, Packet, Manifest}
     );
     let text = |name: String, shape: serde_json::Value| format!("{name} {shape}").replace('"', "");
