@@ -29,8 +29,6 @@ pub(super) struct Timing {
     pub last_term_with_leader: u64,
     /// The ticks since this leader last wrote to every member.
     pub silent_ticks: usize,
-    /// The entries that have stood for heartbeats since the last pulse.
-    pub entries_since_pulse: u32,
 }
 
 pub(super) struct Detector {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-pub(super) const HEARTBEAT_TICKS: usize = crate::env::pulse::PULSE_TICKS;
+pub(super) const HEARTBEAT_TICKS: usize = 5;
 /// Leader stickiness: the longest that a follower trusts a silent leader, and so votes for nobody else.
 pub(super) const STICKINESS_TICKS: usize = 25;
 /// How long a replica that knows no leader waits before it campaigns, or campaigns again. Raft requires the range to

@@ -18,12 +18,7 @@ use crate::env::Env;
 
 impl Timing {
     pub fn new(term: u64) -> Timing {
-        Timing {
-            election_ticks: ELECTION_TICKS.start,
-            last_term_with_leader: term,
-            silent_ticks: 0,
-            entries_since_pulse: 0,
-        }
+        Timing { election_ticks: ELECTION_TICKS.start, last_term_with_leader: term, silent_ticks: 0 }
     }
 
     /// Overrides the timeout that Raft draws from the thread's generator, which no seed could replay.
@@ -75,16 +70,22 @@ impl Consensus {
             raft.election_elapsed = 0;
             raft.abort_leader_transfer();
         }
+        let is_due = self.is_due_heartbeat();
         self.timing.silent_ticks += 1;
-        if self.timing.silent_ticks >= HEARTBEAT_TICKS {
+        if is_due {
             self.send_heartbeat();
         }
     }
 
-    /// Sends a heartbeat on the pulse, unless entries come so often that none is likely to be needed. Idle groups thus stay in
+    /// Whether this replica leads, and will send a heartbeat at its next tick.
+    pub fn is_due_heartbeat(&self) -> bool {
+        self.leads() && self.timing.silent_ticks + 1 >= HEARTBEAT_TICKS
+    }
+
+    /// Sends a heartbeat beside another leader's, unless this one has just written. The node's idle groups thus fall into
     /// step, and each other node gets one packet for all of them.
-    pub fn pulse(&mut self) {
-        if std::mem::take(&mut self.timing.entries_since_pulse) < 2 && self.leads() && self.timing.silent_ticks > 0 {
+    pub fn join_heartbeat(&mut self) {
+        if self.leads() && self.timing.silent_ticks > 1 {
             self.send_heartbeat();
         }
     }
@@ -101,7 +102,6 @@ impl Consensus {
         let keeps_up =
             |it: &raft::Progress| it.state == ProgressState::Replicate && it.matched == raft.raft_log.last_index();
         if raft.prs().iter().all(|(&id, progress)| id == raft.id || keeps_up(progress)) {
-            self.timing.entries_since_pulse += 1;
             self.timing.silent_ticks = 0;
         }
     }

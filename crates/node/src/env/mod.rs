@@ -7,7 +7,6 @@ pub(crate) mod disk_stall;
 pub(crate) mod metrics;
 pub(crate) mod output;
 pub(crate) mod profile;
-pub(crate) mod pulse;
 pub(crate) mod wal;
 
 use std::time::Duration;
@@ -21,7 +20,6 @@ use self::{
     metrics::Metrics,
     output::Output,
     profile::Profiler,
-    pulse::Pulse,
     wal::{Record, Wal},
 };
 use crate::{ArchiveTask, Config, Effect, Identity};
@@ -37,7 +35,6 @@ pub(crate) struct Env {
     pub format: Format,
     /// Monotonic time, as of the present event or turn.
     pub now: Duration,
-    pub pulse: Pulse,
     /// The only source of randomness, so that a seed replays exactly.
     pub rng: SmallRng,
     pub wal: Wal,
@@ -74,7 +71,6 @@ impl Env {
         Env {
             rng: SmallRng::seed_from_u64(config.entropy),
             format: config.formats.oldest,
-            pulse: Pulse { tick: config.limits.tick, origin: Duration::ZERO },
             config,
             identity,
             cluster_config,
@@ -124,8 +120,13 @@ impl Env {
 
     /// Whether `time` has come. If not, there will be a turn when it does.
     pub fn is_due(&mut self, time: Duration) -> bool {
+        self.is_due_within(time, Duration::ZERO)
+    }
+
+    /// The same, but that turn may be late by `slack`, so that one which comes anyway will often do.
+    pub fn is_due_within(&mut self, time: Duration, slack: Duration) -> bool {
         if time > self.now {
-            self.wake_by(time);
+            self.wake_by(time.saturating_add(slack));
         }
         time <= self.now
     }

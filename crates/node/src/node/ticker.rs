@@ -1,32 +1,29 @@
 //! When the node ticks, and how a steady node sleeps through most of its ticks.
 //!
 //! Raft's timers count ticks. A wake-up costs a quiet node far more than the work of a tick does, so a tick at which no timer
-//! would fire is *skipped*: it is only counted, when the node is next awake. The other periodic work then runs on each
-//! [pulse](crate::env::pulse). While a request waits or a group is changing, no tick is skipped.
+//! would fire is *skipped*: it is only counted, when the node is next awake. The other periodic work then runs every few ticks,
+//! if possible in a turn that something else has brought. While a request waits or a group is changing, no tick is skipped.
 //!
 //! **Invariant:** skipped ticks are counted before any later event is taken in, so Raft's timers fire just when they would have.
 
 use std::time::Duration;
 
 use super::timeouts::LOST_AFTER;
-use crate::env::pulse::Pulse;
 
 /// Ticks between rounds of gossip.
 const GOSSIP_TICKS: usize = 20;
-
-pub(crate) struct Tick {
-    pub is_pulse: bool,
-    pub gossips: bool,
-}
+/// A node that is awake anyway skips no more than this many ticks in a row.
+const MAX_SKIPPED_AWAKE: usize = 4;
+/// A sleeping one skips up to this many. That is longer than a heartbeat, so a follower needs no wake-up of its own.
+const MAX_SKIPPED: usize = 6;
 
 #[derive(Default)]
 pub(crate) struct Ticker {
     /// When the next tick falls.
     next: Duration,
-    next_pulse: Duration,
-    /// The ticks before that one, which always runs.
-    until_pulse: usize,
-    /// How many of them may be skipped, as of the end of the last turn.
+    /// The ticks that have been skipped since the last that ran.
+    skipped: usize,
+    /// How many more may be skipped, as of the end of the last turn.
     idle: usize,
     until_gossip: usize,
     /// When the node last had all that it needs to serve, or else when it started.
@@ -43,15 +40,15 @@ impl Ticker {
         self.next + tick * self.idle as u32
     }
 
-    /// Skips the next tick, if it is idle and has passed. A node that has overslept counts none, since it was paused, and its
-    /// leaders may have been paused with it.
+    /// Skips the next tick, if it is idle and has passed. The last that has passed is left to run, if enough have been skipped.
+    /// A node that has overslept counts none, since it was paused, and its leaders may have been paused with it.
     pub fn skip(&mut self, now: Duration, tick: Duration) -> bool {
-        let skips = self.idle > 0 && (self.next..self.deadline(tick) + 2 * tick).contains(&now);
+        let is_idle = self.idle > 0 && (self.next..self.deadline(tick) + 2 * tick).contains(&now);
+        let skips = is_idle && (self.skipped < MAX_SKIPPED_AWAKE || now >= self.next + tick);
         if skips {
             self.next += tick;
+            self.skipped += 1;
             self.idle -= 1;
-            self.until_pulse -= 1;
-            self.until_gossip = self.until_gossip.saturating_sub(1);
         }
         skips
     }
@@ -67,21 +64,20 @@ impl Ticker {
 
     /// The node can do without this many of the next ticks.
     pub fn plan(&mut self, idle: usize) {
-        self.idle = idle.min(self.until_pulse);
+        self.idle = idle.min(MAX_SKIPPED - self.skipped);
     }
 
-    /// Takes the next tick if it is due. Ticks missed during a pause are not made up, or a node that woke would suspect every peer at once.
-    pub fn take(&mut self, now: Duration, pulse: Pulse) -> Option<Tick> {
+    /// Takes the next tick if it is due, and says whether it has a round of gossip. Ticks missed during a pause are not made up, or a
+    /// node that woke would suspect every peer at once.
+    pub fn take(&mut self, now: Duration, tick: Duration) -> Option<bool> {
         if now < self.next {
             return None;
         }
-        // A starved node would otherwise have a pulse in every turn.
-        let is_pulse = (self.next_pulse..self.next + 2 * pulse.tick).contains(&now);
-        let gossips = self.until_gossip == 0;
-        self.until_gossip = self.until_gossip.checked_sub(1).unwrap_or(GOSSIP_TICKS - 1);
-        (self.next, self.next_pulse) = (pulse.tick_after(now), pulse.after(now));
-        self.until_pulse = ((self.next_pulse - self.next).as_nanos() / pulse.tick.as_nanos()) as usize;
-        Some(Tick { is_pulse, gossips })
+        self.next = (self.next + tick).max(now + tick / 2);
+        let passed = std::mem::take(&mut self.skipped) + 1;
+        let gossips = self.until_gossip < passed;
+        self.until_gossip = (self.until_gossip + GOSSIP_TICKS - passed) % GOSSIP_TICKS;
+        Some(gossips)
     }
 }
 
@@ -96,7 +92,7 @@ mod tests {
         let (mut ticker, mut counts) = (Ticker::new(Duration::ZERO), [0; 3]);
         for now in awake.map(|tick| tick * TICK) {
             counts[0] += (0..).take_while(|_| ticker.skip(now, TICK)).count();
-            if let Some(Tick { gossips, .. }) = ticker.take(now, Pulse { tick: TICK, origin: Duration::ZERO }) {
+            if let Some(gossips) = ticker.take(now, TICK) {
                 counts[1] += 1;
                 counts[2] += usize::from(gossips);
             }
@@ -108,7 +104,7 @@ mod tests {
     #[test]
     fn every_tick_is_counted_and_gossip_keeps_its_rate_however_seldom_the_node_wakes() {
         assert_eq!(count(0..=700), [560, 141, 36]);
-        assert_eq!(count((0..=700).step_by(5)), [560, 141, 36]);
+        assert_eq!(count((0..=700).step_by(7)), [600, 101, 36]);
     }
 
     #[test]

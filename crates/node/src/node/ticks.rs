@@ -1,17 +1,12 @@
 //! The node's periodic work. `ticker` decides when it runs.
 
-use super::{inquiries::Inquiries, load, ticker::Tick};
+use super::{inquiries::Inquiries, load};
 use crate::{Node, context::network, group::Groups};
 
 impl Node {
     /// Whether a peer stalls, and needs to know whether this node does. The driver should then sample that closely.
     pub fn is_compared(&self) -> bool {
         self.cx.load.health.is_compared(self.cx.env.now)
-    }
-
-    /// Says what the wall clock showed at monotonic time zero, so that nodes send their heartbeats at the same moments.
-    pub fn set_origin(&mut self, since_1970: std::time::Duration) {
-        self.cx.env.pulse.origin = since_1970;
     }
 
     /// Counts the idle ticks that have passed.
@@ -49,7 +44,7 @@ impl Node {
     pub(super) fn tick_if_due(&mut self) {
         self.skip_ticks();
         let now = self.cx.env.now;
-        let Some(Tick { is_pulse, gossips }) = self.ticker.take(now, self.cx.env.pulse) else { return };
+        let Some(gossips) = self.ticker.take(now, self.cx.env.config.limits.tick) else { return };
         // A replica can become garbage without any route changing, as after a power cut, so this is also checked on a
         // timer.
         if gossips {
@@ -77,10 +72,11 @@ impl Node {
         }
 
         cx.load.recount(self.replicas.values_mut().map(|replica| load::replica_load(replica, cx.env.now)));
+        let has_heartbeat = self.replicas.values().any(|replica| replica.group.consensus.is_due_heartbeat());
         for replica in self.replicas.values_mut() {
             replica.tick(cx);
-            if is_pulse {
-                replica.group.consensus.pulse();
+            if has_heartbeat {
+                replica.group.consensus.join_heartbeat();
             }
         }
         load::probe_links(cx);

@@ -62,12 +62,8 @@ impl IncomingDeliveries {
         while let Some(request) = self.waiting.pop_front_if(|_| self.unapplied < limit) {
             let Op::Peer(PeerOp::Deliver(delivery)) = &request.op else { unreachable!("it is not a delivery") };
             self.unapplied += delivery.receipts.len();
-            let due = if let Caller::Mail(_) = request.caller {
-                env.pulse.by(env.now + CREDIT_LETTER_WITHIN)
-            } else {
-                env.now + CREDIT_WITHIN
-            };
-            proposals.push_by(due, Command::Deliver(delivery.clone()), Waiter::Caller(request));
+            let wait = if let Caller::Mail(_) = request.caller { CREDIT_LETTER_WITHIN } else { CREDIT_WITHIN };
+            proposals.push_by(env.now + wait, Command::Deliver(delivery.clone()), Waiter::Caller(request));
         }
         let is_awaited = |stream| {
             awaiting

@@ -123,7 +123,7 @@ impl ReceiptSender {
     fn acknowledge(&mut self, proposals: &mut Proposals, env: &Env) {
         for (&stream, queues) in self.streams.iter_mut().filter(|(_, queues)| !queues.credited.is_empty()) {
             let command = Command::acknowledge_gaps(stream, std::mem::take(&mut queues.credited));
-            proposals.push_by(env.pulse.by(env.now + ACKNOWLEDGE_WITHIN), command, Waiter::Nobody);
+            proposals.push_by(env.now + ACKNOWLEDGE_WITHIN, command, Waiter::Nobody);
         }
     }
 

@@ -62,9 +62,9 @@ impl OverlayLink {
         self.queue.is_empty()
     }
 
-    /// When a quiet node posts its letters. Those for a partner in replication wait longer, for one of Raft's packets.
-    pub fn quiet_post(&self, is_partner: bool, env: &Env) -> Duration {
-        if is_partner { env.pulse.by(self.first_queued + POST_INTERVAL) } else { env.pulse.after(self.first_queued) }
+    /// When its letters stop waiting for one of Raft's packets, if the node is a partner in replication.
+    pub fn end_of_wait(&self) -> Duration {
+        self.first_queued + POST_INTERVAL
     }
 
     /// Whether it may send a packet of its own. A payee check goes in any turn, but does not wake a busy node before its beat.

@@ -235,12 +235,15 @@ impl Overlay {
             }
         }
         let (is_quiet, is_large) = (self.is_quiet(), self.is_large());
-        let is_post = !is_quiet && self.links.values().any(|link| !link.is_empty()) && env.is_due(self.next_post);
+        let (partners, slack) =
+            if is_quiet { (&self.graph.partners[..], POST_INTERVAL / 3) } else { Default::default() };
+        let is_post = self.links.iter().any(|(node, link)| !link.is_empty() && !partners.contains(node))
+            && env.is_due_within(self.next_post, slack);
         if is_post {
             self.next_post = env.now + self.post_interval;
         }
         for (node, link) in self.links.iter_mut().filter(|(_, link)| !link.is_empty()) {
-            let is_post = is_post || is_quiet && env.is_due(link.quiet_post(self.graph.partners.contains(node), env));
+            let is_post = if partners.contains(node) { env.is_due_within(link.end_of_wait(), slack) } else { is_post };
             if env.output.has_messages_for(node) || link.is_due(is_post, self.round, is_large, env) {
                 link.send(node, &self.tags, env);
             }
