@@ -1,4 +1,4 @@
-//! The requests that make up nearly all load: transfers, batches, holds, releases and reads of a balance. They have no task and no
+//! The requests that make up nearly all load: transfers, batches, holds, releases, balances and statements. They have no task and no
 //! socket of their own. A server takes one through these steps, and leaves every other request to the router.
 //!
 //! 1. [`FastPath::of`] and [`FastPath::admit`], with its head.
@@ -16,6 +16,7 @@ use crate::{
     BATCH, ConnectionAuth, HOLDS, Load, MAX_BODY_BYTES, OPENINGS, Problem, TRANSFERS,
     batch::{self, Batch},
     framing::Head,
+    history::{Listing, PageQuery},
     holds::{self, Holding, Releasing},
     limits::MAX_BATCH_BYTES,
     money::{self, Payment, Reading},
@@ -25,6 +26,7 @@ use crate::{
 };
 
 pub(crate) const ACCOUNT: &str = "/v1/accounts/{id}";
+pub(crate) const ENTRIES: &str = "/v1/accounts/{id}/entries";
 pub(crate) const HOLD: &str = "/v1/accounts/{id}/holds/{key}";
 
 /// A request that needs no router.
@@ -36,6 +38,7 @@ pub enum FastPath {
     Hold,
     Release(AccountId, TransferId),
     Read(AccountId),
+    Statement(AccountId),
 }
 
 impl FastPath {
@@ -49,7 +52,13 @@ impl FastPath {
                 let (account, key) = path.strip_prefix("/v1/accounts/")?.split_once("/holds/")?;
                 Some(FastPath::Release(account.parse().ok()?, key.parse::<UsedKey>().ok()?.0))
             }
-            ("GET", path) => path.strip_prefix("/v1/accounts/")?.parse().ok().map(FastPath::Read),
+            ("GET", path) => {
+                let rest = path.strip_prefix("/v1/accounts/")?;
+                match rest.strip_suffix("/entries") {
+                    Some(account) => account.parse().ok().map(FastPath::Statement),
+                    None => rest.parse().ok().map(FastPath::Read),
+                }
+            }
             _ => None,
         }
     }
@@ -73,6 +82,7 @@ impl FastPath {
             FastPath::Hold => HOLDS,
             FastPath::Release(..) => HOLD,
             FastPath::Read(_) => ACCOUNT,
+            FastPath::Statement(_) => ENTRIES,
         };
         let key = || parse::key(head.values("idempotency-key"));
         let admitted = |caller| {
@@ -83,6 +93,9 @@ impl FastPath {
                 FastPath::Hold => Request::Hold(key()),
                 FastPath::Release(account, id) => Request::Release(Release::new(account, id)),
                 FastPath::Read(account) => Request::Read(account),
+                FastPath::Statement(account) => {
+                    Request::Statement(account, parse::page(head.uri.query().unwrap_or_default()))
+                }
             };
             Admitted { caller, request }
         };
@@ -104,6 +117,7 @@ enum Request {
     Hold(Result<TransferId, Problem>),
     Release(Release),
     Read(AccountId),
+    Statement(AccountId, Result<PageQuery, Problem>),
 }
 
 impl Admitted {
@@ -122,6 +136,9 @@ impl Admitted {
             Request::Hold(key) => Work::Hold(holds::post_hold(&caller, body?, key?, load, call)?),
             Request::Release(release) => Work::Release(Releasing::start(&caller, release, load, call)?),
             Request::Read(account) => Work::Read(Reading::start(account, load, call)?),
+            Request::Statement(account, query) => {
+                Work::Statement(Listing::start(caller.clone(), account, query?, load, call)?)
+            }
         };
         Ok(Job { token: caller.id, may_read: caller.grant.has(Scope::Read), work })
     }
@@ -142,6 +159,7 @@ enum Work {
     Hold(Holding),
     Release(Releasing),
     Read(Reading),
+    Statement(Listing),
 }
 
 impl Job {
@@ -156,6 +174,7 @@ impl Job {
             (Work::Hold(holding), Reply::Held(outcome)) => holding.outcome = Some(outcome),
             (Work::Release(releasing), reply) => releasing.hear(reply, call),
             (Work::Read(reading), Reply::Read(found)) => reading.found = Some(found),
+            (Work::Statement(listing), Reply::Statement(found)) => listing.hear(found, call),
             (_, other) => unreachable!("each ask has its own kind of reply, but got {other:?}"),
         }
     }
@@ -169,6 +188,7 @@ impl Job {
             Work::Hold(holding) => holding.outcome.is_some(),
             Work::Release(releasing) => releasing.outcome.is_some(),
             Work::Read(reading) => reading.found.is_some(),
+            Work::Statement(listing) => listing.found.is_some(),
         }
     }
 
@@ -186,6 +206,7 @@ impl Job {
             Work::Hold(holding) => holding.answer(json),
             Work::Release(releasing) => releasing.answer(json),
             Work::Read(reading) => reading.answer(json),
+            Work::Statement(listing) => listing.answer(json),
         }
     }
 }
@@ -203,7 +224,8 @@ mod tests {
             ("GET", "/v1/transfers"),
             ("PUT", "/v1/accounts/7"),
             ("HEAD", "/v1/accounts/7"),
-            ("GET", "/v1/accounts/7/entries"),
+            ("HEAD", "/v1/accounts/7/entries"),
+            ("GET", "/v1/accounts/7/entries/"),
             ("GET", "/v1/accounts/%37"),
             ("GET", "/v1/accounts/"),
         ] {

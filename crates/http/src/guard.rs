@@ -148,8 +148,7 @@ async fn guard(mut request: Request, next: Next) -> Response {
             let response = answer_in_time(arrival, next.run(request)).await.into_response();
             connection.is_revoking_itself.store(false, SeqCst);
             if let Some(token) = connection.token().filter(|_| is_read) {
-                let requests = response.body().size_hint().lower() / ANSWER_BYTES_PER_REQUEST;
-                token.spend_more((requests as u32).saturating_sub(Op::HEAVY));
+                charge_for_answer(&token, response.body().size_hint().lower());
             }
             response
         }
@@ -188,6 +187,11 @@ fn charge(token: Arc<TokenState>, need: &Need, route: &str) -> Result<Arc<TokenS
         Need::Scope(scope) if !token.grant.has(scope) => Err(Denial::Forbidden.into()),
         _ => Ok(token),
     }
+}
+
+/// Charges a read that has been answered with so many bytes.
+pub(crate) fn charge_for_answer(token: &TokenState, bytes: u64) {
+    token.spend_more(((bytes / ANSWER_BYTES_PER_REQUEST) as u32).saturating_sub(Op::HEAVY));
 }
 
 fn bearer(authorization: Option<&[u8]>) -> Secret {

@@ -1,18 +1,26 @@
 //! Statements, and the outcomes of past transfers.
 
+use std::{sync::Arc, time::Instant};
+
+use access::TokenState;
 use axum::{
     Json,
     extract::{Path, RawQuery, rejection::PathRejection},
+    http::StatusCode,
 };
-use types::{Query, UsedKey};
+use client::{Ask, Error, Unknown};
+use types::{AccountId, Bookmark, Page, Period, Query, UsedKey};
 use wire::{DataOp, Denial, Op};
 
 use crate::{
-    Problem, Segment,
-    guard::{Caller, CallersClient},
+    Answer, Load, Problem, Segment,
+    guard::{Caller, CallersClient, charge_for_answer},
+    output::Calls,
     parse,
     problem::MEDIA_TYPE,
-    schema, view,
+    schema,
+    timeouts::has_time_for_a_call,
+    view,
 };
 
 /// List an account's entries
@@ -40,8 +48,61 @@ pub async fn get_entries(
     RawQuery(query): RawQuery,
 ) -> Result<Json<view::Statement>, Problem> {
     let (id, (period, limit, from)) = (parse::text("id", &id?)?, parse::page(query.as_deref().unwrap_or_default())?);
-    let page = client.statement_in(id, period, limit, from).await?.ok_or_else(|| Problem::no_such_account(id))?;
-    Ok(Json(page.into()))
+    view_of(id, client.statement_in(id, period, limit, from).await).map(Json)
+}
+
+fn view_of(id: AccountId, found: Result<Option<Page>, Error>) -> Result<view::Statement, Problem> {
+    Ok(found?.ok_or_else(|| Problem::no_such_account(id))?.into())
+}
+
+/// A page's period, its limit and where it starts.
+pub(crate) type PageQuery = (Period, u16, Option<Bookmark>);
+
+/// [`get_entries`] on the fast path.
+pub(crate) struct Listing {
+    caller: Arc<TokenState>,
+    account: AccountId,
+    query: PageQuery,
+    began: Instant,
+    pub found: Option<Result<Option<Page>, Error>>,
+}
+
+impl Listing {
+    pub fn start(
+        caller: Arc<TokenState>,
+        account: AccountId,
+        query: PageQuery,
+        load: &Load,
+        mut call: impl Calls,
+    ) -> Result<Listing, Problem> {
+        load.check_room_for_one().map_err(Error::Unknown)?;
+        let listing = Listing { caller, account, query, began: load.now, found: None };
+        call(0, listing.ask_from(query.2));
+        Ok(listing)
+    }
+
+    fn ask_from(&self, from: Option<Bookmark>) -> Ask {
+        let Listing { account, query: (period, limit, _), .. } = *self;
+        Ask::Search(Query::Statement { account, period, limit, from })
+    }
+
+    pub fn hear(&mut self, found: Result<Option<Page>, Error>, mut call: impl Calls) {
+        match found {
+            // The shard has yet to reach the period.
+            Ok(Some(page)) if page.entries.is_empty() && page.next.is_some() => match has_time_for_a_call(self.began) {
+                true => call(0, self.ask_from(page.next)),
+                false => self.found = Some(Err(Unknown::Silence.into())),
+            },
+            found => self.found = Some(found),
+        }
+    }
+
+    pub fn answer(&mut self, json: &mut Vec<u8>) -> Answer {
+        let found = self.found.take().expect("a statement was answered before its reply");
+        let answer = Answer::new(StatusCode::OK, view_of(self.account, found), json);
+        charge_for_answer(&self.caller, json.len() as u64);
+        answer
+    }
 }
 
 /// Look up a transfer

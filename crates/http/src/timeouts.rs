@@ -40,6 +40,11 @@ pub fn call_timeout(ask: &Ask) -> Duration {
     if let Ask::Settle { .. } = ask { SETTLE_TIMEOUT } else { CALL_TIMEOUT }
 }
 
+/// Whether a request of the fast path may make yet another call.
+pub(crate) fn has_time_for_a_call(began: Instant) -> bool {
+    began.elapsed() + CALL_TIMEOUT <= REQUEST_TIMEOUT
+}
+
 pub(crate) async fn answer_in_time<T>(arrival: Arrival, handler: impl Future<Output = T>) -> Result<T, Problem> {
     timeout_at((arrival.0 + REQUEST_TIMEOUT).into(), handler).await.map_err(|_| Error::Unknown(Unknown::Silence).into())
 }
