@@ -1,5 +1,6 @@
-//! The requests that make up nearly all load: transfers, batches, holds, releases, balances and statements. They have no task and no
-//! socket of their own. A server takes one through these steps, and leaves every other request to the router.
+//! The requests that make up nearly all load: transfers, batches, holds, releases, openings, balances and statements.
+//! They have no task and no socket of their own. A server takes one through these steps, and leaves
+//! every other request to the router.
 //!
 //! 1. [`FastPath::of`] and [`FastPath::admit`], with its head.
 //! 2. [`Admitted::start`], with its body. That names the calls to make of the cluster.
@@ -19,7 +20,7 @@ use crate::{
     history::{Listing, PageQuery},
     holds::{self, Holding, Releasing},
     limits::MAX_BATCH_BYTES,
-    money::{self, Payment, Reading},
+    money::{self, Opening, Payment, Reading},
     openings::{self, Openings},
     output::{Answer, Calls},
     parse,
@@ -39,6 +40,7 @@ pub enum FastPath {
     Release(AccountId, TransferId),
     Read(AccountId),
     Statement(AccountId),
+    Open(AccountId),
 }
 
 impl FastPath {
@@ -52,6 +54,7 @@ impl FastPath {
                 let (account, key) = path.strip_prefix("/v1/accounts/")?.split_once("/holds/")?;
                 Some(FastPath::Release(account.parse().ok()?, key.parse::<UsedKey>().ok()?.0))
             }
+            ("PUT", path) => path.strip_prefix("/v1/accounts/")?.parse().ok().map(FastPath::Open),
             ("GET", path) => {
                 let rest = path.strip_prefix("/v1/accounts/")?;
                 match rest.strip_suffix("/entries") {
@@ -81,7 +84,7 @@ impl FastPath {
             FastPath::Openings => OPENINGS,
             FastPath::Hold => HOLDS,
             FastPath::Release(..) => HOLD,
-            FastPath::Read(_) => ACCOUNT,
+            FastPath::Read(_) | FastPath::Open(_) => ACCOUNT,
             FastPath::Statement(_) => ENTRIES,
         };
         let key = || parse::key(head.values("idempotency-key"));
@@ -93,6 +96,7 @@ impl FastPath {
                 FastPath::Hold => Request::Hold(key()),
                 FastPath::Release(account, id) => Request::Release(Release::new(account, id)),
                 FastPath::Read(account) => Request::Read(account),
+                FastPath::Open(account) => Request::Open(account),
                 FastPath::Statement(account) => {
                     Request::Statement(account, parse::page(head.uri.query().unwrap_or_default()))
                 }
@@ -117,6 +121,7 @@ enum Request {
     Hold(Result<TransferId, Problem>),
     Release(Release),
     Read(AccountId),
+    Open(AccountId),
     Statement(AccountId, Result<PageQuery, Problem>),
 }
 
@@ -136,6 +141,7 @@ impl Admitted {
             Request::Hold(key) => Work::Hold(holds::post_hold(&caller, body?, key?, load, call)?),
             Request::Release(release) => Work::Release(Releasing::start(&caller, release, load, call)?),
             Request::Read(account) => Work::Read(Reading::start(account, load, call)?),
+            Request::Open(account) => Work::Open(Opening::permit(&caller, account, body?)?.start(load, call)?),
             Request::Statement(account, query) => {
                 Work::Statement(Listing::start(caller.clone(), account, query?, load, call)?)
             }
@@ -159,6 +165,7 @@ enum Work {
     Hold(Holding),
     Release(Releasing),
     Read(Reading),
+    Open(Opening),
     Statement(Listing),
 }
 
@@ -174,6 +181,7 @@ impl Job {
             (Work::Hold(holding), Reply::Held(outcome)) => holding.outcome = Some(outcome),
             (Work::Release(releasing), reply) => releasing.hear(reply, call),
             (Work::Read(reading), Reply::Read(found)) => reading.found = Some(found),
+            (Work::Open(opening), reply) => opening.hear(reply, call),
             (Work::Statement(listing), Reply::Statement(found)) => listing.hear(found, call),
             (_, other) => unreachable!("each ask has its own kind of reply, but got {other:?}"),
         }
@@ -188,6 +196,7 @@ impl Job {
             Work::Hold(holding) => holding.outcome.is_some(),
             Work::Release(releasing) => releasing.outcome.is_some(),
             Work::Read(reading) => reading.found.is_some(),
+            Work::Open(opening) => opening.outcome.is_some(),
             Work::Statement(listing) => listing.found.is_some(),
         }
     }
@@ -206,6 +215,7 @@ impl Job {
             Work::Hold(holding) => holding.answer(json),
             Work::Release(releasing) => releasing.answer(json),
             Work::Read(reading) => reading.answer(json),
+            Work::Open(opening) => opening.answer(json),
             Work::Statement(listing) => listing.answer(json),
         }
     }
@@ -222,7 +232,8 @@ mod tests {
         for (method, path) in [
             ("POST", "/v1/transfers/"),
             ("GET", "/v1/transfers"),
-            ("PUT", "/v1/accounts/7"),
+            ("PATCH", "/v1/accounts/7"),
+            ("PUT", "/v1/accounts/batch"),
             ("HEAD", "/v1/accounts/7"),
             ("HEAD", "/v1/accounts/7/entries"),
             ("GET", "/v1/accounts/7/entries/"),

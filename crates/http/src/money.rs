@@ -6,7 +6,7 @@ use axum::{
     http::{HeaderMap, HeaderValue, StatusCode},
 };
 use client::{Ask, Commit, Error, Opened, PayError, Reply, Unknown, Wait};
-use types::{Account, AccountId, Instruction, TransferId};
+use types::{Account, AccountId, Currency, Instruction, TransferId};
 use wire::{DataOp, Op};
 
 use crate::{
@@ -60,17 +60,77 @@ pub async fn put_account(
     id: Segment,
     body: Body,
 ) -> Result<(StatusCode, Json<view::Account>), Problem> {
-    let (account, currency) = (parse::text("id", &id?)?, parse::currency(&body?)?);
-    caller.permit(&Op::Data(DataOp::Open { account, currency }))?;
-    let opened = client.open(account, currency).await?;
-    let view = if !caller.grant.allows(&Op::Data(DataOp::Read(account))) {
-        view::Account::without_balance(account, currency)
-    } else if opened.created {
-        types::Account::new(account, currency, 0, 0).into()
-    } else {
-        client.account(account).await?.ok_or_else(|| Problem::no_such_account(account))?.into()
-    };
-    Ok((status_of(opened), Json(view)))
+    let mut opening = Opening::permit(&caller, parse::text("id", &id?)?, &body?)?;
+    if opening.hear_opened(client.open(opening.account, opening.currency).await) {
+        opening.hear_read(client.account(opening.account).await);
+    }
+    opening.take_outcome().map(|(status, view)| (status, Json(view)))
+}
+
+/// The steps of [`put_account`], which the fast path takes too.
+pub(crate) struct Opening {
+    account: AccountId,
+    currency: Currency,
+    may_read: bool,
+    pub outcome: Option<Result<(StatusCode, view::Account), Problem>>,
+}
+
+impl Opening {
+    pub fn permit(caller: &TokenState, account: AccountId, body: &[u8]) -> Result<Opening, Problem> {
+        let currency = parse::currency(body)?;
+        caller.permit(&Op::Data(DataOp::Open { account, currency }))?;
+        Ok(Opening {
+            account,
+            currency,
+            may_read: caller.grant.allows(&Op::Data(DataOp::Read(account))),
+            outcome: None,
+        })
+    }
+
+    pub fn start(self, load: &Load, mut call: impl Calls) -> Result<Opening, Problem> {
+        load.check_room_for_one().map_err(Error::Unknown)?;
+        call(0, Ask::Open(self.account, self.currency));
+        Ok(self)
+    }
+
+    pub fn hear(&mut self, reply: Reply, mut call: impl Calls) {
+        match reply {
+            Reply::Opened(opened) => {
+                if self.hear_opened(opened) {
+                    call(0, Ask::Read(self.account));
+                }
+            }
+            Reply::Read(found) => self.hear_read(found),
+            other => unreachable!("each ask has its own kind of reply, but got {other:?}"),
+        }
+    }
+
+    /// Returns whether the account has yet to be read.
+    fn hear_opened(&mut self, opened: Result<Opened, Error>) -> bool {
+        let Opening { account, currency, .. } = *self;
+        self.outcome = Some(match opened {
+            Err(error) => Err(error.into()),
+            Ok(opened) if !self.may_read => Ok((status_of(opened), view::Account::without_balance(account, currency))),
+            Ok(opened) if opened.created => Ok((StatusCode::CREATED, Account::new(account, currency, 0, 0).into())),
+            Ok(_) => return true,
+        });
+        false
+    }
+
+    fn hear_read(&mut self, found: Result<Option<Account>, Error>) {
+        self.outcome = Some(view_of(self.account, found).map(|view| (StatusCode::OK, view)));
+    }
+
+    fn take_outcome(&mut self) -> Result<(StatusCode, view::Account), Problem> {
+        self.outcome.take().expect("an opening was answered before its replies")
+    }
+
+    pub fn answer(&mut self, json: &mut Vec<u8>) -> Answer {
+        match self.take_outcome() {
+            Ok((status, view)) => Answer::new(status, Ok(view), json),
+            Err(problem) => Answer::refusing(problem, json),
+        }
+    }
 }
 
 /// Read a balance

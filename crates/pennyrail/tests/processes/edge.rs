@@ -67,11 +67,49 @@ fn pipelined_requests_are_answered_in_order_however_they_are_framed_and_cut() {
     assert_eq!(bench.balance(), 4);
 }
 
+/// Only the router understands an id that is escaped.
+#[test]
+fn the_fast_path_answers_openings_and_statements_as_the_router_does() {
+    let bench = Bench::start(1);
+    bench.pay(30);
+    let known = json!({ "currency": currency().to_string() }).to_string();
+    for (request, body, status) in [
+        ("GET /v1/accounts/1001/entries", "", 200),
+        ("GET /v1/accounts/1001/entries?limit=3", "", 200),
+        ("GET /v1/accounts/1001/entries?until=2001-01-01T00:00:00Z", "", 200),
+        ("GET /v1/accounts/1001/entries?limit=0", "", 400),
+        ("GET /v1/accounts/1777/entries", "", 404),
+        ("PUT /v1/accounts/1001", &known, 200),
+        ("PUT /v1/accounts/1777", r#"{"currency":"NONE"}"#, 422),
+        ("PUT /v1/accounts/1777", "{}", 400),
+    ] {
+        let [fast, routed] = [request.into(), request.replace("s/1", "s/%31")]
+            .map(|request: String| bench.http(0, &bench.cluster.admin, &request, body));
+        assert_eq!((fast.0, &fast), (status, &routed), "{request}");
+    }
+}
+
+#[test]
+fn a_revocation_closes_more_idle_connections_than_one_pass_reviews() {
+    let bench = Bench::start(1);
+    let (token, id) = bench.token(wire::Grant::unlimited("tills"));
+    let mut greeting = Vec::new();
+    wire::encode(&wire::Hello::Client(token.secret().clone()), &mut greeting);
+    let sockets = Vec::from_iter((0..600).map(|_| {
+        let mut socket = connect(&bench, false);
+        socket.write_all(&[greeting.clone(), frame(1..2, &Op::Data(DataOp::Cluster))].concat()).unwrap();
+        responses(&mut socket, 1);
+        socket
+    }));
+    bench.runtime.block_on(bench.client.revoke_token(id)).unwrap().unwrap();
+    sockets.iter().for_each(|mut socket| assert_eq!(socket.read(&mut [0]).unwrap(), 0));
+}
+
 #[test]
 fn nothing_after_a_request_whose_end_is_uncertain_is_taken_as_a_request() {
     let bench = Bench::start(1);
     let smuggled = head(&bench, "GET /v1/accounts/1001 HTTP/1.1", "");
-    for line in ["POST /v1/transfers HTTP/1.1", "PUT /v1/accounts/7 HTTP/1.1"] {
+    for line in ["POST /v1/transfers HTTP/1.1", "PUT /v1/accounts/7 HTTP/1.1", "PUT /v1/currencies/EUR HTTP/1.1"] {
         for (headers, body, status) in [
             ("Content-Length: 5\r\nTransfer-Encoding: chunked\r\n", "0\r\n\r\n".into(), "400"),
             ("Transfer-Encoding: chunked\r\n", "0\n\n".into(), "408"),
