@@ -508,7 +508,8 @@ impl<T: Clone> Session<T> {
 
     /// The frames to send now. Any of them may be dropped: its calls will be sent again.
     ///
-    /// While a node owes many answers, payments and reads for it wait up to 3 ms to share a frame. So call this after each tick too.
+    /// While a node owes many answers, payments and reads for it wait up to 3 ms to share a frame, or 20 ms in a large cluster.
+    /// So call this after each tick too.
     pub fn frames(&mut self, now: Duration) -> Vec<(Addr, Vec<Request>)> {
         self.calls.frames(now)
     }

@@ -19,6 +19,10 @@ use crate::{Routes, Target, throttle::Queue};
 /// Room for more calls than this is given back when the last one leaves.
 const IDLE_CAPACITY: usize = 8192;
 
+/// A caller with many nodes seldom has a second call at any, so each slow answer looks like a silence. It makes no first inquiry
+/// while so many suspicions of its have lately proved false. One is forgotten in each second.
+const MAX_FALSE_ALARMS: u64 = 3;
+
 pub(super) struct FirstAttempts<T> {
     /// The front is never None.
     ring: VecDeque<Option<FirstAttempt<T>>>,
@@ -26,6 +30,8 @@ pub(super) struct FirstAttempts<T> {
     /// The id of the oldest that has not been considered for a first inquiry, or else one beyond the ring.
     first_young: u64,
     len: usize,
+    /// When the last false alarm will have been forgotten.
+    wary_until: Duration,
 }
 
 struct FirstAttempt<T> {
@@ -49,7 +55,12 @@ fn is_prompt(op: &Op) -> bool {
 
 impl<T> FirstAttempts<T> {
     pub fn new() -> Self {
-        FirstAttempts { ring: VecDeque::new(), first_id: 0, first_young: 0, len: 0 }
+        FirstAttempts { ring: VecDeque::new(), first_id: 0, first_young: 0, len: 0, wary_until: Duration::ZERO }
+    }
+
+    pub fn note_false_alarm(&mut self, now: Duration) {
+        let [one, most] = [1, MAX_FALSE_ALARMS + 1].map(Duration::from_secs);
+        self.wary_until = (self.wary_until.max(now) + one).min(now + most);
     }
 
     pub fn len(&self) -> usize {
@@ -197,6 +208,7 @@ impl<T> Calls<T> {
         self.first_attempts.trim();
         self.frames.settle(from, prompt);
         self.health.note_answer(from, sent, round_trip);
+        round_trip.into_iter().for_each(|round_trip| self.note_direct_latency(now, round_trip));
         if round_trip.is_some_and(|round_trip| round_trip < SILENCE) {
             self.return_early_inquiry(now, from);
         }
@@ -217,6 +229,7 @@ impl<T> Calls<T> {
     /// Asks about each leader that has just fallen silent. One that is not known to be quick is given the whole of [`SILENCE`], since
     /// a crowd's questions would add to an overload.
     fn make_first_inquiries(&mut self, now: Duration, routes: &Routes) {
+        let may_inquire = self.first_attempts.wary_until < now + Duration::from_secs(MAX_FALSE_ALARMS);
         while let Some((id, attempt)) = self.first_attempts.next_overdue(now) {
             let (contact, which) =
                 (self.health.of(attempt.node()), (attempt.route.marker.prefix, attempt.route.version()));
@@ -224,6 +237,7 @@ impl<T> Calls<T> {
             let is_silent = now >= contact.heard + usual_silence && is_prompt(&attempt.work.op);
             let was_quick = || {
                 !contact.round_trip.is_zero()
+                    && may_inquire
                     && contact.round_trip.max(2 * self.health.feared_lag(now)) < FIRST_INQUIRY_TIMEOUT
             };
             if is_silent && now < attempt.sent + SILENCE && was_quick() && !self.suspicions.contains_key(&which) {

@@ -101,6 +101,10 @@ impl Frames {
         self.begun.first().map(|&(_, since)| self.next_turn().clamp(since + MAX_LINGER, since + MAX_ROUND))
     }
 
+    pub fn has_many_nodes(&self) -> bool {
+        self.frames.len() > FEW_NODES
+    }
+
     /// How far apart a node's frames are, if the nodes are taking turns. Otherwise zero.
     pub fn round(&self, now: Duration) -> Duration {
         let nodes = if self.next_turn() + MAX_LINGER > now && self.paid_until > now { self.frames.len() } else { 0 };
@@ -128,7 +132,7 @@ impl Frames {
             }
             let is_counted = has_turn && frame.requests.len() < FULL_FRAME;
             frames.push((node.clone(), frame.take()));
-            if is_counted && self.frames.len() > FEW_NODES {
+            if is_counted && self.has_many_nodes() {
                 self.paid_until = self.paid_until.max(now) + Duration::from_secs(1) / MAX_FRAME_RATE;
                 has_turn = self.next_turn() <= now;
             }

@@ -251,9 +251,11 @@ impl<T> Calls<T> {
                 // A gateway's calls and a node's own may cross the overlay.
                 if attempt.relay == Relay::Gateway || !call.may_gather() {
                     self.health.note_latency(now, round_trip);
-                } else if call.op.payment().is_some() {
-                    let pause = Duration::from_millis(response.pause_ms.into());
-                    self.gathering.count_answer(round_trip + pause);
+                } else {
+                    self.note_direct_latency(now, round_trip);
+                    if call.op.payment().is_some() {
+                        self.gathering.count_answer(round_trip + Duration::from_millis(response.pause_ms.into()));
+                    }
                 }
             }
         }

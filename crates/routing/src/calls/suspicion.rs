@@ -247,7 +247,9 @@ impl<T> Calls<T> {
     /// The leader itself has answered a call.
     pub(super) fn end_suspicion(&mut self, now: Duration, routes: &Routes, which: RouteId) {
         self.change_path(now, routes, which, Path::Direct);
-        self.suspicions.remove(&which);
+        if self.suspicions.remove(&which).is_some() && self.frames.has_many_nodes() {
+            self.first_attempts.note_false_alarm(now);
+        }
     }
 
     /// Calls that were on the old path take the new one, unless they are with a relay that may well be working.

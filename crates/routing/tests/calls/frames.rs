@@ -92,3 +92,41 @@ fn a_busy_caller_with_many_nodes_sends_about_4000_frames_a_second() {
 fn a_caller_with_many_nodes_and_few_calls_makes_none_wait_for_a_turn() {
     assert!(read_by(many_routes(), 3 * STEP, 8 * MS).1 <= 3 * MS);
 }
+
+/// Makes 2,000 reads in 20 s among 64 leaders. Every fourth takes the second of these times. Gives the number of inquiries.
+fn inquiries(round_trips: [Duration; 2]) -> usize {
+    let (World { mut calls, .. }, mut routes) = (World::new(0), many_routes());
+    let (mut arriving, mut reads, mut inquiries) = (BTreeMap::<_, Addr>::new(), 0, 0);
+    for now in (0..20_000).map(|step| step * MS) {
+        for ((_, id), node) in arriving.extract_if(..=(now, u64::MAX), |_, _| true) {
+            calls.handle(now, &mut routes, &node, Response::new(id, Answer::Account(None)));
+        }
+        if now.as_millis().is_multiple_of(10) {
+            calls.start(
+                now,
+                &routes,
+                Op::Data(DataOp::Read(now.as_micros().into())),
+                Target::Owner,
+                now + 5_000 * MS,
+                0,
+            );
+        }
+        calls.tick(now, &routes);
+        for (node, request) in calls.drain() {
+            if let Op::Data(DataOp::Read(_)) = request.op {
+                reads += 1;
+                arriving.insert((now + round_trips[usize::from(reads % 4 == 0)], request.id), node);
+            } else {
+                inquiries += 1;
+            }
+        }
+    }
+    inquiries
+}
+
+#[test]
+fn a_thin_caller_with_many_nodes_does_not_inquire_about_each_slow_answer() {
+    let counts = [[20 * MS, 60 * MS], [200 * MS, 300 * MS]].map(inquiries);
+    println!("inquiries: {counts:?}");
+    assert!(counts[0] < 60 && counts[1] < 300);
+}
