@@ -3,9 +3,10 @@
 use std::{ops::Range, sync::Arc};
 
 use ledger::{Command, GroupId, Key, Shard, Timestamp};
+use placement::Peers;
 use routing::Target;
 use serde::{Deserialize, Serialize};
-use wire::{Member, Note, PeerOp, RaftEntry, ReplicaId, Roster, Route, SnapshotEnd};
+use wire::{Condition, Member, Note, PeerOp, RaftEntry, ReplicaId, Roster, Route, SnapshotEnd};
 
 use crate::{
     Effect,
@@ -116,6 +117,12 @@ impl Group {
     /// Calls another node for this group's leader, which gets the answer only if it still leads in this term.
     pub fn call(&self, op: PeerOp, target: Target, rpc: LeaderRpc, net: &mut Network) {
         net.call(op, target, RpcTag::Leader { replica: self.consensus.id(), term: self.consensus.term(), rpc });
+    }
+
+    pub fn has_voter_short_of_disk(&self, peers: &impl Peers, env: &Env) -> bool {
+        let is_short =
+            |voter: &Member| peers.report(&voter.addr).is_some_and(|it| it.condition == Condition::ShortOfDisk);
+        env.is_short_of_disk || self.consensus.roster().voters.iter().any(is_short)
     }
 
     pub fn is_responsive(&self, member: &Member, env: &Env) -> bool {

@@ -43,6 +43,8 @@ pub(crate) struct Env {
     pub disk_stall: DiskStall,
     /// The room on the disk, when the driver last measured it.
     pub free_bytes: u64,
+    /// Whether that was hardly enough for a checkpoint.
+    pub is_short_of_disk: bool,
     pub output: Output,
     /// Shards that have ended, and are not freed yet.
     pub garbage: Garbage,
@@ -80,6 +82,7 @@ impl Env {
             kept_log: Share::default(),
             disk_stall: DiskStall::default(),
             free_bytes: u64::MAX,
+            is_short_of_disk: false,
             output: Output::default(),
             garbage: Garbage::default(),
             metrics: Metrics::default(),

@@ -349,7 +349,11 @@ impl Archiving {
 
     fn forget(&mut self, pace: Pace, proposals: &mut Proposals, group: &Group, cx: &mut ArchivingContext) -> bool {
         let (shard, limits) = (&group.shard, &cx.env.config.limits);
-        let remembered = limits.remembered_within(cx.quotas.least_part(group.consensus.roster()));
+        let mut remembered = limits.remembered_within(cx.quotas.least_part(group.consensus.roster()));
+        // Records are most of a busy shard's snapshot.
+        if shard.records() > limits.file_rows && group.has_voter_short_of_disk(cx.peers, cx.env) {
+            remembered = remembered.min(limits.file_rows.max(shard.records() / 2));
+        }
         let excess = shard.records().saturating_sub(remembered);
         let is_due = cx.env.now >= self.next_pass || excess >= limits.file_rows;
         if self.forgetting.is_none() && is_due && self.forgets_in_flight == 0 && shard.records() > shard.unarchived() {

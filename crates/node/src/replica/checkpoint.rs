@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use wire::{Note, ReplicaId};
 
-use super::{disk_room, set::Replicas};
+use super::set::Replicas;
 use crate::{Effect, Tokens, cluster::lost_disks::LostDisks, context::Context, env::wal::Record};
 
 /// A node whose snapshots are small does not let its log reach the limit. It checkpoints once the log is this many times
@@ -34,7 +34,7 @@ impl Checkpoint {
             let limit = cx.env.config.limits.log_bytes.min(MIN_LOG_BYTES.max(LOG_PER_SNAPSHOT * snapshot_bytes));
             let early_limit = MIN_LOG_BYTES.min(limit / LOG_PER_SNAPSHOT).max(snapshot_bytes / LOG_PER_SNAPSHOT);
             let bytes = cx.env.wal.bytes();
-            if bytes > limit.max(snapshot_bytes) || bytes > early_limit && disk_room::is_short(replicas, &cx.env) {
+            if bytes > limit.max(snapshot_bytes) || bytes > early_limit && cx.env.is_short_of_disk {
                 self.restate(replicas, tokens, lost_disks, cx);
             }
             return;

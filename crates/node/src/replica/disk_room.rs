@@ -1,7 +1,8 @@
 //! Keeps a node's background work from filling its disk. Only whether the node stays up depends on this.
 //!
 //! A write to the log cannot be refused, and stops the node if it fails. So the last of the room is left to the log:
-//! a node that is *short of disk* checkpoints early and takes no handoff, and one with less still gives up its large snapshots.
+//! a node that is *short of disk* checkpoints early, and its shards remember less and take no handoff. One with less room still
+//! gives up its large snapshots.
 
 use wire::Format;
 
@@ -11,12 +12,13 @@ use crate::{context::Context, env::Env};
 /// Takes a new measure of the room on the disk.
 pub(crate) fn review(free_bytes: u64, replicas: &mut Replicas, cx: &mut Context) {
     cx.env.free_bytes = free_bytes;
-    cx.load.is_short_of_disk = is_short(replicas, &cx.env) && cx.env.format >= Format::V4;
+    cx.env.is_short_of_disk = is_short(replicas, &cx.env);
+    cx.load.is_short_of_disk = cx.env.is_short_of_disk && cx.env.format >= Format::V4;
     replicas.values_mut().for_each(|replica| replica.snapshots.abandon_without_room(&mut replica.group, &mut cx.env));
 }
 
 /// Whether the disk lacks room for a checkpoint, and half as much again.
-pub(super) fn is_short(replicas: &Replicas, env: &Env) -> bool {
+fn is_short(replicas: &Replicas, env: &Env) -> bool {
     let sizes = || replicas.values().map(|it| (it.snapshots.saved_bytes, it.group.shard.copy_bytes()));
     // Each new snapshot may be larger than the old one, and the log grows by a third of it meanwhile.
     let growth: u64 = sizes().map(|(old, new)| new.saturating_sub(old) + new / 3).sum();

@@ -45,9 +45,9 @@ fn a_busy_nodes_files_take_under_three_times_its_snapshots() {
 }
 
 #[test]
-fn a_node_that_is_short_of_disk_keeps_a_shorter_log() {
-    let used = peak_use(&mut four_shards(), 500 * KB);
-    assert!(used < 500 * KB, "its files took {used} bytes");
+fn a_node_that_is_short_of_disk_keeps_a_shorter_log_and_fewer_records() {
+    let used = peak_use(&mut four_shards(), 300 * KB);
+    assert!(used < 300 * KB, "its files took {used} bytes");
 }
 
 #[test]

@@ -1,8 +1,7 @@
 //! Takes what other shards ask: deliveries, the steps of a handoff, and the cuts of audits and backups.
 
 use ledger::{Command, Handoff, Step};
-use placement::Peers;
-use wire::{Answer, Condition, Op, PeerOp, Unavailable};
+use wire::{Answer, Op, PeerOp, Unavailable};
 
 use crate::{
     context::{Context, PendingRequest},
@@ -78,7 +77,7 @@ fn overfills_a_node(handoff: Handoff, receiver: &Group, cx: &Context) -> bool {
     let giver = cx.hints.routes().get(handoff.moving().first());
     let gives =
         |node: &wire::Addr| giver.is_some_and(|route| route.roster.voters.iter().any(|voter| voter.addr == *node));
-    let is_short_of_disk = |node| cx.peers.report(node).is_some_and(|it| it.condition == Condition::ShortOfDisk);
-    let is_full = |node| cx.quotas.is_full(node) && !gives(node) || is_short_of_disk(node);
-    cx.load.is_short_of_disk || receiver.consensus.roster().voters.iter().any(|voter| is_full(&voter.addr))
+    let is_full = |node| cx.quotas.is_full(node) && !gives(node);
+    receiver.has_voter_short_of_disk(&cx.peers, &cx.env)
+        || receiver.consensus.roster().voters.iter().any(|voter| is_full(&voter.addr))
 }
