@@ -51,10 +51,6 @@ pub(crate) struct Copies {
 }
 
 impl Copies {
-    pub fn is_running(&self) -> bool {
-        !self.running.is_empty()
-    }
-
     pub fn copiers(&mut self) -> impl Iterator<Item = &mut Copier> {
         self.running.values_mut()
     }

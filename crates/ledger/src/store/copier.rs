@@ -201,21 +201,24 @@ impl Copier {
 }
 
 impl Store {
-    /// Starts to note changes. It must be called before any change that a copier might have to hear of.
-    pub fn watch(&mut self) {
-        self.changed.get_or_insert_default();
+    /// Notes the changes in the buckets that these copiers have reached. It must be called after any of them has begun or stepped,
+    /// before the next change.
+    pub fn watch<'a>(&mut self, copiers: impl IntoIterator<Item = &'a mut Copier>) {
+        let reached = copiers.into_iter().map(|copier| {
+            let numbers = self.numbers(copier.prefix);
+            numbers.start..copier.next.map_or(numbers.end, |next| next.bucket + 1)
+        });
+        self.watched = reached.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default();
     }
 
     /// Tells the copiers what has changed. It must be called after any change, before any of them steps.
     pub fn publish<'a>(&mut self, copiers: impl IntoIterator<Item = &'a mut Copier>) {
-        let Some(mut changed) = self.changed.take() else { return };
-        let mut is_watched = false;
-        for copier in copiers {
-            changed.iter().for_each(|(place, change)| copier.observe(self, *place, change));
-            is_watched = true;
+        if !self.changed.is_empty() {
+            for copier in copiers {
+                self.changed.iter().for_each(|(place, change)| copier.observe(self, *place, change));
+            }
+            self.changed.clear();
         }
-        changed.clear();
-        self.changed = is_watched.then_some(changed);
     }
 
     /// Applies a batch of a copy of `prefix`, and says whether the copy is now known to be whole.

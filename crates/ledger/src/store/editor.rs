@@ -23,7 +23,7 @@ pub(crate) struct Editor<'a> {
     currencies: &'a mut BTreeSet<Currency>,
     expiries: &'a mut BTreeSet<(Timestamp, usize)>,
     timed: &'a mut BTreeSet<(Key, AccountId)>,
-    changed: &'a mut Option<Vec<(Place, Change)>>,
+    changed: Option<&'a mut Vec<(Place, Change)>>,
 }
 
 impl Store {
@@ -31,7 +31,8 @@ impl Store {
     #[inline(always)]
     pub fn edit(&mut self, key: Key) -> Editor<'_> {
         let number = self.number(key);
-        let Store { secret, shelves, counts, streams, currencies, expiries, timed, changed, .. } = self;
+        let Store { secret, shelves, counts, streams, currencies, expiries, timed, changed, watched, .. } = self;
+        let changed = watched.contains(&number).then_some(changed);
         let Shelf { bucket, digest, latest } = &mut shelves[number];
         let bucket = bucket.get_or_insert_with(Bucket::new);
         Editor { key, number, secret, bucket, digest, latest, counts, streams, currencies, expiries, timed, changed }
@@ -253,7 +254,7 @@ impl Editor<'_> {
             replace(self.digest, terms.map(|terms| (old, terms)), None);
             self.counts.receipts -= 1;
             *self.digest -= old.digest();
-            if let Some(changed) = self.changed {
+            if let Some(changed) = &mut self.changed {
                 let place = Place { bucket: self.number, part: Part::Outbox(stream, number) };
                 changed.push((place, Change::Acknowledged(stream, number)));
             }
@@ -262,7 +263,7 @@ impl Editor<'_> {
 
     #[inline(always)]
     fn note(&mut self, part: Part, change: impl FnOnce(Key) -> Change) {
-        if let Some(changed) = self.changed {
+        if let Some(changed) = &mut self.changed {
             changed.push((Place { bucket: self.number, part }, change(self.key)));
         }
     }

@@ -66,8 +66,9 @@ pub(crate) struct Store {
     /// The accounts that have holds with timers.
     timed: BTreeSet<(Key, AccountId)>,
     counts: Counts,
-    /// What has changed since the copiers were last told. None while there are no copiers.
-    changed: Option<Vec<(Place, Change)>>,
+    /// The numbers of the buckets that copiers have reached, and what has changed there since they were last told.
+    watched: Range<usize>,
+    changed: Vec<(Place, Change)>,
     garbage: Garbage,
 }
 
@@ -125,7 +126,8 @@ impl Store {
             expiries: BTreeSet::new(),
             timed: BTreeSet::new(),
             counts: Counts::default(),
-            changed: None,
+            watched: 0..0,
+            changed: Vec::new(),
             garbage: Garbage::default(),
         }
     }
@@ -266,8 +268,8 @@ impl Store {
             self.counts.subtract_history(&bucket);
             self.garbage.push(bucket);
         }
-        if let Some(changed) = &mut self.changed {
-            changed.push((Place { bucket: numbers.start, part: Part::Header }, Change::Clear(prefix)));
+        if !self.watched.is_empty() {
+            self.changed.push((Place { bucket: numbers.start, part: Part::Header }, Change::Clear(prefix)));
         }
     }
 
