@@ -34,6 +34,36 @@ Two mistakes came out later. A paused node counted the ticks that it had meant t
 - A cache of small blocks, and turns that pass over idle replicas (`a990c99c`), saved 3% together.
 - Without randomised addresses a node took 4% less, which is within the noise. LTO saved 11%, and the release build has it.
 
+## Fewer packets that nobody waits for
+
+We counted the packets of 250 processes under the load of `scenarios/thousand-on-one.toml`, which is about 5 payments a second for each node, with holds and three zones. Of a node's 150 a second, 32 were entries and their answers,
+32 heartbeats and their answers, 18 probes, 14 letters, 13 payee checks, 11 gossip, 8 calls to other zones, and 7 questions about the time.
+
+Five clusters of 32 nodes then ran side by side at that load, from one build with a switch for each change. These are a node's milliseconds of CPU a second, in three runs. Equal builds differed by up to 3%.
+
+| change | runs | gain |
+| --- | --- | --- |
+| none | 28.0, 28.1, 32.8 | |
+| **a quiet node probes less, and posts nothing to its partners** | 25.2, 26.0, 29.4 | 9% |
+| **it times one zone while that is near, and sends no empty gossip** | 27.6, 27.7, 32.3 | 1.5%, which is within the noise |
+| a follower answers every other heartbeat (`60ead2a7`) | 27.4, 27.8, 31.6 | 2%, likewise |
+| all three | 24.6, 24.9, 28.5 | 12% |
+
+The price of the first is that a neighbour which has stopped may lose a quiet node's envelopes for 0.2 s longer. The third was dropped, since it leaves less slack before a follower counts as silent.
+**At 20 payments a second, entries dominate, and a node still takes 0.05 of a core on a busy host.**
+
+**The third's small gain corrected our model.** It removed wake-ups that come just after another, and those are cheap. The dear ones follow milliseconds of sleep, when every cache is cold: even a stub in the C library then takes about 1 µs.
+Three tries followed from that, and none was kept.
+
+| try | result |
+| --- | --- |
+| the program's code in huge pages | 27.4 against 29.4, in one pair of runs, one after the other. A pair with no difference gave 29.7 and 27.5. |
+| each node pinned to one core | 25.8 against 27.3, within one run, and only by making fewer passes. |
+| a *pulse*: all nodes send heartbeats, letters and gossip on the same multiples of 50 ms (`fe5053f7`) | Side by side, in one run each: 25.5 against 28.6, and 30.6 with the nodes out of phase. At 20 payments a second, 51.0 against 55.0. |
+
+The pulse is worth another look. It was dropped for two reasons. Simulated machines that become 1,000 times slower kept a range sealed for over 2 s in 10 seeds of 16, against 3, probably for its extra heartbeats.
+And 250 nodes on 8 cores had waits of seconds from the start of their one run, though 200 ran well twice, at 21.3 and 22.1.
+
 ## What is left
 
 About 30 entries a second remain, and each takes nine wake-ups on its three nodes. At this machine's prices that alone is about 0.025 of a core. Meeting the aim therefore needs fewer copies made at once,

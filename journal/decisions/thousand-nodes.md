@@ -43,12 +43,14 @@ Each row is one run of a share of the scenario, with the nodes' folders in memor
 At half of the load, the nodes took 14 to 15 of the 16 cores before the power cut, and had none to catch up with. **The last run has less load, so it does not show that the changes cure those stalls.**
 `thousand-on-one-light.toml` is twice that run. `thousand-on-one.toml` is unchanged, and probably needs more than 32 of these cores, on which a wake-up costs about 0.1 ms.
 
-Two things made the overload worse, and remain. Starved nodes each took themselves for slower than their peers, and handed over 762 leads. And the backlog made shards split while they caught up.
+The nodes' own reactions made the overload worse. [Bug 186](../bugs/186-trouble-made-work-among-a-thousand-nodes.md) lists them. With those fixed, a quarter of `thousand-on-one.toml` passed in one run of 250 nodes on 8 cores, without LTO.
+It made 76 splits and 108 merges, and 63 audits were answered. At the peak the nodes took 5.4 cores. The drill took 8 s to have them all running after the power cut, and the p99 was back to 30 ms 3 s later.
 
 ## Left as it is
 
 - **Every node still hears of every change of route**, so gossip's bytes follow the cluster's rate of splits, merges and elections. Its packets are capped.
 - **A drain or release moves every node's record** among the first shard's voters, about 0.7 MB at 1,000 nodes, by arithmetic. The proof that two drains see each other rests on that, and only an operator's order pays it.
 - **A revocation calls every node, and needs a majority of every shard.** That is what lets a starting node trust the majority of any one shard. It is in force on every node that answered, even if a dead shard keeps it unconfirmed.
+- **Each shard writes a file every 10 s**, which is 35 million a day among 4,000. Rarer files would lengthen what a salvage can lose, and the time for which old copies pass for the latest. They need compaction, which was not built.
 - **One node makes all of an audit's or a backup's calls**, and `status` asks every node. The census behind `/readyz` was a tree already.
 - **A backup needs all copies ready at once**, and an election restarts one. So it needs a pause in failures that is as long as one shard's copy.
