@@ -71,11 +71,11 @@ impl fmt::Display for Figures {
         writeln!(f, "transfers_per_second   {:.0}", transfers / self.elapsed.as_secs_f64())?;
         writeln!(f, "request_p50_ms         {:.1}", latency(0.5))?;
         writeln!(f, "request_p99_ms         {:.1}", latency(0.99))?;
+        writeln!(f, "server_cpu_per_million {:.1}", self.usage.cpu_ms as f64 * 1e3 / transfers)?;
+        writeln!(f, "server_peak_rss_mb     {}", self.usage.peak_rss_bytes >> 20)?;
         // A transfer adds two records.
         let behind = self.elapsed.as_secs_f64() * self.unarchived as f64 / (2.0 * transfers);
-        writeln!(f, "archive_behind_s       {behind:.1}")?;
-        writeln!(f, "server_cpu_per_million {:.1}", self.usage.cpu_ms as f64 * 1e3 / transfers)?;
-        write!(f, "server_peak_rss_mb     {}", self.usage.peak_rss_bytes >> 20)
+        write!(f, "archive_behind_s       {behind:.1}")
     }
 }
 
