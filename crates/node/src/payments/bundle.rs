@@ -105,6 +105,12 @@ impl<A: Ask> Bundle<A> {
         singles.extend(leaving.map(|call| self.origin.single_out(call)));
     }
 
+    /// Whether one client has sent `count` calls in a row, among the first `within`.
+    pub fn has_frame_of(&self, count: usize, within: usize) -> bool {
+        let calls = &self.calls[..within.min(self.calls.len())];
+        calls.len() >= count && calls.chunk_by(|one, next| one.client == next.client).any(|run| run.len() >= count)
+    }
+
     pub fn into_requests(mut self) -> impl Iterator<Item = PendingRequest> {
         self.calls.into_iter().map(move |call| self.origin.single_out(call))
     }

@@ -24,6 +24,10 @@ use crate::{
 /// The depth of the pipeline: how many entries may be proposed and not yet applied.
 const MAX_IN_FLIGHT: usize = 32;
 
+/// A frame of this many calls or more is cut into entries of this many. A replica reads and sends nothing while it applies an entry.
+/// So with longer ones, a few such callers move in step, and the leader rests for a fifth of its time.
+const MAX_CALLS_OF_LARGE_FRAME: usize = 1024;
+
 /// The changes that one payment adds to those that a handoff must copy. A credit adds about half as many.
 const CHANGES_PER_COMMAND: u64 = 6;
 
@@ -254,7 +258,8 @@ impl Proposals {
         if is_held_back || self.in_flight.len() >= MAX_IN_FLIGHT || !group.consensus.can_propose() {
             return;
         }
-        let may_linger = self.steps.is_empty() && self.queued < env.config.limits.batch_commands;
+        let may_linger =
+            self.steps.is_empty() && self.queued < env.config.limits.batch_commands.min(MAX_CALLS_OF_LARGE_FRAME);
         if may_linger && !env.is_due(batch_timer.next(env.now).max(due)) {
             return;
         }
@@ -301,12 +306,15 @@ impl Proposals {
 
     /// Takes the first `ahead` commands, and more until they come to `limit` or only `behind` are left.
     /// Returns them, their waiters and their work.
-    fn take_commands(&mut self, ahead: usize, limit: usize, behind: usize) -> (Vec<Command>, Vec<Waiter>, usize) {
+    fn take_commands(&mut self, ahead: usize, mut limit: usize, behind: usize) -> (Vec<Command>, Vec<Waiter>, usize) {
         let (mut commands, mut waiters, mut work) = (Vec::with_capacity(self.queued.min(ahead + limit)), Vec::new(), 0);
         while self.commands.len() > behind
             && let Some((command, mut waiter)) = self.commands.pop_front_if(|_| commands.len() < ahead || work < limit)
         {
             if let Waiter::Writers(writes) = &mut waiter {
+                if writes.has_frame_of(MAX_CALLS_OF_LARGE_FRAME, limit - work) {
+                    limit = work + MAX_CALLS_OF_LARGE_FRAME;
+                }
                 if writes.calls.len() > limit - work {
                     self.commands.push_front((None, Waiter::Writers(writes.split_off(limit - work))));
                 }

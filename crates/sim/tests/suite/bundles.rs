@@ -131,6 +131,16 @@ fn each_opening_in_a_bundle_gets_its_own_answer() {
 }
 
 #[test]
+fn a_frame_that_is_cut_into_several_entries_is_applied_whole_and_once() {
+    let mut world = two_shards(Limits::default());
+    let (payers, payee) = ([1, 2, 3].map(|nth| account("00", nth)), account("00", 0));
+    let calls = Vec::from_iter((0..2_500).map(|nth| pay(&mut world, payers[nth % 3], payee, 1)));
+    world.settle().unwrap();
+    assert!(calls.iter().all(|&call| matches!(world.calls()[call].paid().unwrap().outcome, Outcome::Committed { .. })));
+    world.finish(Vec::new()).unwrap();
+}
+
+#[test]
 fn payments_of_a_sealed_half_hold_up_no_others_of_their_frame() {
     let mut world = with_a_known_payee(Limits::default());
     let prefix = "0".parse().unwrap();
