@@ -173,7 +173,7 @@ fn encode(rows: &[&Row]) -> [Encoded; COLUMNS] {
         sequences.deltas(),
         amounts.deltas(),
         balances.deltas(),
-        currencies.with_dictionary(|currency, out| write_text(&currency.to_string(), out)),
+        currencies.with_dictionary(|currency, out| write_text(currency.to_string(), out)),
         transfers.plain(),
         counterparties.plain(),
         // Lets a query for part of a day skip the files of the rest.
