@@ -174,7 +174,7 @@ pub(crate) fn draw_rosters(groups: &impl Groups, other: Key, hints: &Hints, env:
 }
 
 pub(crate) fn vouched_replicas(status: NodeStatus) -> Vec<ReplicaStatus> {
-    status.replicas.into_iter().filter(|replica| replica.vouched && replica.marker.is_some()).collect()
+    status.replicas.into_iter().filter(|it| it.vouched && (it.marker.is_some() || it.leads_a_load())).collect()
 }
 
 /// Whether some of these replicas are a quorum of a roster that they all have.
