@@ -17,6 +17,18 @@ The last needs no new rule of consensus, of creating replicas or of placement.
 
 `init` still reads the whole backup, one shard on each core. That is the only way to know that it is sound *before* the old cluster is fenced, which cannot be undone.
 
+## What was measured
+
+The backup had 40,200,065 accounts on 4 shards, in 877 MiB, with its history already archived. Twelve nodes with TLS and three replicas shared 8 cores, and their folders were in memory.
+The time runs from the start of `init` until an audit has added up. The builds took turns.
+
+| build | seconds | of which `init` | nodes in use | the largest node's peak, MiB |
+| --- | --- | --- | --- | --- |
+| before | 40.1, 38.4, 38.2 | 2.9, 2.8, 2.9 | 3 | 1,462 |
+| after, in three zones | 7.8, 6.5, 7.0 | 2.5, 1.3, 1.5 | 12 | 443 |
+
+Each node used about 2 s of CPU, so 8 cores allow about 3 s after `init`. The run of 149 s had a backup of 2.2 GiB and a real disk. Neither has been measured again, and nor has S3.
+
 ## What the tests found
 
 - With `--nodes`, a node that was destroyed before it joined held the restore for ever (seeds 15 and 41 of `--faults disaster`). The wait now ends after a pause.

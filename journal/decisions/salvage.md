@@ -28,6 +28,17 @@ Each was found by reading the rules, before any run.
 - A deposed leader's tail may pay from the half that its successor has given away, which would make money.
 - A second salvage must not start from the first one's backup, which has entries that the cluster never made.
 
+## What the tests found
+
+- Random ledgers found a payee credited twice. The payment was in a deposed leader's tail, and a majority had it too.
+- The change feed keeps its dates among the cursors, which the first salvage after it levelled as if they counted receipts. A salvage now ends the old feed, and replays the archive in the order of dates.
+- About 2 seeds in 1,500 need the loss account, so the random ledgers of `crates/ledger/tests/rules/salvage.rs` cover that.
+
+## What was measured
+
+Nine processes with TLS held 200,000 accounts on 16 shards, under 300 checked payments a second. Two nodes of one copyset were destroyed 30 s after a backup, which ended 6 shards, and the salvage began 30 s later.
+It took 19 s, and the restore 12 s, in one run of an unoptimized build on a crowded machine. **None of the 11,931 confirmed payments was lost.** In a like run with 86 s between the loss and a plain restore, 25,033 were.
+
 ## Not built
 
 - Salvage while the healthy shards go on serving.

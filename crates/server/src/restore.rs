@@ -113,8 +113,7 @@ async fn read_shards<T: Send + 'static>(
         let kept = tokio::task::spawn_blocking(move || keep(copy.shard)).await.expect("auditing a shard has panicked");
         Ok::<_, Error>((place, kept))
     };
-    let kept =
-        stream::iter(manifest.shards.iter().enumerate()).map(|shard| read(shard)).buffer_unordered(crate::cores());
+    let kept = stream::iter(manifest.shards.iter().enumerate()).map(&read).buffer_unordered(crate::cores());
     Ok(kept.try_collect::<BTreeMap<usize, T>>().await?.into_values().collect())
 }
 
