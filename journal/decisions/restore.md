@@ -27,7 +27,9 @@ The time runs from the start of `init` until an audit has added up. The builds t
 | before | 40.1, 38.4, 38.2 | 2.9, 2.8, 2.9 | 3 | 1,462 |
 | after, in three zones | 7.8, 6.5, 7.0 | 2.5, 1.3, 1.5 | 12 | 443 |
 
-Each node used about 2 s of CPU, so 8 cores allow about 3 s after `init`. The run of 149 s had a backup of 2.2 GiB and a real disk. Neither has been measured again, and nor has S3.
+Each node used about 2 s of CPU, so 8 cores allow about 3 s after `init`.
+A backup of the same accounts in 3.3 GiB, taken while they still had recent history, took 10.3 and 9.2 s on eight nodes with two replicas, with `--skip-history-check`.
+The run of 149 s had a real disk, which has not been measured again. Nor has S3.
 
 ## What the tests found
 
