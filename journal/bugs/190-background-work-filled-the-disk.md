@@ -13,6 +13,6 @@
 - Eight merges [stayed under way](191-merges-after-a-peak-never-ended.md), each with a second copy of its giver.
 
 **Fix.** Each of those is bounded, and a node with little room saves it: see [room on the disk](../../docs/internals/storage.md#room-on-the-disk).
-A log that has no room still stops its node.
+A log that has no room still stops its node. Nodes that share a disk each count all of its room as their own, so they may give way too late.
 
 **Tests.** `crates/sim/tests/suite/small_disks.rs`, and `a_disk_that_is_nearly_full_keeps_no_segments_for_later`.
