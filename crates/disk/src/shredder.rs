@@ -2,7 +2,7 @@
 //!
 //! A file system may tell the device of every block that it frees, and the log's syncs queue behind that. Six nodes that
 //! each freed 200 MB a second held the syncs on their shared disk for 60 ms at a time. So space is freed only as fast
-//! as it must be: in proportion to what waits, or at once on a disk that is nearly full.
+//! as it must be: slowly while little waits, then in proportion to that, and at once on a disk that is nearly full.
 //! The files have no names by now, so a crash frees them too.
 
 use std::{

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use disk::{Error, Folder, Standing};
+use disk::{Error, Folder, Sizes, Standing};
 use node::{SnapshotId, SnapshotWrite};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -30,14 +30,23 @@ fn work(run: &mut Run, rng: &mut SmallRng, logged: &mut u64) -> io::Result<()> {
 
 #[test]
 fn no_series_of_crashes_loses_a_logged_write_or_passes_for_damage() {
+    crash_again_and_again(None, 150);
+}
+
+#[test]
+fn a_crash_beside_a_half_filled_segment_loses_nothing_and_is_no_damage() {
+    crash_again_and_again(Some(Sizes { first_segment_bytes: 256, largest_segment_bytes: 2048 }), 300);
+}
+
+fn crash_again_and_again(sizes: Option<Sizes>, max_steps: u32) {
     for seed in 0..2_000 {
         let mut rng = SmallRng::seed_from_u64(seed);
-        let mut machine = Machine::default();
+        let mut machine = Machine { sizes, ..Machine::default() };
         machine.found().unwrap();
         let first = machine.start().identity;
         let (mut logged, mut boot, mut rebooted) = (0, first.boot, false);
         for _ in 0..12 {
-            let steps = if rng.random() { rng.random_range(0..25) } else { rng.random_range(25..150) };
+            let steps = if rng.random() { rng.random_range(0..25) } else { rng.random_range(25..max_steps) };
             machine.folder.fail_after(Some(steps));
             // The witness is the last step of a start, and a crash may come just before it.
             machine.ram.fail_after(rng.random_bool(0.2).then(|| rng.random_range(0..3)));
@@ -110,6 +119,23 @@ fn trimming_bounds_the_folder() {
     assert!(machine.folder.list().unwrap().len() < 10);
     commit(&mut run, [1001]);
     assert_eq!(machine.start().node.writes, [1000, 1001]);
+}
+
+#[test]
+fn a_segment_is_filled_a_little_at_a_time_and_is_ready_before_the_log_needs_it() {
+    let sizes = Sizes { first_segment_bytes: 2 << 10, largest_segment_bytes: 32 << 10 };
+    let machine = Machine { sizes: Some(sizes), ..Machine::default() };
+    let mut run = machine.start();
+    let numbers = Vec::from_iter((1..1_000).filter(|&number| !names_snapshot(number)));
+    for &number in &numbers {
+        let before = machine.folder.bytes();
+        commit(&mut run, [number]);
+        assert!(machine.folder.bytes() - before <= 2 * sizes.first_segment_bytes, "at write {number}");
+    }
+    // A segment that had to wait for its successor would have grown.
+    let largest = machine.folder.list().unwrap().iter().map(|name| machine.read(name).len() as u64).max();
+    assert_eq!(largest, Some(sizes.largest_segment_bytes));
+    assert_eq!(machine.start().node.writes, numbers);
 }
 
 #[test]

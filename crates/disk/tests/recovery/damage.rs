@@ -18,7 +18,7 @@ fn after_each_flip(witnessed: bool) -> Vec<Option<u64>> {
     for name in original.folder.list().unwrap() {
         for (offset, byte) in original.read(&name).into_iter().enumerate() {
             let ram = if witnessed { original.ram.copy() } else { Memory::default() };
-            let machine = Machine { folder: original.folder.copy(), ram, starts: original.starts.clone() };
+            let machine = Machine { folder: original.folder.copy(), ram, starts: original.starts.clone(), sizes: None };
             machine.folder.open(&name).unwrap().write(offset as u64, &[byte ^ 1 << (offset % 8)]).unwrap();
             let run = machine.start();
             assert!(run.node.writes.iter().copied().eq(1..=run.node.writes.len() as u64));

@@ -15,12 +15,14 @@ pub struct Machine {
     pub folder: Memory,
     pub ram: Memory,
     pub starts: Cell<u64>,
+    /// In place of segments that are so small that each is filled at once.
+    pub sizes: Option<Sizes>,
 }
 
 impl Machine {
     pub fn disk(&self) -> Disk<Memory> {
         self.starts.set(self.starts.get() + 1);
-        let sizes = Sizes { first_segment_bytes: 512, largest_segment_bytes: 1024 };
+        let sizes = self.sizes.unwrap_or(Sizes { first_segment_bytes: 512, largest_segment_bytes: 1024 });
         Disk { folder: self.folder.clone(), witness: Some(self.ram.open_or_create("witness")), sizes }
     }
 
