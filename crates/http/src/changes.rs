@@ -187,7 +187,7 @@ impl From<&client::Changes> for Changes {
         ("cursor" = Option<String>, Query,
          description = "That of an earlier page for this prefix, or `now`. With none, the ledger's beginning"),
         ("limit" = Option<u32>, Query, minimum = 1, maximum = 10_000, description = "At most this many; 1000 if left out"),
-        ("wait_ms" = Option<u64>, Query, maximum = 18446744073709551615u64,
+        ("wait_ms" = Option<u64>, Query, maximum = 9223372036854775807u64,
          description = "With no event to give, wait this long for one, or 15 s if that is less"),
     ),
     responses(
@@ -245,7 +245,8 @@ fn read_query(query: &str) -> Result<(FeedCursor, u32, Duration), Problem> {
     let names = ["prefix", "cursor", "limit", "wait_ms"];
     let [prefix, cursor, limit, wait_ms] = parse::query(query, names).ok_or_else(refusal)?;
     let Ok(limit @ 1..=Reading::MAX_LIMIT) = limit.map_or(Ok(DEFAULT_LIMIT), str::parse) else { return Err(refusal()) };
-    let wait = Duration::from_millis(wait_ms.map_or(Ok(0), str::parse).map_err(|_| refusal())?);
+    let Ok(wait_ms @ 0..) = wait_ms.map_or(Ok(0), str::parse::<i64>) else { return Err(refusal()) };
+    let wait = Duration::from_millis(wait_ms.unsigned_abs());
     let prefix = parse::text("prefix", prefix.unwrap_or_default())?;
     Ok((read_cursor(prefix, cursor.unwrap_or_default())?, limit, wait.min(MAX_WAIT)))
 }
