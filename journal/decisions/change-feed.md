@@ -27,6 +27,27 @@ Only the last was built. The others were ruled out by arithmetic, so their figur
 - **Two rounds for a page**, first for the presents and then for the events. With one, the reader would fetch up to a page from each shard, and throw most of it away.
 - **Eras spread by gossip.** Readers could have spread them, but then any consumer could use them all up.
 
+## Measured
+
+All runs shared a busy machine, with data in memory and a release build without LTO. The load is 15 s of `short-rush`'s peak mix on 12 nodes and 16 fixed shards, and the consumers use HTTP. Their lag counts from an event's `time`, so it includes the commit.
+
+At half the rate, 75,000 transfers a second, with 11 cores for the nodes and 5 for the callers, in turns:
+
+| | no consumer | four consumers |
+| --- | --- | --- |
+| commit p50, ms | 3.8, 4.1, 4.1 | 5.2, 5.0, 4.4 |
+| commit p99, ms | 20.5, 21.5, 20.9 | 22.9, 23.6, 20.8 |
+| feed p99, ms | | 30.4, 28.9, 25.0 |
+| nodes' CPU, s | 111.7, 112.4, 112.9 | 117.7, 123.0, 124.3 |
+
+So the median commit p99 rises by a tenth, and each of the 2.18 million events costs the nodes about 4 µs.
+
+- **With no CPU to spare, the target of a quarter is missed.** At a quarter of the rate on 5 cores, four consumers took the commit p99 from 15, 20 and 31 ms to 32, 48 and 40.
+  At the full rate on 11 cores, one pair gave 202 and 354 ms, and a feed p99 of 538, though the consumers kept up. Both were before pages gathered for 10 ms and plain entries were written without serde. Those two changes were not timed apart.
+- **64 consumers**, at a twentieth of the rate on 6 cores, took the commit p99 from 13 to 20 ms, with a feed p99 of 36. That is one pair.
+- **With no consumer**, any cost is within the noise. `bench` with batches of 200 took 10.8, 10.2 and 10.4 s of CPU for a million transfers before the feed, and 10.3, 9.9 and 11.8 after. The builds differ by other work too.
+- **A replay** of 750,000 events from the beginning took `pennyrail changes` 3.8 s. Version 0.1.0 had written 300,000 of them.
+
 ## What went wrong
 
 - A restored cluster sent every cursor that had not finished its first window back to the beginning, since era 0 may be filed differently there. That repeated events of era 1. Three of 200 seeds with restores found it.
