@@ -78,6 +78,7 @@ So the least step is 2 MiB, and a disk with room keeps to it. In the fourth and 
 
 - **Pieces** showed no gain. In the fourth row, without them, no snapshot or archive file held the device for over 4 ms. They would multiply the syncs on a slow disk or a network folder.
 - **Calm** gave the first six splits a p99 of 10 to 12, against 11 to 24 in the other three runs of that day, and the first two took about twice as long. Small machines need the race.
+- **A write that lingers for 1.5 ms**, and not 0.4, saved no CPU that we could see. Six nodes in three zones carried 24,000 transfers a second for 7 s, on a crowded machine. Their logs' threads took 3.9, 3.9 and 4.2 s, and in turn with the longer wait 4.1, 4.0 and 4.0. In one zone they wrote a tenth less, and took 3.5, 3.7 and 3.8 s for 3.8, 4.1 and 3.8. The waits were too noisy to compare.
 - **Applying on the event loop alone** changed nothing.
 - **Using a deleted snapshot's file again** was not built. It would save most discards, but a small snapshot would keep a large file.
 - **Answering before the leader's own sync**, once both followers have synced, was not built. On one shared device it gains nothing. On separate disks a commit would wait for the second quickest of three, so it may be worth having.

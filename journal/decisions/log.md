@@ -78,6 +78,8 @@ The price is that a power cut which keeps a record and loses its filler counts a
 
 A quiet node's log also grew to 256 MiB, at one block for each sync. It now checkpoints at 8 MiB if its snapshots are small, and segments double only while a round between checkpoints fills four.
 
+[A later trace of the device](background-writes.md) led to filling at the pace of the log.
+
 ## `io_uring`, a second time
 
 `ff687dc5` has the log on a ring, and on the event loop itself, behind switches that changed every 2 s within a run. Three nodes with four shards were on the disk. Figures are ms of CPU a second for each node's serving threads, and the commit p50 and p99 of a median second.

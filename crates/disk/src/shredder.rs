@@ -49,14 +49,48 @@ pub fn shred(file: File) {
 
 fn shorten((file, mut bytes): (File, u64)) {
     while bytes > 0 && !is_nearly_full(&file) {
-        let unhurried = MAX_UNHURRIED_BYTES.min(free_bytes(&file).unwrap_or(0) / FREE_PER_UNHURRIED_BYTE);
-        let step = (WAITING_BYTES.load(Ordering::Relaxed).saturating_sub(unhurried) / STEPS).max(MIN_STEP_BYTES);
-        // A file that ends inside a block would have the rest of that block written with zeros.
-        let step = bytes - bytes.saturating_sub(step) / MIN_STEP_BYTES * MIN_STEP_BYTES;
+        let (step, pause) = next_step(bytes, WAITING_BYTES.load(Ordering::Relaxed), free_bytes(&file).unwrap_or(0));
         bytes -= step;
         WAITING_BYTES.fetch_sub(step, Ordering::Relaxed);
         let _ = file.set_len(bytes);
-        thread::sleep(PAUSE);
+        thread::sleep(pause);
     }
     WAITING_BYTES.fetch_sub(bytes, Ordering::Relaxed);
+}
+
+/// How much to take off a file of so many `bytes`, and the pause after that. A file that is smaller than a step has a shorter pause.
+fn next_step(bytes: u64, waiting: u64, free: u64) -> (u64, Duration) {
+    let unhurried = MAX_UNHURRIED_BYTES.min(free / FREE_PER_UNHURRIED_BYTE);
+    let due = (waiting.saturating_sub(unhurried) / STEPS).max(MIN_STEP_BYTES);
+    // A file that ends inside a block would have the rest of that block written with zeros.
+    let step = bytes - bytes.saturating_sub(due) / MIN_STEP_BYTES * MIN_STEP_BYTES;
+    (step, PAUSE.mul_f64(step as f64 / due as f64))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many MiB are left after ten seconds, of so many files of this many MiB.
+    fn left_of(files: usize, mebibytes: u64, free: u64) -> u64 {
+        let (mut files, mut now) = (vec![mebibytes << 20; files], Duration::ZERO);
+        while let Some(bytes) = files.pop_if(|_| now < Duration::from_secs(10)) {
+            let (step, pause) = next_step(bytes, bytes + files.iter().sum::<u64>(), free);
+            files.extend(Some(bytes - step).filter(|&rest| rest > 0));
+            now += pause;
+        }
+        files.iter().sum::<u64>() >> 20
+    }
+
+    #[test]
+    fn a_large_backlog_is_soon_freed_whatever_the_size_of_its_files() {
+        for (files, mebibytes) in [(1, 2048), (128, 16)] {
+            assert!(left_of(files, mebibytes, 2 << 30) < 128);
+        }
+    }
+
+    #[test]
+    fn a_disk_with_room_frees_a_small_backlog_slowly() {
+        assert!((350..400).contains(&left_of(1, 512, 1 << 40)));
+    }
 }
