@@ -65,7 +65,3 @@ pub use replica::{
     replay::{CaughtUp, Damaged, Replay},
 };
 pub use tokens::store::{KeyedHash, Tokens};
-
-pub static KNOBS: [std::sync::atomic::AtomicU64; 16] = [const { std::sync::atomic::AtomicU64::new(0) }; 16];
-pub fn knob(n: usize, or: u64) -> u64 { match KNOBS[n].load(std::sync::atomic::Ordering::Relaxed) { 0 => or, v => v } }
-pub fn watch_knobs() { std::thread::spawn(|| loop { if let Ok(t) = std::fs::read_to_string(std::env::var("KNOBS").unwrap_or_default()) { for (k, v) in KNOBS.iter().zip(t.split_whitespace()) { k.store(v.parse().unwrap(), std::sync::atomic::Ordering::Relaxed) } } std::thread::sleep(std::time::Duration::from_millis(100)); }); }

@@ -55,7 +55,7 @@ impl Faults {
     }
 
     pub fn zone_delay_to(&self, node: &Addr) -> Duration {
-        if node::knob(6,0)==1 || self.own_zone.contains(node) { Duration::ZERO } else { self.zone_delay }
+        if self.own_zone.contains(node) { Duration::ZERO } else { self.zone_delay }
     }
 }
 

@@ -172,7 +172,6 @@ impl<T> Sockets<T> {
             connection.unsent = mem::take(&mut self.output);
         }
         connection.send(write)?;
- if server::knob(9,0)==1 && let Ok(s) = connection.socket.stream() { _ = rustix::net::sockopt::set_tcp_quickack(s, false); }
         if connection.unsent.is_empty() {
             self.output = mem::take(&mut connection.unsent);
         }

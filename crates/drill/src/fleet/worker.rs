@@ -52,14 +52,13 @@ pub fn work() -> Result<()> {
 fn play(clients: impl Clients, mut schedule: Schedule, part: Part, starts_per_turn: usize) -> Result<()> {
     let (batches, queue) = mpsc::sync_channel(QUEUED_BATCHES);
     let writer = std::thread::spawn(move || queue.into_iter().try_for_each(write_batch));
-    server::watch_knobs();
     let mut recorder = Recorder::default();
     batches.send(recorder.take(Time(0)))?;
     let clock: Clock = read_line()?;
     schedule.set_date(clock::date(clock.start()));
 
     let mut worker = Worker { clock, clients, recorder, starts_per_turn };
-    worker.run(schedule.peekable(), |client| part.position(client), batches, part.index as usize)?;
+    worker.run(schedule.peekable(), |client| part.position(client), batches)?;
     match writer.join().expect("the writer does not panic") {
         // The drill was interrupted, and has said so itself.
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
@@ -92,21 +91,15 @@ impl<C: Clients> Worker<C> {
         &mut self,
         mut schedule: Peekable<Schedule>,
         position: impl Fn(u32) -> usize,
-batches: SyncSender<Batch>, index: usize,
+        batches: SyncSender<Batch>,
     ) -> Result<()> {
         let (mut events, mut due) = (Events::with_capacity(1024), Vec::new());
-let (mut pinned, all) = (0, rustix::thread::sched_getaffinity(None)?);
         let (mut next_batch, mut next_turn) = (BATCH_EVERY, Duration::ZERO);
         while schedule.peek().is_some() || !self.recorder.is_idle() {
-            if std::mem::replace(&mut pinned, server::knob(8,0)) != pinned {
-                let cores = Vec::from_iter((0..64).filter(|&c| all.is_set(c)));
-                let mut one = rustix::thread::CpuSet::new(); one.set(cores[index % cores.len()]);
-                rustix::thread::sched_setaffinity(None, if pinned == 1 { &one } else { &all })?;
-            }
             std::thread::sleep(self.clock.until(next_turn));
             let wake = [schedule.peek().map(|planned| planned.at), self.clients.next_tick()];
             self.clients.wait(&mut events, self.clock.until(wake.into_iter().flatten().fold(next_batch, Ord::min)))?;
-            next_turn = self.clock.elapsed() + Duration::from_micros(server::knob(10, TURN_INTERVAL.as_micros() as u64));
+            next_turn = self.clock.elapsed() + TURN_INTERVAL;
 
             // Answers come before timers, so that a late turn does not make a node look silent.
             for event in &events {

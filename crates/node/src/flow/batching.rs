@@ -62,7 +62,7 @@ impl BatchTimer {
         }
         let least =
             if self.commit_time * 2 >= INTERVAL[1] { INTERVAL[1] } else { (self.commit_time * 2).min(BUSY_INTERVAL) };
-        let millis = crate::knob(0, interval.max(least).as_micros().div_ceil(1000) as u64);
+        let millis = interval.max(least).as_micros().div_ceil(1000) as u64;
         Duration::from_millis((self.last.as_millis() as u64 + 1).next_multiple_of(millis))
     }
 

@@ -18,8 +18,6 @@ use super::{Call, Calls};
 /// A new leader's handshakes come at the rate of its calls, divided by this.
 const CALLS_PER_DIAL: u32 = 8;
 
-static DIAL: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("DIAL").map_or(CALLS_PER_DIAL, |it| it.parse().unwrap()));
-
 /// When a caller connects to a leader.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub enum Dialling {
@@ -70,7 +68,7 @@ impl<T> Calls<T> {
         call.was_carried = true;
         self.outgoing.push((carrier.clone(), call.request(Relay::Detour)));
         if let Some(key) =
-            call.key.filter(|_| self.rng.random_ratio(1, *DIAL) && self.health.dial(now, &leader))
+            call.key.filter(|_| self.rng.random_ratio(1, CALLS_PER_DIAL) && self.health.dial(now, &leader))
         {
             self.last_id += 1;
             let op = Op::Data(DataOp::WhoLeads { key, known: RouteVersion::NONE });

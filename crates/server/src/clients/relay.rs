@@ -169,7 +169,7 @@ impl Relay {
             broken.extend(link.send(now, &mut desk.output).err().map(|error| (slot, error)));
         }
         if is_round {
-            self.next_round = now + (Duration::from_micros(node::knob(4, GATHERING_PER_FRAME.as_micros() as u64)) * frames).min(MAX_GATHERING * 3 / 2);
+            self.next_round = now + (GATHERING_PER_FRAME * frames).min(MAX_GATHERING);
         }
         broken.into_iter().for_each(|(slot, error)| self.close(now, slot, &error));
     }
