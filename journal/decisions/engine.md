@@ -90,3 +90,5 @@ Counting instructions, narrow accounts now cost about 25 ns a transfer more than
 a second engine until a logged conversion, and a reader of the first for ever; names of files that survive restores and rollbacks; a new basis for `Absence`, where a mistake pays twice; and 47% more bytes in a split. A shard that is short of CPU can split, so we left it.
 
 **Lazy digests** would save about a sixth of the instructions. But a digest worked out as a copy is packed would no longer notice memory that had been damaged before.
+
+[bulk-and-pages.md](bulk-and-pages.md) has the next round.

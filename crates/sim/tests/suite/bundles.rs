@@ -96,15 +96,17 @@ fn each_call_in_a_bundle_gets_its_own_answer_whenever_its_leader_is_paused() {
 
 #[test]
 fn an_opening_in_a_bundle_needs_its_own_currency_to_exist() {
-    let mut world = two_shards(Limits::default());
-    for nth in 10..=30 {
-        world
-            .ask(0, Ask::EnsureOpen(account("00", nth), if nth < 30 { "PNY" } else { "XXX" }.parse().unwrap()))
-            .unwrap();
+    // The network reorders calls, so any one of them may come first in its bundle.
+    for unknown in 20..30 {
+        let mut world = two_shards(Limits::default());
+        for nth in 10..30 {
+            let currency = if nth == unknown { "XXX" } else { "PNY" }.parse().unwrap();
+            world.ask(0, Ask::EnsureOpen(account("00", nth), currency)).unwrap();
+        }
+        // The simulator's judges expect no call to name an unknown currency, so the right answer ends the run.
+        let ending = format!("{:?}", world.settle());
+        assert!(ending.contains("Opened(Err(UnknownCurrency))") && ending.contains("XXX"), "{ending}");
     }
-    // The simulator's judges expect no call to name an unknown currency, so the right answer ends the run.
-    let ending = format!("{:?}", world.settle());
-    assert!(ending.contains("Opened(Err(UnknownCurrency))") && ending.contains("XXX"), "{ending}");
 }
 
 #[test]
