@@ -7,11 +7,11 @@
 
 use types::{AccountId, Amount, Fact, Query, ReceiptId, Rejection, Timestamp, Transfer, TransferId};
 
-use super::{
-    BulkError,
-    windows::{CHUNK, MAX_WINDOW},
-};
+use super::BulkError;
 use crate::{Ask, Client, PayError, Reply, Wait, client::ask_all, ids::key_for};
+
+/// So many credits are awaited at once. All may be for one node, which admits a third more.
+const MAX_AWAITED_CREDITS: usize = 12 << 10;
 
 /// A payee, and the receipt that is on its way there.
 pub type Credit = (AccountId, ReceiptId);
@@ -107,7 +107,7 @@ pub async fn pay_all(client: &Client, payments: &[(Series, Amount)]) -> Result<V
 }
 
 pub async fn await_credits(client: &Client, credits: Vec<Credit>) -> Result<(), BulkError> {
-    for credits in credits.chunks(CHUNK * MAX_WINDOW) {
+    for credits in credits.chunks(MAX_AWAITED_CREDITS) {
         let asks = credits.iter().map(|&(payee, receipt)| Ask::Settle { payee, receipt });
         ask_all!(client, asks, Reply::Settled).collect::<Result<(), _>>().map_err(BulkError::Settle)?;
     }

@@ -14,11 +14,11 @@ use super::{
 use crate::Client;
 
 /// The accounts in one chunk.
-pub const CHUNK: usize = 1024;
+const CHUNK: usize = 1024;
 /// So many chunks of one place follow each other, and find its buckets in the cache.
 const RUN: usize = 16;
 /// The chunks under way for one leader, which are three quarters of the requests that a node admits.
-pub const MAX_WINDOW: usize = 12;
+const MAX_WINDOW: usize = 12;
 /// The chunks under way for all leaders together.
 const MAX_CHUNKS: usize = 4 * DISTRIBUTORS;
 /// A client works on one thread, which keeps up with one or two leaders.
