@@ -78,6 +78,18 @@ A leader also keeps the commands that it proposes. Decoding them was 1.7% of the
 
 **What gained nothing.** Compiling for x86-64-v3 gave 613 and 757 ns for paying, against 533 and 795. Spreading the prefetches between payments, in a C model with 12 misses and 85 ns of work, took 171 ns against 162 for phases.
 
+## All together
+
+`pennyrail bench --nodes 3 --clients 4 --batch 4096 --accounts 5000000 --duration 30s`, once, with both clusters on the same 8 cores. Only `7ef9068b` had LTO.
+
+| | a second | CPU-s a million | the archive | opening and funding |
+| --- | --- | --- | --- | --- |
+| `7ef9068b` | 212,000 | 15.7 | | 39 s |
+| after | 353,000 | 8.8 | 1.0 s behind | 18 s |
+
+**That misses both aims, at 1.7 and 0.56 times**, and is no better than the longer run on more cores that we began from. So the gains above have not been shown in the whole benchmark. It has not been run for 120 s, nor on a quiet machine.
+The load on two shards took 7.0, 7.2 and 6.8 s, which is 570,000 a second.
+
 ## What is left
 
 A payment runs about 2,500 instructions on each replica, with no hot spot: digests, packing and prefetching are a fifth or less each. It also touches eleven pages, and the profile shows 15 to 45 ns at the first prefetch of each,
