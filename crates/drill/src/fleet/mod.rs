@@ -23,7 +23,10 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use check::Time;
 use client::Credentials;
-use rustix::process::{Resource, getrlimit};
+use rustix::{
+    process::{Pid, Resource, getrlimit},
+    thread::{CpuSet, sched_getaffinity, sched_setaffinity},
+};
 use serde::{Deserialize, Serialize};
 use wire::Addr;
 
@@ -110,7 +113,25 @@ impl Fleet {
         for is_ready in readiness {
             is_ready.recv().ok().context("a process of clients could not start")?;
         }
+        if orders.has_own_cores {
+            fleet.pin().context("cannot give each process of clients a core")?;
+        }
         Ok(fleet)
+    }
+
+    /// If there is just one core for each process, keeps each main thread on its own. The kernel otherwise lets two of them
+    /// share a core while another core only shakes hands. The processes' other threads have started, and stay free.
+    fn pin(&self) -> Result<()> {
+        let allowed = sched_getaffinity(None)?;
+        if allowed.count() as usize == self.processes.len() {
+            for (process, core) in self.processes.iter().zip((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)))
+            {
+                let mut own = CpuSet::new();
+                own.set(core);
+                sched_setaffinity(Some(Pid::from_child(process)), &own)?;
+            }
+        }
+        Ok(())
     }
 
     pub fn start(&mut self, clock: Clock) -> Result<()> {
