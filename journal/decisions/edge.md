@@ -62,3 +62,4 @@ Neither change was kept. The second may buy a few milliseconds of p99 for 6% of 
 
 A profile of the workers over HTTPS is flat. The kernel has 60%, and no function of ours has 2%. A single request costs a read and a write of its own, and up to half as many again for the relay, so only callers that gather can do much better.
 The router's handlers, such as statements and the opening of accounts, still use a client with sockets, also to their own node. They share one thread, where they had up to eight.
+Those two [later moved to the fast path](single-calls.md#other-calls-over-https).
