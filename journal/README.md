@@ -99,6 +99,10 @@ Older entries also use these words:
 - [change-feed.md](decisions/change-feed.md): the change feed's cursor.
 - [heavy-handoffs.md](decisions/heavy-handoffs.md): heavy handoffs.
 - [salvage.md](decisions/salvage.md): salvage.
+- [background-writes.md](decisions/background-writes.md): the disk's background work, and the memory of the rush.
+- [bulk-and-pages.md](decisions/bulk-and-pages.md): opening in bulk, the archive's encoder, and what is left of a payment's cost.
+- [restore.md](decisions/restore.md): a restore loads each shard on its own nodes.
+- [single-calls.md](decisions/single-calls.md): the cost of a single call over TLS.
 - [test-tiers.md](decisions/test-tiers.md): where the tests' time went.
 - [dependencies.md](decisions/dependencies.md): what we build on, and the traps in `raft`.
 
