@@ -85,6 +85,10 @@ impl AccountId {
         AccountId(LOSSES, u32::from(currency).into())
     }
 
+    pub fn is_loss(self) -> bool {
+        self.0 == LOSSES
+    }
+
     /// The ids among which a load finds the accounts that carry the reserve's money to those that it funds.
     pub fn distributors(currency: Currency) -> impl Iterator<Item = AccountId> {
         let high = DISTRIBUTORS << 32 | u64::from(u32::from(currency));
@@ -98,7 +102,7 @@ impl AccountId {
 
     /// Whether it is the reserve or works for it, so that to use it takes the same authority.
     pub fn serves_reserve(self) -> bool {
-        self.is_reserve() || self.is_cashier() || self.is_logbook() || self.is_distributor() || self.0 == LOSSES
+        self.is_reserve() || self.is_cashier() || self.is_logbook() || self.is_distributor() || self.is_loss()
     }
 
     /// `mix(mix(high) ^ low)`, over the id's two 64-bit halves. Stored data depends on this: it can never change.

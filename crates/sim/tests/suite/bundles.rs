@@ -110,6 +110,17 @@ fn an_opening_in_a_bundle_needs_its_own_currency_to_exist() {
 }
 
 #[test]
+fn a_loss_account_cannot_be_opened_in_another_currency() {
+    for ask in [Ask::EnsureOpen, Ask::Open] {
+        let mut world = two_shards(Limits::default());
+        world.ask(0, ask(AccountId::loss("EUR".parse().unwrap()), "PNY".parse().unwrap())).unwrap();
+        // The simulator's judges expect no invalid call, so the right answer ends the run.
+        let ending = format!("{:?}", world.settle());
+        assert!(ending.contains("loss account"), "{ending}");
+    }
+}
+
+#[test]
 fn each_opening_in_a_bundle_gets_its_own_answer() {
     let mut world = two_shards(Limits::default());
     let [issued, other] = ["PNY", "EUR"].map(|code| code.parse().unwrap());

@@ -4,7 +4,7 @@
 use ledger::{Absence, AccountId, Payee, Prefix};
 use wire::{DataOp, Op, Request, TokenId};
 
-use super::data::is_late;
+use super::data::{is_late, problem_of_opening};
 use crate::{
     ClientId, Node,
     context::{Context, PendingRequest},
@@ -46,12 +46,16 @@ impl Node {
                     let ask = Write::Pay { transfer, payee: Payee::Unchecked };
                     writes.add(token, transfer.from.key(), Call { client, id, relay, ask }, begin)
                 }
-                Op::Data(DataOp::Open { account, currency }) if taken < room && !account.is_reserve() => writes.add(
-                    token,
-                    account.key(),
-                    Call { client, id, relay, ask: Write::Open { account, currency } },
-                    begin,
-                ),
+                Op::Data(DataOp::Open { account, currency })
+                    if taken < room && problem_of_opening(account, currency).is_none() =>
+                {
+                    writes.add(
+                        token,
+                        account.key(),
+                        Call { client, id, relay, ask: Write::Open { account, currency } },
+                        begin,
+                    )
+                }
                 Op::Data(DataOp::Read(account)) if taken < room => {
                     reads.add(token, account.key(), Call { client, id, relay, ask: Read(account) }, begin)
                 }

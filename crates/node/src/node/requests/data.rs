@@ -1,6 +1,6 @@
 //! Admits and dispatches what applications ask: payments, reads, openings, holds and freezes.
 
-use ledger::{AccountId, FeedQuery, Query, Shard, Transfer, TransferId};
+use ledger::{AccountId, Currency, FeedQuery, Query, Shard, Transfer, TransferId};
 use wire::{Answer, DataOp, Denial, Format, Op, Unavailable};
 
 use super::{
@@ -64,8 +64,15 @@ fn problem(op: &DataOp) -> Option<&'static str> {
     match op.payment() {
         Some((transfer, terms)) => terms.validate(transfer).err().map(|invalid| invalid.0),
         None if let DataOp::Feed(query) = op => (!query.stretch.is_possible()).then_some("no cursor leads there"),
-        None => op.opening()?.0.is_reserve().then_some("that id is kept for a reserve; choose another"),
+        None => op.opening().and_then(|(account, currency)| problem_of_opening(account, currency)),
     }
+}
+
+pub(super) fn problem_of_opening(account: AccountId, currency: Currency) -> Option<&'static str> {
+    if account.is_loss() && account != AccountId::loss(currency) {
+        return Some("that id is kept for another currency's loss account; choose another");
+    }
+    account.is_reserve().then_some("that id is kept for a reserve; choose another")
 }
 
 /// What another shard may have to be asked before a request is proposed.
