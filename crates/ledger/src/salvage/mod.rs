@@ -54,7 +54,8 @@ pub trait Evidence {
     fn remnants(&mut self) -> Result<Vec<Remnant>, Self::Error>;
 
     /// Shows the records of every file that this cluster has written since that time, whether or not a shard has named it.
-    fn scan(&mut self, since: Timestamp, each: &mut dyn FnMut(Record)) -> Result<(), Self::Error>;
+    /// The files come one at a time, in any order.
+    fn scan(&mut self, since: Timestamp, each: &mut dyn FnMut(Vec<Record>)) -> Result<(), Self::Error>;
 
     /// Reads these parts of files, in the cluster's archive or its ancestors.
     fn read(&mut self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Excerpt>, Self::Error>;

@@ -18,39 +18,66 @@ use crate::{
     store::{Found, StoredRecord},
 };
 
-/// The records of recent files that bear on exposed keys, with repeats. It demotes a remnant that one of them contradicts.
+/// The records of recent files that bear on exposed keys, with each event once. It demotes a remnant that one of them contradicts.
 pub(super) fn gather<E: Evidence>(
     pieces: &Pieces,
     evidence: &mut E,
     since: Timestamp,
 ) -> Result<Vec<Record>, Setback<E::Error>> {
-    let (mut records, mut demoted) = (Vec::new(), None);
-    let mut take = |record: Record| {
-        let piece = pieces.of(record.account().key());
-        if piece.exposed_since.is_none() && record.sequence() > Some(pieces.sequence(record.account())) {
-            demoted = Some(Setback::Demoted(piece.source, Provenance::Minority));
-        } else if pairing::is_at_stake(pieces, &record) {
-            records.push(record);
+    let (mut ranked, mut demoted) = (Vec::new(), None);
+    let mut take = |mut file: Vec<Record>| {
+        file.sort_by_key(Record::account);
+        for own in file.chunk_by(|a, b| a.account() == b.account()) {
+            let (piece, rank) = (pieces.of(own[0].account().key()), rank_among_files(own));
+            for record in own {
+                if piece.exposed_since.is_none() && record.sequence() > Some(pieces.sequence(record.account())) {
+                    demoted = Some(Setback::Demoted(piece.source, Provenance::Minority));
+                } else if pairing::is_at_stake(pieces, record) {
+                    ranked.push((rank, record.clone()));
+                }
+            }
         }
     };
     evidence.scan(since, &mut take).map_err(Setback::Failed)?;
+    ranked.sort_by_key(|&(rank, _)| rank);
+    let (mut records, mut seen) = (Vec::from_iter(ranked.into_iter().map(|(_, record)| record)), BTreeSet::new());
+    records.retain(|record| record.event_id().is_none_or(|id| seen.insert(id)));
     match demoted.or_else(|| Some(Setback::Demoted(contradicted_tail(pieces, &records)?, Provenance::Past))) {
         Some(setback) => Err(setback),
         None => Ok(records),
     }
 }
 
+/// Orders the files by one account's records in each. A file may end in the middle of a millisecond, and the next go on from there.
+/// Of two that lie within the same one, that which ends with a freeze or with the end of a hold is taken for the later.
+fn rank_among_files(own: &[Record]) -> (Timestamp, Timestamp, bool) {
+    let (first, last) = (&own[0], &own[own.len() - 1]);
+    (first.at, last.at, matches!(last.fact, Fact::Frozen | Fact::HoldClosed(_)))
+}
+
 fn contradicted_tail(pieces: &Pieces, archived: &[Record]) -> Option<usize> {
     let unproven = pieces.all.iter().filter(|piece| pieces.unproven_tails.contains(&piece.source));
     let remembered = unproven.flat_map(|piece| pairing::remembered(&piece.shard));
-    let entries = BTreeMap::from_iter(remembered.filter_map(|it| Some(((it.account(), it.sequence()?), it))));
+    let events = BTreeMap::from_iter(remembered.filter_map(|it| Some((it.event_id()?.without_date(), it))));
     archived.iter().find_map(|record| {
         let (account, piece) = (record.account(), pieces.of(record.account().key()));
-        let entry = record.sequence().and_then(|sequence| entries.get(&(account, sequence)).cloned());
+        let event = record.event_id().and_then(|id| events.get(&id.without_date()).cloned());
         let outcome = record.outcome().and_then(|_| piece.shard.store.outcome(account, record.transfer.id));
-        let differs = [entry, outcome].iter().flatten().any(|own| own != record);
+        let differs = [event, outcome].iter().flatten().any(|own| own != record);
         (differs && pieces.unproven_tails.contains(&piece.source)).then_some(piece.source)
     })
+}
+
+/// Demotes a tail after which the account is frozen, if the archive shows that it has spent next.
+fn check_unfrozen<E>(pieces: &Pieces, next: &Record) -> Result<(), Setback<E>> {
+    let piece = pieces.of(next.account().key());
+    let spends = matches!(next.fact, Fact::Debited(..) | Fact::Held) && next.terms().captures_hold().is_none();
+    let is_frozen = || pieces.find(next.account()).is_some_and(|it| piece.shard.store.restrictions(&it).frozen);
+    // In era 0 a thaw leaves no record.
+    match spends && pieces.unproven_tails.contains(&piece.source) && piece.shard.present().era() > 0 && is_frozen() {
+        true => Err(Setback::Demoted(piece.source, Provenance::Past)),
+        false => Ok(()),
+    }
 }
 
 /// Adds the archived records that the exposed keys lack, and returns the entries among them.
@@ -75,6 +102,7 @@ pub(super) fn replay<E: Evidence>(
                 if (sequence + 1, balance.checked_add_signed(record.signed_amount()))
                     == (entry.sequence, Some(entry.balance))
                 {
+                    check_unfrozen(pieces, record)?;
                     let account = pieces.open(id, entry.currency, at)?;
                     pieces.books(id.key(), at).post_again(account, entry.balance, record)?;
                     replayed.insert((id, entry.sequence));
@@ -82,6 +110,7 @@ pub(super) fn replay<E: Evidence>(
             }
             Fact::Rejected(_) | Fact::Held => {
                 if is_late && pieces.look_up((id, record.transfer.id), evidence)?.is_none() {
+                    check_unfrozen(pieces, record)?;
                     pieces.books(id.key(), at).decide_again(record);
                 }
             }

@@ -216,9 +216,9 @@ impl Evidence for Cluster {
         Ok(remnants.collect())
     }
 
-    fn scan(&mut self, since: Timestamp, each: &mut dyn FnMut(Record)) -> Result<(), Invalid> {
+    fn scan(&mut self, since: Timestamp, each: &mut dyn FnMut(Vec<Record>)) -> Result<(), Invalid> {
         let files = self.files.values().filter(|(written, _)| *written >= since);
-        files.flat_map(|(_, file)| file.rows()).for_each(|row| each(row.record.clone()));
+        files.for_each(|(_, file)| each(file.rows().map(|row| row.record.clone()).collect()));
         Ok(())
     }
 
@@ -285,4 +285,55 @@ fn a_salvage_raises_the_supply_only_by_what_an_empty_reserve_must_advance() {
         let advances = losses.iter().map(|it| it.transfer).filter(|it| it.from == AccountId::loss(pny()));
         assert_eq!(issued.values().sum::<u64>(), advances.map(|it| it.amount.get()).sum::<u64>());
     }
+}
+
+fn set_frozen(frozen: bool) -> Command {
+    Command::SetFrozen(SetFrozen { account: 1.into(), frozen, version: 0, nonce: 1 })
+}
+
+fn spend(number: u64) -> Command {
+    payment(&transfer(100 + number, 1.into(), 2.into(), 1).into())
+}
+
+/// Account 1 after a salvage from a deposed leader with this tail, and from one file for each list of committed commands.
+/// Each command has a number of milliseconds, and the later files are listed first.
+fn salvaged_account(tail: Vec<Command>, files: Vec<Vec<(u64, Command)>>) -> Account {
+    let mut cluster = Cluster::new(0, SUPPLY);
+    cluster.commit(0, Command::BeginEra(1)).unwrap();
+    let (Cluster { groups, remnants, .. }, start) = (&mut cluster, NOW.0 + 100_000);
+    let tail = tail.into_iter().map(|command| (Timestamp(start), command)).collect();
+    remnants.insert(0, (0, groups[0].log.len(), tail, Provenance::Minority));
+    // The records of era 0 take a file of their own.
+    for (commands, number) in std::iter::once(vec![]).chain(files).zip((1..9).rev()) {
+        let (shard, mut collecting) = (&mut cluster.groups[0].shard, Collecting::default());
+        commands.into_iter().for_each(|(at, command)| _ = shard.apply(Timestamp(start + at), command).unwrap());
+        while collecting.step(shard, 8) {}
+        let file = FileId::new(Day::of(NOW), number << 56);
+        collecting.steps.into_iter().for_each(|it| _ = shard.apply(Timestamp(start), Command::Archived(file, it)));
+        cluster.files.insert(file, (Timestamp(start), collecting.contents));
+    }
+    let ending = Ending { cluster: 1, max_depth: DEPTH, now: Timestamp(start + 1000) };
+    let Salvaged { ledger, .. } = salvage(&mut cluster, ending, || GroupId(1)).unwrap();
+    ledger.shards()[0].account(1.into()).unwrap().unwrap()
+}
+
+#[test]
+fn an_archived_freeze_wins_over_a_thaw_in_an_overwritten_tail() {
+    assert!(salvaged_account(vec![set_frozen(false)], vec![vec![(1, set_frozen(true))]]).frozen);
+}
+
+#[test]
+fn an_archived_payment_shows_that_a_tails_freeze_was_overwritten() {
+    let account = salvaged_account(vec![set_frozen(true)], vec![vec![(1, spend(0))]]);
+    assert_eq!((account.frozen, account.balance), (false, 9));
+}
+
+#[test]
+fn a_hold_that_is_released_in_the_same_millisecond_and_the_next_file_stays_closed() {
+    let own = transfer(200, 1.into(), 1.into(), 5);
+    let terms = Terms { hold: Some(HoldTerm::Open(60.try_into().unwrap())), ..Terms::default() };
+    let (hold, release) =
+        (payment(&Instruction { transfer: own, terms }), Command::ReleaseHold { account: own.from, id: own.id });
+    let account = salvaged_account(vec![], vec![vec![(1, spend(0)), (2, hold)], vec![(2, release), (3, spend(1))]]);
+    assert_eq!((account.held, account.balance), (0, 8));
 }

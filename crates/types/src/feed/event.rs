@@ -14,6 +14,13 @@ pub struct EventId {
     at: Timestamp,
 }
 
+impl EventId {
+    /// No two events of one ledger share this either.
+    pub fn without_date(self) -> EventId {
+        EventId { at: Timestamp(0), ..self }
+    }
+}
+
 impl Record {
     /// None unless the change feed gives it, which it does if the account changed.
     pub fn event_id(&self) -> Option<EventId> {
