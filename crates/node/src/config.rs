@@ -62,7 +62,7 @@ pub struct Limits {
     /// How long a shard remembers an archived id. After that, its payer's older ids must be looked up.
     pub retry_window: Duration,
     /// Records of history on one shard, 50 to 90 bytes each, beyond which it forgets archived ones early. It does so
-    /// sooner [beside other replicas](Limits::remembered_within). Here and in the next limit,
+    /// sooner beside other replicas. Here and in the next limit,
     /// a record with terms [counts as several](ledger::Shard::records).
     pub remembered_records: u64,
     /// Unarchived records on one shard, at which it refuses new transfers: the budget for the archive's outages.

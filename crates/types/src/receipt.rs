@@ -37,7 +37,7 @@ pub struct Receipt {
 }
 
 impl Receipt {
-    /// Its [digest](mod@crate::digest).
+    /// Its [digest](crate::digest()).
     #[inline(always)]
     pub fn digest(&self) -> u64 {
         let ([id, from, to], mut words) =

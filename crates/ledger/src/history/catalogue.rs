@@ -27,7 +27,7 @@ pub struct Link {
     pub start: u64,
     /// The earliest and the latest date among the ids of the outcomes and refunds' marks, if there are any.
     pub dates: Option<(Timestamp, Timestamp)>,
-    /// The bits of its [feed times](Link::feed_times), which in era 0 are plain dates.
+    /// The bits of its feed times, which in era 0 are plain dates.
     pub times: Option<(Timestamp, Timestamp)>,
 }
 
