@@ -84,9 +84,15 @@ pub(crate) fn awaits_expiry(
         }
         needed -= hold.amount.get();
     }
-    // The payer's requests that are ahead of this one may all succeed.
+    // What the whole balance cannot cover is rejected with or without the holds.
+    let most = payer.balance.saturating_add(proposals.credits_to(transfer.from));
+    if terms.total(transfer.amount) > most {
+        return false;
+    }
+    // The payer's other requests that are ahead of this one may all succeed.
     let mut open = holds.len();
-    for (earlier, terms) in proposals.payments().filter(|(it, _)| it.from == transfer.from && it.id != transfer.id) {
+    let ahead = proposals.payments().filter(|(it, _)| it.from == transfer.from && it.id != transfer.id);
+    for (earlier, terms) in ahead.filter(|(it, terms)| terms.total(it.amount) <= most) {
         needed = needed.saturating_add(terms.total(earlier.amount));
         open += usize::from(terms.opens_hold().is_some());
     }

@@ -6,8 +6,8 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use ledger::{Absence, AccountId, Collected, Command, Shard, Terms, Timestamp, Transfer};
-use wire::Format;
+use ledger::{Absence, AccountId, Collected, Command, Receipt, Shard, Terms, Timestamp, Transfer};
+use wire::{Format, Op, PeerOp};
 
 use super::bundle::{Bundle, Read, Write};
 use crate::{
@@ -65,6 +65,13 @@ impl Waiter {
             _ => (None, &[][..]),
         };
         single.into_iter().chain(bundled.iter().filter_map(|call| Some((call.ask.transfer()?, Terms::NONE))))
+    }
+
+    fn receipts(&self) -> &[Receipt] {
+        match self {
+            Waiter::Caller(PendingRequest { op: Op::Peer(PeerOp::Deliver(delivery)), .. }) => &delivery.receipts,
+            _ => &[],
+        }
     }
 }
 
@@ -207,9 +214,20 @@ impl Proposals {
 
     /// The callers' transfers that are not applied yet.
     pub fn payments(&self) -> impl Iterator<Item = (Transfer, &Terms)> {
+        self.waiters().flat_map(Waiter::payments)
+    }
+
+    /// The most that the commands which are not applied yet can add to this account's balance.
+    pub fn credits_to(&self, account: AccountId) -> u64 {
+        let legs = self.payments().flat_map(|(transfer, terms)| terms.legs(transfer)).map(|it| (it.to, it.amount));
+        let receipts = self.waiters().flat_map(Waiter::receipts).map(|it| (it.to, it.amount));
+        let credits = legs.chain(receipts).filter(|&(payee, _)| payee == account);
+        credits.fold(0, |sum, (_, amount)| sum.saturating_add(amount.get()))
+    }
+
+    fn waiters(&self) -> impl Iterator<Item = &Waiter> {
         let proposed = self.in_flight.iter().flat_map(|proposal| &proposal.waiters);
-        let waiters = proposed.chain(self.commands.iter().map(|(_, waiter)| waiter));
-        waiters.flat_map(Waiter::payments)
+        proposed.chain(self.commands.iter().map(|(_, waiter)| waiter))
     }
 
     /// This leader's own steps that are not applied yet.

@@ -6,6 +6,7 @@ mod out_of_reach;
 mod slow_answers;
 mod steps_back;
 mod ties;
+mod unaffordable;
 
 use std::{ops::RangeInclusive, time::Duration};
 
