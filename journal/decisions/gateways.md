@@ -129,3 +129,5 @@ Switching at once is a little better in a climb, and would double the latency of
 **It made one case worse.** In the simulator's `a_cluster_that_is_overloaded_everywhere_stops_splitting`, 2,000 callers make 9 calls a second each at nine swamped nodes. Over 24 seeds the longest wait was 10 to 24 s before, and is 18 to 27 s now.
 We think that such callers used to gather once they were paced, and now never have enough frames to. The new patience is not the cause: without it the run was the same. Letting any caller gather whose frames overlap in time
 gave 24 s for 28 on one seed. We did not keep that, since it could also send the evening rush's callers through gateways after one slow second. The table of diverted nodes has since come back for long queues only: see [bug 44](../bugs/44-late-recovery-from-an-overload-everywhere.md).
+
+[Among a hundred leaders](many-leaders.md), busy callers swamped their gateways. They no longer use one, and the queue at which a thin caller does grows with the cluster.
