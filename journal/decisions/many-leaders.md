@@ -60,11 +60,15 @@ One run each, with every answer checked. The later build, `b922ef72`, has other 
 
 ## Thin callers
 
-That build did nothing for 3,200 callers of 100 single calls a second on 128 machines. The median was 27 ms, and a healthy caller's p99 137 to 185, where ledgers of 8 had had 9 and 28.
+That build did nothing for 3,200 callers of 100 single calls a second on 128 machines. The median was 27 ms, and a healthy caller's p99 137 to 185, where ledgers of 8 had 10 and 32.
 The median machine was 1.36 cores busy and its host took 0.19 more, against 1.2 and 0.03 as ledgers of 8. It sent only 8% more packets.
 
 One callers' machine fell 18 s behind while it sent twice the packets of the others. A thin caller has one call at a node at a time, so any answer that took 40 ms looked like a silence, and it asked a follower.
 `03b0b4e8` limits such inquiries for a caller with many nodes. That they were the extra packets is our reading of the code.
+
+Two controls on 128 machines followed, with `c5dc5731`. These are one caller's figures, from runs that have **no verdict**. With nothing crossing shards, the p99 was 34 to 48 ms. With receipts but next to no payee checks
+it was 43 to 51, and the median ledger of 8 had had 32. So receipts cost little, and checks are probably the rest: two or three for each of 64,000 merchants are over 1% of a run's payments.
+**The target of 1.5 times the control has not been shown.**
 
 ## What lost, and wrong guesses
 
@@ -72,4 +76,5 @@ One callers' machine fell 18 s behind while it sent twice the packets of the oth
   Without turns that saved a sixth of the frames, and with them one in 25: the stray answer comes when nothing else is owed. Holding it regardless would delay the very payments that make the p99.
 - **Checks once a round, in any cluster.** Among 12 nodes a round is 9 ms, and the p99 of `short-rush.toml`'s plateau went from 9 ms to 18. Only a cluster that forwards does so.
 - **Direct checks** up to some size were not built. They had [gained nothing before](../measurements/many-small-machines.md#what-is-left-of-the-tail-on-64-machines), and need a connection for each pair of nodes.
+- **Telling every node of an empty account at its first question** would nearly halve the merchants' checks in our drills, whose merchants begin empty. We did not build it, since it would gain a real ledger little.
 - **Pacing** was suspected of taking hiccups for congestion. It is unchanged.
