@@ -60,6 +60,13 @@ So a large shard compares the threshold with its forecast, and does not hurry un
 The exception for a shard that takes far more than most was to blame: in an overload, some shard always seems to. Without it they stayed at 8 shards, and carried the load.
 That build also had a cheaper engine, so only the count of shards is this rule's. An operator's `split_above` is still obeyed on a full machine.
 
+**One sample hid a steep rise.** Under 3 seeds of 32, one shard of `nodes/steep-dusk` split late or never. We suspected the two rules above, but the load curve was to blame.
+The rise left three samples between 1,024 and 2,048 a second, and the first still held the work of the earlier transfers: a utilization of 0.13 to 0.20, beside 0.10 for the next.
+Their mean flattened the slope, so the leader expected 2.3 to 3.0 times its work, where a neighbour under the same load expected about 3.5. Then the others' copies disturbed its node, and the curve took no more samples.
+Each point of the curve leaves out its dearest sample, and 64 seeds of 64 pass. We tried no other estimator.
+
+`nodes/steep-dusk-with-a-threshold` does not use that curve, and fails under seed 4 of the first 32. It decides at 7,563 a second, and its copy of 3.2 s ends just after the load does. That is not mended.
+
 ## What was not worth more
 
 - **The seal's gap.** Over 16 handoffs at 15,000 payments a second, with 2 ms between zones, it was 10 to 18 ms, beside a median commit of 6 or 7. That is its two commits and a hop. We did not reproduce the rush's 50 to 98, and these runs had no real disk.

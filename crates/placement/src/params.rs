@@ -98,8 +98,8 @@ pub const TREND_STEP_SAMPLES: usize = 3;
 pub const TREND_NOISE: f32 = 0.02;
 /// How far ahead a trend is extrapolated: as long as a large shard may take to split.
 pub const FORECAST_HORIZON: Duration = Duration::from_secs(15);
-/// Each point of a load curve is the mean of about this many of the latest samples.
-pub const CURVE_SAMPLES: u32 = 8;
+/// Each point of a load curve is made from at most this many of the latest samples.
+pub const CURVE_SAMPLES: usize = 8;
 /// Its slope is taken between loads that differ by this factor at least. Between closer ones it would be noise.
 pub const MIN_CURVE_RISE: f32 = 1.5;
 /// Until a leader has seen such loads, a forecast takes this share of its work to grow with the load, and its headroom all of it.
