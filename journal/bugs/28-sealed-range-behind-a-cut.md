@@ -20,6 +20,9 @@ so only that parcel is sent again. The test is `a_large_range_whose_closing_parc
 **Still open.** A parcel that is damaged in memory, before its checksum is made or after it is checked, still costs a whole copy: `known_bug_28_*` in the same file. Keeping the copy as it was before the closing parcel would not mend that.
 The giver would send the same bad bytes again, or the bad record may have come in any earlier parcel.
 
+**It once seemed fixed.** `known_bug_28_*` stopped panicking, and we guessed that forgetting archived records had made its range small. A trace showed that the first copy had come to outlast the 11 s
+that the script gave it, so the damage and the payment both came before the seal. The test of the checksum shares that script, and so tested nothing either. Both wait for the seal and assert it, and the bug shows again.
+
 **What was tried to break it.** Two holes were found, and both are mended.
 
 - A seal with over 2 MiB of changes makes several parcels, and only the last took the detour, so the range stayed unserved. All that may be missing now go. `hard-cases/giver-cut-off-with-a-large-seal` shows it.

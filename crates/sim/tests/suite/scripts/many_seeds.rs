@@ -144,10 +144,12 @@ fn assert_served_despite(damage: &str) {
     let is_served = |closing: &str| {
         let script = format!(
             "cluster nodes=6 slice_records=4\nopen riders under=1 balance=1000 count=4000\nopen shop under=1\n\
-             hold sealed\nsplit root until=sealed\nrun 10s\nslow_disk all 30ms\n{closing}\n\
+             hold sealed\nsplit root until=sealed wait=60s\nrun 10s\nslow_disk all 30ms\n{closing}\n\
              pay fare riders shop 1 wait=1900ms\n---\n"
         );
-        goldenscript::generate(&mut Runner::new(0), &script).unwrap().contains("fare: committed")
+        let output = goldenscript::generate(&mut Runner::new(0), &script).unwrap();
+        assert!(output.contains("split of root: begun, copying, sealed\n"), "the range was not sealed first: {output}");
+        output.contains("fare: committed")
     };
     assert!(is_served("heal hold\nrun 100ms"), "the range is late even with no damage");
     assert!(
