@@ -214,15 +214,16 @@ async def salvage_in_a_handoff(stage: Stage, verb: str, harmed_prefix: str) -> N
             for node in set(others) - set(lost):
                 node.resume()
         await sleep(stage.rng.choice((0, 3)))
-        code, said = await stage.command("audit", "--timeout", "3s")
-        if code == 0:
-            raise Unstaged(f"the handoff had ended, so no keys lost their majority: {said}")
+        if (await stage.command("audit", "--timeout", "3s"))[0] == 0:
+            print("the handoff ended without them, so two of the taker's nodes die too", flush=True)
+            await stage.kill(*others[:2])
+            lost += others[:2]
         await salvage.run(lost, token=stage.secret)  # there may be no majority left to check a token
     await salvage.restore()
 
 
 async def salvage_in_a_split(stage: Stage) -> None:
-    await salvage_in_a_handoff(stage, "split", "1")
+    await salvage_in_a_handoff(stage, "split", "")
 
 
 async def salvage_of_a_merges_giver(stage: Stage) -> None:

@@ -20,6 +20,7 @@ OTHER = "EUR"
 STORM = 40  # seconds
 ROWS = """SELECT DISTINCT kind, account, transfer, sequence, amount, balance, counterparty, epoch_ms(time), date = make_timestamp(epoch_us(time))::DATE
 FROM read_parquet('history/*/*.parquet')"""
+FREEZES, ENDS = ("thawed", "frozen"), ("hold_captured", "hold_released", "hold_expired")
 CODES = {"funds_held": "insufficient_funds", **dict.fromkeys(("unknown_payer", "unknown_payee", "unknown_fee_payee"), "unknown_account")}
 
 
@@ -78,8 +79,17 @@ async def compare_with_archive(stage):
     entries = [(name, *map(entry.get, fields), round(1000 * seconds(entry["time"]))) for name, entry in stated]
     claim_same("the archive has exactly the statements' entries", [tuple(row[1:-1]) for row in rows if row[0] in ("issue", "debit", "credit")], entries)
     outcomes = [(t.code or ("hold" if t.opens_hold else "debit"), t.payer, t.key) for t in history.transfers if t.code != CONFLICT]
-    archived = [(CODES.get(kind, kind), payer, key) for kind, payer, key, *_ in rows if kind not in ("issue", "credit", "refund_mark")]
+    archived = [(CODES.get(kind, kind), payer, key) for kind, payer, key, *_ in rows if kind not in ("issue", "credit", "refund_mark", "opened", *FREEZES, *ENDS)]
     claim_same("the archive has each key's outcome, and no other", archived, outcomes)
+    opened = [(name,) for name, account in history.accounts.items() if any(line["status"] == 200 for line in account.reads)]
+    claim_same("the archive has each account's one opening", [(account,) for kind, account, *_ in rows if kind == "opened"], opened)
+    holds = {(name, key): hold for name, account in history.accounts.items() for key, hold in account.holds.items()}
+    captured = [(account, key) for kind, account, key, *_ in rows if kind == "hold_captured"]
+    claim_same("the archive has exactly the captures", captured, [name for name, hold in holds.items() if hold.captures])
+    ends = Counter((account, key) for kind, account, key, *_ in rows if kind in ENDS) - Counter(holds.keys())
+    asked = Counter((FREEZES[line["frozen"]], line["account"]) for line in history.lines["freeze"])
+    freezes = Counter((kind, account) for kind, account, *_ in rows if kind in FREEZES) - asked
+    stage.claim("G14 D18", "only holds that were opened end, once each, and every freeze was asked for", not ends and not freezes, [*ends, *freezes][:5])
     stage.claim("D18", "each row is in its day's folder", all(row[-1] for row in rows), len(rows))
 
 
