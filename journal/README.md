@@ -103,6 +103,7 @@ Older entries also use these words:
 - [bulk-and-pages.md](decisions/bulk-and-pages.md): opening in bulk, the archive's encoder, and what is left of a payment's cost.
 - [restore.md](decisions/restore.md): a restore loads each shard on its own nodes.
 - [single-calls.md](decisions/single-calls.md): the cost of a single call over TLS.
+- [many-leaders.md](decisions/many-leaders.md): traffic among a hundred leaders.
 - [test-tiers.md](decisions/test-tiers.md): where the tests' time went.
 - [dependencies.md](decisions/dependencies.md): what we build on, and the traps in `raft`.
 
@@ -131,6 +132,7 @@ That includes zeroing the log's segments before each use.
 - [checks-of-format-4.md](verification/checks-of-format-4.md): the rush, the long night, seeds and planted bugs after them, and what is left to do.
 - [independent-check-zones.md](verification/independent-check-zones.md): the check from outside, with zones, notices and gathered calls.
 - [request-path-read.md](verification/request-path-read.md): a reading of the new request path, zones and leaving.
+- [feed-salvage-and-speed-read.md](verification/feed-salvage-and-speed-read.md): a reading of the feed, the salvage and the speed work.
 - [attacks-replayed.md](verification/attacks-replayed.md): floods of colliding keys, wrong clocks and full nodes, tried again on real processes.
 - [real-machines.md](verification/real-machines.md): power cuts and partitions on twelve separate machines.
 - [operating.md](verification/operating.md): the operator's guide, followed on six machines while payments flowed.

@@ -39,3 +39,32 @@ One run each. The million had 10 million accounts.
 The one ledger has no verdict, in two tries: its 3,000 callers make 360,000 TLS connections, and some were not ready 45 s after they began.
 
 The trial also played the day on 64 nodes and 8 machines, with `--scale 0.064`. That was a mistake, since the scale lowers the thresholds too: 433 shards filled the 16 cores. Money held, but five ranges stalled for over 2 s.
+
+## After the work on [traffic among many leaders](../decisions/many-leaders.md)
+
+Each build had a new set of machines, with 128 servers and 32 for the callers, so that no server leads two shards of the steady load. One run each.
+
+| build | load | servers; shards | commit p50, p99 | settle p99 | verdict |
+| --- | --- | --- | --- | --- | --- |
+| `b922ef72`, no LTO | the million, 10 million accounts | 48; 32 | 29, 438 | 794 | passed |
+| | | 64; 64 | 22, 84 | 178 | passed |
+| | | 120; 128 | 23, 65 | 136 | passed |
+| | steady, as 16 ledgers | 128; 128 | 10, 25 to 87, with a median of 32 | 58 | passed |
+| | steady, as one | 128; 128 | 27, 15,540 | 16,572 | passed. One machine of callers was full, and lagged by 15 s. Another saw a p99 of 137 to 185 |
+| `a7d0b679` | the million, 40 million accounts | 64; 64 | 25, **90** | 189 | passed |
+| | | 120; 128 | 23, 75 | 144 | **failed**: our script stopped the nodes before the final balances were read. The other checks held |
+| | steady, as 16 ledgers | 128; 128 | 9, 19 to 59, with a median of 28 | 53 | passed |
+| | steady, as one | 128; 128 | 18, **77** | 173 | passed |
+| | the day | 120; 124 to 551 | 8, 79, and **152 while moving** | 212 | passed, with 324 splits and 456 merges. 64 audits of 66 were answered |
+
+Opening and funding the 40.5 million accounts took 38 and 40 s on 64 servers, and 43 s on 120.
+
+Four more runs have no verdict, through our timetable. In three steady runs of `c5dc5731` some callers connected too late: a drill makes its TCP connections one at a time, so give it four parts to a machine.
+A first million of `a7d0b679` on 64 lost its final balances too. One caller saw a p99 of 78 to 80 there. Reading 40 million balances takes 18 s or more.
+
+## The answers
+
+1. **2.8 times, which misses 1.5**, and is worse than the 2.2 that was measured without TLS on other machines. With 1,024 merchants as the only payees, a caller saw 43 to 51, and with nothing crossing shards 34 to 48.
+   So checks of cold payees are probably most of the gap. The rest is near 1.5 times by itself, perhaps because each of the control's servers hears only two machines of callers.
+2. **64 machines**, on fixed shards and for 40 s. 48 carry the rate, but not the p99.
+3. **Yes**, in both runs. No machine was destroyed in them, and there was no power cut.
