@@ -41,6 +41,7 @@ impl World {
         world.inheritance = Some(Inheritance {
             files: old.archive.keys().copied().collect(),
             records: records_before(old, &old.read_backup(name, rng)?),
+            is_salvaged: old.backups.salvaged.contains(&name),
         });
         let manifest = &old.backups.manifests[&name];
         world.cluster = ClusterId(rng.random());
@@ -88,7 +89,7 @@ impl World {
 
     /// The whole history of this ledger, with repeats. Of an ancestor's files, it has only what came before the backup.
     pub(crate) fn archived_records(&self) -> Vec<Record> {
-        let Some(Inheritance { files, records: inherited }) = &self.inheritance else {
+        let Some(Inheritance { files, records: inherited, is_salvaged }) = &self.inheritance else {
             return self.archived_rows().map(|row| row.record.clone()).collect();
         };
         let own =
@@ -102,7 +103,7 @@ impl World {
         // An entry that a salvage has taken from the archive may have got a later date.
         let entry = |it: &Record| Some((it.account(), it.sequence()?, it.transfer));
         let dates = HashMap::<_, _>::from_iter(records.iter().filter_map(|it| Some((entry(it)?, it.at))));
-        let is_redated = |it: &Record| entry(it).and_then(|entry| dates.get(&entry)) > Some(&it.at);
+        let is_redated = |it: &Record| *is_salvaged && entry(it).and_then(|entry| dates.get(&entry)) > Some(&it.at);
         records.extend(inherited.iter().filter(stands).filter(|it| !is_redated(it)).cloned());
         records
     }
@@ -112,6 +113,7 @@ impl World {
 pub struct Inheritance {
     files: HashSet<FileId>,
     records: Vec<Record>,
+    is_salvaged: bool,
 }
 
 /// The entries from before the cut, the marks of the refunds among them, and every other outcome.

@@ -52,6 +52,7 @@ fn restore(old: &World, late: Duration, capacity: Capacity, seed: u64) {
         most = held.fold(most, u64::max);
     }
     assert_loaded(&mut world);
+    assert_eq!(Vec::from_iter(leaders(&mut world).iter().map(|(_, it)| it.roster.voters.len())), [3; 16]);
     assert!(most <= max_accounts(MEMORY), "a node was given {most} accounts, with seed {seed}");
 }
 

@@ -321,3 +321,11 @@ fn known_bug_195_an_overruling_outlasts_the_leader_that_has_just_confirmed_it() 
     let script = include_str!("../../../scripts/disks/overruled-new-group-is-repaired-once-compared");
     play_under(0..24, &script.replace("run 200ms\n", ""));
 }
+
+/// These seeds meet neither bug 122 nor bug 195, so they need no pause.
+#[test]
+fn a_sleeper_and_an_overruled_group_need_no_pause_under_their_first_seeds() {
+    let overruled = include_str!("../../../scripts/disks/overruled-new-group-is-repaired-once-compared");
+    play_under(0..1, &overruled.replace("run 200ms\n", ""));
+    play_under(0..20, &SLEEPER.replace("run 5ms\n", ""));
+}
