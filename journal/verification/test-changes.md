@@ -1665,7 +1665,7 @@ A second reader found no assertion or limit weaker in them, or in the outside ch
 
 ## Weakened tests that were made strict again
 
-The author of this section and the next made these changes. **No second reader has checked them yet.**
+The author of this section and the next made these changes. [A second reader has checked them](#every-line-that-a-test-lost-after-0ed12218).
 
 | what was lost | now |
 | --- | --- |
@@ -1722,3 +1722,54 @@ They take `SEEDS` too, and passed under 3 to 14. So the node that was once given
 
 The setups that `crowd.rs`, `dead_shards.rs`, `long_pause.rs`, `hold_lifetimes.rs`, `one_wrong_clock.rs` and `catching_up.rs` repeated are in `crates/sim/tests/suite/fixtures`, with the same calls in the same order.
 Two tests of `release.rs` share their ending, and two of `revocation.rs` their beginning.
+
+## Every line that a test lost after `0ed12218`
+
+A second reader, a model that wrote none of them, read the changes up to `d0c6c394`. It ran no planted bug. No test was deleted, and none became ignored.
+
+The reader made these strict again. Nobody else has checked those edits.
+
+| what was lost | repair |
+| --- | --- |
+| `archived_records` excused an entry that was dated anew after any restore. | It does so only after a salvage. |
+| `restores.rs` accepted more than three voters, where it had demanded three. Its author had not listed this. | The three older tests demand exactly three. |
+| `sleeper-does-not-renew-a-doubt` pauses 5 ms, and `overruled-new-group-is-repaired-once-compared` 200 ms. | Both are also played with no pause, under the seeds that they had. |
+
+**These are still weaker:**
+
+| change | what is lost | justified? |
+| --- | --- | --- |
+| Those two pauses, under further seeds | The timing was changed after a failure. | No. Bugs 122 and 195 were not fixed, and the new expected failures run only with the long tests. |
+| `14-power-cut-at-every-stage` | The first payment's limit of 5 s. The `settle` after `run 5s` prints the same lines however late they come, so the split has no such limit either, though the table above says that it has. | No. The output should be compared before `settle`. |
+| `old-copy-beside-its-replacement` | The disk is lost after the demotion is stored, so no script has the earlier moment. | In part. Bug 125 puts that beyond the fault model, but no expected failure keeps it. |
+| `is_last_of_two`, after `zones` seed 134 | A crowded zone is excused for the rest of the run, even if a drain was refused or undone. | The excuse is, but it is wider than its cause. |
+| `left-behind-beside-a-late-mount`, `overruled-shard-serves-beside-its-copy` | Only one seed need give the written output. | Yes. Both outputs are right, and only one seed was played before. |
+| `a_backup_is_completed_through_a_narrow_link` first waits for the openings' records | The backup does not share its link with them. | Yes, since there were none before. The cost of sharing is not tested. |
+| `a_saturated_shard_takes_a_hot_node_*` | It asserts another exact value. | The rule changed. |
+| An audit may be refused for a salvage | That is accepted in seeds with no salvage too. | It is wider than its cause. |
+
+**The salvage's tests are new, and allow more than they need to.** They compare balances, debits and credits exactly.
+
+- `rests_on_a_lost_change` excuses a violation whose text names the account, whether or not that freeze or hold was lost or caused it. A hold of such an account that is captured twice could pass.
+- `follows_a_lost_thaw` excuses the one failure that `check_feed` returns, which hides any other in that seed.
+- If one currency's creation is lost, the history checker is skipped for every currency.
+- The floor for random ledgers that need the loss account fell from over 20 to over 10, and the long seeds need not reach it. This is from the author's account.
+- `a_load_goes_on_after_a_fault_*` runs `trust` on groups that were never formed, so it does not show that a load recovers unaided.
+
+These are as strict, or stricter:
+
+| change | verdict |
+| --- | --- |
+| `check_captures`, `check_feed`, dates within 2 ms, the wallet's consumers and notification, the formats' list | Stricter. |
+| The seeds' lingering, lending, dialling and `EnsureOpen`; cuts of 63 nodes; the seal at 1,000 times slower | More cases. Listed seeds take another course, so they may no longer reach the bug that they once found. |
+| `clone-trusted-elsewhere`, `drain-at-a-stale-node`, `leader-with-a-deferred-doubt-*`, `left-behind-beside-late-mounts-*` | The same stories under more seeds. The sorted lines do not show that the leader stays the same. |
+| `drain-aborts-a-split`, `repaired-receiver-is-found-*` | Either order of the same lines, under more seeds. |
+| `beyond_the_fault_model_old_copies_*` needs one failure in ten seeds | It shows that a harm is possible, as one seed did. |
+| `without_the_archive_a_shard_takes_fewer_*` has a budget of 152, where it had 141 | It demands the same three exact counts. |
+| `a_merchant_whom_every_shard_pays_*` waits to settle | The same bounds, and the old load has a lower ceiling. |
+| `restores.rs` holds the founder to its memory, and counts the accounts | Stricter. |
+| The shared fixtures, `release.rs`, `revocation.rs`, the disk's crashes, the routing's frames | The same parameters and assertions. |
+| The router's cases in `fast_path.rs`, `http.rs` and `edge.rs`, and the hook for `feed` | They follow the fast path and a new rule. |
+| The tests of the outbox, popular payees, health, hiccups and links, and the simulator's health samples | They follow new signatures. |
+| A drill's `can_answer` | The same result, since only an ailment cuts a link. |
+| The refitted planted bugs | They take out the same rules, but for two: `file-of-two-days` also mixes eras, and `a-stalled-answer-ends-a-check` breaks the rule that replaced its own. |
