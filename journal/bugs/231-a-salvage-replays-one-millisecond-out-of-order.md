@@ -5,8 +5,9 @@
 **Cause.** The replay sorted an account's records by date, and left ties in the order in which the files were listed. That order is random, and a file may end in the middle of a millisecond.
 A release that came before its hold was ignored, so the hold was open again. Repeats of an entry in other files could also push the next entry past a freeze.
 
-**Fix.** For each account, the files are ordered by the dates of its first and last record in each. Repeated events are dropped before the sort.
+**Fix.** For each account, the files are ordered by the feed times of its first and last record in each. Repeated events are dropped before the sort.
+Files that tie are ordered by sequence numbers and versions, with an account's opening first and a hold's opening before its end.
 
-**What is left.** If two files each have an account's records of only the same millisecond, their order is a guess. Entries still follow their sequence numbers, so no balance depends on it.
+**What is left.** If none of those relates two files of one millisecond, a thaw is put first, and a freeze or a hold's end last. The feed may then give that millisecond's events in another order than the old cluster did. No balance depends on it.
 
-**The test** is `a_hold_that_is_released_in_the_same_millisecond_and_the_next_file_stays_closed`, in `crates/ledger/tests/rules/salvage.rs`.
+**The tests** are `a_hold_that_is_released_in_the_same_millisecond_and_the_next_file_stays_closed` and `files_of_one_millisecond_are_replayed_in_the_order_of_their_holds_and_versions`, in `crates/ledger/tests/rules/salvage.rs`.

@@ -4,7 +4,7 @@ A model that wrote none of it read the changes from `0ed12218` to `a7d0b679` for
 
 | what was read | result |
 | --- | --- |
-| Salvage | Bugs [230](../bugs/230-a-salvage-keeps-an-overwritten-freeze.md), [231](../bugs/231-a-salvage-replays-one-millisecond-out-of-order.md) and [232](../bugs/232-a-loss-account-in-another-currency.md) are fixed. [233](../bugs/233-a-salvage-replays-by-dates-that-stepped-back.md) is open. |
+| Salvage | Bugs [230](../bugs/230-a-salvage-keeps-an-overwritten-freeze.md), [231](../bugs/231-a-salvage-replays-one-millisecond-out-of-order.md) and [232](../bugs/232-a-loss-account-in-another-currency.md) are fixed. [233](../bugs/233-a-salvage-replays-by-dates-that-stepped-back.md) was fixed later. |
 | Forgetting before a handoff | It is an ordinary `Forget`, which checks the owner and the archived position when it is applied, and raises the floors for outcomes and refunds' marks. |
 | A leader that applies what it proposed | The term and the index name the entry, and no field of a command is left out of its encoding. |
 | Receipts dropped by the page; changes noted only in the buckets that a copy has reached | Nothing found. |

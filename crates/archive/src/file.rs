@@ -31,10 +31,10 @@ pub type Forks = BTreeMap<Key, Vec<Link>>;
 
 type Writer = SerializedFileWriter<Vec<u8>>;
 
-pub fn encode(id: FileId, Contents { pieces, forks, active }: Contents) -> Bytes {
+pub fn encode(id: FileId, Contents { pieces, forks, active, era }: Contents) -> Bytes {
     let mut active = active.concat();
     active.sort_unstable();
-    write(id, &pieces, &Vec::from_iter(forks), &active).expect("rows could not be encoded as Parquet").into()
+    write(id, era, &pieces, &Vec::from_iter(forks), &active).expect("rows could not be encoded as Parquet").into()
 }
 
 /// Sorts the rows by key, and then by account. It is stable: the change feed relies on each account's rows staying in the order
@@ -63,7 +63,7 @@ fn in_order(pieces: &[Vec<Row>]) -> Vec<&Row> {
     sorted.into_iter().map(|(_, row)| row).collect()
 }
 
-fn write(file: FileId, pieces: &[Vec<Row>], forks: &[(Key, Vec<Link>)], active: &[Key]) -> Result<Vec<u8>> {
+fn write(file: FileId, era: u16, pieces: &[Vec<Row>], forks: &[(Key, Vec<Link>)], active: &[Key]) -> Result<Vec<u8>> {
     let rows = in_order(pieces);
     let bytes = Vec::with_capacity(rows.len() * USUAL_ROW_BYTES);
     let mut writer = Writer::new(bytes, columns::SCHEMA.root_schema_ptr(), Default::default())?;
@@ -77,7 +77,7 @@ fn write(file: FileId, pieces: &[Vec<Row>], forks: &[(Key, Vec<Link>)], active: 
     let filter = |keys: &[Key]| Ok((keys[0]..=keys[keys.len() - 1], append(&mut writer, &Activity::encode(keys))?));
     let activity = active.chunks(FILTER_KEYS).map(filter).collect::<Result<_>>()?;
     let mut bytes = writer.into_inner()?;
-    Index { file, groups, blocks, activity }.insert_into(&mut bytes);
+    Index { file, groups, blocks, activity, era }.insert_into(&mut bytes);
     Ok(bytes)
 }
 
@@ -152,6 +152,7 @@ mod tests {
         let name = FileId(NonZeroU64::MIN);
         let file = encode(name, Contents { pieces: vec![rows.clone()], ..Contents::default() });
         let index = Index::parse(name, &file).unwrap();
+        assert_eq!(index.era, 0);
 
         for row in [0, GROUP_ROWS - 1, GROUP_ROWS, rows.len() - 1].map(|at| rows[at].clone()) {
             let account = row.record.account();

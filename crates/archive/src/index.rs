@@ -41,6 +41,9 @@ pub struct Index {
     pub blocks: Vec<Block>,
     /// The [activity](crate::activity) filters, each with the keys that it answers for. No other key is active.
     pub activity: Vec<(RangeInclusive<Key>, Extent)>,
+    /// That of all its rows. Unless it is 0, it follows the other fields, where a program of format 3 does not look.
+    #[serde(skip)]
+    pub era: u16,
 }
 
 /// A Parquet row group.
@@ -87,6 +90,9 @@ impl Index {
     pub fn insert_into(&self, file: &mut Vec<u8>) {
         let footer = file.len() - footer_bytes(file).expect("a Parquet file that was just written has no footer");
         let mut index = postcard::to_stdvec(&(VERSION, self)).expect("a file's index could not be encoded");
+        if self.era > 0 {
+            index.extend(self.era.to_le_bytes());
+        }
         index.extend((index.len() as u32).to_le_bytes());
         index.extend(checksum(&index, &file[footer..]));
         file.splice(footer..footer, index);
@@ -107,9 +113,15 @@ impl Index {
         if *sum != checksum(index, footer) {
             return Err(malformed("its index or footer fails its checksum"));
         }
-        match postcard::from_bytes::<(u8, Index)>(index) {
-            Ok((VERSION, index)) if index.file == file => Ok(index),
-            Ok((VERSION, index)) => Err(ParquetError::General(format!("it holds the contents of file {}", index.file))),
+        match postcard::take_from_bytes::<(u8, Index)>(index) {
+            Ok(((VERSION, index), _)) if index.file != file => {
+                Err(ParquetError::General(format!("it holds the contents of file {}", index.file)))
+            }
+            // The last four bytes are the index's length.
+            Ok(((VERSION, index), &[low, high, _, _, _, _, ..])) => {
+                Ok(Index { era: u16::from_le_bytes([low, high]), ..index })
+            }
+            Ok(((VERSION, index), _)) => Ok(index),
             _ => Err(malformed("it has no index that this version can read")),
         }
     }

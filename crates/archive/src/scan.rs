@@ -25,15 +25,20 @@ impl Archive {
 
     /// Every record of a file.
     pub async fn records(&self, file: FileId) -> Result<Vec<Record>, Error> {
+        Ok(self.era_and_records(file).await?.1)
+    }
+
+    /// The same, after the era that they are of.
+    pub async fn era_and_records(&self, file: FileId) -> Result<(u16, Vec<Record>), Error> {
         let bytes = self.store.get(&path(file)).await?.ok_or(Error::Missing(file))?;
         let decode = move || {
-            let mut records = Vec::new();
-            for Group { rows, layout, .. } in Index::parse(file, &bytes)?.groups {
+            let (Index { groups, era, .. }, mut records) = (Index::parse(file, &bytes)?, Vec::new());
+            for Group { rows, layout, .. } in groups {
                 let part = bytes.get(rows.span.start as usize..rows.span.end as usize).unwrap_or_default();
                 rows.check(part)?;
                 records.extend(columns::read_all(&RowGroup::open(part, &layout)?)?.into_iter().map(|row| row.record));
             }
-            Ok(records)
+            Ok((era, records))
         };
         compute(decode).await.map_err(|error: parquet::errors::ParquetError| Error::Damaged(file, error.to_string()))
     }

@@ -170,13 +170,13 @@ impl Evidence for Stored<'_> {
         })
     }
 
-    fn scan(&mut self, since: Timestamp, each: &mut dyn FnMut(Vec<Record>)) -> Result<()> {
+    fn scan(&mut self, since: Timestamp, each: &mut dyn FnMut(u16, Vec<Record>)) -> Result<()> {
         Handle::current().block_on(async {
             let files = self.archive.files_since(since).await?;
-            let reads = stream::iter(&files).map(|&file| self.archive.records(file));
+            let reads = stream::iter(&files).map(|&file| self.archive.era_and_records(file));
             let (mut reads, mut done) = (reads.buffered(FILES_PER_CORE * crate::cores()), 0);
-            while let Some(records) = reads.try_next().await? {
-                each(records);
+            while let Some((era, records)) = reads.try_next().await? {
+                each(era, records);
                 done += 1;
                 (self.progress)("files of history read", done, files.len() as u64);
             }

@@ -14,6 +14,8 @@ pub struct Contents {
     pub forks: BTreeMap<Key, Vec<Link>>,
     /// The key of every account that has an entry under a fork of level 2 or more, and of some others. In pieces too.
     pub active: Vec<Vec<Key>>,
+    /// The [era](crate::FeedTime) of all its rows.
+    pub era: u16,
 }
 
 /// A leader that fails between writing a file and committing its name leaves records that the next will write

@@ -13,7 +13,7 @@ use crate::{
 const ACCOUNTS_PER_RECORD: u64 = 32;
 
 /// One archive file, as it is collected. All its records are of one day, so that a reader of that day needs no other file.
-/// They are also of one era, which only the links to the file name.
+/// They are also of one era.
 #[derive(Default)]
 pub struct Collecting {
     pub contents: Contents,
@@ -88,6 +88,7 @@ impl Collecting {
                 *previous = record.entry().and_then(|_| shard.store.find_sought(account)?.account.file);
             }
         }
+        self.contents.era = self.era.unwrap_or(0);
         self.rows += rows.len() as u64;
         self.contents.pieces.extend((!rows.is_empty()).then_some(rows));
         self.steps.extend((!step.spans.is_empty()).then_some(step));

@@ -10,6 +10,7 @@
 //! A clock only decides how much of the archive is read first. If too little was, the money does not add up, and more is read.
 
 mod losses;
+mod order;
 mod pairing;
 mod pieces;
 mod replay;
@@ -54,8 +55,8 @@ pub trait Evidence {
     fn remnants(&mut self) -> Result<Vec<Remnant>, Self::Error>;
 
     /// Shows the records of every file that this cluster has written since that time, whether or not a shard has named it.
-    /// The files come one at a time, in any order.
-    fn scan(&mut self, since: Timestamp, each: &mut dyn FnMut(Vec<Record>)) -> Result<(), Self::Error>;
+    /// The files come one at a time, in any order, each with its era.
+    fn scan(&mut self, since: Timestamp, each: &mut dyn FnMut(u16, Vec<Record>)) -> Result<(), Self::Error>;
 
     /// Reads these parts of files, in the cluster's archive or its ancestors.
     fn read(&mut self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Excerpt>, Self::Error>;
@@ -150,6 +151,7 @@ fn attempt<E: Evidence>(
     pairing::check_tails(&pieces, evidence)?;
     let replayed = replay::replay(&mut pieces, &archived, evidence)?;
     report.replayed = replayed.len() as u64;
+    let archived = archived.into_iter().map(|(_, record)| record).collect();
     let orphans = pairing::settle(&mut pieces, archived, &replayed, (horizon, now), evidence, &mut report)?;
     report.unexplained = losses::unexplained(&pieces, &orphans);
     if !report.unexplained.is_empty() && look_backs.len() > 1 {

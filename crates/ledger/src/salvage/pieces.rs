@@ -10,8 +10,8 @@ use std::{
 
 use super::{Ending, Evidence, Provenance, Remnant, Setback};
 use crate::{
-    Absence, AccountId, Applied, Currency, Cursors, Epoch, GroupId, HashSecret, Invalid, Key, Marker, Outcome, Prefix,
-    Progress, Query, QueryResult, Record, Shard, Timestamp, TransferId,
+    Absence, AccountId, Applied, Currency, Cursors, Epoch, FeedTime, GroupId, HashSecret, Invalid, Key, Marker,
+    Outcome, Prefix, Progress, Query, QueryResult, Record, Shard, Timestamp, TransferId,
     books::Books,
     cut::Cuts,
     store::{Copier, Found},
@@ -34,6 +34,8 @@ pub(super) struct Piece {
     pub source: usize,
     /// If it is exposed: the time of its latest record that is known to be committed.
     pub exposed_since: Option<Timestamp>,
+    /// The feed time of that record. It lacks none from before.
+    pub latest: FeedTime,
 }
 
 pub(super) struct Pieces {
@@ -92,9 +94,13 @@ impl Pieces {
                 shard.is_outdated = false;
                 shard.adopt_present();
                 shard.end_feed_at(cluster, &committed[source]);
-                let latest = times[source].range(prefix.first()..=prefix.last()).map(|(_, time)| *time).max();
-                let exposed_since = (!is_current).then(|| latest.unwrap_or_default());
-                pieces.all.push(Piece { prefix, shard, source, exposed_since });
+                let latest = times[source]
+                    .range(prefix.first()..=prefix.last())
+                    .map(|(_, time)| *time)
+                    .max()
+                    .unwrap_or(FeedTime::START);
+                let exposed_since = (!is_current).then(|| latest.date());
+                pieces.all.push(Piece { prefix, shard, source, exposed_since, latest });
             }
         }
         pieces.all.sort_by_key(|piece| piece.prefix);
@@ -210,12 +216,12 @@ fn offers(remnants: &[Remnant]) -> BTreeSet<Offer> {
     offers
 }
 
-/// The time of the last record of each bucket, or of its latest archived entry.
-fn latest_times(Shard { store, .. }: &Shard) -> BTreeMap<Key, Timestamp> {
+/// The feed time of the last record of each bucket, or of its latest archived entry.
+fn latest_times(Shard { store, .. }: &Shard) -> BTreeMap<Key, FeedTime> {
     let times = store.keyed_buckets().filter_map(|(key, bucket)| {
         let end = bucket.history.positions().end;
-        let last = bucket.history.range(end.saturating_sub(1)..end).next().map(|(_, record, _)| record.at());
-        Some((key, last.or_else(|| bucket.catalogue.iter().rev().find_map(|link| Some(link.feed_times()?.1.date())))?))
+        let last = bucket.history.range(end.saturating_sub(1)..end).next().map(|(_, record, _)| record.time());
+        Some((key, last.or_else(|| bucket.catalogue.iter().rev().find_map(|link| Some(link.feed_times()?.1)))?))
     });
     times.collect()
 }

@@ -3,17 +3,16 @@
 //! **Invariant:** only committed records are archived, so the archive wins over a tail. An entry is taken only if it follows
 //! from its account's last, so it keeps its sequence number, and a statement has no gap.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
-    Evidence, Provenance, Setback, pairing,
+    Evidence, Provenance, Setback,
+    order::{self, Timed},
+    pairing,
     pieces::{EntryName, Pieces},
 };
 use crate::{
-    AccountId, Fact, Hold, HoldEnd, Invalid, Record, SetFrozen, Timestamp,
+    AccountId, Fact, FeedTime, Hold, HoldEnd, Invalid, Record, SetFrozen, Timestamp,
     books::Books,
     store::{Found, StoredRecord},
 };
@@ -23,43 +22,35 @@ pub(super) fn gather<E: Evidence>(
     pieces: &Pieces,
     evidence: &mut E,
     since: Timestamp,
-) -> Result<Vec<Record>, Setback<E::Error>> {
-    let (mut ranked, mut demoted) = (Vec::new(), None);
-    let mut take = |mut file: Vec<Record>| {
+) -> Result<Vec<Timed>, Setback<E::Error>> {
+    let (mut runs, mut demoted) = (Vec::new(), None);
+    let mut take = |era, mut file: Vec<Record>| {
         file.sort_by_key(Record::account);
         for own in file.chunk_by(|a, b| a.account() == b.account()) {
-            let (piece, rank) = (pieces.of(own[0].account().key()), rank_among_files(own));
+            let (piece, mut run) = (pieces.of(own[0].account().key()), Vec::new());
             for record in own {
                 if piece.exposed_since.is_none() && record.sequence() > Some(pieces.sequence(record.account())) {
                     demoted = Some(Setback::Demoted(piece.source, Provenance::Minority));
                 } else if pairing::is_at_stake(pieces, record) {
-                    ranked.push((rank, record.clone()));
+                    run.push((FeedTime::new(era, record.at), record.clone()));
                 }
             }
+            runs.extend((!run.is_empty()).then(|| run.into_boxed_slice()));
         }
     };
     evidence.scan(since, &mut take).map_err(Setback::Failed)?;
-    ranked.sort_by_key(|&(rank, _)| rank);
-    let (mut records, mut seen) = (Vec::from_iter(ranked.into_iter().map(|(_, record)| record)), BTreeSet::new());
-    records.retain(|record| record.event_id().is_none_or(|id| seen.insert(id)));
+    let records = order::join(runs);
     match demoted.or_else(|| Some(Setback::Demoted(contradicted_tail(pieces, &records)?, Provenance::Past))) {
         Some(setback) => Err(setback),
         None => Ok(records),
     }
 }
 
-/// Orders the files by one account's records in each. A file may end in the middle of a millisecond, and the next go on from there.
-/// Of two that lie within the same one, that which ends with a freeze or with the end of a hold is taken for the later.
-fn rank_among_files(own: &[Record]) -> (Timestamp, Timestamp, bool) {
-    let (first, last) = (&own[0], &own[own.len() - 1]);
-    (first.at, last.at, matches!(last.fact, Fact::Frozen | Fact::HoldClosed(_)))
-}
-
-fn contradicted_tail(pieces: &Pieces, archived: &[Record]) -> Option<usize> {
+fn contradicted_tail(pieces: &Pieces, archived: &[Timed]) -> Option<usize> {
     let unproven = pieces.all.iter().filter(|piece| pieces.unproven_tails.contains(&piece.source));
     let remembered = unproven.flat_map(|piece| pairing::remembered(&piece.shard));
     let events = BTreeMap::from_iter(remembered.filter_map(|it| Some((it.event_id()?.without_date(), it))));
-    archived.iter().find_map(|record| {
+    archived.iter().find_map(|(_, record)| {
         let (account, piece) = (record.account(), pieces.of(record.account().key()));
         let event = record.event_id().and_then(|id| events.get(&id.without_date()).cloned());
         let outcome = record.outcome().and_then(|_| piece.shard.store.outcome(account, record.transfer.id));
@@ -83,18 +74,20 @@ fn check_unfrozen<E>(pieces: &Pieces, next: &Record) -> Result<(), Setback<E>> {
 /// Adds the archived records that the exposed keys lack, and returns the entries among them.
 pub(super) fn replay<E: Evidence>(
     pieces: &mut Pieces,
-    archived: &[Record],
+    archived: &[Timed],
     evidence: &mut E,
 ) -> Result<BTreeSet<EntryName>, Setback<E::Error>> {
     let has_feed = pieces.all.iter().any(|piece| piece.shard.present().era() > 0)
-        || archived.iter().any(|record| matches!(record.fact, Fact::Opened(_)));
+        || archived.iter().any(|(_, record)| matches!(record.fact, Fact::Opened(_)));
     for piece in pieces.all.iter_mut().filter(|_| has_feed) {
         _ = piece.shard.begin_era(1, Timestamp::default());
     }
     let mut replayed = BTreeSet::new();
-    for (at, record) in in_order(archived.iter().filter(|it| pieces.is_exposed(it.account().key())).collect()) {
-        let id = record.account();
-        let is_late = Some(record.at) >= pieces.of(id.key()).exposed_since;
+    for (time, record) in
+        order::for_replay(archived.iter().filter(|(_, it)| pieces.is_exposed(it.account().key())).collect())
+    {
+        let (id, at) = (record.account(), time.date());
+        let is_late = FeedTime::new(time.era(), record.at) >= pieces.of(id.key()).latest;
         match record.fact {
             Fact::Issued(entry) | Fact::Debited(entry, _) | Fact::Credited(entry) => {
                 let (sequence, balance) =
@@ -123,23 +116,6 @@ pub(super) fn replay<E: Evidence>(
         }
     }
     Ok(replayed)
-}
-
-/// Each with its date, in the order of those. Where a clock has stepped back, an entry takes the date of its account's last.
-fn in_order(mut records: Vec<&Record>) -> Vec<(Timestamp, &Record)> {
-    records.sort_by_key(|record| (record.account(), record.at));
-    let mut dated = Vec::with_capacity(records.len());
-    for own in records.chunk_by(|a, b| a.account() == b.account()) {
-        let mut entries = Vec::from_iter(own.iter().copied().filter(|it| it.entry().is_some()));
-        entries.sort_by_key(|entry| Reverse(entry.sequence()));
-        let mut at = Timestamp::default();
-        for record in own.iter().map(|&record| record.entry().and_then(|_| entries.pop()).unwrap_or(record)) {
-            at = at.max(record.at);
-            dated.push((at, record));
-        }
-    }
-    dated.sort_by_key(|&(at, _)| at);
-    dated
 }
 
 impl Books<'_> {

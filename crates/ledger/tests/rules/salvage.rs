@@ -216,9 +216,9 @@ impl Evidence for Cluster {
         Ok(remnants.collect())
     }
 
-    fn scan(&mut self, since: Timestamp, each: &mut dyn FnMut(Vec<Record>)) -> Result<(), Invalid> {
+    fn scan(&mut self, since: Timestamp, each: &mut dyn FnMut(u16, Vec<Record>)) -> Result<(), Invalid> {
         let files = self.files.values().filter(|(written, _)| *written >= since);
-        files.for_each(|(_, file)| each(file.rows().map(|row| row.record.clone()).collect()));
+        files.for_each(|(_, file)| each(file.era, file.rows().map(|row| row.record.clone()).collect()));
         Ok(())
     }
 
@@ -297,7 +297,7 @@ fn spend(number: u64) -> Command {
 
 /// Account 1 after a salvage from a deposed leader with this tail, and from one file for each list of committed commands.
 /// Each command has a number of milliseconds, and the later files are listed first.
-fn salvaged_account(tail: Vec<Command>, files: Vec<Vec<(u64, Command)>>) -> Account {
+fn salvaged_account(tail: Vec<Command>, files: Vec<Vec<(i64, Command)>>) -> Account {
     let mut cluster = Cluster::new(0, SUPPLY);
     cluster.commit(0, Command::BeginEra(1)).unwrap();
     let (Cluster { groups, remnants, .. }, start) = (&mut cluster, NOW.0 + 100_000);
@@ -306,7 +306,9 @@ fn salvaged_account(tail: Vec<Command>, files: Vec<Vec<(u64, Command)>>) -> Acco
     // The records of era 0 take a file of their own.
     for (commands, number) in std::iter::once(vec![]).chain(files).zip((1..9).rev()) {
         let (shard, mut collecting) = (&mut cluster.groups[0].shard, Collecting::default());
-        commands.into_iter().for_each(|(at, command)| _ = shard.apply(Timestamp(start + at), command).unwrap());
+        commands
+            .into_iter()
+            .for_each(|(at, command)| _ = shard.apply(Timestamp(start.saturating_add_signed(at)), command).unwrap());
         while collecting.step(shard, 8) {}
         let file = FileId::new(Day::of(NOW), number << 56);
         collecting.steps.into_iter().for_each(|it| _ = shard.apply(Timestamp(start), Command::Archived(file, it)));
@@ -328,12 +330,38 @@ fn an_archived_payment_shows_that_a_tails_freeze_was_overwritten() {
     assert_eq!((account.frozen, account.balance), (false, 9));
 }
 
-#[test]
-fn a_hold_that_is_released_in_the_same_millisecond_and_the_next_file_stays_closed() {
+fn hold_and_release() -> (Command, Command) {
     let own = transfer(200, 1.into(), 1.into(), 5);
     let terms = Terms { hold: Some(HoldTerm::Open(60.try_into().unwrap())), ..Terms::default() };
-    let (hold, release) =
-        (payment(&Instruction { transfer: own, terms }), Command::ReleaseHold { account: own.from, id: own.id });
+    (payment(&Instruction { transfer: own, terms }), Command::ReleaseHold { account: own.from, id: own.id })
+}
+
+fn thaw_after_freeze() -> Command {
+    Command::SetFrozen(SetFrozen { account: 1.into(), frozen: false, version: 1, nonce: 2 })
+}
+
+#[test]
+fn a_release_and_a_thaw_are_replayed_last_though_the_clocks_stepped_back_before_them() {
+    let (hold, release) = hold_and_release();
+    // At the second date they also seem older than the surviving state.
+    for back in [1, -200_000] {
+        let ahead = vec![(60_000, hold.clone()), (60_001, set_frozen(true))];
+        let account = salvaged_account(vec![], vec![ahead, vec![(back, release.clone()), (back, thaw_after_freeze())]]);
+        assert_eq!((account.held, account.frozen), (0, false), "at {back}");
+    }
+}
+
+#[test]
+fn files_of_one_millisecond_are_replayed_in_the_order_of_their_holds_and_versions() {
+    let (hold, release) = hold_and_release();
+    let files = [hold, release, set_frozen(true), thaw_after_freeze()].map(|command| vec![(1, command)]);
+    let account = salvaged_account(vec![], files.into());
+    assert_eq!((account.held, account.frozen), (0, false));
+}
+
+#[test]
+fn a_hold_that_is_released_in_the_same_millisecond_and_the_next_file_stays_closed() {
+    let (hold, release) = hold_and_release();
     let account = salvaged_account(vec![], vec![vec![(1, spend(0)), (2, hold)], vec![(2, release), (3, spend(1))]]);
     assert_eq!((account.held, account.balance), (0, 8));
 }

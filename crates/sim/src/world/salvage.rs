@@ -111,9 +111,9 @@ impl Evidence for Stored<'_> {
     }
 
     /// A file counts as written at the time of its latest record, which is as early as it can have been.
-    fn scan(&mut self, since: Timestamp, each: &mut dyn FnMut(Vec<Record>)) -> Result<(), Invalid> {
+    fn scan(&mut self, since: Timestamp, each: &mut dyn FnMut(u16, Vec<Record>)) -> Result<(), Invalid> {
         let files = self.world.archive.values().filter(|file| file.rows().any(|row| row.record.at >= since));
-        files.for_each(|file| each(file.rows().map(|row| row.record.clone()).collect()));
+        files.for_each(|file| each(file.era, file.rows().map(|row| row.record.clone()).collect()));
         Ok(())
     }
 
