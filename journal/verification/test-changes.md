@@ -1740,7 +1740,7 @@ The reader made these strict again. Nobody else has checked those edits.
 | change | what is lost | justified? |
 | --- | --- | --- |
 | Those two pauses, under further seeds | The timing was changed after a failure. | No. Bugs 122 and 195 were not fixed, and the new expected failures run only with the long tests. |
-| `14-power-cut-at-every-stage` | The first payment's limit of 5 s. The `settle` after `run 5s` prints the same lines however late they come, so the split has no such limit either, though the table above says that it has. | No. The output should be compared before `settle`. |
+| `14-power-cut-at-every-stage` | The first payment's limit of 5 s. The `settle` after `run 5s` prints the same lines however late they come, so the split has no such limit either, though the table above says that it has. | No. It has since been mended: the output is compared before `settle`. |
 | `old-copy-beside-its-replacement` | The disk is lost after the demotion is stored, so no script has the earlier moment. | In part. Bug 125 puts that beyond the fault model, but no expected failure keeps it. |
 | `is_last_of_two`, after `zones` seed 134 | A crowded zone is excused for the rest of the run, even if a drain was refused or undone. | The excuse is, but it is wider than its cause. |
 | `left-behind-beside-a-late-mount`, `overruled-shard-serves-beside-its-copy` | Only one seed need give the written output. | Yes. Both outputs are right, and only one seed was played before. |
