@@ -15,3 +15,4 @@ A thaw that came before its freeze was ignored, and so was the end of a hold tha
 **The test** is `a_release_and_a_thaw_are_replayed_last_though_the_clocks_stepped_back_before_them`, in `crates/ledger/tests/rules/salvage.rs`.
 
 Of seeds 0 to 1999, only 1987 fails, with the same trace before and after this fix. In it, a rebuilt debit has sequence 14, and another payment that a later retry finds has 13. Whether the salvage or the checker is wrong is not known.
+Both answers are replays, and their balances agree. The checker dates the payment with 13 from its retry, so it has probably dropped the first attempt.
