@@ -13,7 +13,10 @@ All 19 new scenes held. So did the upgrade from `7ef9068b`, and `floods`, `tides
 The program was a release build of `a7d0b679`. All nine runs and 127 scenes were played, with 5,307,971 recorded requests and 849 faults. The floods sent 72 million transfers more, which are counted and not recorded singly.
 Seven runs and 120 scenes held. The runs had 4 to 8 cores each, most scenes half a core, and the folders were in memory.
 
-**That build lacks the fixes of bugs 230 to 233 and 240, and no later build was checked.** The first four are in salvage. The scenes here met none of them, so N24 and N30 held on a build that could break them.
+**That build lacks the fixes of bugs 230 to 233 and 240.** The first four are in salvage. The scenes here met none of them, so N24 and N30 held on a build that could break them.
+
+A part was then repeated on `edd81d74`, which has those fixes: the 19 new scenes, the upgrade from `7ef9068b`, the run `backups`, and seven older scenes of the archive, restores, upgrades and holds.
+**All 28 held,** with 680,491 requests and 218 faults. The tables below are of `a7d0b679` alone.
 
 ## What broke
 
