@@ -1773,3 +1773,8 @@ These are as strict, or stricter:
 | The tests of the outbox, popular payees, health, hiccups and links, and the simulator's health samples | They follow new signatures. |
 | A drill's `can_answer` | The same result, since only an ailment cuts a link. |
 | The refitted planted bugs | They take out the same rules, but for two: `file-of-two-days` also mixes eras, and `a-stalled-answer-ends-a-check` breaks the rule that replaced its own. |
+
+## A failure that was not traced
+
+`fairness::one_tokens_unanswered_batches_leave_room_for_anothers` failed once on `42949aaa`, with more than 16 batches refused, while the outside check shared CI's cores at a load average of 65.
+A thread that is 750 ms late refuses every batch, which would explain it. Twelve plays of the test by itself passed, six of them crowded on four cores. Neither the test nor the node was changed.
