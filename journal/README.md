@@ -158,4 +158,5 @@ That includes zeroing the log's segments before each use.
 - [production-rush-and-festival.md](measurements/production-rush-and-festival.md): `production-rush` and `festival`: the first runs at full size.
 - [after-the-first-pass.md](measurements/after-the-first-pass.md): full-size runs after the first pass over the request path and the engine.
 - [a-hundred-and-twenty-machines.md](measurements/a-hundred-and-twenty-machines.md): format 4 on 120 small machines.
+- [after-the-second-pass.md](measurements/after-the-second-pass.md): full-size runs after the second pass.
 - [peers.md](measurements/peers.md): against PostgreSQL, and the cost of a batched transfer.

@@ -40,6 +40,8 @@ Once it had 16 shards, it carried the million a second for 55 s with a p99 of 22
 
 ## What is left to do
 
+[The second pass](after-the-second-pass.md#what-is-left-to-do) has a later list.
+
 1. Wrong answers about time: [179](../bugs/179-a-capture-after-clocks-leap.md), and the dates in the known issues. Seeds 8801990 and 8700139 (`fence`) were stuck on what is left of bug 175.
 2. The log's slow syncs in the rush, and its memory.
 3. The cost of a single call over TLS, in the nodes and in the generator. Until it falls, 32 cores cannot show the ledger's own tail.
