@@ -10,9 +10,19 @@ A thaw that came before its freeze was ignored, and so was the end of a hold tha
 
 **The option that lost** needed no change of format: to place a record beside the account's entries in the same file. It cannot place a file that has only a freeze or a hold of that account, or tell whether the survivor has it.
 
-**What is left.** Which files are read still goes by the date of the survivor's latest record. See the [known issues](../../docs/reference/known-issues.md#salvage-and-restore).
-
 **The test** is `a_release_and_a_thaw_are_replayed_last_though_the_clocks_stepped_back_before_them`, in `crates/ledger/tests/rules/salvage.rs`.
 
-Of seeds 0 to 1999, only 1987 fails, with the same trace before and after this fix. In it, a rebuilt debit has sequence 14, and another payment that a later retry finds has 13. Whether the salvage or the checker is wrong is not known.
-Both answers are replays, and their balances agree. The checker dates the payment with 13 from its retry, so it has probably dropped the first attempt.
+## The files and the window
+
+That fix left two uses of the date of the survivor's latest record. Files were read from a minute before it, and the window began at it. If the clocks had run ahead, freezes and holds were missed, and the window was too short.
+`backups lost` chose its files by the store's dates too, with a day's slack.
+
+**Fix.** Both commands read every file that the backup does not lead to. A window starts no later than the date of a key that the range has committed, and has no start after a step back. [The decision](../decisions/salvage.md#without-clocks) has the options.
+
+**The tests** are `a_window_starts_in_time_though_the_clocks_are_still_ahead`, `after_the_clocks_have_stepped_back_a_window_has_no_start_and_every_file_is_read`, and the seeds of `--faults misdated-salvage`.
+The judge had allowed an exposed range to lose anything once most clocks had been wrong. It goes by the true time.
+
+## Seed 1987
+
+The judge was wrong. A deposed leader had a payment of 75 in its tail, as sequence 13. Its successor confirmed the same key as 15, and was lost. Nothing refuted the tail, so the salvage kept 13, and rebuilt another payment as 14. Each key paid once.
+The judge dropped every call whose answer had changed, so the first attempt that it knew of began after 14 had been seen. It keeps such a call, with no answer.

@@ -34,6 +34,22 @@ Each was found by reading the rules, before any run.
 - The change feed keeps its dates among the cursors, which the first salvage after it levelled as if they counted receipts. A salvage now ends the old feed, and replays the archive in the order of dates.
 - About 2 seeds in 1,500 need the loss account, so the random ledgers of `crates/ledger/tests/rules/salvage.rs` cover that.
 
+## Without clocks
+
+The first salvage read the archive from a minute before the survivor's last record, and further back only if the money did not add up. That was [bug 233](../bugs/233-a-salvage-replays-by-dates-that-stepped-back.md). A sum is no proof either: a missed credit and a missed debit of one fare cancel out.
+
+| question | option | verdict |
+| --- | --- | --- |
+| Which files are read | by the store's dates, from the survivor's last file | The store's clock is a wall clock too, and for a folder it is the nodes' own. |
+| | by the day in a file's name | A file of a later era may have any day, and only reading it shows its era. |
+| | all that the latest backup does not lead to | **Chosen.** It costs a read of the whole backup, a walk of its catalogues, and all history since. That was not measured at scale. |
+| Where a window starts | at the last record's date | It is late by as much as the clocks were ahead. |
+| | never | It is safe, but nobody can send a whole history again. It is kept for when a later era shows a step back. |
+| | at the median date of the last 15 committed keys, if that is earlier | **Chosen.** A key is made before it commits, by the clock that its caller keeps its own log by. It costs about seven more requests for each range. |
+| The retry of a rebuilt payment | a new rejection for one that is partly paid | Release 0.1.0's library could not decode it. A conflict already means that the key may have paid. |
+| | pay the missing legs at the retry | It needs a second debit under one key, which may be rejected. |
+| | a replay if the credits are the same, and else a conflict whose text names the salvage | **Chosen.** The debit is known by a reserved receipt, which every format can store. |
+
 ## What was measured
 
 Nine processes with TLS held 200,000 accounts on 16 shards, under 300 checked payments a second. Two nodes of one copyset were destroyed 30 s after a backup, which ended 6 shards, and the salvage began 30 s later.

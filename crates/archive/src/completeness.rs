@@ -38,18 +38,22 @@ impl Archive {
         scrutiny: Scrutiny,
         progress: impl Fn(u64),
     ) -> Result<u64, Error> {
-        let (mut pending, mut checked) = (Pending::new(), HashSet::new());
-        add(&mut pending, links);
-        while !pending.is_empty() {
-            let next = std::iter::from_fn(|| pending.pop_first()).take(MAX_FILES);
-            let visits = next.map(|((level, file), buckets)| {
-                self.visit(file, checked.insert(file).then_some(scrutiny), if level > 0 { buckets } else { Vec::new() })
-            });
-            let forks = try_join_all(visits).await.map_err(|error| blame(backup, error))?;
-            add(&mut pending, forks.into_iter().flatten());
-            progress(checked.len() as u64);
-        }
-        Ok(checked.len() as u64)
+        let visit = |file, is_new: bool, buckets| self.visit(file, is_new.then_some(scrutiny), buckets);
+        Ok(walk(links, visit, progress).await.map_err(|error| blame(backup, error))?.len() as u64)
+    }
+
+    /// The files that these links lead to. It reads only forks, and passes over those that are lost.
+    pub(crate) async fn files_under(
+        &self,
+        links: impl IntoIterator<Item = (Key, Link)>,
+    ) -> Result<HashSet<FileId>, Error> {
+        let visit = |file, _, buckets| async move {
+            match self.visit(file, None, buckets).await {
+                Err(Error::Missing(_) | Error::Damaged(..) | Error::NoArchive(_)) => Ok(Vec::new()),
+                links => links,
+            }
+        };
+        walk(links, visit, drop).await
     }
 
     /// Checks a file, unless `scrutiny` is None, and gives the links in its forks of these buckets.
@@ -73,6 +77,26 @@ impl Archive {
         }
         Ok(links)
     }
+}
+
+/// Gives the files that the links lead to. `visit` is told whether a file is new, and gives the links in its forks of some buckets.
+async fn walk<F: Future<Output = Result<Vec<(Key, Link)>, Error>>>(
+    links: impl IntoIterator<Item = (Key, Link)>,
+    visit: impl Fn(FileId, bool, Vec<Key>) -> F,
+    progress: impl Fn(u64),
+) -> Result<HashSet<FileId>, Error> {
+    let (mut pending, mut files) = (Pending::new(), HashSet::new());
+    add(&mut pending, links);
+    while !pending.is_empty() {
+        let next = std::iter::from_fn(|| pending.pop_first()).take(MAX_FILES);
+        let visits = next.map(|((level, file), buckets)| {
+            visit(file, files.insert(file), if level > 0 { buckets } else { Vec::new() })
+        });
+        let forks = try_join_all(visits).await?;
+        add(&mut pending, forks.into_iter().flatten());
+        progress(files.len() as u64);
+    }
+    Ok(files)
 }
 
 fn add(pending: &mut Pending, links: impl IntoIterator<Item = (Key, Link)>) {

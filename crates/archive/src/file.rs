@@ -31,10 +31,12 @@ pub type Forks = BTreeMap<Key, Vec<Link>>;
 
 type Writer = SerializedFileWriter<Vec<u8>>;
 
-pub fn encode(id: FileId, Contents { pieces, forks, active, era }: Contents) -> Bytes {
+pub fn encode(id: FileId, Contents { pieces, forks, active, era, mark }: Contents) -> Bytes {
     let mut active = active.concat();
     active.sort_unstable();
-    write(id, era, &pieces, &Vec::from_iter(forks), &active).expect("rows could not be encoded as Parquet").into()
+    write(id, (era, mark), &pieces, &Vec::from_iter(forks), &active)
+        .expect("rows could not be encoded as Parquet")
+        .into()
 }
 
 /// Sorts the rows by key, and then by account. It is stable: the change feed relies on each account's rows staying in the order
@@ -63,7 +65,13 @@ fn in_order(pieces: &[Vec<Row>]) -> Vec<&Row> {
     sorted.into_iter().map(|(_, row)| row).collect()
 }
 
-fn write(file: FileId, era: u16, pieces: &[Vec<Row>], forks: &[(Key, Vec<Link>)], active: &[Key]) -> Result<Vec<u8>> {
+fn write(
+    file: FileId,
+    (era, mark): (u16, u64),
+    pieces: &[Vec<Row>],
+    forks: &[(Key, Vec<Link>)],
+    active: &[Key],
+) -> Result<Vec<u8>> {
     let rows = in_order(pieces);
     let bytes = Vec::with_capacity(rows.len() * USUAL_ROW_BYTES);
     let mut writer = Writer::new(bytes, columns::SCHEMA.root_schema_ptr(), Default::default())?;
@@ -77,7 +85,7 @@ fn write(file: FileId, era: u16, pieces: &[Vec<Row>], forks: &[(Key, Vec<Link>)]
     let filter = |keys: &[Key]| Ok((keys[0]..=keys[keys.len() - 1], append(&mut writer, &Activity::encode(keys))?));
     let activity = active.chunks(FILTER_KEYS).map(filter).collect::<Result<_>>()?;
     let mut bytes = writer.into_inner()?;
-    Index { file, groups, blocks, activity, era }.insert_into(&mut bytes);
+    Index { file, groups, blocks, activity, era, mark }.insert_into(&mut bytes);
     Ok(bytes)
 }
 

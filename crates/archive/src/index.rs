@@ -44,6 +44,9 @@ pub struct Index {
     /// That of all its rows. Unless it is 0, it follows the other fields, where a program of format 3 does not look.
     #[serde(skip)]
     pub era: u16,
+    /// The file's [mark](ledger::Contents::mark), which follows the era.
+    #[serde(skip)]
+    pub mark: u64,
 }
 
 /// A Parquet row group.
@@ -92,6 +95,7 @@ impl Index {
         let mut index = postcard::to_stdvec(&(VERSION, self)).expect("a file's index could not be encoded");
         if self.era > 0 {
             index.extend(self.era.to_le_bytes());
+            index.extend(self.mark.to_le_bytes());
         }
         index.extend((index.len() as u32).to_le_bytes());
         index.extend(checksum(&index, &file[footer..]));
@@ -118,8 +122,9 @@ impl Index {
                 Err(ParquetError::General(format!("it holds the contents of file {}", index.file)))
             }
             // The last four bytes are the index's length.
-            Ok(((VERSION, index), &[low, high, _, _, _, _, ..])) => {
-                Ok(Index { era: u16::from_le_bytes([low, high]), ..index })
+            Ok(((VERSION, index), &[low, high, ref rest @ .., _, _, _, _])) => {
+                let mark = rest.first_chunk().map_or(0, |mark| u64::from_le_bytes(*mark));
+                Ok(Index { era: u16::from_le_bytes([low, high]), mark, ..index })
             }
             Ok(((VERSION, index), _)) => Ok(index),
             _ => Err(malformed("it has no index that this version can read")),

@@ -38,7 +38,9 @@ pub use holds::TimedHold;
 pub use loading::{LoadPlace, LoadPlan, Loading, Portion};
 pub use outbox::Outbox;
 pub use refund::{Mark, Original};
-pub use salvage::{Ending, Evidence, Provenance, Remnant, RemnantReader, SalvageReport, Salvaged, salvage};
+pub use salvage::{
+    Ending, Evidence, Exposure, Provenance, Remnant, RemnantReader, SalvageReport, Salvaged, WholeFile, salvage,
+};
 pub use secret::HashSecret;
 pub use shard::Shard;
 pub use snapshot::{CopyId, Restore, Slice};

@@ -10,7 +10,7 @@ use anyhow::Result;
 use archive::{Archive, Error, Location, Scrutiny};
 use bytesize::ByteSize;
 use indicatif::{HumanCount, ProgressBar};
-use ledger::{Fact, Record, Timestamp, Transfer};
+use ledger::{Fact, Record, Shard, Timestamp, Transfer};
 use server::restore::AuditedBackup;
 use uuid::Uuid;
 use wire::BackupName;
@@ -19,9 +19,6 @@ use crate::restore;
 
 /// An incomplete backup that is younger may still be under way, and is not pruned.
 const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3600);
-/// How much older than a backup a file may seem and still be searched for later payments. It allows for slow writes, and
-/// for a store whose clock has been set back.
-const CLOCK_ERROR: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -189,9 +186,7 @@ async fn lost(archive: &Archive, name: BackupName) -> Result<()> {
     let unacknowledged = ledger.unacknowledged();
     // A record can be in several files.
     let (mut rows, mut debited) = (BTreeMap::new(), BTreeSet::new());
-    // The cluster's clocks may have been ahead, and a copy of an archive is dated when it was copied.
-    let began = name.0.min(archive.first_written(name).await?);
-    for file in archive.files_since(began.minus(CLOCK_ERROR)).await? {
+    for file in archive.files_beyond(ledger.shards().iter().flat_map(Shard::links)).await? {
         for record in archive.records(file).await? {
             let Record { at, transfer, fact, .. } = record;
             let (entry, fees) = match fact {

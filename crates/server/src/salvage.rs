@@ -3,13 +3,15 @@
 //! **Invariant:** nothing is changed until the loss, the archive and the fence have been checked. Every later step can be
 //! repeated. The manifest comes last, so a backup exists only of a cluster that has halted, and whose fence gives no more leases.
 
+use std::time::UNIX_EPOCH;
+
 use anyhow::{Context, Result, ensure};
 use archive::{Archive, Error, Fence, Location};
 use client::{Client, Survivors};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger::{
-    Ending, Evidence, Excerpt, FileId, GroupId, Prefix, Provenance, Record, Remnant, SalvageReport, Salvaged, Shard,
-    Timestamp, Total, Wanted,
+    Ending, Evidence, Excerpt, FileId, GroupId, Key, Link, Prefix, Provenance, Remnant, SalvageReport, Salvaged, Shard,
+    Timestamp, Total, Wanted, WholeFile,
 };
 use tokio::{runtime::Handle, task::block_in_place};
 use wire::{BackupName, Format, Manifest, Origin, PartId, ShardCopy, StoredCopy};
@@ -34,6 +36,8 @@ pub struct Plan {
 pub struct Outcome {
     pub manifest: Manifest,
     pub report: SalvageReport,
+    /// When the cluster halted, by its own clocks or this machine's, whichever is later.
+    pub ended: Timestamp,
     pub accounts: u64,
     pub totals: Vec<Total>,
 }
@@ -74,6 +78,7 @@ impl Plan {
         let mut times = Vec::from_iter(halted.0.iter().map(|node| node.time));
         times.sort();
         let name = BackupName(*times.get(times.len() / 2).context("no node of the cluster answers")?);
+        let ended = name.0.max(Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64));
         let (latest, informed) = (halted.latest_replicas(), halted.0.iter().max_by_key(|node| node.policy_version));
         let status = &informed.context("no node of the cluster answers")?.status;
         let cluster_config = status.cluster_config.context("a halted node has no cluster")?;
@@ -100,7 +105,7 @@ impl Plan {
         }
         let manifest =
             Manifest { format: format(&halted), name, cluster_config, cut, shards, policy: status.policy, tokens };
-        let outcome = Outcome { manifest, report, accounts, totals };
+        let outcome = Outcome { manifest, report, ended, accounts, totals };
         archive.write_salvage_report(name, describe(&outcome)).await?;
         archive.write_manifest(&outcome.manifest).await?;
         // They only take room, and go with the backup if they cannot go now.
@@ -170,13 +175,21 @@ impl Evidence for Stored<'_> {
         })
     }
 
-    fn scan(&mut self, since: Timestamp, each: &mut dyn FnMut(u16, Vec<Record>)) -> Result<()> {
+    fn backed_up(&mut self, key: Key) -> Result<Option<Shard>> {
+        let Some((place, manifest)) = &self.backup else { return Ok(None) };
+        let shard = manifest.shards.iter().find(|it| it.marker.prefix.contains(key));
+        let copy = manifest.copy(shard.context("the latest backup lacks a shard")?);
+        let read = read_copy(place, copy, Provenance::Past, manifest.cut, self.cluster_config.max_depth, &drop);
+        Ok(Some(Handle::current().block_on(read)?.shard))
+    }
+
+    fn scan(&mut self, known: &[(Key, Link)], each: &mut dyn FnMut(WholeFile)) -> Result<()> {
         Handle::current().block_on(async {
-            let files = self.archive.files_since(since).await?;
-            let reads = stream::iter(&files).map(|&file| self.archive.era_and_records(file));
+            let files = self.archive.files_beyond(known.iter().copied()).await?;
+            let reads = stream::iter(&files).map(|&file| self.archive.whole_file(file));
             let (mut reads, mut done) = (reads.buffered(FILES_PER_CORE * crate::cores()), 0);
-            while let Some((era, records)) = reads.try_next().await? {
-                each(era, records);
+            while let Some(file) = reads.try_next().await? {
+                each(file);
                 done += 1;
                 (self.progress)("files of history read", done, files.len() as u64);
             }

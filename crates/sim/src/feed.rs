@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use check::{Chain, Promise};
+use check::{Chain, History, Promise, Violation};
 use ledger::{Prefix, Record};
 use wire::Format;
 
@@ -20,10 +20,18 @@ impl Habits {
 impl World {
     /// For a world that has finished. It adds a consumer that reads everything from the beginning, which is then the last.
     pub fn check_feed(&mut self) -> Result<(), Failure> {
+        self.check_feed_of(self.history(), |_| false)
+    }
+
+    /// The same, against this history of its calls. A violation that is excused hides no other.
+    pub(crate) fn check_feed_of(
+        &mut self,
+        mut history: History,
+        is_excused: impl Fn(&Violation) -> bool,
+    ) -> Result<(), Failure> {
         if self.nodes().filter_map(|node| self.status(node)).any(|status| status.format < Format::V4) {
             return Ok(());
         }
-        let mut history = self.history();
         history.finals = self.read_all(&BTreeSet::from_iter(history.touched()))?;
         let whole = self.add_consumer(Habits::EAGER, "", self.now());
         self.drain_feed(CAUGHT_UP_WITHIN)?;
@@ -40,7 +48,7 @@ impl World {
             // The calls that explain a restored world's first events were made in another.
             let mut judged =
                 violations.into_iter().filter(|it| it.promise != Promise::FeedCommitted || !self.is_restored());
-            judged.next().map_or(Ok(()), Err).map_err(Failure::History)?;
+            judged.find(|it| !is_excused(it)).map_or(Ok(()), Err).map_err(Failure::History)?;
             check::check_chains_agree(self.consumers()[whole].events(), consumer.events(), chain.has_old_history)
                 .map_err(Failure::History)?;
         }

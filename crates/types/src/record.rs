@@ -117,7 +117,7 @@ impl Record {
     pub fn outcome(&self) -> Option<Outcome> {
         match self.fact {
             Fact::Debited(Entry { sequence, balance, .. }, receipt) => {
-                Some(Outcome::Committed { sequence, balance, receipt })
+                Some(Outcome::Committed { sequence, balance, receipt: receipt.filter(|_| !self.is_rebuilt()) })
             }
             Fact::Rejected(rejection) => Some(Outcome::Rejected(rejection)),
             Fact::Held => {
@@ -146,7 +146,24 @@ impl Record {
     pub fn answer(&self, retry: &Transfer, terms: &Terms) -> (Outcome, bool) {
         match self.outcome() {
             Some(outcome) if self.transfer == *retry && self.terms() == terms => (outcome, true),
+            Some(outcome) if self.is_rebuilt() && self.has_credits_of(*retry, terms) => (outcome, true),
             _ => (Outcome::Rejected(Rejection::IdempotencyConflict), false),
         }
+    }
+
+    /// Whether it is a debit that a salvage has rebuilt. It then has only the terms that its credits show, and any of those may stand
+    /// as its own payee's.
+    pub fn is_rebuilt(&self) -> bool {
+        matches!(self.fact, Fact::Debited(_, Some(ReceiptId::REBUILT)))
+    }
+
+    /// Whether it has paid just what this transfer asks for, in whatever order.
+    fn has_credits_of(&self, transfer: Transfer, terms: &Terms) -> bool {
+        let sorted = |transfer, terms: &Terms| {
+            let mut credits = Vec::from_iter(terms.credits(transfer));
+            credits.sort_by_key(|(leg, terms)| (leg.to, leg.amount, terms.refund_of));
+            credits
+        };
+        sorted(self.transfer, self.terms()) == sorted(transfer, terms)
     }
 }

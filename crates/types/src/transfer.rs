@@ -195,8 +195,8 @@ pub enum Rejection {
     #[error("that payment has been refunded under another key, and a payment can be refunded only once")]
     AlreadyRefunded,
     #[error(
-        "this payer has used this key for a transfer with other contents, which may have been paid; \
-         look it up by this key before you pay again"
+        "this payer has used this key for a transfer with other contents, which may have been paid, \
+         or a salvage has kept only some of its payees; look it up by this key before you pay again"
     )]
     IdempotencyConflict,
     #[error("the paying account is frozen; once it has been thawed, pay with a new key")]

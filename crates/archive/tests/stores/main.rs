@@ -71,7 +71,7 @@ fn fares(count: u64, seed: u64) -> Contents {
         }
     };
     let forks = (0..256).map(|bucket| (Key(bucket << 53), (0..8).map(&mut link).collect())).collect();
-    Contents { pieces: vec![rows], forks, active: Vec::new(), era: 0 }
+    Contents { pieces: vec![rows], forks, active: Vec::new(), era: 0, mark: 0 }
 }
 
 /// One row of every kind, with the largest numbers that each field can hold.
@@ -119,6 +119,7 @@ fn oddities() -> Contents {
     let link = Link { file: file(u64::MAX), level: u8::MAX, start: u64::MAX, dates: None, times: None };
     Contents {
         era: 258,
+        mark: 1 << 40 | 3,
         pieces: vec![facts.into_iter().zip(0..).map(row).collect()],
         forks: [(Key(u64::MAX), vec![link])].into(),
         active: vec![vec![AccountId::from(1).key()]],

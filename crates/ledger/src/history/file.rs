@@ -16,6 +16,9 @@ pub struct Contents {
     pub active: Vec<Vec<Key>>,
     /// The [era](crate::FeedTime) of all its rows.
     pub era: u16,
+    /// The highest [mark](super::ArchiveMark) that its shard had while it was collected, which orders a key's files without a clock.
+    /// It is 0 in era 0.
+    pub mark: u64,
 }
 
 /// A leader that fails between writing a file and committing its name leaves records that the next will write

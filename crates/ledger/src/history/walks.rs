@@ -89,6 +89,9 @@ impl Collecting {
             }
         }
         self.contents.era = self.era.unwrap_or(0);
+        if let Some(served) = shard.served().filter(|_| self.contents.era > 0) {
+            self.contents.mark = self.contents.mark.max(shard.cursors.highest(super::MARKS, served));
+        }
         self.rows += rows.len() as u64;
         self.contents.pieces.extend((!rows.is_empty()).then_some(rows));
         self.steps.extend((!step.spans.is_empty()).then_some(step));

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use super::{SalvageReport, pairing::Orphan, pieces::Pieces};
 use crate::{
-    AccountId, Amount, Currency, Entry, Fact, Instruction, Invalid, Terms, Timestamp, Transfer, TransferId,
+    AccountId, Amount, Currency, Entry, Fact, Instruction, Invalid, ReceiptId, Terms, Timestamp, Transfer, TransferId,
     books::Books,
 };
 
@@ -36,16 +36,20 @@ pub(super) fn book(
         let found = losses.instruction(AccountId::loss(currency), AccountId::loss(currency), missing as u64)?;
         losses.pieces.credit(found.transfer, &found.terms, currency, now)?;
     }
+    for piece in losses.pieces.all.iter_mut().filter(|_| !orphans.is_empty()) {
+        let ReceiptId { stream, number } = ReceiptId::REBUILT;
+        piece.shard.cursors.raise(stream, piece.prefix, number + Terms::MAX_FEES as u64);
+    }
     for Orphan { instruction, currency, .. } in orphans {
         losses.fund(instruction.transfer.from, currency, total(&instruction))?;
-        losses.pieces.debit(&instruction, currency, now)?;
+        losses.pieces.debit(&instruction, Some(ReceiptId::REBUILT), currency, now)?;
         losses.report.rebuilt.push(instruction);
     }
     for (&currency, &missing) in unexplained.iter().filter(|(_, missing)| **missing < 0) {
         let (loss, excess) = (AccountId::loss(currency), missing.unsigned_abs() as u64);
         losses.fund(loss, currency, excess)?;
         let written_off = losses.instruction(loss, loss, excess)?;
-        losses.pieces.debit(&written_off, currency, now)?;
+        losses.pieces.debit(&written_off, None, currency, now)?;
     }
     Ok(())
 }
@@ -107,7 +111,7 @@ impl Losses<'_> {
 
     fn pay(&mut self, from: AccountId, to: AccountId, currency: Currency, amount: u64) -> Result<(), Invalid> {
         let instruction = self.instruction(from, to, amount)?;
-        self.pieces.debit(&instruction, currency, self.now)?;
+        self.pieces.debit(&instruction, None, currency, self.now)?;
         self.pieces.credit(instruction.transfer, &instruction.terms, currency, self.now)?;
         self.report.losses.push(instruction);
         Ok(())
@@ -139,11 +143,17 @@ impl Pieces {
     }
 
     /// Only the payer's side. It must have been funded.
-    fn debit(&mut self, instruction: &Instruction, currency: Currency, at: Timestamp) -> Result<(), Invalid> {
+    fn debit(
+        &mut self,
+        instruction: &Instruction,
+        receipt: Option<ReceiptId>,
+        currency: Currency,
+        at: Timestamp,
+    ) -> Result<(), Invalid> {
         let Instruction { transfer, ref terms } = *instruction;
         let payer = self.open(transfer.from, currency, at)?;
         let mut books = self.books(payer.key, at);
-        books.post(payer, payer.account.balance - total(instruction), transfer, terms, |it| Fact::Debited(it, None));
+        books.post(payer, payer.account.balance - total(instruction), transfer, terms, |it| Fact::Debited(it, receipt));
         terms.refund_of.into_iter().for_each(|payment| books.mark_refunded(transfer, payment));
         Ok(())
     }

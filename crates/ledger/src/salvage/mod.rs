@@ -7,25 +7,24 @@
 //! **Invariant:** a key that is not exposed keeps every record that it had. No key of a payment is paid twice, no balance is
 //! negative or below its holds, and each supply adds up, with nothing in flight.
 //!
-//! A clock only decides how much of the archive is read first. If too little was, the money does not add up, and more is read.
+//! No clock decides what is read or kept. The [`baseline`] bounds that, and [`window`] says from when answers may be lost.
 
+mod baseline;
 mod losses;
 mod order;
 mod pairing;
 mod pieces;
 mod replay;
+mod window;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
-use self::pieces::Pieces;
+pub use self::window::Exposure;
+use self::{baseline::Baseline, pieces::Pieces};
 use crate::{
-    AccountId, BACKUP_CUT_STRIDE, Command, Currency, Excerpt, FileId, GroupId, HashSecret, Instruction, Invalid,
-    Prefix, Record, Restore, Restored, Shard, Timestamp, Wanted,
+    AccountId, BACKUP_CUT_STRIDE, Command, Contents, Currency, Excerpt, FileId, GroupId, HashSecret, Instruction,
+    Invalid, Key, Link, Record, Restore, Restored, Shard, Timestamp, Wanted,
 };
-
-/// By how much the archive is read from before the oldest exposed state, in each attempt. The first outlasts a credit's way
-/// and the error of any clock that the cluster accepts. The later ones are for credits that had waited for a shard.
-const LOOK_BACKS: [Duration; 3] = [Duration::from_secs(30), Duration::from_mins(30), Duration::from_hours(24)];
 
 /// A copy of a shard that has survived.
 pub struct Remnant {
@@ -47,6 +46,19 @@ pub enum Provenance {
     Majority,
 }
 
+/// All the records of one file of history, with its [era](crate::Contents::era) and its [mark](crate::Contents::mark).
+pub struct WholeFile {
+    pub era: u16,
+    pub mark: u64,
+    pub records: Vec<Record>,
+}
+
+impl From<&Contents> for WholeFile {
+    fn from(file: &Contents) -> WholeFile {
+        WholeFile { era: file.era, mark: file.mark, records: file.rows().map(|row| row.record.clone()).collect() }
+    }
+}
+
 /// What a salvage reads. Each call must give the same whenever it is repeated, or more records.
 pub trait Evidence {
     type Error: From<Invalid>;
@@ -54,9 +66,12 @@ pub trait Evidence {
     /// One for each group that has a surviving replica, and one for each shard of a backup that may be needed.
     fn remnants(&mut self) -> Result<Vec<Remnant>, Self::Error>;
 
-    /// Shows the records of every file that this cluster has written since that time, whether or not a shard has named it.
-    /// The files come one at a time, in any order, each with its era.
-    fn scan(&mut self, since: Timestamp, each: &mut dyn FnMut(u16, Vec<Record>)) -> Result<(), Self::Error>;
+    /// The shard that serves this key in the latest backup, if there is a backup.
+    fn backed_up(&mut self, key: Key) -> Result<Option<Shard>, Self::Error>;
+
+    /// Shows every file that this cluster has written, whether or not a shard has named it. It may leave out those that these
+    /// buckets' links lead to. Any order is right, and that of their writing takes the least memory.
+    fn scan(&mut self, known: &[(Key, Link)], each: &mut dyn FnMut(WholeFile)) -> Result<(), Self::Error>;
 
     /// Reads these parts of files, in the cluster's archive or its ancestors.
     fn read(&mut self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Excerpt>, Self::Error>;
@@ -81,8 +96,8 @@ pub struct Salvaged {
 /// What a salvage may have lost, and what it has made up for.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct SalvageReport {
-    /// The exposed ranges in key order, each with the time from which its answers may be lost, by its leaders' clocks.
-    pub exposed: Vec<(Prefix, Timestamp)>,
+    /// In key order.
+    pub exposed: Vec<Exposure>,
     /// How many entries were taken from the archive.
     pub replayed: u64,
     /// How many credits were made that were in flight or lost.
@@ -101,8 +116,6 @@ pub struct SalvageReport {
 enum Setback<E> {
     /// The evidence shows that the remnant at this place deserves no more than this provenance.
     Demoted(usize, Provenance),
-    /// The money does not add up, and more of the archive can be read.
-    Unbalanced,
     /// The evidence cannot be one ledger's. An overwritten tail may explain that.
     Impossible(Invalid),
     Failed(E),
@@ -119,20 +132,19 @@ pub fn salvage<E: Evidence>(
     ending: Ending,
     new_group: impl FnMut() -> GroupId,
 ) -> Result<Salvaged, E::Error> {
-    let (mut demoted, mut look_backs) = (BTreeMap::new(), &LOOK_BACKS[..]);
+    let (mut demoted, mut baseline) = (BTreeMap::new(), Baseline::read(evidence)?);
     loop {
         let mut remnants = evidence.remnants()?;
         demoted.iter().for_each(|(&place, &provenance): (&usize, _)| remnants[place].provenance = provenance);
         let cut = remnants.iter().map(|it| it.shard.cut_number()).max().unwrap_or(0);
         let unproven = remnants.iter().position(|it| it.provenance == Provenance::Minority && !it.tail.is_empty());
-        match attempt(remnants, evidence, ending, look_backs) {
+        match attempt(remnants, evidence, ending, &mut baseline) {
             Ok((pieces, report)) => {
                 let cut = (cut + 1).next_multiple_of(BACKUP_CUT_STRIDE);
                 return Ok(Salvaged { ledger: Restored::new(pieces.into_shards(cut), new_group)?, cut, report });
             }
             Err(Setback::Demoted(place, provenance)) => _ = demoted.insert(place, provenance),
             Err(Setback::Impossible(why)) => _ = demoted.insert(unproven.ok_or(why)?, Provenance::Past),
-            Err(Setback::Unbalanced) => look_backs = &look_backs[1..],
             Err(Setback::Failed(error)) => return Err(error),
         }
     }
@@ -142,29 +154,25 @@ fn attempt<E: Evidence>(
     remnants: Vec<Remnant>,
     evidence: &mut E,
     ending @ Ending { now, .. }: Ending,
-    look_backs: &[Duration],
+    baseline: &mut Baseline,
 ) -> Result<(Pieces, SalvageReport), Setback<E::Error>> {
-    let mut pieces = Pieces::choose(remnants, ending)?;
-    let mut report = SalvageReport { exposed: pieces.exposed().collect(), ..SalvageReport::default() };
-    let horizon = report.exposed.iter().map(|(_, since)| *since).min().unwrap_or(now).minus(look_backs[0]);
-    let archived = replay::gather(&pieces, evidence, horizon.minus(look_backs[0]))?;
+    let mut pieces = Pieces::choose(remnants, ending, baseline.cut)?;
+    let archived = replay::gather(&pieces, evidence, baseline)?;
+    pieces.allow_for_steps(archived.era, now);
     pairing::check_tails(&pieces, evidence)?;
-    let replayed = replay::replay(&mut pieces, &archived, evidence)?;
-    report.replayed = replayed.len() as u64;
-    let archived = archived.into_iter().map(|(_, record)| record).collect();
-    let orphans = pairing::settle(&mut pieces, archived, &replayed, (horizon, now), evidence, &mut report)?;
+    let replayed = replay::replay(&mut pieces, &archived.late, evidence)?;
+    let mut report = SalvageReport { replayed: replayed.len() as u64, ..SalvageReport::default() };
+    let orphans = pairing::settle(&mut pieces, archived, &replayed, baseline, now, evidence, &mut report)?;
+    report.exposed = pieces.all.iter().filter_map(|piece| piece.exposure).collect();
     report.unexplained = losses::unexplained(&pieces, &orphans);
-    if !report.unexplained.is_empty() && look_backs.len() > 1 {
-        return Err(Setback::Unbalanced);
-    }
     losses::book(&mut pieces, orphans, now, &mut report)?;
     Ok((pieces, report))
 }
 
 impl SalvageReport {
-    /// The time from which answers about this account may be lost, if any may.
-    pub fn exposed_since(&self, account: AccountId) -> Option<Timestamp> {
-        self.exposed.iter().find(|(prefix, _)| prefix.contains(account.key())).map(|(_, since)| *since)
+    /// None if no answer about this account can be lost.
+    pub fn exposure(&self, account: AccountId) -> Option<Exposure> {
+        self.exposed.iter().copied().find(|it| it.keys.contains(account.key()))
     }
 }
 

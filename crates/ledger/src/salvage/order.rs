@@ -2,54 +2,20 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use crate::{AccountId, Fact, FeedTime, Record};
+use crate::{FeedTime, Record};
 
 pub(super) type Timed = (FeedTime, Record);
 
-/// One account's records in one file, in the order of their commits. It is not empty.
-type Run = [Timed];
-
-/// Puts the runs one after another, with each event once. A file may end in the middle of a millisecond, and the next go on from there.
-pub(super) fn join(mut runs: Vec<Box<Run>>) -> Vec<Timed> {
-    runs.sort_by_cached_key(|run| (span(run), likely_place(run)));
-    for tied in runs.chunk_by_mut(|a, b| span(a) == span(b)) {
-        for done in 0..tied.len() - 1 {
-            let left = &mut tied[done..];
-            let next = left.iter().position(|run| !left.iter().any(|other| must_precede(other, run)));
-            left[..=next.unwrap_or(0)].rotate_right(1);
-        }
-    }
+/// Puts records that each come with their file's [mark](crate::Contents::mark) in the order of those, with each event once.
+/// A file goes on from where the files with lower marks have left each bucket, or from earlier.
+pub(super) fn join(mut records: Vec<(u64, Timed)>) -> Vec<Timed> {
+    records.sort_by_key(|(mark, _)| *mark);
     let mut seen = BTreeSet::new();
-    runs.into_iter().flatten().filter(|(_, record)| record.event_id().is_none_or(|id| seen.insert(id))).collect()
-}
-
-fn span(run: &Run) -> (FeedTime, FeedTime, AccountId) {
-    (run[0].0, run[run.len() - 1].0, run[0].1.account())
-}
-
-/// Orders the runs of one millisecond where nothing else does. An account spends after a thaw and before a freeze.
-fn likely_place(run: &Run) -> u8 {
-    match run[run.len() - 1].1.fact {
-        Fact::Thawed => 0,
-        Fact::Frozen | Fact::HoldClosed(_) => 2,
-        _ => 1,
-    }
-}
-
-/// Whether `one` has a record that `other` lacks, and that comes before one that `other` has.
-fn must_precede(one: &Run, other: &Run) -> bool {
-    let is_lower = |number: fn(&Record) -> Option<u64>| {
-        let first = |run: &Run| run.iter().find_map(|(_, record)| number(record));
-        first(one).zip(first(other)).is_some_and(|(one, other)| one < other)
-    };
-    let opens_account = |run: &Run| matches!(run[0].1.fact, Fact::Opened(_));
-    let holds =
-        |run: &Run| BTreeSet::from_iter(run.iter().filter(|it| it.1.fact == Fact::Held).map(|it| it.1.transfer.id));
-    let opened = &holds(one) - &holds(other);
-    is_lower(Record::sequence)
-        || is_lower(Record::version)
-        || opens_account(one) && !opens_account(other)
-        || other.iter().any(|(_, it)| matches!(it.fact, Fact::HoldClosed(_)) && opened.contains(&it.transfer.id))
+    records
+        .into_iter()
+        .map(|(_, timed)| timed)
+        .filter(|(_, it)| it.event_id().is_none_or(|id| seen.insert(id)))
+        .collect()
 }
 
 /// Sorts joined records by feed time. Where a clock has stepped back in era 0, an entry takes the time of its account's last.

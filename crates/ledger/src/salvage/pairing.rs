@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     Evidence, Provenance, SalvageReport, Setback,
+    baseline::Baseline,
     pieces::{EntryName, PaymentKey, Pieces},
+    replay::Archived,
 };
 use crate::{
     Currency, Fact, Fee, Instruction, Invalid, Prefix, Receipt, ReceiptId, Record, Shard, Stream, Terms, Timestamp,
@@ -27,13 +29,18 @@ pub(super) struct Orphan {
 #[derive(Default)]
 struct Payment {
     debit: Option<Record>,
-    /// The legs that are still in an outbox.
+    /// The legs that are in an outbox, or were at the baseline.
     receipts: Vec<Leg>,
     credits: Vec<Record>,
 }
 
+/// The payments of which an exposed key may lack a part.
+#[derive(Default)]
+pub(super) struct Payments(BTreeMap<PaymentKey, Payment>);
+
 /// What one payee is owed.
-struct Leg {
+#[derive(Clone)]
+pub(super) struct Leg {
     transfer: Transfer,
     terms: Terms,
     currency: Currency,
@@ -41,7 +48,7 @@ struct Leg {
 }
 
 /// Whether a part of the record's payment was filed under an exposed key. A receipt is filed under its stream's.
-pub(super) fn is_at_stake(pieces: &Pieces, record: &Record) -> bool {
+fn is_at_stake(pieces: &Pieces, record: &Record) -> bool {
     let stream = if let Fact::Debited(_, Some(receipt)) = record.fact { Some(receipt.stream.0) } else { None };
     let payees = record.entry().into_iter().flat_map(|_| record.terms().legs(record.transfer)).map(|it| it.to.key());
     payees.chain(stream).chain([record.transfer.from.key()]).any(|key| pieces.is_exposed(key))
@@ -63,51 +70,67 @@ pub(super) fn check_tails<E: Evidence>(pieces: &Pieces, evidence: &mut E) -> Res
     Ok(())
 }
 
-/// Makes every credit that is owed, and returns the lost debits, oldest first. No exposed key lacks a record from before the `horizon`.
+/// Makes every credit that is owed, and returns the lost debits, oldest first.
 pub(super) fn settle<E: Evidence>(
     pieces: &mut Pieces,
-    archived: Vec<Record>,
+    Archived { late, mut payments, .. }: Archived,
     replayed: &BTreeSet<EntryName>,
-    (horizon, now): (Timestamp, Timestamp),
+    baseline: &mut Baseline,
+    now: Timestamp,
     evidence: &mut E,
     report: &mut SalvageReport,
 ) -> Result<Vec<Orphan>, Setback<E::Error>> {
+    let shards = || pieces.all.iter().map(|piece| &piece.shard);
+    // An archived entry that lies beyond a gap is no part of this ledger.
+    let late = late.into_iter().map(|(_, it)| it).filter(|it| it.sequence() <= Some(pieces.sequence(it.account())));
+    shards().flat_map(remembered).chain(late).for_each(|record| _ = payments.add(pieces, record));
+    shards().flat_map(Leg::unacknowledged).chain(baseline.unacknowledged.clone()).for_each(|it| payments.add_leg(it));
+
     let (mut orphans, mut numbers) = (Vec::new(), BTreeMap::<Stream, u64>::new());
-    for (key, Payment { debit, receipts, mut credits }) in payments(pieces, archived) {
-        let mut unpaired = Vec::from_iter(credits.iter().map(|credit| credit.transfer));
-        let tail = Some(pieces.of(key.0.key()).source).filter(|&source| pieces.unproven.contains_key(&(key, source)));
-        let mut is_recent = credits.iter().any(|credit| credit.at >= horizon);
+    for (key, Payment { debit, receipts, mut credits }) in payments.0 {
+        let mut unpaired = Vec::from_iter(credits.iter().map(|credit| (credit.transfer, name(credit))));
+        let payers_source = pieces.of(key.0.key()).source;
+        let tail = Some(payers_source).filter(|&source| pieces.unproven.contains_key(&(key, source)));
         for leg in debit.as_ref().map_or(receipts, legs) {
             let payee = pieces.of(leg.transfer.to.key());
-            let has_record = unpaired.iter().position(|it| *it == leg.transfer).map(|at| unpaired.remove(at)).is_some();
-            let has_passed = match (leg.receipt, &debit) {
-                (Some(receipt), _) => {
-                    raise(&mut numbers, receipt.stream, receipt.number);
-                    payee.shard.is_credited(leg.transfer.to, receipt)
-                }
+            let is_counted = leg.receipt.map(|receipt| payee.shard.is_credited(leg.transfer.to, receipt));
+            // Two legs may be alike. Of a committed debit's, the one that the cursor has passed has the record that it counts.
+            let fits = |&(transfer, name): &(Transfer, EntryName)| {
+                let counts = !replayed.contains(&name) && !pieces.delivered.contains(&(name, payee.source));
+                transfer == leg.transfer && (tail.is_some() || is_counted.is_none_or(|it| it == counts))
+            };
+            let has_record = unpaired.iter().position(fits).map(|at| unpaired.remove(at)).is_some();
+            leg.receipt.into_iter().for_each(|it| raise(&mut numbers, it.stream, it.number));
+            let has_passed = match (is_counted, &debit) {
+                _ if has_record => continue,
+                (Some(is_counted), _) => is_counted,
                 // The credit was made in the same step, so any state of the payee from that step on has it.
                 (None, Some(debit)) if tail.is_none() => {
-                    let is_replayed = debit.sequence().is_some_and(|it| replayed.contains(&(key.0, it)));
-                    payee.exposed_since.is_none()
-                        || !is_replayed && (payee.source == pieces.of(key.0.key()).source || debit.at < horizon)
+                    payee.exposure.is_none()
+                        || !replayed.contains(&name(debit))
+                            && (payee.source == payers_source
+                                || baseline.has(debit, evidence).map_err(Setback::Failed)?)
                 }
                 (None, _) => false,
             };
-            match (has_record, has_passed, tail) {
+            if !has_passed {
+                credits.push(credit(pieces, leg, now)?);
+                report.credited += 1;
+            } else if let Some(source) = tail {
                 // Another leader has given the number to another receipt.
-                (false, true, Some(source)) => return Err(Setback::Demoted(source, Provenance::Past)),
-                (false, false, _) => {
-                    credits.push(credit(pieces, leg, now)?);
-                    (report.credited, is_recent) = (report.credited + 1, true);
-                }
-                _ => {}
+                return Err(Setback::Demoted(source, Provenance::Past));
             }
         }
         if let Some(source) = tail.filter(|_| !unpaired.is_empty() || debit.is_none()) {
             return Err(Setback::Demoted(source, Provenance::Past));
         }
-        if debit.is_none() && is_recent && pieces.is_exposed(key.0.key()) && pieces.look_up(key, evidence)?.is_none() {
-            orphans.extend(orphan(credits));
+        if debit.is_none()
+            && pieces.is_exposed(key.0.key())
+            && let Some(orphan) = orphan(credits)
+            && pieces.look_up(key, evidence)?.is_none()
+        {
+            pieces.widen_window(key.0.key(), orphan.at);
+            orphans.push(orphan);
         }
     }
     close_streams(pieces, numbers, now);
@@ -115,29 +138,66 @@ pub(super) fn settle<E: Evidence>(
     Ok(orphans)
 }
 
-fn payments(pieces: &Pieces, archived: Vec<Record>) -> BTreeMap<PaymentKey, Payment> {
-    let mut payments = BTreeMap::<PaymentKey, Payment>::new();
-    let own = pieces.all.iter().flat_map(|piece| remembered(&piece.shard)).filter(|it| is_at_stake(pieces, it));
-    // An archived entry that lies beyond a gap is no part of this ledger.
-    let archived = archived.into_iter().filter(|it| it.sequence() <= Some(pieces.sequence(it.account())));
-    for record in own.chain(archived).filter(|it| matches!(it.fact, Fact::Debited(..) | Fact::Credited(_))) {
-        let payment = payments.entry((record.transfer.from, record.transfer.id)).or_default();
-        let name = |it: &Record| (it.account(), it.sequence());
-        if let Fact::Debited(..) = record.fact {
+fn name(entry: &Record) -> EntryName {
+    (entry.account(), entry.sequence().unwrap_or(0))
+}
+
+impl Payments {
+    /// Takes a record that its piece is known to have committed, and drops its payment once that is complete. So the memory that a
+    /// long history takes is that of the payments whose other records lie in files that have not come yet.
+    pub fn add_committed(&mut self, pieces: &Pieces, record: Record) {
+        let key = (record.transfer.from, record.transfer.id);
+        let Some(Payment { debit: Some(debit), credits, .. }) = self.add(pieces, record) else { return };
+        // A second copy of a debit may come. Without a receipt, only the record shows that another remnant has its credit.
+        let is_evident = |credit: &Record| {
+            let payee = pieces.of(credit.account().key());
+            matches!(debit.fact, Fact::Debited(_, Some(_)))
+                || payee.exposure.is_none()
+                || payee.source == pieces.of(key.0.key()).source
+        };
+        if credits.len() > debit.terms().fees.len() && credits.iter().all(is_evident) {
+            self.0.remove(&key);
+        }
+    }
+
+    /// Gives the record's payment, unless it is no part of one that is at stake. A loss account's entries to itself have one side only.
+    fn add(&mut self, pieces: &Pieces, record: Record) -> Option<&Payment> {
+        let (is_debit, Transfer { id, from, to, .. }) = (matches!(record.fact, Fact::Debited(..)), record.transfer);
+        if !(is_debit || matches!(record.fact, Fact::Credited(_))) || from == to || !is_at_stake(pieces, &record) {
+            return None;
+        }
+        let payment = self.0.entry((from, id)).or_default();
+        if is_debit {
             payment.debit.get_or_insert(record);
         } else if payment.credits.iter().all(|known| name(known) != name(&record)) {
             payment.credits.reserve_exact(1);
             payment.credits.push(record);
         }
+        Some(payment)
     }
-    for (stream, outbox) in pieces.all.iter().flat_map(|piece| piece.shard.outboxes()) {
-        for &Receipt { number, transfer: id, from, to, amount, currency } in outbox.after(0) {
-            let terms = outbox.terms.get(&number).map_or_else(Terms::default, |terms| Terms::clone(terms));
-            let (transfer, receipt) = (Transfer { id, from, to, amount }, Some(ReceiptId { stream, number }));
-            payments.entry((from, id)).or_default().receipts.push(Leg { transfer, terms, currency, receipt });
+
+    fn add_leg(&mut self, leg: Leg) {
+        let receipts = &mut self.0.entry((leg.transfer.from, leg.transfer.id)).or_default().receipts;
+        if receipts.iter().all(|known| known.receipt != leg.receipt) {
+            receipts.push(leg);
         }
     }
-    payments
+}
+
+impl Leg {
+    pub fn unacknowledged(shard: &Shard) -> impl Iterator<Item = Leg> {
+        shard.outboxes().flat_map(|(stream, outbox)| {
+            outbox.after(0).map(move |&Receipt { number, transfer: id, from, to, amount, currency }| {
+                let terms = outbox.terms.get(&number).map_or_else(Terms::default, |terms| Terms::clone(terms));
+                Leg {
+                    transfer: Transfer { id, from, to, amount },
+                    terms,
+                    currency,
+                    receipt: Some(ReceiptId { stream, number }),
+                }
+            })
+        })
+    }
 }
 
 fn legs(debit: &Record) -> Vec<Leg> {

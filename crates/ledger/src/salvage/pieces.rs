@@ -8,10 +8,10 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use super::{Ending, Evidence, Provenance, Remnant, Setback};
+use super::{Ending, Evidence, Exposure, Provenance, Remnant, Setback, window::Dates};
 use crate::{
-    Absence, AccountId, Applied, Currency, Cursors, Epoch, FeedTime, GroupId, HashSecret, Invalid, Key, Marker,
-    Outcome, Prefix, Progress, Query, QueryResult, Record, Shard, Timestamp, TransferId,
+    Absence, AccountId, Applied, Command, Currency, Cursors, Epoch, GroupId, HashSecret, Invalid, Key, Marker, Outcome,
+    Prefix, Progress, Query, QueryResult, Record, Shard, Timestamp, TransferId,
     books::Books,
     cut::Cuts,
     store::{Copier, Found},
@@ -32,12 +32,10 @@ pub(super) struct Piece {
     pub shard: Shard,
     /// The place of its remnant.
     pub source: usize,
-    /// If it is exposed: the time of its latest record that is known to be committed.
-    pub exposed_since: Option<Timestamp>,
-    /// The feed time of that record. It lacks none from before.
-    pub latest: FeedTime,
+    pub exposure: Option<Exposure>,
 }
 
+#[derive(Default)]
 pub(super) struct Pieces {
     /// In key order.
     pub all: Vec<Piece>,
@@ -45,6 +43,8 @@ pub(super) struct Pieces {
     pub unproven_tails: BTreeSet<usize>,
     /// The outcomes that those tails have made, by their keys and their remnants' places.
     pub unproven: BTreeMap<(PaymentKey, usize), Outcome>,
+    /// The credits that their deliveries have made, which no cursor counts. Each is with its remnant's place.
+    pub delivered: BTreeSet<(EntryName, usize)>,
 }
 
 /// The keys that a remnant holds, after what ranks it among the others that hold them. The best is the greatest.
@@ -64,15 +64,16 @@ impl Pieces {
     pub fn choose<E>(
         mut remnants: Vec<Remnant>,
         Ending { cluster, max_depth, .. }: Ending,
+        baseline_cut: u64,
     ) -> Result<Pieces, Setback<E>> {
         // Every key was once in the empty first shard.
         let secret = remnants.first().map_or(HashSecret::new(0), |it| it.shard.store.secret());
         let shard = Shard::root(GroupId(0), max_depth, secret);
         remnants.push(Remnant { shard, tail: Vec::new(), provenance: Provenance::Past });
 
-        let times = Vec::from_iter(remnants.iter().map(|it| latest_times(&it.shard)));
-        let mut pieces = Pieces { all: Vec::new(), unproven_tails: BTreeSet::new(), unproven: BTreeMap::new() };
-        let committed = remnants.iter_mut().enumerate().map(|(source, remnant)| pieces.apply_tail(source, remnant));
+        let dates = Vec::from_iter(remnants.iter().map(|it| Dates::of(&it.shard)));
+        let mut pieces = Pieces::default();
+        let committed = remnants.iter_mut().enumerate().map(|(source, it)| pieces.apply_tail(source, it, baseline_cut));
         let committed = committed.collect::<Result<Vec<_>, _>>()?;
         let (mut taken, mut won) = (Vec::new(), vec![Vec::new(); remnants.len()]);
         for offer in offers(&remnants).into_iter().rev() {
@@ -94,13 +95,8 @@ impl Pieces {
                 shard.is_outdated = false;
                 shard.adopt_present();
                 shard.end_feed_at(cluster, &committed[source]);
-                let latest = times[source]
-                    .range(prefix.first()..=prefix.last())
-                    .map(|(_, time)| *time)
-                    .max()
-                    .unwrap_or(FeedTime::START);
-                let exposed_since = (!is_current).then(|| latest.date());
-                pieces.all.push(Piece { prefix, shard, source, exposed_since, latest });
+                let exposure = (!is_current).then(|| dates[source].expose(prefix, shard.shared_with(cluster, prefix)));
+                pieces.all.push(Piece { prefix, shard, source, exposure });
             }
         }
         pieces.all.sort_by_key(|piece| piece.prefix);
@@ -108,8 +104,15 @@ impl Pieces {
     }
 
     /// Returns the cursors that are known to be committed.
-    fn apply_tail<E>(&mut self, source: usize, remnant: &mut Remnant) -> Result<Cursors, Setback<E>> {
+    fn apply_tail<E>(
+        &mut self,
+        source: usize,
+        remnant: &mut Remnant,
+        baseline_cut: u64,
+    ) -> Result<Cursors, Setback<E>> {
         let Remnant { shard, tail, provenance } = remnant;
+        // The backup has records that such a state lacks, and that a tail which was overwritten would not bring.
+        let is_before_baseline = |shard: &Shard| shard.served().is_some() && shard.cut_number() < baseline_cut;
         let mut committed = None;
         if *provenance == Provenance::Majority {
             tail.drain(..).for_each(|(at, commands)| shard.apply_all(at, commands, drop));
@@ -119,8 +122,17 @@ impl Pieces {
             // receipts that it has not credited. Only those that a closing parcel brings are kept.
             let mut cursors = shard.cursors.clone();
             for (at, command) in tail.drain(..).flat_map(|(at, all)| all.into_iter().map(move |it| (at, it))) {
+                if is_before_baseline(shard) {
+                    return Err(Setback::Demoted(source, Provenance::Past));
+                }
+                let sequence = |shard: &Shard, id| shard.store.account(id).map_or(0, |it| it.sequence);
+                let receipts = if let Command::Deliver(delivery) = &command { &delivery.receipts[..] } else { &[] };
+                let payees = BTreeMap::from_iter(receipts.iter().map(|it| (it.to, sequence(shard, it.to))));
                 let (transfer, awaited) = (command.transfer(), shard.taking().map(|it| it.handoff().moving()));
                 let result = shard.apply(at, command);
+                for (payee, before) in payees {
+                    self.delivered.extend((before + 1..=sequence(shard, payee)).map(|it| ((payee, it), source)));
+                }
                 if let (Some(transfer), Ok(Applied::Paid { outcome, replayed: false })) = (transfer, result) {
                     self.unproven.insert(((transfer.from, transfer.id), source), outcome);
                 }
@@ -133,14 +145,23 @@ impl Pieces {
             shard.cursors.include(committed.insert(cursors));
         }
         match provenance {
+            Provenance::Majority if is_before_baseline(shard) => Err(Setback::Demoted(source, Provenance::Past)),
             _ if !shard.is_broken() => Ok(committed.unwrap_or_else(|| shard.cursors.clone())),
             Provenance::Past => Err(Invalid("a surviving shard contradicts itself").into()),
             _ => Err(Setback::Demoted(source, Provenance::Past)),
         }
     }
 
-    pub fn exposed(&self) -> impl Iterator<Item = (Prefix, Timestamp)> {
-        self.all.iter().filter_map(|piece| Some((piece.prefix, piece.exposed_since?)))
+    /// `archived_era` is the latest of any file.
+    pub fn allow_for_steps(&mut self, archived_era: u16, now: Timestamp) {
+        let era = self.all.iter().map(|piece| piece.shard.present().era()).fold(archived_era, u16::max);
+        self.all.iter_mut().filter_map(|piece| piece.exposure.as_mut()).for_each(|it| it.allow_for_steps(era, now));
+    }
+
+    /// Makes the key's window cover the date of a record that its range lacked. In era 0 only that shows a step back.
+    pub fn widen_window(&mut self, key: Key, date: Timestamp) {
+        let place = self.place(key);
+        self.all[place].exposure.iter_mut().for_each(|it| it.since = it.since.min(date));
     }
 
     fn place(&self, key: Key) -> usize {
@@ -152,7 +173,7 @@ impl Pieces {
     }
 
     pub fn is_exposed(&self, key: Key) -> bool {
-        self.of(key).exposed_since.is_some()
+        self.of(key).exposure.is_some()
     }
 
     pub fn find(&self, account: AccountId) -> Option<Found> {
@@ -214,16 +235,6 @@ fn offers(remnants: &[Remnant]) -> BTreeSet<Offer> {
         offers.extend(sealed.map(|it| offer(it.moving(), it.giver.epoch, true, awaited.contains(&it))));
     }
     offers
-}
-
-/// The feed time of the last record of each bucket, or of its latest archived entry.
-fn latest_times(Shard { store, .. }: &Shard) -> BTreeMap<Key, FeedTime> {
-    let times = store.keyed_buckets().filter_map(|(key, bucket)| {
-        let end = bucket.history.positions().end;
-        let last = bucket.history.range(end.saturating_sub(1)..end).next().map(|(_, record, _)| record.time());
-        Some((key, last.or_else(|| bucket.catalogue.iter().rev().find_map(|link| Some(link.feed_times()?.1)))?))
-    });
-    times.collect()
 }
 
 /// A shard with a copy of what this one holds under the prefix.

@@ -6,9 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
-    Evidence, Provenance, Setback,
+    Evidence, Provenance, Setback, WholeFile,
+    baseline::Baseline,
     order::{self, Timed},
-    pairing,
+    pairing::{self, Payments},
     pieces::{EntryName, Pieces},
 };
 use crate::{
@@ -17,32 +18,39 @@ use crate::{
     store::{Found, StoredRecord},
 };
 
-/// The records of recent files that bear on exposed keys, with each event once. It demotes a remnant that one of them contradicts.
+/// What the files since the baseline add to the pieces.
+pub(super) struct Archived {
+    /// The records that exposed keys may lack, with each event once.
+    pub late: Vec<Timed>,
+    pub payments: Payments,
+    /// The latest era of any file.
+    pub era: u16,
+}
+
+/// It demotes a remnant that an archived record contradicts.
 pub(super) fn gather<E: Evidence>(
     pieces: &Pieces,
     evidence: &mut E,
-    since: Timestamp,
-) -> Result<Vec<Timed>, Setback<E::Error>> {
-    let (mut runs, mut demoted) = (Vec::new(), None);
-    let mut take = |era, mut file: Vec<Record>| {
-        file.sort_by_key(Record::account);
-        for own in file.chunk_by(|a, b| a.account() == b.account()) {
-            let (piece, mut run) = (pieces.of(own[0].account().key()), Vec::new());
-            for record in own {
-                if piece.exposed_since.is_none() && record.sequence() > Some(pieces.sequence(record.account())) {
-                    demoted = Some(Setback::Demoted(piece.source, Provenance::Minority));
-                } else if pairing::is_at_stake(pieces, record) {
-                    run.push((FeedTime::new(era, record.at), record.clone()));
-                }
+    baseline: &Baseline,
+) -> Result<Archived, Setback<E::Error>> {
+    let (mut late, mut payments, mut latest_era, mut demoted) = (Vec::new(), Payments::default(), 0, None);
+    let mut take = |WholeFile { era, mark, records }| {
+        latest_era = era.max(latest_era);
+        for record in records {
+            let (piece, time) = (pieces.of(record.account().key()), FeedTime::new(era, record.at));
+            let is_lacking = record.sequence() > Some(pieces.sequence(record.account()));
+            match piece.exposure {
+                None if is_lacking => demoted = Some(Setback::Demoted(piece.source, Provenance::Minority)),
+                Some(exposure) if is_lacking || !exposure.has_passed(time) => late.push((mark, (time, record))),
+                _ => payments.add_committed(pieces, record),
             }
-            runs.extend((!run.is_empty()).then(|| run.into_boxed_slice()));
         }
     };
-    evidence.scan(since, &mut take).map_err(Setback::Failed)?;
-    let records = order::join(runs);
-    match demoted.or_else(|| Some(Setback::Demoted(contradicted_tail(pieces, &records)?, Provenance::Past))) {
+    evidence.scan(&baseline.links, &mut take).map_err(Setback::Failed)?;
+    let late = order::join(late);
+    match demoted.or_else(|| Some(Setback::Demoted(contradicted_tail(pieces, &late)?, Provenance::Past))) {
         Some(setback) => Err(setback),
-        None => Ok(records),
+        None => Ok(Archived { late, payments, era: latest_era }),
     }
 }
 
@@ -83,11 +91,9 @@ pub(super) fn replay<E: Evidence>(
         _ = piece.shard.begin_era(1, Timestamp::default());
     }
     let mut replayed = BTreeSet::new();
-    for (time, record) in
-        order::for_replay(archived.iter().filter(|(_, it)| pieces.is_exposed(it.account().key())).collect())
-    {
+    let mut captured = BTreeSet::new();
+    for (time, record) in order::for_replay(archived.iter().collect()) {
         let (id, at) = (record.account(), time.date());
-        let is_late = FeedTime::new(time.era(), record.at) >= pieces.of(id.key()).latest;
         match record.fact {
             Fact::Issued(entry) | Fact::Debited(entry, _) | Fact::Credited(entry) => {
                 let (sequence, balance) =
@@ -98,21 +104,25 @@ pub(super) fn replay<E: Evidence>(
                     check_unfrozen(pieces, record)?;
                     let account = pieces.open(id, entry.currency, at)?;
                     pieces.books(id.key(), at).post_again(account, entry.balance, record)?;
+                    pieces.widen_window(id.key(), record.at);
                     replayed.insert((id, entry.sequence));
+                    captured.extend(record.terms().captures_hold().map(|hold| (id, hold)));
                 }
             }
             Fact::Rejected(_) | Fact::Held => {
-                if is_late && pieces.look_up((id, record.transfer.id), evidence)?.is_none() {
+                if pieces.look_up((id, record.transfer.id), evidence)?.is_none() {
                     check_unfrozen(pieces, record)?;
-                    pieces.books(id.key(), at).decide_again(record);
+                    pieces.widen_window(id.key(), record.at);
+                    let mut books = pieces.books(id.key(), at);
+                    books.decide_again(record);
+                    // The files of era 0 have no marks, so there a hold may come after its capture.
+                    books.close_holds(id, HoldEnd::Captured, |hold| captured.contains(&(id, hold.id)));
                 }
             }
             Fact::Opened(currency) if pieces.find(id).is_none() => _ = pieces.open(id, currency, at)?,
-            Fact::Frozen | Fact::Thawed | Fact::HoldClosed(_) if is_late => {
-                pieces.books(id.key(), at).restrict_again(record)
-            }
-            // A refund's mark is made with its debit.
-            Fact::Opened(_) | Fact::Frozen | Fact::Thawed | Fact::HoldClosed(_) | Fact::Refunded => {}
+            // A refund's mark, and the end of a captured hold, are made with their debit.
+            Fact::Opened(_) | Fact::HoldClosed(HoldEnd::Captured) | Fact::Refunded => {}
+            Fact::Frozen | Fact::Thawed | Fact::HoldClosed(_) => pieces.books(id.key(), at).restrict_again(record),
         }
     }
     Ok(replayed)

@@ -21,8 +21,7 @@ struct Cluster {
     rng: SmallRng,
     now: Timestamp,
     groups: Vec<Group>,
-    /// Each with the time of its writing.
-    files: BTreeMap<FileId, (Timestamp, Contents)>,
+    files: BTreeMap<FileId, Contents>,
     /// Every payment that was sent, with its answer and the time of that.
     sent: Vec<(Instruction, Option<(Outcome, Timestamp)>)>,
     /// For each remnant: its group, how much of the log it has applied, and its tail.
@@ -122,7 +121,7 @@ impl Cluster {
     fn archive(&mut self, group: usize) {
         let (mut collecting, file) = (Collecting::default(), FileId::new(Day::of(self.now), self.rng.random()));
         while collecting.step(&self.groups[group].shard, 8) && self.rng.random_ratio(9, 10) {}
-        self.files.insert(file, (self.now, collecting.contents));
+        self.files.insert(file, collecting.contents);
         for collected in collecting.steps {
             if self.rng.random_ratio(9, 10) && self.commit(group, Command::Archived(file, collected.clone())).is_ok() {
                 self.commit(group, Command::Forget(collected.spans)).unwrap();
@@ -216,14 +215,17 @@ impl Evidence for Cluster {
         Ok(remnants.collect())
     }
 
-    fn scan(&mut self, since: Timestamp, each: &mut dyn FnMut(u16, Vec<Record>)) -> Result<(), Invalid> {
-        let files = self.files.values().filter(|(written, _)| *written >= since);
-        files.for_each(|(_, file)| each(file.era, file.rows().map(|row| row.record.clone()).collect()));
+    fn backed_up(&mut self, _: Key) -> Result<Option<Shard>, Invalid> {
+        Ok(self.remnants()?.pop().map(|backup| backup.shard))
+    }
+
+    fn scan(&mut self, _: &[(Key, Link)], each: &mut dyn FnMut(WholeFile)) -> Result<(), Invalid> {
+        self.files.values().for_each(|file| each(file.into()));
         Ok(())
     }
 
     fn read(&mut self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Excerpt>, Invalid> {
-        Ok(parts.into_iter().map(|(file, wanted)| self.files[&file].1.excerpt(wanted)).collect())
+        Ok(parts.into_iter().map(|(file, wanted)| self.files[&file].excerpt(wanted)).collect())
     }
 }
 
@@ -241,7 +243,7 @@ fn salvage_and_check(seed: u64, supply: u64) -> SalvageReport {
     for (sent, answer) in cluster.sent.clone().into_iter().chain(report.losses.iter().map(|it| (it.clone(), None))) {
         let record = cluster.look_up(&ledger, sent.transfer);
         if let Some((outcome, at)) = answer
-            && report.exposed_since(sent.transfer.from).is_none_or(|since| at <= since)
+            && report.exposure(sent.transfer.from).is_none_or(|it| at <= it.latest.date())
         {
             assert_eq!(
                 record.as_ref().map(|it| it.answer(&sent.transfer, &sent.terms).0),
@@ -256,6 +258,9 @@ fn salvage_and_check(seed: u64, supply: u64) -> SalvageReport {
             *balances.entry(leg.from).or_default() -= leg.amount.get() as i64;
             *balances.entry(leg.to).or_default() += leg.amount.get() as i64;
         }
+        let capture = Terms { hold: Some(HoldTerm::Capture(sent.transfer.id)), ..sent.terms.clone() };
+        let are_replays = [&sent.terms, &capture].map(|terms| debit.answer(&sent.transfer, terms).1);
+        assert_eq!(are_replays, [unpaid.is_empty(), unpaid.is_empty() && debit.is_rebuilt()], "seed {seed}: {debit:?}");
     }
     for (account, balance) in balances {
         let owner = ledger.shards().iter().find(|shard| shard.serves(account.key())).unwrap();
@@ -296,11 +301,22 @@ fn spend(number: u64) -> Command {
 }
 
 /// Account 1 after a salvage from a deposed leader with this tail, and from one file for each list of committed commands.
-/// Each command has a number of milliseconds, and the later files are listed first.
 fn salvaged_account(tail: Vec<Command>, files: Vec<Vec<(i64, Command)>>) -> Account {
+    salvaged(vec![], tail, files).ledger.shards()[0].account(1.into()).unwrap().unwrap()
+}
+
+/// The true time at which the survivor falls behind.
+const START: Timestamp = Timestamp(NOW.0 + 100_000);
+
+/// The survivor has applied `kept`. Each command is dated in milliseconds from [`START`], and the later files are listed first.
+fn salvaged(kept: Vec<(i64, Command)>, tail: Vec<Command>, files: Vec<Vec<(i64, Command)>>) -> Salvaged {
     let mut cluster = Cluster::new(0, SUPPLY);
     cluster.commit(0, Command::BeginEra(1)).unwrap();
-    let (Cluster { groups, remnants, .. }, start) = (&mut cluster, NOW.0 + 100_000);
+    for (at, command) in kept {
+        cluster.now = Timestamp(START.0.saturating_add_signed(at));
+        cluster.commit(0, command).unwrap();
+    }
+    let (Cluster { groups, remnants, .. }, start) = (&mut cluster, START.0);
     let tail = tail.into_iter().map(|command| (Timestamp(start), command)).collect();
     remnants.insert(0, (0, groups[0].log.len(), tail, Provenance::Minority));
     // The records of era 0 take a file of their own.
@@ -310,13 +326,46 @@ fn salvaged_account(tail: Vec<Command>, files: Vec<Vec<(i64, Command)>>) -> Acco
             .into_iter()
             .for_each(|(at, command)| _ = shard.apply(Timestamp(start.saturating_add_signed(at)), command).unwrap());
         while collecting.step(shard, 8) {}
+        shard.apply(Timestamp(0), Command::Mark(shard.next_mark(1).unwrap())).unwrap();
         let file = FileId::new(Day::of(NOW), number << 56);
         collecting.steps.into_iter().for_each(|it| _ = shard.apply(Timestamp(start), Command::Archived(file, it)));
-        cluster.files.insert(file, (Timestamp(start), collecting.contents));
+        cluster.files.insert(file, collecting.contents);
     }
     let ending = Ending { cluster: 1, max_depth: DEPTH, now: Timestamp(start + 1000) };
-    let Salvaged { ledger, .. } = salvage(&mut cluster, ending, || GroupId(1)).unwrap();
-    ledger.shards()[0].account(1.into()).unwrap().unwrap()
+    salvage(&mut cluster, ending, || GroupId(1)).unwrap()
+}
+
+#[test]
+fn a_window_starts_in_time_though_the_clocks_are_still_ahead() {
+    let Salvaged { report, .. } = salvaged(vec![(86_400_000, spend(0))], vec![], vec![]);
+    assert!((Timestamp(1)..=START).contains(&report.exposed[0].since), "{report:?}");
+}
+
+#[test]
+fn after_the_clocks_have_stepped_back_a_window_has_no_start_and_every_file_is_read() {
+    let Salvaged { ledger, report, .. } =
+        salvaged(vec![(86_400_000, spend(0))], vec![], vec![vec![], vec![(1, set_frozen(true))]]);
+    assert_eq!(report.exposed[0].since, Timestamp(0));
+    assert!(ledger.shards()[0].account(1.into()).unwrap().unwrap().frozen);
+}
+
+#[test]
+fn files_of_one_millisecond_are_replayed_in_their_order_though_no_record_shows_it() {
+    let (hold, release) = hold_and_release();
+    let commands = [hold, release, spend(0), set_frozen(true), thaw_after_freeze(), spend(1)];
+    let Salvaged { ledger, .. } = salvaged(vec![], vec![], commands.map(|command| vec![(1, command)]).into());
+    let (mut shard, mut facts) = (ledger.into_shards().remove(0), Vec::new());
+    // The first file has era 0.
+    for number in 1..3 {
+        let mut collecting = Collecting::default();
+        while collecting.step(&shard, 8) {}
+        facts =
+            collecting.contents.rows().filter(|it| it.record.account() == 1.into()).map(|it| it.record.fact).collect();
+        let file = FileId::new(Day::of(NOW), number << 56);
+        collecting.steps.into_iter().for_each(|it| _ = shard.apply(START, Command::Archived(file, it)));
+    }
+    use Fact::*;
+    assert!(matches!(facts[..], [Held, HoldClosed(_), Debited(..), Frozen, Thawed, Debited(..)]), "{facts:?}");
 }
 
 #[test]

@@ -8,15 +8,12 @@ use clap::Args;
 use client::{Client, Error};
 use http::Problem;
 use indicatif::HumanCount;
-use ledger::{AccountId, Instruction, Timestamp};
+use ledger::{AccountId, Exposure, Instruction, Timestamp};
 use serde_json::{Value, json};
 use server::salvage::{Outcome, Plan};
 
 use super::{Action, Report, audit};
 use crate::restore::{progress_bar, show};
-
-/// The window that is printed is wider by this at both ends, which is more than an entry's date can be off.
-const MAX_DATE_ERROR: Duration = Duration::from_secs(5);
 
 const UNFINISHED: &str = "the salvage is unfinished, and the cluster may have stopped for good. Keep every folder, mend what \
                           follows, and run the same command again";
@@ -57,12 +54,10 @@ fn date(time: Timestamp) -> String {
 
 /// Each exposed range, with the first and the last time of its window.
 fn windows(outcome: &Outcome) -> impl Iterator<Item = [String; 3]> {
-    let until = outcome.manifest.name.0.plus(MAX_DATE_ERROR);
-    outcome
-        .report
-        .exposed
-        .iter()
-        .map(move |(keys, since)| [keys.to_string(), date(since.minus(MAX_DATE_ERROR)), date(until)])
+    let until = outcome.ended.plus(Exposure::MAX_DATE_ERROR);
+    outcome.report.exposed.iter().map(move |Exposure { keys, since, .. }| {
+        [keys.to_string(), date(since.minus(Exposure::MAX_DATE_ERROR)), date(until)]
+    })
 }
 
 fn as_json(outcome @ Outcome { manifest, report, .. }: &Outcome) -> Value {
@@ -97,7 +92,7 @@ fn advanced(outcome: &Outcome, loss: AccountId) -> u64 {
     outcome.report.losses.iter().filter(|it| it.transfer.from == loss).map(|it| it.transfer.amount.get()).sum()
 }
 
-fn as_text(outcome @ Outcome { manifest, report, accounts, totals }: &Outcome, archive: &Location) -> String {
+fn as_text(outcome @ Outcome { manifest, report, accounts, totals, .. }: &Outcome, archive: &Location) -> String {
     let (name, cluster) = (manifest.name, manifest.cluster_config.cluster.0);
     let mut lines = vec![format!("Cluster {cluster:016x} has ended. Accounts saved: {}.", HumanCount(*accounts))];
     lines.extend(totals.iter().map(audit::line));

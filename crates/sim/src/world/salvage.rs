@@ -1,11 +1,11 @@
 //! Salvages a world, as `pennyrail salvage` does a cluster.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use client::{Ask, Reply, Survivors};
 use ledger::{
-    Ending, Evidence, Excerpt, FileId, GroupId, HashSecret, Invalid, Provenance, Record, Remnant, RemnantReader,
-    SalvageReport, Salvaged, Timestamp, Wanted,
+    Ending, Evidence, Excerpt, FileId, GroupId, HashSecret, Invalid, Key, Link, Provenance, Remnant, RemnantReader,
+    SalvageReport, Salvaged, Shard, Wanted, WholeFile,
 };
 use rand::{Rng, rngs::SmallRng};
 use wire::{Addr, BackupName, Manifest, PartId, SalvageAnswer, SalvageStep, ShardCopy, StoredCopy};
@@ -110,10 +110,20 @@ impl Evidence for Stored<'_> {
         self.copies.iter().map(read).collect()
     }
 
-    /// A file counts as written at the time of its latest record, which is as early as it can have been.
-    fn scan(&mut self, since: Timestamp, each: &mut dyn FnMut(u16, Vec<Record>)) -> Result<(), Invalid> {
-        let files = self.world.archive.values().filter(|file| file.rows().any(|row| row.record.at >= since));
-        files.for_each(|file| each(file.era, file.rows().map(|row| row.record.clone()).collect()));
+    fn backed_up(&mut self, key: Key) -> Result<Option<Shard>, Invalid> {
+        let backup = self.remnants()?.into_iter().filter(|it| it.provenance == Provenance::Past);
+        Ok(backup.map(|it| it.shard).find(|shard| shard.serves(key)))
+    }
+
+    fn scan(&mut self, known: &[(Key, Link)], each: &mut dyn FnMut(WholeFile)) -> Result<(), Invalid> {
+        let (mut files, mut links) = (BTreeMap::from_iter(&self.world.archive), known.to_vec());
+        while let Some((bucket, Link { file, level, .. })) = links.pop() {
+            files.remove(&file);
+            if level > 0 {
+                links.extend(self.world.archive[&file].forks[&bucket].iter().map(|&link| (bucket, link)));
+            }
+        }
+        files.into_values().for_each(|file| each(file.into()));
         Ok(())
     }
 

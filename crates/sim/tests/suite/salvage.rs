@@ -6,22 +6,26 @@ use ledger::SalvageReport;
 use rayon::prelude::*;
 use sim::seeded::{self, Faults};
 
-fn reports(seeds: Range<u64>) -> Vec<SalvageReport> {
-    let hint = "to see why: cargo run --release -p sim -- trace --faults salvage";
-    let run =
-        |seed| seeded::run(Faults::Salvage, seed, 0).unwrap_or_else(|why| panic!("seed {seed}: {why}\n{hint} {seed}"));
+fn reports(faults: Faults, seeds: Range<u64>) -> Vec<SalvageReport> {
+    let hint = format!("to see why, trace it with the faults {faults:?}: cargo run --release -p sim -- trace");
+    let run = |seed| seeded::run(faults, seed, 0).unwrap_or_else(|why| panic!("seed {seed}: {why}\n{hint} {seed}"));
     seeds.into_par_iter().filter_map(|seed| run(seed).salvage).collect()
 }
 
 #[test]
 fn a_salvage_keeps_all_that_it_does_not_name() {
-    reports(0..24);
+    reports(Faults::Salvage, 0..24);
+}
+
+#[test]
+fn a_salvage_names_all_that_it_loses_though_the_clocks_ran_ahead() {
+    reports(Faults::MisdatedSalvage, 0..8);
 }
 
 #[test]
 #[ignore = "long"]
 fn a_salvage_replays_the_archive_and_rebuilds_debits() {
-    let reports = reports(24..600);
+    let reports = reports(Faults::Salvage, 24..600);
     assert!(reports.iter().any(|it| it.exposed.len() > 1 && it.replayed > 0 && it.credited > 0));
     assert!(reports.iter().any(|it| it.rebuilt.iter().any(|payment| !payment.terms.fees.is_empty())));
 }

@@ -19,7 +19,8 @@ use wire::{Failpoint, Policy, Stage};
 use super::{Adversary, Report, contend, load::Load, nemesis::Nemesis, pick, shape, span};
 use crate::{Damage, Failure, Fault, Parties, Party, Shape, World};
 
-pub fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Failure> {
+/// With `is_misdated`, all clocks run ahead while the survivor gets its last records.
+pub fn simulate(rng: &mut SmallRng, is_misdated: bool, verbosity: u8) -> Result<Report, Failure> {
     let shape = shape::any(rng);
     let (nodes, backup_every) = (
         usize::from(shape.replicas) + pick(rng, &[0, 2, 3, 6]),
@@ -40,7 +41,7 @@ pub fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Failure> {
     let length = if rng.random_ratio(1, 16) { span(rng, 70_000, 100_000) } else { span(rng, 2000, 8000) };
     contend(&mut old, &mut load, &mut Peace, length)?;
 
-    let (lost, returns) = (lose_a_majority(&mut old, &mut load, rng)?, rng.random_ratio(1, 3));
+    let (lost, returns) = (lose_a_majority(&mut old, &mut load, is_misdated, rng)?, rng.random_ratio(1, 3));
     contend(&mut old, &mut load, &mut Peace, span(rng, 1, 4000))?;
     if rng.random_ratio(1, 3) {
         interrupt_a_salvage(&mut old, &mut load, rng)?;
@@ -63,7 +64,17 @@ pub fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Failure> {
 }
 
 /// Switches off most or all of the nodes of a group, and perhaps others. Only the healing of every fault brings them back.
-fn lose_a_majority(world: &mut World, load: &mut Load, rng: &mut SmallRng) -> Result<BTreeSet<usize>, Failure> {
+fn lose_a_majority(
+    world: &mut World,
+    load: &mut Load,
+    is_misdated: bool,
+    rng: &mut SmallRng,
+) -> Result<BTreeSet<usize>, Failure> {
+    let ahead = is_misdated.then(|| Fault::TimeServer {
+        skew_ms: span(rng, 60_000, 320_000_000_000).as_millis() as i64,
+        callers: rng.random_ratio(1, 3),
+    });
+    let mut ahead = ahead.map(|fault| world.inject(fault)).transpose()?;
     let stage = pick(rng, &[None, None, Some(Stage::Copying), Some(Stage::Sealed), Some(Stage::Activated)]);
     let hold = stage.map(|stage| world.inject(Fault::Hold(Failpoint { prefix: Prefix::ROOT, stage }))).transpose()?;
     let deadline = world.now() + span(rng, 100, 4000);
@@ -85,6 +96,7 @@ fn lose_a_majority(world: &mut World, load: &mut Load, rng: &mut SmallRng) -> Re
     });
     let trouble = trouble.transpose()?;
     if trouble.is_some() {
+        ahead.take_if(|_| rng.random()).into_iter().try_for_each(|fault| world.heal(fault))?;
         hold.filter(|_| rng.random()).into_iter().try_for_each(|hold| world.heal(hold))?;
         contend(world, load, &mut Peace, span(rng, 50, 4000))?;
     }
@@ -101,7 +113,7 @@ fn lose_a_majority(world: &mut World, load: &mut Load, rng: &mut SmallRng) -> Re
         world.inject(Fault::Crash { node, loses_power: rng.random(), damage: None })?;
         contend(world, load, &mut Peace, pick(rng, &[0, 0, 1]) * span(rng, 1, 100))?;
     }
-    trouble.into_iter().chain(hold.filter(|_| rng.random())).try_for_each(|fault| world.heal(fault))?;
+    trouble.into_iter().chain(ahead).chain(hold.filter(|_| rng.random())).try_for_each(|fault| world.heal(fault))?;
     Ok(lost)
 }
 

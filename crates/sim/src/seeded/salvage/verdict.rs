@@ -7,8 +7,8 @@ use std::{collections::BTreeSet, time::Duration};
 use check::{History, Open, Outage, Payment, Promise, Run, Settlement, Time, Violation};
 use client::{Ask, Reply, Wait};
 use ledger::{
-    Account, AccountId, Fact, Instruction, Outcome, Period, Prefix, Query, Record, Rejection, SalvageReport, Terms,
-    Transfer,
+    Account, AccountId, Exposure, Fact, Instruction, Outcome, Period, Prefix, Query, ReceiptId, Record, Rejection,
+    SalvageReport, Terms, Transfer,
 };
 use rand::rngs::SmallRng;
 
@@ -28,7 +28,7 @@ pub fn judge(old: &World, mut new: World, report: &SalvageReport, rng: &mut Smal
     if let Some(call) = new.calls()[made.clone()].iter().find(|call| call.paid().is_none_or(|paid| !paid.replayed)) {
         return Err(Failure::Misrecorded(format!("the salvage has reported a payment that it has not made: {call:?}")));
     }
-    // A key that is dated in the future has had no answer, and would get none.
+    // A key that is dated in the future would get no answer.
     let keyed = Vec::from_iter(old.calls().iter().filter(|it| instruction(&it.ask).is_some() && !it.is_early));
     ask_all(&mut new, keyed.iter().map(|call| without_waiting(&call.ask)))?;
     for first in keyed.iter().filter(|call| !may_be_lost(old, call, report)) {
@@ -62,30 +62,29 @@ pub fn judge(old: &World, mut new: World, report: &SalvageReport, rng: &mut Smal
     check_statements(&mut new, &history.finals)?;
     ask_all(&mut new, [Ask::Audit])?;
     new.check_audits()?;
-    match new.check_feed() {
-        Err(Failure::History(violation)) if follows_a_lost_thaw(&violation, report) => {}
-        verdict => verdict?,
-    }
+    new.check_feed_of(as_rebuilt(new.history(), report), |violation| is_rebuilt_while_frozen(violation, report))?;
     let is_safe =
-        |&number: &usize| report.exposed.iter().all(|it| !it.0.overlaps(new.consumers()[number].habits.prefix));
+        |&number: &usize| report.exposed.iter().all(|it| !it.keys.overlaps(new.consumers()[number].habits.prefix));
     consumers::check_none_lost(&new, &Vec::from_iter((0..new.consumers().len()).filter(is_safe)))?;
     if !report.unexplained.is_empty() {
         return Err(Failure::Misrecorded(format!("with all of the archive, {:?} is unexplained", report.unexplained)));
     }
 
-    // The checker cannot follow a currency whose very creation was lost.
     let is_kept =
         |it: &Account| !report.issued.contains_key(&it.currency) && history.finals.iter().any(|last| last.id == it.id);
-    match reserves.iter().find(|reserve| !is_kept(reserve)) {
-        Some(lost)
-            if report.exposed_since(lost.id).is_none()
-                || old.archived_rows().any(|it| is_issue_of(&it.record, lost)) =>
+    let (kept, lost): (Vec<_>, Vec<_>) = reserves.into_iter().partition(is_kept);
+    history.append(History { audits: Vec::new(), ..history_after(old, &new) });
+    for lost in lost {
+        let mut issues = old.calls().iter().filter(|it| matches!(it.ask, Ask::Issue(code, _) if code == lost.currency));
+        if !issues.all(|it| may_be_lost(old, it, report))
+            || old.archived_rows().any(|it| is_issue_of(&it.record, &lost))
         {
             return Err(Failure::Misrecorded(format!("the salvage has changed the supply of {}", lost.currency)));
         }
-        Some(_) => {}
-        None => check(history, old, &new, &reserves, report)?,
+        leave_out_currency(&mut history, lost);
     }
+    leave_out_mismatches_with_lost_accounts(&mut history, report);
+    check(&as_rebuilt(history, report), old, &new, &kept)?;
     Ok(Report {
         calls: old.calls().len() as u64,
         faults: old.faults_injected(),
@@ -97,30 +96,73 @@ pub fn judge(old: &World, mut new: World, report: &SalvageReport, rng: &mut Smal
     })
 }
 
-/// A debit is rebuilt even if its account is frozen again, because the thaw before it is lost.
-fn follows_a_lost_thaw(violation: &Violation, report: &SalvageReport) -> bool {
-    let text = violation.to_string();
-    text.contains("between a freeze and its thaw")
-        && report.rebuilt.iter().any(|it| text.contains(&it.transfer.id.to_string()))
+/// A debit is rebuilt even if its account is frozen, because it was a capture, or the thaw before it is lost.
+fn is_rebuilt_while_frozen(violation: &Violation, report: &SalvageReport) -> bool {
+    let shows = |text: String| violation.operations.iter().all(|event| event.contains(&text));
+    violation.what == "a payment came between a freeze and its thaw"
+        && shows(format!("{:?}", ReceiptId::REBUILT))
+        && report.rebuilt.iter().any(|it| shows(format!("{:?}", it.transfer)))
 }
 
 fn is_issue_of(record: &Record, reserve: &Account) -> bool {
     matches!(record.fact, Fact::Issued(_)) && record.account() == reserve.id
 }
 
-fn check(
-    mut history: History,
-    old: &World,
-    new: &World,
-    reserves: &[Account],
-    report: &SalvageReport,
-) -> Result<(), Failure> {
+/// The new cluster's calls, on the old one's time.
+fn history_after(old: &World, new: &World) -> History {
     let later = |call: &Call| Call {
         start: old.now() + call.start,
         reply: call.reply.clone().map(|(at, reply)| (old.now() + at, reply)),
         ..call.clone()
     };
-    history.append(History { audits: Vec::new(), ..new.history_of(&Vec::from_iter(new.calls().iter().map(later))) });
+    new.history_of(&Vec::from_iter(new.calls().iter().map(later)))
+}
+
+/// The checker cannot follow a currency whose very creation was lost. No money moves between that and another.
+fn leave_out_currency(history: &mut History, reserve: Account) {
+    let finals = history.finals.iter().filter(|it| it.currency == reserve.currency);
+    let gone = BTreeSet::from_iter(finals.map(|it| it.id).chain([reserve.id]));
+    history
+        .payments
+        .retain(|it| it.terms().legs(it.transfer).all(|leg| !gone.contains(&leg.from) && !gone.contains(&leg.to)));
+    history.reads.retain(|it| !gone.contains(&it.account));
+    history.statements.retain(|it| !gone.contains(&it.account));
+    history.opens.retain(|it| !gone.contains(&it.account));
+    history.freezes.retain(|it| !gone.contains(&it.change.account));
+    history.releases.retain(|it| !gone.contains(&it.account));
+    history.finals.retain(|it| !gone.contains(&it.id));
+}
+
+/// A rejection for its payee's currency may survive that payee, whose opening is in another range's window.
+fn leave_out_mismatches_with_lost_accounts(history: &mut History, report: &SalvageReport) {
+    let is_lost = |id| {
+        let mut opens = history.opens.iter().filter(|it| it.account == id).peekable();
+        let is_unproven = opens.peek().is_some() && opens.all(|it| it.answer.is_none());
+        is_unproven && report.exposure(id).is_some() && history.finals.iter().all(|it| it.id != id)
+    };
+    let is_mismatch =
+        |it: &&Payment| it.answer.is_some_and(|it| it.outcome == Outcome::Rejected(Rejection::CurrencyMismatch));
+    let mismatches = history.payments.iter().filter(is_mismatch);
+    let key = |it: &Payment| (it.transfer.from, it.transfer.id);
+    let keys =
+        BTreeSet::from_iter(mismatches.filter(|it| it.terms().legs(it.transfer).any(|leg| is_lost(leg.to))).map(key));
+    history.payments.retain(|it| !keys.contains(&key(it)));
+}
+
+/// Gives a rebuilt payment's contents to each attempt that asks for just its credits, so that the two must get the same answer.
+fn as_rebuilt(mut history: History, report: &SalvageReport) -> History {
+    for Instruction { transfer, terms } in &report.rebuilt {
+        for payment in history.payments.iter_mut().filter(|it| it.transfer.id == transfer.id) {
+            if sorted(payment.terms().credits(payment.transfer).collect()) == sorted(terms.credits(*transfer).collect())
+            {
+                (payment.transfer, payment.terms) = (*transfer, terms.boxed());
+            }
+        }
+    }
+    history
+}
+
+fn check(history: &History, old: &World, new: &World, reserves: &[Account]) -> Result<(), Failure> {
     let run = Run {
         opening: &|id| reserves.iter().copied().find(|reserve| reserve.id == id),
         supplies: reserves.iter().map(|reserve| (reserve.currency, reserve.balance)).collect(),
@@ -134,41 +176,29 @@ fn check(
         unreadable: Vec::new(),
     };
     // The old cluster has left calls unanswered, and the new one has settled.
-    let is_owed =
-        |it: &Violation| it.promise != Promise::Answered && !rests_on_a_lost_change(it, old, &history.finals, report);
-    let violation = check::check(&history, &run).violations.into_iter().find(is_owed);
+    let violation = check::check(history, &run).violations.into_iter().find(|it| it.promise != Promise::Answered);
     violation.map_or(Ok(()), |violation| Err(Failure::History(violation)))
 }
 
-/// An outcome may survive while an opening, a freeze or a hold that it depended on does not, if the report has named that one's time.
-fn rests_on_a_lost_change(violation: &Violation, old: &World, finals: &[Account], report: &SalvageReport) -> bool {
-    let is_lost = |account| finals.iter().all(|it| it.id != account);
-    old.calls().iter().filter(|call| may_be_lost(old, call, report)).any(|call| {
-        let (account, promise) = match (&call.ask, instruction(&call.ask)) {
-            (&(Ask::Open(account, _) | Ask::EnsureOpen(account, _)), _) if is_lost(account) => {
-                (account, Promise::Linearizable)
-            }
-            (Ask::SetFrozen(change), _) => (change.account, Promise::Frozen),
-            (&Ask::ReleaseHold(account, _), _) => (account, Promise::Held),
-            (_, Some(it)) if it.terms.hold.is_some() => (it.transfer.from, Promise::Held),
-            _ => return false,
-        };
-        let text = if is_lost(account) { violation.to_string() } else { violation.what.clone() };
-        [promise, Promise::JustRejection].contains(&violation.promise) && text.contains(&account.to_string())
-    })
+fn sorted(mut legs: Vec<(Transfer, Terms)>) -> Vec<(Transfer, Terms)> {
+    legs.sort_by_key(|(leg, terms)| (leg.id, leg.from, leg.to, leg.amount, terms.refund_of));
+    legs
 }
 
-/// The old cluster's history. A call whose effect is gone is left out, and one whose effect may be gone has no answer.
+/// The old cluster's history. A call whose answer may be undone has none, but stays: a deposed leader's tail may have applied it too.
 fn what_stands(old: &World, new: &World, report: &SalvageReport) -> History {
-    let stands = |call: &Call| match call.paid() {
-        _ if !may_be_lost(old, call, report) => Some(call.clone()),
-        _ if retries(call, new).any(|retry| is_undone(call, retry, report)) => None,
-        Some(paid) if paid.outcome != CONFLICT => Some(call.clone()),
-        _ => Some(Call { reply: None, settled: None, ..call.clone() }),
+    let stands = |call: &Call| {
+        let unanswered = || Call { reply: None, settled: None, ..call.clone() };
+        match call.paid() {
+            _ if !may_be_lost(old, call, report) => call.clone(),
+            _ if retries(call, new).any(|retry| is_undone(call, retry, report)) => unanswered(),
+            Some(paid) if paid.outcome != CONFLICT && retries(call, new).next().is_some() => call.clone(),
+            _ => unanswered(),
+        }
     };
-    let mut history = old.history_of(&Vec::from_iter(old.calls().iter().filter_map(stands)));
+    let mut history = old.history_of(&Vec::from_iter(old.calls().iter().map(stands)));
     for payment in &mut history.payments {
-        if payment.terms().legs(payment.transfer).any(|leg| report.exposed_since(leg.to).is_some()) {
+        if payment.terms().legs(payment.transfer).any(|leg| report.exposure(leg.to).is_some()) {
             payment.settlement = Settlement::NotAsked;
         }
     }
@@ -198,12 +228,17 @@ fn may_be_lost(old: &World, call: &Call, report: &SalvageReport) -> bool {
             account
         }
         Ask::SetFrozen(change) => change.account,
+        Ask::Issue(currency, _) => AccountId::reserve(currency),
         Ask::Search(query) => query.account(),
         ref ask if let Some(instruction) = instruction(ask) => instruction.transfer.from,
         _ => return false,
     };
-    let answered = call.reply.as_ref().and_then(|(at, _)| old.latest_date_of_entry(*at));
-    report.exposed_since(account).is_some_and(|since| answered.is_none_or(|answered| answered >= since))
+    let Some((at, _)) = call.reply else { return report.exposure(account).is_some() };
+    // The true time counts whatever the clocks have done. While most were right, no answer from before the last record may be lost.
+    let (truly, by_cluster) = (old.date().minus(old.now() - at), old.latest_date_of_entry(at));
+    report.exposure(account).is_some_and(|it| {
+        truly.plus(Exposure::MAX_DATE_ERROR) >= it.since && by_cluster.is_none_or(|date| date >= it.latest.date())
+    })
 }
 
 /// Each account's entries must add up to its balance without a gap, and the debits must owe exactly the credits.
@@ -232,9 +267,7 @@ fn check_statements(world: &mut World, accounts: &[Account]) -> Result<(), Failu
             }
         }
     }
-    for legs in [&mut owed, &mut credited] {
-        legs.sort_by_key(|(leg, terms)| (leg.id, leg.from, leg.to, leg.amount, terms.refund_of));
-    }
+    let (owed, credited) = (sorted(owed), sorted(credited));
     match (0..owed.len().max(credited.len())).find(|&at| owed.get(at) != credited.get(at)) {
         Some(at) => {
             Err(Failure::Misrecorded(format!("{:?} is owed where {:?} is credited", owed.get(at), credited.get(at))))

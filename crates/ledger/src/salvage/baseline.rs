@@ -1,0 +1,43 @@
+//! The latest backup, as the state from which the archive is read.
+//!
+//! **Invariant:** a backup is one consistent cut, and every piece is a state from that cut on. So a payment is either complete in
+//! the backup, or has its open legs in the backup's outboxes, or has all its records in files that the backup does not lead to.
+
+use super::{Evidence, pairing::Leg};
+use crate::{Invalid, Key, Link, Record, Shard};
+
+/// With no backup it is the empty ledger.
+#[derive(Default)]
+pub(super) struct Baseline {
+    /// Every shard of the backup has taken this cut.
+    pub cut: u64,
+    pub links: Vec<(Key, Link)>,
+    pub unacknowledged: Vec<Leg>,
+    /// The few shards that had to be read again.
+    consulted: Vec<Shard>,
+}
+
+impl Baseline {
+    /// It holds one shard at a time.
+    pub fn read<E: Evidence>(evidence: &mut E) -> Result<Baseline, E::Error> {
+        let (mut baseline, mut cuts, mut next) = (Baseline::default(), Vec::new(), Some(Key(0)));
+        while let Some(shard) = next.map_or(Ok(None), |key| evidence.backed_up(key))? {
+            let served = shard.served().ok_or(Invalid("a shard of the backup serves no keys"))?;
+            next = served.last().0.checked_add(1).map(Key);
+            cuts.push(shard.cut_number());
+            baseline.links.extend(shard.links().filter(|(bucket, _)| served.contains(*bucket)));
+            baseline.unacknowledged.extend(Leg::unacknowledged(&shard));
+        }
+        Ok(Baseline { cut: cuts.into_iter().min().unwrap_or(0), ..baseline })
+    }
+
+    /// Whether the entry was made before the cut.
+    pub fn has<E: Evidence>(&mut self, entry: &Record, evidence: &mut E) -> Result<bool, E::Error> {
+        let (id, key) = (entry.account(), entry.account().key());
+        if !self.consulted.iter().any(|shard| shard.serves(key)) {
+            self.consulted.extend(evidence.backed_up(key)?);
+        }
+        let account = self.consulted.iter().find(|shard| shard.serves(key)).and_then(|shard| shard.store.account(id));
+        Ok(account.is_some_and(|account| Some(account.sequence) >= entry.sequence()))
+    }
+}
