@@ -159,4 +159,5 @@ That includes zeroing the log's segments before each use.
 - [after-the-first-pass.md](measurements/after-the-first-pass.md): full-size runs after the first pass over the request path and the engine.
 - [a-hundred-and-twenty-machines.md](measurements/a-hundred-and-twenty-machines.md): format 4 on 120 small machines.
 - [after-the-second-pass.md](measurements/after-the-second-pass.md): full-size runs after the second pass.
+- [the-rush-on-twelve-machines.md](measurements/the-rush-on-twelve-machines.md): the production rush on twelve machines.
 - [peers.md](measurements/peers.md): against PostgreSQL, and the cost of a batched transfer.
