@@ -1,6 +1,9 @@
 //! Rows as Parquet columns. Analysts read these names, so they can be added to but never changed.
+//!
+//! A record that has rules takes two rows of one row group: its own, and next a `rules` row with the same accounts, key and time.
 
 use std::{
+    borrow::Cow,
     num::NonZeroU64,
     ops::Range,
     sync::{Arc, LazyLock},
@@ -25,6 +28,7 @@ use zstd::bulk::Compressor;
 use crate::{
     fees,
     pages::{Cells, Encoded, write_number, write_text},
+    rules,
 };
 
 pub static SCHEMA: LazyLock<SchemaDescriptor> =
@@ -59,6 +63,8 @@ const COLUMNS: usize = 17;
 /// Only these are compressed. The other columns are packed so tightly that it saved a hundredth.
 const IDS: [usize; 3] = [ACCOUNT, TRANSFER, COUNTERPARTY];
 
+const RULES_KIND: &str = "rules";
+
 /// Another thread made the rows, so each is asked for this many rows ahead.
 const PREFETCHED_ROWS: usize = 16;
 
@@ -90,7 +96,16 @@ fn kind(fact: Fact) -> &'static str {
         Fact::Rejected(Rejection::FundsHeld { .. }) => "funds_held",
         Fact::Rejected(Rejection::HoldNotOpen) => "hold_not_open",
         Fact::Rejected(Rejection::TooManyHolds) => "too_many_holds",
+        Fact::Rejected(Rejection::SequenceMismatch) => "sequence_mismatch",
+        Fact::Rejected(Rejection::CapExceeded) => "cap_exceeded",
+        Fact::Rejected(Rejection::CapPeriodOver) => "cap_period_over",
+        Fact::Rejected(Rejection::TooManyCaps) => "too_many_caps",
+        Fact::Rejected(Rejection::TooManyRefunds) => "too_many_refunds",
+        Fact::Rejected(Rejection::AccountClosed) => "account_closed",
+        Fact::Rejected(Rejection::HoldsOpen) => "holds_open",
         Fact::Held => "hold",
+        Fact::NothingSwept { .. } => "nothing_swept",
+        Fact::Closed => "closed",
         Fact::Opened(_) => "opened",
         Fact::Frozen => "frozen",
         Fact::Thawed => "thawed",
@@ -101,10 +116,11 @@ fn kind(fact: Fact) -> &'static str {
 }
 
 /// The sign of the column `amount`. It is 0 where the record's amount means nothing.
-fn sign(fact: Fact) -> i64 {
+fn sign(fact: Fact, terms: &Terms) -> i64 {
     match fact {
         Fact::Issued(_) | Fact::Credited(_) | Fact::HoldClosed(_) => 1,
-        Fact::Opened(_) | Fact::Frozen | Fact::Thawed => 0,
+        Fact::Opened(_) | Fact::Frozen | Fact::Thawed | Fact::Closed | Fact::NothingSwept { .. } => 0,
+        Fact::Rejected(_) if terms.rules().closes => 0,
         Fact::Debited(..) | Fact::Rejected(_) | Fact::Refunded | Fact::Held => -1,
     }
 }
@@ -115,29 +131,38 @@ fn state(record: &Record) -> Option<(u64, u64)> {
         Fact::Rejected(
             Rejection::InsufficientFunds { sequence, balance } | Rejection::FundsHeld { sequence, balance },
         ) => Some((sequence, balance)),
+        Fact::NothingSwept { sequence } => Some((sequence, 0)),
         _ => record.entry().map(|entry| (entry.sequence, entry.balance)),
     }
 }
 
 pub fn write(mut group: SerializedRowGroupWriter<Vec<u8>>, zstd: &mut Compressor, rows: &[&Row]) -> Result<Layout> {
-    for (at, column) in encode(rows).into_iter().enumerate() {
+    // Most groups have no rules, and counting them first would fetch every row twice.
+    let with_rules = || encode(rows, rows.len() + rows.iter().filter(|row| row.record.terms().rules.is_some()).count());
+    let columns = encode(rows, rows.len()).or_else(with_rules).expect("the rows with rules were miscounted");
+    for (at, column) in columns.into_iter().enumerate() {
         column.append_to(&mut group, SCHEMA.column(at), IDS.contains(&at).then_some(zstd))?;
     }
     let written = group.close()?;
-    Ok(Layout { rows: rows.len(), column_bytes: std::array::from_fn(|at| written.column(at).compressed_size() as u32) })
+    Ok(Layout {
+        rows: written.num_rows() as usize,
+        column_bytes: std::array::from_fn(|at| written.column(at).compressed_size() as u32),
+    })
 }
 
-/// Gives every column, in the schema's order. It reads each row once.
-fn encode(rows: &[&Row]) -> [Encoded; COLUMNS] {
-    fn cells<T, const N: usize>(rows: &[&Row]) -> [Cells<T>; N] {
-        std::array::from_fn(|_| Cells::new(rows.len()))
+/// Gives every column, in the schema's order. It reads each record once. None if they take more than so many `rows`.
+fn encode(records: &[&Row], rows: usize) -> Option<[Encoded; COLUMNS]> {
+    fn cells<T, const N: usize>(rows: usize) -> [Cells<T>; N] {
+        std::array::from_fn(|_| Cells::new(rows))
     }
     let [mut accounts, mut transfers, mut counterparties, mut refunds, mut holds] = cells::<[u8; 16], _>(rows);
     let [mut sequences, mut amounts, mut balances, mut times, mut numbers, mut lifetimes] = cells::<i64, _>(rows);
-    let ([mut streams, mut files], [mut kinds, mut references]) = (cells::<u64, _>(rows), cells::<&str, _>(rows));
+    let ([mut streams, mut files], [mut kinds]) = (cells::<u64, _>(rows), cells::<&str, _>(rows));
+    let ([mut references], mut added) = (cells::<Cow<[u8]>, _>(rows), 0);
     let ([mut currencies], [mut fee_lists]) = (cells::<Currency, _>(rows), cells::<Vec<u8>, _>(rows));
-    for (at, Row { record, previous }) in rows.iter().enumerate() {
-        if let Some(&ahead) = rows.get(at + PREFETCHED_ROWS) {
+    for (place, Row { record, previous }) in records.iter().enumerate() {
+        let at = place + added;
+        if let Some(&ahead) = records.get(place + PREFETCHED_ROWS) {
             let start = std::ptr::from_ref(ahead).cast::<u8>();
             for offset in [0, size_of::<Row>() / 2, size_of::<Row>() - 1] {
                 branches::prefetch_read_data::<u8, 0>(start.wrapping_add(offset));
@@ -147,7 +172,7 @@ fn encode(rows: &[&Row]) -> [Encoded; COLUMNS] {
         transfers.set(at, id_cell(record.transfer.id));
         counterparties.set(at, id_cell(record.counterparty()));
         kinds.set(at, kind(record.fact));
-        amounts.set(at, record.terms().total(record.transfer.amount) as i64 * sign(record.fact));
+        amounts.set(at, record.terms().total(record.transfer.amount) as i64 * sign(record.fact, record.terms()));
         currencies.set(at, record.currency());
         times.set(at, record.at.0.cast_signed());
         files.set(at, previous.map(|file| file.0.get()));
@@ -160,14 +185,24 @@ fn encode(rows: &[&Row]) -> [Encoded; COLUMNS] {
             numbers.set(at, receipt.number.cast_signed());
         }
         if let Some(terms) = &record.terms {
-            references.set(at, terms.reference.as_ref().map(|reference| reference.as_str()));
+            references.set(at, terms.reference.as_ref().map(|reference| reference.as_str().as_bytes().into()));
             fee_lists.set(at, fees::encode(&terms.fees));
             refunds.set(at, terms.refund_of.map(id_cell));
             holds.set(at, terms.captures_hold().map(id_cell));
             lifetimes.set(at, terms.opens_hold().map(|lifetime| lifetime.seconds().cast_signed()));
+            if let Some(rules) = &terms.rules {
+                added = Some(added + 1).filter(|added| records.len() + added <= rows)?;
+                accounts.set(at + 1, id_cell(record.account()));
+                transfers.set(at + 1, id_cell(record.transfer.id));
+                counterparties.set(at + 1, id_cell(record.counterparty()));
+                kinds.set(at + 1, RULES_KIND);
+                amounts.set(at + 1, 0);
+                times.set(at + 1, record.at.0.cast_signed());
+                references.set(at + 1, Cow::from(rules::encode(rules)));
+            }
         }
     }
-    [
+    Some([
         accounts.plain(),
         kinds.with_dictionary(write_text),
         sequences.deltas(),
@@ -186,7 +221,7 @@ fn encode(rows: &[&Row]) -> [Encoded; COLUMNS] {
         refunds.plain(),
         holds.plain(),
         lifetimes.deltas(),
-    ]
+    ])
 }
 
 fn id_cell(id: impl Into<u128>) -> [u8; 16] {
@@ -284,6 +319,9 @@ pub fn read_all(group: &RowGroup) -> Result<Vec<Row>> {
 }
 
 fn decode(mut reader: Reader) -> Result<Vec<Row>> {
+    // The row after the last may have its rules.
+    let wanted = reader.rows.len();
+    reader.rows.end = reader.group.rows.min(reader.rows.end + 1);
     let accounts = reader.ids()?;
     let kinds = reader.column::<ByteArrayType>()?;
     let sequences = reader.numbers()?;
@@ -296,6 +334,7 @@ fn decode(mut reader: Reader) -> Result<Vec<Row>> {
     let refunds = reader.column::<FixedLenByteArrayType>()?;
     let (holds, lifetimes) = (reader.column::<FixedLenByteArrayType>()?, reader.numbers()?);
 
+    let has_rules = |at: usize| matches!(kinds.get(at), Some(Some(kind)) if kind.data() == RULES_KIND.as_bytes());
     let row = |at: usize| {
         let (sequence, balance) = (sequences[at], balances[at]);
         let currency = || currencies[at].as_ref()?.as_utf8().ok()?.parse().ok();
@@ -321,7 +360,16 @@ fn decode(mut reader: Reader) -> Result<Vec<Row>> {
             b"funds_held" => Fact::Rejected(Rejection::FundsHeld { sequence: sequence?, balance: balance? }),
             b"hold_not_open" => Fact::Rejected(Rejection::HoldNotOpen),
             b"too_many_holds" => Fact::Rejected(Rejection::TooManyHolds),
+            b"sequence_mismatch" => Fact::Rejected(Rejection::SequenceMismatch),
+            b"cap_exceeded" => Fact::Rejected(Rejection::CapExceeded),
+            b"cap_period_over" => Fact::Rejected(Rejection::CapPeriodOver),
+            b"too_many_caps" => Fact::Rejected(Rejection::TooManyCaps),
+            b"too_many_refunds" => Fact::Rejected(Rejection::TooManyRefunds),
+            b"account_closed" => Fact::Rejected(Rejection::AccountClosed),
+            b"holds_open" => Fact::Rejected(Rejection::HoldsOpen),
             b"hold" => Fact::Held,
+            b"nothing_swept" => Fact::NothingSwept { sequence: sequence? },
+            b"closed" => Fact::Closed,
             b"opened" => Fact::Opened(currency()?),
             b"frozen" => Fact::Frozen,
             b"thawed" => Fact::Thawed,
@@ -331,7 +379,7 @@ fn decode(mut reader: Reader) -> Result<Vec<Row>> {
             _ => return None,
         };
         let (account, other, amount) = (accounts[at].into(), counterparties[at].into(), amounts[at]?);
-        let (from, to) = if amount < 0 { (account, other) } else { (other, account) };
+        let (from, to) = if amount <= 0 { (account, other) } else { (other, account) };
         let terms = Terms {
             reference: parsed(&references[at], |text| text.parse().ok())?,
             fees: parsed(&fee_lists[at], fees::decode)?.unwrap_or_default(),
@@ -340,16 +388,25 @@ fn decode(mut reader: Reader) -> Result<Vec<Row>> {
                 Some(seconds) => Some(HoldTerm::Open(seconds.try_into().ok()?)),
                 None => holds[at].as_ref().map(id_in).map(HoldTerm::Capture),
             },
+            rules: if has_rules(at + 1) { Some(Box::new(parsed(&references[at + 1], rules::decode)??)) } else { None },
         };
         // The column has all that the payer paid, so that an account's entries add up to its balance.
         let amount =
             terms.fees.iter().try_fold(amount.unsigned_abs(), |rest, fee| rest.checked_sub(fee.amount.get()))?;
-        let amount = if sign(fact) == 0 { Amount::MIN } else { amount.try_into().ok()? };
+        let amount = match sign(fact, &terms) {
+            0 if terms.rules().closes => Amount::MAX,
+            0 => Amount::MIN,
+            _ => amount.try_into().ok()?,
+        };
         let transfer = Transfer { id: transfers[at].into(), from, to, amount };
         let previous = files[at].and_then(NonZeroU64::new).map(FileId);
         Some(Row { record: Record { at: Timestamp(times[at]?), transfer, fact, terms: terms.boxed() }, previous })
     };
-    (0..accounts.len()).map(row).collect::<Option<_>>().ok_or_else(|| malformed("a row makes no sense"))
+    (0..wanted)
+        .filter(|&at| !has_rules(at))
+        .map(row)
+        .collect::<Option<_>>()
+        .ok_or_else(|| malformed("a row makes no sense"))
 }
 
 /// The value in a cell of text that may be null. None if the text makes no sense.

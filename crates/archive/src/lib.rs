@@ -24,6 +24,7 @@ mod object;
 mod pages;
 mod reader;
 mod revocations;
+mod rules;
 mod scan;
 mod sealed;
 mod store;

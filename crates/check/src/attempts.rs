@@ -72,8 +72,12 @@ pub fn judge<'a>(
 
     let conflicts = attempts.clone().filter(|attempt| outcome(attempt) == Some(CONFLICT));
     let decided = attempts.clone().filter(|attempt| outcome(attempt).is_some_and(|outcome| outcome != CONFLICT));
-    let is_commit =
-        |attempt: &&Payment| matches!(outcome(attempt), Some(Outcome::Committed { .. } | Outcome::Held { .. }));
+    let is_commit = |attempt: &&Payment| {
+        matches!(
+            outcome(attempt),
+            Some(Outcome::Committed { .. } | Outcome::Held { .. } | Outcome::NothingSwept { .. })
+        )
+    };
     let winner = decided.clone().find(is_commit).or_else(|| decided.clone().next());
 
     let first_fate = fates.len();
@@ -84,7 +88,7 @@ pub fn judge<'a>(
         } else {
             verdict.transfers.rejected += 1;
         }
-        let agrees = |other: &Payment| outcome(other) == outcome(winner) && other.has_contents_of(winner);
+        let agrees = |other: &Payment| outcome(other) == outcome(winner) && other.is_ruled_like(winner);
         let firsts = decided.clone().filter(|attempt| attempt.answer.is_some_and(|paid| !paid.replayed));
         if decided.clone().filter(is_commit).any(|other| !agrees(other)) {
             broken(verdict, Promise::AtMostOnce, "one id was committed in two ways");

@@ -13,7 +13,12 @@ use crate::{Open, Promise, Run, Time, Violation, mention::Mention};
 fn says_exists(mention: Mention) -> Option<bool> {
     match mention {
         Mention::Payer(fate) | Mention::Payee(fate) => match (mention, fate.outcome()?) {
-            (_, Outcome::Committed { .. } | Outcome::Rejected(Rejection::CurrencyMismatch))
+            (
+                _,
+                Outcome::Committed { .. }
+                | Outcome::NothingSwept { .. }
+                | Outcome::Rejected(Rejection::CurrencyMismatch),
+            )
             | (Mention::Payer(_), Outcome::Rejected(Rejection::InsufficientFunds { .. } | Rejection::AccountFrozen)) => {
                 Some(true)
             }
@@ -84,7 +89,7 @@ pub fn judge_currencies(mention: Mention, currency_of: impl Fn(AccountId) -> Opt
     let (promise, what, alike) = match fate.outcome()? {
         Outcome::Committed { .. } => (Promise::Conserved, "money moved between currencies", true),
         Outcome::Rejected(Rejection::CurrencyMismatch) => (Promise::JustRejection, "the currencies match", false),
-        Outcome::Rejected(_) | Outcome::Held { .. } => return None,
+        Outcome::Rejected(_) | Outcome::Held { .. } | Outcome::NothingSwept { .. } => return None,
     };
     // A payee that never existed has no currency, and so cannot be the one that differs.
     let payers = currency_of(fate.payment.transfer.from)?;

@@ -2,7 +2,7 @@
 //!
 //! An account's versions are numbered, so their order is given. Each must have been made by one request that named the
 //! version before it, and was not refused. Each payment must fit a version that is no older than any seen before it, and no newer than any
-//! seen after it. A capture for no more than its hold is exempt.
+//! seen after it. A capture for no more than its hold is exempt, and so is a closing.
 
 use std::time::Duration;
 
@@ -53,9 +53,10 @@ pub fn judge<'a>(
 fn needs_frozen(mention: Mention) -> Option<bool> {
     let Mention::Payer(fate) = mention else { return None };
     match fate.outcome()? {
+        Outcome::Committed { .. } if fate.payment.terms().rules().closes => None,
         Outcome::Committed { .. } | Outcome::Held { .. } => Some(false),
         Outcome::Rejected(Rejection::AccountFrozen) => Some(true),
-        Outcome::Rejected(_) => None,
+        Outcome::Rejected(_) | Outcome::NothingSwept { .. } => None,
     }
 }
 

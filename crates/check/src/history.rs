@@ -3,7 +3,7 @@
 use std::{fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use types::{Account, AccountId, Currency, Outcome, SetFrozen, Terms, Transfer, TransferId};
+use types::{Account, AccountId, Currency, Outcome, Ruling, SetFrozen, Terms, Transfer, TransferId};
 
 /// Microseconds since a moment that every client of the run agrees on.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -77,6 +77,7 @@ impl History {
 /// One client's attempt at a transfer, from its first try to its final answer. Several may share an id.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Payment {
+    /// Once it has been given its [ruling](Payment::rule), this has the amount that was paid, as a record does.
     pub transfer: Transfer,
     /// None for a plain transfer.
     pub terms: Option<Box<Terms>>,
@@ -90,6 +91,16 @@ pub struct Payment {
 impl Payment {
     pub fn terms(&self) -> &Terms {
         self.terms.as_deref().unwrap_or(Terms::NONE)
+    }
+
+    /// Notes what its answer said of the amount: how much of it was left unpaid, and how much may still be refunded.
+    pub fn rule(&mut self, unpaid: u64, refundable: u64) {
+        if (unpaid, refundable) != (0, 0)
+            && let Ok(paid) = self.transfer.amount.get().saturating_sub(unpaid).try_into()
+        {
+            self.transfer.amount = paid;
+            self.terms = self.terms().ruled(Ruling { unpaid, refundable, refunds: 0 }).boxed();
+        }
     }
 
     /// Its payee, and that of each fee.
@@ -106,8 +117,20 @@ impl Payment {
         self.terms().total(self.transfer.amount)
     }
 
+    /// What its payer must have been able to spend.
+    pub(crate) fn least_total(&self) -> u64 {
+        self.terms().least_total(self.transfer.amount)
+    }
+
     /// Whether the two are attempts at the very same transfer.
     pub(crate) fn has_contents_of(&self, other: &Payment) -> bool {
+        self.is_ruled_like(other)
+            || self.terms().rules.is_some()
+                && self.terms().request(self.transfer) == other.terms().request(other.transfer)
+    }
+
+    /// Whether the two have the same contents and the same ruling.
+    pub(crate) fn is_ruled_like(&self, other: &Payment) -> bool {
         self.transfer == other.transfer && self.terms() == other.terms()
     }
 

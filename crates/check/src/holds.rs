@@ -41,7 +41,10 @@ pub fn judge<'a>(
                 || matches!(
                     fate.outcome(),
                     Some(Outcome::Rejected(
-                        Rejection::FundsHeld { .. } | Rejection::HoldNotOpen | Rejection::TooManyHolds
+                        Rejection::FundsHeld { .. }
+                            | Rejection::HoldNotOpen
+                            | Rejection::TooManyHolds
+                            | Rejection::HoldsOpen
                     ))
                 )
         }
@@ -143,11 +146,22 @@ fn fault(moment: &Moment, lives: &[Life]) -> Option<(Promise, &'static str)> {
             return if is_possible { None } else { broken("showed an amount held that its holds do not explain") };
         }
     };
-    let (total, terms) = (payment.total(), payment.terms());
+    let (total, terms) = (payment.least_total(), payment.terms());
     let is_capture = terms.captures_hold().is_some();
     match outcome {
         Outcome::Committed { .. } if is_capture && !may_be_open => broken("captured a hold that was not open"),
         Outcome::Committed { balance, .. } if balance < least => broken("spent money that was held"),
+        Outcome::Committed { balance, .. }
+            if balance > most
+                && terms.rules().ruling.unpaid > 0
+                && terms.rules().cap.is_none()
+                && own.is_none_or(|life| life.amount != payment.total()) =>
+        {
+            Some((Promise::Conditional, "paid less than was available"))
+        }
+        Outcome::Rejected(Rejection::HoldsOpen) if most_holds == 0 || !terms.rules().closes => {
+            unjust("had no open hold")
+        }
         Outcome::Held { .. } if fewest >= Hold::MAX_OPEN => broken("had too many holds"),
         Outcome::Rejected(Rejection::HoldNotOpen) if is_open || !is_capture => {
             unjust("did not find a hold that was open")

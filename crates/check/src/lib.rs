@@ -13,6 +13,7 @@ mod mention;
 mod moment;
 mod progress;
 mod refunds;
+mod rules;
 mod run;
 mod slice;
 mod spread;
@@ -28,6 +29,7 @@ use crate::{attempts::Fate, mention::Mention, progress::Ranges, timeline::Timeli
 pub use crate::{
     feed::{Chain, FeedPage, check_chain, check_chains_agree},
     history::{Audit, Freeze, History, Open, Paid, Payment, Read, Release, Settlement, Time},
+    rules::Rulebook,
     run::{Outage, Run, TimedHandoff},
     slice::Slice,
     verdict::{Promise, Transfers, Verdict, Violation},
@@ -129,6 +131,7 @@ fn judge_accounts(parts: &[History], fates: &[Vec<Fate>], slice: Slice, run: &Ru
                 let restrictions = [
                     freezes::judge(opening, mentions.clone(), run.clock_error),
                     holds::judge(id, mentions.clone(), run),
+                    rules::judge(opening, mentions.clone(), run.clock_error),
                 ];
                 restrictions.into_iter().filter_map(Result::err).for_each(|violation| verdict.report(violation));
                 Timeline::new(opening, mentions, run).judge(verdict);

@@ -24,15 +24,23 @@ impl<'a> Moment<'a> {
         let rank = match by {
             Mention::Payer(fate) => match fate.outcome() {
                 Some(Outcome::Committed { sequence, .. }) => Some(sequence.saturating_mul(2).saturating_sub(1)),
-                Some(Outcome::Rejected(
-                    Rejection::InsufficientFunds { sequence, .. } | Rejection::FundsHeld { sequence, .. },
-                )) => Some(sequence.saturating_mul(2)),
+                Some(
+                    Outcome::Rejected(
+                        Rejection::InsufficientFunds { sequence, .. } | Rejection::FundsHeld { sequence, .. },
+                    )
+                    | Outcome::NothingSwept { sequence },
+                ) => Some(sequence.saturating_mul(2)),
                 _ => None,
             },
             _ => by.found().map(|account| account.sequence.saturating_mul(2)),
         };
         let (start, end) = by.span();
         Moment { by, start, end: end.plus(clock_error), rank }
+    }
+
+    /// The account's sequence number just before it and just after it, if its answer shows them.
+    pub fn sequences(&self) -> Option<(u64, u64)> {
+        self.rank.map(|rank| (rank / 2, rank.div_ceil(2)))
     }
 
     pub fn precedes(&self, other: &Moment) -> bool {

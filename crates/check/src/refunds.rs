@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use types::{AccountId, Outcome, Rejection, TransferId};
+use types::{AccountId, Outcome, Rejection, Rules, TransferId};
 
 use crate::{Promise, Violation, attempts::Fate, mention::Mention};
 
@@ -42,33 +42,69 @@ fn is_committed(fate: &Fate) -> bool {
     matches!(fate.outcome(), Some(Outcome::Committed { .. }))
 }
 
+fn is_partial(fate: &Fate) -> bool {
+    fate.payment.terms().rules().partial
+}
+
+fn sequence(fate: &Fate) -> Option<u64> {
+    if let Some(Outcome::Committed { sequence, .. }) = fate.outcome() { Some(sequence) } else { None }
+}
+
+fn amount(fate: &Fate) -> u64 {
+    fate.payment.transfer.amount.get()
+}
+
 impl Case<'_> {
     fn judge(&self, refund: &Fate, clock_error: Duration) -> Result<(), Violation> {
         let end = |fate: &Fate| fate.payment.answered().plus(clock_error);
         let may_be_earlier =
             |fate: &Fate| (is_committed(fate) || fate.outcome().is_none()) && fate.start <= end(refund);
         let is_earlier = |fate: &Fate| is_committed(fate) && end(fate) < refund.start;
-        let (mut payments, asked) = (self.payments.iter().copied(), refund.payment.transfer.amount);
+        let (mut payments, ruling) = (self.payments.iter().copied(), refund.payment.terms().rules().ruling);
+        let asked = amount(refund) + ruling.unpaid;
         let mut rivals = self.refunds.iter().copied().filter(|it| it.payment.transfer.id != refund.payment.transfer.id);
+        let excludes = |rival: &Fate| !is_partial(rival) || !is_partial(refund);
+        // The least and the most that had been refunded before it.
+        let least: u64 =
+            rivals.clone().filter(|it| is_committed(it) && sequence(it) < sequence(refund)).map(amount).sum();
+        let most: u64 = rivals.clone().filter(|it| may_be_earlier(it)).map(amount).sum();
+        let is_all_known = self.payments.iter().chain(&self.refunds).all(|it| it.outcome().is_some());
 
         let (promise, what) = match refund.outcome() {
-            Some(Outcome::Committed { .. }) if rivals.any(is_committed) => {
+            Some(Outcome::Committed { .. }) if rivals.clone().any(|it| is_committed(it) && excludes(it)) => {
                 (Promise::RefundedOnce, "a payment was refunded twice")
             }
             Some(Outcome::Committed { .. })
-                if !payments.any(|it| may_be_earlier(it) && it.payment.transfer.amount >= asked) =>
+                if !payments.clone().any(|it| may_be_earlier(it) && amount(it) >= least + asked) =>
             {
                 (Promise::RefundedOnce, "more was refunded than had been paid")
+            }
+            Some(Outcome::Committed { .. })
+                if is_partial(refund)
+                    && is_all_known
+                    && !payments.any(|it| amount(it) == least + amount(refund) + ruling.refundable) =>
+            {
+                (Promise::RefundedOnce, "a partial refund was told a wrong remainder")
+            }
+            Some(Outcome::Rejected(Rejection::TooManyRefunds))
+                if rivals.clone().count() < Rules::MAX_REFUNDS.into() =>
+            {
+                (Promise::JustRejection, "a payment was said to have had too many refunds")
             }
             Some(Outcome::Rejected(Rejection::UnknownPayment)) if payments.any(is_earlier) => {
                 (Promise::JustRejection, "a refund did not find a payment that had been made")
             }
             Some(Outcome::Rejected(Rejection::RefundExceedsPayment))
-                if !payments.any(|it| may_be_earlier(it) && it.payment.transfer.amount < asked) =>
+                if !payments.any(|it| {
+                    may_be_earlier(it)
+                        && (amount(it) < most + asked || it.outcome().is_none() && it.payment.terms().may_pay_less())
+                }) =>
             {
                 (Promise::JustRejection, "a refund was said to exceed its payment, and did not")
             }
-            Some(Outcome::Rejected(Rejection::AlreadyRefunded)) if !rivals.any(may_be_earlier) => {
+            Some(Outcome::Rejected(Rejection::AlreadyRefunded))
+                if !rivals.any(|it| may_be_earlier(it) && excludes(it)) =>
+            {
                 (Promise::JustRejection, "a payment was said to have been refunded, and had not")
             }
             _ => return Ok(()),

@@ -43,6 +43,8 @@ pub struct Timeline<'a> {
     /// By sequence number.
     sightings: Vec<Sighting<'a>>,
     unnumbered: Vec<Unnumbered<'a>>,
+    /// A transfer was never answered whose amount the ledger decides, so no sum of the changes can be judged.
+    has_unknown_amount: bool,
 }
 
 impl<'a> Timeline<'a> {
@@ -51,7 +53,7 @@ impl<'a> Timeline<'a> {
         let clock_error = run.clock_error;
         let Account { sequence, balance, .. } = opening;
         let mut sightings = vec![Sighting { sequence, balance, start: Time(0), end: Time(0), debit: false, by: None }];
-        let mut unnumbered = Vec::new();
+        let (mut unnumbered, mut has_unknown_amount) = (Vec::new(), false);
         for by in mentions {
             let (start, end) = by.span();
             let end = end.plus(clock_error);
@@ -67,6 +69,7 @@ impl<'a> Timeline<'a> {
                 Mention::FeePayee(_, place) => fate.payment.terms().fees[usize::from(place)].amount.get(),
                 _ => fate.payment.transfer.amount.get(),
             };
+            has_unknown_amount |= fate.outcome().is_none() && fate.payment.terms().may_pay_less();
             match (by, fate.outcome()) {
                 (Mention::Payer(_), Some(Outcome::Committed { sequence, balance, .. })) => {
                     see(sequence.saturating_sub(1), balance.saturating_add(amount), false);
@@ -80,7 +83,8 @@ impl<'a> Timeline<'a> {
                 ) => {
                     see(sequence, balance, false);
                 }
-                (_, Some(Outcome::Rejected(_))) => {}
+                (Mention::Payer(_), Some(Outcome::NothingSwept { sequence })) => see(sequence, 0, false),
+                (_, Some(Outcome::Rejected(_) | Outcome::NothingSwept { .. })) => {}
                 _ if fate.payment.terms().opens_hold().is_some() => {}
                 (_, outcome) => unnumbered.push(Unnumbered {
                     amount: if matches!(by, Mention::Payer(_)) { -(amount as i64) } else { amount as i64 },
@@ -98,12 +102,14 @@ impl<'a> Timeline<'a> {
             unnumbered.iter_mut().for_each(|it| it.certain &= Some(it.end) < last_start);
         }
         sightings.sort_by_key(|sighting| sighting.sequence);
-        Timeline { opening, sightings, unnumbered }
+        Timeline { opening, sightings, unnumbered, has_unknown_amount }
     }
 
     /// Reports at most one violation: after the first, nothing more about the account can be trusted.
     pub fn judge(&self, verdict: &mut Verdict) {
-        let explained = self.check_sightings().and_then(|()| self.check_windows(verdict));
+        let explained = self
+            .check_sightings()
+            .and_then(|()| if self.has_unknown_amount { Ok(()) } else { self.check_windows(verdict) });
         if let Err((what, shown_by)) = explained {
             let rejected = |by: &Mention| matches!(by, Mention::Payer(fate) if matches!(fate.outcome(), Some(Outcome::Rejected(_))));
             let promise = self.diagnose().unwrap_or(if shown_by.iter().take(2).any(rejected) {
@@ -244,6 +250,6 @@ impl Sighting<'_> {
 
     fn had_enough(&self) -> bool {
         matches!(self.by, Some(Mention::Payer(fate))
-            if matches!(fate.outcome(), Some(Outcome::Rejected(Rejection::InsufficientFunds { .. }))) && self.balance >= fate.payment.total())
+            if matches!(fate.outcome(), Some(Outcome::Rejected(Rejection::InsufficientFunds { .. }))) && self.balance >= fate.payment.least_total())
     }
 }

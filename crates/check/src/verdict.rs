@@ -28,6 +28,9 @@ pub enum Promise {
     FeedCommitted,
     FeedStable,
     FeedComplete,
+    Capped,
+    Conditional,
+    Closed,
 }
 
 impl Promise {
@@ -35,7 +38,10 @@ impl Promise {
     pub const OF_A_CONSUMER: [Promise; 4] =
         [Promise::FeedDelivers, Promise::FeedInOrder, Promise::FeedCommitted, Promise::FeedComplete];
 
-    /// All but those of the change feed.
+    /// Those of the rules on a payment.
+    pub const OF_RULES: [Promise; 3] = [Promise::Capped, Promise::Conditional, Promise::Closed];
+
+    /// All but those of the change feed and of the rules.
     pub const ALL: [Promise; 13] = [
         Promise::Durable,
         Promise::AtMostOnce,
@@ -74,6 +80,9 @@ impl fmt::Display for Promise {
             Promise::FeedCommitted => "the feed gives nothing that was not committed",
             Promise::FeedStable => "an event is the same whenever the feed gives it",
             Promise::FeedComplete => "the feed is complete as far as it says",
+            Promise::Capped => "the payments under a cap never add up to more than its max",
+            Promise::Conditional => "a payment keeps to its if_sequence, and up_to pays all that it can",
+            Promise::Closed => "a closed account has been swept, and pays nothing more",
         })
     }
 }

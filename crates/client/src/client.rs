@@ -4,10 +4,10 @@ use std::{io, sync::Arc, time::Duration};
 
 use access::{Credentials, TokenState};
 use tokio::time::Instant;
-use types::{Account, AccountId, Amount, Currency, Instruction, SetFrozen};
+use types::{Account, AccountId, Amount, Closing, Currency, Instruction, SetFrozen};
 use wire::{Addr, Denial, Scope, TokenId};
 
-use crate::{Ask, Commit, Error, Opened, PayError, Reply, Unknown, Wait, driver, link, new_transfer_id};
+use crate::{Ask, Closed, Commit, Error, Opened, PayError, Reply, Unknown, Wait, driver, link, new_transfer_id};
 
 /// Outlasts any failover or handoff in which the shards keep their majorities.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -203,6 +203,13 @@ impl Client {
             }
         }
         outcomes
+    }
+
+    /// Closes an account, frozen or not, and pays all that it has to another. A credit that reaches it later still lands, and a
+    /// closing with a new id sweeps that. It takes the scopes `pay` and `freeze`.
+    pub async fn close_account(&self, closing: Closing, wait: Wait) -> Result<Closed, PayError> {
+        let commit = self.transfer(closing, wait).await?;
+        Ok(Closed { swept: commit.paid(Amount::MAX), settled: commit.settled, replayed: commit.replayed })
     }
 
     /// A linearizable read. None if there is no such account.

@@ -62,7 +62,7 @@ impl Client {
                 let asks = Vec::from_iter(receipts.map(|(payee, receipt)| Ask::Settle { payee, receipt }));
                 ask_all!(self.with_timeout(SETTLE_TIMEOUT), asks, Reply::Settled).all(|credit| credit.is_ok())
             }
-            fact => matches!(fact, Fact::Debited(_, None)),
+            fact => matches!(fact, Fact::Debited(_, None) | Fact::NothingSwept { .. }),
         };
         Ok(Some(PastTransfer { record: *record, settled }))
     }

@@ -55,16 +55,16 @@ pub use history::PastTransfer;
 pub use holds::Release;
 pub use ids::{new_transfer_id, transfer_id_for};
 pub use nodes::{Node, NodeState};
-pub use reply::{Commit, Error, Held, Opened, PayError, Reply, Unknown};
+pub use reply::{Closed, Commit, Error, Held, Opened, PayError, Reply, Unknown};
 pub use routing::{Dialling, Routes};
 pub use salvage::{LatestReplica, Survivors};
 pub use session::{Ask, Session, Wait};
 pub use tokens::Spread;
 pub use trust::{Revival, Trusted};
 pub use types::{
-    Account, AccountId, Amount, Bookmark, Currency, Entry, EventId, Fact, Fee, Handoff, Hold, HoldEnd, HoldTerm,
-    Instruction, Invalid, Key, Lifetime, Page, Period, Prefix, Query, ReceiptId, Record, Reference, Rejection,
-    SetFrozen, Terms, Timestamp, Total, Transfer, TransferId,
+    Account, AccountId, Amount, Bookmark, Cap, CapName, Closing, Currency, Entry, EventId, Fact, Fee, Handoff, Hold,
+    HoldEnd, HoldTerm, Instruction, Invalid, Key, Lifetime, Page, Period, Prefix, Query, ReceiptId, Record, Reference,
+    Rejection, Rules, Ruling, SetFrozen, Terms, Timestamp, Total, Transfer, TransferId,
 };
 pub use wire::{
     Addr, BackupName, BackupProgress, Basis, Denial, Format, Formats, Grant, Intent, NodeRecord, NodeStatus, Policy,

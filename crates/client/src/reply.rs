@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use types::{
-    Account, FeedAnswer, Handoff, Outcome, Page, Prefix, QueryResult, ReceiptId, Record, Rejection, Timestamp, Total,
+    Account, Amount, FeedAnswer, Handoff, Outcome, Page, Prefix, QueryResult, ReceiptId, Record, Rejection, Ruling,
+    Timestamp, Total,
 };
 use wire::{Addr, Answer, BackupProgress, Denial, NodeRecord, NodeStatus, Roster, Route, Token, Unavailable};
 
@@ -82,6 +83,48 @@ pub struct Commit {
     /// Whether every payee is known to have the money already.
     pub settled: bool,
     /// An earlier attempt had committed it.
+    pub replayed: bool,
+    /// The part of the amount that [`up_to`](crate::Rules::up_to) left unpaid.
+    pub unpaid: u64,
+    /// After a [partial](crate::Rules::partial) refund, how much of its payment may still be refunded. Otherwise 0.
+    pub refundable: u64,
+}
+
+impl Commit {
+    /// What the payee gets of the amount that the transfer `asked` for.
+    pub fn paid(&self, asked: Amount) -> u64 {
+        asked.get().saturating_sub(self.unpaid)
+    }
+
+    /// What the ledger has recorded. Only the closing of an empty account is committed with nothing paid.
+    pub fn outcome(&self) -> Outcome {
+        let Commit { sequence, balance, receipt, .. } = *self;
+        match self.paid(Amount::MAX) {
+            0 => Outcome::NothingSwept { sequence },
+            _ => Outcome::Committed { sequence, balance, receipt },
+        }
+    }
+
+    #[inline]
+    fn of(outcome: Outcome, replayed: bool, Ruling { unpaid, refundable, .. }: Ruling) -> Result<Commit, PayError> {
+        let (sequence, balance, receipt, unpaid) = match outcome {
+            Outcome::Committed { sequence, balance, receipt } => (sequence, balance, receipt, unpaid),
+            Outcome::NothingSwept { sequence } => (sequence, 0, None, Amount::MAX.get()),
+            Outcome::Rejected(reason) => return Err(PayError::rejected(reason, replayed)),
+            Outcome::Held { .. } => return Err(PayError::Unknown(Unknown::Misunderstood)),
+        };
+        Ok(Commit { sequence, balance, receipt, settled: receipt.is_none(), replayed, unpaid, refundable })
+    }
+}
+
+/// An account has been closed, for good.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Closed {
+    /// What it had, all of which has been paid out. It may be 0.
+    pub swept: u64,
+    /// Whether the other account is known to have that already.
+    pub settled: bool,
+    /// An earlier attempt with this id had closed it.
     pub replayed: bool,
 }
 
@@ -256,21 +299,21 @@ pub(crate) enum Kind {
 impl Kind {
     pub fn answered(self, answer: Answer) -> Reply {
         match (self, answer) {
-            (Kind::Paid, Answer::Paid { outcome, replayed }) => Reply::Paid(match outcome {
-                Outcome::Committed { sequence, balance, receipt } => {
-                    Ok(Commit { sequence, balance, receipt, settled: receipt.is_none(), replayed })
-                }
-                Outcome::Rejected(reason) => Err(PayError::rejected(reason, replayed)),
-                Outcome::Held { .. } => Err(PayError::Unknown(Unknown::Misunderstood)),
-            }),
+            (Kind::Paid, Answer::Paid { outcome, replayed }) => {
+                Reply::Paid(Commit::of(outcome, replayed, Ruling::NONE))
+            }
+            (Kind::Paid, Answer::Ruled(it)) => Reply::Paid(Commit::of(it.outcome, it.replayed, it.ruling)),
             (Kind::Held, Answer::Paid { outcome, replayed }) => Reply::Held(match outcome {
                 Outcome::Held { expires } => Ok(Held { expires, replayed }),
                 Outcome::Rejected(reason) => Err(PayError::rejected(reason, replayed)),
-                Outcome::Committed { .. } => Err(PayError::Unknown(Unknown::Misunderstood)),
+                Outcome::Committed { .. } | Outcome::NothingSwept { .. } => {
+                    Err(PayError::Unknown(Unknown::Misunderstood))
+                }
             }),
             (Kind::Released, Answer::Released { was_open }) => Reply::Released(Ok(was_open)),
             (Kind::Settled, Answer::Done) => Reply::Settled(Ok(())),
             (Kind::Read, Answer::Account(account)) => Reply::Read(Ok(account)),
+            (Kind::Read, Answer::ClosedAccount(account)) => Reply::Read(Ok(Some(account))),
             (Kind::Read | Kind::Done, Answer::OtherVersion(version)) => self.failed(Error::OtherVersion(version)),
             (Kind::Statement, Answer::Found(QueryResult::Statement(page))) => Reply::Statement(Ok(page)),
             (Kind::LookedUp, Answer::Found(QueryResult::Outcome(record))) => Reply::LookedUp(Ok(record)),

@@ -28,6 +28,7 @@ mod operator;
 mod outside;
 mod play;
 mod report;
+mod rules_json;
 mod scenario;
 mod scheduler;
 mod site;

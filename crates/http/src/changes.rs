@@ -12,7 +12,7 @@ use std::{
 use axum::{Extension, extract::RawQuery, http::header::CONTENT_TYPE, response::IntoResponse};
 use client::{FeedCursor, Reading};
 use serde::Serialize;
-use types::{AccountId, Currency, EventId, Fact, HoldEnd, Outcome, Record, Terms, TransferId};
+use types::{AccountId, Currency, EventId, Fact, HoldEnd, Outcome, Record, TransferId};
 use utoipa::ToSchema;
 
 use crate::{
@@ -107,6 +107,7 @@ enum ChangeType {
     Opened,
     Frozen,
     Thawed,
+    Closed,
     Held,
     HoldClosed,
 }
@@ -131,19 +132,20 @@ impl ChangeEvent {
             Fact::Opened(_) => (ChangeType::Opened, None),
             Fact::Frozen => (ChangeType::Frozen, None),
             Fact::Thawed => (ChangeType::Thawed, None),
+            Fact::Closed => (ChangeType::Closed, None),
             Fact::Held => (ChangeType::Held, None),
             Fact::HoldClosed(HoldEnd::Captured) => (ChangeType::HoldClosed, Some(HoldEnding::Captured)),
             Fact::HoldClosed(HoldEnd::Released) => (ChangeType::HoldClosed, Some(HoldEnding::Released)),
             Fact::HoldClosed(HoldEnd::Expired) => (ChangeType::HoldClosed, Some(HoldEnding::Expired)),
-            Fact::Rejected(_) | Fact::Refunded => return None,
+            Fact::Rejected(_) | Fact::Refunded | Fact::NothingSwept { .. } => return None,
         };
         let (entry, transfer) = (record.entry(), record.transfer);
         let (amount, terms) = match r#type {
             ChangeType::Held | ChangeType::HoldClosed => {
                 let hold = Some(transfer.id.to_string());
-                (Some(transfer.amount.get() as i64), view::Terms { hold, ..Terms::NONE.into() })
+                (Some(transfer.amount.get() as i64), view::Terms { hold, ..Default::default() })
             }
-            _ => (entry.map(|_| record.signed_amount()), record.terms().into()),
+            _ => (entry.map(|_| record.signed_amount()), record.into()),
         };
         Some(ChangeEvent {
             id: record.event_id()?,

@@ -56,7 +56,7 @@ pub enum Code {
     AccountFrozen,
     /// The refund names no payment from its payee to its payer.
     UnknownPayment,
-    /// The refund is for more than its payment's amount.
+    /// The refund is for more than is left of its payment's amount.
     RefundExceedsPayment,
     /// The payment has been refunded under another key.
     AlreadyRefunded,
@@ -64,6 +64,20 @@ pub enum Code {
     HoldNotOpen,
     /// The account has as many open holds as it may.
     TooManyHolds,
+    /// The payer's `sequence` was not `if_sequence`.
+    SequenceMismatch,
+    /// Too little is left of the cap.
+    CapExceeded,
+    /// The payer has paid in two higher periods under the cap's name.
+    CapPeriodOver,
+    /// The payer has caps of as many other names as it may.
+    TooManyCaps,
+    /// The payment has had as many partial refunds as it may.
+    TooManyRefunds,
+    /// The payer is closed.
+    AccountClosed,
+    /// The account cannot be closed while it has open holds.
+    HoldsOpen,
     /// The key was used with other contents, and may have paid with those.
     IdempotencyConflict,
     /// There is no such currency.
@@ -98,6 +112,8 @@ impl Code {
             UnknownPayment | RefundExceedsPayment | AlreadyRefunded => StatusCode::UNPROCESSABLE_ENTITY,
             IdempotencyConflict | UnknownCurrency => StatusCode::UNPROCESSABLE_ENTITY,
             AccountFrozen | HoldNotOpen | TooManyHolds => StatusCode::UNPROCESSABLE_ENTITY,
+            SequenceMismatch | CapExceeded | CapPeriodOver | TooManyCaps => StatusCode::UNPROCESSABLE_ENTITY,
+            TooManyRefunds | AccountClosed | HoldsOpen => StatusCode::UNPROCESSABLE_ENTITY,
             VersionRequired => StatusCode::PRECONDITION_REQUIRED,
             OverLimit => StatusCode::TOO_MANY_REQUESTS,
             OutcomeUnknown | Unavailable => StatusCode::SERVICE_UNAVAILABLE,

@@ -11,6 +11,7 @@ use serde::{
 pub(crate) enum Field<'a> {
     Text(Cow<'a, str>),
     Whole(u64),
+    Flag(bool),
     Other,
 }
 
@@ -59,8 +60,8 @@ impl<'de> Visitor<'de> for AnyField {
         Ok(Field::Other)
     }
 
-    fn visit_bool<E: Error>(self, _: bool) -> Result<Field<'de>, E> {
-        Ok(Field::Other)
+    fn visit_bool<E: Error>(self, flag: bool) -> Result<Field<'de>, E> {
+        Ok(Field::Flag(flag))
     }
 
     fn visit_unit<E: Error>(self) -> Result<Field<'de>, E> {

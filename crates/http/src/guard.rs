@@ -69,6 +69,7 @@ fn need(method: &str, path: &str) -> Need {
         ("GET", "/v1/accounts/{id}/transfers/{key}") | ("PUT" | "PATCH", "/v1/accounts/{id}") => Need::Token,
         ("POST", "/v1/transfers" | "/v1/transfers/batch" | "/v1/accounts/batch") => Need::Token,
         ("POST", "/v1/holds") | ("DELETE", "/v1/accounts/{id}/holds/{key}") => Need::Token,
+        ("POST", "/v1/accounts/{id}/close") => Need::Token,
         ("GET", "/v1/currencies/{code}/cashiers/version") => Need::Scope(Scope::Read),
         ("GET", "/v1/changes") => Need::Scope(Scope::Feed),
         ("PUT", "/v1/currencies/{code}/cashiers") => Need::Scope(Scope::Reserve),

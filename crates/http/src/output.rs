@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// The header of an answer whose outcome an earlier attempt had.
-const REPLAYED: (&str, &str) = ("idempotent-replayed", "true");
+pub(crate) const REPLAYED: (&str, &str) = ("idempotent-replayed", "true");
 
 /// The media type of an answer that comes a line at a time.
 pub(crate) const LINES: &str = "application/x-ndjson";

@@ -10,8 +10,8 @@ use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use types::{
-    AccountId, Amount, Bookmark, Currency, Fee, Hold, HoldTerm, Instruction, Invalid, Lifetime, Period, Prefix, Query,
-    Terms, Timestamp, Transfer, TransferId, UsedKey,
+    AccountId, Amount, Bookmark, Cap, Currency, Fee, Hold, HoldTerm, Instruction, Invalid, Lifetime, Period, Prefix,
+    Query, Rules, Terms, Timestamp, Transfer, TransferId, UsedKey,
 };
 use utoipa::ToSchema;
 
@@ -70,12 +70,23 @@ macro_rules! with_transfer_fields {
             /// Further payees. The payer is debited for `amount` and every fee, or for nothing.
             #[schema(value_type = Option<Vec<NewFee>>, max_items = 7)]
             fees: Option<Box<RawValue>>,
-            /// The key of the payment from `to` to `from` that this refunds. Each payment can be refunded once.
+            /// The key of the payment from `to` to `from` that this refunds. It is its only refund, unless `partial`.
             #[schema(value_type = Option<schema::UsedKey>)]
             refund_of: Option<Field<'a>>,
             /// The key of the payer's open hold that this transfer captures.
             #[schema(value_type = Option<schema::UsedKey>)]
             hold: Option<Field<'a>>,
+            /// Pay only if this is the payer's `sequence`.
+            #[schema(value_type = Option<u64>, maximum = 9007199254740991u64)]
+            if_sequence: Option<Box<Field<'a>>>,
+            /// Pay as much of `amount` as the available funds and the cap allow. Fees are paid in full.
+            #[schema(value_type = Option<bool>)]
+            up_to: Option<Box<Field<'a>>>,
+            #[schema(value_type = Option<crate::view::Cap>)]
+            cap: Option<Box<RawValue>>,
+            /// With `refund_of`: the payment may have many such refunds, up to its amount in all.
+            #[schema(value_type = Option<bool>)]
+            partial: Option<Box<Field<'a>>>,
             $($after)*
         }
 
@@ -87,8 +98,20 @@ macro_rules! with_transfer_fields {
                     fees: self.fees.as_deref().map_or(Ok(Vec::new()), fees)?,
                     refund_of: optional_string("refund_of", &self.refund_of)?.map(|UsedKey(id)| id),
                     hold: optional_string("hold", &self.hold)?.map(|UsedKey(id)| HoldTerm::Capture(id)),
+                    rules: None,
                 };
-                Ok(Instruction { transfer, terms })
+                let has_rules = self.if_sequence.is_some() || self.up_to.is_some() || self.cap.is_some() || self.partial.is_some();
+                Ok(Instruction { transfer, terms: if has_rules { terms.with(self.rules()?) } else { terms } })
+            }
+
+            fn rules(&self) -> Result<Rules, Problem> {
+                Ok(Rules {
+                    if_sequence: self.if_sequence.as_deref().map(|it| whole("if_sequence", it)).transpose()?,
+                    up_to: flag("up_to", self.up_to.as_deref())?,
+                    cap: self.cap.as_deref().map(cap).transpose()?,
+                    partial: flag("partial", self.partial.as_deref())?,
+                    ..Rules::default()
+                })
             }
         }
     };
@@ -369,7 +392,37 @@ fn fees(list: &RawValue) -> Result<Vec<Fee>, Problem> {
     list.into_iter().enumerate().map(|(place, json)| fee(json).map_err(|problem| placed(place, problem))).collect()
 }
 
-fn string<T: FromStr<Err = Invalid>>(name: &str, value: &Field) -> Result<T, Problem> {
+fn cap(json: &RawValue) -> Result<Cap, Problem> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Fields<'a> {
+        #[serde(borrow)]
+        name: Field<'a>,
+        period: Field<'a>,
+        max: Field<'a>,
+    }
+    let read = || {
+        let Fields { name, period, max } =
+            object(json.get().as_bytes(), r#"{"name": "fares", "period": 20270108, "max": 700}"#)?;
+        Ok(Cap { name: string("name", &name)?, period: whole("period", &period)?, max: amount("max", max.as_u64())? })
+    };
+    read().map_err(|problem: Problem| Problem::invalid(format!("cap: {}", problem.detail)))
+}
+
+fn whole(name: &str, value: &Field) -> Result<u64, Problem> {
+    let number = value.as_u64().filter(|&number| number <= Amount::MAX.get());
+    number.ok_or_else(|| Problem::invalid(format!("{name}: give a whole number from 0 to 2^53 - 1")))
+}
+
+fn flag(name: &str, value: Option<&Field>) -> Result<bool, Problem> {
+    match value {
+        None => Ok(false),
+        Some(&Field::Flag(flag)) => Ok(flag),
+        Some(_) => Err(Problem::invalid(format!("{name}: give true or false, or leave it out"))),
+    }
+}
+
+pub(crate) fn string<T: FromStr<Err = Invalid>>(name: &str, value: &Field) -> Result<T, Problem> {
     text(name, value.as_str().ok_or_else(|| Problem::invalid(format!("{name}: write it as a string, in quotes")))?)
 }
 

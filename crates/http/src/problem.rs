@@ -174,6 +174,9 @@ impl From<PayError> for Problem {
             | Rejection::IdempotencyConflict
             | Rejection::AccountFrozen => problem,
             Rejection::HoldNotOpen | Rejection::TooManyHolds => problem,
+            Rejection::SequenceMismatch | Rejection::TooManyRefunds => problem,
+            Rejection::CapExceeded | Rejection::CapPeriodOver | Rejection::TooManyCaps => problem,
+            Rejection::AccountClosed | Rejection::HoldsOpen => problem,
         }
     }
 }
@@ -192,6 +195,13 @@ pub(crate) fn code_of(reason: Rejection) -> Code {
         Rejection::AccountFrozen => Code::AccountFrozen,
         Rejection::HoldNotOpen => Code::HoldNotOpen,
         Rejection::TooManyHolds => Code::TooManyHolds,
+        Rejection::SequenceMismatch => Code::SequenceMismatch,
+        Rejection::CapExceeded => Code::CapExceeded,
+        Rejection::CapPeriodOver => Code::CapPeriodOver,
+        Rejection::TooManyCaps => Code::TooManyCaps,
+        Rejection::TooManyRefunds => Code::TooManyRefunds,
+        Rejection::AccountClosed => Code::AccountClosed,
+        Rejection::HoldsOpen => Code::HoldsOpen,
     }
 }
 

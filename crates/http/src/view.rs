@@ -5,9 +5,9 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use client::{Commit, Held, Routes, Wait};
+use client::{Closed, Commit, Held, Routes, Wait};
 use serde::Serialize;
-use types::{AccountId, Fact, Instruction, Page, Timestamp, TransferId};
+use types::{AccountId, Fact, Instruction, Page, Record, Timestamp, TransferId};
 use utoipa::ToSchema;
 use wire::{Member, NodeRecord};
 
@@ -54,6 +54,10 @@ pub struct Account {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub version: Option<u64>,
+    /// True once it has been closed, and left out until then. A closed account pays nothing, and is still credited.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub closed: Option<bool>,
     /// The hash of the id, in 16 hex digits. The shard whose prefix it starts with owns the account.
     pub key: String,
 }
@@ -70,6 +74,7 @@ impl Account {
             available: None,
             frozen: None,
             version: None,
+            closed: None,
             key,
         }
     }
@@ -83,6 +88,7 @@ impl From<types::Account> for Account {
             available: Some(account.available()),
             frozen: Some(account.frozen),
             version: Some(account.version),
+            closed: account.closed.then_some(true),
             ..Account::without_balance(account.id, account.currency)
         }
     }
@@ -102,6 +108,7 @@ pub struct Transfer {
     #[serde(serialize_with = "as_text")]
     #[schema(value_type = String)]
     pub to: AccountId,
+    /// What the payee was paid. With `up_to`, that may be less than was asked.
     pub amount: u64,
     #[serde(flatten)]
     pub terms: Terms,
@@ -112,7 +119,7 @@ pub struct Transfer {
 }
 
 /// A transfer's optional parts. Those that it does not have are left out.
-#[derive(Debug, Serialize, ToSchema)]
+#[derive(Debug, Default, Serialize, ToSchema)]
 pub struct Terms {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
@@ -133,6 +140,67 @@ pub struct Terms {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub expires_in_s: Option<u64>,
+    #[serde(flatten)]
+    #[schema(value_type = Rules)]
+    pub rules: Option<Box<Rules>>,
+}
+
+/// The rules that a transfer had, and what they made of it. A payee's entry does not show them.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Rules {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub if_sequence: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub up_to: Option<bool>,
+    /// With `up_to`: the `amount` of the request.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub asked: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub cap: Option<Cap>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub partial: Option<bool>,
+    /// Just after a partial refund: how much of its payment could still be refunded.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub refundable: Option<u64>,
+    /// The key is that of a closing of the paying account.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub closes: Option<bool>,
+}
+
+/// The payer's payments under this name and period add up to `max` at most, with their fees.
+#[derive(Debug, Serialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Cap {
+    /// At most 32 bytes in UTF-8. An account can have 16 names.
+    #[schema(min_length = 1, max_length = 32, example = "fares")]
+    pub name: String,
+    /// The caller's own number for it. An account keeps the two highest periods of each name.
+    #[schema(maximum = 9007199254740991u64, example = 20270108)]
+    pub period: u64,
+    #[schema(value_type = schema::Amount)]
+    pub max: u64,
+}
+
+impl Rules {
+    fn new(rules: &types::Rules, asked: u64, refundable: Option<u64>) -> Box<Rules> {
+        let cap = |cap: &types::Cap| Cap { name: cap.name.to_string(), period: cap.period, max: cap.max.get() };
+        Box::new(Rules {
+            if_sequence: rules.if_sequence,
+            up_to: rules.up_to.then_some(true),
+            asked: rules.up_to.then_some(asked),
+            cap: rules.cap.as_ref().map(cap),
+            partial: rules.partial.then_some(true),
+            refundable: refundable.filter(|_| rules.partial),
+            closes: rules.closes.then_some(true),
+        })
+    }
 }
 
 #[derive(Debug, Serialize, ToSchema)]
@@ -141,14 +209,27 @@ pub struct Fee {
     pub amount: u64,
 }
 
-impl From<&types::Terms> for Terms {
-    fn from(terms @ types::Terms { reference, fees, refund_of, .. }: &types::Terms) -> Terms {
+impl From<&Record> for Terms {
+    fn from(record: &Record) -> Terms {
+        let ruling = record.ruling();
+        Terms::new(
+            record.terms(),
+            record.transfer.amount.get() + ruling.unpaid,
+            record.entry().map(|_| ruling.refundable),
+        )
+    }
+}
+
+impl Terms {
+    fn new(terms: &types::Terms, asked: u64, refundable: Option<u64>) -> Terms {
+        let types::Terms { reference, fees, refund_of, rules, .. } = terms;
         Terms {
             reference: reference.as_ref().map(ToString::to_string),
             fees: fees.iter().map(|fee| Fee { to: fee.to.to_string(), amount: fee.amount.get() }).collect(),
             refund_of: refund_of.map(|id| id.to_string()),
             hold: terms.captures_hold().map(|id| id.to_string()),
             expires_in_s: terms.opens_hold().map(u64::from),
+            rules: rules.as_ref().map(|rules| Rules::new(rules, asked, refundable)),
         }
     }
 }
@@ -160,11 +241,28 @@ impl Transfer {
             status: if wait == Wait::Settled && commit.settled { "settled" } else { "committed" },
             from: transfer.from,
             to: transfer.to,
-            amount: transfer.amount.get(),
-            terms: (&terms).into(),
+            amount: commit.paid(transfer.amount),
+            terms: Terms::new(&terms, transfer.amount.get(), Some(commit.refundable)),
             balance: commit.balance,
             sequence: commit.sequence,
         }
+    }
+}
+
+/// The account is closed, for good. A retry is told the same `swept`.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Sweep {
+    /// The idempotency key.
+    pub id: String,
+    #[schema(value_type = schema::TransferStatus)]
+    pub status: &'static str,
+    /// What the account had, all of which was paid to `sweep_to`. It may be 0.
+    pub swept: u64,
+}
+
+impl Sweep {
+    pub fn new(id: TransferId, Closed { swept, settled, .. }: Closed) -> Sweep {
+        Sweep { id: id.to_string(), status: if settled { "settled" } else { "committed" }, swept }
     }
 }
 
@@ -308,7 +406,7 @@ impl From<Page> for Statement {
                 balance,
                 currency: currency.to_string(),
                 counterparty: record.counterparty().to_string(),
-                terms: record.terms().into(),
+                terms: record.into(),
                 time: rfc3339(record.at),
             })
         });
@@ -329,7 +427,7 @@ pub struct PastTransfer {
     pub amount: u64,
     #[serde(flatten)]
     pub terms: Terms,
-    /// The payer's balance and sequence number just after the debit, if there was one.
+    /// The payer's balance and sequence number just after the debit or the closing, if there was one.
     pub balance: Option<u64>,
     pub sequence: Option<u64>,
     pub time: String,
@@ -342,16 +440,24 @@ impl From<client::PastTransfer> for PastTransfer {
             Fact::Held => ("held", None),
             _ => (if settled { "settled" } else { "committed" }, None),
         };
+        let (balance, sequence) = match record.fact {
+            Fact::NothingSwept { sequence } => (Some(0), Some(sequence)),
+            _ => record.entry().map(|entry| (entry.balance, entry.sequence)).unzip(),
+        };
         PastTransfer {
             id: record.transfer.id.to_string(),
             status,
             code,
             from: record.transfer.from.to_string(),
             to: record.transfer.to.to_string(),
-            amount: record.transfer.amount.get(),
-            terms: record.terms().into(),
-            balance: record.entry().map(|entry| entry.balance),
-            sequence: record.entry().map(|entry| entry.sequence),
+            amount: if record.terms().rules().closes && record.entry().is_none() {
+                0
+            } else {
+                record.transfer.amount.get()
+            },
+            terms: (&record).into(),
+            balance,
+            sequence,
             time: rfc3339(record.at),
         }
     }

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Absence, Account, AccountId, Amount, ArchiveMark, Collected, Currency, Delivery, FileId, Handoff, Instruction,
-    Mark, Marker, Opener, Original, Outcome, Parcel, Portion, Prefix, SetFrozen, Span, Stream, Timestamp, Transfer,
-    TransferId, Watermark,
+    Mark, Marker, Opener, Original, Outcome, Parcel, Portion, Prefix, Ruled, Ruling, SetFrozen, Span, Stream,
+    Timestamp, Transfer, TransferId, Watermark,
 };
 
 /// Any command may be applied late, twice, or in the wrong group: it is then refused, and changes nothing.
@@ -206,6 +206,8 @@ pub enum Applied {
         outcome: Outcome,
         replayed: bool,
     },
+    /// `Paid`, with a ruling.
+    Ruled(Box<Ruled>),
     /// The account has been frozen or thawed, and is now like this. None if it does not exist.
     Frozen(Option<Box<Account>>),
     /// The hold is not open now.
@@ -219,6 +221,23 @@ pub enum Applied {
         next: u64,
     },
     Done,
+}
+
+impl Applied {
+    #[inline]
+    pub(crate) fn paid(outcome: Outcome, replayed: bool, ruling: Ruling) -> Applied {
+        Ruled::new(outcome, replayed, ruling).map_or(Applied::Paid { outcome, replayed }, Applied::Ruled)
+    }
+
+    /// A transfer's outcome, and whether it was a replay.
+    #[inline]
+    pub fn outcome(&self) -> Option<(Outcome, bool)> {
+        match *self {
+            Applied::Paid { outcome, replayed } => Some((outcome, replayed)),
+            Applied::Ruled(ref ruled) => Some((ruled.outcome, ruled.replayed)),
+            _ => None,
+        }
+    }
 }
 
 /// Why a command changed nothing.

@@ -44,7 +44,8 @@ impl Books<'_> {
         let holds =
             [&current.holds[..], &[OpenHold { id: transfer.id, amount: transfer.amount, expires, delay_ms: 0 }]]
                 .concat();
-        let restrictions = Restrictions { holds, timers: current.timers.clone(), ..*current };
+        let restrictions =
+            Restrictions { holds, timers: current.timers.clone(), caps: current.caps.clone(), ..*current };
         let mut editor = self.store.edit(payer.key);
         editor.restrict(payer, restrictions);
         editor.append_with(&StoredRecord::new(self.at, transfer, Fact::Held, 0), terms);

@@ -17,6 +17,7 @@ mod loading;
 mod opening;
 mod outbox;
 mod refund;
+mod rules;
 mod salvage;
 mod secret;
 mod shard;

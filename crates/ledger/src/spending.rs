@@ -1,7 +1,7 @@
-//! The check of a payer's funds, holds and freeze.
+//! The check of a payer's funds, holds, freeze and closure.
 
 use crate::{
-    Hold, HoldTerm, Rejection,
+    Hold, HoldTerm, Rejection, TransferId,
     store::{Restrictions, StoredAccount},
 };
 
@@ -13,6 +13,9 @@ pub(crate) fn judge_spending(
     total: u64,
     term: Option<HoldTerm>,
 ) -> Result<(), Rejection> {
+    if restrictions.closed {
+        return Err(Rejection::AccountClosed);
+    }
     let captured = match term {
         Some(HoldTerm::Capture(id)) => restrictions.hold(id).ok_or(Rejection::HoldNotOpen)?.amount.get(),
         Some(HoldTerm::Open(_)) | None => 0,
@@ -29,4 +32,10 @@ pub(crate) fn judge_spending(
     } else {
         Ok(())
     }
+}
+
+/// The greatest total that [`judge_spending`] allows a payment which captures this hold, if it allows any.
+pub(crate) fn spendable(payer: &StoredAccount, restrictions: &Restrictions, hold: Option<TransferId>) -> u64 {
+    let captured = hold.and_then(|id| restrictions.hold(id)).map_or(0, |hold| hold.amount.get());
+    if restrictions.frozen { captured } else { payer.balance - (restrictions.held() - captured) }
 }

@@ -12,10 +12,11 @@ const PAYS_WITHIN: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 impl World {
-    /// Has each account that holds money pay 1 to another, with a fresh key and with no read of the archive.
+    /// Has each open account that holds money pay 1 to another, with a fresh key and with no read of the archive.
     pub(crate) fn check_all_can_pay(&mut self, accounts: &[Account], healed: Duration) -> Result<(), Failure> {
-        for payer in accounts.iter().filter(|account| account.balance > 0) {
-            let payee = accounts.iter().find(|other| other.currency == payer.currency && other.id != payer.id);
+        for payer in accounts.iter().filter(|account| account.balance > 0 && !account.closed) {
+            let payee =
+                accounts.iter().find(|other| other.currency == payer.currency && other.id != payer.id && !other.closed);
             let Some(payee) = payee else { continue };
             // Each try that needed the archive has spent 1, so the payee returns it.
             while !self.pays_without_the_archive(payer.id, payee.id)? {

@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use check::Rulebook;
 use client::{Ask, Reply};
 use ledger::{AccountId, Bookmark, Fact, Instruction, Outcome, Page, Period, Query, Record, Transfer, TransferId};
 
@@ -116,6 +117,7 @@ impl Records {
             }
         }
         let (mut owed, mut credited, mut marks) = (Vec::new(), Vec::new(), HashSet::new());
+        let mut books = BTreeMap::<AccountId, Rulebook>::new();
         for (&(account, sequence), record) in &records.entries {
             let before = if sequence == 1 { Some(0) } else { records.balance(account, sequence - 1) };
             if before.and_then(|it| it.checked_add_signed(record.signed_amount())) != records.balance(account, sequence)
@@ -123,7 +125,14 @@ impl Records {
                 return Err(format!("{record:?} does not follow from the entry before it"));
             }
             match record.fact {
-                Fact::Debited(..) => {
+                Fact::Debited(entry, _) => {
+                    let kept = books.entry(account).or_default().take(
+                        record.transfer,
+                        record.terms(),
+                        sequence,
+                        entry.balance,
+                    );
+                    kept.map_err(|(_, what)| format!("in {record:?}, the account {what}"))?;
                     owed.extend(record.terms().credits(record.transfer));
                     marks.extend(record.terms().refund_of.map(|id| Transfer { id, ..record.transfer }));
                 }
@@ -149,7 +158,10 @@ impl Records {
         match (&call.ask, call.reply.as_ref().map(|(_, reply)| reply)) {
             (ask, _) if let Some((transfer, terms, _)) = ask.payment() => {
                 let first = self.outcomes.get(&(transfer.from, transfer.id));
-                call.paid().zip(first).is_some_and(|(paid, first)| paid.outcome == first.answer(&transfer, terms).0)
+                call.paid().zip(first).is_some_and(|(paid, first)| {
+                    let ((outcome, is_its_own), ruling) = (first.answer(&transfer, terms), first.ruling());
+                    paid.outcome == outcome && (!is_its_own || call.remainders() == (ruling.unpaid, ruling.refundable))
+                })
             }
             (&Ask::Hold(hold), _) => {
                 let (Instruction { transfer, terms }, first) =

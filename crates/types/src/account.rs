@@ -176,6 +176,8 @@ impl fmt::Debug for AccountId {
 
 /// An account as its owner sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+// The formats' schemas give its own name to the struct of format 3, which `wire` has.
+#[serde(rename = "ClosableAccount")]
 pub struct Account {
     pub id: AccountId,
     pub currency: Currency,
@@ -188,12 +190,14 @@ pub struct Account {
     pub frozen: bool,
     /// How many times it has been frozen or thawed. The next such change must name this number.
     pub version: u64,
+    /// A closed account never pays again, except by being swept. It is still credited.
+    pub closed: bool,
 }
 
 impl Account {
     /// An account that has no hold, and was never frozen.
     pub fn new(id: AccountId, currency: Currency, balance: u64, sequence: u64) -> Account {
-        Account { id, currency, balance, sequence, held: 0, frozen: false, version: 0 }
+        Account { id, currency, balance, sequence, held: 0, frozen: false, version: 0, closed: false }
     }
 
     /// The part of the balance that no hold reserves.

@@ -33,6 +33,8 @@ impl From<Hold> for Instruction {
 
 /// What a transfer has to do with a hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+// The formats' schemas give its own name to the enum in `terms_codec`, which extends it.
+#[serde(rename = "RuledHoldTerm")]
 pub enum HoldTerm {
     /// It pays nobody, and opens a hold. A [`Hold`] makes such a transfer.
     Open(Lifetime),

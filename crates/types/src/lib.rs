@@ -14,7 +14,9 @@ mod period;
 mod query;
 mod receipt;
 mod record;
+mod rules;
 mod terms;
+mod terms_codec;
 mod totals;
 mod transfer;
 
@@ -30,7 +32,9 @@ pub use period::{Day, Period};
 pub use query::{Bookmark, FileId, Page, Place, Query, QueryResult, Stamp};
 pub use receipt::{Delivery, Receipt, ReceiptId, Stream, Watermark};
 pub use record::{Entry, Fact, HoldEnd, Record};
+pub use rules::{Cap, CapName, Closing, Ruled, Rules, Ruling};
 pub use terms::{Fee, Instruction, Reference, Terms};
+pub use terms_codec::LastTerm;
 pub use totals::{Sums, Tally, Total, Unacknowledged};
 pub use transfer::{Amount, Outcome, Rejection, Timestamp, Transfer, TransferId, UsedKey};
 

@@ -16,7 +16,7 @@ pub enum Query {
     Statement { account: AccountId, period: Period, limit: u16, from: Option<Bookmark> },
     /// What became of this payer's transfer.
     Outcome { payer: AccountId, id: TransferId },
-    /// The mark that `refunder` has if it has refunded this payer's payment. Only a shard's own leader asks this.
+    /// The newest mark that `refunder` has if it has refunded this payer's payment. Only a shard's own leader asks this.
     RefundMark { refunder: AccountId, payer: AccountId, id: TransferId },
 }
 

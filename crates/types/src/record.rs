@@ -2,13 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Currency, Outcome, ReceiptId, Rejection, Terms, Timestamp, Transfer};
+use crate::{AccountId, Currency, Instruction, Outcome, ReceiptId, Rejection, Ruling, Terms, Timestamp, Transfer};
 
 /// What happened to one account. A record never changes, and is the same on every replica.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Record {
     /// By the clock of the leader that proposed it.
     pub at: Timestamp,
+    /// An entry's has the amount that was paid. [`Record::request`] has the one that was asked for.
     pub transfer: Transfer,
     pub fact: Fact,
     /// None for a plain transfer. A payee's record has only the terms that are [for it](Terms::credits).
@@ -24,6 +25,7 @@ pub enum Fact {
     Credited(Entry),
     Rejected(Rejection),
     /// A refund's *mark*, which follows its debit. Its transfer is the refund, but with the id of the refunded payment.
+    /// That of a partial refund has the refund's ruling in its terms.
     Refunded,
     /// A hold was opened. Its transfer is from the account to itself, and its terms give its lifetime.
     Held,
@@ -35,6 +37,12 @@ pub enum Fact {
     Thawed,
     /// Its transfer is the one that opened the hold. Since format 4.
     HoldClosed(HoldEnd),
+    /// The account was closed for the first time. Its transfer is like that of an opening. Since format 4.
+    Closed,
+    /// The outcome of a closing that found the account empty, at this sequence number. Since format 4.
+    NothingSwept {
+        sequence: u64,
+    },
 }
 
 /// Why a hold was closed.
@@ -124,8 +132,9 @@ impl Record {
                 let expires = self.terms().opens_hold().map_or(self.at, |lifetime| lifetime.end(self.at));
                 Some(Outcome::Held { expires })
             }
+            Fact::NothingSwept { sequence } => Some(Outcome::NothingSwept { sequence }),
             Fact::Issued(_) | Fact::Credited(_) | Fact::Refunded => None,
-            Fact::Opened(_) | Fact::Frozen | Fact::Thawed | Fact::HoldClosed(_) => None,
+            Fact::Opened(_) | Fact::Frozen | Fact::Thawed | Fact::HoldClosed(_) | Fact::Closed => None,
         }
     }
 
@@ -139,13 +148,34 @@ impl Record {
     /// Whether a look-up must be able to find it by its transfer's payer and id: it is an outcome or a refund's mark.
     #[inline]
     pub fn is_keyed(&self) -> bool {
-        matches!(self.fact, Fact::Debited(..) | Fact::Rejected(_) | Fact::Refunded | Fact::Held)
+        matches!(
+            self.fact,
+            Fact::Debited(..) | Fact::Rejected(_) | Fact::Refunded | Fact::Held | Fact::NothingSwept { .. }
+        )
+    }
+
+    #[inline]
+    pub fn ruling(&self) -> Ruling {
+        self.terms().rules().ruling
+    }
+
+    /// The contents that the payer sent, if this is the payer's record.
+    pub fn request(&self) -> Instruction {
+        self.terms().request(self.transfer)
+    }
+
+    fn has_contents(&self, transfer: &Transfer, terms: &Terms) -> bool {
+        if self.ruling() == Ruling::NONE {
+            return self.transfer == *transfer && self.terms() == terms;
+        }
+        let request = self.request();
+        request.transfer == *transfer && request.terms == *terms
     }
 
     /// What a later transfer with this payer and id is told, and whether that is a replay.
     pub fn answer(&self, retry: &Transfer, terms: &Terms) -> (Outcome, bool) {
         match self.outcome() {
-            Some(outcome) if self.transfer == *retry && self.terms() == terms => (outcome, true),
+            Some(outcome) if self.has_contents(retry, terms) => (outcome, true),
             Some(outcome) if self.is_rebuilt() && self.has_credits_of(*retry, terms) => (outcome, true),
             _ => (Outcome::Rejected(Rejection::IdempotencyConflict), false),
         }

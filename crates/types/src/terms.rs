@@ -6,10 +6,10 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Amount, HoldTerm, Invalid, ReceiptId, Transfer, TransferId};
+use crate::{AccountId, Amount, HoldTerm, Invalid, ReceiptId, Rules, Transfer, TransferId};
 
 /// What a payer may add to a transfer. Terms are part of its contents: a retry with other terms is a conflict.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Terms {
     pub reference: Option<Reference>,
     /// Further payees. The payer is debited once, for the transfer's amount and all of these, or not at all.
@@ -17,6 +17,8 @@ pub struct Terms {
     /// The id of the payment that this transfer refunds. That payment's payer is this transfer's payee.
     pub refund_of: Option<TransferId>,
     pub hold: Option<HoldTerm>,
+    /// [`Terms::with`] sets them, and [`Terms::rules()`] reads them. No payee is shown them.
+    pub rules: Option<Box<Rules>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -39,7 +41,7 @@ pub struct Reference(Box<str>);
 
 impl Terms {
     /// The terms of a plain transfer.
-    pub const NONE: &Terms = &Terms { reference: None, fees: Vec::new(), refund_of: None, hold: None };
+    pub const NONE: &Terms = &Terms { reference: None, fees: Vec::new(), refund_of: None, hold: None, rules: None };
 
     /// The most fees of one transfer. With its own payee, that makes eight payees.
     pub const MAX_FEES: usize = 7;
@@ -84,6 +86,9 @@ impl Terms {
 
     /// What the types alone cannot rule out, for a transfer with these terms.
     pub fn validate(&self, transfer: Transfer) -> Result<(), Invalid> {
+        if let Some(rules) = &self.rules {
+            rules.validate(transfer, self)?;
+        }
         if self.opens_hold().is_some() {
             self.validate_opening(transfer)
         } else if self.fees.len() > Terms::MAX_FEES {

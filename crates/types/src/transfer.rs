@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr, time::Duration};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use uuid::{Uuid, Variant};
 
-use crate::{AccountId, Hold, Invalid, ReceiptId};
+use crate::{AccountId, Cap, Hold, Invalid, ReceiptId, Rules};
 
 /// Milliseconds since 1970. No right answer depends on one being true.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -170,6 +170,10 @@ pub enum Outcome {
     Held {
         expires: Timestamp,
     },
+    /// A closing found the account empty, at this sequence number. The account is closed, and has no new entry. Since format 4.
+    NothingSwept {
+        sequence: u64,
+    },
 }
 
 /// Why a transfer, with these contents, has not moved money and never will.
@@ -190,9 +194,11 @@ pub enum Rejection {
         "the receiving account has made no payment with that key to the paying account, so there is none to refund"
     )]
     UnknownPayment,
-    #[error("a refund cannot be for more than its payment's amount; send a smaller one with a new key")]
+    #[error("a payment's refunds cannot come to more than its amount; send a smaller one with a new key")]
     RefundExceedsPayment,
-    #[error("that payment has been refunded under another key, and a payment can be refunded only once")]
+    #[error(
+        "that payment has been refunded under another key, and a payment has either one refund or only partial ones"
+    )]
     AlreadyRefunded,
     #[error(
         "this payer has used this key for a transfer with other contents, which may have been paid, \
@@ -216,6 +222,27 @@ pub enum Rejection {
     /// What a token that may not read balances is told, in place of a rejection that names one. The ledger never stores it.
     #[error("the payer has too little to spend; top it up and pay with a new key")]
     InsufficientFundsConcealed,
+    // The rest are since format 4.
+    #[error("the payer's sequence number was not if_sequence; read the account again, and decide anew with a new key")]
+    SequenceMismatch,
+    #[error("the payer's payments under this cap's name and period leave too little of its max")]
+    CapExceeded,
+    #[error("the payer has paid in two higher periods under this cap's name, and keeps no count for a lower one")]
+    CapPeriodOver,
+    #[error(
+        "the payer has caps of {} other names, which is the most; use one of those, with a new key",
+        Cap::MAX_NAMES
+    )]
+    TooManyCaps,
+    #[error(
+        "that payment has had {} partial refunds, which is the most; pay the rest back by a plain transfer",
+        Rules::MAX_REFUNDS
+    )]
+    TooManyRefunds,
+    #[error("the paying account is closed, for good; only closing it again, with a new key, moves what it has")]
+    AccountClosed,
+    #[error("the account has open holds; capture or release them, and close it with a new key")]
+    HoldsOpen,
 }
 
 impl Rejection {

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use types::{
-    Account, AccountId, Currency, Cursors, FeedAnswer, Handoff, Marker, Outcome, Prefix, QueryResult, Stream, Sums,
-    Total,
+    Account, AccountId, Currency, Cursors, FeedAnswer, Handoff, Marker, Outcome, Prefix, QueryResult, Ruled, Ruling,
+    Stream, Sums, Total,
 };
 
 use crate::{
@@ -29,7 +29,8 @@ pub enum Answer {
         outcome: Outcome,
         replayed: bool,
     },
-    Account(Option<Account>),
+    /// [`Answer::account`] chooses between this and `ClosedAccount`.
+    Account(#[serde(with = "crate::data::open_account")] Option<Account>),
     Found(QueryResult),
     /// It has no balance, since a token may open accounts that it may not read.
     Opened {
@@ -134,6 +135,24 @@ pub enum Answer {
     Whole(bool),
     Salvage(crate::SalvageAnswer),
     Feed(Box<FeedAnswer>),
+    /// `Paid`, with a ruling. Since format 4.
+    Ruled(Box<Ruled>),
+    /// `Account`, for one that is closed. Since format 4.
+    ClosedAccount(Account),
+}
+
+impl Answer {
+    pub fn paid(outcome: Outcome, replayed: bool, ruling: Ruling) -> Answer {
+        Ruled::new(outcome, replayed, ruling).map_or(Answer::Paid { outcome, replayed }, Answer::Ruled)
+    }
+
+    #[inline]
+    pub fn account(account: Option<Account>) -> Answer {
+        match account {
+            Some(account) if account.closed => Answer::ClosedAccount(account),
+            account => Answer::Account(account),
+        }
+    }
 }
 
 // No rarer answer may make a payment's larger.

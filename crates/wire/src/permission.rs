@@ -18,9 +18,12 @@ impl Grant {
     fn may_make(&self, transfer: Transfer, terms: &Terms) -> bool {
         // Every term is named here, so nobody can add one without saying how a token's limits bear on it.
         // A refund is limited like any other payment, and so is a capture. A hold is opened by a transfer to its own payer.
-        let Terms { reference: _, fees: _, refund_of: _, hold: _ } = terms;
+        let Terms { reference: _, fees: _, refund_of: _, hold: _, rules: _ } = terms;
+        // A closing stops an account as a freeze does, and moves money that a freeze has stopped.
+        let may_close = || self.may_freeze(transfer.from);
         let is_listed = |to| to == transfer.from || self.payees.as_ref().is_none_or(|payees| payees.contains(&to));
         self.may_pay_from(transfer.from)
+            && (!terms.rules().closes || may_close())
             && terms.legs(transfer).all(|leg| is_listed(leg.to))
             && self.max_amount.is_none_or(|most| terms.total(transfer.amount) <= most.get())
     }

@@ -111,7 +111,7 @@ fn oddities() -> Contents {
                 at: Timestamp(0),
                 transfer,
                 fact,
-                terms: Terms { reference, fees, refund_of, hold }.boxed(),
+                terms: Terms { reference, fees, refund_of, hold, rules: None }.boxed(),
             },
             previous,
         }

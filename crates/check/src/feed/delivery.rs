@@ -3,7 +3,9 @@
 //!
 //! A drill has tens of millions of events, so only a digest of each is kept.
 
-use types::{AccountId, Fact, HoldEnd, Outcome, Record, Terms, Transfer, TransferId, digest};
+use std::{borrow::Cow, collections::BTreeSet};
+
+use types::{AccountId, Fact, HoldEnd, Outcome, Record, Ruling, Terms, Transfer, TransferId, digest};
 
 use super::{Chain, FeedPage};
 use crate::{History, Payment, Promise, Settlement, Time, Verdict, Violation};
@@ -12,13 +14,14 @@ use crate::{History, Payment, Promise, Settlement, Time, Verdict, Violation};
 #[derive(Debug, serde::Serialize)]
 enum Cause<'a> {
     /// A debit, or the opening of a hold.
-    Payment(Transfer, &'a Terms),
+    Payment(Transfer, Cow<'a, Terms>),
     /// The sequence number and the balance after a debit.
     Outcome(AccountId, TransferId, u64, u64),
     Credit(Transfer, &'a Terms),
     Opening(AccountId, types::Currency),
     Freeze(AccountId, u64, bool),
     Release(AccountId, TransferId),
+    Closure(AccountId),
 }
 
 impl Cause<'_> {
@@ -26,7 +29,12 @@ impl Cause<'_> {
     fn all(event: &Record) -> impl Iterator<Item = Cause<'_>> {
         let (account, transfer) = (event.account(), event.transfer);
         let own = match event.fact {
-            Fact::Debited(..) | Fact::Held => Some(Cause::Payment(transfer, event.terms())),
+            // No answer says how many refunds a payment has had.
+            Fact::Debited(..) if event.ruling().refunds > 0 => {
+                Some(Cause::Payment(transfer, Cow::Owned(event.terms().ruled(Ruling { refunds: 0, ..event.ruling() }))))
+            }
+            Fact::Debited(..) | Fact::Held => Some(Cause::Payment(transfer, Cow::Borrowed(event.terms()))),
+            Fact::Closed => Some(Cause::Closure(account)),
             Fact::Credited(_) => Some(Cause::Credit(transfer, event.terms())),
             Fact::Opened(currency) if !account.is_reserve() => Some(Cause::Opening(account, currency)),
             Fact::HoldClosed(HoldEnd::Released) => Some(Cause::Release(account, transfer.id)),
@@ -42,7 +50,7 @@ impl Cause<'_> {
                 account
             }
             Cause::Outcome(account, ..) | Cause::Opening(account, _) => account,
-            Cause::Freeze(account, ..) | Cause::Release(account, _) => account,
+            Cause::Freeze(account, ..) | Cause::Release(account, _) | Cause::Closure(account) => account,
         }
     }
 }
@@ -63,11 +71,20 @@ pub(super) struct Owed {
     /// When the first page was asked for, and when it came.
     first: Option<(Time, Time)>,
     has_caught_up: bool,
+    /// The payer and id of each transfer that was never answered, and whose amount the ledger decides.
+    of_any_amount: BTreeSet<(AccountId, TransferId)>,
 }
 
 impl Owed {
     pub fn new(chain: Chain) -> Owed {
-        Owed { chain, delivered: Vec::new(), due: vec![Time(0)], first: None, has_caught_up: false }
+        Owed {
+            chain,
+            delivered: Vec::new(),
+            due: vec![Time(0)],
+            first: None,
+            has_caught_up: false,
+            of_any_amount: BTreeSet::new(),
+        }
     }
 
     pub fn deliver(&mut self, event: &Record) {
@@ -117,11 +134,18 @@ impl Owed {
     fn claim_payment(&mut self, payment: &Payment, verdict: &mut Verdict) {
         let (transfer, terms) = (payment.transfer, payment.terms());
         let (mut debited, mut credited) = (Commit::Perhaps, Commit::Perhaps);
+        if terms.rules().closes && payment.answer.is_none_or(|paid| !matches!(paid.outcome, Outcome::Rejected(_))) {
+            let commit = payment.answer.map_or(Commit::Perhaps, |paid| Commit::Between(Time(0), paid.at));
+            self.claim(Cause::Closure(transfer.from), commit, verdict);
+        }
+        if payment.answer.is_none() && (terms.may_pay_less() || terms.rules().partial) {
+            self.of_any_amount.insert((transfer.from, transfer.id));
+        }
         if let Some(paid) = payment.answer {
             let start = if paid.replayed { Time(0) } else { payment.start };
             debited = Commit::Between(start, paid.at);
             match paid.outcome {
-                Outcome::Rejected(_) => return,
+                Outcome::Rejected(_) | Outcome::NothingSwept { .. } => return,
                 Outcome::Held { .. } => {}
                 Outcome::Committed { sequence, balance, receipt } => {
                     self.claim(Cause::Outcome(transfer.from, transfer.id, sequence, balance), debited, verdict);
@@ -133,7 +157,7 @@ impl Owed {
                 }
             }
         }
-        self.claim(Cause::Payment(transfer, terms), debited, verdict);
+        self.claim(Cause::Payment(transfer, Cow::Borrowed(terms)), debited, verdict);
         for (leg, terms) in terms.credits(transfer).filter(|_| terms.opens_hold().is_none()) {
             self.claim(Cause::Credit(leg, &terms), credited, verdict);
         }
@@ -164,6 +188,7 @@ impl Owed {
     pub fn report_unclaimed(mut self, events: impl Iterator<Item = Record>, verdict: &mut Verdict) {
         self.delivered.retain(|&(.., is_claimed)| !is_claimed);
         let is_unclaimed = |cause: Cause| self.delivered.binary_search_by_key(&digest(&cause), |it| it.0).is_ok();
+        let events = events.filter(|event| !self.of_any_amount.contains(&(event.transfer.from, event.transfer.id)));
         for event in events.filter(|event| Cause::all(event).any(is_unclaimed)).take(self.delivered.len()) {
             verdict.report(Violation::new(Promise::FeedCommitted, "no call explains an event".into(), [event]));
         }

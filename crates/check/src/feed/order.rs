@@ -25,6 +25,7 @@ struct State {
     /// The hold that its last event closed for a capture.
     captured: Option<TransferId>,
     is_known_from_opening: bool,
+    is_closed: bool,
 }
 
 impl Accounts {
@@ -62,7 +63,10 @@ impl Accounts {
         let sees_every_end =
             self.chain.ends_after_finals && (state.is_known_from_opening || !self.chain.has_old_history);
         missing(sees_every_end && state.holds.iter().map(|(_, amount)| amount).sum::<u64>() > last.held)?;
-        let agrees = state.entry.is_none_or(|it| it == entry) && state.freeze.is_none_or(|it| it == freeze);
+        missing(last.closed && !state.is_closed && !self.chain.starts_now)?;
+        let agrees = (last.closed || !state.is_closed)
+            && state.entry.is_none_or(|it| it == entry)
+            && state.freeze.is_none_or(|it| it == freeze);
         require(agrees, "an account's events lead to another state").map_err(|it| (Promise::FeedCommitted, it))
     }
 }
@@ -95,7 +99,10 @@ impl State {
                 let was_open = self.holds.extract_if(.., |open| *open == hold).count() > 0;
                 require(was_open || !self.is_known_from_opening, "a hold was closed that was not open")?;
             }
-            Fact::Rejected(_) | Fact::Refunded => return Err("a record that changes nothing came as an event"),
+            Fact::Closed => require(!std::mem::replace(&mut self.is_closed, true), "an account was closed twice")?,
+            Fact::Rejected(_) | Fact::Refunded | Fact::NothingSwept { .. } => {
+                return Err("a record that changes nothing came as an event");
+            }
             Fact::Issued(_) | Fact::Debited(..) | Fact::Credited(_) | Fact::Frozen | Fact::Thawed => {}
         }
         let captures = event.terms().captures_hold();
@@ -103,7 +110,9 @@ impl State {
             captures == captured || captured.is_none() && has_old_history,
             "a capture and its hold's end are apart",
         )?;
-        let spends = matches!(event.fact, Fact::Debited(..) | Fact::Held) && captures.is_none();
+        let pays = matches!(event.fact, Fact::Debited(..) | Fact::Held) && !event.terms().rules().closes;
+        require(!pays || !self.is_closed, "a payment came after its account was closed")?;
+        let spends = pays && captures.is_none();
         require(
             !spends || self.freeze.is_none_or(|(_, frozen)| !frozen),
             "a payment came between a freeze and its thaw",

@@ -1,10 +1,12 @@
 //! Reads a page of `GET /v1/changes` back into records.
 
 use anyhow::{Context, Result, bail, ensure};
-use ledger::{Amount, Entry, Fact, Fee, HoldEnd, HoldTerm, Record, Terms, Timestamp, Transfer, TransferId, UsedKey};
+use ledger::{
+    Amount, Cap, Entry, Fact, Fee, HoldEnd, HoldTerm, Record, Terms, Timestamp, Transfer, TransferId, UsedKey,
+};
 use serde::Deserialize;
 
-use crate::clock;
+use crate::{clock, rules_json::RuleMembers};
 
 /// The fields that follow a page's events.
 #[derive(Deserialize)]
@@ -37,6 +39,13 @@ struct Event<'a> {
     fees: Vec<EventFee<'a>>,
     refund_of: Option<&'a str>,
     hold: Option<&'a str>,
+    if_sequence: Option<u64>,
+    up_to: bool,
+    asked: Option<u64>,
+    cap: Option<Box<Cap>>,
+    partial: bool,
+    refundable: Option<u64>,
+    closes: bool,
     version: u64,
     expires_at: &'a str,
     reason: &'a str,
@@ -73,7 +82,7 @@ fn record(event: Event) -> Result<Record> {
         reference: event.reference.map(TryInto::try_into).transpose()?,
         fees: fees.collect::<Result<_>>()?,
         refund_of: event.refund_of.map(key).transpose()?,
-        hold: None,
+        ..Terms::default()
     };
     let net = terms.fees.iter().fold(event.amount.unsigned_abs(), |rest, fee| rest.saturating_sub(fee.amount.get()));
     let id = hold.unwrap_or(u128::from(event.version).into());
@@ -84,6 +93,9 @@ fn record(event: Event) -> Result<Record> {
             (transfer.id, terms.hold) = (key(event.transfer)?, hold.map(HoldTerm::Capture));
             if event.amount < 0 {
                 transfer.to = event.counterparty.parse()?;
+                let Event { if_sequence, up_to, asked, cap, partial, refundable, closes, .. } = event;
+                let members = RuleMembers { if_sequence, up_to, asked, cap, partial, refundable, closes };
+                terms = terms.with(members.into_rules(transfer.amount)?);
                 Fact::Debited(entry, None)
             } else {
                 transfer.from = event.counterparty.parse()?;
@@ -93,6 +105,7 @@ fn record(event: Event) -> Result<Record> {
         ("opened", _) => Fact::Opened(event.currency.parse()?),
         ("frozen", _) => Fact::Frozen,
         ("thawed", _) => Fact::Thawed,
+        ("closed", _) => Fact::Closed,
         ("held", _) => {
             terms.hold = Some(HoldTerm::Open((time(event.expires_at)?.0.saturating_sub(at.0) / 1000).try_into()?));
             Fact::Held

@@ -41,7 +41,9 @@ impl Model {
             (is_paid, self.accounts[&from].sequence, self.accounts[&from].balance)
         });
         let rejected = PayError::Rejected { reason: Rejection::InsufficientFunds { sequence, balance }, replayed };
-        is_paid.then_some(Commit { sequence, balance, receipt: None, settled: true, replayed }).ok_or(rejected)
+        is_paid
+            .then_some(Commit { sequence, balance, receipt: None, settled: true, replayed, unpaid: 0, refundable: 0 })
+            .ok_or(rejected)
     }
 }
 

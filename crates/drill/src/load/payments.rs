@@ -5,11 +5,11 @@
 
 use std::time::Duration;
 
-use ledger::{AccountId, Amount, Fee, Hold, HoldTerm, Instruction, Terms, Timestamp, Transfer, TransferId};
+use ledger::{AccountId, Amount, Cap, Fee, Hold, HoldTerm, Instruction, Rules, Terms, Timestamp, Transfer, TransferId};
 use rand::{Rng, rngs::SmallRng};
 
 use super::{Attempt, Book, Picker, Task};
-use crate::scenario::{Payments, Pool, Sequel};
+use crate::scenario::{FlowCap, Payments, Pool, Sequel};
 
 /// How many steps follow a hold or a sale. Two can race each other.
 pub const RIVALS: u8 = 2;
@@ -56,10 +56,11 @@ impl Payer {
         let rival =
             Transfer { id: TransferId::new(step.date, random.random()), amount: self.amount(random), ..first.transfer };
         match (sequel, step.number) {
-            (Sequel::Refund, 0) => pay(first),
-            (Sequel::Refund, _) => pay(Instruction {
+            (Sequel::Refund { .. }, 0) => pay(first),
+            (Sequel::Refund { partial }, _) => pay(Instruction {
                 transfer: Transfer { from: to, to: account, ..rival },
-                terms: Terms { refund_of: Some(first_id), reference: first.terms.reference, ..Terms::default() },
+                terms: Terms { refund_of: Some(first_id), reference: first.terms.reference, ..Terms::default() }
+                    .with(Rules { partial, ..Rules::default() }),
             }),
             (Sequel::Close(expires_in), 0) => pay(Hold { id: first_id, account, amount, expires_in }.into()),
             (Sequel::Close(_), _) if random.random_bool(RELEASES) => Task::Release(account, first_id),
@@ -89,7 +90,14 @@ impl Payer {
         let fee = |_| Fee { to: book.id(to.draw_other(payer, random).unwrap_or(payee)), amount: self.flow.amount.low };
         let reference = || format!("order {:x}", step.seed).parse().expect("it is shorter than the limit");
         let (fees, reference) = ((0..self.flow.fees).map(fee).collect(), self.flow.reference.then(reference));
-        Instruction { transfer, terms: Terms { fees, reference, ..Terms::default() } }
+        let cap = self.flow.cap.map(|FlowCap { max, every }| Cap {
+            name: "fares".parse().expect("it is shorter than the limit"),
+            period: transfer.id.date().0 / 1000 / u64::from(every.get()),
+            max,
+        });
+        let if_sequence = self.flow.if_sequence.map(|span| random.random_range(span.low..=span.high).into());
+        let rules = Rules { if_sequence, up_to: self.flow.up_to, cap, closes: self.flow.closes, ..Rules::default() };
+        Instruction { transfer, terms: Terms { fees, reference, ..Terms::default() }.with(rules) }
     }
 
     fn amount(&self, random: &mut SmallRng) -> Amount {

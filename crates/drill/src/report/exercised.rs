@@ -17,6 +17,10 @@ impl Exercised {
             Outcome::Held { .. } => &[Promise::Held],
             Outcome::Rejected(Rejection::InsufficientFunds { .. }) => &[Promise::JustRejection, Promise::NoOverdraft],
             Outcome::Rejected(Rejection::AccountFrozen) => &[Promise::JustRejection, Promise::Frozen],
+            Outcome::Rejected(Rejection::CapExceeded) => &[Promise::JustRejection, Promise::Capped],
+            Outcome::Rejected(Rejection::SequenceMismatch) => &[Promise::JustRejection, Promise::Conditional],
+            Outcome::Rejected(Rejection::AccountClosed) => &[Promise::JustRejection, Promise::Closed],
+            Outcome::NothingSwept { .. } => &[],
             Outcome::Rejected(_) => &[Promise::JustRejection],
         };
         self.0.extend(promises.iter().copied().chain([Promise::Progress]));

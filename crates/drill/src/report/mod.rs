@@ -316,6 +316,7 @@ fn judgements(
     // Isolation is listed only in a scenario that asks for it.
     let listed = Promise::ALL.into_iter().filter(|&it| it != Promise::Isolated || verdict.calls_beside_outages > 0);
     let listed = listed.chain(Promise::OF_A_CONSUMER.into_iter().filter(|_| has_consumers));
+    let listed = listed.chain(Promise::OF_RULES.into_iter().filter(|&it| exercised.contains(it) || count(it) > 0));
     let is_exercised = |it| it == Promise::Isolated || Promise::OF_A_CONSUMER.contains(&it) || exercised.contains(it);
     let mut promises = Vec::from_iter(listed.map(|it| judged(name(it), it.to_string(), count(it), is_exercised(it))));
     let checked = verdict.violations.iter().cloned();

@@ -1,6 +1,6 @@
 //! A flow: one kind of operation, at a rate that changes over time.
 
-use std::time::Duration;
+use std::{num::NonZeroU32, time::Duration};
 
 use ledger::{Amount, Lifetime, Prefix, Terms};
 use serde::{Deserialize, Deserializer, de::Error};
@@ -34,14 +34,29 @@ pub struct Payments {
     pub age: Option<Span<Seconds>>,
     pub reference: bool,
     pub fees: usize,
+    pub up_to: bool,
+    pub cap: Option<FlowCap>,
+    /// With one, each payment names a sequence number from this span.
+    pub if_sequence: Option<Span<u32>>,
+    /// Each arrival closes its payer.
+    pub closes: bool,
     /// What follows each arrival, and how long after it.
     pub sequel: Option<(Sequel, Span<Seconds>)>,
+}
+
+/// One cap, which all flows that have a cap share.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FlowCap {
+    pub max: Amount,
+    /// The length of a period, in seconds.
+    pub every: NonZeroU32,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub enum Sequel {
     /// The arrival is a sale, which its payee refunds.
-    Refund,
+    Refund { partial: bool },
     /// The arrival opens a hold with this lifetime, which is captured or released.
     Close(Lifetime),
 }
@@ -92,6 +107,12 @@ struct Written {
     fees: usize,
     after: Option<Span<Seconds>>,
     expires_in: Option<Lifetime>,
+    #[serde(default)]
+    up_to: bool,
+    cap: Option<FlowCap>,
+    if_sequence: Option<Span<u32>>,
+    #[serde(default)]
+    partial: bool,
 }
 
 #[derive(Deserialize)]
@@ -102,6 +123,7 @@ enum Op {
     Hold,
     Refund,
     Freeze,
+    Close,
 }
 
 #[derive(PartialEq, Deserialize)]
@@ -115,7 +137,36 @@ impl TryFrom<Written> for Flow {
     type Error = String;
 
     fn try_from(written: Written) -> Result<Self, String> {
-        let Written { name, op, rate, from, to, amount, wait, age, reference, fees, after, expires_in } = written;
+        let Written {
+            name,
+            op,
+            rate,
+            from,
+            to,
+            amount,
+            wait,
+            age,
+            reference,
+            fees,
+            after,
+            expires_in,
+            up_to,
+            cap,
+            if_sequence,
+            partial,
+        } = written;
+        let (closes, has_rules) = (matches!(op, Op::Close), up_to || cap.is_some() || if_sequence.is_some());
+        require(
+            !has_rules || matches!(op, Op::Transfer | Op::Hold | Op::Refund),
+            "only a transfer, a hold or a refund has `up_to`, `cap` or `if_sequence`",
+        )?;
+        require(!partial || matches!(op, Op::Refund), "only a refund is `partial`")?;
+        let is_bare = amount.is_none() && wait.is_none() && !reference && fees == 0;
+        require(
+            !closes || is_bare && to.is_some(),
+            "a close needs `to`, and has no `amount`, `wait`, `reference` or `fees`",
+        )?;
+        let amount = amount.or(closes.then_some(Span { low: Amount::MAX, high: Amount::MAX }));
         require(!rate.is_empty(), "`rate` needs at least one [time, rate]")?;
         require(rate.is_sorted_by_key(|(time, _)| time.0), "the points of `rate` must be in order of time")?;
         require(rate.iter().all(|(_, rate)| (0.0..=1e9).contains(rate)), "a rate is from 0 to a billion a second")?;
@@ -147,8 +198,20 @@ impl TryFrom<Written> for Flow {
             (_, Some((to, amount))) => {
                 let largest = amount.high.get() + fees as u64 * amount.low.get();
                 require(largest <= Amount::MAX.get(), "`amount` and `fees` must add up to less than 2^53")?;
-                let sequel = after.map(|after| (expires_in.map_or(Sequel::Refund, Sequel::Close), after));
-                Work::Pay(Payments { to, amount, settled: wait == Some(Wait::Settled), age, reference, fees, sequel })
+                let sequel = after.map(|after| (expires_in.map_or(Sequel::Refund { partial }, Sequel::Close), after));
+                Work::Pay(Payments {
+                    to,
+                    amount,
+                    settled: wait == Some(Wait::Settled),
+                    age,
+                    reference,
+                    fees,
+                    up_to,
+                    cap,
+                    if_sequence,
+                    closes,
+                    sequel,
+                })
             }
         };
         Ok(Flow { name, rate: rate.into_iter().map(|(time, rate)| (time.0, rate)).collect(), from, work })

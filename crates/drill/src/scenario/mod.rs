@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use wire::Policy;
 
 pub use event::{Action, Comeback, Event, Fault, Nodes, Other};
-pub use flow::{Flow, Payments, Pick, Pool, Sequel, Work};
+pub use flow::{Flow, FlowCap, Payments, Pick, Pool, Sequel, Work};
 pub use values::{Seconds, Share, Span};
 
 /// A scenario file as it was given, with what the command line changes. Every process of a drill reads the same.

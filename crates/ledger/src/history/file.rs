@@ -50,7 +50,7 @@ pub enum Rows {
     Newest(Period, u64),
     /// The debit, rejection or opening of a hold with this id.
     Outcome(TransferId),
-    /// The mark of the refund of this payer's payment.
+    /// The marks of the refunds of this payer's payment.
     RefundMark(AccountId, TransferId),
 }
 

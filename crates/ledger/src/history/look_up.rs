@@ -7,14 +7,15 @@
 //! position on. If an absence reaches that position, and the id is not remembered, the id has never been used. If the
 //! bucket has forgotten more meanwhile, a second look-up covers only those records. No clock takes part.
 //!
-//! A refund's mark is looked up in just the same way, by the id of the payment that it names.
+//! A refund's mark is looked up in just the same way, by the id of the payment that it names. A payment may have many marks of
+//! partial refunds, so their look-up goes on through every file, and gives the newest.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Excerpt, Link};
-use crate::{Key, Record, TransferId, store::Store};
+use super::{Excerpt, Link, Row};
+use crate::{Key, Mark, Record, TransferId, store::Store};
 
 /// The most links that a look-up follows at once.
 const MAX_ROUND_LINKS: usize = 64;
@@ -44,8 +45,8 @@ impl Absence {
 #[derive(Debug)]
 pub(super) struct LookUp {
     pub id: TransferId,
-    /// What it has proved if no file has the id.
-    pub absence: Absence,
+    /// What it has proved if no further file has the id.
+    pub proof: Mark,
     /// The positions that neither memory nor an earlier look-up has ruled out.
     unknown: Range<u64>,
     /// The links that it has yet to follow, the oldest last.
@@ -60,9 +61,10 @@ pub(super) struct BrokenLink;
 
 impl LookUp {
     /// For an id that the bucket at this key does not remember.
-    pub fn new(store: &Store, key: Key, id: TransferId, known: Absence) -> LookUp {
-        let unknown = known.before..store.header(key).forgotten;
-        let mut look_up = LookUp { id, absence: Absence::as_of(store, key), unknown, pending: Vec::new(), width: 1 };
+    pub fn new(store: &Store, key: Key, id: TransferId, known: Mark) -> LookUp {
+        let unknown = known.absence().before..store.header(key).forgotten;
+        let mut look_up =
+            LookUp { id, proof: known.as_of(Absence::as_of(store, key)), unknown, pending: Vec::new(), width: 1 };
         look_up.descend(store.catalogue(key));
         look_up
     }
@@ -89,8 +91,15 @@ impl LookUp {
         // The newest first, so that the oldest links end up last in `pending` again.
         for (link, excerpt) in round.into_iter().zip(excerpts.into_iter().rev()) {
             match (link.level, excerpt) {
-                (0, Excerpt::Rows(rows)) if rows.is_empty() => self.width = MAX_ROUND_LINKS,
-                (0, Excerpt::Rows(rows)) => return Ok(Some(rows[0].record.clone())),
+                (0, Excerpt::Rows(rows)) => {
+                    self.width = MAX_ROUND_LINKS;
+                    for Row { record, .. } in rows {
+                        if record.outcome().is_some() || !record.terms().rules().partial {
+                            return Ok(Some(record));
+                        }
+                        self.proof = self.proof.max(Mark::of(&record, self.proof.absence()));
+                    }
+                }
                 (1.., Excerpt::Fork(fork)) if !fork.is_empty() => self.descend(&fork),
                 _ => return Err(BrokenLink),
             }

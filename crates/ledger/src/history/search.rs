@@ -10,8 +10,8 @@ use super::{
     seek::{Seek, Start},
 };
 use crate::{
-    AccountId, Bookmark, FileId, Invalid, Key, Page, Period, Place, Query, QueryResult, Record, Refusal, Shard, Stamp,
-    Timestamp, TransferId,
+    AccountId, Bookmark, FileId, Invalid, Key, Mark, Page, Period, Place, Query, QueryResult, Record, Refusal, Shard,
+    Stamp, Timestamp, TransferId,
 };
 
 /// Files of rows that a page may read. Each but the first gives it an entry at least, so only a long page ends short.
@@ -26,7 +26,15 @@ pub enum Progress {
     Found(QueryResult),
     /// The id had no outcome when the search began. It may have been given one since.
     Absent(Absence),
+    /// The payment has had partial refunds, and stood like this when the search began. It may have had more since.
+    PartlyRefunded(Mark),
     Unfinished(Search),
+}
+
+impl Progress {
+    fn proving(proof: Mark) -> Progress {
+        if let Mark::Absent(absence) = proof { Progress::Absent(absence) } else { Progress::PartlyRefunded(proof) }
+    }
 }
 
 /// A search that needs the archive.
@@ -75,7 +83,7 @@ const LOST: Invalid = Invalid("the cursor is from after the backup that this led
 
 impl Shard {
     /// Answers as of now, as far as the shard alone can. A look-up reads none of the files that `known` covers.
-    pub fn search(&self, query: Query, known: Absence) -> Result<Result<Progress, Invalid>, Refusal> {
+    pub fn search(&self, query: Query, known: impl Into<Mark>) -> Result<Result<Progress, Invalid>, Refusal> {
         self.search_at_cost(query, known, &mut 0)
     }
 
@@ -84,12 +92,13 @@ impl Shard {
     pub fn search_at_cost(
         &self,
         query: Query,
-        known: Absence,
+        known: impl Into<Mark>,
         cost: &mut u32,
     ) -> Result<Result<Progress, Invalid>, Refusal> {
         if !self.serves(query.account().key()) {
             return Err(Refusal::NotOwner);
         }
+        let known = known.into();
         Ok(match query {
             Query::Statement { account, period, limit, from } => self.statement(account, period, limit, from, cost),
             Query::Outcome { payer, id } => Ok(self.look_up(query, self.store.outcome(payer, id), id, known)),
@@ -174,13 +183,16 @@ impl Shard {
         Ok(pursue(query, self.store.prefix_of(id.key()).first(), goal))
     }
 
-    fn look_up(&self, query: Query, remembered: Option<Record>, id: TransferId, known: Absence) -> Progress {
+    fn look_up(&self, query: Query, remembered: Option<Record>, id: TransferId, known: Mark) -> Progress {
         let key = query.account().key();
         if let Some(remembered) = remembered {
+            if remembered.outcome().is_none() && remembered.terms().rules().partial {
+                return Progress::PartlyRefunded(Mark::of(&remembered, Absence::as_of(&self.store, key)));
+            }
             return Progress::Found(QueryResult::Outcome(Some(Box::new(remembered))));
         }
-        if !self.store.needs_look_up(key, self.store.account(query.account()), id, known) {
-            return Progress::Absent(Absence::as_of(&self.store, key));
+        if !self.store.needs_look_up(key, self.store.account(query.account()), id, known.absence()) {
+            return Progress::proving(known.as_of(Absence::as_of(&self.store, key)));
         }
         let bucket = self.store.prefix_of(key).first();
         pursue(query, bucket, Goal::Outcome(LookUp::new(&self.store, key, id, known)))
@@ -299,7 +311,7 @@ fn seek_cursors_entry(draft: Draft, sequence: u64, seek: Box<Seek>) -> Result<Go
 /// Moves on from a goal that has no link left to follow.
 fn pursue(query: Query, bucket: Key, goal: Goal) -> Progress {
     let goal = match goal {
-        Goal::Outcome(look_up) if look_up.round().len() == 0 => return Progress::Absent(look_up.absence),
+        Goal::Outcome(look_up) if look_up.round().len() == 0 => return Progress::proving(look_up.proof),
         Goal::Period(draft, seek) if seek.round().is_empty() => match seek.found {
             Some((file, sequence)) => Goal::Entries(Draft { sequence, outside: None, ..draft }, file),
             None => return Progress::Found(QueryResult::Statement(Some(Page { entries: draft.found, next: None }))),

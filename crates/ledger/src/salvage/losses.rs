@@ -154,7 +154,7 @@ impl Pieces {
         let payer = self.open(transfer.from, currency, at)?;
         let mut books = self.books(payer.key, at);
         books.post(payer, payer.account.balance - total(instruction), transfer, terms, |it| Fact::Debited(it, receipt));
-        terms.refund_of.into_iter().for_each(|payment| books.mark_refunded(transfer, payment));
+        books.follow_debit(&payer, transfer, terms);
         Ok(())
     }
 }

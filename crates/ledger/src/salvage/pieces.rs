@@ -133,7 +133,8 @@ impl Pieces {
                 for (payee, before) in payees {
                     self.delivered.extend((before + 1..=sequence(shard, payee)).map(|it| ((payee, it), source)));
                 }
-                if let (Some(transfer), Ok(Applied::Paid { outcome, replayed: false })) = (transfer, result) {
+                if let (Some(transfer), Ok(Some((outcome, false)))) = (transfer, result.as_ref().map(Applied::outcome))
+                {
                     self.unproven.insert(((transfer.from, transfer.id), source), outcome);
                 }
                 if let Some(moved) = awaited.filter(|it| shard.serves(it.first())) {

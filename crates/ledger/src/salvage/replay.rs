@@ -109,7 +109,7 @@ pub(super) fn replay<E: Evidence>(
                     captured.extend(record.terms().captures_hold().map(|hold| (id, hold)));
                 }
             }
-            Fact::Rejected(_) | Fact::Held => {
+            Fact::Rejected(_) | Fact::Held | Fact::NothingSwept { .. } => {
                 if pieces.look_up((id, record.transfer.id), evidence)?.is_none() {
                     check_unfrozen(pieces, record)?;
                     pieces.widen_window(id.key(), record.at);
@@ -120,6 +120,7 @@ pub(super) fn replay<E: Evidence>(
                 }
             }
             Fact::Opened(currency) if pieces.find(id).is_none() => _ = pieces.open(id, currency, at)?,
+            Fact::Closed => _ = pieces.find(id).map(|account| pieces.books(id.key(), at).close_account(&account)),
             // A refund's mark, and the end of a captured hold, are made with their debit.
             Fact::Opened(_) | Fact::HoldClosed(HoldEnd::Captured) | Fact::Refunded => {}
             Fact::Frozen | Fact::Thawed | Fact::HoldClosed(_) => pieces.books(id.key(), at).restrict_again(record),
@@ -133,9 +134,9 @@ impl Books<'_> {
         let (id, terms) = (record.account(), record.terms());
         self.close_holds(id, HoldEnd::Captured, |hold| Some(hold.id) == terms.captures_hold());
         self.post(account, balance, record.transfer, terms, |_| record.fact);
-        match (record.fact, terms.refund_of) {
-            (Fact::Issued(entry), _) => self.raise_supply(entry.currency, record.transfer.amount)?,
-            (Fact::Debited(..), Some(payment)) => self.mark_refunded(record.transfer, payment),
+        match record.fact {
+            Fact::Issued(entry) => self.raise_supply(entry.currency, record.transfer.amount)?,
+            Fact::Debited(..) => self.follow_debit(&account, record.transfer, terms),
             _ => {}
         }
         self.shed_holds(id);

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use super::{
     Guess, Header, Openers, PREFETCHED, Restrictions, Sought, Store, StoredAccount, StoredRecord, Timer,
     accounts::{MAX_DATE, MAX_NUMBER},
-    restrictions::Delay,
+    restrictions::{Additions, Delay},
 };
 use crate::{AccountId, Amount, Currency, Invalid, Key, Link, Prefix, Receipt, Stream, Terms, Timestamp};
 
@@ -39,6 +39,8 @@ pub(super) enum Change {
     Openers(Key, Openers),
     /// `TimedRestrictions`, with the delays of the account's holds too. Since format 4.
     DelayedRestrictions(AccountId, Box<Restrictions>, Box<(Vec<Timer>, Vec<Delay>)>),
+    /// `DelayedRestrictions`, with the account's caps and whether it is closed. Since format 4.
+    RuledRestrictions(AccountId, Box<Restrictions>, Box<Additions>),
 }
 
 impl Change {
@@ -58,6 +60,7 @@ impl Change {
             Change::Account(StoredAccount { id, .. })
             | Change::Restrictions(id, _)
             | Change::TimedRestrictions(id, ..)
+            | Change::RuledRestrictions(id, ..)
             | Change::DelayedRestrictions(id, ..) => id.key(),
             Change::Record(_, ref record) => record.account().key(),
             Change::Terms(key, ..) | Change::Openers(key, _) => key,
@@ -119,6 +122,10 @@ impl Store {
             Change::DelayedRestrictions(id, ref restrictions, ref times) => {
                 self.copy_restrictions(id, restrictions, &times.0, &times.1)?
             }
+            Change::RuledRestrictions(id, ref rest, ref more) => {
+                let rest = Restrictions { closed: more.closed, caps: more.caps.clone(), ..Restrictions::clone(rest) };
+                self.copy_restrictions(id, &rest, &more.timers, &more.delays)?
+            }
             Change::Stream(_, last) => self.edit(key).set_last(last),
             Change::Receipt(_, receipt, ref terms) => self.edit(key).put_receipt(receipt, terms.clone()),
             Change::Acknowledged(_, number) => self.edit(key).acknowledge([number]),
@@ -169,6 +176,11 @@ impl Store {
             }
             Change::DelayedRestrictions(_, ref restrictions, ref times) if !restrictions.may_have(&times.0) => {
                 "a timer belongs to no hold"
+            }
+            Change::RuledRestrictions(_, ref rest, ref more)
+                if !(rest.is_possible() && rest.may_have(&more.timers) && more.caps.is_possible()) =>
+            {
+                "an account has restrictions that no ledger makes"
             }
             Change::Openers(_, ref openers) if !openers.is_possible() => "a number is larger than any ledger makes",
             Change::Record(position, _) if position != held().end => "a history has no gaps",

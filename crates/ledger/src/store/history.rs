@@ -1,6 +1,7 @@
 //! One bucket's recent records, oldest first. Each has a position, which counts from the ledger's first day and
 //! moves with the bucket. Debits, rejections and openings of holds are indexed by payer and id: they are the remembered outcomes.
-//! Refunds' marks are in the same index, and count as outcomes wherever ids are dated and forgotten.
+//! Refunds' marks are in the same index, and count as outcomes wherever ids are dated and forgotten. Of one payment's marks, only the
+//! newest is in it.
 
 use std::{hash::BuildHasher, ops::Range};
 
@@ -70,12 +71,17 @@ impl History {
 
     #[inline(never)]
     fn find_among_matches(&self, hash: u32, name: Name) -> Option<Record> {
+        self.locate(hash, name).map(|(position, stored)| self.record(position, &stored))
+    }
+
+    #[inline(always)]
+    fn locate(&self, hash: u32, name: Name) -> Option<(u64, StoredRecord)> {
         let mut found = None;
         self.outcomes.find(hash, |low_bits| {
             found = self.near(low_bits).filter(|(_, stored)| name_of(stored) == name);
             found.is_some()
         })?;
-        found.map(|(position, stored)| self.record(position, &stored))
+        found
     }
 
     /// Sizes the index for this many records, if it has none yet. A payment is one outcome and one credit.
@@ -86,9 +92,21 @@ impl History {
     #[inline(always)]
     pub(super) fn push(&mut self, secret: &HashSecret, stored: &StoredRecord, slot: Guess) {
         if stored.is_keyed() {
+            if stored.refunded_payer().is_some() {
+                self.unlist_mark(secret, name_of(stored), u64::MAX);
+            }
             self.outcomes.insert(hash(secret, name_of(stored)), self.positions().end as u32, |hash, _| hash);
         }
         self.records.push(&stored.0, slot.0);
+    }
+
+    /// Takes the mark of this name out of the index, if it has one before this position.
+    #[cold]
+    fn unlist_mark(&mut self, secret: &HashSecret, name: Name, before: u64) {
+        let hash = hash(secret, name);
+        if let Some((position, _)) = self.locate(hash, name).filter(|&(position, _)| position < before) {
+            self.outcomes.remove(hash, position as u32, |hash, _| hash);
+        }
     }
 
     /// Drops the records before `position`, and shows each to `dropped`. A copy can be told to forget records that it has
@@ -98,12 +116,16 @@ impl History {
         if position <= self.positions().start {
             return;
         }
+        let mut marks = Vec::new();
         for (position, stored, _) in Records(self.records.rows(0..position)) {
-            if stored.is_keyed() {
+            if stored.refunded_payer().is_some() {
+                marks.push(name_of(&stored));
+            } else if stored.is_keyed() {
                 self.outcomes.remove(hash(secret, name_of(&stored)), position as u32, |hash, _| hash);
             }
             dropped(position, &stored);
         }
+        marks.into_iter().for_each(|name| self.unlist_mark(secret, name, position));
         self.records.start_at(position);
     }
 

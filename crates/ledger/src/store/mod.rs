@@ -9,6 +9,7 @@
 mod accounts;
 mod bucket;
 mod cache;
+mod caps;
 mod change;
 mod chunks;
 mod copier;
@@ -34,6 +35,7 @@ pub(crate) use self::{
     accounts::{Found, Guess, Sought, StoredAccount},
     bucket::{Bucket, Header},
     cache::fetch_all,
+    caps::Caps,
     copier::{Batch, Copier},
     prefetch::{PREFETCHED, PREFETCHED_BUCKETS},
     record::StoredRecord,
@@ -92,7 +94,7 @@ impl Shelf {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Counts {
     pub accounts: u64,
-    /// The weight of their holds and freezes, in accounts.
+    /// The weight of their holds, freezes and caps, in accounts.
     pub restrictions: u64,
     pub receipts: u64,
     /// This and the next include the weight of the records' terms.
@@ -226,7 +228,7 @@ impl Store {
         self.bucket(payer.key)?.history.find(&self.secret, (payer.id, id, None))
     }
 
-    /// The remembered mark of this account's refund of that payer's payment.
+    /// The newest remembered mark of this account's refund of that payer's payment.
     pub fn refund_mark(&self, refunder: AccountId, payer: AccountId, id: TransferId) -> Option<Record> {
         self.bucket(refunder.key())?.history.find(&self.secret, (refunder, id, Some(payer)))
     }

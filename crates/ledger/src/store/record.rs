@@ -33,6 +33,10 @@ const THAWED: u64 = 2;
 const HOLD_CAPTURED: u64 = 3;
 const HOLD_RELEASED: u64 = 4;
 const HOLD_EXPIRED: u64 = 5;
+const CLOSED: u64 = 6;
+
+/// The detail with which `HELD` stands for the other outcome that is neither an entry nor a rejection.
+const NOTHING_SWEPT: u64 = 1;
 
 /// The reasons for a rejection.
 const INSUFFICIENT_FUNDS: u64 = 0;
@@ -47,6 +51,13 @@ const ACCOUNT_FROZEN: u64 = 8;
 const FUNDS_HELD: u64 = 9;
 const HOLD_NOT_OPEN: u64 = 10;
 const TOO_MANY_HOLDS: u64 = 11;
+const SEQUENCE_MISMATCH: u64 = 12;
+const CAP_EXCEEDED: u64 = 13;
+const CAP_PERIOD_OVER: u64 = 14;
+const TOO_MANY_CAPS: u64 = 15;
+const TOO_MANY_REFUNDS: u64 = 16;
+const ACCOUNT_CLOSED: u64 = 17;
+const HOLDS_OPEN: u64 = 18;
 
 impl StoredRecord {
     /// `previous` is the low bits of the position of the account's entry before this one.
@@ -60,6 +71,8 @@ impl StoredRecord {
             Fact::Rejected(rejection) => (REJECTED, pack_rejection(rejection), None),
             Fact::Refunded => (REFUNDED, (0, 0, 0), None),
             Fact::Held => (HELD, (0, 0, 0), None),
+            Fact::NothingSwept { sequence } => (HELD, (NOTHING_SWEPT, sequence, 0), None),
+            Fact::Closed => (CHANGED, (CLOSED, 0, 0), None),
             Fact::Opened(currency) => (CHANGED, (OPENED, u32::from(currency).into(), 0), None),
             Fact::Frozen => (CHANGED, (FROZEN, 0, 0), None),
             Fact::Thawed => (CHANGED, (THAWED, 0, 0), None),
@@ -120,6 +133,7 @@ impl StoredRecord {
             ISSUED => Fact::Issued(entry()?),
             CREDITED => Fact::Credited(entry()?),
             DEBITED => Fact::Debited(entry()?, receipt),
+            HELD if detail == NOTHING_SWEPT => Fact::NothingSwept { sequence },
             HELD => Fact::Held,
             REJECTED => Fact::Rejected(unpack_rejection(detail, sequence, balance)?),
             REFUNDED => Fact::Refunded,
@@ -127,6 +141,7 @@ impl StoredRecord {
                 OPENED => Fact::Opened(currency(sequence)?),
                 FROZEN => Fact::Frozen,
                 THAWED => Fact::Thawed,
+                CLOSED => Fact::Closed,
                 HOLD_CAPTURED => Fact::HoldClosed(HoldEnd::Captured),
                 HOLD_RELEASED => Fact::HoldClosed(HoldEnd::Released),
                 HOLD_EXPIRED => Fact::HoldClosed(HoldEnd::Expired),
@@ -228,6 +243,13 @@ fn pack_rejection(rejection: Rejection) -> (u64, u64, u64) {
         Rejection::FundsHeld { sequence, balance } => (FUNDS_HELD, sequence, balance),
         Rejection::HoldNotOpen => (HOLD_NOT_OPEN, 0, 0),
         Rejection::TooManyHolds => (TOO_MANY_HOLDS, 0, 0),
+        Rejection::SequenceMismatch => (SEQUENCE_MISMATCH, 0, 0),
+        Rejection::CapExceeded => (CAP_EXCEEDED, 0, 0),
+        Rejection::CapPeriodOver => (CAP_PERIOD_OVER, 0, 0),
+        Rejection::TooManyCaps => (TOO_MANY_CAPS, 0, 0),
+        Rejection::TooManyRefunds => (TOO_MANY_REFUNDS, 0, 0),
+        Rejection::AccountClosed => (ACCOUNT_CLOSED, 0, 0),
+        Rejection::HoldsOpen => (HOLDS_OPEN, 0, 0),
         Rejection::IdempotencyConflict | Rejection::InsufficientFundsConcealed => {
             unreachable!("a rejection that is derived from the history was stored")
         }
@@ -248,6 +270,13 @@ fn unpack_rejection(reason: u64, sequence: u64, balance: u64) -> Option<Rejectio
         FUNDS_HELD => Rejection::FundsHeld { sequence, balance },
         HOLD_NOT_OPEN => Rejection::HoldNotOpen,
         TOO_MANY_HOLDS => Rejection::TooManyHolds,
+        SEQUENCE_MISMATCH => Rejection::SequenceMismatch,
+        CAP_EXCEEDED => Rejection::CapExceeded,
+        CAP_PERIOD_OVER => Rejection::CapPeriodOver,
+        TOO_MANY_CAPS => Rejection::TooManyCaps,
+        TOO_MANY_REFUNDS => Rejection::TooManyRefunds,
+        ACCOUNT_CLOSED => Rejection::AccountClosed,
+        HOLDS_OPEN => Rejection::HoldsOpen,
         _ => return None,
     })
 }

@@ -1,4 +1,4 @@
-//! What limits an account's spending, besides its balance: its freeze, and its open holds.
+//! What limits an account's spending, besides its balance: its freeze, its open holds, its caps, and its closure.
 //!
 //! Few accounts have any, so they are kept in a map beside the bucket's accounts, and the others pay no memory for them.
 //! A bitmap says which accounts are in that map, so the others do not pay for a search of it either.
@@ -14,7 +14,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::{Change, Found, Store, StoredAccount, accounts::MAX_NUMBER, cache::fetch};
+use super::{Caps, Change, Found, Store, StoredAccount, accounts::MAX_NUMBER, cache::fetch};
 use crate::{Account, AccountId, Amount, Hold, Lifetime, Prefix, TimedHold, Timestamp, TransferId};
 
 /// The default restricts nothing, and is not stored.
@@ -28,6 +28,11 @@ pub(crate) struct Restrictions {
     /// Format 2 has none, so they are copied and digested beside the rest.
     #[serde(skip)]
     pub timers: Vec<Timer>,
+    /// Format 3 lacks this and the caps, so they too are copied and digested beside the rest.
+    #[serde(skip)]
+    pub closed: bool,
+    #[serde(skip)]
+    pub caps: Caps,
 }
 
 /// See [`TimedHold`].
@@ -43,6 +48,15 @@ pub(crate) struct Timer {
 pub(super) struct Delay {
     pub id: TransferId,
     pub ms: u64,
+}
+
+/// All that the bytes of [`Restrictions`] leave out.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Additions {
+    pub timers: Vec<Timer>,
+    pub delays: Vec<Delay>,
+    pub closed: bool,
+    pub caps: Caps,
 }
 
 /// A hold as its account stores it.
@@ -64,7 +78,15 @@ impl OpenHold {
     }
 }
 
-static NONE: Restrictions = Restrictions { frozen: false, version: 0, nonce: 0, holds: Vec::new(), timers: Vec::new() };
+static NONE: Restrictions = Restrictions {
+    frozen: false,
+    version: 0,
+    nonce: 0,
+    holds: Vec::new(),
+    timers: Vec::new(),
+    closed: false,
+    caps: Caps::NONE,
+};
 
 impl Restrictions {
     pub fn held(&self) -> u64 {
@@ -85,10 +107,28 @@ impl Restrictions {
         self.holds.iter().filter(|hold| hold.delay_ms > 0).map(|hold| Delay { id: hold.id, ms: hold.delay_ms })
     }
 
+    /// What payments with rules have left, if anything.
+    pub(super) fn of_rules(&self) -> Option<(bool, &Caps)> {
+        (self.closed || self.caps != Caps::NONE).then_some((self.closed, &self.caps))
+    }
+
     /// The change that gives a copy of the account these restrictions.
     pub(super) fn to_change(&self, account: AccountId) -> Change {
-        let rest = Box::new(Restrictions { holds: self.holds.clone(), timers: Vec::new(), ..*self });
-        if self.delays().next().is_some() {
+        let rest = Box::new(Restrictions {
+            holds: self.holds.clone(),
+            timers: Vec::new(),
+            closed: false,
+            caps: Caps::NONE,
+            ..*self
+        });
+        if self.of_rules().is_some() {
+            let (timers, delays) = (self.timers.clone(), self.delays().collect());
+            Change::RuledRestrictions(
+                account,
+                rest,
+                Box::new(Additions { timers, delays, closed: self.closed, caps: self.caps.clone() }),
+            )
+        } else if self.delays().next().is_some() {
             Change::DelayedRestrictions(account, rest, Box::new((self.timers.clone(), self.delays().collect())))
         } else if self.timers.is_empty() {
             Change::Restrictions(account, rest)
@@ -110,9 +150,10 @@ impl Restrictions {
 
     /// How many accounts it counts as in a node's memory, where each is allowed 96 bytes. It takes about that much itself,
     /// and so does a first hold with its place among the expiries. Each further hold takes less, and a timer under twice as much.
-    /// Every hold has a timer for its first moments, so one counts only once an age has been logged for it.
+    /// Every hold has a timer for its first moments, so one counts only once an age has been logged for it. Each cap's name counts as one.
     fn weight(&self) -> u64 {
-        (1 + self.holds.len() + 2 * self.timers.iter().filter(|timer| !timer.age.is_zero()).count()) as u64
+        (1 + self.holds.len() + self.caps.names() + 2 * self.timers.iter().filter(|timer| !timer.age.is_zero()).count())
+            as u64
     }
 
     fn first_expiry(&self) -> Option<Timestamp> {
@@ -197,8 +238,8 @@ impl Store {
     /// The account as its owner sees it.
     pub fn show(&self, account: Found) -> Account {
         let StoredAccount { id, currency, balance, sequence, .. } = account.account;
-        let restrictions @ &Restrictions { frozen, version, .. } = self.restrictions(&account);
-        Account { id, currency, balance, sequence, held: restrictions.held(), frozen, version }
+        let restrictions @ &Restrictions { frozen, version, closed, .. } = self.restrictions(&account);
+        Account { id, currency, balance, sequence, held: restrictions.held(), frozen, version, closed }
     }
 
     /// The holds with timers under the prefix, from this account on.

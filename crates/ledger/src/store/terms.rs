@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, ops::RangeBounds};
 
-use crate::{Fee, Terms};
+use crate::{CapName, Fee, Rules, Terms};
 
 /// The memory that a record takes, with its share of the index.
 const RECORD_BYTES: usize = 64;
@@ -29,13 +29,16 @@ pub fn max_records_of(terms: &Terms) -> u64 {
     if terms.is_empty() {
         2
     } else {
-        (2 + terms.fees.len() as u64) * (1 + weight(terms)) + u64::from(terms.refund_of.is_some())
+        let rules = terms.rules();
+        let mark = u64::from(terms.refund_of.is_some()) + if rules.partial { weight(terms) } else { 0 };
+        (2 + terms.fees.len() as u64) * (1 + weight(terms)) + mark + u64::from(rules.closes)
     }
 }
 
 fn weight(terms: &Terms) -> u64 {
     let reference = terms.reference.as_ref().map_or(0, |reference| reference.as_str().len());
-    (TERMS_BYTES + reference + terms.fees.len() * size_of::<Fee>()).div_ceil(RECORD_BYTES) as u64
+    let rules = terms.rules.as_ref().map_or(0, |_| size_of::<Rules>() + CapName::MAX_BYTES);
+    (TERMS_BYTES + reference + rules + terms.fees.len() * size_of::<Fee>()).div_ceil(RECORD_BYTES) as u64
 }
 
 impl TermsTable {

@@ -148,6 +148,7 @@ impl World {
         let mut progress = self.owner.search(query, known).unwrap().unwrap();
         loop {
             progress = match progress {
+                Progress::PartlyRefunded(_) => unreachable!("no refund was looked up"),
                 Progress::Unfinished(search) => {
                     let read = |(file, wanted): (FileId, Wanted)| self.files[file.0.get() as usize - 1].excerpt(wanted);
                     let excerpts = search.wants().into_iter().map(read).collect();

@@ -10,6 +10,7 @@ mod holds;
 mod late_keys;
 mod marks;
 mod opening;
+mod payment_rules;
 mod payments;
 mod receipts;
 mod refunds;

@@ -286,6 +286,7 @@ impl Run {
             let statement = Query::Statement { account: to, period: Period::ALL, limit: 40, from: None };
             for query in [Query::Outcome { payer: from, id }, statement] {
                 match self.groups[group].shard.search(query, Absence::default()) {
+                    Ok(Ok(Progress::PartlyRefunded(_))) => unreachable!("no refund is partial"),
                     Ok(Ok(Progress::Found(result))) => self.hear(&result),
                     Ok(Ok(Progress::Absent(absence))) => self.hear(&absence),
                     Ok(Ok(Progress::Unfinished(search))) => search.wants().iter().for_each(|(it, _)| self.hear(it)),
@@ -293,7 +294,8 @@ impl Run {
                     Err(refusal) => self.hear(&refusal),
                 }
             }
-            self.hear(&self.groups[group].shard.account(from));
+            let published = |it: Account| (it.id, it.currency, it.balance, it.sequence, it.held, it.frozen, it.version);
+            self.hear(&self.groups[group].shard.account(from).map(|account| account.map(published)));
         }
         let number = self.groups[group].shard.cut_number() + 1;
         self.apply(group, vec![Command::Cut(number)]);

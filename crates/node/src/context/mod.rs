@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use ledger::{Absence, AccountId, Currency, GroupId, Mark, Query, Shard};
+use ledger::{AccountId, Currency, GroupId, Mark, Query, Shard};
 use placement::{NodeLoad, Peers as _};
 use routing::Calls;
 use wire::{Addr, Condition, TokenId};
@@ -117,10 +117,9 @@ impl Context {
 
     /// The same, and returns the cost of a statement, in records.
     pub fn search_at_cost(&mut self, query: Query, request: PendingRequest, shard: &Shard) -> u32 {
-        let known = match (query, request.findings().mark) {
-            (Query::RefundMark { .. }, Mark::Absent(absence)) => absence,
-            (Query::RefundMark { .. }, Mark::Found) => Absence::default(),
-            _ => request.absence,
+        let known = match query {
+            Query::RefundMark { .. } => request.findings().mark,
+            _ => Mark::Absent(request.absence),
         };
         let mut cost = 0;
         match shard.search_at_cost(query, known, &mut cost) {

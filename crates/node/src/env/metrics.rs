@@ -32,7 +32,9 @@ impl Metrics {
     pub fn paid(&mut self, outcome: Outcome, replayed: bool, latency: Duration) {
         *match outcome {
             _ if replayed => &mut self.counters.replayed,
-            Outcome::Committed { .. } | Outcome::Held { .. } => &mut self.counters.committed,
+            Outcome::Committed { .. } | Outcome::Held { .. } | Outcome::NothingSwept { .. } => {
+                &mut self.counters.committed
+            }
             Outcome::Rejected(_) => &mut self.counters.rejected,
         } += 1;
         self.counters.latency.record(latency);

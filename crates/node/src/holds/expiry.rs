@@ -58,7 +58,7 @@ fn time_older_holds(passed: Timestamp, shard: &Shard, clock: &Clock, env: &Env) 
     (!timings.is_empty()).then_some(Command::TimeHolds(timings))
 }
 
-/// Whether the transfer might be rejected, or paid, only because a hold is still open that may be overdue.
+/// Whether the transfer might be rejected, paid, or paid in part, only because a hold is still open that may be overdue.
 pub(crate) fn awaits_expiry(
     transfer: Transfer,
     terms: &Terms,
@@ -71,6 +71,9 @@ pub(crate) fn awaits_expiry(
     let latest = clock.latest_possible();
     if latest.is_some_and(|time| time < first) {
         return false;
+    }
+    if terms.rules().closes {
+        return true;
     }
     let Ok(Some(payer)) = shard.account(transfer.from) else { return false };
     let mut needed = terms.total(transfer.amount);
@@ -86,13 +89,13 @@ pub(crate) fn awaits_expiry(
     }
     // What the whole balance cannot cover is rejected with or without the holds.
     let most = payer.balance.saturating_add(proposals.credits_to(transfer.from));
-    if terms.total(transfer.amount) > most {
+    if terms.least_total(transfer.amount) > most {
         return false;
     }
     // The payer's other requests that are ahead of this one may all succeed.
     let mut open = holds.len();
     let ahead = proposals.payments().filter(|(it, _)| it.from == transfer.from && it.id != transfer.id);
-    for (earlier, terms) in ahead.filter(|(it, terms)| terms.total(it.amount) <= most) {
+    for (earlier, terms) in ahead.filter(|(it, terms)| terms.least_total(it.amount) <= most) {
         needed = needed.saturating_add(terms.total(earlier.amount));
         open += usize::from(terms.opens_hold().is_some());
     }

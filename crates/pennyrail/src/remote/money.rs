@@ -92,8 +92,10 @@ impl Action for Pay {
         };
         let transfer = Transfer { id: given_or_new(key), from, to, amount };
         let wait = if no_settle { Wait::Committed } else { Wait::Settled };
-        let instruction =
-            Instruction { transfer, terms: Terms { reference, fees, refund_of, hold: hold.map(HoldTerm::Capture) } };
+        let instruction = Instruction {
+            transfer,
+            terms: Terms { reference, fees, refund_of, hold: hold.map(HoldTerm::Capture), rules: None },
+        };
         let commit = client
             .transfer(instruction.clone(), wait)
             .await
@@ -190,7 +192,7 @@ pub fn amount(text: &str) -> Result<Amount, Invalid> {
 }
 
 /// Each term after a comma. A reference is quoted and escaped, since whoever paid chose its characters.
-pub fn describe(view::Terms { reference, fees, refund_of, hold, expires_in_s }: &view::Terms) -> String {
+pub fn describe(view::Terms { reference, fees, refund_of, hold, expires_in_s, .. }: &view::Terms) -> String {
     let fees = fees.iter().map(|view::Fee { to, amount }| format!(", fee of {amount} to {to}"));
     let refund = refund_of.iter().map(|key| format!(", refunding {key}"));
     let capture = hold.iter().map(|key| format!(", capturing hold {key}"));

@@ -18,6 +18,7 @@ mod packages;
 mod places;
 mod proxy;
 mod python;
+mod rules;
 #[path = "../../../archive/tests/stores/s3.rs"]
 mod s3;
 mod terms;

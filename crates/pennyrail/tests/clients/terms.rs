@@ -10,20 +10,20 @@ use crate::{
 
 const REFERENCE: &str = "invoice \"7\", für Zoë";
 
-fn post(up: &Up, key: &str, body: &Value) -> Answer {
+pub fn post(up: &Up, key: &str, body: &Value) -> Answer {
     up.request(rand::random_range(0..NODES), "POST", "/v1/transfers", Some(key), &body.to_string())
 }
 
-fn with(mut body: Value, field: &str, value: Value) -> Value {
+pub fn with(mut body: Value, field: &str, value: Value) -> Value {
     body[field] = value;
     body
 }
 
-fn latest_entry(up: &Up, account: u64) -> Value {
+pub fn latest_entry(up: &Up, account: u64) -> Value {
     up.get(&format!("/v1/accounts/{account}/entries?limit=1")).body["entries"][0].take()
 }
 
-fn assert_balanced(up: &Up) {
+pub fn assert_balanced(up: &Up) {
     let total = up.get("/v1/audit").body["currencies"][0].take();
     assert_eq!((&total["balances"], &total["in_flight"]), (&total["supply"], &json!(0)));
 }

@@ -77,6 +77,20 @@ fn the_wallets_operations_keep_their_promises_over_http_from_clients_that_gather
 
 #[test]
 #[ignore = "long"]
+fn simultaneous_fares_never_break_a_cap_over_frames_or_http() {
+    for options in ["", " --http"] {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join("caps.toml"), include_str!("../../../../scenarios/fare-caps.toml")).unwrap();
+        let promises = report(dir.path(), &format!("caps.toml{options}"), true)["promises"].to_string();
+        assert!(
+            ["capped", "conditional", "closed"].iter().all(|name| promises.contains(&format!("{name:?}"))),
+            "{promises}"
+        );
+    }
+}
+
+#[test]
+#[ignore = "long"]
 fn a_commit_takes_a_round_trip_between_zones_and_an_event_can_hit_a_whole_zone() {
     let dir = tempfile::tempdir().unwrap();
     let (load, _) = SHORT.split_once("[[event]]").unwrap();

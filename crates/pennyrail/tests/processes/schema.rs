@@ -22,7 +22,7 @@ pub fn schema() -> BTreeSet<String> {
     }
     // The tracer finds structs by itself, but must be given each enum, and before any that holds it.
     trace!(
-        ledger::{HoldTerm, HoldEnd, Rejection, Outcome, Fact, Receiver, Place, Query, QueryResult, Want, FeedAnswer},
+        ledger::{HoldTerm, LastTerm, HoldEnd, Rejection, Outcome, Fact, Receiver, Place, Query, QueryResult, Want, FeedAnswer},
         ledger::{Payee, Original, Mark, Step, Timing, Command},
         wire::{Intent, Condition, Origin, Role, Stage, Scope, Denial, Unavailable, Birth, BackupProgress, CopyProgress},
         wire::{SalvageStep, SalvageAnswer},

@@ -199,7 +199,9 @@ impl Retries<'_> {
         for &(first, retry) in &self.sent {
             let Some(paid) = first.paid().filter(|paid| paid.at < began.into()) else { continue };
             let retry = &new.calls()[retry];
-            if retry.paid().is_none_or(|again| again.outcome != paid.outcome) {
+            if retry.paid().is_none_or(|again| again.outcome != paid.outcome)
+                || retry.remainders() != first.remainders()
+            {
                 return Err(Failure::Misrecorded(format!("after a restore, {first:?} became {retry:?}")));
             }
         }

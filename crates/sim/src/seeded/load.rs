@@ -4,10 +4,13 @@
 use std::time::Duration;
 
 use client::{Ask, Reply, Wait};
-use ledger::{AccountId, Amount, Currency, Instruction, Key, Period, Prefix, Query, Transfer, TransferId};
+use ledger::{AccountId, Currency, Instruction, Key, Period, Prefix, Query, Transfer, TransferId};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 
-use super::{freezers::Freezers, late::LateCallers, merchants::Merchants, periods, pick, riders::Riders, span};
+use super::{
+    amount, commuters::Commuters, freezers::Freezers, late::LateCallers, merchants::Merchants, periods, pick,
+    riders::Riders, span,
+};
 use crate::{Failure, World};
 
 const SUPPLY: u64 = 1_000_000;
@@ -25,6 +28,7 @@ pub struct Load {
     freezers: Freezers,
     merchants: Merchants,
     riders: Riders,
+    pub commuters: Commuters,
     /// The longest time between two bursts of calls, and between two handoffs, in milliseconds.
     pace: (u64, u64),
     calls_due: Duration,
@@ -53,6 +57,7 @@ impl Load {
         let merchants = Merchants::new(SmallRng::from_rng(&mut copy));
         let riders = Riders::new(SmallRng::from_rng(&mut copy));
         super::consumers::add_some(world, &Vec::from_iter(accounts.iter().map(|it| it.0)), &mut copy);
+        let commuters = Commuters::new(SmallRng::from_rng(&mut copy));
         Ok(Load {
             rng,
             currencies,
@@ -63,6 +68,7 @@ impl Load {
             freezers,
             merchants,
             riders,
+            commuters,
             pace,
             calls_due,
             handoff_due,
@@ -79,6 +85,7 @@ impl Load {
             .min(self.freezers.due())
             .min(self.merchants.due())
             .min(self.riders.due())
+            .min(self.commuters.due())
             .min(self.consumers_due)
     }
 
@@ -108,6 +115,7 @@ impl Load {
             .call(world, &self.sent)
             .or_else(|| self.riders.call(world, &self.sent))
             .or_else(|| self.merchants.call(world, &self.sent))
+            .or_else(|| self.commuters.call(world, &self.sent, self.currencies[0]))
         {
             if world.open_calls() < MAX_OPEN_CALLS {
                 world.ask(client, ask)?;
@@ -214,10 +222,6 @@ impl Load {
             if self.rng.random() { Ask::Split(prefix) } else { Ask::Merge(prefix) }
         })
     }
-}
-
-fn amount(units: u64) -> Amount {
-    units.try_into().expect("a small positive amount")
 }
 
 /// The caller of a key that is dated in the future may give up, so it could not be sure to hear of the settlement.

@@ -5,10 +5,10 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use client::{Ask, Wait};
-use ledger::{AccountId, Amount, Fee, Instruction, Query, Terms, Transfer, TransferId};
+use ledger::{AccountId, Fee, Instruction, Query, Terms, Transfer, TransferId};
 use rand::{Rng, rngs::SmallRng};
 
-use super::{pick, span};
+use super::{amount, pick, span};
 use crate::World;
 
 pub struct Merchants {
@@ -106,8 +106,4 @@ impl Merchants {
         self.planned.insert(due, Ask::pay(first, wait));
         self.planned.insert(due + span(&mut self.rng, 1, 8000), follower);
     }
-}
-
-fn amount(units: u64) -> Amount {
-    units.try_into().expect("a small positive amount")
 }

@@ -4,10 +4,10 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use client::{Ask, Wait};
-use ledger::{Amount, Fee, Hold, HoldTerm, Instruction, Query, Terms, Timestamp, Transfer, TransferId};
+use ledger::{Fee, Hold, HoldTerm, Instruction, Query, Terms, Timestamp, Transfer, TransferId};
 use rand::{Rng, rngs::SmallRng};
 
-use super::{pick, span};
+use super::{amount, pick, span};
 use crate::World;
 
 pub struct Riders {
@@ -85,8 +85,4 @@ impl Riders {
 
 fn key(rng: &mut SmallRng, date: Timestamp) -> TransferId {
     TransferId::new(date, rng.random())
-}
-
-fn amount(units: u64) -> Amount {
-    units.try_into().expect("a small positive amount")
 }

@@ -60,11 +60,12 @@ pub struct ArchiveRequest {
 pub struct LookUps {
     asked: BTreeSet<Query>,
     late: BTreeSet<Query>,
+    refunded: BTreeSet<Query>,
 }
 
 impl World {
     pub(super) fn count_late_key(&mut self, transfer: Transfer, replayed: bool) {
-        let (LookUps { asked, late }, query) =
+        let (LookUps { asked, late, .. }, query) =
             (&mut self.look_ups, Query::Outcome { payer: transfer.from, id: transfer.id });
         self.coverage.count_if(replayed && late.contains(&query), Path::LateKeyReplayed);
         self.coverage.count_if(!replayed && asked.contains(&query) && late.insert(query), Path::LateFirstAttempt);
@@ -73,6 +74,17 @@ impl World {
     pub(super) fn count_terms(&mut self, transfer: Transfer, terms: &Terms, paid: &Result<Commit, PayError>) {
         let mark = |id| Query::RefundMark { refunder: transfer.from, payer: transfer.to, id };
         let was_looked_up = terms.refund_of.is_some_and(|id| self.look_ups.asked.contains(&mark(id)));
+        if let Ok(commit) = paid {
+            let (rules, paid) = (terms.rules(), commit.paid(transfer.amount));
+            self.coverage.count_if(
+                rules.up_to && commit.unpaid > 0,
+                if commit.replayed { Path::RulingReplayed } else { Path::PaidInPart },
+            );
+            self.coverage.count_if(rules.closes, if paid > 0 { Path::Swept } else { Path::NothingSwept });
+            let is_another =
+                !commit.replayed && terms.refund_of.is_some_and(|id| !self.look_ups.refunded.insert(mark(id)));
+            self.coverage.count_if(is_another && was_looked_up, Path::RefundedAgainAfterALookUp);
+        }
         match paid {
             Ok(Commit { receipt, replayed: false, .. }) => {
                 let fees = if receipt.is_some() { Path::FeesOnReceipts } else { Path::FeesInOneStep };

@@ -44,14 +44,23 @@ impl Call {
         }
     }
 
+    /// What its debit has left unpaid, and refundable.
+    pub fn remainders(&self) -> (u64, u64) {
+        if let Some((_, Reply::Paid(Ok(commit)))) = self.reply
+            && let Outcome::Committed { .. } = commit.outcome()
+        {
+            (commit.unpaid, commit.refundable)
+        } else {
+            (0, 0)
+        }
+    }
+
     /// The outcome of a transfer or of opening a hold, once it is known.
     pub fn paid(&self) -> Option<Paid> {
         let (at, reply) = self.reply.as_ref()?;
         let (outcome, replayed) = match *reply {
             Reply::Held(Ok(Held { expires, replayed })) => (Outcome::Held { expires }, replayed),
-            Reply::Paid(Ok(Commit { sequence, balance, receipt, replayed, .. })) => {
-                (Outcome::Committed { sequence, balance, receipt }, replayed)
-            }
+            Reply::Paid(Ok(commit)) => (commit.outcome(), commit.replayed),
             Reply::Paid(Err(ref error)) | Reply::Held(Err(ref error)) => {
                 error.rejection().map(|(reason, replayed)| (Outcome::Rejected(reason), replayed))?
             }
@@ -201,6 +210,13 @@ impl World {
                     Rejection::FundsHeld { .. } => Path::FundsHeld,
                     Rejection::HoldNotOpen => Path::HoldNotOpen,
                     Rejection::TooManyHolds => Path::TooManyHolds,
+                    Rejection::SequenceMismatch => Path::SequenceMismatch,
+                    Rejection::CapExceeded => Path::CapExceeded,
+                    Rejection::CapPeriodOver => Path::CapPeriodOver,
+                    Rejection::AccountClosed => Path::AccountClosed,
+                    Rejection::HoldsOpen => Path::HoldsOpen,
+                    // No seed is long enough to reach these limits.
+                    Rejection::TooManyCaps | Rejection::TooManyRefunds => return Ok(()),
                 }
             }
             Reply::Paid(Err(PayError::Unknown(_))) if self.calls[call].is_early => Path::EarlyKeyGivenUp,
@@ -273,13 +289,11 @@ impl World {
                         (Wait::Settled, None) => Settlement::Awaited,
                         (Wait::Settled, Some(at)) => Settlement::Known(at.into()),
                     };
-                    history.payments.push(Payment {
-                        transfer,
-                        terms: terms.boxed(),
-                        start,
-                        answer: call.paid(),
-                        settlement,
-                    });
+                    let mut payment =
+                        Payment { transfer, terms: terms.boxed(), start, answer: call.paid(), settlement };
+                    let (unpaid, refundable) = call.remainders();
+                    payment.rule(unpaid, refundable);
+                    history.payments.push(payment);
                 }
                 Ask::Read(account) => {
                     let answer = if let Some((at, &Reply::Read(Ok(found)))) = reply { Some((at, found)) } else { None };

@@ -27,6 +27,7 @@ fn since(message: &PeerMessage) -> Format {
         Command::TimeHolds(timings) if timings.iter().any(|it| matches!(it.2, Timing::Left(_) | Timing::Due(_))) => {
             Format::V4
         }
+        Command::PayWith { instruction, .. } if instruction.terms.rules.is_some() => Format::V4,
         Command::BeginEra(_) | Command::Load(_) => Format::V4,
         _ => Format::V3,
     };

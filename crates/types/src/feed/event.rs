@@ -30,7 +30,8 @@ impl Record {
             Fact::Frozen | Fact::Thawed => 'v',
             Fact::Held => 'h',
             Fact::HoldClosed(_) => 'c',
-            Fact::Rejected(_) | Fact::Refunded => return None,
+            Fact::Closed => 'x',
+            Fact::Rejected(_) | Fact::Refunded | Fact::NothingSwept { .. } => return None,
         };
         let number = self.sequence().map_or(self.transfer.id.into(), u128::from);
         Some(EventId { account: self.account(), kind, number, at: self.at })

@@ -2,7 +2,9 @@
 
 use anyhow::{Result, ensure};
 use client::{Ask, Commit, Error, PayError, Reply, Unknown, Wait};
+use ledger::{Amount, Query};
 
+use super::responses::Sweep;
 use crate::fleet::recorder::Ticket;
 
 pub struct Call {
@@ -15,6 +17,8 @@ pub struct Call {
     commit: Option<Commit>,
     /// A freeze that was refused, while it reads which version the account has.
     refused: Option<RefusedFreeze>,
+    /// What a closing was told, while it looks itself up.
+    sweep: Option<Sweep>,
 }
 
 struct RefusedFreeze {
@@ -25,7 +29,7 @@ struct RefusedFreeze {
 
 impl Call {
     pub fn new(client: usize, ask: Ask, ticket: Ticket) -> Call {
-        Call { client, ask, ticket, last_node: None, failures: 0, commit: None, refused: None }
+        Call { client, ask, ticket, last_node: None, failures: 0, commit: None, refused: None, sweep: None }
     }
 
     /// The recorder leaves a call of any kind unanswered after this.
@@ -41,14 +45,21 @@ impl Call {
         }
     }
 
+    /// A closing's answer does not name the account's sequence number, so the call goes on to look that up.
+    pub fn look_up(&mut self, sweep: Sweep) {
+        if let Some((transfer, ..)) = self.ask.payment() {
+            (self.ask, self.sweep) =
+                (Ask::Search(Query::Outcome { payer: transfer.from, id: transfer.id }), Some(sweep));
+        }
+    }
+
     /// Adds what is to be recorded, and returns whether the call is over.
     pub fn hear(&mut self, reply: Reply, replies: &mut Vec<(Ticket, Reply)>) -> Result<bool> {
         let commit = if let Reply::Paid(Ok(commit)) = reply { Some(commit) } else { None };
         match (self.commit, &self.refused, reply) {
             (Some(first), _, reply) => {
                 // The history has one outcome for each call, so this is the only place where a second can be judged.
-                let is_replay =
-                    |it: Commit| it.replayed && (it.sequence, it.balance) == (first.sequence, first.balance);
+                let is_replay = |it: Commit| it == Commit { replayed: true, settled: it.settled, ..first };
                 ensure!(
                     commit.is_some_and(is_replay),
                     "{:?} was answered with {first:?}, and then {reply:?}",
@@ -60,6 +71,10 @@ impl Call {
                 let is_overtaken = refused.may_have_applied && account.version > refused.version + 1;
                 let error = if is_overtaken { Unknown::Overtaken.into() } else { Error::OtherVersion(account.version) };
                 replies.push((self.ticket, Reply::Read(Err(error))));
+            }
+            _ if let Some((commit, Sweep { swept, replayed })) = commit.zip(self.sweep) => {
+                ensure!(commit.paid(Amount::MAX) == swept, "{:?} found {commit:?} after a sweep of {swept}", self.ask);
+                replies.push((self.ticket, Reply::Paid(Ok(Commit { replayed, ..commit }))));
             }
             (.., reply) => replies.push((self.ticket, reply)),
         }

@@ -199,7 +199,12 @@ impl HttpClients {
     }
 
     fn kind(&self, id: usize) -> Kind {
-        self.calls[id].ask.payment().map(|(.., wait)| wait).filter(|_| self.gathers)
+        self.calls[id]
+            .ask
+            .payment()
+            .filter(|(_, terms, _)| !terms.rules().closes)
+            .map(|(.., wait)| wait)
+            .filter(|_| self.gathers)
     }
 
     fn enqueue(&mut self, now: Duration, id: usize) {
@@ -320,6 +325,10 @@ impl HttpClients {
             Answer::NotFinal { retry_after } => self.retry(now, id, retry_after),
             Answer::VersionMismatch => {
                 self.calls[id].read_version();
+                self.pause(id, now);
+            }
+            Answer::Swept(sweep) => {
+                self.calls[id].look_up(sweep);
                 self.pause(id, now);
             }
             Answer::Final(reply) => match self.calls[id].hear(reply, &mut self.replies)? {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use client::{Ask, Wait};
-use ledger::{Hold, SetFrozen, Terms, Transfer};
+use ledger::{Hold, Query, SetFrozen, Terms, Transfer};
 use wire::{Addr, Secret};
 
 /// What a common library would send besides. The first type has a batch's outcomes sent as they become ready.
@@ -25,6 +25,16 @@ impl Writer {
 
     pub fn single(&mut self, ask: &Ask, node: &Addr, bytes: &mut Vec<u8>) {
         if let Some((transfer, terms, wait)) = ask.payment() {
+            if terms.rules().closes {
+                let body = format_args!(r#"{{"sweep_to":"{}"}}"#, transfer.to);
+                return self.write(
+                    &format_args!("POST /v1/accounts/{}/close", transfer.from),
+                    Some(&transfer.id),
+                    Some(&body),
+                    node,
+                    bytes,
+                );
+            }
             let body = format_args!(r#"{{{},"wait":"{}"}}"#, Fields(transfer, terms), name(wait));
             return self.write(&"POST /v1/transfers", Some(&transfer.id), Some(&body), node, bytes);
         }
@@ -34,6 +44,9 @@ impl Writer {
                 let (amount, seconds) = (amount.get(), expires_in.seconds());
                 let body = format_args!(r#"{{"account":"{account}","amount":{amount},"expires_in_s":{seconds}}}"#);
                 self.write(&"POST /v1/holds", Some(id), Some(&body), node, bytes);
+            }
+            Ask::Search(Query::Outcome { payer, id }) => {
+                self.write(&format_args!("GET /v1/accounts/{payer}/transfers/{id}"), None, None, node, bytes);
             }
             Ask::ReleaseHold(account, id) => {
                 self.write(&format_args!("DELETE /v1/accounts/{account}/holds/{id}"), None, None, node, bytes);
@@ -106,6 +119,11 @@ impl Display for Fields<'_> {
         if !terms.fees.is_empty() {
             let fees = terms.fees.iter().map(|fee| format!(r#"{{"to":"{}","amount":{}}}"#, fee.to, fee.amount.get()));
             write!(f, r#","fees":[{}]"#, Vec::from_iter(fees).join(","))?;
+        }
+        if let Some(rules) = &terms.rules {
+            write!(f, r#","up_to":{},"partial":{}"#, rules.up_to, rules.partial)?;
+            rules.if_sequence.iter().try_for_each(|sequence| write!(f, r#","if_sequence":{sequence}"#))?;
+            rules.cap.iter().try_for_each(|cap| write!(f, r#","cap":{}"#, serde_json::json!(cap)))?;
         }
         terms.refund_of.iter().try_for_each(|payment| write!(f, r#","refund_of":"{payment}""#))?;
         terms.captures_hold().iter().try_for_each(|hold| write!(f, r#","hold":"{hold}""#))

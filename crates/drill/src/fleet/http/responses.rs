@@ -5,14 +5,14 @@ use std::{io, time::Duration};
 use anyhow::{Context, Result, bail, ensure};
 use client::{Ask, Commit, Held, PayError, Reply};
 use ledger::{
-    Account, AccountId, Amount, Fee, Hold, HoldTerm, Key, ReceiptId, Reference, Rejection, SetFrozen, Stream, Terms,
-    Transfer, TransferId,
+    Account, AccountId, Amount, Cap, Fee, Hold, HoldTerm, Key, ReceiptId, Reference, Rejection, SetFrozen, Stream,
+    Terms, Transfer, TransferId,
 };
 use serde::Deserialize;
 use slab::Slab;
 
 use super::call::Call;
-use crate::clock;
+use crate::{clock, rules_json::RuleMembers};
 
 /// HTTP does not name receipts. This one tells the checker that the credit may come later than the answer.
 const UNNAMED_RECEIPT: ReceiptId = ReceiptId { stream: Stream(Key(0)), number: 0 };
@@ -21,7 +21,15 @@ const UNNAMED_RECEIPT: ReceiptId = ReceiptId { stream: Stream(Key(0)), number: 0
 pub enum Answer {
     Final(Reply),
     VersionMismatch,
+    Swept(Sweep),
     NotFinal { retry_after: Option<Duration> },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+pub struct Sweep {
+    pub swept: u64,
+    #[serde(skip)]
+    pub replayed: bool,
 }
 
 #[derive(Default)]
@@ -50,6 +58,22 @@ struct PaidBody<'a> {
     fees: Vec<FeeBody<'a>>,
     refund_of: Option<&'a str>,
     hold: Option<&'a str>,
+    if_sequence: Option<u64>,
+    #[serde(default)]
+    up_to: bool,
+    asked: Option<u64>,
+    cap: Option<Box<Cap>>,
+    #[serde(default)]
+    partial: bool,
+    refundable: Option<u64>,
+    balance: u64,
+    sequence: u64,
+}
+
+/// The look-up of a closing.
+#[derive(Deserialize)]
+struct PastSweepBody {
+    amount: u64,
     balance: u64,
     sequence: u64,
 }
@@ -92,6 +116,8 @@ struct AccountBody<'a> {
     available: u64,
     frozen: bool,
     version: u64,
+    #[serde(default)]
+    closed: bool,
 }
 
 #[derive(Deserialize)]
@@ -133,11 +159,19 @@ impl<'a> Response<'a> {
         let problem = || self.json::<ProblemBody>();
         let expect = |code| problem().and_then(|it| (it.code == code).then_some(()).context("its code is unexpected"));
         Ok(Answer::Final(match (ask, self.status) {
+            (_, 201) if payment.is_some_and(|(_, terms, _)| terms.rules().closes) => {
+                return Ok(Answer::Swept(Sweep { replayed, ..self.json()? }));
+            }
+            (Ask::Search(_), 200) => {
+                let PastSweepBody { amount, balance, sequence } = self.json()?;
+                let (receipt, unpaid) = (Some(UNNAMED_RECEIPT), Amount::MAX.get().saturating_sub(amount));
+                Reply::Paid(Ok(Commit { sequence, balance, receipt, settled: false, replayed, unpaid, refundable: 0 }))
+            }
             (_, 201) if let Some((transfer, terms, _)) = payment => {
                 Reply::Paid(Ok(self.json::<PaidBody>()?.commit(transfer, terms, replayed)?))
             }
             (_, 422) if let Some((transfer, terms, _)) = payment => {
-                Reply::Paid(Err(problem()?.rejection(terms.total(transfer.amount), replayed)?))
+                Reply::Paid(Err(problem()?.rejection(terms.least_total(transfer.amount), replayed)?))
             }
             (Ask::Hold(hold), 201) => Reply::Held(Ok(self.json::<HeldBody>()?.held(hold, replayed)?)),
             (Ask::Hold(hold), 422) => Reply::Held(Err(problem()?.rejection(hold.amount.get(), replayed)?)),
@@ -186,7 +220,7 @@ pub fn outcomes(
 impl OutcomeBody<'_> {
     fn answer_to(self, ask: &Ask) -> Result<Answer> {
         let (transfer, terms, _) = ask.payment().expect("a batch has a call that is no transfer");
-        let total = terms.total(transfer.amount);
+        let total = terms.least_total(transfer.amount);
         Ok(Answer::Final(Reply::Paid(match self.status {
             201 => Ok(self.transfer.context("it has no transfer")?.commit(transfer, terms, self.replayed)?),
             422 => Err(self.problem.context("it has no problem")?.rejection(total, self.replayed)?),
@@ -197,17 +231,31 @@ impl OutcomeBody<'_> {
 
 impl PaidBody<'_> {
     fn commit(self, transfer: Transfer, terms: &Terms, replayed: bool) -> Result<Commit> {
-        let PaidBody { id, status, from, to, amount, reference, fees, refund_of, hold, balance, sequence } = self;
+        let PaidBody { id, status, from, to, amount, reference, fees, refund_of, hold, balance, sequence, .. } = self;
+        let PaidBody { if_sequence, up_to, asked, cap, partial, refundable, .. } = self;
+        let rules =
+            RuleMembers { if_sequence, up_to, asked, cap, partial, refundable, closes: false }.into_rules(amount)?;
+        let (unpaid, refundable) = (rules.ruling.unpaid, rules.ruling.refundable);
         let told = Transfer { id: id.parse()?, from: from.parse()?, to: to.parse()?, amount };
         let told_terms = Terms {
             reference,
             fees: fees.iter().map(|fee| Ok(Fee { to: fee.to.parse()?, amount: fee.amount })).collect::<Result<_>>()?,
             refund_of: refund_of.map(str::parse).transpose()?,
             hold: hold.map(str::parse).transpose()?.map(HoldTerm::Capture),
+            rules: None,
         };
-        ensure!(told == transfer && told_terms == *terms, "it is another transfer");
+        let request = told_terms.with(rules).request(told);
+        ensure!(request.transfer == transfer && request.terms == *terms, "it is another transfer");
         ensure!(matches!(status, "committed" | "settled"), "its status is unknown");
-        Ok(Commit { sequence, balance, receipt: Some(UNNAMED_RECEIPT), settled: status == "settled", replayed })
+        Ok(Commit {
+            sequence,
+            balance,
+            receipt: Some(UNNAMED_RECEIPT),
+            settled: status == "settled",
+            replayed,
+            unpaid,
+            refundable,
+        })
     }
 }
 
@@ -221,15 +269,15 @@ impl HeldBody<'_> {
 
 impl AccountBody<'_> {
     fn account(self, asked: AccountId) -> Result<Account> {
-        let AccountBody { id, currency, balance, sequence, available, frozen, version } = self;
+        let AccountBody { id, currency, balance, sequence, available, frozen, version, closed } = self;
         ensure!(id.parse() == Ok(asked), "it is another account");
         let held = balance.checked_sub(available).context("more than its balance is available")?;
-        Ok(Account { held, frozen, version, ..Account::new(asked, currency.parse()?, balance, sequence) })
+        Ok(Account { held, frozen, version, closed, ..Account::new(asked, currency.parse()?, balance, sequence) })
     }
 }
 
 impl ProblemBody<'_> {
-    /// `total` is what the payer would have been debited, or had held.
+    /// `total` is the least that the payer would have been debited, or had held.
     fn rejection(self, total: u64, replayed: bool) -> Result<PayError> {
         let reason = match (self.code, self.field) {
             ("idempotency_conflict", _) => return Ok(PayError::Conflict),
@@ -248,6 +296,13 @@ impl ProblemBody<'_> {
             ("account_frozen", _) => Rejection::AccountFrozen,
             ("hold_not_open", _) => Rejection::HoldNotOpen,
             ("too_many_holds", _) => Rejection::TooManyHolds,
+            ("sequence_mismatch", _) => Rejection::SequenceMismatch,
+            ("cap_exceeded", _) => Rejection::CapExceeded,
+            ("cap_period_over", _) => Rejection::CapPeriodOver,
+            ("too_many_caps", _) => Rejection::TooManyCaps,
+            ("too_many_refunds", _) => Rejection::TooManyRefunds,
+            ("account_closed", _) => Rejection::AccountClosed,
+            ("holds_open", _) => Rejection::HoldsOpen,
             _ => bail!("its reason is unknown"),
         };
         Ok(PayError::Rejected { reason, replayed })

@@ -85,6 +85,7 @@ impl World {
 
     fn hear(&mut self, progress: Progress, was_paid: bool) {
         match progress {
+            Progress::PartlyRefunded(_) => unreachable!("no refund was looked up"),
             Progress::Found(_) => assert!(self.is_paid),
             Progress::Absent(proof) => {
                 assert!(!was_paid, "a used id was proved absent");

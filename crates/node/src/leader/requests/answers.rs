@@ -47,8 +47,8 @@ impl Leader {
             }
             if let Waiter::Caller(request) = waiter {
                 self.incoming.applied(&request);
-                if let (Some((transfer, _)), Ok(Applied::Paid { replayed: false, .. })) =
-                    (request.op.payment(), &result)
+                if let (Some((transfer, _)), Ok(Some((_, false)))) =
+                    (request.op.payment(), result.as_ref().map(Applied::outcome))
                 {
                     self.placement.load.count_transfer(transfer.from.key(), request.arrival());
                 }
@@ -129,14 +129,15 @@ impl Leader {
 
 /// Turns the result of a command into its caller's answer.
 fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Group, cx: &mut Context) {
+    if let Ok(Some((outcome, replayed))) = result.as_ref().map(Applied::outcome) {
+        cx.load.record_payment(cx.callers_wait() + (cx.env.now - request.arrival()));
+        cx.env.metrics.paid(outcome, replayed, cx.env.now - request.arrival());
+    }
     let answer = match (result, &request.op) {
-        (Ok(Applied::Paid { outcome, replayed }), _) => {
-            cx.load.record_payment(cx.callers_wait() + (cx.env.now - request.arrival()));
-            cx.env.metrics.paid(outcome, replayed, cx.env.now - request.arrival());
-            Answer::Paid { outcome, replayed }
-        }
+        (Ok(Applied::Paid { outcome, replayed }), _) => Answer::Paid { outcome, replayed },
+        (Ok(Applied::Ruled(ruled)), _) => Answer::Ruled(ruled),
         (Ok(Applied::Opened { created }), _) => Answer::Opened { created },
-        (Ok(Applied::Frozen(account)), _) => Answer::Account(account.map(|account| *account)),
+        (Ok(Applied::Frozen(account)), _) => Answer::account(account.map(|account| *account)),
         (Ok(Applied::Released { was_open }), _) => Answer::Released { was_open },
         (Ok(Applied::Delivered(prefix)), _) => Answer::Delivered(prefix),
         (Ok(Applied::Staged { next }), _) => Answer::Staged {
@@ -178,7 +179,7 @@ fn answer_reads(Bundle { mut origin, calls, .. }: Bundle<Read>, group: &Group, c
         group.shard.prefetch_accounts(calls.iter().map(|call| call.ask.0));
         for call in calls {
             match group.shard.account(call.ask.0) {
-                Ok(account) => cx.env.output.answer(origin.caller(call), Answer::Account(account)),
+                Ok(account) => cx.env.output.answer(origin.caller(call), Answer::account(account)),
                 Err(_) => cx.returned.push(origin.single_out(*call)),
             }
         }
@@ -205,7 +206,7 @@ fn answer_read(account: Option<AccountId>, request: PendingRequest, group: &Grou
             let answer = if is_open { Answer::HoldIsOpen } else { Answer::Released { was_open: false } };
             cx.env.output.answer(request.caller, answer)
         }
-        Ok(account) => cx.env.output.answer(request.caller, Answer::Account(account)),
+        Ok(account) => cx.env.output.answer(request.caller, Answer::account(account)),
         Err(_) => cx.returned.push(request),
     }
 }

@@ -171,7 +171,7 @@ impl Leader {
             Unavailable::NoOwner
         } else if awaits_expiry(transfer, terms, &self.proposals, shard, &cx.clock) {
             Unavailable::Crowded
-        } else if terms.opens_hold().is_some() && !has_memory(group, cx) {
+        } else if takes_memory(transfer.from, terms, shard) && !has_memory(group, cx) {
             Unavailable::OutOfMemory
         } else if let Some(reason) = others.find_map(|payee| self.receipts.admit(payee, shard.receipts(), env).err()) {
             reason
@@ -194,6 +194,12 @@ fn may_open(account: AccountId, request: &PendingRequest, group: &Group, cx: &Co
         Some(Payee::Missing) => Err(Answer::UnknownCurrency),
         Some(Payee::Unchecked) | None => Err(Answer::Retry(Unavailable::Unreachable)),
     }
+}
+
+/// Whether the transfer opens a hold, or is the payer's first under a cap's name.
+#[inline]
+fn takes_memory(payer: AccountId, terms: &Terms, shard: &Shard) -> bool {
+    terms.opens_hold().is_some() || terms.rules().cap.as_ref().is_some_and(|cap| !shard.has_cap(payer, &cap.name))
 }
 
 /// Whether the shard may open another account or hold. A follower must apply whatever is committed, so the leader refuses for it.

@@ -1,6 +1,6 @@
 //! Admits and dispatches what applications ask: payments, reads, openings, holds and freezes.
 
-use ledger::{AccountId, Currency, FeedQuery, Query, Shard, Transfer, TransferId};
+use ledger::{AccountId, Currency, FeedQuery, Query, Rules, Shard, Transfer, TransferId};
 use wire::{Answer, DataOp, Denial, Format, Op, Unavailable};
 
 use super::{
@@ -21,6 +21,9 @@ impl Node {
             DataOp::Cluster => Answer::Cluster(self.cluster()),
             _ if self.cx.env.cluster_config.is_none() => Answer::Retry(Unavailable::NoOwner),
             DataOp::Feed(_) if self.cx.env.format < Format::V4 => Answer::Conflict(FeedQuery::NEEDS_UPGRADE.into()),
+            DataOp::PayWith(ref it) if it.terms.rules.is_some() && self.refuses_rules() => {
+                Answer::Invalid(Rules::NEEDS_UPGRADE.into())
+            }
             DataOp::WhoLeads { key, known } => {
                 return self.with_inquiries(|it, evidence, env| it.take(sender.caller, key, known, evidence, env));
             }

@@ -200,6 +200,7 @@ impl Payees {
         self.asked -= 1;
         match answer {
             Answer::Holds(currency) | Answer::Account(Some(Account { currency, .. })) => Payee::Holds(currency),
+            Answer::ClosedAccount(account) => Payee::Holds(account.currency),
             Answer::Account(None) => Payee::Missing,
             _ => Payee::Unchecked,
         }

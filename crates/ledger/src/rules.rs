@@ -1,0 +1,105 @@
+//! Applies a transfer that has [`Rules`].
+//!
+//! **Invariant:** the rules are judged, the payer is debited, and its caps, marks and closure are changed, all in one step of
+//! the payer's own log. What they made of the transfer is in its record, so a retry is never judged again. No rule bears on a
+//! credit, so no receipt is ever refused.
+
+use crate::{
+    Amount, Applied, Fact, Findings, Outcome, Refusal, Rejection, Rules, Ruling, Terms, Transfer, TransferId,
+    books::Books,
+    spending::{judge_spending, spendable},
+    store::{Caps, Found, Restrictions, StoredRecord},
+};
+
+impl Books<'_> {
+    /// The transfer must be new, and all its accounts must fit. `payee` is its own payee, if that is served here.
+    #[inline(never)]
+    pub(crate) fn pay_by_rules(
+        &mut self,
+        payer: &Found,
+        payee: Option<Found>,
+        transfer: Transfer,
+        terms: &Terms,
+        findings: &Findings,
+    ) -> Result<Applied, Refusal> {
+        let refunded = self.judge_refund(payer, transfer, terms, findings)?;
+        let judged = refunded.and_then(|before| Ok((before, self.amount_to_pay(payer, transfer.amount, terms)?)));
+        let (outcome, ruling) = match judged {
+            Err(rejection) => (self.reject(transfer, terms, rejection), Ruling::NONE),
+            Ok((_, None)) => (self.sweep_nothing(payer, transfer, terms), Ruling::NONE),
+            Ok((before, Some(amount))) => {
+                let mut ruling = Ruling { unpaid: transfer.amount.get() - amount.get(), ..Ruling::NONE };
+                if terms.rules().partial {
+                    (ruling.refundable, ruling.refunds) = (before.refundable - amount.get(), before.refunds + 1);
+                }
+                (self.debit(payer, payee, Transfer { amount, ..transfer }, &terms.ruled(ruling))?, ruling)
+            }
+        };
+        Ok(Applied::paid(outcome, false, ruling))
+    }
+
+    /// None for the closing of an empty account.
+    fn amount_to_pay(&self, found: &Found, asked: Amount, terms: &Terms) -> Result<Option<Amount>, Rejection> {
+        let (payer, restrictions) = (&found.account, self.store.restrictions(found));
+        let Rules { if_sequence, ref cap, closes, .. } = *terms.rules();
+        if closes {
+            return if restrictions.holds.is_empty() {
+                Ok(payer.balance.try_into().ok())
+            } else {
+                Err(Rejection::HoldsOpen)
+            };
+        } else if restrictions.closed {
+            return Err(Rejection::AccountClosed);
+        } else if if_sequence.is_some_and(|sequence| sequence != payer.sequence) {
+            return Err(Rejection::SequenceMismatch);
+        }
+        let least = terms.least_total(asked);
+        // A gate may take `CapExceeded` for a free ride. That is due to a rider with no money, but not to a frozen card.
+        let funds = match judge_spending(payer, restrictions, least, terms.hold) {
+            Err(rejection @ (Rejection::AccountFrozen | Rejection::HoldNotOpen)) => return Err(rejection),
+            funds => funds,
+        };
+        let room = cap.as_ref().map_or(Ok(u64::MAX), |cap| restrictions.caps.room(cap))?;
+        if room < least {
+            return Err(Rejection::CapExceeded);
+        }
+        funds?;
+        let fees = terms.total(asked) - asked.get();
+        let total = terms.total(asked).min(room).min(spendable(payer, restrictions, terms.captures_hold()));
+        Ok(Some((total - fees).try_into().expect("the funds and the cap allow the least amount, but not this one")))
+    }
+
+    /// No balance changes, so there is no entry. The key is remembered all the same, or its retry would sweep a later credit.
+    fn sweep_nothing(&mut self, payer: &Found, transfer: Transfer, terms: &Terms) -> Outcome {
+        let sequence = payer.account.sequence;
+        let record = StoredRecord::new(self.at, transfer, Fact::NothingSwept { sequence }, 0);
+        self.store.edit(payer.key).append_with(&record, terms);
+        self.close_account(payer);
+        Outcome::NothingSwept { sequence }
+    }
+
+    /// Makes the payer's other changes that go with a debit, given the transfer and the terms of its record.
+    pub(crate) fn follow_debit(&mut self, payer: &Found, transfer: Transfer, terms: &Terms) {
+        if let Some(payment) = terms.refund_of {
+            self.mark_refunded(transfer, payment, terms.rules());
+        }
+        if let Some(cap) = &terms.rules().cap {
+            let mut restrictions = self.store.restrictions(payer).clone();
+            restrictions.caps.add(cap, terms.total(transfer.amount));
+            self.store.edit(payer.key).restrict(payer, restrictions);
+        }
+        if terms.rules().closes {
+            self.close_account(payer);
+        }
+    }
+
+    /// It does nothing to an account that is closed already. One that never pays again needs no caps.
+    pub(crate) fn close_account(&mut self, account: &Found) {
+        let current = self.store.restrictions(account);
+        if !current.closed {
+            let closed = Restrictions { closed: true, caps: Caps::NONE, ..current.clone() };
+            self.store.edit(account.key).restrict(account, closed);
+            self.record_change(account, Fact::Closed, TransferId::from(0), Amount::MIN);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! What one account has paid under each of its caps.
+//!
+//! **Invariant:** a period that has been dropped is lower than both that are kept. So any other period that is not kept has had
+//! no payment, and no count ever starts again from zero.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{Amount, Cap, CapName, Rejection};
+
+/// One word, since every account that has a hold or a freeze carries it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Caps(Option<Box<SmallVec<[Counts; 1]>>>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Counts {
+    name: CapName,
+    /// The lower period first. One in which nothing was paid is a free place.
+    periods: [Count; 2],
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Count {
+    period: u64,
+    paid: u64,
+}
+
+impl Caps {
+    pub const NONE: Caps = Caps(None);
+
+    fn all(&self) -> &[Counts] {
+        self.0.as_deref().map_or(&[], |all| all)
+    }
+
+    pub fn names(&self) -> usize {
+        self.all().len()
+    }
+
+    pub fn has(&self, name: &CapName) -> bool {
+        self.all().iter().any(|counts| counts.name == *name)
+    }
+
+    /// How much more the cap allows.
+    pub fn room(&self, cap: &Cap) -> Result<u64, Rejection> {
+        let periods = match self.all().iter().find(|counts| counts.name == cap.name) {
+            Some(counts) => counts.periods,
+            None if self.names() >= Cap::MAX_NAMES => return Err(Rejection::TooManyCaps),
+            None => Default::default(),
+        };
+        if cap.period < periods[0].period {
+            return Err(Rejection::CapPeriodOver);
+        }
+        let paid = periods.iter().filter(|count| count.period == cap.period).map(|count| count.paid).sum();
+        Ok(cap.max.get().saturating_sub(paid))
+    }
+
+    /// Counts a payment, unless no count can be kept for its name and period.
+    pub fn add(&mut self, cap: &Cap, paid: u64) {
+        if self.room(cap).is_err() {
+            return;
+        }
+        let all = self.0.get_or_insert_default();
+        let place = all.iter().position(|counts| counts.name == cap.name).unwrap_or_else(|| {
+            all.reserve_exact(1);
+            all.push(Counts { name: cap.name.clone(), periods: Default::default() });
+            all.len() - 1
+        });
+        let periods = &mut all[place].periods;
+        match periods.iter_mut().rfind(|count| count.period == cap.period) {
+            Some(count) => count.paid += paid,
+            None => periods[0] = Count { period: cap.period, paid },
+        }
+        periods.sort();
+    }
+
+    /// Whether a ledger could have made it.
+    pub(super) fn is_possible(&self) -> bool {
+        let mut counts = self.all().iter().flat_map(|counts| counts.periods);
+        self.names() <= Cap::MAX_NAMES && counts.all(|count| count.paid <= Amount::MAX.get())
+    }
+}

@@ -1,0 +1,43 @@
+//! When a payment with rules must wait: for an overdue hold, and for the upgrade.
+
+use client::PayError;
+use ledger::{Closing, Rules};
+
+use super::*;
+
+fn payout(world: &World) -> Ask {
+    let (id, amount) = (TransferId::new(world.date(), 5), 5000.try_into().unwrap());
+    let terms = Terms::default().with(Rules { up_to: true, ..Rules::default() });
+    Ask::pay(
+        Instruction { transfer: Transfer { id, from: RIDER.into(), to: GATE.into(), amount }, terms },
+        Wait::Committed,
+    )
+}
+
+fn closing(world: &World) -> Ask {
+    let closing = Closing { id: TransferId::new(world.date(), 5), account: RIDER.into(), sweep_to: GATE.into() };
+    Ask::pay(closing.into(), Wait::Committed)
+}
+
+#[test]
+fn an_overdue_hold_neither_shrinks_a_payout_nor_rejects_a_closing() {
+    for (ask, late_ms) in [payout, closing].into_iter().flat_map(|ask| [1, 5, 20].map(|late_ms| (ask, late_ms))) {
+        let mut world = cluster(0, 3);
+        let (id, amount) = (TransferId::new(world.date(), 1), 900.try_into().unwrap());
+        let hold = Hold { id, account: RIDER.into(), amount, expires_in: 3.try_into().unwrap() };
+        let Outcome::Held { expires } = outcome(&mut world, Ask::Hold(hold)) else { panic!("there is no hold") };
+        world.run_for(Duration::from_millis(expires.0 - world.date().0 + late_ms)).unwrap();
+        let ask = ask(&world);
+        let outcome = outcome(&mut world, ask);
+        assert!(matches!(outcome, Outcome::Committed { balance: 0, .. }), "{outcome:?}");
+    }
+}
+
+#[test]
+fn a_cluster_of_format_3_refuses_rules_and_says_why() {
+    let mut world = cluster_of_format_3(3);
+    for ask in [payout(&world), closing(&world)] {
+        let refusal = world.ask(0, ask).and_then(|_| world.settle()).unwrap_err().to_string();
+        assert!(refusal.contains(&format!("{:?}", PayError::Invalid(Rules::NEEDS_UPGRADE.into()))), "{refusal}");
+    }
+}

@@ -1,0 +1,57 @@
+//! The bytes of [`Terms`]. A struct cannot gain a field, so the rules are written as one more variant of the last field's enum.
+//!
+//! **Invariant:** terms that have no rules have the same bytes, and the same digest, in every format.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{HoldTerm, Lifetime, Rules, Terms, TransferId};
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "Terms")]
+struct Fields<'a, Reference, Fees> {
+    reference: Reference,
+    fees: Fees,
+    refund_of: Option<TransferId>,
+    hold: Option<LastTerm<'a>>,
+}
+
+/// It is public only so that a test can list its variants.
+#[doc(hidden)]
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "HoldTerm")]
+pub enum LastTerm<'a> {
+    Open(Lifetime),
+    Capture(TransferId),
+    /// Since format 4.
+    WithRules(Option<HoldTerm>, Cow<'a, Rules>),
+}
+
+impl Serialize for Terms {
+    #[inline]
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Terms { ref reference, ref fees, refund_of, hold, ref rules } = *self;
+        let hold = match (hold, rules) {
+            (None, None) => None,
+            (Some(HoldTerm::Open(lifetime)), None) => Some(LastTerm::Open(lifetime)),
+            (Some(HoldTerm::Capture(id)), None) => Some(LastTerm::Capture(id)),
+            (hold, Some(rules)) => Some(LastTerm::WithRules(hold, Cow::Borrowed(rules))),
+        };
+        Fields { reference, fees, refund_of, hold }.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Terms {
+    #[inline]
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let Fields { reference, fees, refund_of, hold } = Fields::deserialize(deserializer)?;
+        let terms = |hold| Terms { reference, fees, refund_of, hold, rules: None };
+        Ok(match hold {
+            None => terms(None),
+            Some(LastTerm::Open(lifetime)) => terms(Some(HoldTerm::Open(lifetime))),
+            Some(LastTerm::Capture(id)) => terms(Some(HoldTerm::Capture(id))),
+            Some(LastTerm::WithRules(hold, rules)) => terms(hold).with(rules.into_owned()),
+        })
+    }
+}
