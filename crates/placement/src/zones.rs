@@ -4,7 +4,7 @@
 //! the whole ledger. So for a while each replica waits for the node that it belongs on. A node that is later still gets its share
 //! by moves.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use wire::{Addr, Condition, Intent, Member, NodeCapacity};
 
@@ -17,6 +17,8 @@ use crate::{
 #[derive(Default)]
 pub struct ZoneReturn {
     was_out: bool,
+    /// The nodes that held replicas, and were silent while there was no place.
+    absent: BTreeSet<Addr>,
     /// Since when some node there could have taken the replica.
     has_place_since: Option<Duration>,
 }
@@ -32,7 +34,9 @@ impl ZoneReturn {
         view: &View,
     ) -> Option<NodeCapacity> {
         let Some(best) = best else {
-            *self = ZoneReturn { was_out: self.was_out || !silent.is_empty(), has_place_since: None };
+            (self.was_out, self.has_place_since) = (self.was_out || !silent.is_empty(), None);
+            let held = view.replicas_by_node();
+            self.absent.extend(silent.iter().copied().filter(|node| held.contains_key(node)).cloned());
             return None;
         };
         let Some(zone) = best.domain.zone() else { return Some(best) };
@@ -48,7 +52,8 @@ impl ZoneReturn {
         let has_waited = view.now >= *self.has_place_since.get_or_insert(view.now) + timeout;
         // A node that stands in for the only one in use in its zone gets no more than that had.
         let in_use = || view.replicas_by_node().into_keys().filter(|node| view.zone_of(node) == Some(zone));
-        let may_overfill = self.was_out && silent > 0 && in_use().filter(|node| **node != best.addr).count() > 1;
+        let stands_in = |node: &Addr| *node == best.addr && !self.absent.contains(node);
+        let may_overfill = self.was_out && silent > 0 && in_use().filter(|node| !stands_in(node)).count() > 1;
         (!may_overfill || need.is_first_choice(&best.addr) || has_waited && (need.fits(&best) || silent <= answered))
             .then_some(best)
     }

@@ -164,6 +164,16 @@ fn the_first_node_back_in_a_zone_gets_only_its_own_replicas() {
 }
 
 #[test]
+fn the_first_node_back_in_a_zone_of_two_gets_only_its_own_replicas() {
+    let mut cluster = in_three_zones(6, 8, 1);
+    let outage = cluster.strike_zone(2, power_cut);
+    cluster.run(15 * SECOND);
+    cluster.heal(&outage[..1]);
+    cluster.run(5 * SECOND);
+    assert_eq!(cluster.range(Cluster::held), (4, 4));
+}
+
+#[test]
 fn nodes_that_return_to_their_zone_very_late_get_their_share() {
     let mut cluster = in_three_zones(9, 8, 1);
     let outage = cluster.strike_zone(2, power_cut);
