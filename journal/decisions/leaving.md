@@ -43,9 +43,4 @@ what an urgent copy itself costs. It was chosen all the same, since a late copy 
 - The node first waited until no route named it. But a sealed half keeps the route from before the seal, so one stalled split anywhere kept every node from leaving. A roster is read at its group's lowest key.
 - The members of a sealed split's new group are replaced in time, but learn so only from a route, which comes with the activation. `leave` waits for that, on the safe side.
 
-## Not built: catching up from a rebooted disk
-
-A rebooted node's replicas are copied afresh. The learner that replaces one could instead be seeded from its committed state, under the new id, which has no vote to forget.
-Any true past of a disk is a prefix of the committed log, so an old copy is only a shorter seed. The leader would accept the seed only if its own log has that index and term,
-and compare digests before the promotion. The old replica must stay until its demotion, since a unanimous election may need it. It pays only if the node is back before it is
-replaced and within 64 MiB of log, so a clean stop would have to ask for a longer wait.
+A node that is only rebooted [catches up from its own disk](head-starts.md).

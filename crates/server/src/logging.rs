@@ -28,6 +28,20 @@ pub fn log(note: &Note) {
         Note::Restored { group, replica } => {
             info!(event = "restored", ?group, ?replica, "a replica here has taken its leader's snapshot")
         }
+        Note::HeadStart { group, replica, matches: true } => {
+            info!(
+                event = "head_start",
+                ?group,
+                ?replica,
+                "this folder's shard and the entries since match the leader's"
+            )
+        }
+        Note::HeadStart { group, replica, matches: false } => warn!(
+            event = "head_start_differs",
+            ?group,
+            ?replica,
+            "this folder's shard is no earlier state of the leader's, so the shard is copied afresh"
+        ),
         Note::ClocksTied(true) => warn!(
             event = "clocks_tied",
             "the clocks in reach differ, and nothing tells which is right; new transfers wait until the wrong one is set \

@@ -39,6 +39,7 @@ pub enum Path {
     Stopped,
     SnapshotRestored,
     SnapshotMidHandoff,
+    HeadStart,
     Checkpoint,
     Tombstone,
 

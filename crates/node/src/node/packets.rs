@@ -2,7 +2,13 @@
 
 use wire::{Addr, Create, Envelope, Op, Packet, Payload, PeerMessage, PeerOp, Request};
 
-use crate::{Node, backup::fence::Fence, env::output::Caller, membership::upgrade::follow_format, replica::Replica};
+use crate::{
+    Node,
+    backup::fence::Fence,
+    env::output::Caller,
+    membership::upgrade::follow_format,
+    replica::{Replica, snapshot::SliceKind},
+};
 
 impl Node {
     pub(super) fn receive_packet(&mut self, from: &Addr, packet: Packet) {
@@ -39,6 +45,7 @@ impl Node {
             | PeerMessage::RaftWithBoots(..)
             | PeerMessage::Snapshot(_)
             | PeerMessage::SnapshotFragment(_)
+            | PeerMessage::SnapshotEntries(_)
             | PeerMessage::Create(_)
             | PeerMessage::CreateSized(..)
             | PeerMessage::Request(Request {
@@ -73,9 +80,15 @@ impl Node {
                 replica.group.consensus.hear_of_absence(member, silence, &cx.env);
             }
             // The sender takes the silence for the end of its copy.
-            PeerMessage::Snapshot(_) | PeerMessage::SnapshotFragment(_) if cx.env.disk_stall.have_snapshots_hung() => {}
-            PeerMessage::Snapshot(slice) => self.replicas.receive_slice(from, *slice, false, cx),
-            PeerMessage::SnapshotFragment(slice) => self.replicas.receive_slice(from, *slice, true, cx),
+            PeerMessage::Snapshot(_) | PeerMessage::SnapshotFragment(_) | PeerMessage::SnapshotEntries(_)
+                if cx.env.disk_stall.have_snapshots_hung() => {}
+            PeerMessage::Snapshot(slice) => self.replicas.receive_slice(from, *slice, SliceKind::Records, cx),
+            PeerMessage::SnapshotFragment(slice) => self.replicas.receive_slice(from, *slice, SliceKind::Fragment, cx),
+            PeerMessage::SnapshotEntries(slice) => self.replicas.receive_slice(from, *slice, SliceKind::Entries, cx),
+            PeerMessage::HeadStart { to, copy, index, terms } => {
+                let Some(Replica { snapshots, group, .. }) = self.replicas.get_mut(&to) else { return };
+                snapshots.outgoing.iter_mut().for_each(|it| it.take_head_start(copy, index, &terms, group));
+            }
             PeerMessage::SnapshotAck { to, copy, next } => {
                 cx.links.hear(from, copy, cx.env.now);
                 let Some(replica) = self.replicas.get_mut(&to) else { return };

@@ -28,6 +28,7 @@ mod narrow_tokens;
 mod nodes;
 mod overload;
 mod policy;
+mod reboots;
 mod releases;
 mod replica_counts;
 mod revocation;

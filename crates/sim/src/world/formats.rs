@@ -9,6 +9,7 @@ use crate::Failure;
 fn since(message: &PeerMessage) -> Format {
     let own = match message {
         PeerMessage::Mail(_) | PeerMessage::Halted(_) => Format::V4,
+        PeerMessage::HeadStart { .. } | PeerMessage::SnapshotEntries(_) => Format::V4,
         PeerMessage::Request(request)
         | PeerMessage::Forward(wire::Envelope { payload: wire::Payload::Request(request), .. })
             if matches!(request.op, wire::Op::Peer(wire::PeerOp::Lull(_))) =>

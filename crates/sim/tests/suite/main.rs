@@ -15,6 +15,7 @@ mod elections;
 mod feed;
 mod fixtures;
 mod growth;
+mod head_starts;
 mod heavy_handoffs;
 mod hold_clocks;
 mod hold_lifetimes;

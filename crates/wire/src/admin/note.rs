@@ -43,7 +43,7 @@ pub enum Note {
         group: GroupId,
         replica: ReplicaId,
     },
-    /// The replica took its state from the leader's snapshot.
+    /// The replica took its state from a snapshot of the leader's shard.
     Restored {
         group: GroupId,
         replica: ReplicaId,
@@ -59,6 +59,13 @@ pub enum Note {
     ClocksTied(bool),
     /// A salvage has ended the cluster.
     Halted,
+    /// A new replica has applied its leader's entries to the shard that its node held before a reboot. If the result `matches`
+    /// the leader's shard, it becomes the replica's snapshot.
+    HeadStart {
+        group: GroupId,
+        replica: ReplicaId,
+        matches: bool,
+    },
 }
 
 /// How far a handoff has got.

@@ -114,6 +114,16 @@ pub enum PeerMessage {
     Mail(Vec<crate::ShortEnvelope>),
     /// A salvage has ended this cluster, which served in that format. It answers any other packet. Since [`Format::V4`].
     Halted(Format),
+    /// To a leader that has begun this copy: the member's node holds the shard as of the entry at `index`, from before its reboot.
+    /// `terms` are those of that entry and of the next ones in its log. Since [`Format::V4`].
+    HeadStart {
+        to: ReplicaId,
+        copy: u64,
+        index: u64,
+        terms: Vec<u64>,
+    },
+    /// A slice that holds entries after a head start, and makes the copy's slices of the shard void. Since [`Format::V4`].
+    SnapshotEntries(Box<SnapshotSlice>),
 }
 
 /// The jumps forward of most clocks that the cluster has taken into its time, though no node saw that time pass.
@@ -191,7 +201,7 @@ impl PeerMessage {
     }
 
     fn is_snapshot(&self) -> bool {
-        matches!(self, PeerMessage::Snapshot(_) | PeerMessage::SnapshotFragment(_))
+        matches!(self, PeerMessage::Snapshot(_) | PeerMessage::SnapshotFragment(_) | PeerMessage::SnapshotEntries(_))
     }
 
     fn peer_op(&self) -> Option<&PeerOp> {

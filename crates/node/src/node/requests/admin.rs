@@ -47,7 +47,7 @@ impl Node {
             }
             AdminOp::TrustWithoutArchive(_) if self.cx.lease.is_denied() => Answer::Conflict(NO_LEASE.into()),
             AdminOp::TrustWithoutArchive(prefix) => {
-                Answer::Trusted(self.replicas.trust_without_archive(prefix, &mut self.cx.env))
+                return self.overrulings.begin(sender.caller, prefix, &mut self.replicas, &mut self.cx.env);
             }
             _ if self.cx.env.cluster_config.is_none() => RETRY,
             op => return self.admit_as_member(sender, op),

@@ -2,6 +2,8 @@
 
 mod creation;
 mod gc;
+mod head_starts;
+pub(crate) mod overruling;
 mod reservations;
 mod trust;
 
@@ -32,6 +34,7 @@ pub(crate) struct Replicas {
     tombstones: BTreeSet<ReplicaId>,
     /// Frees what discards and ended replicas have left.
     sweeping: Job,
+    head_starts: Job,
 }
 
 impl Replicas {

@@ -14,7 +14,11 @@ use ledger::GroupId;
 use wire::{Addr, Birth, Create, SnapshotSlice};
 
 use super::Replicas;
-use crate::{context::Context, env::Env, replica::Replica};
+use crate::{
+    context::Context,
+    env::Env,
+    replica::{Replica, snapshot::SliceKind},
+};
 
 /// The copies that one node receives at once. They share one queue to its disk, and the others wait for their turn.
 const MAX_COPIES: usize = 32;
@@ -37,17 +41,11 @@ impl Replicas {
             || sizes.into_values().fold(accounts, u64::saturating_add) <= env.config.limits.max_accounts
     }
 
-    pub fn receive_slice(&mut self, from: &Addr, slice: SnapshotSlice, goes_on: bool, cx: &mut Context) {
+    pub fn receive_slice(&mut self, from: &Addr, slice: SnapshotSlice, kind: SliceKind, cx: &mut Context) {
         let (id, may_begin) = (slice.to, slice.number == 0 && self.may_begin_copy(&slice, &cx.env));
+        self.offer_head_start(from, &slice, &mut cx.env);
         let Some(replica) = self.get_mut(&id) else { return };
-        replica.snapshots.incoming.receive_slice(
-            from,
-            slice,
-            goes_on,
-            may_begin,
-            &replica.group.consensus,
-            &mut cx.env,
-        );
+        replica.snapshots.incoming.receive_slice(from, slice, kind, may_begin, &replica.group.consensus, &mut cx.env);
         // Its tombstone then refuses the leader's next invitation.
         let replica = &self[&id];
         if replica.has_outgrown_reservation() && !self.has_room_for(&replica.origin, replica.expected_size(), &cx.env) {

@@ -20,7 +20,7 @@ use crate::{
     cluster::lost_disks::LostDisks,
     consensus::Consensus,
     context::{Network, RPC_TIMEOUT, RpcTag},
-    env::{Env, wal::Caveat},
+    env::Env,
     replica::Replica,
 };
 
@@ -59,18 +59,6 @@ impl Replicas {
                 && !self.is_demoted(it)
         };
         self.iter().filter(|(_, it)| needs_trust(it)).map(|(id, _)| *id).collect()
-    }
-
-    /// Lets the leaders under `prefix` that wait for the archive serve without it, and says how many there were.
-    pub fn trust_without_archive(&mut self, prefix: Prefix, env: &mut Env) -> u32 {
-        let led = self.values_mut().filter(|it| it.leader.is_some()).map(|it| &mut it.group);
-        let waiting = led.filter(|it| it.consensus.is_in_doubt() && !it.shard.is_outdated());
-        let mut count = 0;
-        for group in waiting.filter(|it| prefix.contains(it.shard.anchor().0)) {
-            group.consensus.settle_doubt(Caveat::Overruled, env);
-            count += 1;
-        }
-        count
     }
 
     /// Whether another replica of the same group has a later roster in which this one does not vote. This one may be the

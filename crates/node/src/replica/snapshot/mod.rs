@@ -1,5 +1,5 @@
 //! Snapshots. A replica saves one so that the log can be trimmed (`save`), and a leader streams one to a member that is
-//! too far behind for the log (`send` and `receive`).
+//! too far behind for the log (`send` and `receive`). A rebooted node is sent only the entries that it lacks (`head_start`).
 //!
 //! **Invariant:** a snapshot is the shard exactly as it was at one index, and it counts only once its whole file is
 //! synced and the log names it. It is taken in small slices between other work, like pre-copy in live migration: each
@@ -7,6 +7,7 @@
 //! *last* slice.
 
 mod file;
+mod head_start;
 mod receive;
 mod save;
 mod send;
@@ -16,6 +17,7 @@ use wire::{Note, SnapshotEnd};
 
 use self::{
     file::admits_snapshot,
+    head_start::{Donation, Donor},
     receive::{Incoming, Received},
     save::Saving,
     send::Outgoing,
@@ -31,6 +33,17 @@ use crate::{
     group::Group,
 };
 
+/// What one of a copy's messages holds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum SliceKind {
+    /// A slice of the shard, or the last part of one.
+    Records,
+    /// A slice of the entries after a head start, or the last part of one.
+    Entries,
+    /// A part of a slice that goes on in the next message.
+    Fragment,
+}
+
 /// One replica's snapshots.
 #[derive(Default)]
 pub(crate) struct Snapshots {
@@ -41,11 +54,16 @@ pub(crate) struct Snapshots {
     saving: Option<Saving>,
     pub outgoing: Outgoing,
     pub incoming: Incoming,
+    donation: Option<Donation>,
 }
 
 impl Snapshots {
     pub fn new(saved: Option<Saved>) -> Snapshots {
         Snapshots { saved, ..Snapshots::default() }
+    }
+
+    pub fn donor<'a>(&'a mut self, group: &'a mut Group) -> Donor<'a> {
+        Donor { group, donation: &mut self.donation }
     }
 
     /// Starts a snapshot, or takes its next slice if that is due.
@@ -134,6 +152,7 @@ impl Snapshots {
         if let Some(saving) = self.saving.take() {
             saving.abandon(&mut group.shard, env);
         }
+        self.donor(group).cancel();
         self.outgoing.end_all(group);
         self.incoming.abandon(env);
     }

@@ -3,10 +3,14 @@
 use std::{collections::VecDeque, time::Duration};
 
 use ledger::{Restore, Shard};
-use wire::{Addr, PeerMessage, ReplicaId, SnapshotEnd, SnapshotSlice};
+use wire::{Addr, Note, PeerMessage, ReplicaId, SnapshotEnd, SnapshotSlice};
 
-use super::file::File;
-use crate::{SnapshotId, consensus::Consensus, env::Env};
+use super::{
+    SliceKind,
+    file::File,
+    head_start::{Donor, HeadStart, Step},
+};
+use crate::{SnapshotId, consensus::Consensus, env::Env, group::Group};
 
 struct Receiving {
     sender: (ReplicaId, Addr),
@@ -14,7 +18,8 @@ struct Receiving {
     /// The random id that the sender gave this copy.
     nonce: u64,
     heard_at: Duration,
-    /// How many of the copy's messages have been taken, and the numbers of those whose slices are not written yet.
+    /// How many of the copy's messages have been taken, and the numbers of those whose slices are not written yet, or
+    /// not applied to a head start.
     taken: u64,
     unwritten: VecDeque<u64>,
     /// The start of a slice that comes in several messages.
@@ -25,24 +30,44 @@ struct Receiving {
 
 enum State {
     Copying(Box<Restore>),
+    HeadStart(Box<HeadStart>),
     Syncing(Box<Shard>, SnapshotEnd),
+}
+
+impl State {
+    fn discard(self, env: &mut Env) {
+        let garbage = match self {
+            State::Copying(restore) => Some(restore.into_garbage()),
+            State::HeadStart(head_start) => head_start.into_garbage(),
+            State::Syncing(shard, _) => Some(shard.into_garbage()),
+        };
+        garbage.into_iter().for_each(|garbage| env.garbage.add(garbage));
+    }
 }
 
 impl Receiving {
     /// Sends a cumulative acknowledgement. The last slice is never acknowledged, so the leader keeps resending it and
     /// finds out if the copy is lost before it is installed.
     fn acknowledge(&self, env: &mut Env) {
-        let ((to, addr), is_whole) = (&self.sender, matches!(self.state, State::Syncing(..)));
+        let ((to, addr), is_whole) = (&self.sender, self.is_whole());
         let next = self.unwritten.front().copied().unwrap_or(self.taken - u64::from(is_whole));
         env.output.send(addr, PeerMessage::SnapshotAck { to: *to, copy: self.nonce, next });
     }
 
     fn abandon(self, env: &mut Env) {
         self.file.delete(env);
-        env.garbage.add(match self.state {
-            State::Copying(restore) => restore.into_garbage(),
-            State::Syncing(shard, _) => shard.into_garbage(),
-        });
+        self.state.discard(env);
+    }
+
+    fn is_whole(&self) -> bool {
+        matches!(self.state, State::Syncing(..))
+    }
+
+    /// Drops the slices of the shard that came before the leader heard of the head start.
+    fn begin_head_start(&mut self, env: &mut Env) {
+        std::mem::replace(&mut self.file, File::new(env)).delete(env);
+        std::mem::replace(&mut self.state, State::HeadStart(Box::new(HeadStart::new()))).discard(env);
+        self.unwritten.clear();
     }
 }
 
@@ -67,6 +92,8 @@ impl Received {
 pub(crate) struct Incoming {
     receiving: Option<Receiving>,
     installed: Option<Installed>,
+    /// Whether a head start has failed to match the leader's shard. No other is offered then.
+    pub head_start_differs: bool,
 }
 
 /// A copy that is whole. Its leader hears so only once this write to the log is synced, and must not take it for lost before.
@@ -85,27 +112,30 @@ impl Incoming {
     pub fn size(&self) -> u64 {
         self.receiving.as_ref().map_or(0, |receiving| match &receiving.state {
             State::Copying(restore) => restore.size(),
+            State::HeadStart(head_start) => head_start.size(),
             State::Syncing(shard, _) => shard.size(),
         })
     }
 
     /// The size of its file so far, if more is to come.
     pub(super) fn unfinished_bytes(&self) -> u64 {
-        self.receiving.as_ref().filter(|it| matches!(it.state, State::Copying(_))).map_or(0, |it| it.file.bytes)
+        self.receiving.as_ref().filter(|it| !it.is_whole()).map_or(0, |it| it.file.bytes)
     }
 
     pub fn awaits_write(&self) -> bool {
-        let awaits = |it: &Receiving| !it.unwritten.is_empty() || matches!(it.state, State::Syncing(..));
-        self.receiving.as_ref().is_some_and(awaits)
+        self.receiving.as_ref().is_some_and(|it| match &it.state {
+            State::Copying(_) => !it.unwritten.is_empty(),
+            State::HeadStart(head_start) => head_start.awaits_write(&it.file),
+            State::Syncing(..) => true,
+        })
     }
 
     /// A copy that may not begin yet is told that no slice is written yet.
-    /// A slice that `goes_on` is only a fragment.
     pub fn receive_slice(
         &mut self,
         from: &Addr,
         mut slice: SnapshotSlice,
-        goes_on: bool,
+        kind: SliceKind,
         may_begin: bool,
         consensus: &Consensus,
         env: &mut Env,
@@ -139,11 +169,11 @@ impl Incoming {
             return env.output.send(from, PeerMessage::SnapshotAck { to: slice.from, copy: slice.copy, next });
         };
         receiving.heard_at = env.now;
-        let restore = match &mut receiving.state {
-            State::Copying(restore) if slice.number == receiving.taken => restore,
-            _ => return receiving.acknowledge(env),
-        };
+        if slice.number != receiving.taken || receiving.is_whole() {
+            return receiving.acknowledge(env);
+        }
         receiving.taken += 1;
+        let goes_on = kind == SliceKind::Fragment;
         if goes_on || !receiving.fragments.is_empty() {
             receiving.fragments.extend_from_slice(&slice.contents);
             if goes_on {
@@ -151,7 +181,15 @@ impl Incoming {
             }
             slice.contents = std::mem::take(&mut receiving.fragments).into();
         }
+        if kind == SliceKind::Entries && matches!(receiving.state, State::Copying(_)) {
+            receiving.begin_head_start(env);
+        }
         receiving.unwritten.push_back(slice.number);
+        let restore = match (&mut receiving.state, kind) {
+            (State::Copying(restore), _) => restore,
+            (State::HeadStart(head_start), SliceKind::Entries) => return head_start.push(slice.contents, slice.end),
+            _ => return self.abandon(env),
+        };
         match (restore.absorb(&slice.contents), slice.end) {
             (Ok(None), None) => receiving.file.append(slice.contents, false, env),
             (Ok(Some(shard)), Some(end)) => {
@@ -163,10 +201,38 @@ impl Incoming {
         }
     }
 
+    /// Whether it has a head start that waits for neither the leader nor the disk.
+    pub fn can_step(&self) -> bool {
+        matches!(&self.receiving, Some(Receiving { state: State::HeadStart(it), file, .. }) if it.can_step(file))
+    }
+
+    /// Takes one step of the head start. It must [be able to](Incoming::can_step).
+    pub fn step(&mut self, records: u32, donor: Option<Donor>, group: &Group, env: &mut Env) {
+        let Some(receiving) = &mut self.receiving else { return };
+        let State::HeadStart(head_start) = &mut receiving.state else { return };
+        let note = |matches| Note::HeadStart { group: group.id, replica: group.consensus.id(), matches };
+        match head_start.step(records, receiving.nonce, donor, &mut receiving.file, env) {
+            Step::GoesOn => {}
+            Step::Applied => {
+                receiving.unwritten.pop_front();
+                receiving.acknowledge(env);
+            }
+            Step::Whole(shard, end) => {
+                receiving.state = State::Syncing(shard, end);
+                env.output.note(note(true));
+            }
+            Step::Lost => self.abandon(env),
+            Step::Differs => {
+                self.head_start_differs = true;
+                env.output.note(note(false));
+                self.abandon(env);
+            }
+        }
+    }
+
     pub fn abandon_if_silent(&mut self, env: &mut Env) {
         let is_silent = |receiving: &mut Receiving| {
-            matches!(receiving.state, State::Copying(_))
-                && env.now - receiving.heard_at > 2 * env.config.limits.abort_after
+            !receiving.is_whole() && env.now - receiving.heard_at > 2 * env.config.limits.abort_after
         };
         if let Some(receiving) = self.receiving.take_if(is_silent) {
             receiving.abandon(env);
@@ -192,6 +258,9 @@ impl Incoming {
 
     pub(super) fn appended(&mut self, file: SnapshotId, env: &mut Env) {
         if let Some(receiving) = self.receiving.as_mut().filter(|it| it.file.id == file) {
+            if let State::HeadStart(head_start) = &mut receiving.state {
+                return head_start.appended();
+            }
             receiving.unwritten.pop_front();
             receiving.acknowledge(env);
         }

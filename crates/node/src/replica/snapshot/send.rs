@@ -11,7 +11,7 @@ use ledger::{CopyId, Slice};
 use rand::Rng;
 use wire::{Member, PeerMessage, ReplicaId, SnapshotSlice};
 
-use super::file::WINDOW;
+use super::{SliceKind, file::WINDOW, head_start::Missing};
 use crate::{
     env::Env,
     flow::{
@@ -48,14 +48,20 @@ fn max_inflow(group: &Group, env: &Env) -> u64 {
 #[derive(Clone)]
 struct Fragment {
     slice: SnapshotSlice,
-    /// Whether the next message has more of the same slice.
-    goes_on: bool,
+    kind: SliceKind,
+}
+
+/// What a copy's next slices are taken from.
+enum Source {
+    Shard(CopyId),
+    /// The member has a head start.
+    Log(Box<Missing>),
 }
 
 pub(crate) struct Sending {
     to: Member,
     term: u64,
-    copy: CopyId,
+    source: Source,
     /// The log index that the snapshot stands for. It is known once the last slice is taken.
     index: Option<u64>,
     /// A random id, by which the member tells this copy's slices from an earlier copy's.
@@ -108,13 +114,19 @@ impl Outgoing {
             followers.filter(|member| consensus.progress(member.replica).needs_snapshot).cloned().collect();
         // The log may have moved on again by the time that a snapshot arrives. The member then needs another.
         let is_over = |it: &mut Sending| {
-            it.term != term || !lagging.contains(&it.to) || it.has_failed(group, env) || it.has_arrived(group)
+            it.term != term
+                || !lagging.contains(&it.to)
+                || it.has_failed(group, env)
+                || it.has_arrived(group)
+                || it.lacks_entries(group)
         };
         let over: Vec<Sending> = self.sending.extract_if(.., is_over).collect();
         for sending in over {
             // A member that has installed the snapshot answers a duplicate of its last slice as one would that has lost it.
             let has_failed = sending.term == term && sending.has_failed(group, env) && !sending.has_arrived(group);
-            if let Some(repair) = repair.as_mut().filter(|_| has_failed) {
+            // A member that has given up its head start may well take a whole copy.
+            let is_excused = sending.is_lost && matches!(sending.source, Source::Log(_));
+            if let Some(repair) = repair.as_mut().filter(|_| has_failed && !is_excused) {
                 repair.copy_failed(sending.to.replica, group);
             }
             sending.end(group);
@@ -135,7 +147,7 @@ impl Sending {
         Sending {
             to,
             term: group.consensus.term(),
-            copy: group.shard.start_copy(),
+            source: Source::Shard(group.shard.start_copy()),
             index: None,
             nonce: env.rng.random(),
             sent: 0,
@@ -206,7 +218,7 @@ impl Sending {
         slots: &mut Slots,
         env: &mut Env,
     ) {
-        if self.index.is_some() {
+        if self.index.is_some() || self.lacks_entries(group) {
             return;
         }
         let Some(records) = slots.next_step(&mut self.job, priority, group.inflow(), env) else { return };
@@ -214,9 +226,18 @@ impl Sending {
         let added = group.inflow().saturating_sub(std::mem::replace(&mut self.inflow, group.inflow()));
         let needed = if self.has_begun() { added.saturating_mul(MIN_RECORDS_PER_INFLOW) } else { 0 };
         let records = needed.max(link.max_records().into()).min(records.into()) as u32;
-        group.shard.limit_next_slice(self.copy, link.max_change_bytes());
-        let Slice { mut contents, last } = group.shard.next_slice(self.copy, records);
-        self.index = last.then_some(group.applied.index);
+        let (mut contents, mut end, kind) = match &mut self.source {
+            Source::Shard(copy) => {
+                group.shard.limit_next_slice(*copy, link.max_change_bytes());
+                let Slice { contents, last } = group.shard.next_slice(*copy, records);
+                (contents, last.then(|| group.snapshot_end()), SliceKind::Records)
+            }
+            Source::Log(missing) => {
+                let Slice { contents, last } = missing.next_slice(records, group);
+                (contents, last.then(|| missing.end.clone()), SliceKind::Entries)
+            }
+        };
+        self.index = end.as_ref().map(|end| end.index);
 
         let max_bytes = link.max_message_bytes(added == 0);
         for (left, number) in (1..=contents.len().div_ceil(max_bytes)).rev().zip(self.sent..) {
@@ -227,16 +248,21 @@ impl Sending {
                 copy: self.nonce,
                 number,
                 contents: contents.split_to(contents.len() / left),
-                end: (last && left == 1).then(|| group.snapshot_end()),
+                end: end.take_if(|_| left == 1),
             };
-            self.unsent.push_back(Fragment { slice, goes_on: left > 1 });
+            self.unsent.push_back(Fragment { slice, kind: if left > 1 { SliceKind::Fragment } else { kind } });
         }
     }
 
-    fn send(&mut self, Fragment { slice, goes_on }: Fragment, link: &mut CopyLink, env: &mut Env) {
+    fn send(&mut self, Fragment { slice, kind }: Fragment, link: &mut CopyLink, env: &mut Env) {
         link.count(slice.contents.len(), env.now);
-        let (from, kind) = (slice.from, if goes_on { PeerMessage::SnapshotFragment } else { PeerMessage::Snapshot });
-        env.output.send(&self.to.addr, kind(Box::new(slice)));
+        let from = slice.from;
+        let message = match kind {
+            SliceKind::Records => PeerMessage::Snapshot,
+            SliceKind::Entries => PeerMessage::SnapshotEntries,
+            SliceKind::Fragment => PeerMessage::SnapshotFragment,
+        };
+        env.output.send(&self.to.addr, message(Box::new(slice)));
         (self.marker, self.resend_at) = (link.marker(), resend_time(env));
         self.ask(self.marker, from, env);
     }
@@ -259,6 +285,28 @@ impl Sending {
         env.output.send(&self.to.addr, PeerMessage::Snapshot(Box::new(slice)));
     }
 
+    /// Goes on with the entries after the member's head start, if the log has them.
+    pub fn take_head_start(&mut self, nonce: u64, index: u64, terms: &[u64], group: &mut Group) {
+        if let Source::Shard(copy) = self.source
+            && nonce == self.nonce
+            && self.index.is_none()
+            && let Some(missing) = Missing::after(index, terms, group)
+        {
+            group.shard.cancel_copy(copy);
+            self.source = Source::Log(Box::new(missing));
+        }
+    }
+
+    /// Whether the log has dropped entries that this copy has yet to send. The next copy then sends the shard.
+    fn lacks_entries(&self, group: &Group) -> bool {
+        self.index.is_none() && matches!(&self.source, Source::Log(missing) if missing.is_trimmed(group))
+    }
+
+    /// The shard's copy, until its last slice is taken.
+    fn running_copy(&self) -> Option<CopyId> {
+        if let (&Source::Shard(copy), None) = (&self.source, self.index) { Some(copy) } else { None }
+    }
+
     pub fn acknowledged(&mut self, nonce: u64, next: u64, env: &Env) {
         if nonce != self.nonce {
             return;
@@ -270,7 +318,7 @@ impl Sending {
         }
         self.is_lost |= next == 0 && self.has_begun();
         // The member answers a fragment that goes on as soon as it has it, so only its loss explains these answers.
-        if self.unacknowledged.front().is_some_and(|it| it.goes_on && it.slice.number == next) {
+        if self.unacknowledged.front().is_some_and(|it| it.kind == SliceKind::Fragment && it.slice.number == next) {
             self.repeats += 1;
             if self.repeats == MAX_REPEATS {
                 self.resend_at = env.now;
@@ -293,7 +341,7 @@ impl Sending {
 
     /// Whether to abandon this copy and start another. While a copy gets nowhere, its unsent changes pile up in memory.
     fn has_failed(&self, group: &Group, env: &Env) -> bool {
-        let is_swamped = self.index.is_none() && group.shard.unsent_changes(self.copy) > self.max_inflow;
+        let is_swamped = self.running_copy().is_some_and(|copy| group.shard.unsent_changes(copy) > self.max_inflow);
         self.is_lost || is_swamped || self.is_unanswered(env)
     }
 
@@ -308,8 +356,8 @@ impl Sending {
     }
 
     pub(super) fn end(self, group: &mut Group) {
-        if self.index.is_none() {
-            group.shard.cancel_copy(self.copy);
+        if let Some(copy) = self.running_copy() {
+            group.shard.cancel_copy(copy);
         }
     }
 }
@@ -332,11 +380,11 @@ mod tests {
         Sending {
             to: Member { replica, name, addr, domain, disk: DiskId(0), boot: Boot(0) },
             term: 1,
-            copy: Shard::root(GroupId(1), 8, HashSecret::new(0)).start_copy(),
+            source: Source::Shard(Shard::root(GroupId(1), 8, HashSecret::new(0)).start_copy()),
             index: None,
             nonce: NONCE,
             sent: 3,
-            unacknowledged: [Fragment { slice, goes_on: false }].into(),
+            unacknowledged: [Fragment { slice, kind: SliceKind::Records }].into(),
             unsent: VecDeque::new(),
             job: CopyJob::new(0),
             resend_at: Duration::ZERO,

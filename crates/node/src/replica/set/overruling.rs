@@ -1,0 +1,82 @@
+//! `trust --without-archive`: lets leaders that wait for the archive serve, on an operator's word.
+//!
+//! **Invariant:** the operator is told so only once a quorum, and every other voter that answers, has synced the overruling. A bare
+//! quorum would not outlast its leader, since the next one is in doubt unless a quorum of its votes has it.
+
+use std::collections::BTreeMap;
+
+use ledger::Prefix;
+use wire::{Answer, Member, ReplicaId};
+
+use super::Replicas;
+use crate::{
+    env::{Env, output::Caller, wal::Caveat},
+    group::Group,
+};
+
+const LEAD_LOST: &str = "a shard lost its leader before the other replicas had heard of this; run the command again";
+
+#[derive(Default)]
+pub(crate) struct Overrulings {
+    unconfirmed: BTreeMap<ReplicaId, Overruling>,
+    /// Each caller, and the leaders that its answer counts.
+    callers: Vec<(Caller, Vec<ReplicaId>)>,
+}
+
+struct Overruling {
+    term: u64,
+    /// The end of the leader's log at that moment. Whoever has synced a later entry was told of the overruling with it.
+    after: u64,
+}
+
+impl Overrulings {
+    /// Overrules the doubt of the leaders under `prefix`.
+    pub fn begin(&mut self, caller: Caller, prefix: Prefix, replicas: &mut Replicas, env: &mut Env) {
+        let led = replicas.values_mut().filter(|it| it.leader.is_some()).map(|it| &mut it.group);
+        let mut counted = Vec::new();
+        for Group { consensus, .. } in led.filter(|it| prefix.contains(it.shard.anchor().0) && !it.shard.is_outdated())
+        {
+            if consensus.is_in_doubt() && consensus.leads() {
+                consensus.settle_doubt(Caveat::Overruled, env);
+                let overruling = Overruling { term: consensus.term(), after: consensus.last_index() };
+                self.unconfirmed.insert(consensus.id(), overruling);
+            }
+            counted.extend(Some(consensus.id()).filter(|id| self.unconfirmed.contains_key(id)));
+        }
+        self.callers.push((caller, counted));
+    }
+
+    /// Sends each overruling to the voters with an empty entry, and answers the callers that need wait no longer.
+    pub fn advance(&mut self, replicas: &mut Replicas, env: &mut Env) {
+        let mut lost = Vec::new();
+        self.unconfirmed.retain(|id, overruling| {
+            let leads = |it: &&mut Group| it.consensus.leads() && it.consensus.term() == overruling.term;
+            let Some(group) = replicas.get_mut(id).map(|it| &mut it.group).filter(leads) else {
+                lost.push(*id);
+                return false;
+            };
+            if group.consensus.last_index() == overruling.after && group.consensus.can_propose() {
+                group.consensus.propose(&[]);
+            }
+            !overruling.is_synced(group, env)
+        });
+        let is_due = |(_, counted): &mut (_, Vec<_>)| counted.iter().all(|id| !self.unconfirmed.contains_key(id));
+        for (caller, _) in self.callers.extract_if(.., |(_, counted)| counted.iter().any(|id| lost.contains(id))) {
+            env.output.answer(caller, Answer::Conflict(LEAD_LOST.into()));
+        }
+        for (caller, counted) in self.callers.extract_if(.., is_due) {
+            env.output.answer(caller, Answer::Trusted(counted.len() as u32));
+        }
+    }
+}
+
+impl Overruling {
+    fn is_synced(&self, group: &Group, env: &Env) -> bool {
+        let is_awaited = |voter: &Member| {
+            group.consensus.progress(voter.replica).matched <= self.after
+                && group.is_responsive(voter, env)
+                && !group.consensus.misses(voter.replica, env)
+        };
+        group.consensus.applicable() > self.after && !group.consensus.roster().voters.iter().any(is_awaited)
+    }
+}
