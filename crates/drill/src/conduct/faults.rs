@@ -204,13 +204,13 @@ impl Conductor<'_> {
         site.node(node).kill();
         match (comeback, copies) {
             (Comeback::Rebooted, _) => site.node(node).lose_power(),
-            (Comeback::Wiped, _) => site.node(node).wipe(),
+            (Comeback::Wiped, _) => site.wipe(&mut site.node(node)),
             (Comeback::Corrupted, _) => {
                 site::corrupt(&site.node(node).data, &mut Book::new(self.scenario).random(number))
             }
             (Comeback::RolledBack { .. }, Some(copies)) => {
                 let mut node = site.node(node);
-                node.wipe()?;
+                site.wipe(&mut node)?;
                 copies.put_back(&node.data, now)
             }
             _ => Ok(()),

@@ -37,7 +37,7 @@ impl Conductor<'_> {
             thread::sleep(clock.until(given + notice));
             nodes.iter().for_each(|node| self.watch.tell(node, Fact::Ails(Ailment::Down(Loss::Disk))));
             nodes.iter().try_for_each(|node| self.site()?.strike(node))?;
-            nodes.iter().try_for_each(|node| self.site()?.node(node).wipe())?;
+            nodes.iter().try_for_each(|node| self.site()?.wipe(&mut self.site()?.node(node)))?;
             let Some(lasts) = lasts else { return Ok(()) };
             thread::sleep(clock.until(self.scenario.end().min(given + notice + lasts)));
             nodes.iter().try_for_each(|node| self.replace(node))

@@ -163,6 +163,11 @@ impl Site {
         on_cores(self.node_cores, || node.start())
     }
 
+    /// Deleting a large folder takes the kernel a good part of a second. On the load's cores that would pass for a wait.
+    pub fn wipe(&self, node: &mut Process) -> Result<()> {
+        on_cores(self.node_cores, || node.wipe())
+    }
+
     /// SIGKILL, without waiting for the process to go, so that several nodes die at one moment.
     pub fn strike(&self, node: &Addr) -> Result<()> {
         let node = self.node(node);
