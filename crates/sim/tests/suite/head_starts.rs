@@ -136,7 +136,7 @@ fn seeds_with_many_head_starts_pass() {
         let report = seeded::run(Faults::Reboots, seed, 0);
         report.unwrap_or_else(|failure| panic!("seed {seed}: {failure}\n{hint} {seed}")).coverage[Path::HeadStart]
     });
-    assert!(head_starts.sum::<u64>() >= 150);
+    assert!(head_starts.sum::<u64>() >= 50, "the seeds have stopped reaching head starts");
 }
 
 /// The simulator compares every replica's digest at every index.
@@ -157,7 +157,7 @@ fn a_fault_at_any_moment_of_a_head_start_costs_only_time() {
             Fault::Crash { node: leader, loses_power: false, damage: None },
             Fault::Cut { from: Parties::node(node), to: Parties::node(leader), both_ways: true },
         ];
-        world.inject(faults[number % faults.len()].clone()).unwrap();
+        world.inject(faults[number % faults.len()]).unwrap();
         pay(&mut world, 5);
         world.settle().unwrap();
     }

@@ -5,7 +5,7 @@
 //!
 //! **Invariant:** a head start is used only if its log shares an entry with the leader's, and if the entries bring it to the
 //! leader's digest. Until then the replacement is blank: it has logged, acknowledged and published nothing of it. So a disk that is
-//! old, or has lost writes, only gives a shorter head start, and one from another history gives none.
+//! old, or has lost writes, gives a shorter head start at most, and one from another history gives none.
 
 use std::collections::VecDeque;
 
