@@ -12,13 +12,14 @@ mod unaffordable;
 use std::{ops::RangeInclusive, time::Duration};
 
 use client::{Ask, Reply, Wait};
-use disk::Sizes;
 use ledger::{
     AccountId, Hold, HoldTerm, Instruction, Outcome, Prefix, Rejection, Terms, Timestamp, Transfer, TransferId,
 };
 use node::Limits;
-use sim::{Capacity, Damage, Fault, FaultId, Parties, Party, Shape, World};
-use wire::{Addr, Format, Formats, Intent, Policy, Role};
+use sim::{Damage, Fault, FaultId, Parties, Party, World};
+use wire::{Addr, Format, Formats, Intent, Role};
+
+use crate::fixtures::one_shard;
 
 const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
@@ -41,31 +42,7 @@ fn cluster_of_format_3(nodes: usize) -> World {
 }
 
 fn young_cluster(formats: Formats, seed: u64, nodes: usize) -> World {
-    let shape = Shape {
-        nodes,
-        machines: nodes,
-        zones: 0,
-        clients: 1,
-        replicas: 3,
-        max_depth: 1,
-        policy: Policy { autoscale: false, ..Policy::default() },
-        memory_bytes: 1 << 30,
-        limits: Limits::default(),
-        sizes: Sizes::default(),
-        network_latency: MS / 10,
-        disk_latency: MS / 10,
-        event_cost: Duration::from_micros(1),
-        capacity: Capacity::default(),
-    };
-    let (mut world, currency) = (World::of_build(formats, shape, seed, 0).unwrap(), "PNY".parse().unwrap());
-    let (id, from) = (TransferId::new(world.date(), 0), AccountId::reserve(currency));
-    let top_up = Transfer { id, from, to: RIDER.into(), amount: 1000.try_into().unwrap() };
-    let issue = Ask::Issue(currency, 1_000_000.try_into().unwrap());
-    let opens = [RIDER, GATE].map(|account| Ask::Open(account.into(), currency));
-    for ask in [issue].into_iter().chain(opens).chain([Ask::Pay(top_up, Wait::Committed)]) {
-        world.ask(0, ask).and_then(|_| world.settle()).unwrap();
-    }
-    world
+    one_shard::with_accounts(World::of_build(formats, one_shard::shape(nodes), seed, 0).unwrap(), RIDER, GATE, 1000)
 }
 
 fn outcome(world: &mut World, ask: Ask) -> Outcome {

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use client::{Ask, Wait};
-use disk::Sizes;
 use ledger::{AccountId, Instruction, Outcome, Terms, Transfer, TransferId};
 use node::Limits;
-use sim::{Capacity, Shape, World};
-use wire::Policy;
+use sim::{Shape, World};
+
+use crate::fixtures::one_shard;
 
 const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
@@ -17,31 +17,8 @@ const SALES: u128 = 50_000;
 
 /// One healthy shard, with the shipped limits on requests.
 fn cluster() -> World {
-    let shape = Shape {
-        nodes: 3,
-        machines: 3,
-        zones: 0,
-        clients: 1,
-        replicas: 3,
-        max_depth: 1,
-        policy: Policy { autoscale: false, ..Policy::default() },
-        memory_bytes: 1 << 30,
-        limits: Limits { retry_window: SECOND, ..Limits::default() },
-        sizes: Sizes::default(),
-        network_latency: MS / 10,
-        disk_latency: MS / 10,
-        event_cost: Duration::from_micros(1),
-        capacity: Capacity::default(),
-    };
-    let (mut world, currency) = (World::new(shape, 0, 0).unwrap(), "PNY".parse().unwrap());
-    let (id, from) = (TransferId::new(world.date(), 0), AccountId::reserve(currency));
-    let top_up = Transfer { id, from, to: RIDER.into(), amount: 1_000_000.try_into().unwrap() };
-    let issue = Ask::Issue(currency, 1_000_000.try_into().unwrap());
-    let opens = [RIDER, SHOP].map(|account| Ask::Open(account.into(), currency));
-    for ask in [issue].into_iter().chain(opens).chain([Ask::Pay(top_up, Wait::Committed)]) {
-        world.ask(0, ask).and_then(|_| world.settle()).unwrap();
-    }
-    world
+    let shape = Shape { limits: Limits { retry_window: SECOND, ..Limits::default() }, ..one_shard::shape(3) };
+    one_shard::with_accounts(World::new(shape, 0, 0).unwrap(), RIDER, SHOP, 1_000_000)
 }
 
 /// The shop pays back its old sales, so many at a time. Gives how many are paid after each second, for 30 seconds at most.
