@@ -5,7 +5,10 @@ use std::{
     io::{Read, Write},
     mem,
     net::{Shutdown, TcpStream},
-    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -327,6 +330,7 @@ fn one_tokens_unanswered_batches_leave_room_for_anothers() {
     let (greedy, _) = bench.token(grant(&["reserve"], None));
     // Calls take no room once their shard has been silent for this long. Only that excuses a round that fills no room.
     let silence = Duration::from_millis(120);
+    let waits = &Mutex::new(Vec::new());
     let refused = eventually(|| {
         let (body, refused, mut reader) = (batch(1000), AtomicUsize::new(0), bench.web(0, &bench.cluster.admin));
         thread::scope(|scope| {
@@ -337,6 +341,7 @@ fn one_tokens_unanswered_batches_leave_room_for_anothers() {
                 scope.spawn(move || {
                     let (status, _) = web.send("POST /v1/transfers/batch", body).unwrap();
                     refused.fetch_add(usize::from(status == 503), Relaxed);
+                    waits.lock().unwrap().extend((status == 503).then(|| began.elapsed()));
                 })
             }));
             while refused.load(Relaxed) == 0 && !callers.iter().all(|it| it.is_finished()) {
@@ -354,7 +359,9 @@ fn one_tokens_unanswered_batches_leave_room_for_anothers() {
         })
         .then(|| refused.into_inner())
     });
-    assert!(refused <= 16, "a token that is alone may have 32 batches unanswered");
+    // A thread that is 750 ms late refuses every batch, so the times tell a starved machine from a wrong share.
+    let waits = waits.lock().unwrap();
+    assert!(refused <= 16, "a lone token may have 32 batches unanswered, but {refused} were refused: {waits:.0?}");
 }
 
 /// Sends the same requests again and again until the node refuses some for `reason`, and goes on while another token
