@@ -1,56 +1,68 @@
-//! The list of planted bugs. They exist only as edits to a copy of the tree, so no build can switch one on.
+//! The list of planted bugs. They exist only as edits to a copy of the tree, so no other build can switch one on.
 
-use std::{fs, path::Path};
+use std::{collections::BTreeMap, fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
+const LIST: &str = "crates/sim/planted-bugs.toml";
+const CATCHERS: &str = "crates/sim/planted-bugs-caught-by.txt";
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Bug {
+    #[serde(skip)]
+    pub name: String,
     pub what: String,
     /// The arguments for the `cargo test` that must catch it. With none, the seeds must.
     pub tests: Option<String>,
     /// A file, the text to find in it, and its replacement.
     edits: Vec<(String, String, String)>,
+    /// A file, and items for its end, which only the edits use.
+    #[serde(default)]
+    pub adds: Vec<(String, String)>,
 }
 
-/// Each with its name, in the order of the list.
-pub fn bugs() -> Result<Vec<(String, Bug)>> {
-    let list = include_str!("../../../planted-bugs.toml");
-    let bugs: std::collections::BTreeMap<String, Bug> = toml::from_str(list)?;
-    let mut bugs: Vec<_> = bugs.into_iter().collect();
-    bugs.sort_by_key(|(name, _)| list.find(&format!("[{name}]")));
+/// A file under `crates/`, without a bug and with it.
+pub struct EditedFile {
+    pub sound: String,
+    pub edited: String,
+}
+
+/// The bugs come in the order of the list.
+pub fn bugs(tree: &Path) -> Result<Vec<Bug>> {
+    let list = fs::read_to_string(tree.join(LIST))?;
+    let bugs: BTreeMap<String, Bug> = toml::from_str(&list)?;
+    let mut bugs = Vec::from_iter(bugs.into_iter().map(|(name, bug)| Bug { name, ..bug }));
+    bugs.sort_by_cached_key(|bug| list.find(&format!("[{}]", bug.name)));
     Ok(bugs)
 }
 
-impl Bug {
-    /// The files that it changes, by their path in the tree, with their new contents.
-    pub fn edited_files(&self, tree: &Path) -> Result<Vec<(String, String)>> {
-        let mut files: Vec<(String, String)> = Vec::new();
-        for (file, find, replacement) in &self.edits {
-            let path = format!("crates/{file}");
-            let text = match files.iter().position(|(edited, _)| *edited == path) {
-                Some(at) => files.remove(at).1,
-                None => fs::read_to_string(tree.join(&path)).with_context(|| format!("reading {path}"))?,
-            };
-            let times = text.matches(find).count();
-            ensure!(times == 1, "{path} has `{find}` {times} times, not once; update crates/sim/planted-bugs.toml");
-            files.push((path, text.replace(find, replacement)));
-        }
-        Ok(files)
-    }
+/// Gives the test that last caught each bug, by the bug's name.
+pub fn catchers(tree: &Path) -> Result<BTreeMap<String, String>> {
+    let text = fs::read_to_string(tree.join(CATCHERS))?;
+    let pairs = text.lines().filter(|line| !line.starts_with('#')).filter_map(|line| line.split_once(' '));
+    Ok(pairs.map(|(bug, test)| (bug.into(), test.into())).collect())
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+pub fn record_catchers(tree: &Path, mut catchers: BTreeMap<String, String>) -> Result<()> {
+    let heading = "# The test that last caught each planted bug, which is tried first. `plant --record` writes this.\n";
+    let line = |bug: Bug| Some(format!("{} {}\n", bug.name, catchers.remove(&bug.name)?));
+    let lines = String::from_iter(bugs(tree)?.into_iter().filter_map(line));
+    Ok(fs::write(tree.join(CATCHERS), format!("{heading}{lines}"))?)
+}
 
-    #[test]
-    fn every_bug_still_fits_the_code() {
-        let tree = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-        let misfit = |(name, bug): (String, Bug)| bug.edited_files(&tree).err().map(|error| format!("{name}: {error}"));
-        let misfits: Vec<String> = bugs().unwrap().into_iter().filter_map(misfit).collect();
-        assert!(misfits.is_empty(), "{}", misfits.join("\n"));
+impl Bug {
+    pub fn edited_files(&self, tree: &Path) -> Result<BTreeMap<&str, EditedFile>> {
+        let mut files = BTreeMap::new();
+        for (path, find, replacement) in &self.edits {
+            let sound =
+                fs::read_to_string(tree.join("crates").join(path)).with_context(|| format!("reading {path}"))?;
+            let file = files.entry(path.as_str()).or_insert(EditedFile { edited: sound.clone(), sound });
+            let times = file.edited.matches(find).count();
+            ensure!(times == 1, "{path} has `{find}` {times} times, not once; update {LIST}");
+            file.edited = file.edited.replace(find, replacement);
+        }
+        Ok(files)
     }
 }

@@ -1,41 +1,58 @@
-//! Shows that the tests can fail: plants known bugs one at a time in a copy of the tree, and expects each to be caught.
+//! Shows that the tests can fail: plants known bugs in a copy of the tree, builds that once, switches the bugs on one
+//! at a time, and expects each to be caught.
 
 mod list;
+mod plot;
+mod switches;
+mod trial;
 
 use std::{
-    collections::BTreeSet,
-    fs,
     path::{Path, PathBuf},
-    process::{Command, ExitCode, Output},
-    time::Instant,
+    process::ExitCode,
+    sync::Mutex,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
+use rayon::prelude::*;
 
-use crate::list::Bug;
+use crate::{
+    list::Bug,
+    plot::Plot,
+    switches::Switches,
+    trial::{Tests, Trial},
+};
 
 /// Plants each bug of crates/sim/planted-bugs.toml in a copy of the tree, and checks that a test catches it
 #[derive(Parser)]
 struct Options {
     /// Default: all of them
     names: Vec<String>,
+    /// Leaves this bug out of the build, as when it does not compile
+    #[arg(long, value_name = "NAME")]
+    skip: Vec<String>,
     /// A bug has survived once this many seeds have passed
     #[arg(long, default_value_t = 20_000)]
     seeds: u64,
     /// Tries every bug on these tests instead, as in "-p sim --test suite scripts::"
     #[arg(long, allow_hyphen_values = true)]
     tests: Option<String>,
-    /// Default: one for each core
+    /// How many tests run at once. Default: one for each core
     #[arg(long)]
     threads: Option<usize>,
+    /// Starts no test after this long, as in 30m. A bug that has tests left then gets no verdict
+    #[arg(long, value_parser = humantime::parse_duration)]
+    within: Option<Duration>,
     /// Takes every Nth bug, starting with the Kth, so that N machines can share the list
     #[arg(long, value_name = "K/N", value_parser = parse_part, default_value = "1/1")]
     part: (usize, usize),
-    // Turn this on after a refactoring, to learn soon whether every planted bug still compiles. It is off because it
-    // shows none to be caught. The time that it saves has not been measured. journal/verification/simulator.md
-    // describes the planted bugs.
-    /// Only checks that the tree compiles with each bug, and runs no test
+    /// Writes down which test caught each bug, so that later runs try it first
+    #[arg(long)]
+    record: bool,
+    // Turn this on after a refactoring, to learn in one `cargo check` whether every planted bug still compiles. It is
+    // off because it shows none to be caught. journal/decisions/planted-bugs.md has the cost of a whole run.
+    /// Only checks that the tree compiles with the bugs, and runs no test
     #[arg(long)]
     check: bool,
 }
@@ -47,139 +64,123 @@ fn parse_part(text: &str) -> Result<(usize, usize)> {
     Ok((part, parts))
 }
 
-/// The copy of the tree in which bugs are planted.
-struct Plot {
-    tree: tempfile::TempDir,
-    /// Kept between runs, so that the dependencies are built once.
-    target: PathBuf,
-    threads: String,
+fn original_tree() -> Result<PathBuf> {
+    Ok(Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").canonicalize()?)
 }
 
 fn main() -> Result<ExitCode> {
-    let options = Options::parse();
-    let mut bugs = list::bugs()?;
-    for name in &options.names {
-        ensure!(bugs.iter().any(|(known, _)| known == name), "no bug in planted-bugs.toml is called {name}");
+    let (options, start, tree) = (Options::parse(), Instant::now(), original_tree()?);
+    let mut bugs = list::bugs(&tree)?;
+    for name in options.names.iter().chain(&options.skip) {
+        ensure!(bugs.iter().any(|bug| bug.name == *name), "no bug in planted-bugs.toml is called {name}");
     }
-    bugs.retain(|(name, _)| options.names.is_empty() || options.names.contains(name));
-    let (part, parts) = options.part;
-    let bugs = Vec::from_iter(bugs.into_iter().skip(part - 1).step_by(parts));
+    bugs.retain(|bug| !options.skip.contains(&bug.name));
 
-    let plot = Plot::new(options.threads.unwrap_or(std::thread::available_parallelism()?.get()))?;
+    // The bugs that were not asked for are planted too, so that every run can use the same build.
+    let mut switches = Switches::default();
+    let planted = Vec::from_iter(bugs.iter().map(|bug| (bug, switches.add(bug, &tree))));
+    let plot = Plot::new(&tree, &switches)?;
     if options.check {
-        return Ok(check(&plot, &bugs));
-    }
-    let sound = plot.tree.path().join("sound-sim");
-    fs::copy(plot.build_sim()?, &sound)?;
-    let (mut caught, mut passing) = (0, BTreeSet::new());
-    for (name, bug) in &bugs {
-        let start = Instant::now();
-        let evidence = match options.tests.as_ref().or(bug.tests.as_ref()) {
-            Some(arguments) => plot.catch_by_tests(bug, arguments, &mut passing),
-            None => plot.catch_by_seeds(bug, options.seeds, &sound),
-        };
-        let (time, what) = (start.elapsed(), &bug.what);
-        match evidence {
-            Ok(Some(evidence)) => {
-                println!("caught in {time:.0?}: {name}. {what}.\n    {evidence:.150}");
-                caught += 1;
-            }
-            Ok(None) => println!("SURVIVED in {time:.0?}: {name}. {what}."),
-            Err(error) => println!("NO VERDICT in {time:.0?}: {name}. {error:#}"),
-        }
-    }
-    println!("{caught} of {} bugs were caught", bugs.len());
-    Ok(if caught == bugs.len() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
-}
-
-fn check(plot: &Plot, bugs: &[(String, Bug)]) -> ExitCode {
-    let mut broken = 0;
-    for (name, bug) in bugs {
-        if let Err(error) = plot.with(bug, || succeed(plot.cargo("check").args(["--workspace", "--quiet"]))) {
-            println!("DOES NOT COMPILE: {name}. {error:#}");
-            broken += 1;
-        }
-    }
-    println!("{} of {} bugs compile", bugs.len() - broken, bugs.len());
-    if broken == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
-}
-
-impl Plot {
-    fn new(threads: usize) -> Result<Plot> {
-        let original = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").canonicalize()?;
-        let tree = tempfile::tempdir()?;
-        let mut copy = Command::new("cp");
-        copy.current_dir(&original)
-            .args(["-R", "Cargo.toml", "Cargo.lock", "crates", "docs", "scenarios"])
-            .arg(tree.path());
-        succeed(&mut copy)?;
-        let target = std::env::var_os("CARGO_TARGET_DIR").map_or_else(|| original.join("target"), PathBuf::from);
-        Ok(Plot { target: std::path::absolute(target)?.join("planted"), tree, threads: threads.to_string() })
+        planted.into_iter().try_for_each(|(bug, fits)| fits.with_context(|| bug.name.clone()))?;
+        plot.check()?;
+        println!("all {} bugs compile", bugs.len());
+        return Ok(ExitCode::SUCCESS);
     }
 
-    /// A seed counts only if it passes without the bug.
-    fn catch_by_seeds(&self, bug: &Bug, seeds: u64, sound: &Path) -> Result<Option<String>> {
-        let mut sim = Command::new(self.with(bug, || self.build_sim())?);
-        let run =
-            sim.args(["seeds", &format!("0..{seeds}"), "--failures", "1", "--threads", &self.threads]).output()?;
-        let printed = String::from_utf8_lossy(&run.stdout);
-        let failures = printed.lines().filter(|line| !line.contains(": panicked at")).filter_map(|line| {
-            let seed: u64 = line.strip_prefix("seed ")?.split_once(':')?.0.parse().ok()?;
-            Some((seed, line))
+    let named = planted.into_iter().filter(|(bug, _)| options.names.is_empty() || options.names.contains(&bug.name));
+    let chosen = Vec::from_iter(named.skip(options.part.0 - 1).step_by(options.part.1).map(|(bug, fits)| {
+        let arguments = options.tests.as_deref().or(bug.tests.as_deref());
+        (bug, fits.and_then(|()| arguments.map(Tests::new).transpose()))
+    }));
+    let programs = plot.build(chosen.iter().flat_map(|(_, tests)| tests).flatten().map(Tests::target).collect())?;
+    println!("built in {:.0?}", start.elapsed());
+
+    let mut catchers = list::catchers(&tree)?;
+    let hunts = Vec::from_iter(chosen.into_iter().map(|(bug, tests)| {
+        let trials = tests.and_then(|tests| match tests {
+            Some(tests) => tests.trials(&programs),
+            None => Trial::of_seeds(options.seeds, &programs),
         });
-        let Some((seed, line)) = failures.min() else { return Ok(None) };
-        succeed(Command::new(sound).args(["seeds", &format!("{seed}..{}", seed + 1)]))
-            .with_context(|| format!("seed {seed} fails even without the bug"))?;
-        Ok(Some(line.into()))
-    }
+        Hunt::new(bug, trials, catchers.get(&bug.name))
+    }));
+    // Every bug has its first trial before any has its second, so the few that are hard to catch hold up no others.
+    let ranks = 0..hunts.iter().map(|hunt| hunt.trials.len()).max().unwrap_or(0);
+    let queue = ranks.flat_map(|rank| hunts.iter().filter_map(move |hunt| Some((hunt, hunt.trials.get(rank)?))));
+    let queue = queue.take_while(|_| options.within.is_none_or(|within| start.elapsed() < within));
+    rayon::ThreadPoolBuilder::new().num_threads(options.threads.unwrap_or(0)).build_global()?;
+    queue.par_bridge().for_each(|(hunt, trial)| hunt.attempt(trial));
 
-    /// The tests count only if they pass without the bug. `passing` has the arguments of those that already have.
-    fn catch_by_tests(&self, bug: &Bug, arguments: &str, passing: &mut BTreeSet<String>) -> Result<Option<String>> {
-        let test = |more: &[&str]| {
-            let mut cargo = self.cargo("test");
-            cargo.args(arguments.split_whitespace()).args(more).args(["--", "--include-ignored", "--skip", "by_hand"]);
-            cargo
-        };
-        if !passing.contains(arguments) {
-            succeed(&mut test(&[])).context("the tests fail even without the bug")?;
-            passing.insert(arguments.into());
-        }
-        let run = self.with(bug, || succeed(&mut test(&["--no-run"])).and_then(|_| Ok(test(&[]).output()?)))?;
-        let printed = String::from_utf8_lossy(&run.stdout);
-        let failed = printed.lines().filter_map(|line| line.strip_prefix("test ")?.strip_suffix(" ... FAILED"));
-        Ok(Some(failed.collect::<Vec<_>>().join(", ")).filter(|tests| !tests.is_empty()))
+    let mut caught = 0;
+    for (hunt, catcher) in hunts.iter().filter_map(|hunt| Some((hunt, hunt.conclude()?))) {
+        catchers.extend(catcher.test_name().map(|test| (hunt.bug.name.clone(), test.clone())));
+        caught += 1;
     }
-
-    /// Does `work` while the bug is in the copy.
-    fn with<T>(&self, bug: &Bug, work: impl FnOnce() -> Result<T>) -> Result<T> {
-        let files = bug.edited_files(self.tree.path())?;
-        let mut sound = Vec::new();
-        for (path, edited) in files {
-            let path = self.tree.path().join(path);
-            sound.push((fs::read(&path)?, path.clone()));
-            fs::write(path, edited)?;
-        }
-        let result = work();
-        sound.into_iter().try_for_each(|(contents, path)| fs::write(path, contents))?;
-        result
+    if options.record {
+        list::record_catchers(&tree, catchers)?;
     }
-
-    fn build_sim(&self) -> Result<PathBuf> {
-        succeed(self.cargo("build").args(["-p", "sim", "--bin", "sim"]))?;
-        Ok(self.target.join("debug/sim"))
-    }
-
-    fn cargo(&self, verb: &str) -> Command {
-        let mut cargo = Command::new(env!("CARGO"));
-        cargo.current_dir(self.tree.path()).args([verb, "--offline", "--jobs", &self.threads]);
-        cargo.env("CARGO_TARGET_DIR", &self.target).env("CARGO_PROFILE_DEV_DEBUG", "false");
-        cargo
-    }
+    println!("{caught} of {} bugs were caught, in {:.0?}", hunts.len(), start.elapsed());
+    Ok(if caught == hunts.len() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn succeed(command: &mut Command) -> Result<Output> {
-    let output = command.output().with_context(|| format!("running {command:?}"))?;
-    let [out, errors] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
-    ensure!(output.status.success(), "{command:?} failed:\n{out}{errors}");
-    Ok(output)
+/// The search for a trial that catches one bug.
+struct Hunt<'a> {
+    bug: &'a Bug,
+    trials: Vec<Trial<'a>>,
+    progress: Mutex<Progress<'a>>,
+}
+
+#[derive(Default)]
+struct Progress<'a> {
+    /// The sum of its trials' times.
+    spent: Duration,
+    passed: usize,
+    catcher: Option<Trial<'a>>,
+    error: Option<anyhow::Error>,
+}
+
+impl<'a> Hunt<'a> {
+    fn new(bug: &'a Bug, trials: Result<Vec<Trial<'a>>>, last_catcher: Option<&String>) -> Hunt<'a> {
+        let (mut trials, error) = trials.map_or_else(|error| (Vec::new(), Some(error)), |trials| (trials, None));
+        trials.sort_by_key(|trial| trial.test_name() != last_catcher);
+        Hunt { bug, trials, progress: Mutex::new(Progress { error, ..Progress::default() }) }
+    }
+
+    fn progress(&self) -> std::sync::MutexGuard<'_, Progress<'a>> {
+        self.progress.lock().expect("another trial panicked")
+    }
+
+    fn attempt(&self, trial: &Trial<'a>) {
+        if self.progress().catcher.is_some() {
+            return;
+        }
+        let (Bug { name, what, .. }, start) = (self.bug, Instant::now());
+        let evidence = trial.catch(name);
+        let mut progress = self.progress();
+        progress.spent += start.elapsed();
+        match evidence {
+            Ok(Some(evidence)) if progress.catcher.is_none() => {
+                println!("caught in {:.0?}: {name}. {what}.\n    {evidence:.250}", progress.spent);
+                progress.catcher = Some(trial.clone());
+            }
+            Ok(Some(_)) => {}
+            Ok(None) => progress.passed += 1,
+            Err(error) => {
+                println!("a trial of {name} shows nothing: {error:#}");
+                progress.error = Some(error);
+            }
+        }
+    }
+
+    /// Gives the trial that caught the bug, or else prints why none did.
+    fn conclude(&self) -> Option<Trial<'a>> {
+        let Bug { name, what, .. } = self.bug;
+        let Progress { spent, passed, catcher, error } = std::mem::take(&mut *self.progress());
+        match error {
+            _ if catcher.is_some() => {}
+            Some(error) => println!("NO VERDICT in {spent:.0?}: {name}. {error:#}"),
+            None if passed == self.trials.len() => println!("SURVIVED in {spent:.0?}: {name}. {what}."),
+            None => println!("NO VERDICT in {spent:.0?}: {name}. It passed {passed} trials of {}.", self.trials.len()),
+        }
+        catcher
+    }
 }
