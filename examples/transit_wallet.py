@@ -22,6 +22,8 @@ from pennyrail import Client, Committed, Conflict, NoAnswer, Outcome, Rejected, 
 CURRENCY = "PNY"
 RIDER, TRAINS, KIOSK, WALLET_FEES = "2001", "2002", "2003", "2004"
 MAX_FARE = 800
+MAX_DAILY_FARES = 400
+MAX_AMOUNT = 2**53 - 1
 MAX_TRIP_SECONDS = 3 * 3600
 PURCHASE_FEE = 5
 
@@ -40,16 +42,18 @@ class Event:
         return key_for(self.name, self.time)
 
 
-def resolve(event: Event, send: Callable[[str], Outcome[T]]) -> None:
-    """Sends an event's key until it has a final outcome, and prints that."""
+def resolve(event: Event, send: Callable[[str], Outcome[T]]) -> models.RejectionCode | None:
+    """Sends an event's key until it has a final outcome, and prints that. Returns the code of a rejection."""
     while True:
         match outcome := send(event.key):
             case Committed({"status": "committed"}):
                 pass  # The credit is still on its way, and this day is played so fast that the next event may need it.
             case Committed():
-                return print(f"{event.name}: done")
+                print(f"{event.name}: done")
+                return None
             case Rejected(code):
-                return print(f"{event.name}: {code}")
+                print(f"{event.name}: {code}")
+                return code
             case Unknown(cause):
                 if not isinstance(cause, NoAnswer):
                     raise SystemExit(f"{event.name} may have been paid. Mend this, and run again: {cause}")
@@ -73,8 +77,13 @@ class Gate:
         resolve(tap, lambda key: self.ledger.hold(key, hold))
 
     def tap_out(self, tap: Event, card: str, tap_in: Event, fare: int) -> None:
+        """Takes the fare, or what is left of the day's cap. The ledger keeps the total, so gates cannot race."""
+        cap: models.Cap = {"name": "fares", "period": int(f"{tap_in.time:%Y%m%d}"), "max": MAX_DAILY_FARES}
         capture: models.NewTransfer = {"from": card, "to": TRAINS, "amount": fare, "hold": tap_in.key}
-        resolve(tap, lambda key: self.ledger.transfer(key, capture | {"reference": tap.name}))
+        capture |= {"cap": cap, "up_to": True, "reference": tap.name}
+        if resolve(tap, lambda key: self.ledger.transfer(key, capture)) == "cap_exceeded":
+            # The ride is free, and a rejected capture leaves its hold open.
+            self.ledger.release_hold(card, tap_in.key)
 
     def turn_back(self, card: str, tap_in: Event) -> None:
         self.ledger.release_hold(card, tap_in.key)
@@ -101,7 +110,14 @@ class BackOffice:
         )
 
     def refund(self, refund: Event, sale: Event, card: str, shop: str, amount: int) -> None:
-        self._pay(refund, {"from": shop, "to": card, "amount": amount, "refund_of": sale.key})
+        self._pay(refund, {"from": shop, "to": card, "amount": amount, "refund_of": sale.key, "partial": True})
+
+    def pay_out(self, payout: Event, shop: str) -> None:
+        """Takes all that the shop has. A retry is told the same amount, whatever the shop has earned since."""
+        self._pay(payout, {"from": shop, "to": self.reserve, "amount": MAX_AMOUNT, "up_to": True})
+
+    def take_back(self, handing_in: Event, card: str) -> None:
+        resolve(handing_in, lambda key: self.ledger.close_account(key, card, sweep_to=self.reserve))
 
     def set_lost(self, card: str, is_lost: bool) -> None:
         account = self.ledger.account(card)
@@ -139,6 +155,8 @@ class Notifier:
     @staticmethod
     def _message(change: models.ChangeEvent) -> str | None:
         match change["type"]:
+            case "entry" if "cap" in change and -change["amount"] < change.get("asked", 0):
+                return f"{change['amount']:+} for {change['reference']}, and today's further rides are free"
             case "entry":
                 return f"{change['amount']:+} for {change.get('reference', 'a payment')}, leaving {change['balance']}"
             case "frozen" | "thawed":
@@ -161,11 +179,12 @@ def play(day: datetime, office: BackOffice, gate: Gate) -> None:
     gate.tap_in(morning, RIDER)
     gate.tap_out(event("morning fare"), RIDER, morning, 250)
 
-    # A coffee is spilt, and the kiosk pays it back. A second refund is rejected.
+    # A coffee is spilt, and the kiosk pays some back, twice. It cannot pay back more than it was paid.
     coffee = event("coffee")
     office.buy(coffee, RIDER, KIOSK, 300)
     office.refund(event("coffee refund"), coffee, RIDER, KIOSK, 100)
     office.refund(event("second coffee refund"), coffee, RIDER, KIOSK, 100)
+    office.refund(event("third coffee refund"), coffee, RIDER, KIOSK, 150)
 
     # At noon the rider taps in, and decides to walk.
     noon = event("noon tap in")
@@ -179,6 +198,19 @@ def play(day: datetime, office: BackOffice, gate: Gate) -> None:
     office.buy(event("finder's sandwich"), RIDER, KIOSK, 450)
     gate.tap_out(event("evening fare"), RIDER, evening, 250)
     office.set_lost(RIDER, False)
+
+    # The evening fare reached the day's cap, so the night ride is free.
+    night = event("night tap in")
+    gate.tap_in(night, RIDER)
+    gate.tap_out(event("night fare"), RIDER, night, 250)
+
+    # A visitor buys a card, and hands it in unused. A closed account never opens again, so each day's has its own id.
+    visitor = event("visitor's card")
+    office.open(visitor.key)
+    office.top_up(visitor, visitor.key, 500)
+    office.take_back(event("visitor's card handed in"), visitor.key)
+
+    office.pay_out(event("kiosk payout"), KIOSK)
 
     office.print_statement(RIDER, since=day, until=datetime.now(UTC) + timedelta(minutes=1))
 

@@ -21,6 +21,7 @@ const CURRENCY = ["code", "supply", "reserve"];
 const HOLD = ["id", "account", "amount", "expires_at"];
 const PAST_TRANSFER = ["id", "status", "from", "to", "amount", "time"];
 const STATEMENT = ["entries"];
+const SWEEP = ["id", "swept"];
 const TOKEN_CHANGE = ["id", "revoked", "unconfirmed"];
 
 export interface EntriesOptions {
@@ -64,6 +65,11 @@ export class Client {
   /** Reserves money, at most once for this account and key. A transfer whose `hold` is this key captures it. */
   hold(key: string, hold: models.NewHold): Promise<Outcome<models.Hold>> {
     return this.#once(this.#transport.send("POST", "/v1/holds", HOLD, hold, key));
+  }
+
+  /** Pays out the whole balance and closes the account, at most once for this key. A new key sweeps again. */
+  closeAccount(key: string, id: string, sweepTo: string): Promise<Outcome<models.Sweep>> {
+    return this.#once(this.#transport.send("POST", path("accounts", id, "close"), SWEEP, { sweep_to: sweepTo }, key));
   }
 
   /** Frees what the hold reserves, if it is still open. After `hold_not_found` this call will free nothing. */

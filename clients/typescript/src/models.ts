@@ -12,6 +12,8 @@ export interface components {
             available?: number;
             /** @description Left out, with all that follows but `key`, when a token without the `read` scope opens the account. */
             balance?: number;
+            /** @description True once it has been closed, and left out until then. A closed account pays nothing, and is still credited. */
+            closed?: boolean;
             currency: string;
             /** @description A frozen account pays nothing but the holds that it has open. It is still credited. */
             frozen?: boolean;
@@ -27,6 +29,9 @@ export interface components {
             frozen: boolean;
             /** @description The account's `version`, from a read. */
             version: number;
+        };
+        AccountClosing: {
+            sweep_to: components["schemas"]["AccountId"];
         };
         /**
          * @description 128 bits of the caller's choosing: a UUID with its hyphens, or a decimal number below 2^128. Answers write an id
@@ -46,6 +51,20 @@ export interface components {
          * @example 250
          */
         Amount: number;
+        /** @description The payer's payments under this name and period add up to `max` at most, with their fees. */
+        Cap: {
+            max: components["schemas"]["Amount"];
+            /**
+             * @description At most 32 bytes in UTF-8. An account can have 16 names.
+             * @example fares
+             */
+            name: string;
+            /**
+             * @description The caller's own number for it. An account keeps the two highest periods of each name.
+             * @example 20270108
+             */
+            period: number;
+        };
         /** @description One change of one account. The fields that its type does not have are left out. */
         ChangeEvent: components["schemas"]["Terms"] & {
             account: string;
@@ -76,7 +95,7 @@ export interface components {
          * @description Later versions will add types. Pass over any that you do not know.
          * @enum {string}
          */
-        ChangeType: "entry" | "opened" | "frozen" | "thawed" | "held" | "hold_closed";
+        ChangeType: "entry" | "opened" | "frozen" | "thawed" | "closed" | "held" | "hold_closed";
         /** @description One page of the change feed. */
         Changes: {
             /** @description Whether the cursor has passed every event that was committed before the request was sent. */
@@ -115,10 +134,17 @@ export interface components {
          *     | `currency_mismatch` | 422 | The accounts hold different currencies. |
          *     | `account_frozen` | 422 | The payer is frozen. |
          *     | `unknown_payment` | 422 | The refund names no payment from its payee to its payer. |
-         *     | `refund_exceeds_payment` | 422 | The refund is for more than its payment's amount. |
+         *     | `refund_exceeds_payment` | 422 | The refund is for more than is left of its payment's amount. |
          *     | `already_refunded` | 422 | The payment has been refunded under another key. |
          *     | `hold_not_open` | 422 | The hold was never opened, or has been captured or released, or has expired. |
          *     | `too_many_holds` | 422 | The account has as many open holds as it may. |
+         *     | `sequence_mismatch` | 422 | The payer's `sequence` was not `if_sequence`. |
+         *     | `cap_exceeded` | 422 | Too little is left of the cap. |
+         *     | `cap_period_over` | 422 | The payer has paid in two higher periods under the cap's name. |
+         *     | `too_many_caps` | 422 | The payer has caps of as many other names as it may. |
+         *     | `too_many_refunds` | 422 | The payment has had as many partial refunds as it may. |
+         *     | `account_closed` | 422 | The payer is closed. |
+         *     | `holds_open` | 422 | The account cannot be closed while it has open holds. |
          *     | `idempotency_conflict` | 422 | The key was used with other contents, and may have paid with those. |
          *     | `unknown_currency` | 422 | There is no such currency. |
          *     | `version_required` | 428 | An order or a refill names no version, and has changed nothing. |
@@ -128,7 +154,7 @@ export interface components {
          *     | `out_of_memory` | 507 | A node has no memory for another account. |
          * @enum {string}
          */
-        Code: "invalid_request" | "invalid_batch" | "unauthorized" | "forbidden" | "account_not_found" | "transfer_not_found" | "hold_not_found" | "token_not_found" | "node_not_found" | "not_found" | "method_not_allowed" | "body_incomplete" | "conflict" | "id_in_future" | "version_mismatch" | "cursor_lost" | "body_too_large" | "insufficient_funds" | "unknown_account" | "currency_mismatch" | "account_frozen" | "unknown_payment" | "refund_exceeds_payment" | "already_refunded" | "hold_not_open" | "too_many_holds" | "idempotency_conflict" | "unknown_currency" | "version_required" | "over_limit" | "outcome_unknown" | "unavailable" | "out_of_memory";
+        Code: "invalid_request" | "invalid_batch" | "unauthorized" | "forbidden" | "account_not_found" | "transfer_not_found" | "hold_not_found" | "token_not_found" | "node_not_found" | "not_found" | "method_not_allowed" | "body_incomplete" | "conflict" | "id_in_future" | "version_mismatch" | "cursor_lost" | "body_too_large" | "insufficient_funds" | "unknown_account" | "currency_mismatch" | "account_frozen" | "unknown_payment" | "refund_exceeds_payment" | "already_refunded" | "hold_not_open" | "too_many_holds" | "sequence_mismatch" | "cap_exceeded" | "cap_period_over" | "too_many_caps" | "too_many_refunds" | "account_closed" | "holds_open" | "idempotency_conflict" | "unknown_currency" | "version_required" | "over_limit" | "outcome_unknown" | "unavailable" | "out_of_memory";
         Currency: {
             code: string;
             /** @description The account in which the supply starts. A top-up is a transfer from it. */
@@ -215,7 +241,7 @@ export interface components {
         PastStatus: "committed" | "settled" | "rejected" | "held";
         PastTransfer: components["schemas"]["Terms"] & {
             amount: number;
-            /** @description The payer's balance and sequence number just after the debit, if there was one. */
+            /** @description The payer's balance and sequence number just after the debit or the closing, if there was one. */
             balance?: number | null;
             code?: null | components["schemas"]["RejectionCode"];
             from: string;
@@ -259,7 +285,20 @@ export interface components {
          * @description The codes after which a key has not moved money, and never will.
          * @enum {string}
          */
-        RejectionCode: "insufficient_funds" | "unknown_account" | "currency_mismatch" | "account_frozen" | "unknown_payment" | "refund_exceeds_payment" | "already_refunded" | "hold_not_open" | "too_many_holds";
+        RejectionCode: "insufficient_funds" | "unknown_account" | "currency_mismatch" | "account_frozen" | "unknown_payment" | "refund_exceeds_payment" | "already_refunded" | "hold_not_open" | "too_many_holds" | "sequence_mismatch" | "cap_exceeded" | "cap_period_over" | "too_many_caps" | "too_many_refunds" | "account_closed" | "holds_open";
+        /** @description The rules that a transfer had, and what they made of it. A payee's entry does not show them. */
+        Rules: {
+            /** @description With `up_to`: the `amount` of the request. */
+            asked?: number;
+            cap?: components["schemas"]["Cap"];
+            /** @description The key is that of a closing of the paying account. */
+            closes?: boolean;
+            if_sequence?: number;
+            partial?: boolean;
+            /** @description Just after a partial refund: how much of its payment could still be refunded. */
+            refundable?: number;
+            up_to?: boolean;
+        };
         /**
          * @description `read` is any balance, statement, audit or status. `open` is opening wallets, `pay` is paying from them, and
          *     `reserve` is paying from a reserve or a cashier. `freeze` is freezing and thawing accounts. `feed` is the change feed.
@@ -273,8 +312,16 @@ export interface components {
             /** @description The `cursor` for the older entries, or null if there are none. */
             next?: string | null;
         };
+        /** @description The account is closed, for good. A retry is told the same `swept`. */
+        Sweep: {
+            /** @description The idempotency key. */
+            id: string;
+            status: components["schemas"]["TransferStatus"];
+            /** @description What the account had, all of which was paid to `sweep_to`. It may be 0. */
+            swept: number;
+        };
         /** @description A transfer's optional parts. Those that it does not have are left out. */
-        Terms: {
+        Terms: components["schemas"]["Rules"] & {
             /** @description If the key is a hold's own: the lifetime that was asked for. */
             expires_in_s?: number;
             /** @description The payer was also debited for these. A payee's entry does not show them. */
@@ -336,6 +383,7 @@ export interface components {
             tokens: components["schemas"]["Token"][];
         };
         Transfer: components["schemas"]["Terms"] & {
+            /** @description What the payee was paid. With `up_to`, that may be less than was asked. */
             amount: number;
             /** @description The payer's balance just after the debit. */
             balance: number;
@@ -349,13 +397,20 @@ export interface components {
         };
         NewTransfer: {
             amount: components["schemas"]["Amount"];
+            cap?: null | components["schemas"]["Cap"];
             /** @description Further payees. The payer is debited for `amount` and every fee, or for nothing. */
             fees?: components["schemas"]["NewFee"][] | null;
             from: components["schemas"]["Payer"];
             hold?: null | components["schemas"]["UsedKey"];
+            /** @description Pay only if this is the payer's `sequence`. */
+            if_sequence?: number | null;
+            /** @description With `refund_of`: the payment may have many such refunds, up to its amount in all. */
+            partial?: boolean | null;
             reference?: null | components["schemas"]["Reference"];
             refund_of?: null | components["schemas"]["UsedKey"];
             to: components["schemas"]["AccountId"];
+            /** @description Pay as much of `amount` as the available funds and the cap allow. Fees are paid in full. */
+            up_to?: boolean | null;
             wait?: null | components["schemas"]["Wait"];
         };
         /**
@@ -382,10 +437,12 @@ export interface components {
 }
 export type Account = components['schemas']['Account'];
 export type AccountChange = components['schemas']['AccountChange'];
+export type AccountClosing = components['schemas']['AccountClosing'];
 export type AccountId = components['schemas']['AccountId'];
 export type NewAccount = components['schemas']['NewAccount'];
 export type NewAccounts = components['schemas']['NewAccounts'];
 export type Amount = components['schemas']['Amount'];
+export type Cap = components['schemas']['Cap'];
 export type ChangeEvent = components['schemas']['ChangeEvent'];
 export type ChangeType = components['schemas']['ChangeType'];
 export type Changes = components['schemas']['Changes'];
@@ -411,8 +468,10 @@ export type Prefix = components['schemas']['Prefix'];
 export type Problem = components['schemas']['Problem'];
 export type Reference = components['schemas']['Reference'];
 export type RejectionCode = components['schemas']['RejectionCode'];
+export type Rules = components['schemas']['Rules'];
 export type Scope = components['schemas']['Scope'];
 export type Statement = components['schemas']['Statement'];
+export type Sweep = components['schemas']['Sweep'];
 export type Terms = components['schemas']['Terms'];
 export type Time = components['schemas']['Time'];
 export type Token = components['schemas']['Token'];
@@ -453,6 +512,13 @@ export const STATUSES: Record<Code, number> = {
     "already_refunded": 422,
     "hold_not_open": 422,
     "too_many_holds": 422,
+    "sequence_mismatch": 422,
+    "cap_exceeded": 422,
+    "cap_period_over": 422,
+    "too_many_caps": 422,
+    "too_many_refunds": 422,
+    "account_closed": 422,
+    "holds_open": 422,
     "idempotency_conflict": 422,
     "unknown_currency": 422,
     "version_required": 428,
@@ -470,5 +536,12 @@ export const REJECTIONS: readonly RejectionCode[] = [
     "refund_exceeds_payment",
     "already_refunded",
     "hold_not_open",
-    "too_many_holds"
+    "too_many_holds",
+    "sequence_mismatch",
+    "cap_exceeded",
+    "cap_period_over",
+    "too_many_caps",
+    "too_many_refunds",
+    "account_closed",
+    "holds_open"
 ];

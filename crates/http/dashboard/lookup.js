@@ -37,13 +37,14 @@ function link(label, wanted) {
 const accountLink = (account) => link(account, { account });
 const moment = (time) => time.replace("T", " ").replace("Z", " UTC");
 
-function accountFacts({ id, currency, balance, available, frozen, sequence, key }) {
+function accountFacts({ id, currency, balance, available, frozen, closed, sequence, key }) {
+  const state = closed ? "closed" : frozen ? "frozen" : "active";
   return h(
     "dl",
     fact("Account", h("code", id)),
     fact("Balance", h("b", whole(balance)), ` ${currency}`),
     fact("Available", whole(available)),
-    fact("State", h(frozen ? "span.state.warning" : "span.state.ok", frozen ? "frozen" : "active")),
+    fact("State", h(state === "active" ? "span.state.ok" : "span.state.warning", state)),
     fact("Entries", whole(sequence)),
     fact("Shard key", h("code", key)),
   );
@@ -69,7 +70,7 @@ function entries(id, { entries, next }) {
 }
 
 function transferFacts({ id, status, code, from, to, amount, balance, time, ...terms }) {
-  const { fees = [], reference, refund_of, hold, expires_in_s } = terms;
+  const { fees = [], reference, refund_of, hold, expires_in_s, asked, cap, if_sequence, refundable, closes } = terms;
   return h(
     "dl",
     fact("Key", h("code", id)),
@@ -81,6 +82,11 @@ function transferFacts({ id, status, code, from, to, amount, balance, time, ...t
     reference != null && fact("Reference", reference),
     refund_of != null && fact("Refunds", link(refund_of, { account: to, key: refund_of })),
     hold != null && fact("Captures the hold", link(hold, { account: from, key: hold })),
+    asked != null && fact("Up to", whole(asked)),
+    cap != null && fact("Cap", `${cap.name}: ${whole(cap.max)} in period ${cap.period}`),
+    if_sequence != null && fact("Only after entry", whole(if_sequence)),
+    refundable != null && fact("Left to refund", whole(refundable)),
+    closes != null && fact("Closes", accountLink(from)),
     balance != null && fact("Payer’s balance after", whole(balance)),
     fact("Time", moment(time)),
   );

@@ -26,6 +26,7 @@ _CURRENCY = {"code", "supply", "reserve"}
 _HOLD = {"id", "account", "amount", "expires_at"}
 _PAST_TRANSFER = {"id", "status", "from", "to", "amount", "time"}
 _STATEMENT = {"entries"}
+_SWEEP = {"id", "swept"}
 _TOKEN_CHANGE = {"id", "revoked", "unconfirmed"}
 
 
@@ -41,6 +42,11 @@ class Calls:
     async def hold(self, key: str, hold: models.NewHold) -> Outcome[models.Hold]:
         """Reserves money, at most once for this account and key. A transfer whose `hold` is this key captures it."""
         return await _outcome(self._transport.send("POST", "/v1/holds", _HOLD, hold, key))
+
+    async def close_account(self, key: str, id: str, sweep_to: str) -> Outcome[models.Sweep]:
+        """Pays out the whole balance and closes the account, at most once for this key. A new key sweeps again."""
+        path = _path("accounts", id, "close")
+        return await _outcome(self._transport.send("POST", path, _SWEEP, {"sweep_to": sweep_to}, key))
 
     async def release_hold(self, account: str, key: str) -> None:
         """Frees what the hold reserves, if it is still open. After `hold_not_found` this call will free nothing."""

@@ -82,6 +82,10 @@ class Client:
         """Reserves money, at most once for this account and key. A transfer whose `hold` is this key captures it."""
         return run_blocking(self._calls().hold(key, hold))
 
+    def close_account(self, key: str, id: str, sweep_to: str) -> Outcome[models.Sweep]:
+        """Pays out the whole balance and closes the account, at most once for this key. A new key sweeps again."""
+        return run_blocking(self._calls().close_account(key, id, sweep_to))
+
     def release_hold(self, account: str, key: str) -> None:
         """Frees what the hold reserves, if it is still open. After `hold_not_found` this call will free nothing."""
         run_blocking(self._calls().release_hold(account, key))

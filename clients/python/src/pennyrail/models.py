@@ -14,6 +14,10 @@ class Account(TypedDict):
     """
     Left out, with all that follows but `key`, when a token without the `read` scope opens the account.
     """
+    closed: NotRequired[bool]
+    """
+    True once it has been closed, and left out until then. A closed account pays nothing, and is still credited.
+    """
     currency: str
     frozen: NotRequired[bool]
     """
@@ -55,8 +59,24 @@ In the currency's smallest unit.
 """
 
 
+class Cap(TypedDict):
+    """
+    The payer's payments under this name and period add up to `max` at most, with their fees.
+    """
+
+    max: Amount
+    name: str
+    """
+    At most 32 bytes in UTF-8. An account can have 16 names.
+    """
+    period: int
+    """
+    The caller's own number for it. An account keeps the two highest periods of each name.
+    """
+
+
 ChangeType: TypeAlias = Literal[
-    "entry", "opened", "frozen", "thawed", "held", "hold_closed"
+    "entry", "opened", "frozen", "thawed", "closed", "held", "hold_closed"
 ]
 """
 Later versions will add types. Pass over any that you do not know.
@@ -90,6 +110,13 @@ Code: TypeAlias = Literal[
     "already_refunded",
     "hold_not_open",
     "too_many_holds",
+    "sequence_mismatch",
+    "cap_exceeded",
+    "cap_period_over",
+    "too_many_caps",
+    "too_many_refunds",
+    "account_closed",
+    "holds_open",
     "idempotency_conflict",
     "unknown_currency",
     "version_required",
@@ -125,10 +152,17 @@ Stable: programs should go by this.
 | `currency_mismatch` | 422 | The accounts hold different currencies. |
 | `account_frozen` | 422 | The payer is frozen. |
 | `unknown_payment` | 422 | The refund names no payment from its payee to its payer. |
-| `refund_exceeds_payment` | 422 | The refund is for more than its payment's amount. |
+| `refund_exceeds_payment` | 422 | The refund is for more than is left of its payment's amount. |
 | `already_refunded` | 422 | The payment has been refunded under another key. |
 | `hold_not_open` | 422 | The hold was never opened, or has been captured or released, or has expired. |
 | `too_many_holds` | 422 | The account has as many open holds as it may. |
+| `sequence_mismatch` | 422 | The payer's `sequence` was not `if_sequence`. |
+| `cap_exceeded` | 422 | Too little is left of the cap. |
+| `cap_period_over` | 422 | The payer has paid in two higher periods under the cap's name. |
+| `too_many_caps` | 422 | The payer has caps of as many other names as it may. |
+| `too_many_refunds` | 422 | The payment has had as many partial refunds as it may. |
+| `account_closed` | 422 | The payer is closed. |
+| `holds_open` | 422 | The account cannot be closed while it has open holds. |
 | `idempotency_conflict` | 422 | The key was used with other contents, and may have paid with those. |
 | `unknown_currency` | 422 | There is no such currency. |
 | `version_required` | 428 | An order or a refill names no version, and has changed nothing. |
@@ -270,10 +304,40 @@ RejectionCode: TypeAlias = Literal[
     "already_refunded",
     "hold_not_open",
     "too_many_holds",
+    "sequence_mismatch",
+    "cap_exceeded",
+    "cap_period_over",
+    "too_many_caps",
+    "too_many_refunds",
+    "account_closed",
+    "holds_open",
 ]
 """
 The codes after which a key has not moved money, and never will.
 """
+
+
+class Rules(TypedDict):
+    """
+    The rules that a transfer had, and what they made of it. A payee's entry does not show them.
+    """
+
+    asked: NotRequired[int]
+    """
+    With `up_to`: the `amount` of the request.
+    """
+    cap: NotRequired[Cap]
+    closes: NotRequired[bool]
+    """
+    The key is that of a closing of the paying account.
+    """
+    if_sequence: NotRequired[int]
+    partial: NotRequired[bool]
+    refundable: NotRequired[int]
+    """
+    Just after a partial refund: how much of its payment could still be refunded.
+    """
+    up_to: NotRequired[bool]
 
 
 Scope: TypeAlias = Literal["read", "open", "pay", "reserve", "freeze", "feed", "admin"]
@@ -284,7 +348,7 @@ Scope: TypeAlias = Literal["read", "open", "pay", "reserve", "freeze", "feed", "
 """
 
 
-class Terms(TypedDict):
+class Terms(Rules):
     """
     A transfer's optional parts. Those that it does not have are left out.
     """
@@ -380,6 +444,10 @@ Wait: TypeAlias = Literal["committed", "settled"]
 """
 `committed` answers once the payer is debited. `settled`, the default, waits up to 1 s more for the credit.
 """
+
+
+class AccountClosing(TypedDict):
+    sweep_to: AccountId
 
 
 class NewAccount(TypedDict):
@@ -510,6 +578,13 @@ class OpeningFailure(TypedDict):
 PastTransfer = TypedDict(
     "PastTransfer",
     {
+        "asked": NotRequired[int],
+        "cap": NotRequired[Cap],
+        "closes": NotRequired[bool],
+        "if_sequence": NotRequired[int],
+        "partial": NotRequired[bool],
+        "refundable": NotRequired[int],
+        "up_to": NotRequired[bool],
         "expires_in_s": NotRequired[int],
         "fees": NotRequired[list[Fee]],
         "hold": NotRequired[str],
@@ -539,9 +614,32 @@ class Statement(TypedDict):
     """
 
 
+class Sweep(TypedDict):
+    """
+    The account is closed, for good. A retry is told the same `swept`.
+    """
+
+    id: str
+    """
+    The idempotency key.
+    """
+    status: TransferStatus
+    swept: int
+    """
+    What the account had, all of which was paid to `sweep_to`. It may be 0.
+    """
+
+
 Transfer = TypedDict(
     "Transfer",
     {
+        "asked": NotRequired[int],
+        "cap": NotRequired[Cap],
+        "closes": NotRequired[bool],
+        "if_sequence": NotRequired[int],
+        "partial": NotRequired[bool],
+        "refundable": NotRequired[int],
+        "up_to": NotRequired[bool],
         "expires_in_s": NotRequired[int],
         "fees": NotRequired[list[Fee]],
         "hold": NotRequired[str],
@@ -562,12 +660,16 @@ NewTransfer = TypedDict(
     "NewTransfer",
     {
         "amount": Amount,
+        "cap": NotRequired[Cap | None],
         "fees": NotRequired[list[NewFee] | None],
         "from": Payer,
         "hold": NotRequired[UsedKey | None],
+        "if_sequence": NotRequired[int | None],
+        "partial": NotRequired[bool | None],
         "reference": NotRequired[Reference | None],
         "refund_of": NotRequired[UsedKey | None],
         "to": AccountId,
+        "up_to": NotRequired[bool | None],
         "wait": NotRequired[Wait | None],
     },
 )
@@ -611,6 +713,13 @@ STATUSES: dict[Code, int] = {
     "already_refunded": 422,
     "hold_not_open": 422,
     "too_many_holds": 422,
+    "sequence_mismatch": 422,
+    "cap_exceeded": 422,
+    "cap_period_over": 422,
+    "too_many_caps": 422,
+    "too_many_refunds": 422,
+    "account_closed": 422,
+    "holds_open": 422,
     "idempotency_conflict": 422,
     "unknown_currency": 422,
     "version_required": 428,
@@ -629,5 +738,12 @@ REJECTIONS: list[RejectionCode] = [
     "refund_exceeds_payment",
     "already_refunded",
     "hold_not_open",
-    "too_many_holds"
+    "too_many_holds",
+    "sequence_mismatch",
+    "cap_exceeded",
+    "cap_period_over",
+    "too_many_caps",
+    "too_many_refunds",
+    "account_closed",
+    "holds_open"
 ]

@@ -10,6 +10,7 @@ mod load;
 mod money;
 pub mod nodes;
 mod policy;
+mod rules;
 mod salvage;
 mod shards;
 mod status;
@@ -51,6 +52,8 @@ pub enum Command {
     Freeze(Remote<freezing::SetFrozen<true>>),
     /// Let a frozen account pay again
     Thaw(Remote<freezing::SetFrozen<false>>),
+    /// Pay out an account's whole balance, and close it for good
+    Close(Remote<rules::Close>),
     /// Show an account's entries, newest first
     Statement(Remote<history::Statement>),
     /// Show what became of a transfer
@@ -113,6 +116,7 @@ impl Command {
             Command::Balance(remote) => remote.run(),
             Command::Freeze(remote) => remote.run(),
             Command::Thaw(remote) => remote.run(),
+            Command::Close(remote) => remote.run(),
             Command::Statement(remote) => remote.run(),
             Command::Transfer(remote) => remote.run(),
             Command::Changes(remote) => remote.run(),

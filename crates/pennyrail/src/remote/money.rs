@@ -7,7 +7,10 @@ use ledger::{
     AccountId, Amount, Currency, Fee, HoldTerm, Instruction, Invalid, Reference, Terms, Transfer, TransferId, UsedKey,
 };
 
-use super::{Action, Report};
+use super::{
+    Action, Report,
+    rules::{self, RuleOptions},
+};
 
 #[derive(Args)]
 pub struct Issue {
@@ -68,6 +71,8 @@ pub struct Pay {
     /// Capture the payer's open hold with this key, and free the rest of it
     #[arg(long, value_name = "KEY")]
     hold: Option<UsedKey>,
+    #[command(flatten)]
+    rules: RuleOptions,
     // This saves the wait for the credit: at the rush the median commit took about 8 ms, and the median settlement
     // about 21. It is off so that a read of the payee shows the payment once the command has returned. Turn it on if
     // nothing reads the payee next. See journal/measurements/three-days.md.
@@ -84,7 +89,7 @@ enum Payer {
 
 impl Action for Pay {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
-        let Pay { from, to, amount, key, reference, fees, refund_of, hold, no_settle } = self;
+        let Pay { from, to, amount, key, reference, fees, refund_of, hold, rules, no_settle } = self;
         let [refund_of, hold] = [refund_of, hold].map(|key| key.map(|UsedKey(id)| id));
         let from = match from {
             Payer::Account(account) => account,
@@ -92,10 +97,8 @@ impl Action for Pay {
         };
         let transfer = Transfer { id: given_or_new(key), from, to, amount };
         let wait = if no_settle { Wait::Committed } else { Wait::Settled };
-        let instruction = Instruction {
-            transfer,
-            terms: Terms { reference, fees, refund_of, hold: hold.map(HoldTerm::Capture), rules: None },
-        };
+        let terms = Terms { reference, fees, refund_of, hold: hold.map(HoldTerm::Capture), rules: None };
+        let instruction = Instruction { transfer, terms: terms.with(rules.into()) };
         let commit = client
             .transfer(instruction.clone(), wait)
             .await
@@ -145,7 +148,11 @@ impl Action for Balance {
         let account = client.account(self.account).await?.ok_or_else(|| Problem::no_such_account(self.account))?;
         let held = if account.held > 0 { format!(", {} available", account.available()) } else { String::new() };
         let frozen = if account.frozen { ", frozen" } else { "" };
-        Ok(Report::new(format!("{} {}{held}{frozen}", account.balance, account.currency), view::Account::from(account)))
+        let closed = if account.closed { ", closed" } else { "" };
+        Ok(Report::new(
+            format!("{} {}{held}{frozen}{closed}", account.balance, account.currency),
+            view::Account::from(account),
+        ))
     }
 }
 
@@ -192,7 +199,7 @@ pub fn amount(text: &str) -> Result<Amount, Invalid> {
 }
 
 /// Each term after a comma. A reference is quoted and escaped, since whoever paid chose its characters.
-pub fn describe(view::Terms { reference, fees, refund_of, hold, expires_in_s, .. }: &view::Terms) -> String {
+pub fn describe(view::Terms { reference, fees, refund_of, hold, expires_in_s, rules }: &view::Terms) -> String {
     let fees = fees.iter().map(|view::Fee { to, amount }| format!(", fee of {amount} to {to}"));
     let refund = refund_of.iter().map(|key| format!(", refunding {key}"));
     let capture = hold.iter().map(|key| format!(", capturing hold {key}"));
@@ -200,6 +207,7 @@ pub fn describe(view::Terms { reference, fees, refund_of, hold, expires_in_s, ..
     fees.chain(refund)
         .chain(capture)
         .chain(opening)
+        .chain(rules.as_deref().map(rules::describe))
         .chain(reference.iter().map(|text| format!(", reference {text:?}")))
         .collect()
 }

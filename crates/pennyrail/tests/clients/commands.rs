@@ -107,3 +107,46 @@ fn a_command_that_made_its_own_key_never_says_that_it_was_done_already() {
     }
     assert_eq!(up.says("balance 1"), "90 PNY, 80 available\n");
 }
+
+#[test]
+fn a_payment_takes_every_rule_and_an_account_can_be_closed() {
+    let up = Up::with_accounts(2, 3);
+    let (sale, closing) = (new_key(), new_key());
+    let fare = format!("pay 1 2 80 --up-to --cap zone:a:7:50 --if-sequence 1 --key {sale}");
+    let terms = r#"from 1 to 2, up to 80, under the cap "zone:a" of 50 in period 7, at sequence 1"#;
+    assert_eq!(up.says_first(&fare), format!("paid 50 {terms}, leaving 50 (settled, key {sale})\n"));
+    assert!(up.says(&fare).starts_with("already paid 50 "));
+    assert!(up.says(&format!("transfer 1 {sale}")).starts_with(&format!("50 {terms}")));
+
+    let refund = |amount| format!("pay 2 1 {amount} --refund-of {sale} --partial");
+    assert!(
+        up.says(&refund(20)).contains("30 still refundable") && up.says(&refund(25)).contains(" 5 still refundable")
+    );
+    let code = |words: &str| {
+        let output = up.run(&format!("{words} --json"));
+        assert!(!output.status.success(), "{words}");
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()["code"].clone()
+    };
+    assert_eq!(code(&refund(6)), "refund_exceeds_payment");
+    assert_eq!(code("pay 1 2 1 --cap zone:a:7:50"), "cap_exceeded");
+    assert_eq!(code("pay 1 2 1 --if-sequence 1"), "sequence_mismatch");
+    assert_eq!(code(&fare.replace("--up-to ", "")), "idempotency_conflict");
+    for (options, hint) in [
+        ("--partial", "--refund-of"),
+        ("--cap fares:700", "such as fares:20270108:700"),
+        ("--cap fares:2027-01-08:700", "period is a whole number"),
+        ("--cap :1:700", "1 to 32 bytes"),
+        ("--cap fares:1:0", "from 1"),
+        ("--if-sequence 9007199254740992", "2^53"),
+    ] {
+        assert_fails(up.run(&format!("pay 1 2 1 {options}")), hint);
+    }
+
+    let close = format!("close 1 --sweep-to 3 --key {closing}");
+    assert_fails(up.run("close reserve:PNY --sweep-to 3"), "cannot be closed");
+    assert_eq!(up.says_first(&close), format!("closed 1, and swept 95 to 3 (settled, key {closing})\n"));
+    assert!(up.says(&close).starts_with("already closed 1, and swept 95 "));
+    assert_eq!([1, 3].map(|it| up.says(&format!("balance {it}"))), ["0 PNY, closed\n", "195 PNY\n"]);
+    assert_eq!(code("pay 1 2 1"), "account_closed");
+    assert!(up.says("statement 1 --limit 1").contains("closing the account"));
+}

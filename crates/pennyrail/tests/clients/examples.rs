@@ -76,12 +76,19 @@ morning tap in: done
 morning fare: done
 coffee: done
 coffee refund: done
-second coffee refund: already_refunded
+second coffee refund: done
+third coffee refund: refund_exceeds_payment
 noon tap in: done
 evening tap in: done
 finder's sandwich: account_frozen
 evening fare: done
-  -250   1295  evening fare
+night tap in: done
+night fare: cap_exceeded
+visitor's card: done
+visitor's card handed in: done
+kiosk payout: done
+  -150   1495  evening fare
+  +100   1645  second coffee refund
   +100   1545  coffee refund
   -305   1445  coffee
   -250   1750  morning fare
@@ -95,21 +102,23 @@ fn wallet(up: &Up, nodes: &[&str]) -> Command {
     wallet
 }
 
+/// Returns the notifications.
 #[track_caller]
-fn finish_the_day(up: &Up, nodes: &[&str]) {
+fn finish_the_day(up: &Up, nodes: &[&str]) -> String {
     let output = wallet(up, nodes).output().unwrap();
     let phone = String::from_utf8(output.stderr).unwrap();
     assert!(phone.ends_with("notification: your card is thawed\n"), "{phone}");
     assert_eq!((String::from_utf8(output.stdout).unwrap().as_str(), output.status.success()), (THE_DAY, true));
     assert_the_day_was_paid_once(up);
+    phone
 }
 
 #[track_caller]
 fn assert_the_day_was_paid_once(up: &Up) {
     let balances = || [2001, 2002, 2003, 2004].map(|account| up.balance(account));
-    eventually("the day's credits have arrived", || (balances() == [1295, 500, 200, 5]).then_some(()));
+    eventually("the day's credits have arrived", || (balances() == [1495, 400, 0, 5]).then_some(()));
     let rider = up.get("/v1/accounts/2001").body;
-    assert_eq!((&rider["available"], &rider["frozen"]), (&1295.into(), &false.into()));
+    assert_eq!((&rider["available"], &rider["frozen"]), (&1495.into(), &false.into()));
 }
 
 #[test]
@@ -139,7 +148,7 @@ fn the_transit_wallet_pays_once_through_lost_answers_and_crashes() {
         assert!(lines.any(|line| line.unwrap().starts_with(last_words)));
         crashing.kill().and_then(|()| crashing.wait()).unwrap();
     }
-    finish_the_day(&up, &[&lossy]);
+    assert!(finish_the_day(&up, &[&lossy]).contains("-150 for evening fare, and today's further rides are free"));
 }
 
 #[test]

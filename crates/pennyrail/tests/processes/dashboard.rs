@@ -221,3 +221,21 @@ fn on_a_phone_it_looks_up_accounts_and_transfers_and_charts_what_failed() {
     browser.wait_for(".found", &["there is no account 10010"]);
     assert!(browser.errors().is_empty());
 }
+
+#[test]
+#[ignore = "needs Chromium and ChromeDriver"]
+fn a_look_up_shows_a_closed_account_and_a_transfers_rules() {
+    let (bench, key) = (Bench::start(1), new_transfer_id());
+    bench.pay(12);
+    for words in
+        [&format!("pay 1001 reserve:PNY 9 --up-to --cap <b>:7:5 --key {key}"), "close 1001 --sweep-to reserve:PNY"]
+    {
+        assert!(bench.run(words.split(' ')).status.success());
+    }
+    let mut browser = open(&bench);
+    browser.type_into("[name=account]", "1001\n");
+    browser.wait_for(".found", &["0 PNY", "closed"]);
+    browser.type_into("[name=key]", &format!("{key}\n"));
+    browser.wait_for(".found", &["Amount\n5", "Up to\n9", "<b>: 5 in period 7"]);
+    assert!(browser.errors().is_empty());
+}

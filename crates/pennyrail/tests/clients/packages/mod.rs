@@ -67,6 +67,7 @@ macro_rules! in_each_language {
 }
 
 mod gathering;
+mod rules;
 
 in_each_language![
     keys_are_those_of_the_rust_library,

@@ -1,0 +1,82 @@
+//! The rules of `pennyrail pay`, and `pennyrail close`.
+
+use clap::Args;
+use client::{AccountId, Cap, Client, Closing, Invalid, Rules, TransferId, Wait};
+use http::{Problem, view};
+
+use super::{
+    Action, Report,
+    money::{account, amount, given_or_new, with_next_step},
+};
+
+#[derive(Args)]
+pub struct RuleOptions {
+    /// Pay only if this is the payer's sequence number, which `balance --json` shows
+    #[arg(long, value_name = "N")]
+    if_sequence: Option<u64>,
+    /// Pay as much of AMOUNT as the available funds and the cap allow
+    #[arg(long)]
+    up_to: bool,
+    /// The payer's payments under this name and period add up to MAX at most, as in fares:20270108:700
+    #[arg(long, value_name = "NAME:PERIOD:MAX", value_parser = cap)]
+    cap: Option<Cap>,
+    /// The refund is one of several, which add up to the payment's amount at most
+    #[arg(long, requires = "refund_of")]
+    partial: bool,
+}
+
+impl From<RuleOptions> for Rules {
+    fn from(RuleOptions { if_sequence, up_to, cap, partial }: RuleOptions) -> Rules {
+        Rules { if_sequence, up_to, cap, partial, ..Rules::default() }
+    }
+}
+
+#[derive(Args)]
+pub struct Close {
+    #[arg(value_parser = account)]
+    account: AccountId,
+    /// The account that gets its balance, or reserve:CODE for a currency's reserve
+    #[arg(long, value_name = "ACCOUNT", value_parser = account)]
+    sweep_to: AccountId,
+    /// The idempotency key, a UUIDv7. Repeat it to retry. A new one sweeps any later credits [default: a new one]
+    #[arg(long)]
+    key: Option<TransferId>,
+}
+
+impl Action for Close {
+    async fn act(self, client: &Client) -> Result<Report, Problem> {
+        let Close { account, sweep_to, key } = self;
+        let id = given_or_new(key);
+        let closed = client.close_account(Closing { id, account, sweep_to }, Wait::Settled).await;
+        let closed = closed.map_err(|error| with_next_step(error, account, id))?;
+        let done = if closed.replayed && key.is_some() { "already closed" } else { "closed" };
+        let view = view::Sweep::new(id, closed);
+        Ok(Report::new(
+            format!("{done} {account}, and swept {} to {sweep_to} ({}, key {id})", view.swept, view.status),
+            view,
+        ))
+    }
+}
+
+/// The name may have colons of its own.
+fn cap(text: &str) -> Result<Cap, Invalid> {
+    let [max, period, name] = Vec::from_iter(text.rsplitn(3, ':'))[..] else {
+        return Err(Invalid("a cap is a name, a period and a maximum, such as fares:20270108:700"));
+    };
+    let period = period.trim().parse().map_err(|_| Invalid("a cap's period is a whole number, such as 20270108"))?;
+    Ok(Cap { name: name.parse()?, period, max: amount(max)? })
+}
+
+/// Each rule after a comma. A cap's name is quoted and escaped, since whoever paid chose its characters.
+pub fn describe(rules: &view::Rules) -> String {
+    let cap = |view::Cap { name, period, max }: &_| format!(", under the cap {name:?} of {max} in period {period}");
+    let parts = [
+        rules.partial.map(|_| ", in part".into()),
+        rules.refundable.map(|left| format!(", with {left} still refundable")),
+        rules.asked.map(|asked| format!(", up to {asked}")),
+        rules.cap.as_ref().map(cap),
+        rules.if_sequence.map(|sequence| format!(", at sequence {sequence}")),
+        rules.closes.map(|_| ", closing the account".into()),
+    ];
+    parts.into_iter().flatten().collect()
+}
