@@ -6,6 +6,7 @@
 //! | `ca.pem` | every client |
 //! | `ca.key` | nobody: it is needed only to sign again |
 //! | `node/` | every node, and no client |
+//! | `rotation/` | nobody: it is there only during a [`Rotation`](crate::Rotation) |
 
 use std::{
     fs::{DirBuilder, File},
@@ -23,10 +24,11 @@ use rustls::pki_types::ServerName;
 use crate::{Credentials, fingerprint, new_secret, read_text, tls::NODE_NAME};
 
 const ADMIN_TOKEN: &str = "admin.token";
-const CA_KEY: &str = "ca.key";
+pub(crate) const CA_KEY: &str = "ca.key";
 pub(crate) const CA: &str = "ca.pem";
 
 pub(crate) const SECRET: &str = "secret";
+pub(crate) const OTHER_SECRET: &str = "other-secret";
 pub(crate) const ADMIN_FINGERPRINT: &str = "admin.sha256";
 pub(crate) const CERTIFICATE: &str = "node.pem";
 pub(crate) const KEY: &str = "node.key";
@@ -60,9 +62,10 @@ impl Authority {
             let is_valid = ServerName::try_from(host.strip_prefix("*.").unwrap_or(host)).is_ok();
             ensure!(is_valid, "{host:?} is not a DNS name or an address; give it without a scheme, a port or brackets");
         }
-        let names = [NODE_NAME, "localhost", "127.0.0.1"].map(String::from);
+        let usual = [NODE_NAME, "localhost", "127.0.0.1"].map(String::from);
+        let names = usual.iter().chain(hosts.iter().filter(|host| !usual.contains(host)));
         let mut node =
-            CertificateParams::new([&names, hosts].concat()).context("a host is a DNS name or an address")?;
+            CertificateParams::new(Vec::from_iter(names.cloned())).context("a host is a DNS name or an address")?;
         node.distinguished_name.push(DnType::CommonName, NODE_NAME);
         node.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         node.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
@@ -112,7 +115,7 @@ fn new_key() -> Result<KeyPair> {
 }
 
 /// For its owner's eyes only, and durably.
-fn write(path: &Path, text: &str) -> Result<()> {
+pub(crate) fn write(path: &Path, text: &str) -> Result<()> {
     let write = || {
         let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
         writeln!(file, "{}", text.trim_end())?;

@@ -13,7 +13,7 @@ use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde::{Deserialize, Serialize};
 use wire::Secret;
 
-use crate::{read_text, tls};
+use crate::{membership::Identity, read_text, tls};
 
 /// The default has no token, and speaks in the clear.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -47,6 +47,11 @@ impl Credentials {
         let mut config = tls::client(tls::roots(pem)?).with_no_client_auth();
         config.enable_secret_extraction = true;
         Ok(Credentials { ca: Some((pem.into(), Arc::new(config))), ..self })
+    }
+
+    /// Like [`trusting`](Self::trusting), and shows the certificate in this `node` folder.
+    pub(crate) fn certified(self, pem: &str, dir: &Path) -> Result<Credentials> {
+        Ok(Credentials { ca: Some((pem.into(), Identity::read(dir)?.client(tls::roots(pem)?)?)), ..self })
     }
 
     pub fn with_token(&self, token: &str) -> Credentials {

@@ -25,8 +25,8 @@ const REFUSED_REQUEST_COST: Duration = Duration::from_micros(10);
 const CONFIRMATION_GRACE: Duration = Duration::from_millis(500);
 
 pub struct Keyring {
-    /// The fingerprint of the nodes' secret. With none, anybody may do anything.
-    nodes: Option<Fingerprint>,
+    /// The fingerprints of the [nodes' secrets](Membership::secrets). With none, anybody may do anything.
+    nodes: Option<[Fingerprint; 2]>,
     unlimited: Arc<TokenState>,
     states: RwLock<HashMap<Fingerprint, Arc<TokenState>>>,
     is_current: AtomicBool,
@@ -42,7 +42,7 @@ pub enum Refusal {
 impl Keyring {
     pub fn new(membership: &Membership) -> Keyring {
         Keyring {
-            nodes: membership.secret().map(fingerprint),
+            nodes: membership.secrets().map(|secrets| secrets.map(fingerprint)),
             unlimited: TokenState::new(TokenId::NONE, Grant::unlimited("nodes")),
             states: RwLock::default(),
             is_current: AtomicBool::new(false),
@@ -78,9 +78,9 @@ impl Keyring {
         token.id != TokenId::NONE && !self.is_current()
     }
 
-    /// Whether it is the secret that the nodes share.
+    /// Whether it is a secret that the nodes share.
     pub fn is_nodes_secret(&self, secret: &Secret) -> bool {
-        self.nodes.is_none_or(|nodes| nodes == fingerprint(secret))
+        self.nodes.is_none_or(|nodes| nodes.contains(&fingerprint(secret)))
     }
 
     /// Lets one connection in. The node has room for `free_connections` besides this one.

@@ -3,6 +3,8 @@
 //! | module | |
 //! | --- | --- |
 //! | `authority` | makes a cluster's secrets and certificates |
+//! | `rotation` | replaces them, in steps |
+//! | `hosts` | reads the hosts that a certificate names |
 //! | `membership`, `credentials` | what a node shows, and what a client shows |
 //! | `keyring` | checks a token, and holds its caller to its grant |
 //! | `rate` | a rate limit |
@@ -12,9 +14,11 @@
 
 mod authority;
 mod credentials;
+mod hosts;
 mod keyring;
 mod membership;
 mod rate;
+mod rotation;
 mod secret;
 mod text;
 mod tls;
@@ -23,6 +27,7 @@ pub use authority::Authority;
 pub use credentials::{Credentials, Stream};
 pub use keyring::{ConnectionPermit, Keyring, Refusal, TokenState};
 pub use membership::{Membership, ServerConfigs};
-pub use secret::{fingerprint, keyed_hash, new_secret};
+pub use rotation::{Rotation, RotationProbes, RotationStep};
+pub use secret::{fingerprint, new_secret};
 pub use text::read_text;
 pub use tls::{Tls, node_name};

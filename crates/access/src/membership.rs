@@ -5,25 +5,31 @@ use std::{path::Path, sync::Arc};
 use anyhow::{Context, Result, ensure};
 use hex::FromHex;
 use rustls::{
-    ClientConfig, ServerConfig,
-    pki_types::{PrivateKeyDer, pem::PemObject},
+    ClientConfig, RootCertStore, ServerConfig,
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
     server::WebPkiClientVerifier,
 };
 use wire::{Fingerprint, Grant, Secret, Token};
 
 use crate::{
     Credentials,
-    authority::{ADMIN_FINGERPRINT, CA, CERTIFICATE, KEY, SECRET},
+    authority::{ADMIN_FINGERPRINT, CA, CERTIFICATE, KEY, OTHER_SECRET, SECRET},
     read_text,
+    secret::keyed_hash,
     text::certificates,
     tls,
 };
+
+/// A shorter secret might be guessed.
+const MIN_SECRET_BYTES: usize = 32;
 
 /// The default is that of a node without credentials, which lets anybody in.
 #[derive(Clone, Default)]
 pub struct Membership {
     /// The secret that all nodes share, and the authority that they trust. It is also good as an admin's token.
     pub credentials: Credentials,
+    /// During a [`Rotation`](crate::Rotation), a second secret that this node accepts, and does not show.
+    pub other_secret: Option<Secret>,
     /// The token that the cluster was made with.
     pub first_token: Option<Token>,
     pub servers: Option<ServerConfigs>,
@@ -42,12 +48,14 @@ pub struct ServerConfigs {
 impl Membership {
     /// From the `node` folder of an [`Authority`](crate::Authority).
     pub fn read(dir: &Path) -> Result<Membership> {
-        let credentials = Credentials::new(&read_text(&dir.join(SECRET))?);
-        ensure!(credentials.secret().reveal().len() >= 32, "{} is too short", dir.join(SECRET).display());
+        let (own, other) = (dir.join(SECRET), dir.join(OTHER_SECRET));
+        let secret = read_secret(&own)?.with_context(|| format!("{} is empty", own.display()))?;
+        let credentials = Credentials::new(secret.reveal());
+        let other_secret = if other.exists() { read_secret(&other)? } else { None };
         let fingerprint = FromHex::from_hex(read_text(&dir.join(ADMIN_FINGERPRINT))?.trim()).map(Fingerprint);
         let fingerprint = fingerprint.with_context(|| format!("{ADMIN_FINGERPRINT} is damaged"))?;
         let first_token = Some(Token { fingerprint, grant: Grant::unlimited("first"), revoked: false });
-        let plain = Membership { credentials, first_token, servers: None, links: None };
+        let plain = Membership { credentials, other_secret, first_token, servers: None, links: None };
         let is_certified = [CA, CERTIFICATE, KEY].iter().any(|file| dir.join(file).exists());
         if is_certified { plain.certified(dir) } else { Ok(plain) }
     }
@@ -57,16 +65,26 @@ impl Membership {
         self.first_token.is_some().then(|| self.credentials.secret())
     }
 
+    /// The secret that this node shows, and the other that it accepts. Outside a rotation they are the same.
+    pub(crate) fn secrets(&self) -> Option<[&Secret; 2]> {
+        self.secret().map(|shown| [shown, self.other_secret.as_ref().unwrap_or(shown)])
+    }
+
+    /// Hashes bytes under the secret that this node shows, and under the other that it accepts.
+    pub fn keyed_hash(&self) -> Option<impl Fn(&[u8]) -> [u64; 2] + Send + use<>> {
+        let hashes = self.secrets()?.map(keyed_hash);
+        Some(move |bytes: &[u8]| hashes.each_ref().map(|hash| hash(bytes)))
+    }
+
     fn certified(self, dir: &Path) -> Result<Membership> {
         let ca = read_text(&dir.join(CA))?;
-        let unusable = |file| move || format!("cannot use {}", dir.join(file).display());
-        let roots = tls::roots(&ca).with_context(unusable(CA))?;
-        let chain = certificates(&read_text(&dir.join(CERTIFICATE))?).with_context(unusable(CERTIFICATE))?;
-        let key = PrivateKeyDer::from_pem_slice(read_text(&dir.join(KEY))?.as_bytes());
-        let key = key.context("that is not an unencrypted private key in PEM").with_context(unusable(KEY))?;
+        let roots = tls::roots(&ca).with_context(unusable(dir, CA))?;
+        let identity = Identity::read(dir)?;
         let server = |verifier| -> Result<_> {
             let config = tls::server().with_client_cert_verifier(verifier);
-            let mut config = config.with_single_cert(chain.clone(), key.clone_key()).with_context(unusable(KEY))?;
+            let mut config = config
+                .with_single_cert(identity.chain.clone(), identity.key.clone_key())
+                .with_context(unusable(dir, KEY))?;
             // With no resumption, every connection proves itself afresh, and nothing is ever sent back on a link.
             config.send_tls13_tickets = 0;
             config.ignore_client_order = true;
@@ -76,13 +94,44 @@ impl Membership {
         let nodes = WebPkiClientVerifier::builder_with_provider(roots.clone(), tls::provider());
         let frames = server(nodes.allow_unauthenticated().build()?)?;
         let http = server(WebPkiClientVerifier::no_client_auth())?;
-        let mut links = tls::client(roots).with_client_auth_cert(chain, key)?;
-        links.enable_secret_extraction = true;
         Ok(Membership {
             credentials: self.credentials.trusting(&ca)?,
             servers: Some(ServerConfigs { frames, http }),
-            links: Some(Arc::new(links)),
+            links: Some(identity.client(roots)?),
             ..self
         })
     }
+}
+
+/// The nodes' certificate, and its key.
+pub(crate) struct Identity {
+    chain: Vec<CertificateDer<'static>>,
+    key: PrivateKeyDer<'static>,
+}
+
+impl Identity {
+    pub fn read(dir: &Path) -> Result<Identity> {
+        let chain = certificates(&read_text(&dir.join(CERTIFICATE))?).with_context(unusable(dir, CERTIFICATE))?;
+        let key = PrivateKeyDer::from_pem_slice(read_text(&dir.join(KEY))?.as_bytes());
+        let key = key.context("that is not an unencrypted private key in PEM").with_context(unusable(dir, KEY))?;
+        Ok(Identity { chain, key })
+    }
+
+    pub fn client(self, roots: Arc<RootCertStore>) -> Result<Arc<ClientConfig>> {
+        let mut config = tls::client(roots).with_client_auth_cert(self.chain, self.key)?;
+        config.enable_secret_extraction = true;
+        Ok(Arc::new(config))
+    }
+}
+
+/// None if the file is blank.
+fn read_secret(file: &Path) -> Result<Option<Secret>> {
+    let secret = Secret::from(read_text(file)?.as_str());
+    let bytes = secret.reveal().len();
+    ensure!(bytes == 0 || bytes >= MIN_SECRET_BYTES, "{} is too short", file.display());
+    Ok((bytes > 0).then_some(secret))
+}
+
+fn unusable(dir: &Path, file: &str) -> impl FnOnce() -> String {
+    move || format!("cannot use {}", dir.join(file).display())
 }

@@ -20,7 +20,7 @@ pub fn fingerprint(secret: &Secret) -> Fingerprint {
 }
 
 /// The first 64 bits of an HMAC under the secret. Without the secret, nobody can choose bytes for their hash.
-pub fn keyed_hash(secret: &Secret) -> impl Fn(&[u8]) -> u64 + Send + use<> {
+pub(crate) fn keyed_hash(secret: &Secret) -> impl Fn(&[u8]) -> u64 + Send + use<> {
     let key = hmac::Key::new(hmac::HMAC_SHA256, secret.reveal().as_bytes());
     move |bytes| u64::from_be_bytes(*hmac::sign(&key, bytes).as_ref().first_chunk().expect("an HMAC is too short"))
 }

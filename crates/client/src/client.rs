@@ -20,7 +20,7 @@ pub enum ConnectError {
     #[error("no node's address was given")]
     NoSeeds,
     /// No connection could be made.
-    #[error("cannot connect to {node}: {reason}; check the address, and that the node is running")]
+    #[error("cannot connect to {node}: {reason}; {}", advice_for(reason))]
     Unreachable {
         /// The node that was tried.
         node: Addr,
@@ -51,6 +51,15 @@ pub enum ConnectError {
     /// The node refused the token.
     #[error("{0}")]
     Denied(Denial),
+}
+
+fn advice_for(failure: &io::Error) -> &'static str {
+    match failure.kind() {
+        io::ErrorKind::InvalidData => {
+            "check that PENNYRAIL_CA is this cluster's latest ca.pem, since `pennyrail rotate` changes the authority"
+        }
+        _ => "check the address, and that the node is running",
+    }
 }
 
 /// A handle to a cluster. Clones are cheap, and share one routing map and one connection to each node.

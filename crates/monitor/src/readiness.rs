@@ -8,13 +8,13 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use client::{Client, Contact};
+use client::{Client, Contact, Error};
 use tokio::{
     sync::Mutex,
     task::JoinSet,
     time::{Instant, sleep_until},
 };
-use wire::{Addr, Condition, NodeStatus, Role};
+use wire::{Addr, Condition, Denial, NodeStatus, Role};
 
 const MIN_INTERVAL: Duration = Duration::from_millis(100);
 /// A node that takes longer to give its status is passed over.
@@ -35,6 +35,11 @@ pub enum NotReady {
     Leaving,
     #[error("this node reaches no leader with a majority, of any shard; see `pennyrail status`")]
     CutOff,
+    #[error(
+        "this node reaches no leader, and has other credentials than a node that it knows: one of them has missed a step of \
+         `pennyrail rotate`, or has another cluster's. Give it the latest `node` folder, and restart it"
+    )]
+    OtherCredentials,
     #[error(
         "some shard is not known to have all its copies on machines that stay, so stop no other machine yet; \
          see `pennyrail status`, and point load balancers at /servez"
@@ -119,9 +124,22 @@ impl Checks {
                 BTreeSet::from_iter(leaders.map(|it| (types::digest(&(node, self.searches, it)), it.clone())));
             let sample = Vec::from_iter(shuffled.into_iter().map(|(_, leader)| leader).take(MAX_LEADERS_ASKED));
             self.leader = find_working_leader(client, sample).await;
+            let peers =
+                routes.iter().flat_map(|route| route.roster.members()).map(|it| &it.addr).filter(|it| *it != node);
+            if self.leader.is_none()
+                && let Some(peer) = peers.min_by_key(|it| types::digest(&(self.searches, it)))
+                && has_other_credentials(client, peer).await
+            {
+                return Err(NotReady::OtherCredentials);
+            }
         }
         self.leader.as_ref().map(drop).ok_or(NotReady::CutOff)
     }
+}
+
+async fn has_other_credentials(client: &Client, peer: &Addr) -> bool {
+    let (contact, status) = tokio::join!(client.contact(peer), client.status(Some(peer.clone())));
+    contact == Contact::Untrusted || matches!(status, Err(Error::Denied(Denial::UnknownToken)))
 }
 
 /// The first of these nodes to show one.

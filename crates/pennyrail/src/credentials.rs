@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
-use access::Authority;
-use anyhow::Result;
+use access::{Authority, Rotation, RotationStep};
+use anyhow::{Result, ensure};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -16,7 +16,13 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let authority = Authority(self.dir);
+        let rotation = Rotation(Authority(self.dir));
+        let (last, authority) = (rotation.last_step()?, rotation.0);
+        ensure!(
+            last == RotationStep::Finish,
+            "finish the rotation first: its next step is `pennyrail rotate {}`",
+            last.next()
+        );
         authority.make_secrets()?;
         authority.certify(&self.hosts)?;
         let (node, token, ca) = (authority.node(), authority.admin_token(), authority.ca());

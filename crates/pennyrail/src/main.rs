@@ -12,6 +12,7 @@ mod leave;
 mod logs;
 mod remote;
 mod restore;
+mod rotate;
 mod serve;
 mod typed;
 mod up;
@@ -36,6 +37,8 @@ enum Command {
     Up(up::Args),
     /// Make a cluster's certificates, the secret of its nodes, and its first token
     Credentials(credentials::Args),
+    /// Replace the certificate authority and the nodes' secret, while the cluster serves
+    Rotate(rotate::Args),
     /// Found a new cluster in an empty folder, empty or from a backup. Do it once, on one machine, and then run `node` there
     Init(init::Args),
     /// Run one node. On an empty folder it joins a cluster, and never founds one
@@ -63,6 +66,7 @@ impl Command {
         match self {
             Command::Up(args) => args.run(),
             Command::Credentials(args) => args.run(),
+            Command::Rotate(args) => args.run(),
             Command::Init(args) => args.run(),
             Command::Node(args) => args.run(),
             Command::Leave(args) => args.run(),

@@ -339,7 +339,10 @@ impl PeerLinks {
         if error.kind() == ErrorKind::InvalidData && link.may_warn(now) {
             match error.get_ref().and_then(|cause| cause.downcast_ref()) {
                 Some(FrameError::Version(_)) => tracing::warn!("cannot link to {to}: {error}"),
-                _ => tracing::warn!("cannot link to {to}: {error}; give every node the same --credentials"),
+                _ => tracing::warn!(
+                    "cannot link to {to}: {error}; give every node the same --credentials: one of these two has another \
+                     cluster's, or has missed a step of `pennyrail rotate`"
+                ),
             }
         }
         if has_reached {

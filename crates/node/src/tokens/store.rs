@@ -38,8 +38,12 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 /// The pause after an attempt to write revocations to the archive has failed.
 const ARCHIVE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A cryptographic hash, under a key that every node has and no client has.
-pub type KeyedHash = Box<dyn Fn(&[u8]) -> u64 + Send>;
+/// A cryptographic hash, under two keys that no client has. The first is this node's own, and every peer's own is one of
+/// the two. They differ only while the nodes' secret is being changed.
+pub type KeyedHash = Box<dyn Fn(&[u8]) -> [u64; 2] + Send>;
+
+/// The version of one set of tokens, under each key of the [`KeyedHash`].
+type Versions = [TokensVersion; 2];
 
 #[derive(Default)]
 pub struct Tokens {
@@ -48,12 +52,12 @@ pub struct Tokens {
     valid: BTreeMap<TokenId, u32>,
     /// The short ids of the admins' tokens that are revoked.
     revoked_admins: BTreeSet<TokenId>,
-    version: TokensVersion,
+    versions: Versions,
     /// The hash that the version's digest is made with. An admin chooses fingerprints, and without a key could give two
     /// nodes different tokens under one version. A node without credentials has no key.
     hash: Option<KeyedHash>,
     /// Each change in the order that this run learned it, with the version before it.
-    changes: Vec<(TokensVersion, Arc<Token>)>,
+    changes: Vec<(Versions, Arc<Token>)>,
     next_request: Duration,
     /// For each peer, the latest of this node's versions that it has shown.
     shown: BTreeMap<Addr, TokensVersion>,
@@ -76,7 +80,7 @@ impl Tokens {
     }
 
     pub fn version(&self) -> TokensVersion {
-        self.version
+        self.versions[0]
     }
 
     pub(crate) fn page(&self, after: Option<Fingerprint>) -> Vec<Arc<Token>> {
@@ -106,9 +110,12 @@ impl Tokens {
         if old.is_some_and(|old| old.revoked || !token.revoked) {
             return false;
         }
-        self.changes.push((self.version, token.clone()));
-        self.version.changes += u32::from(old.is_none()) + u32::from(token.revoked);
-        self.version.digest ^= old.map_or(0, |old| self.digest(old)) ^ self.digest(token);
+        self.changes.push((self.versions, token.clone()));
+        let (removed, added) = (old.map_or([0; 2], |old| self.digests(old)), self.digests(token));
+        for (key, version) in self.versions.iter_mut().enumerate() {
+            version.changes += u32::from(old.is_none()) + u32::from(token.revoked);
+            version.digest ^= removed[key] ^ added[key];
+        }
         let valid = self.valid.entry(token.fingerprint.into()).or_default();
         *valid = *valid + u32::from(!token.revoked) - u32::from(old.is_some());
         if token.revoked && token.grant.has(Scope::Admin) {
@@ -119,28 +126,28 @@ impl Tokens {
     }
 
     /// What a revoked token once allowed does not count, since nodes may differ on that for ever.
-    fn digest(&self, Token { fingerprint, grant, revoked }: &Token) -> u64 {
-        let Some(hash) = &self.hash else { return fingerprint.id().rotate_left(1 + u32::from(*revoked)) };
+    fn digests(&self, Token { fingerprint, grant, revoked }: &Token) -> [u64; 2] {
+        let Some(hash) = &self.hash else { return [fingerprint.id().rotate_left(1 + u32::from(*revoked)); 2] };
         hash(&postcard::to_stdvec(&(fingerprint, (!revoked).then_some(grant))).expect("a token could not be encoded"))
     }
 
     /// Computes the versions anew with the keyed hash, since the log is read before the credentials are.
     pub(crate) fn use_hash(&mut self, hash: KeyedHash) {
-        (self.hash, self.version) = (Some(hash), TokensVersion::default());
+        (self.hash, self.versions) = (Some(hash), Versions::default());
         self.known.clear();
         self.valid.clear();
         std::mem::take(&mut self.changes).iter().for_each(|(_, token)| _ = self.merge(token));
     }
 
     /// The changes since this node had that version. None if it never did.
-    fn changes_since(&self, version: TokensVersion) -> Option<&[(TokensVersion, Arc<Token>)]> {
-        let later = &self.changes[self.changes.partition_point(|(before, _)| *before < version)..];
-        (later.first().map_or(self.version, |(before, _)| *before) == version).then_some(later)
+    fn changes_since(&self, version: TokensVersion) -> Option<&[(Versions, Arc<Token>)]> {
+        let later = &self.changes[self.changes.partition_point(|(before, _)| before[0].changes < version.changes)..];
+        later.first().map_or(&self.versions, |(before, _)| before).contains(&version).then_some(later)
     }
 
     /// Whether this node has had that version, and so knows all that it stands for.
     pub(crate) fn includes(&self, version: TokensVersion) -> bool {
-        version == self.version || self.changes_since(version).is_some()
+        version == self.version() || self.changes_since(version).is_some()
     }
 
     /// Merges and logs a token. All tokens with the same short id are revoked together. People revoke by id, and an
@@ -176,7 +183,7 @@ impl Tokens {
         }
         if !is_included && env.now >= self.next_request {
             self.next_request = env.now + REQUEST_INTERVAL;
-            env.output.send(with, PeerMessage::WhichTokens(self.version));
+            env.output.send(with, PeerMessage::WhichTokens(self.version()));
         }
     }
 
@@ -247,7 +254,7 @@ impl Tokens {
     /// them, and so does a node on an old copy of its folder. The first task writes nothing, since the store may be full.
     pub(crate) fn archive(&mut self, may_write: bool, env: &mut Env) {
         let is_first = !self.has_listed_archive;
-        let revocations = if may_write && !is_first { self.version.changes as usize - self.known.len() } else { 0 };
+        let revocations = if may_write && !is_first { self.version().changes as usize - self.known.len() } else { 0 };
         if (is_first || revocations > self.archived) && self.archiving.is_none() && env.now >= self.next_archiving {
             self.archiving = Some(revocations);
             let revoked = self.all().filter(|token| token.revoked).map(|token| token.fingerprint);
@@ -338,9 +345,24 @@ mod tests {
         assert_eq!(tokens.revocations_for(&peer).pop(), Some(token(5, true).into()));
     }
 
+    #[test]
+    fn a_version_is_understood_under_either_key_of_a_node_and_under_no_other() {
+        let keyed = |keys: [u8; 2], count| {
+            let mut tokens = Tokens::default();
+            (1..=count).for_each(|byte| _ = tokens.merge(&token(byte, byte == 2).into()));
+            tokens.use_hash(Box::new(move |bytes| keys.map(|key| ledger::digest(&(key, bytes)))));
+            tokens
+        };
+        let lacks = |keys, count| keyed([1, 2], 3).changes_since(keyed(keys, count).version()).map(<[_]>::len);
+        for keys in [[1, 1], [1, 2], [2, 1], [2, 2]] {
+            assert_eq!([1, 2, 3, 4].map(|count| lacks(keys, count)), [Some(2), Some(1), Some(0), None]);
+        }
+        assert_eq!(lacks([3, 1], 3), None);
+    }
+
     fn with_credentials(recovery: Recovery) -> Node {
         let mut node = testing::start(testing::config("n1"), recovery).unwrap();
-        node.require_tokens(token(9, false), Box::new(|bytes| ledger::digest(&bytes)));
+        node.require_tokens(token(9, false), Box::new(|bytes| [ledger::digest(&bytes); 2]));
         node
     }
 

@@ -30,7 +30,7 @@ use serde::Serialize;
 use wire::Addr;
 
 /// Outlasts any failover or handoff in which the shards keep their majorities.
-const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
+pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -164,10 +164,7 @@ impl Report {
 }
 
 #[derive(Args)]
-#[command(after_help = "The token is read from PENNYRAIL_TOKEN. For TLS, PENNYRAIL_CA names the cluster's ca.pem.")]
-pub struct Remote<A: Action> {
-    #[command(flatten)]
-    action: A,
+pub struct Seeds {
     /// Any node of the cluster, or several with commas. This is its own port, not its HTTP port
     #[arg(
         long,
@@ -177,7 +174,16 @@ pub struct Remote<A: Action> {
         value_parser = crate::typed::address,
         default_value = "127.0.0.1:7100"
     )]
-    node: Vec<Addr>,
+    pub node: Vec<Addr>,
+}
+
+#[derive(Args)]
+#[command(after_help = "The token is read from PENNYRAIL_TOKEN. For TLS, PENNYRAIL_CA names the cluster's ca.pem.")]
+pub struct Remote<A: Action> {
+    #[command(flatten)]
+    action: A,
+    #[command(flatten)]
+    seeds: Seeds,
     /// How long to keep trying [default: 5s, and longer if it was slow to connect]
     #[arg(long, value_parser = crate::typed::duration)]
     timeout: Option<Duration>,
@@ -190,11 +196,11 @@ pub struct Remote<A: Action> {
 
 impl<A: Action> Remote<A> {
     fn run(self) -> anyhow::Result<()> {
-        let Remote { action, node, timeout, json } = self;
+        let Remote { action, seeds, timeout, json } = self;
         let credentials = Credentials::from_env()?;
         let result = tokio::runtime::Runtime::new()?.block_on(async {
             let began = Instant::now();
-            let client = Client::connect(node, credentials).await;
+            let client = Client::connect(seeds.node, credentials).await;
             let client = client.map_err(|error| match error {
                 ConnectError::Denied(denial) => denial.into(),
                 ConnectError::Version { .. } | ConnectError::Unenrolled => Problem::unavailable(error),

@@ -33,6 +33,7 @@ mod releases;
 mod replica_counts;
 mod revocation;
 mod rollback;
+mod rotation;
 mod salvage;
 mod samples;
 mod schema;

@@ -235,8 +235,7 @@ fn a_loads_distributors_take_the_scope_reserve() {
 
 /// What a node knows of a caller whose token has this grant.
 fn state_of(grant: Grant) -> Arc<TokenState> {
-    let membership =
-        Membership { credentials: Credentials::new("nodes"), first_token: None, servers: None, links: None };
+    let membership = Membership { credentials: Credentials::new("nodes"), ..Membership::default() };
     let (keyring, secret) = (Keyring::new(&membership), access::new_secret());
     keyring.learn([Token { fingerprint: access::fingerprint(&secret), grant, revoked: false }].iter(), true);
     keyring.admit(&secret, 100).map(|permit| permit.token().clone()).unwrap_or_else(|_| panic!("the token was refused"))

@@ -1,0 +1,157 @@
+//! Replaces the authority and the nodes' secret, in steps that each take one round of restarts.
+//!
+//! **Invariant:** a node accepts what is shown by a node that is one step ahead of it or behind it.
+//!
+//! While a rotation lasts, `rotation/old` and `rotation/new` each hold whole credentials, which never change. A step only
+//! copies from those, so one that was interrupted can be run again.
+
+use std::{fs, path::PathBuf};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::{
+    Authority, Credentials, Membership,
+    authority::{ADMIN_FINGERPRINT, CA, CA_KEY, CERTIFICATE, KEY, OTHER_SECRET, SECRET, write},
+    hosts::hosts,
+    read_text,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::EnumString, strum::VariantNames)]
+#[strum(serialize_all = "lowercase")]
+pub enum RotationStep {
+    /// Nodes show the old credentials, and accept both.
+    Prepare,
+    /// Nodes show the new credentials, and accept both.
+    Switch,
+    /// Nodes accept only the new credentials.
+    Retire,
+    /// The old credentials are deleted.
+    Finish,
+}
+
+use RotationStep::{Finish, Prepare, Retire, Switch};
+
+impl RotationStep {
+    pub fn next(self) -> RotationStep {
+        match self {
+            Prepare => Switch,
+            Switch => Retire,
+            Retire => Finish,
+            Finish => Prepare,
+        }
+    }
+}
+
+pub struct Rotation(pub Authority);
+
+/// Callers whose treatment shows which step a node has reached.
+#[derive(Clone)]
+pub struct RotationProbes {
+    /// These two trust both authorities, so any node lets one of them in.
+    pub old_secret: Credentials,
+    pub new_secret: Credentials,
+    /// It shows the new certificate and the new secret, and trusts only what nodes show after the last step.
+    pub new_node: Credentials,
+}
+
+impl Rotation {
+    /// It is [`RotationStep::Finish`] if no rotation is under way.
+    pub fn last_step(&self) -> Result<RotationStep> {
+        let file = self.step_file();
+        if !file.exists() {
+            return Ok(Finish);
+        }
+        read_text(&file)?.trim().parse().with_context(|| format!("{} is damaged", file.display()))
+    }
+
+    /// Writes the files of the next step, or those of the last step again.
+    pub fn take(&self, step: RotationStep) -> Result<()> {
+        let (last, dir) = (self.last_step()?, self.0.0.display());
+        ensure!(
+            self.0.ca().exists() && self.0.node().exists(),
+            "{dir} has no ca.pem or no node/; give the folder that `pennyrail credentials` made"
+        );
+        ensure!(step == last || step == last.next(), "`{step}` is out of order: the next step is `{}`", last.next());
+        if step == Finish {
+            return self.clear();
+        }
+        if last == Finish {
+            self.begin()?;
+        }
+        let draft = self.step_file().with_extension("new");
+        write(&draft, &step.to_string())?;
+        fs::rename(draft, self.step_file()).and_then(|()| fs::File::open(self.dir())?.sync_all())?;
+        let [old, new] = &self.generations();
+        match step {
+            Prepare => self.install(old, Some(new)),
+            Switch => self.install(new, Some(old)),
+            Retire | Finish => self.install(new, None),
+        }
+    }
+
+    /// A rotation must be under way.
+    pub fn probes(&self) -> Result<RotationProbes> {
+        let [old, new] = self.generations();
+        let (old_node, new_node) = (Membership::read(&old.node())?, Membership::read(&new.node())?);
+        let both = read_text(&old.node().join(CA))? + &read_text(&new.ca())?;
+        let shown = if self.last_step()? == Prepare { both.clone() } else { read_text(&new.ca())? };
+        Ok(RotationProbes {
+            old_secret: old_node.credentials.trusting(&both)?,
+            new_secret: new_node.credentials.clone().trusting(&both)?,
+            new_node: new_node.credentials.certified(&shown, &new.node())?,
+        })
+    }
+
+    fn begin(&self) -> Result<()> {
+        let ([old, new], node) = (self.generations(), self.0.node());
+        let has_two = Membership::read(&node)?.other_secret.is_some();
+        ensure!(!has_two, "{} is not empty, so a rotation was begun elsewhere", node.join(OTHER_SECRET).display());
+        self.clear()?;
+        new.make_secrets()?;
+        new.certify(&hosts(&read_text(&node.join(CERTIFICATE))?)?)?;
+        fs::remove_file(new.admin_token())?;
+        fs::create_dir_all(old.node())?;
+        [SECRET, ADMIN_FINGERPRINT, CA, CERTIFICATE, KEY]
+            .iter()
+            .try_for_each(|file| write(&old.node().join(file), &read_text(&node.join(file))?))
+    }
+
+    fn install(&self, shown: &Authority, other: Option<&Authority>) -> Result<()> {
+        let read = |from: &Authority, file| read_text(&from.node().join(file));
+        let others = |file| other.map_or(Ok(String::new()), |other| read(other, file));
+        let (node, authorities) = (self.0.node(), read(shown, CA)? + &others(CA)?);
+        write(&self.0.ca(), &authorities)?;
+        write(&node.join(CA), &authorities)?;
+        // It is emptied and not deleted, since copying a folder over another deletes nothing there.
+        write(&node.join(OTHER_SECRET), &others(SECRET)?)?;
+        [SECRET, CERTIFICATE, KEY].into_iter().try_for_each(|file| write(&node.join(file), &read(shown, file)?))?;
+        if other.is_none() {
+            write(&self.0.0.join(CA_KEY), &read_text(&shown.0.join(CA_KEY))?)?;
+        }
+        Ok(())
+    }
+
+    fn clear(&self) -> Result<()> {
+        let failed = || format!("cannot delete {}", self.dir().display());
+        // The step goes first, so that it is never there without the credentials.
+        if self.step_file().exists() {
+            fs::remove_file(self.step_file()).with_context(failed)?;
+        }
+        if self.dir().exists() {
+            fs::remove_dir_all(self.dir()).with_context(failed)?;
+        }
+        Ok(())
+    }
+
+    fn generations(&self) -> [Authority; 2] {
+        ["old", "new"].map(|name| Authority(self.dir().join(name)))
+    }
+
+    fn step_file(&self) -> PathBuf {
+        self.dir().join("step")
+    }
+
+    fn dir(&self) -> PathBuf {
+        self.0.0.join("rotation")
+    }
+}
