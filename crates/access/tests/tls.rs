@@ -1,6 +1,6 @@
 //! Two ends of TLS, with no socket between them.
 
-use access::{Authority, Membership, Tls};
+use access::{Authority, Keyring, Membership, Rotation, RotationStep, Tls};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 /// With `ca`, it trusts that authority, though its own certificate is from another.
@@ -120,6 +120,22 @@ fn every_authority_in_a_bundle_is_trusted_however_its_files_were_joined() {
             Membership::read(&authority.node()).unwrap()
         });
         assert!(can_link(&old, &new) && can_link(&new, &old), "{between:?}");
+    }
+}
+
+#[test]
+fn nodes_accept_each_other_if_they_are_at_most_one_step_of_a_rotation_apart() {
+    let (first, authority, _dir) = node(None);
+    let (rotation, mut nodes) = (Rotation(authority), vec![first]);
+    for step in [RotationStep::Prepare, RotationStep::Switch, RotationStep::Retire] {
+        rotation.take(step).unwrap();
+        nodes.push(Membership::read(&rotation.0.node()).unwrap());
+    }
+    let accepts =
+        |host: usize, guest: usize| Keyring::new(&nodes[host]).is_nodes_secret(nodes[guest].secret().unwrap());
+    for (one, other) in (0..4_usize).flat_map(|one| (0..4).map(move |other| (one, other))) {
+        let found = [can_link(&nodes[one], &nodes[other]), accepts(one, other) && accepts(other, one)];
+        assert_eq!(found, [one.abs_diff(other) <= 1; 2], "{one} and {other}");
     }
 }
 

@@ -232,7 +232,7 @@ fn a_look_up_shows_a_closed_account_and_a_transfers_rules() {
     {
         assert!(bench.run(words.split(' ')).status.success());
     }
-    let mut browser = open(&bench);
+    let browser = open(&bench);
     browser.type_into("[name=account]", "1001\n");
     browser.wait_for(".found", &["0 PNY", "closed"]);
     browser.type_into("[name=key]", &format!("{key}\n"));

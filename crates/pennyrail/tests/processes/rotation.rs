@@ -271,6 +271,7 @@ fn the_guide_replaces_the_authority_and_the_secret_and_no_payment_fails() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_step_of_a_rotation_changes_nothing_until_every_node_has_taken_the_one_before() {
     let mut site = Site::start(1);
     let refuse = |site: &Site, step: &str, words: &str| {
