@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use client::{Ask, Wait};
-use ledger::{AccountId, Instruction, Outcome, Terms, Transfer, TransferId};
+use ledger::{Instruction, Outcome, Terms, Transfer, TransferId};
 use node::Limits;
 use sim::{Shape, World};
 
 use crate::fixtures::one_shard;
 
-const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
 const RIDER: u128 = 1;
 const SHOP: u128 = 2;

@@ -1,6 +1,11 @@
 //! One try at catching a bug: a single test, or a few seeds.
 
-use std::{ops::Range, process::Command};
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    process::Command,
+    sync::{Arc, Mutex},
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Parser;
@@ -103,12 +108,21 @@ impl<'a> Trial<'a> {
                 (Trial::Seeds(sim, seed..seed + 1), line.into())
             }
         };
-        ensure!(failed.failure("")?.is_none(), "this fails even without the bug: {evidence}");
+        ensure!(failed.passes_when_sound()?, "this fails even without the bug: {evidence}");
         Ok(Some(evidence))
     }
 
-    /// Gives what it printed, if it fails with this bug switched on.
-    fn failure(&self, bug: &str) -> Result<Option<String>> {
+    /// One long test may catch many bugs, so a test that has passed is not run again.
+    fn passes_when_sound(&self) -> Result<bool> {
+        static PASSED: Mutex<BTreeMap<String, Arc<Mutex<bool>>>> = Mutex::new(BTreeMap::new());
+        let command = format!("{:?}", self.command(""));
+        let passed = PASSED.lock().expect("another trial panicked").entry(command).or_default().clone();
+        let mut passed = passed.lock().expect("another trial panicked");
+        *passed = *passed || self.failure("")?.is_none();
+        Ok(*passed)
+    }
+
+    fn command(&self, bug: &str) -> Command {
         let (Trial::Test(program, _) | Trial::Seeds(program, _)) = self;
         let mut command = Command::new("timeout");
         command.arg(TRIAL_TIMEOUT).arg(&program.executable).current_dir(program.crate_folder()).env(SWITCH, bug);
@@ -119,6 +133,12 @@ impl<'a> Trial<'a> {
             Trial::Test(_, name) => command.args(["--include-ignored", "--exact", name]),
             Trial::Seeds(_, seeds) => command.args(["seeds", &format!("{seeds:?}"), "--failures", "1"]),
         };
+        command
+    }
+
+    /// Gives what it printed, if it fails with this bug switched on.
+    fn failure(&self, bug: &str) -> Result<Option<String>> {
+        let mut command = self.command(bug);
         let output = command.output().with_context(|| format!("running {command:?}"))?;
         match output.status.code() {
             Some(0) => Ok(None),
