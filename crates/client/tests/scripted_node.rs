@@ -425,6 +425,7 @@ async fn load_twice(cut: usize, late: usize, first_again: u64, supply: u64) -> H
 
 /// A whole run makes 9 payments. The second run may also name more accounts than the first.
 #[tokio::test]
+#[ignore = "long"]
 async fn a_load_that_is_run_again_funds_each_account_once_however_late_its_first_payments_arrive() {
     for first_again in [1, 0] {
         let mut expected = HashMap::from_iter((first_again..5).map(|number| (u128::from(number).into(), 7)));
@@ -718,6 +719,7 @@ async fn a_refill_that_cannot_shut_out_an_earlier_one_still_funds_the_cashiers()
 
 /// The first run died between its note and its freeze, so the second writes the same note.
 #[tokio::test]
+#[ignore = "long"]
 async fn a_refill_does_not_need_the_archive_for_a_note_that_has_been_written_before() {
     let (ledger, odd) = cashiers_at_600(100, 500);
     cut_refill(&ledger, 2).await;

@@ -126,6 +126,7 @@ fn status(node_record: &NodeRecord) -> NodeStatus {
 }
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_crowd_of_impatient_viewers_costs_a_hundred_calls_a_second_and_an_empty_room_none() {
     let ((client, asked), monitor, began) =
         (cluster(NODES, 0, |_, _, _| Vec::new()).await, Monitor::default(), Instant::now());

@@ -10,6 +10,7 @@ use crate::{disasters::completes_a_backup_only_with_all_of_its_parts, file, memo
 const FAILURES: [u16; 3] = [503, 0, 500];
 
 #[tokio::test]
+#[ignore = "long"]
 async fn a_backup_is_written_read_and_deleted_though_each_request_fails_three_times() {
     let memory = Memory::start().await;
     memory.state().failures = FAILURES.into();

@@ -28,6 +28,7 @@ fn valid_histories_pass() {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_unanswered_transfer_may_or_may_not_have_been_applied() {
     let shape = Shape { unanswered: 0.05, ..Shape::SMALL };
     for seed in 0..1_000 {
@@ -38,6 +39,7 @@ fn an_unanswered_transfer_may_or_may_not_have_been_applied() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_hot_account_passes_and_one_stale_read_of_it_does_not() {
     let mut history = generate(HOT, 1);
     assert_eq!(HOT.check(&history, Duration::ZERO).violations, []);

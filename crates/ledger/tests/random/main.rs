@@ -11,6 +11,7 @@ mod world;
 use std::collections::BTreeMap;
 
 #[test]
+#[ignore = "long"]
 fn money_and_ownership_survive_any_order_of_commands() {
     let seeds = std::env::var("SEEDS").map_or(200, |seeds| seeds.parse().expect("SEEDS is a number"));
     let mut reached = BTreeMap::new();

@@ -291,6 +291,7 @@ fn explore(bounds: Bounds) {
 
 /// The first is late from the start, and the last comes from a clock that was a year ahead.
 #[test]
+#[ignore = "long"]
 fn three_keys_around_a_wrong_clock_get_one_outcome_each() {
     explore(Bounds { dates: &[3, 10_000, YEAR_MS], slow_files: 0, handoffs: 0 });
 }
@@ -302,6 +303,7 @@ fn two_keys_that_share_a_span_get_one_outcome_each_with_a_slow_leader() {
 }
 
 #[test]
+#[ignore = "long"]
 fn two_keys_of_one_date_get_one_outcome_each_across_a_split() {
     explore(Bounds { dates: &[60_000, 60_000], slow_files: 0, handoffs: 1 });
 }

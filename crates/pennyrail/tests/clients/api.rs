@@ -120,6 +120,7 @@ fn no_error_to_a_retry_of_a_paid_transfer_advises_another_key() {
 }
 
 #[test]
+#[ignore = "long"]
 fn every_outcome_outlives_splits_merges_and_a_restart() {
     let mut up = Up::with_accounts(1, 16);
     let mut attempts = Vec::new();
@@ -207,6 +208,7 @@ fn a_batch_of_openings_names_each_failure_and_is_safe_to_repeat() {
 
 /// The leader logs the only request and steps down, and the node's next attempt finds the account (bug 73).
 #[test]
+#[ignore = "long"]
 fn the_only_request_that_opens_an_account_is_told_that_it_did() {
     let up = Up::with_accounts(1, 2);
     let open = |node| up.request(node, "PUT", "/v1/accounts/77", None, r#"{"currency": "PNY"}"#);

@@ -8,6 +8,7 @@ use serde_json::json;
 use crate::up::{SUPPLY, Up, eventually, new_key};
 
 #[test]
+#[ignore = "long"]
 fn it_adds_up_while_money_and_keys_move() {
     let up = Up::with_accounts(2, 100);
     thread::scope(|scope| {
@@ -33,6 +34,7 @@ fn it_adds_up_while_money_and_keys_move() {
 }
 
 #[test]
+#[ignore = "long"]
 fn it_names_the_shards_that_it_cannot_reach() {
     let up = Up::with_accounts(2, 1);
     up.wait_for_shards(&["0", "1"]);

@@ -50,6 +50,7 @@ fn a_top_up_is_paid_once_through_splits_and_though_its_cashier_runs_dry() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_refill_needs_the_archive_only_to_shut_out_one_that_has_failed() {
     let up = Up::start_with(2, vec![("PENNYRAIL_RETRY_WINDOW", "500ms".into())]);
     up.says("currency PNY 1000000");

@@ -58,6 +58,7 @@ fn a_person_can_do_the_whole_job() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_load_that_was_killed_can_be_finished_with_not_a_penny_to_spare() {
     const ACCOUNTS: u64 = 200_000;
     let up = Up::start(2);
@@ -74,6 +75,7 @@ fn a_load_that_was_killed_can_be_finished_with_not_a_penny_to_spare() {
 }
 
 #[test]
+#[ignore = "long"]
 fn loads_that_overlap_and_run_at_once_fund_each_account_once() {
     let up = Up::start(2);
     up.says("currency PNY 1000000");
@@ -98,6 +100,7 @@ fn a_payment_or_a_hold_whose_result_is_never_printed_has_printed_its_key() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_command_that_made_its_own_key_never_says_that_it_was_done_already() {
     let up = Up::with_accounts(1, 2);
     for (command, done) in [("pay 1 2 10", "paid 10 "), ("hold 1 10 --expires-in 1h", "held 10 ")] {

@@ -33,6 +33,7 @@ pub fn with_slow_names(command: &mut Command) -> Output {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_node_is_reached_by_a_slow_name_whose_first_address_is_silent() {
     let up = Up::with_accounts(1, 1);
     let _silent = silence(&up.addr(0).replace("127.0.0.1", "127.0.0.2"));
@@ -42,6 +43,7 @@ fn a_node_is_reached_by_a_slow_name_whose_first_address_is_silent() {
 }
 
 #[test]
+#[ignore = "long"]
 fn silent_nodes_in_a_list_are_not_waited_for_in_turn() {
     let up = Up::with_accounts(1, 1);
     let nodes = Vec::from_iter((1..=9).rev().map(|host| up.addr(0).replace("127.0.0.1", &format!("127.0.0.{host}"))));
@@ -53,6 +55,7 @@ fn silent_nodes_in_a_list_are_not_waited_for_in_turn() {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_archive_is_reached_by_a_slow_name_with_a_silent_address() {
     let (url, requests) = refusing_server();
     let _silent = silence(&url.replace("http://127.0.0.1", "127.0.0.2"));

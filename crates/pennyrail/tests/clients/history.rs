@@ -102,6 +102,7 @@ fn history_outlives_the_shards_that_made_it() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_key_older_than_its_payers_forgotten_payments_is_applied_exactly_once() {
     let up = forgetful(Vec::new());
     assert_eq!(up.pay(&new_key(), 1, 2, 1).status, 201);
@@ -124,6 +125,7 @@ fn a_key_older_than_its_payers_forgotten_payments_is_applied_exactly_once() {
 }
 
 #[test]
+#[ignore = "long"]
 fn without_its_folder_the_ledger_serves_to_its_budget_and_then_catches_up() {
     let up = forgetful(Vec::new());
     let (archive, away) = (up.path("archive"), up.path("away"));

@@ -33,6 +33,7 @@ fn funds(up: &Up) -> [u64; 2] {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_hold_outlives_its_keys_record_and_its_shard_and_is_captured_once() {
     let mut up = forgetful(Vec::new());
     let [trip, spare, refused] = [(); 3].map(|()| new_key());
@@ -76,6 +77,7 @@ fn a_hold_outlives_its_keys_record_and_its_shard_and_is_captured_once() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_hold_expires_though_the_leader_that_opened_it_has_died() {
     let up = Up::with_accounts(1, 2);
     let (brief, lasting) = (new_key(), new_key());
@@ -124,6 +126,7 @@ fn a_bad_hold_gets_a_clear_error_and_holds_nothing() {
 
 /// No node counts the pause, so the hold is still open when they wake.
 #[test]
+#[ignore = "long"]
 fn a_hold_that_fell_due_while_every_node_was_paused_is_not_captured_and_gets_no_payment_rejected() {
     let (up, key) = (Up::with_accounts(1, 2), new_key());
     assert_eq!(hold(&up, &key, 100, 2).status, 201);

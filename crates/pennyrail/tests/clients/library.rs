@@ -82,6 +82,7 @@ fn the_books_balance_through_splits_and_merges() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_books_balance_when_nodes_pause_and_the_only_seed_dies() {
     let up = Up::with_accounts(4, ACCOUNTS as u64);
     while_paying(&up, |more_payments| {

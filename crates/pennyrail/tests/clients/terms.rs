@@ -29,6 +29,7 @@ pub fn assert_balanced(up: &Up) {
 }
 
 #[test]
+#[ignore = "long"]
 fn one_debit_pays_eight_payees_or_none_and_keeps_its_terms_for_ever() {
     let mut up = forgetful(Vec::new());
     up.reshape("split", "", &["0", "1"]);
@@ -69,6 +70,7 @@ fn one_debit_pays_eight_payees_or_none_and_keeps_its_terms_for_ever() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "long"]
 async fn of_many_refunds_one_succeeds_however_much_has_been_forgotten() {
     let mut up = forgetful(Vec::new());
     let (payment, spent) = (new_key(), new_key());

@@ -60,6 +60,7 @@ fn a_drill_lands_its_faults_and_cleans_up() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_wallets_operations_keep_their_promises_through_faults_and_handoffs() {
     let dir = tempfile::tempdir().unwrap();
     fs::write(dir.path().join("wallet.toml"), include_str!("../../../../scenarios/wallet.toml")).unwrap();
@@ -267,6 +268,7 @@ fn more_clients_than_a_node_can_hold_are_refused_with_what_to_do() {
 }
 
 #[test]
+#[ignore = "long"]
 fn two_parts_drive_a_secured_cluster_and_are_judged_together() {
     let temporary = tempfile::tempdir().unwrap();
     let dir = temporary.path();

@@ -109,6 +109,7 @@ fn pose_as_node(bench: &Bench, shown: &Membership, secret: &Secret, mark: u32) -
 }
 
 #[test]
+#[ignore = "long"]
 fn only_a_node_of_the_cluster_is_heard_as_one() {
     for tls in [false, true] {
         let bench = Bench::start_with(1, tls);

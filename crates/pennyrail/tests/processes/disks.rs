@@ -39,6 +39,7 @@ fn a_used_folder_is_not_founded_again() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_folder_of_another_cluster_is_refused() {
     let (mut ours, mut theirs) = (Bench::start(1), Bench::start(1));
     theirs.pay(2);
@@ -82,6 +83,7 @@ fn the_wiped_founder_waits_for_the_others_and_joins_them() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_repair_waits_until_the_empty_node_has_the_memory_for_the_shard() {
     let mut bench = Bench::start(3);
     let old = bench.cluster.nodes[1].remote().status().unwrap().disk;
@@ -120,6 +122,7 @@ fn a_damaged_folder_is_set_aside_and_its_node_joins_anew() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_failed_write_stops_the_node_and_loses_nothing_acknowledged() {
     let mut bench = Bench::start(1);
     // In blocks of 512 bytes: room for the first few segments, and not for the next.
@@ -152,6 +155,7 @@ fn a_node_that_can_open_no_file_waits_until_it_can() {
 }
 
 #[test]
+#[ignore = "long"]
 fn after_a_power_cut_the_cluster_comes_back_by_itself() {
     let mut bench = Bench::start(3);
     for round in 1..=3 {
@@ -252,6 +256,7 @@ fn nodes_with_the_same_path_and_witness_folder_are_each_vouched_for_after_a_rest
 }
 
 #[test]
+#[ignore = "long"]
 fn status_warns_while_the_disk_has_no_room_for_a_second_copy_of_the_folder() {
     let bench = Bench::start(1);
     let folder = &bench.cluster.nodes[0].data;

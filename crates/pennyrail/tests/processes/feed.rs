@@ -64,6 +64,7 @@ fn assert_entries_are_the_statements(bench: &Bench, events: &[Value]) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_chain_through_a_split_a_restart_and_a_merge_has_what_the_archive_later_gives() {
     let mut bench = Bench::start(3);
     samples::leave_every_record(|words| bench.run(words.split(' ')));

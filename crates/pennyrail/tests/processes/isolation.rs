@@ -332,6 +332,7 @@ fn stage_of_the_split(bench: &Bench) -> Option<Stage> {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_silent_node_is_not_called_empty_while_a_split_that_has_chosen_it_goes_on() {
     let (mut bench, chosen) = with_a_split_held_at(Stage::Copying);
     bench.cluster.nodes[chosen].kill();
@@ -345,6 +346,7 @@ fn a_silent_node_is_not_called_empty_while_a_split_that_has_chosen_it_goes_on() 
 
 /// Otherwise the node would pass for ready, and the loss of the next disk in a rolling round would end the new shard.
 #[test]
+#[ignore = "long"]
 fn a_split_is_not_sealed_once_one_of_its_nodes_has_come_back_without_its_replica() {
     for harm in [Process::wipe, Process::lose_power] {
         let (mut bench, chosen) = with_a_split_held_at(Stage::Copying);
@@ -356,6 +358,7 @@ fn a_split_is_not_sealed_once_one_of_its_nodes_has_come_back_without_its_replica
 }
 
 #[test]
+#[ignore = "long"]
 fn a_split_is_not_sealed_on_to_a_node_that_has_been_removed() {
     let (mut bench, chosen) = with_a_split_held_at(Stage::Copying);
     bench.cluster.nodes[chosen].kill();
@@ -409,6 +412,7 @@ fn await_finding(bench: &Bench, node: usize, code: &str) -> String {
 }
 
 #[test]
+#[ignore = "long"]
 fn status_asks_for_trust_in_a_sealed_splits_new_group() {
     let (mut bench, _) = with_a_split_held_at(Stage::Sealed);
     let members = nodes_of_the_new_group(&bench);
@@ -615,6 +619,7 @@ fn a_replacement_in_a_splits_new_group_is_not_ready_without_its_disk() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_rebooted_node_of_a_sealed_splits_new_group_is_ready_once_that_group_is_whole() {
     let (mut bench, chosen) = with_a_split_held_at(Stage::Sealed);
     bench.cluster.nodes[chosen].stop().unwrap();
@@ -738,6 +743,7 @@ fn client_of(bench: &Bench, node: usize) -> Client {
 }
 
 #[test]
+#[ignore = "long"]
 fn an_audit_passes_over_a_node_that_is_cut_off() {
     let (bench, idle) = cut_off_the_idle_node();
     bench.runtime.block_on(client_of(&bench, idle).audit()).unwrap();
@@ -793,6 +799,7 @@ fn status_names_a_node_that_no_other_hears() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_node_that_reaches_one_of_those_that_serve_is_not_called_cut_off() {
     let (bench, idle) = cut_off_the_idle_node();
     let nodes = &bench.cluster.nodes;

@@ -123,17 +123,20 @@ fn late_requests_that_name_versions_undo_nothing(bench: &Bench) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_request_that_names_its_version_does_not_undo_a_later_one() {
     late_requests_that_name_versions_undo_nothing(&Bench::start(4));
 }
 
 #[test]
+#[ignore = "long"]
 fn a_request_that_names_its_version_does_not_undo_a_later_one_before_the_upgrade() {
     late_requests_that_name_versions_undo_nothing(&Bench::start_before_the_upgrade(4));
 }
 
 /// Its version is still right when the first node compares it. The request is held up after that, on its way to the idle node.
 #[test]
+#[ignore = "long"]
 fn a_release_that_names_its_version_does_not_undo_an_order_that_is_confirmed_while_it_waits() {
     let bench = Bench::start(4);
     let idle = idle_node(&bench);

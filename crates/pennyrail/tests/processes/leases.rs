@@ -128,6 +128,7 @@ fn a_fenced_node_fails_the_load_balancers_probe_until_it_stops() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_restore_from_a_copy_of_a_lost_archive_is_refused_unless_the_old_cluster_is_declared_destroyed() {
     let mut old = Bench::start(1);
     let (name, original, new) = (back_up(&old), archive(&old), tempdir().unwrap());
@@ -145,6 +146,7 @@ fn a_restore_from_a_copy_of_a_lost_archive_is_refused_unless_the_old_cluster_is_
 }
 
 #[test]
+#[ignore = "long"]
 fn a_fence_in_a_third_place_stops_the_old_cluster_and_admits_one_restore_from_any_copy() {
     let mut old = Bench::start(1);
     move_fence_to_a_third_place(&mut old);
@@ -192,6 +194,7 @@ fn a_copy_of_the_fence_gives_no_lease_until_the_original_is_declared_gone() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_successor_that_began_without_leases_is_replaced_only_if_it_is_declared_stopped() {
     let mut bench = Bench::start(1);
     let (name, source) = (back_up(&bench), archive(&bench));

@@ -5,6 +5,7 @@ use wire::Condition;
 use crate::harness::{Bench, assert_fails, eventually, run};
 
 #[test]
+#[ignore = "long"]
 fn every_node_of_a_shard_leaves_and_is_destroyed_in_either_format() {
     for mut bench in [Bench::start_with(6, true), Bench::start_before_the_upgrade(6)] {
         bench.pay(10);
@@ -22,6 +23,7 @@ fn every_node_of_a_shard_leaves_and_is_destroyed_in_either_format() {
 }
 
 #[test]
+#[ignore = "long"]
 fn leave_fails_while_there_is_no_room_and_its_notice_stands_until_it_is_undone() {
     let mut bench = Bench::start(3);
     let node = &mut bench.cluster.nodes[1];

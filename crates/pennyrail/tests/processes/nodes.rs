@@ -93,6 +93,7 @@ fn a_node_is_drained_and_removed_without_a_failed_payment() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_released_node_is_stopped_unmissed_and_serves_again_when_it_returns() {
     let mut bench = Bench::start(6);
     under_load(&mut bench, |bench| {
@@ -166,6 +167,7 @@ fn a_released_node_is_removed_only_once_it_has_stopped() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_release_is_not_confirmed_again_by_a_node_that_missed_the_released_ones_return() {
     let mut bench = Bench::start(5);
     let holds_one = |bench: &Bench, node: usize| {

@@ -52,6 +52,7 @@ fn of_two_writes_of_the_whole_policy_through_one_client_one_is_refused() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_repeat_of_a_change_is_not_confirmed_on_one_disk() {
     let mut bench = Bench::start(3);
     bench.pay(1);

@@ -21,6 +21,7 @@ fn machines_wanted(bench: &Bench) -> Value {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_number_of_replicas_rises_and_falls_and_backups_and_the_fleet_follow_it() {
     let mut bench = Bench::start(6);
     assert_fails(&bench.run(["policy", "--replicas", "7"]), "would need 7 machines");

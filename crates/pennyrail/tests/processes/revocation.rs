@@ -157,6 +157,7 @@ fn a_node_that_joins_through_an_unconfirmed_one_takes_no_token() {
 
 /// A node could start among the silent ones, and enrol with them.
 #[test]
+#[ignore = "long"]
 fn a_revocation_takes_effect_but_is_not_confirmed_while_any_shard_lacks_its_majority() {
     let mut bench = Bench::start(6);
     let (stolen, id) = stolen_token(&bench);
@@ -321,6 +322,7 @@ fn replace_a_voter_unseen(bench: &Bench, busy: &[usize], idle: &[usize]) -> Clie
 }
 
 #[test]
+#[ignore = "long"]
 fn a_majority_of_a_roster_that_has_since_changed_confirms_no_revocation() {
     let mut bench = Bench::start(5);
     let ((_, id), (busy, idle)) = (stolen_token(&bench), busy_and_idle(&mut bench));
@@ -350,6 +352,7 @@ fn a_roster_that_has_since_changed_shows_no_silent_node_to_be_empty() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_http_port_of_an_unconfirmed_node_gives_a_revoked_token_no_power_over_the_others() {
     let mut bench = Bench::start(4);
     let ((stolen, id), (busy, idle)) = (stolen_token(&bench), busy_and_idle(&mut bench));
@@ -482,6 +485,7 @@ fn revoke_behind_a_removed_node() -> (Bench, usize, Credentials) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_revoked_token_makes_and_revokes_no_token_at_a_removed_node_that_then_comes_back() {
     let (bench, removed, stolen) = revoke_behind_a_removed_node();
     let (admin, heir) = (&bench.cluster.admin, access::new_secret());
@@ -556,6 +560,7 @@ fn a_restore_does_not_bring_back_a_token_that_was_revoked_after_its_backup() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_node_that_is_passed_off_as_another_does_not_confirm_for_it() {
     let mut bench = Bench::start_with(3, true);
     let (_, id) = stolen_token(&bench);

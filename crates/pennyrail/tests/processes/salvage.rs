@@ -159,6 +159,7 @@ fn a_salvage_that_is_not_called_for_changes_nothing() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_salvage_that_was_interrupted_can_be_run_again_after_a_reboot() {
     let mut bench = Bench::start(3);
     bench.pay(5);

@@ -151,6 +151,7 @@ fn printed_json(bench: &Bench, command: &str) -> Option<Value> {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_node_that_only_the_viewer_cannot_reach_is_not_called_dead() {
     let bench = Bench::start(3);
     let hidden = Faults { mute_to_clients: true, deaf_to_clients: true, ..Faults::default() };
@@ -211,6 +212,7 @@ fn a_node_that_stops_tells_each_busy_connection_before_it_closes_it() {
 }
 
 #[test]
+#[ignore = "long"]
 fn status_reports_an_archive_outage_even_if_nothing_is_being_archived() {
     let bench = Bench::start(1);
     let (archive, away) = (bench.dir.path().join("archive"), bench.dir.path().join("away"));

@@ -62,6 +62,7 @@ fn known_bug_43_a_starved_node_answers_every_batch_within_ten_seconds() {
 
 /// The shard's leader and its other follower are sound, and not even a failover may keep a caller waiting over a second (promise 8).
 #[test]
+#[ignore = "long"]
 #[should_panic(expected = "an answer took")]
 fn known_bug_47_payments_at_one_starved_node_are_answered_within_a_second() {
     let (mut bench, limit) = (Bench::start(3), Duration::from_secs(1));

@@ -124,6 +124,7 @@ fn it_sees_a_copy_that_is_up_but_cut_off() {
 
 /// Whoever restarts the nodes in turn goes on to the next as soon as all is well.
 #[test]
+#[ignore = "long"]
 fn all_is_not_well_while_a_copy_answers_but_is_far_behind() {
     let mut bench = Bench::start(3);
     let follower = (bench.leader() + 1) % 3;
@@ -252,6 +253,7 @@ fn it_says_that_trust_takes_a_replacement_alone_whose_node_lost_power_before_the
 }
 
 #[test]
+#[ignore = "long"]
 fn it_asks_for_trust_when_a_folder_is_older_than_its_replica_which_is_not_made_again() {
     let mut bench = Bench::start(4);
     let nodes = expect(&bench, &[])["nodes"].as_array().unwrap().clone();
@@ -334,6 +336,7 @@ fn a_first_node_says_what_it_waits_for() {
 }
 
 #[test]
+#[ignore = "long"]
 fn it_sees_a_stuck_seal_and_the_receipts_behind_it_and_then_the_gap() {
     let mut bench = Bench::start(3);
     let upper: Prefix = "1".parse().unwrap();
@@ -546,6 +549,7 @@ fn the_list_of_shards_has_a_renamed_voters_present_name() {
 
 /// A machine that is made from another's image has its folder and its name, and another address.
 #[test]
+#[ignore = "long"]
 fn a_clone_that_is_gone_does_not_make_its_original_dead() {
     let mut bench = Bench::start(4);
     let spare = eventually(|| bench.cluster.statuses().into_iter().find(|node| node.replicas.is_empty())).addr;

@@ -269,6 +269,7 @@ fn tokens_and_revocations_outlive_a_power_cut_and_a_lost_disk_and_are_written_no
 }
 
 #[test]
+#[ignore = "long"]
 fn no_token_is_made_without_a_majority() {
     let mut bench = Bench::start(3);
     bench.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());

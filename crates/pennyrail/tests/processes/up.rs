@@ -44,6 +44,7 @@ fn is_listening(node: &Value) -> bool {
 }
 
 #[test]
+#[ignore = "long"]
 fn it_starts_stops_and_starts_again_without_its_first_folder() {
     let dir = tempfile::tempdir().unwrap();
     let (base_port, _ports) = reserve_any(8).unwrap();

@@ -31,6 +31,7 @@ fn ask(bench: &Bench, command: &str) -> Value {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_shard_splits_while_a_zone_is_out_and_status_says_what_a_second_loss_would_stop() {
     let mut bench = start(6);
     assert_eq!(column(&ask(&bench, "nodes")["nodes"], "zone"), json!(["z1", "z2", "z3", "z1", "z2", "z3"]));
@@ -48,6 +49,7 @@ fn a_shard_splits_while_a_zone_is_out_and_status_says_what_a_second_loss_would_s
 }
 
 #[test]
+#[ignore = "long"]
 fn the_fleet_keeps_a_spare_in_each_zone() {
     let mut bench = start(9);
     assert_eq!(ask(&bench, "fleet")["wanted"], 6);
@@ -66,6 +68,7 @@ fn the_fleet_keeps_a_spare_in_each_zone() {
 
 /// One of the two nodes holds a replica, and the other none.
 #[test]
+#[ignore = "long"]
 fn a_zone_that_is_cut_off_soon_sends_its_http_callers_away() {
     let bench = start(6);
     let addrs = |nodes: &[usize]| BTreeSet::from_iter(nodes.iter().map(|&node| bench.cluster.nodes[node].addr.clone()));

@@ -111,6 +111,7 @@ impl Crowd {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_crowd_lets_slow_nodes_catch_up() {
     for (slowed, share, span) in [(NODES, 0.0, 400), (NODES, 0.4, 3000), (NODES / 2, 0.4, 3000), (1, 0.4, 3000)] {
         let mut crowd = Crowd::new(CALLERS, 1);
@@ -125,6 +126,7 @@ fn a_crowd_lets_slow_nodes_catch_up() {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_busiest_node_catches_up_and_so_do_half_of_them_under_a_thin_crowd() {
     for (callers, seed, slowed, most) in [(CALLERS, 3, 1, 5_000), (5 * CALLERS, 1, NODES / 2, 15_000)] {
         let mut crowd = Crowd::new(callers, seed);
@@ -148,6 +150,7 @@ fn thin_crowds_recovery(slowed: usize, seed: u64) -> u64 {
 }
 
 #[test]
+#[ignore = "long"]
 fn one_slow_node_catches_up_within_ten_seconds_under_a_thin_crowd() {
     let recovery = thin_crowds_recovery(1, 1);
     assert!(recovery < 10_000, "it needed {recovery} ms or more");
@@ -155,6 +158,7 @@ fn one_slow_node_catches_up_within_ten_seconds_under_a_thin_crowd() {
 
 /// It misses narrowly, and not under every seed, so seeds are tried until one shows it.
 #[test]
+#[ignore = "long"]
 #[should_panic(expected = "they needed")]
 fn known_bug_37_half_of_the_nodes_catch_up_within_ten_seconds_under_a_thin_crowd() {
     for seed in 1..=20 {

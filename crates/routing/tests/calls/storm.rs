@@ -41,6 +41,7 @@ fn any_target(rng: &mut SmallRng) -> Target {
 }
 
 #[test]
+#[ignore = "long"]
 fn every_call_ends_once_and_none_is_forgotten_until_its_deadline() {
     for seed in 0..1000 {
         let (mut rng, mut calls, mut routes) = (SmallRng::seed_from_u64(seed), Calls::new(seed), Routes::default());

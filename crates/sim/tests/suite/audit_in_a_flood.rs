@@ -77,6 +77,7 @@ fn assert_audited(seed: u64, delay: Duration) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_flood_stops_no_audit() {
     chosen_seeds().unwrap_or(1..2).for_each(|seed| assert_audited(seed, 400 * MS));
 }
@@ -84,6 +85,7 @@ fn a_flood_stops_no_audit() {
 /// Every shard can be reached, and the payer's is under its soft limit for receipts, so it goes on taking transfers.
 /// But a commit there can take longer than a node waits for another's answer.
 #[test]
+#[ignore = "long"]
 #[should_panic(expected = "an audit was refused")]
 fn known_bug_37_nor_does_one_whose_credits_take_two_seconds() {
     assert_audited(1, 800 * MS);

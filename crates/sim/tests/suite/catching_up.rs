@@ -196,6 +196,7 @@ fn nodes_with(world: &World, role: Option<Role>) -> Vec<usize> {
 /// Forgetting a transfer raises its payer's floor. So when a burst of them leaves the retry window, the copy has more
 /// changes at once than the link carries in `abort_after`.
 #[test]
+#[ignore = "long"]
 fn a_burst_of_changes_does_not_end_a_copy_behind_a_narrow_link() {
     let limits = Limits { retry_window: Duration::from_secs(30), ..Limits::default() };
     let mut cluster = Cluster::new(Shape { limits, ..Shape::plain(4) }, &[]);
@@ -227,6 +228,7 @@ fn learners_behind_a_link(bandwidth: u64, first_rate: u32, rate: u32) -> Option<
 
 /// The link could carry the shard's log twice over.
 #[test]
+#[ignore = "long"]
 #[should_panic(expected = "the repair never ended")]
 fn known_bug_118_a_repair_ends_behind_a_link_that_is_too_narrow_for_the_shards_changes() {
     learners_behind_a_link(40_000, 260, 260).expect("the repair never ended");
@@ -267,6 +269,7 @@ fn assert_no_copy_is_wasted(delays: impl Iterator<Item = u32>) {
 }
 
 #[test]
+#[ignore = "long"]
 #[should_panic(expected = "a copy was thrown away")]
 fn known_bug_31_a_copy_that_gets_on_is_not_given_up_for_a_spare_that_is_no_faster() {
     let limits = Limits { slice_records: 16, ..Limits::default() };

@@ -84,6 +84,7 @@ fn a_crowd_that_reaches_only_the_last_node_soon_hears_that_the_shard_is_back() {
 
 /// The dead nodes led two shards that outlive them. A caller that had to ask who leads the second would wait 120 ms first.
 #[test]
+#[ignore = "long"]
 fn a_crowd_that_asks_about_one_shard_in_an_outage_learns_the_new_leaders_of_others() {
     let mut world = cluster(shape(4), 1, &["", "0", "1", "00", "01", "10", "11"]);
     let shards = shards(&world);

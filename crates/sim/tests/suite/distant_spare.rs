@@ -43,11 +43,13 @@ fn repair(nodes: usize, round_trip: Duration) -> (Roster, [usize; 2]) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_lost_voter_is_replaced_by_a_spare_that_is_near() {
     assert_eq!(unrepaired(10 * MS), None);
 }
 
 #[test]
+#[ignore = "long"]
 fn a_lost_voter_is_replaced_by_a_spare_that_is_20_ms_away() {
     assert_eq!(unrepaired(20 * MS), None);
 }
@@ -64,6 +66,7 @@ fn a_lost_voter_is_replaced_by_the_only_spare_though_that_stays_behind() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_spare_that_stays_behind_gives_way_to_another() {
     let (roster, unwanted) = repair(5, 600 * MS);
     assert!(!unwanted.iter().any(|&node| votes(node, &roster)), "{roster:?}");

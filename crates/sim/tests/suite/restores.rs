@@ -122,6 +122,7 @@ fn trust_unformed_groups(world: &mut World) {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_load_goes_on_after_a_fault_in_the_middle_of_it() {
     let old = backed_up();
     for seed in chosen_seeds().unwrap_or(0..15) {

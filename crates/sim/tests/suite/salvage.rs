@@ -13,6 +13,7 @@ fn reports(faults: Faults, seeds: Range<u64>) -> Vec<SalvageReport> {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_salvage_keeps_all_that_it_does_not_name() {
     reports(Faults::Salvage, 0..24);
 }

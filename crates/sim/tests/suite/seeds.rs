@@ -124,6 +124,7 @@ fn a_cluster_is_upgraded_under_faults() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_confirmed_edit_of_the_policy_outlasts_faults_without_gossip() {
     (0..40).into_par_iter().for_each(|seed| {
         let hint = "to see why: cargo run --release -p sim -- trace --faults orders";

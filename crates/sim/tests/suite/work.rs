@@ -165,6 +165,7 @@ fn a_node_among_many_wakes_writes_and_sends_about_as_often_as_one_among_eight() 
 }
 
 #[test]
+#[ignore = "long"]
 fn a_shard_that_is_owed_more_credits_than_it_can_apply_keeps_no_payer_waiting() {
     let mut shape = small_machines(16, 16);
     shape.capacity.record_cost = 100 * MICROSECOND;

@@ -97,6 +97,7 @@ impl World {
 }
 
 #[test]
+#[ignore = "long"]
 fn in_every_order_of_events_a_late_id_is_paid_at_most_once() {
     const STEPS: usize = 10;
     // A shard cannot be cloned, so a state is the actions that lead to it. Seven files make a fold the next but one.

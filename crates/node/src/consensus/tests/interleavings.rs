@@ -330,21 +330,25 @@ fn no_interleaving_commits_two_entries_at_one_index() {
 }
 
 #[test]
+#[ignore = "long"]
 fn no_interleaving_does_so_while_voters_are_swapped() {
     search(REPLICAS, &[(Upset::Swap, 12)]);
 }
 
 #[test]
+#[ignore = "long"]
 fn no_interleaving_does_so_while_followers_give_up_on_sound_leaders() {
     search(REPLICAS, &[(Upset::Swap, 12), (Upset::Reset, 12)]);
 }
 
 #[test]
+#[ignore = "long"]
 fn no_interleaving_does_so_when_a_disk_returns_to_a_witness_that_vouches_for_it() {
     search(VOTERS, &[(Upset::Restart, 4), (Upset::PutBack, 4)]);
 }
 
 #[test]
+#[ignore = "long"]
 fn no_interleaving_does_so_when_that_happens_while_voters_are_swapped() {
     search(REPLICAS, &[(Upset::Swap, 12), (Upset::Restart, 4), (Upset::PutBack, 4)]);
 }

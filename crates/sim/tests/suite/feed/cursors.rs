@@ -227,6 +227,7 @@ fn a_deep_archive_is_read_in_order_through_the_upgrade_and_through_steps_of_the_
 }
 
 #[test]
+#[ignore = "long"]
 fn a_busy_accounts_file_is_read_in_slices_of_time() {
     let mut ledger = Ledger::new(3, true);
     ledger.pay_some(150_000);

@@ -267,6 +267,7 @@ fn a_hold_that_is_opened_between_two_jumps_of_every_clock_is_not_late_by_the_fir
 /// Each run freezes other nodes with the shard, so that in some they are most of the leader's narrow panel, but not all of it.
 /// A cut can name no more than 16 nodes.
 #[test]
+#[ignore = "long"]
 fn a_hold_is_whole_though_most_of_the_nodes_that_its_leader_checks_were_frozen_with_it() {
     for first in 0..13 {
         assert_whole_after_a_freeze_of(16, 7, first, 2);

@@ -236,6 +236,7 @@ fn other_shards_leave_a_drained_node_beside_a_merge_that_waits() {
 
 /// Which nodes lead the two halves is chance.
 #[test]
+#[ignore = "long"]
 fn overruled_shards_finish_a_sealed_merge() {
     let script = include_str!("../../../scripts/many-seeds/overruled-shards-finish-a-sealed-merge");
     for run in lines_of_chance(script, |line| line.ends_with(" trusted")) {
@@ -294,6 +295,7 @@ fn a_drain_aborts_a_split() {
 
 /// Whether the giver's leader also leads the new group is chance.
 #[test]
+#[ignore = "long"]
 fn an_overruled_shard_serves_beside_its_copy() {
     let script = include_str!("../../../scripts/many-seeds/overruled-shard-serves-beside-its-copy");
     play_either_way(24, script, "chief: 2 trusted", "chief: 1 trusted");

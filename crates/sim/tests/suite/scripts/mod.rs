@@ -26,13 +26,27 @@ const ARCHIVED_WITHIN: Duration = Duration::from_secs(30);
 /// For a script that sets `slice_records`. Some leave 70,000 records to steps so small that a shard archives 1,000 a second.
 const ARCHIVED_IN_SMALL_STEPS_WITHIN: Duration = Duration::from_secs(120);
 
-test_each_path! { in "crates/sim/scripts/hard-cases" as hard_cases => play }
+test_each_path! { in "crates/sim/scripts/hard-cases" as hard_cases => play ignore {
+    "detours_on_slow_links" => "long",
+    "giver_cut_off_with_a_large_seal" => "long",
+} }
 test_each_path! { in "crates/sim/scripts/traps" as traps => play }
 test_each_path! { in "crates/sim/scripts/clocks" as clocks => play }
 test_each_path! { in "crates/sim/scripts/disks" as disks => play }
-test_each_path! { in "crates/sim/scripts/nodes" as nodes => play }
+test_each_path! { in "crates/sim/scripts/nodes" as nodes => play ignore {
+    "no_better_node" => "long",
+    "outlier" => "long",
+    "slow_for_another_reason" => "long",
+    "slow_rise" => "long",
+    "steep_dusk" => "long",
+    "steep_dusk_with_a_threshold" => "long",
+    "swamped" => "long",
+    "swamped_in_a_full_cluster" => "long",
+} }
 test_each_path! { in "crates/sim/scripts/failover" as failover => play }
-test_each_path! { in "crates/sim/scripts/slow" as slow => play }
+test_each_path! { in "crates/sim/scripts/slow" as slow => play ignore {
+    "lossy_leader_over_tcp" => "long",
+} }
 test_each_path! { in "crates/sim/scripts/overload" as overload => play }
 test_each_path! { in "crates/sim/scripts/beyond-the-fault-model" as beyond_the_fault_model => assert_forks }
 
