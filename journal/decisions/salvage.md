@@ -50,6 +50,17 @@ The first salvage read the archive from a minute before the survivor's last reco
 | | pay the missing legs at the retry | It needs a second debit under one key, which may be rejected. |
 | | a replay if the credits are the same, and else a conflict whose text names the salvage | **Chosen.** The debit is known by a reserved receipt, which every format can store. |
 
+## Rules
+
+A credit shows no rules, so a rebuilt debit has none. Putting them into receipts would have shown them to payees, and made each capped fare's credit dearer.
+
+| question | option | verdict |
+| --- | --- | --- |
+| A rebuilt refund | counts as the payment's only one | Safe, but a merchant's other partial refunds are refused for good. |
+| | counts as a partial one | **Chosen.** Its remainder is kept in the number of its reserved receipt. As rules on the entry, it would make the statement unreadable to 0.1.0's library, for callers that never used rules. |
+| The retry of a closing whose sweep was rebuilt | is a replay | It would say that an open account is closed. A forgotten key is answered with no entry, so the retry cannot close it either. |
+| | is a conflict | **Chosen.** Closing again with a new key moves nothing twice. |
+
 ## What was measured
 
 Nine processes with TLS held 200,000 accounts on 16 shards, under 300 checked payments a second. Two nodes of one copyset were destroyed 30 s after a backup, which ended 6 shards, and the salvage began 30 s later.

@@ -35,6 +35,8 @@ impl World {
         history.finals = self.read_all(&BTreeSet::from_iter(history.touched()))?;
         let whole = self.add_consumer(Habits::EAGER, "", self.now());
         self.drain_feed(CAUGHT_UP_WITHIN)?;
+        // A hold may have expired while the slower consumers read on.
+        self.drain_feed_from(whole, CAUGHT_UP_WITHIN)?;
         for consumer in self.consumers().iter().filter(|consumer| !consumer.is_lost) {
             let chain = Chain {
                 prefix: consumer.habits.prefix,

@@ -12,6 +12,7 @@ mod key;
 mod marker;
 mod period;
 mod query;
+mod rebuilt;
 mod receipt;
 mod record;
 mod rules;

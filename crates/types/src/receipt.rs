@@ -25,11 +25,6 @@ pub struct ReceiptId {
     pub number: u64,
 }
 
-impl ReceiptId {
-    /// That of every debit which a salvage has rebuilt from its credits. Every key's cursor has passed it, and those of its fees.
-    pub const REBUILT: ReceiptId = ReceiptId { stream: Stream(Key(u64::MAX - 4)), number: 1 };
-}
-
 /// Money that has left its payer. It names no shard or epoch, so it cannot point at a retired one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Receipt {

@@ -176,24 +176,14 @@ impl Record {
     pub fn answer(&self, retry: &Transfer, terms: &Terms) -> (Outcome, bool) {
         match self.outcome() {
             Some(outcome) if self.has_contents(retry, terms) => (outcome, true),
-            Some(outcome) if self.is_rebuilt() && self.has_credits_of(*retry, terms) => (outcome, true),
+            Some(outcome) if self.rebuilt_ruling(*retry, terms).is_some() => (outcome, true),
             _ => (Outcome::Rejected(Rejection::IdempotencyConflict), false),
         }
     }
 
-    /// Whether it is a debit that a salvage has rebuilt. It then has only the terms that its credits show, and any of those may stand
-    /// as its own payee's.
-    pub fn is_rebuilt(&self) -> bool {
-        matches!(self.fact, Fact::Debited(_, Some(ReceiptId::REBUILT)))
-    }
-
-    /// Whether it has paid just what this transfer asks for, in whatever order.
-    fn has_credits_of(&self, transfer: Transfer, terms: &Terms) -> bool {
-        let sorted = |transfer, terms: &Terms| {
-            let mut credits = Vec::from_iter(terms.credits(transfer));
-            credits.sort_by_key(|(leg, terms)| (leg.to, leg.amount, terms.refund_of));
-            credits
-        };
-        sorted(self.transfer, self.terms()) == sorted(transfer, terms)
+    /// The ruling that goes with that answer, if it is a replay.
+    #[inline]
+    pub fn ruling_for(&self, retry: &Transfer, terms: &Terms) -> Ruling {
+        if self.is_rebuilt() { self.rebuilt_ruling(*retry, terms).unwrap_or_default() } else { self.ruling() }
     }
 }

@@ -202,7 +202,7 @@ pub enum Rejection {
     AlreadyRefunded,
     #[error(
         "this payer has used this key for a transfer with other contents, which may have been paid, \
-         or a salvage has kept only some of its payees; look it up by this key before you pay again"
+         or a salvage has kept only a part of it; look it up by this key before you pay again"
     )]
     IdempotencyConflict,
     #[error("the paying account is frozen; once it has been thawed, pay with a new key")]

@@ -5,10 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use super::{SalvageReport, pairing::Orphan, pieces::Pieces};
+use super::{Evidence, SalvageReport, Setback, pairing::Orphan, pieces::Pieces, refunds};
 use crate::{
-    AccountId, Amount, Currency, Entry, Fact, Instruction, Invalid, ReceiptId, Terms, Timestamp, Transfer, TransferId,
-    books::Books,
+    AccountId, Amount, Currency, Entry, Fact, Instruction, Invalid, ReceiptId, Rules, Terms, Timestamp, Transfer,
+    TransferId, books::Books,
 };
 
 /// For each currency whose money will not add up once the orphans are debited: how much is missing.
@@ -24,12 +24,13 @@ pub(super) fn unexplained(pieces: &Pieces, orphans: &[Orphan]) -> BTreeMap<Curre
     missing
 }
 
-pub(super) fn book(
+pub(super) fn book<E: Evidence>(
     pieces: &mut Pieces,
-    orphans: Vec<Orphan>,
+    orphans: &[Orphan],
     now: Timestamp,
+    evidence: &mut E,
     report: &mut SalvageReport,
-) -> Result<(), Invalid> {
+) -> Result<(), Setback<E::Error>> {
     let unexplained = report.unexplained.clone();
     let mut losses = Losses { pieces, now, report, keys: 0 };
     for (&currency, &missing) in unexplained.iter().filter(|(_, missing)| **missing > 0) {
@@ -37,13 +38,14 @@ pub(super) fn book(
         losses.pieces.credit(found.transfer, &found.terms, currency, now)?;
     }
     for piece in losses.pieces.all.iter_mut().filter(|_| !orphans.is_empty()) {
-        let ReceiptId { stream, number } = ReceiptId::REBUILT;
-        piece.shard.cursors.raise(stream, piece.prefix, number + Terms::MAX_FEES as u64);
+        let ReceiptId { stream, number } = ReceiptId::LAST_REBUILT;
+        piece.shard.cursors.raise(stream, piece.prefix, number);
     }
-    for Orphan { instruction, currency, .. } in orphans {
-        losses.fund(instruction.transfer.from, currency, total(&instruction))?;
-        losses.pieces.debit(&instruction, Some(ReceiptId::REBUILT), currency, now)?;
-        losses.report.rebuilt.push(instruction);
+    for &Orphan { ref instruction, currency, .. } in orphans {
+        let mark = refunds::rules_of_mark(losses.pieces, instruction, orphans, evidence)?;
+        losses.fund(instruction.transfer.from, currency, total(instruction))?;
+        losses.pieces.debit(instruction, Some(&mark), currency, now)?;
+        losses.report.rebuilt.push(instruction.clone());
     }
     for (&currency, &missing) in unexplained.iter().filter(|(_, missing)| **missing < 0) {
         let (loss, excess) = (AccountId::loss(currency), missing.unsigned_abs() as u64);
@@ -142,19 +144,24 @@ impl Pieces {
         Ok(Entry { currency, sequence, balance })
     }
 
-    /// Only the payer's side. It must have been funded.
+    /// Only the payer's side. It must have been funded. A `rebuilt` one comes with the rules of its mark.
     fn debit(
         &mut self,
         instruction: &Instruction,
-        receipt: Option<ReceiptId>,
+        rebuilt: Option<&Rules>,
         currency: Currency,
         at: Timestamp,
     ) -> Result<(), Invalid> {
         let Instruction { transfer, ref terms } = *instruction;
         let payer = self.open(transfer.from, currency, at)?;
+        let receipt = rebuilt.map(|mark| ReceiptId::rebuilt(mark.ruling.refundable));
         let mut books = self.books(payer.key, at);
         books.post(payer, payer.account.balance - total(instruction), transfer, terms, |it| Fact::Debited(it, receipt));
-        books.follow_debit(&payer, transfer, terms);
+        terms
+            .refund_of
+            .zip(rebuilt)
+            .into_iter()
+            .for_each(|(payment, mark)| books.mark_refunded(transfer, payment, mark));
         Ok(())
     }
 }

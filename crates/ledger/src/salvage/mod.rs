@@ -14,6 +14,7 @@ mod losses;
 mod order;
 mod pairing;
 mod pieces;
+mod refunds;
 mod replay;
 mod window;
 
@@ -102,7 +103,7 @@ pub struct SalvageReport {
     pub replayed: u64,
     /// How many credits were made that were in flight or lost.
     pub credited: u64,
-    /// The lost debits that were made again from their credits. One lacks each leg that was lost too, and names no hold.
+    /// The lost debits that were made again from their credits. One lacks each leg that was lost too, and has no hold and no rules.
     pub rebuilt: Vec<Instruction>,
     /// The payments to and from the loss accounts, in order.
     pub losses: Vec<Instruction>,
@@ -165,7 +166,7 @@ fn attempt<E: Evidence>(
     let orphans = pairing::settle(&mut pieces, archived, &replayed, baseline, now, evidence, &mut report)?;
     report.exposed = pieces.all.iter().filter_map(|piece| piece.exposure).collect();
     report.unexplained = losses::unexplained(&pieces, &orphans);
-    losses::book(&mut pieces, orphans, now, &mut report)?;
+    losses::book(&mut pieces, &orphans, now, evidence, &mut report)?;
     Ok((pieces, report))
 }
 

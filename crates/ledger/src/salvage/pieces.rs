@@ -203,13 +203,19 @@ impl Pieces {
         (payer, id): PaymentKey,
         evidence: &mut E,
     ) -> Result<Option<Record>, Setback<E::Error>> {
-        let begun = self.of(payer.key()).shard.search(Query::Outcome { payer, id }, Absence::NONE);
+        let progress = self.search(Query::Outcome { payer, id }, evidence)?;
+        Ok(if let Progress::Found(QueryResult::Outcome(Some(record))) = progress { Some(*record) } else { None })
+    }
+
+    /// Takes a search to its end.
+    pub fn search<E: Evidence>(&self, query: Query, evidence: &mut E) -> Result<Progress, Setback<E::Error>> {
+        let begun = self.of(query.account().key()).shard.search(query, Absence::NONE);
         let mut progress = begun.expect("a piece does not serve its keys")?;
         while let Progress::Unfinished(search) = progress {
             let excerpts = evidence.read(search.wants()).map_err(Setback::Failed)?;
             progress = search.absorb(excerpts)?;
         }
-        Ok(if let Progress::Found(QueryResult::Outcome(Some(record))) = progress { Some(*record) } else { None })
+        Ok(progress)
     }
 
     pub fn into_shards(self, cut: u64) -> Vec<Shard> {

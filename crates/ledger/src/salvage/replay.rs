@@ -67,13 +67,15 @@ fn contradicted_tail(pieces: &Pieces, archived: &[Timed]) -> Option<usize> {
     })
 }
 
-/// Demotes a tail after which the account is frozen, if the archive shows that it has spent next.
-fn check_unfrozen<E>(pieces: &Pieces, next: &Record) -> Result<(), Setback<E>> {
+/// Demotes a tail after which the account is frozen or closed, if the archive shows that it has spent next.
+fn check_may_spend<E>(pieces: &Pieces, next: &Record) -> Result<(), Setback<E>> {
     let piece = pieces.of(next.account().key());
-    let spends = matches!(next.fact, Fact::Debited(..) | Fact::Held) && next.terms().captures_hold().is_none();
-    let is_frozen = || pieces.find(next.account()).is_some_and(|it| piece.shard.store.restrictions(&it).frozen);
-    // In era 0 a thaw leaves no record.
-    match spends && pieces.unproven_tails.contains(&piece.source) && piece.shard.present().era() > 0 && is_frozen() {
+    let spends = matches!(next.fact, Fact::Debited(..) | Fact::Held) && !next.terms().rules().closes;
+    let is_stopped = pieces.find(next.account()).map(|it| piece.shard.store.restrictions(&it)).is_some_and(|it| {
+        // In era 0 a thaw leaves no record.
+        it.closed || it.frozen && next.terms().captures_hold().is_none() && piece.shard.present().era() > 0
+    });
+    match spends && is_stopped && pieces.unproven_tails.contains(&piece.source) {
         true => Err(Setback::Demoted(piece.source, Provenance::Past)),
         false => Ok(()),
     }
@@ -101,7 +103,7 @@ pub(super) fn replay<E: Evidence>(
                 if (sequence + 1, balance.checked_add_signed(record.signed_amount()))
                     == (entry.sequence, Some(entry.balance))
                 {
-                    check_unfrozen(pieces, record)?;
+                    check_may_spend(pieces, record)?;
                     let account = pieces.open(id, entry.currency, at)?;
                     pieces.books(id.key(), at).post_again(account, entry.balance, record)?;
                     pieces.widen_window(id.key(), record.at);
@@ -111,7 +113,7 @@ pub(super) fn replay<E: Evidence>(
             }
             Fact::Rejected(_) | Fact::Held | Fact::NothingSwept { .. } => {
                 if pieces.look_up((id, record.transfer.id), evidence)?.is_none() {
-                    check_unfrozen(pieces, record)?;
+                    check_may_spend(pieces, record)?;
                     pieces.widen_window(id.key(), record.at);
                     let mut books = pieces.books(id.key(), at);
                     books.decide_again(record);
@@ -143,7 +145,7 @@ impl Books<'_> {
         Ok(())
     }
 
-    /// For a rejection, or the opening of a hold.
+    /// For a rejection, the opening of a hold, or the closing of an empty account.
     fn decide_again(&mut self, record: &Record) {
         let (id, terms) = (record.account(), record.terms());
         if let (Fact::Held, Some(account), Some(lifetime)) = (record.fact, self.store.find(id), terms.opens_hold()) {
@@ -151,6 +153,10 @@ impl Books<'_> {
             self.shed_holds(id);
         } else {
             self.store.edit(id.key()).append_with(&StoredRecord::new(self.at, record.transfer, record.fact, 0), terms);
+        }
+        // The file with the closure's own record may not have been written.
+        if let (Fact::NothingSwept { .. }, Some(account)) = (record.fact, self.store.find(id)) {
+            self.close_account(&account);
         }
     }
 

@@ -414,3 +414,93 @@ fn a_hold_that_is_released_in_the_same_millisecond_and_the_next_file_stays_close
     let account = salvaged_account(vec![], vec![vec![(1, spend(0)), (2, hold)], vec![(2, release), (3, spend(1))]]);
     assert_eq!((account.held, account.balance), (0, 8));
 }
+
+/// The card has been paid 10 under the key 1, so that it has 20, and may refund 10.
+fn from_the_card(id: u64, amount: u64, is_refund: bool, rules: Rules) -> Command {
+    let sale = transfer(1, under("1", 0), under("0", 0), 10);
+    let terms = Terms { refund_of: is_refund.then_some(sale.id), ..Terms::default() }.with(rules);
+    Command::PayWith {
+        instruction: Instruction { transfer: transfer(id, sale.to, sale.from, amount), terms }.into(),
+        payee: Payee::Holds(pny()),
+        absence: Absence::default(),
+        findings: Findings { original: Some(Original::Paid(sale.amount)), ..Findings::default() }.into(),
+    }
+}
+
+/// The card's shard, after a salvage from a replica with this tail. Of the `lost` payments only the credits survive.
+fn with_rebuilt(tail: Vec<Command>, lost: Vec<Command>) -> Shard {
+    let (mut cluster, card, shop) = (Cluster::new(0, SUPPLY), under("0", 0), under("1", 0));
+    for (account, id) in [card, shop].into_iter().zip(50..) {
+        if cluster.commit(0, Command::Open { account, currency: pny() }) == Ok(Applied::Opened { created: true }) {
+            cluster.pay(0, transfer(id, AccountId::reserve(pny()), account, 10).into());
+        }
+    }
+    cluster.pay(0, transfer(1, shop, card, 10).into());
+    cluster.begin(0);
+    while cluster.groups[0].shard.giving().is_some() {
+        cluster.hand_off(0);
+    }
+    let tail = tail.into_iter().map(|command| (cluster.now, command)).collect();
+    cluster.remnants.insert(0, (0, cluster.groups[0].log.len(), tail, Provenance::Minority));
+    lost.into_iter().for_each(|command| _ = cluster.commit(0, command).unwrap());
+    cluster.deliver(0, 1);
+    cluster.remnants.insert(0, (1, cluster.groups[1].log.len(), vec![], Provenance::Majority));
+    let ending = Ending { cluster: 1, max_depth: DEPTH, now: cluster.now };
+    // The other shard's era shows that the cluster was in format 4.
+    cluster.remnants[0].2.push((cluster.now, Command::BeginEra(1)));
+    salvage(&mut cluster, ending, || GroupId(1)).unwrap().ledger.into_shards().remove(0)
+}
+
+/// Whether it was a replay, what was left unpaid, and what is refundable.
+fn send(shard: &mut Shard, command: Command) -> Result<(bool, u64, u64), Rejection> {
+    match shard.run(command).unwrap() {
+        Applied::Paid { outcome: Outcome::Rejected(reason), .. } => Err(reason),
+        Applied::Ruled(it) => Ok((it.replayed, it.ruling.unpaid, it.ruling.refundable)),
+        applied => Ok((applied.outcome().unwrap().1, 0, 0)),
+    }
+}
+
+#[test]
+fn rebuilt_refunds_leave_just_the_rest_of_their_payment_refundable() {
+    let refund = |id, amount, partial| from_the_card(id, amount, true, Rules { partial, ..Rules::default() });
+    let shard = &mut with_rebuilt(vec![], vec![refund(2, 3, true), refund(3, 4, true)]);
+    assert_eq!(send(shard, refund(2, 3, true)), Ok((true, 0, 7)));
+    assert_eq!(send(shard, refund(3, 4, true)), Ok((true, 0, 3)));
+    assert_eq!(send(shard, refund(4, 4, true)), Err(Rejection::RefundExceedsPayment));
+    assert_eq!(send(shard, refund(5, 3, false)), Err(Rejection::AlreadyRefunded));
+    assert_eq!(send(shard, refund(6, 3, true)), Ok((false, 0, 0)));
+}
+
+#[test]
+fn the_retry_of_a_rebuilt_payment_is_told_what_up_to_has_left_unpaid() {
+    let fare = |amount, up_to| from_the_card(2, amount, false, Rules { up_to, ..Rules::default() });
+    let shard = &mut with_rebuilt(vec![], vec![fare(25, true)]);
+    assert_eq!(send(shard, fare(25, true)), Ok((true, 5, 0)));
+    for other in [fare(25, false), fare(19, true)] {
+        assert_eq!(send(shard, other), Err(Rejection::IdempotencyConflict));
+    }
+}
+
+fn closing(id: u64) -> Command {
+    from_the_card(id, Amount::MAX.get(), false, Rules { closes: true, ..Rules::default() })
+}
+
+#[test]
+fn the_retry_of_a_closing_of_which_only_the_sweep_was_rebuilt_is_not_told_that_the_account_is_closed() {
+    let shard = &mut with_rebuilt(vec![], vec![closing(2)]);
+    assert_eq!(send(shard, closing(2)), Err(Rejection::IdempotencyConflict));
+    assert_eq!(send(shard, closing(3)), Ok((false, 0, 0)));
+    assert!(shard.account(under("0", 0)).unwrap().is_some_and(|it| it.closed && it.balance == 0));
+}
+
+#[test]
+fn an_account_that_a_tail_or_the_archive_shows_as_closed_stays_closed() {
+    assert!(with_rebuilt(vec![closing(2)], vec![closing(2)]).account(under("0", 0)).unwrap().unwrap().closed);
+    let all = transfer(300, 1.into(), 2.into(), 10);
+    let close =
+        payment(&Closing { id: transfer(301, all.from, all.to, 1).id, account: all.from, sweep_to: all.to }.into());
+    for commands in [vec![(1, close.clone())], vec![(1, payment(&all.into())), (2, close)]] {
+        let account = salvaged_account(vec![], vec![commands]);
+        assert_eq!((account.closed, account.balance), (true, 0));
+    }
+}

@@ -29,10 +29,6 @@ impl Commuters {
         Commuters { rng, next_visit: Duration::ZERO, planned: BTreeMap::new() }
     }
 
-    pub fn stay_away(&mut self) {
-        self.next_visit = Duration::MAX;
-    }
-
     pub fn due(&self) -> Duration {
         self.planned.first_key_value().map_or(self.next_visit, |(due, _)| self.next_visit.min(*due))
     }

@@ -115,8 +115,13 @@ impl World {
 
     /// Runs until every consumer has caught up with this moment, or has lost its cursor. They then rest.
     pub fn drain_feed(&mut self, within: Duration) -> Result<(), Failure> {
+        self.drain_feed_from(0, within)
+    }
+
+    /// The same, but those before this number that rest go on resting.
+    pub(crate) fn drain_feed_from(&mut self, first: usize, within: Duration) -> Result<(), Failure> {
         let began = self.now;
-        for consumer in self.consumers.iter_mut().filter(|consumer| !consumer.is_lost) {
+        for consumer in self.consumers[first..].iter_mut().filter(|consumer| !consumer.is_lost) {
             (consumer.due, consumer.habits.wait, consumer.habits.pause) =
                 (began, Duration::ZERO, Duration::from_nanos(1));
         }

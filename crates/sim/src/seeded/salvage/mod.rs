@@ -30,7 +30,6 @@ pub fn simulate(rng: &mut SmallRng, is_misdated: bool, verbosity: u8) -> Result<
     let shape = Shape { nodes, machines: nodes, policy, ..shape };
     let mut old = World::new(shape.clone(), rng.random(), verbosity)?;
     let mut load = Load::start(&mut old, SmallRng::from_rng(rng))?;
-    load.commuters.stay_away();
     old.back_up(0);
     old.settle()?;
     if rng.random_ratio(1, 3) {

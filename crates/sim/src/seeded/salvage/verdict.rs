@@ -8,7 +8,7 @@ use check::{History, Open, Outage, Payment, Promise, Run, Settlement, Time, Viol
 use client::{Ask, Reply, Wait};
 use ledger::{
     Account, AccountId, Exposure, Fact, Instruction, Outcome, Period, Prefix, Query, ReceiptId, Record, Rejection,
-    SalvageReport, Terms, Transfer,
+    Rules, Ruling, SalvageReport, Terms, Transfer,
 };
 use rand::rngs::SmallRng;
 
@@ -23,7 +23,7 @@ const MAX_OPEN_CALLS: usize = 8;
 pub fn judge(old: &World, mut new: World, report: &SalvageReport, rng: &mut SmallRng) -> Result<Report, Failure> {
     consumers::carry_over(old, &mut new, Duration::ZERO, rng);
     new.settle()?;
-    let made = report.rebuilt.iter().chain(&report.losses).map(|it| Ask::pay(it.clone(), Wait::Committed));
+    let made = report.rebuilt.iter().chain(&report.losses).map(|it| Ask::pay(as_partial(it, 0), Wait::Committed));
     let made = ask_all(&mut new, made)?;
     if let Some(call) = new.calls()[made.clone()].iter().find(|call| call.paid().is_none_or(|paid| !paid.replayed)) {
         return Err(Failure::Misrecorded(format!("the salvage has reported a payment that it has not made: {call:?}")));
@@ -40,6 +40,8 @@ pub fn judge(old: &World, mut new: World, report: &SalvageReport, rng: &mut Smal
     let mut history = what_stands(old, &new, report);
     // The salvage has made these on the old cluster's behalf.
     let unanswered = |it: Payment| Payment { start: Time(0), answer: None, ..it };
+    let remainders = new.calls()[made.clone()].iter().map(|call| call.remainders().1);
+    let rebuilt = Vec::from_iter(report.rebuilt.iter().zip(remainders).map(|(it, left)| as_partial(it, left)));
     history.payments.extend(new.history_of(&new.calls()[made]).payments.into_iter().map(unanswered));
     let supplies = Vec::from_iter(old.calls().iter().filter_map(|call| match call.ask {
         Ask::Issue(currency, supply) => Some((currency, supply.get())),
@@ -62,7 +64,9 @@ pub fn judge(old: &World, mut new: World, report: &SalvageReport, rng: &mut Smal
     check_statements(&mut new, &history.finals)?;
     ask_all(&mut new, [Ask::Audit])?;
     new.check_audits()?;
-    new.check_feed_of(as_rebuilt(new.history(), report), |violation| is_rebuilt_while_frozen(violation, report))?;
+    new.check_feed_of(as_rebuilt(new.history(), &report.rebuilt), |violation| {
+        is_rebuilt_while_frozen(violation, report)
+    })?;
     let is_safe =
         |&number: &usize| report.exposed.iter().all(|it| !it.keys.overlaps(new.consumers()[number].habits.prefix));
     consumers::check_none_lost(&new, &Vec::from_iter((0..new.consumers().len()).filter(is_safe)))?;
@@ -84,7 +88,7 @@ pub fn judge(old: &World, mut new: World, report: &SalvageReport, rng: &mut Smal
         leave_out_currency(&mut history, lost);
     }
     leave_out_mismatches_with_lost_accounts(&mut history, report);
-    check(&as_rebuilt(history, report), old, &new, &kept)?;
+    check(&as_rebuilt(history, &rebuilt), old, &new, &kept)?;
     Ok(Report {
         calls: old.calls().len() as u64,
         faults: old.faults_injected(),
@@ -100,7 +104,7 @@ pub fn judge(old: &World, mut new: World, report: &SalvageReport, rng: &mut Smal
 fn is_rebuilt_while_frozen(violation: &Violation, report: &SalvageReport) -> bool {
     let shows = |text: String| violation.operations.iter().all(|event| event.contains(&text));
     violation.what == "a payment came between a freeze and its thaw"
-        && shows(format!("{:?}", ReceiptId::REBUILT))
+        && shows(format!("{:?}", ReceiptId::rebuilt(0).stream))
         && report.rebuilt.iter().any(|it| shows(format!("{:?}", it.transfer)))
 }
 
@@ -150,16 +154,26 @@ fn leave_out_mismatches_with_lost_accounts(history: &mut History, report: &Salva
 }
 
 /// Gives a rebuilt payment's contents to each attempt that asks for just its credits, so that the two must get the same answer.
-fn as_rebuilt(mut history: History, report: &SalvageReport) -> History {
-    for Instruction { transfer, terms } in &report.rebuilt {
+fn as_rebuilt(mut history: History, rebuilt: &[Instruction]) -> History {
+    for Instruction { transfer, terms } in rebuilt {
         for payment in history.payments.iter_mut().filter(|it| it.transfer.id == transfer.id) {
+            let [own, others] = [payment.terms().rules(), terms.rules()];
+            let differs = own.partial && others.partial && own.ruling.refundable != others.ruling.refundable;
             if sorted(payment.terms().credits(payment.transfer).collect()) == sorted(terms.credits(*transfer).collect())
+                && !(differs && payment.answer.is_some_and(|it| it.outcome != CONFLICT))
             {
                 (payment.transfer, payment.terms) = (*transfer, terms.boxed());
             }
         }
     }
     history
+}
+
+/// A rebuilt refund counts as a partial one, which leaves this much.
+fn as_partial(Instruction { transfer, terms }: &Instruction, refundable: u64) -> Instruction {
+    let rules =
+        Rules { partial: terms.refund_of.is_some(), ruling: Ruling { refundable, ..Ruling::NONE }, ..Rules::default() };
+    Instruction { transfer: *transfer, terms: terms.clone().with(rules) }
 }
 
 fn check(history: &History, old: &World, new: &World, reserves: &[Account]) -> Result<(), Failure> {
@@ -218,7 +232,9 @@ fn is_undone(first: &Call, retry: &Call, report: &SalvageReport) -> bool {
     let is_rebuilt = report.rebuilt.iter().any(|it| key == Some((it.transfer.from, it.transfer.id)));
     let is_repeated =
         |outcome| retry.paid().is_some_and(|it| it.outcome == outcome && (it.replayed || outcome == CONFLICT));
-    first.paid().is_some_and(|paid| is_rebuilt || !is_repeated(paid.outcome))
+    first
+        .paid()
+        .is_some_and(|paid| is_rebuilt || !is_repeated(paid.outcome) || first.remainders() != retry.remainders())
 }
 
 /// Whether the report names the call's account, and the time of its answer.

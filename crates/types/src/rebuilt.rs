@@ -1,0 +1,44 @@
+//! A debit that a salvage has rebuilt from its credits. It has only the terms that those show, and any of them may stand as its
+//! own payee's. So a retry is compared with the credits alone.
+
+use crate::{Amount, Fact, Key, ReceiptId, Record, Ruling, Stream, Terms, Transfer};
+
+/// It carries no receipts. A rebuilt debit is known by a receipt of this stream, which every format can store, and every caller read.
+const REBUILT: Stream = Stream(Key(u64::MAX - 4));
+
+impl ReceiptId {
+    /// Every key's cursor is raised to this, so that each rebuilt debit is settled with all its fees.
+    pub const LAST_REBUILT: ReceiptId = ReceiptId { stream: REBUILT, number: 1 << 54 };
+
+    /// That of a rebuilt debit. For a refund, it says how much of its payment may still be refunded.
+    pub fn rebuilt(refundable: u64) -> ReceiptId {
+        ReceiptId { stream: REBUILT, number: 1 + refundable }
+    }
+}
+
+impl Record {
+    /// Whether it is a debit that a salvage has rebuilt from its credits.
+    #[inline]
+    pub fn is_rebuilt(&self) -> bool {
+        matches!(self.fact, Fact::Debited(_, Some(ReceiptId { stream: REBUILT, .. })))
+    }
+
+    /// If it is a rebuilt debit that has done what this transfer asks for: the ruling that the transfer would have had.
+    /// It has not done what a closing asks for, since the account may be open.
+    #[cold]
+    pub(crate) fn rebuilt_ruling(&self, retry: Transfer, terms: &Terms) -> Option<Ruling> {
+        let Fact::Debited(_, Some(ReceiptId { stream: REBUILT, number })) = self.fact else { return None };
+        let (rules, fees) = (terms.rules(), terms.total(retry.amount) - retry.amount.get());
+        let paid = Amount::try_from(self.terms().total(self.transfer.amount).checked_sub(fees)?).ok()?;
+        let unpaid = retry.amount.get().checked_sub(paid.get()).filter(|&unpaid| unpaid == 0 || rules.up_to)?;
+        let is_same = credits(self.transfer, self.terms()) == credits(Transfer { amount: paid, ..retry }, terms);
+        let (refundable, refunds) = if rules.partial { (number - 1, 1) } else { (0, 0) };
+        (is_same && !rules.closes).then_some(Ruling { unpaid, refundable, refunds })
+    }
+}
+
+fn credits(transfer: Transfer, terms: &Terms) -> Vec<(Transfer, Terms)> {
+    let mut credits = Vec::from_iter(terms.credits(transfer));
+    credits.sort_by_key(|(leg, terms)| (leg.to, leg.amount, terms.refund_of));
+    credits
+}
