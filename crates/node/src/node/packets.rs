@@ -7,7 +7,7 @@ use crate::{
     backup::fence::Fence,
     env::output::Caller,
     membership::upgrade::follow_format,
-    replica::{Replica, snapshot::SliceKind},
+    replica::{Replica, snapshot::SliceKind, tell_givers_voters},
 };
 
 impl Node {
@@ -74,6 +74,12 @@ impl Node {
             PeerMessage::ReceiverMoved(handoff, roster) => {
                 let givers = self.replicas.values_mut().filter(|replica| replica.group.id == handoff.giver.group);
                 givers.for_each(|giver| giver.receiver_moved(*handoff, &roster, &mut cx.env));
+                // Only the hop from a member to an outsider is passed on, so the word cannot circle.
+                let is_member = |node: &Addr| roster.members().any(|member| member.addr == *node);
+                if is_member(from) && !is_member(&cx.env.config.addr) && self.replicas.of(handoff.giver.group).is_none()
+                {
+                    tell_givers_voters(*handoff, &roster, &cx.hints, &mut cx.env);
+                }
             }
             PeerMessage::Absent { to, member, silence } => {
                 let Some(replica) = self.replicas.get_mut(&to) else { return };
