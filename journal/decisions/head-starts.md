@@ -17,7 +17,7 @@ Only the last was built. The others were weighed on paper.
 
 The price is that the rebooted node walks its shard twice, to copy it and to write it, and holds it twice meanwhile, as it did before. The leader walks nothing.
 
-An offer rides on a copy that has already begun, and the leader declines it by going on. So it has no timer, and a lost offer costs only a whole copy. The entries' end is fixed when the offer is taken, so the copy ends under any load.
+An offer rides on a copy that has already begun, and the leader declines it by going on. So it has no timer, and a lost offer costs only a whole copy. The entries' end moves on twice at most, so the copy ends under any load.
 
 ## Wrong guesses
 

@@ -41,6 +41,8 @@ pub const MIN_BYTES_PER_ACCOUNT: u64 = 96;
 pub const IDLE_LEADER_LOAD: u32 = 1_000;
 /// The leader load assumed for the new half of a split until it serves, so that one node is not promised several.
 pub const PENDING_LEADER_LOAD: u32 = 4_000;
+/// The leader load that a rebooted node reports while it catches up from its disk, so that it is handed no lead for balance.
+pub const CATCHING_UP_LEADER_LOAD: u32 = u32::MAX;
 
 // ---- Finding slow nodes
 

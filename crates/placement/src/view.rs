@@ -121,7 +121,8 @@ impl<'a> View<'a> {
     /// The median leader load of the peers that lead anything. With none, it is this node's own.
     pub(crate) fn typical_leader_load(&self) -> u32 {
         let loads = self.peers.reports().into_iter().map(|(_, report)| report.leader_load);
-        let mut loads: Vec<u32> = loads.filter(|&load| load > 0).collect();
+        let mut loads: Vec<u32> =
+            loads.filter(|&load| load > 0 && load != crate::params::CATCHING_UP_LEADER_LOAD).collect();
         loads.sort_unstable();
         loads.get(loads.len() / 2).copied().unwrap_or(self.load.leader_load)
     }

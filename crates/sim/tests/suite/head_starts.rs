@@ -83,6 +83,28 @@ fn a_disk_that_has_lost_its_last_sync_is_copied_afresh() {
 }
 
 #[test]
+fn a_node_is_handed_no_lead_until_its_last_head_start_has_ended() {
+    let mut shape = shape(1 << 20);
+    shape.limits.slice_records = 1;
+    let mut world = funded(World::new(shape, 0, 0).unwrap());
+    for prefix in ["", "0", "1", "00", "01", "10", "11"] {
+        ask_at_once(&mut world, vec![Ask::Split(prefix.parse().unwrap())]);
+    }
+    let outage = cut_power(&mut world, 2, None);
+    pay(&mut world, 100);
+    world.take_notes();
+    world.heal(outage).unwrap();
+    world.run_for(20 * SECOND).unwrap();
+    let is_lead = |(node, note)| match note {
+        Note::HeadStart { .. } => Some(false),
+        Note::Leads { .. } if node == 2 => Some(true),
+        _ => None,
+    };
+    let events = Vec::from_iter(world.take_notes().into_iter().filter_map(is_lead));
+    assert_eq!(events.iter().position(|&is_lead| is_lead), Some(8), "{events:?}");
+}
+
+#[test]
 fn a_rebooted_node_is_copied_afresh_in_format_3() {
     let world = World::of_build(Formats { oldest: Format::V3, newest: Format::V3 }, shape(1 << 20), 0, 0).unwrap();
     assert_eq!(reboot(funded(world), None).0, [false; 0]);

@@ -22,7 +22,8 @@ pub struct Packet {
     pub clock: Timestamp,
     /// The time that the sender has kept through any recent step of the clocks. None if it has only just started.
     pub trusted_time: Option<Timestamp>,
-    /// The load of the shards that the sender leads, as in [`NodeCapacity`](crate::NodeCapacity).
+    /// The load of the shards that the sender leads, as in [`NodeCapacity`](crate::NodeCapacity). It is `u32::MAX` while the
+    /// sender works on a head start.
     pub leader_load: u32,
     pub condition: Condition,
     /// How long all input has lately waited at the sender, in milliseconds.

@@ -36,9 +36,13 @@ impl Replicas {
         donor.filter(|_| blank.group.applied.index == 0)
     }
 
-    /// Takes one step of one head start. They go one after another, so that a node gets its voters, and then its leads, back
-    /// one at a time. They are urgent, since their leaders keep only so much log.
+    /// Takes one step of one head start. They go one after another, so that a node's turns stay short however many it has.
+    /// They are urgent, since their leaders keep only so much log.
     pub fn advance_head_starts(&mut self, cx: &mut Context) {
+        self.has_head_starts = self.values().any(|it| it.snapshots.incoming.has_head_start());
+        if !self.has_head_starts {
+            return;
+        }
         let Some((&id, blank)) = self.by_id.iter().find(|(_, it)| it.snapshots.incoming.can_step()) else { return };
         let donor_id = self.donor_of(blank).map(|donor| donor.group.consensus.id());
         if !cx.budget.slots(&cx.delay).take(&mut self.head_starts, Priority::Urgent, &mut cx.env) {

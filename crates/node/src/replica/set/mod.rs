@@ -35,6 +35,8 @@ pub(crate) struct Replicas {
     /// Frees what discards and ended replicas have left.
     sweeping: Job,
     head_starts: Job,
+    /// Whether any replica was at work on one in the last turn.
+    pub has_head_starts: bool,
 }
 
 impl Replicas {

@@ -27,19 +27,23 @@ const MAX_SLICE_ENTRIES: usize = 32;
 const BYTES_PER_RECORD: usize = 16;
 /// A slice may have so many bytes, however few records it stands for.
 const MIN_SLICE_BYTES: usize = 2 << 10;
+/// So many times a copy goes on to the entries that have come meanwhile. Raft sends whatever is left in one unpaced burst.
+const MAX_EXTENSIONS: u32 = 2;
 
 /// The contents of a slice of entries.
 #[derive(Serialize, Deserialize)]
 struct Entries {
     after: u64,
     entries: Vec<RaftEntry>,
-    /// That of the leader's shard at the end of the whole copy.
+    /// That of the leader's shard at the end of the copy. It counts only in the last slice.
     digest: u64,
 }
 
-/// The entries that a leader has yet to send. Their end is fixed, so the copy ends under any load.
+/// The entries that a leader has yet to send. Their end moves on only a few times, so the copy ends under any load.
 pub(super) struct Missing {
     after: u64,
+    /// How often the end has moved on.
+    extensions: u32,
     pub end: SnapshotEnd,
     digest: u64,
 }
@@ -50,7 +54,11 @@ impl Missing {
     pub fn after(index: u64, terms: &[u64], group: &Group) -> Option<Missing> {
         let mut offered = (index..=group.applied.index).zip(terms);
         let (after, _) = offered.find(|&(index, &term)| group.consensus.term_at(index) == Some(term))?;
-        Some(Missing { after, end: group.snapshot_end(), digest: group.shard.digest() })
+        Some(Missing::up_to_now(after, 0, group))
+    }
+
+    fn up_to_now(after: u64, extensions: u32, group: &Group) -> Missing {
+        Missing { after, extensions, end: group.snapshot_end(), digest: group.shard.digest() }
     }
 
     pub fn is_trimmed(&self, group: &Group) -> bool {
@@ -68,6 +76,9 @@ impl Missing {
         let entries = Vec::from_iter(group.consensus.iter_after(self.after).take(MAX_SLICE_ENTRIES).take_while(fits));
         let after = self.after;
         self.after += entries.len() as u64;
+        if self.after == self.end.index && self.extensions < MAX_EXTENSIONS {
+            *self = Missing::up_to_now(self.after, self.extensions + 1, group);
+        }
         Slice {
             contents: encode(&Entries { after, entries, digest: self.digest }).into(),
             last: self.after == self.end.index,

@@ -201,6 +201,10 @@ impl Incoming {
         }
     }
 
+    pub fn has_head_start(&self) -> bool {
+        matches!(self.receiving, Some(Receiving { state: State::HeadStart(_), .. }))
+    }
+
     /// Whether it has a head start that waits for neither the leader nor the disk.
     pub fn can_step(&self) -> bool {
         matches!(&self.receiving, Some(Receiving { state: State::HeadStart(it), file, .. }) if it.can_step(file))
