@@ -37,6 +37,19 @@ The notices were only 8 s and 18 s. Each row is one run.
 So the notice of 30 s is met, and **the target of no wait over 300 ms was missed**, by 23 payments in a million. The generator's lag is most of that wait, so these runs do not show
 what an urgent copy itself costs. It was chosen all the same, since a late copy loses a shard. `scenarios/reclaimed.toml` has the full peak, and has not been run at that size.
 
+## The wait of 335 ms was the drill's
+
+With the load on two cores of its own, the same drill had a longest commit of 381 ms and a lag of the generator of 343. Both came in the one second in which the notice ran out, three seconds after the last node had left.
+`perf` showed the drill deleting the three folders on a core of the load, whose process is pinned there and needed three quarters of it. The drill now deletes them on the nodes' cores.
+
+| notice of 25 s, `--client-cores` | all three left in | longest commit | the generator's longest lag | worst second's p99 during the copies |
+| --- | --- | --- | --- | --- |
+| deleted on the load's cores | 21.7 s | 381 ms | 343 ms | 73 ms |
+| **on the nodes' cores** | 18.5 and 20.0 s | 107 and 103 ms | 26 and 50 ms | 57 and 65 ms |
+
+The earlier run's seconds were not kept, so that it had this cause is inferred from its like lag. With nodes and load on six shared cores of a busy host, the longest commit was 277 ms, and two of the three nodes were cut short at 25 s.
+So a shard whose nodes all leave needs CPU to spare.
+
 ## Wrong guesses
 
 - A repair's priority seemed enough: 5,120 records in each slot of 2 ms copy a shard in under 2 s. But all of a node's jobs share the slots, which are 8 ms long while it is congested.
