@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use disk::{File, Folder, Memory};
 use ledger::{
-    AccountId, Fee, Hold, HoldTerm, Instruction, Period, Prefix, Query, ReceiptId, SetFrozen, Stream, Terms, Transfer,
-    TransferId,
+    AccountId, Cap, Closing, Fee, Hold, HoldTerm, Instruction, Period, Prefix, Query, ReceiptId, Rules, SetFrozen,
+    Stream, Terms, Transfer, TransferId,
 };
 use node::{Effect, SnapshotId, SnapshotWrite};
 use serde::Serialize;
@@ -133,6 +133,8 @@ fn wallet_script() -> Vec<Op> {
     };
     let sale =
         Terms { reference: "order 7".parse().ok(), fees: vec![Fee { to: rider, amount }; 3], ..Terms::default() };
+    let cap = Cap { name: "fares".parse().unwrap(), period: 1, max: amount };
+    let rules = Rules { up_to: true, cap: Some(cap), partial: true, ..Rules::default() };
     let freeze = SetFrozen { account: rider, frozen: true, version: 0, nonce: 1 };
     vec![
         Op::Data(DataOp::Issue { currency, supply: 2000.try_into().unwrap() }),
@@ -147,6 +149,8 @@ fn wallet_script() -> Vec<Op> {
         pay(4, reserve, merchant, sale),
         pay(5, merchant, reserve, Terms { refund_of: Some(id(0)), ..Terms::default() }),
         pay(6, rider, merchant, Terms { hold: Some(HoldTerm::Capture(id(2))), ..Terms::default() }),
+        pay(7, merchant, reserve, Terms { refund_of: Some(id(4)), ..Terms::default() }.with(rules)),
+        Op::pay(Closing { id: id(8), account: merchant, sweep_to: reserve }.into()),
         Op::Data(DataOp::ReadHold { account: rider, id: id(3) }),
         Op::Data(DataOp::ReleaseHold { account: rider, id: id(3) }),
         Op::Data(DataOp::SetFrozen(SetFrozen { nonce: 2, ..freeze })),

@@ -5,6 +5,7 @@ mod feed;
 mod isolation;
 mod model;
 mod restrictions;
+mod rules;
 mod stalls;
 mod terms;
 

@@ -8,7 +8,7 @@ use crate::model::{check_both_ways, currency, run};
 const OPENING_BALANCE: u64 = 100;
 
 /// A transfer's id, payer, payee and amount; its terms; and why it was rejected, if it was.
-type Step = ([u128; 4], Terms, Option<Rejection>);
+pub type Step = ([u128; 4], Terms, Option<Rejection>);
 
 const SALE: [u128; 4] = [1, 1, 2, 30];
 
@@ -30,7 +30,7 @@ fn opening(id: AccountId) -> Option<Account> {
 }
 
 /// The steps happen one after another, and each that is not rejected moves its money.
-fn history(steps: &[Step]) -> History {
+pub fn history(steps: &[Step]) -> History {
     let mut history = History { finals: (0..=5).filter_map(|id| opening(id.into())).collect(), ..History::default() };
     for (([id, from, to, amount], terms, rejection), at) in steps.iter().cloned().zip((0..).step_by(10)) {
         let transfer =
@@ -50,7 +50,7 @@ fn history(steps: &[Step]) -> History {
     history
 }
 
-fn broken(history: &History) -> Vec<Promise> {
+pub fn broken(history: &History) -> Vec<Promise> {
     check_both_ways(history, &run(&opening)).broken.into_keys().collect()
 }
 

@@ -96,6 +96,7 @@ impl Store {
     }
 
     /// `sought` is the change's [account](Change::account).
+    #[inline(always)]
     fn apply(&mut self, change: &Change, sought: Option<&Sought>) -> Result<(), Invalid> {
         let key = sought.map_or_else(|| change.key(), |sought| sought.key);
         if let Some(problem) = self.problem(key, change) {
@@ -135,6 +136,7 @@ impl Store {
         Ok(())
     }
 
+    #[inline(never)]
     fn copy_restrictions(
         &mut self,
         id: AccountId,

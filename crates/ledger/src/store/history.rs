@@ -92,21 +92,24 @@ impl History {
     #[inline(always)]
     pub(super) fn push(&mut self, secret: &HashSecret, stored: &StoredRecord, slot: Guess) {
         if stored.is_keyed() {
-            if stored.refunded_payer().is_some() {
-                self.unlist_mark(secret, name_of(stored), u64::MAX);
-            }
-            self.outcomes.insert(hash(secret, name_of(stored)), self.positions().end as u32, |hash, _| hash);
+            let hash = match name_of(stored) {
+                mark @ (.., Some(_)) => self.unlist_mark(secret, mark, u64::MAX),
+                (account, id, None) => hash(secret, (account, id, None)),
+            };
+            self.outcomes.insert(hash, self.positions().end as u32, |hash, _| hash);
         }
         self.records.push(&stored.0, slot.0);
     }
 
-    /// Takes the mark of this name out of the index, if it has one before this position.
+    /// Takes the mark of this name out of the index, if it has one before this position. It returns the name's hash.
     #[cold]
-    fn unlist_mark(&mut self, secret: &HashSecret, name: Name, before: u64) {
+    #[inline(never)]
+    fn unlist_mark(&mut self, secret: &HashSecret, name: Name, before: u64) -> u32 {
         let hash = hash(secret, name);
         if let Some((position, _)) = self.locate(hash, name).filter(|&(position, _)| position < before) {
             self.outcomes.remove(hash, position as u32, |hash, _| hash);
         }
+        hash
     }
 
     /// Drops the records before `position`, and shows each to `dropped`. A copy can be told to forget records that it has
@@ -125,7 +128,7 @@ impl History {
             }
             dropped(position, &stored);
         }
-        marks.into_iter().for_each(|name| self.unlist_mark(secret, name, position));
+        marks.into_iter().for_each(|name| _ = self.unlist_mark(secret, name, position));
         self.records.start_at(position);
     }
 

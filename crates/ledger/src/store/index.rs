@@ -70,7 +70,7 @@ impl<T: Tag<N>, const N: usize> Index<T, N> {
         self.len += 1;
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn remove(&mut self, hash: u32, value: u32, hash_of: impl Fn(T, u32) -> u32) {
         let number = self.table_of(hash);
         let table = &mut self.tables[number];

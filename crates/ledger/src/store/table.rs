@@ -141,7 +141,7 @@ impl<T: Tag<N>, const N: usize> Table<T, N> {
         self.len += 1;
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn remove(&mut self, hash: u32, value: u32) {
         let (holder, place) = self.locate(hash, |it| it == value).expect("a value that is not in a table was removed");
         let mut number = self.home(hash);

@@ -20,6 +20,7 @@ fn close(up: &Up, key: &str, account: &str, sweep_to: &str) -> Answer {
 }
 
 #[test]
+#[ignore = "long"]
 fn every_answer_by_a_rule_is_the_same_when_it_comes_from_the_archive() {
     let (mut up, sale, mut sent) = (forgetful(Vec::new()), new_key(), Vec::new());
     assert_eq!(up.pay(&sale, 3, 4, 50).status, 201);

@@ -148,7 +148,19 @@ fn do_everything(bench: &mut Bench) {
     }
     bench.cluster.split_to(2, TEST_TIMEOUT).unwrap();
     leave_every_record(|words| bench.run(words.split(' ')));
+    use_every_rule(bench);
     eventually(|| bench.cluster.statuses()[0].replicas.iter().all(|replica| replica.receipts == 0).then_some(()));
+}
+
+/// Leaves a cap, a partial refund, a payment that was cut short, and a new account that has been closed twice.
+fn use_every_rule(bench: &Bench) {
+    let run = |words: &str| said(bench.run(words.split(' ')));
+    let (card, sale) = (rand::random::<u64>(), client::new_transfer_id());
+    run(&format!("open {card} PNY"));
+    run(&format!("pay 1001 {card} 30 --key {sale} --cap fares:1:1000"));
+    run(&format!("pay {card} 1001 5 --refund-of {sale} --partial --if-sequence 1"));
+    run(&format!("pay {card} 1002 20 --up-to --cap fares:1:7"));
+    (0..2).for_each(|_| _ = run(&format!("close {card} --sweep-to 1001")));
 }
 
 /// Opens the accounts, and gives them every kind of record. `command` runs the command line with these words.

@@ -10,7 +10,6 @@ use ledger::{
     TransferId,
 };
 use rand::{Rng, rngs::SmallRng};
-use wire::Format;
 
 use super::{amount, pick, span};
 use crate::World;
@@ -38,9 +37,7 @@ impl Commuters {
         let now = world.now();
         if now >= self.next_visit {
             self.next_visit = now + span(&mut self.rng, 800, 3200);
-            if !others.is_empty()
-                && world.nodes().filter_map(|node| world.status(node)).all(|it| it.format >= Format::V4)
-            {
+            if !others.is_empty() && world.has_rules() {
                 let like = pick(&mut self.rng, others);
                 match self.rng.random_range(0..7) {
                     0..2 => self.ride(world, like),

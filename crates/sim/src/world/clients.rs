@@ -108,6 +108,11 @@ impl World {
         self.drain_client(client)
     }
 
+    /// Whether any running node is in a format that has rules.
+    pub(crate) fn has_rules(&self) -> bool {
+        self.nodes().filter_map(|node| self.status(node)).any(|status| status.format >= wire::Format::V4)
+    }
+
     pub fn calls(&self) -> &[Call] {
         &self.calls
     }
@@ -139,6 +144,14 @@ impl World {
             self.trace(|| format!("c{client} hears #{call}: {reply:?}"));
             (self.now, call).hash(&mut self.fingerprint);
             let Some(reply) = self.divert_to_consumer(call, reply) else { continue };
+            // A node that has yet to hear of the upgrade refuses rules, which is not final.
+            if matches!(&reply, Reply::Paid(Err(PayError::Invalid(why))) if why == ledger::Rules::NEEDS_UPGRADE)
+                && self.has_rules()
+            {
+                self.open_calls -= 1;
+                self.resume(call)?;
+                continue;
+            }
             self.count_reply(call, &reply)?;
             let call = &mut self.calls[call];
             match (&call.ask, reply) {

@@ -1,0 +1,104 @@
+//! Rules on a payment, in short histories that are written out by hand. Every account starts with 100, at sequence number 1.
+
+use check::{History, Promise};
+use types::{
+    Amount, Cap,
+    Rejection::{self, *},
+    Rules, Ruling, Terms,
+};
+
+use crate::terms::{self, Step, broken};
+
+fn step(id: u128, paid: u128, rules: Rules, rejection: Option<Rejection>) -> Step {
+    ([id, 1, 2, paid], Terms::default().with(rules), rejection)
+}
+
+fn plain(id: u128, rejection: Option<Rejection>) -> Step {
+    step(id, 30, Rules::default(), rejection)
+}
+
+fn capped(period: u64) -> Rules {
+    Rules { cap: Some(Cap { name: "fares".parse().unwrap(), period, max: 10.try_into().unwrap() }), ..Rules::default() }
+}
+
+fn short_by(unpaid: u64, rules: Rules) -> Rules {
+    Rules { up_to: true, ruling: Ruling { unpaid, ..Ruling::NONE }, ..rules }
+}
+
+fn at(sequence: u64) -> Rules {
+    Rules { if_sequence: Some(sequence), ..Rules::default() }
+}
+
+fn sweep(id: u128, swept: u64) -> Step {
+    let ruling = Ruling { unpaid: Amount::MAX.get() - swept, ..Ruling::NONE };
+    step(id, swept.into(), Rules { closes: true, ruling, ..Rules::default() }, None)
+}
+
+fn refund(id: u128, amount: u128, refundable: u64, rejection: Option<Rejection>) -> Step {
+    let rules = Rules { partial: true, ruling: Ruling { refundable, ..Ruling::NONE }, ..Rules::default() };
+    ([id, 2, 1, amount], Terms { refund_of: Some(1.into()), ..Terms::default() }.with(rules), rejection)
+}
+
+fn history(steps: &[Step]) -> History {
+    let mut history = terms::history(steps);
+    history.finals[1].closed = steps.iter().any(|(_, terms, _)| terms.rules().closes);
+    history
+}
+
+#[test]
+fn every_rightful_ruling_passes() {
+    let steps = [
+        step(1, 30, at(1), None),
+        step(2, 1, at(1), Some(SequenceMismatch)),
+        step(3, 7, capped(5), None),
+        step(4, 4, capped(5), Some(CapExceeded)),
+        step(5, 3, short_by(1, capped(5)), None),
+        step(6, 7, capped(6), None),
+        step(7, 7, capped(4), Some(CapPeriodOver)),
+        refund(8, 20, 10, None),
+        refund(9, 11, 0, Some(RefundExceedsPayment)),
+        refund(10, 10, 0, None),
+        sweep(11, 83),
+        plain(12, Some(AccountClosed)),
+    ];
+    assert_eq!(broken(&history(&steps)), []);
+}
+
+#[test]
+fn each_wrong_ruling_breaks_its_promise() {
+    let (fare, sale) = (|id, period| step(id, 7, capped(period), None), || plain(1, None));
+    for (steps, promise) in [
+        (vec![fare(1, 5), fare(2, 5)], Promise::Capped),
+        (vec![fare(1, 5), fare(2, 6), fare(3, 4)], Promise::Capped),
+        (vec![fare(1, 5), step(2, 3, capped(5), Some(CapExceeded))], Promise::JustRejection),
+        (vec![fare(1, 5), step(2, 9, short_by(0, capped(5)), Some(CapExceeded))], Promise::JustRejection),
+        (vec![fare(1, 5), step(2, 1, capped(4), Some(CapPeriodOver))], Promise::JustRejection),
+        (vec![step(1, 1, capped(4), Some(TooManyCaps))], Promise::JustRejection),
+        (vec![step(1, 1, at(2), None)], Promise::Conditional),
+        (vec![step(1, 1, at(1), Some(SequenceMismatch))], Promise::JustRejection),
+        (vec![step(1, 9, short_by(5, capped(5)), None)], Promise::Conditional),
+        (vec![sale(), refund(2, 20, 10, None), refund(3, 11, 0, None)], Promise::RefundedOnce),
+        (vec![sale(), refund(2, 20, 9, None)], Promise::RefundedOnce),
+        (vec![sale(), refund(2, 20, 10, None), refund(3, 1, 0, Some(AlreadyRefunded))], Promise::JustRejection),
+        (vec![sale(), refund(2, 20, 10, None), refund(3, 10, 0, Some(RefundExceedsPayment))], Promise::JustRejection),
+        (vec![sweep(1, 99)], Promise::Closed),
+        (vec![sweep(1, 100), ([2, 2, 1, 30], Terms::default(), None), plain(3, None)], Promise::Closed),
+        (vec![plain(1, Some(AccountClosed)), sweep(2, 100)], Promise::JustRejection),
+    ] {
+        assert_eq!(broken(&history(&steps)), [promise], "{steps:?}");
+    }
+}
+
+#[test]
+fn a_retry_must_be_told_the_same_amount() {
+    for (unpaid, expected) in [(5, vec![]), (4, vec![Promise::AtMostOnce])] {
+        let mut history = history(&[step(1, 10, short_by(5, capped(5)), None)]);
+        let mut retry = history.payments[0].clone();
+        let request = retry.terms().request(retry.transfer);
+        (retry.transfer, retry.terms) = (request.transfer, request.terms.boxed());
+        retry.rule(unpaid, 0);
+        retry.answer.iter_mut().for_each(|paid| paid.replayed = true);
+        history.payments.push(retry);
+        assert_eq!(broken(&history), expected);
+    }
+}
