@@ -104,6 +104,10 @@ Older entries also use these words:
 - [restore.md](decisions/restore.md): a restore loads each shard on its own nodes.
 - [single-calls.md](decisions/single-calls.md): the cost of a single call over TLS.
 - [many-leaders.md](decisions/many-leaders.md): traffic among a hundred leaders.
+- [head-starts.md](decisions/head-starts.md): a rebooted node catches up from its own disk.
+- [payment-rules.md](decisions/payment-rules.md): rules on a payment.
+- [planted-bugs.md](decisions/planted-bugs.md): one build for all the planted bugs.
+- [rotating-credentials.md](decisions/rotating-credentials.md): changing the authority and the nodes' secret with no outage.
 - [test-tiers.md](decisions/test-tiers.md): where the tests' time went.
 - [dependencies.md](decisions/dependencies.md): what we build on, and the traps in `raft`.
 
@@ -160,4 +164,5 @@ That includes zeroing the log's segments before each use.
 - [a-hundred-and-twenty-machines.md](measurements/a-hundred-and-twenty-machines.md): format 4 on 120 small machines.
 - [after-the-second-pass.md](measurements/after-the-second-pass.md): full-size runs after the second pass.
 - [the-rush-on-twelve-machines.md](measurements/the-rush-on-twelve-machines.md): the production rush on twelve machines.
+- [rules-through-every-interface.md](measurements/rules-through-every-interface.md): the rules on a payment, through every interface.
 - [peers.md](measurements/peers.md): against PostgreSQL, and the cost of a batched transfer.
