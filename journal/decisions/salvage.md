@@ -32,6 +32,7 @@ Each was found by reading the rules, before any run.
 
 - Random ledgers found a payee credited twice. The payment was in a deposed leader's tail, and a majority had it too.
 - The change feed keeps its dates among the cursors, which the first salvage after it levelled as if they counted receipts. A salvage now ends the old feed, and replays the archive in the order of dates.
+- Seed 10009 of `--faults misdated-salvage` fails, because its restore is still loading after 30 s. It had applied 6,079 portions, which the simulator makes far smaller than the real 80 KB. That is not fixed.
 - About 2 seeds in 1,500 need the loss account, so the random ledgers of `crates/ledger/tests/rules/salvage.rs` cover that.
 
 ## Without clocks

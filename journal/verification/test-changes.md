@@ -1753,7 +1753,7 @@ The reader made these strict again. Nobody else has checked those edits.
 - `rests_on_a_lost_change` excuses a violation whose text names the account, whether or not that freeze or hold was lost or caused it. A hold of such an account that is captured twice could pass.
 - `follows_a_lost_thaw` excuses the one failure that `check_feed` returns, which hides any other in that seed.
 - If one currency's creation is lost, the history checker is skipped for every currency.
-- Those three are since replaced. The judge leaves out only a lost currency's accounts, and a `currency_mismatch` whose payee is lost. In the feed it passes over only the rebuilt debits of frozen accounts.
+- Those three are since replaced. The judge leaves out only a lost currency's accounts, and a `currency_mismatch` whose payee is lost. It passes over only the rebuilt debits of frozen accounts, and then judges the rest again.
 - The floor for random ledgers that need the loss account fell from over 20 to over 10, and the long seeds need not reach it. This is from the author's account.
 - `a_load_goes_on_after_a_fault_*` runs `trust` on groups that were never formed, so it does not show that a load recovers unaided.
 

@@ -66,7 +66,8 @@ struct StreamQueues {
 
 impl ReceiptSender {
     pub fn advance(&mut self, proposals: &mut Proposals, group: &Group, payees: &mut SeenPayees, net: &mut Network) {
-        if group.shard.receipts() == 0 {
+        // A shard that is being loaded shows none of its streams yet, and has the same marker once it does.
+        if group.shard.receipts() == 0 || group.shard.loading().is_some() {
             return;
         }
         if self.streams.values().any(|it| !it.credited.is_empty()) && net.env.is_due_on_beat(self.next_acknowledgement)

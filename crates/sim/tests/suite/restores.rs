@@ -158,3 +158,8 @@ fn a_load_goes_on_after_a_fault_in_the_middle_of_it() {
         assert_loaded(&mut world);
     }
 }
+
+#[test]
+fn a_restored_shard_delivers_the_receipts_that_it_had_from_a_merge() {
+    sim::seeded::run(sim::seeded::Faults::Disaster, 50121, 0).unwrap();
+}

@@ -88,7 +88,7 @@ pub fn judge(old: &World, mut new: World, report: &SalvageReport, rng: &mut Smal
         leave_out_currency(&mut history, lost);
     }
     leave_out_mismatches_with_lost_accounts(&mut history, report);
-    check(&as_rebuilt(history, &rebuilt), old, &new, &kept)?;
+    check(as_rebuilt(history, &rebuilt), old, &new, &kept, &rebuilt)?;
     Ok(Report {
         calls: old.calls().len() as u64,
         faults: old.faults_injected(),
@@ -100,7 +100,7 @@ pub fn judge(old: &World, mut new: World, report: &SalvageReport, rng: &mut Smal
     })
 }
 
-/// A debit is rebuilt even if its account is frozen, because it was a capture, or the thaw before it is lost.
+/// A debit is rebuilt even if its account is frozen, because it was a capture or a sweep, or the thaw before it is lost.
 fn is_rebuilt_while_frozen(violation: &Violation, report: &SalvageReport) -> bool {
     let shows = |text: String| violation.operations.iter().all(|event| event.contains(&text));
     violation.what == "a payment came between a freeze and its thaw"
@@ -176,7 +176,13 @@ fn as_partial(Instruction { transfer, terms }: &Instruction, refundable: u64) ->
     Instruction { transfer: *transfer, terms: terms.clone().with(rules) }
 }
 
-fn check(history: &History, old: &World, new: &World, reserves: &[Account]) -> Result<(), Failure> {
+fn check(
+    mut history: History,
+    old: &World,
+    new: &World,
+    reserves: &[Account],
+    rebuilt: &[Instruction],
+) -> Result<(), Failure> {
     let run = Run {
         opening: &|id| reserves.iter().copied().find(|reserve| reserve.id == id),
         supplies: reserves.iter().map(|reserve| (reserve.currency, reserve.balance)).collect(),
@@ -189,9 +195,18 @@ fn check(history: &History, old: &World, new: &World, reserves: &[Account]) -> R
         owes_isolation: false,
         unreadable: Vec::new(),
     };
-    // The old cluster has left calls unanswered, and the new one has settled.
-    let violation = check::check(history, &run).violations.into_iter().find(|it| it.promise != Promise::Answered);
-    violation.map_or(Ok(()), |violation| Err(Failure::History(violation)))
+    loop {
+        // The old cluster has left calls unanswered, and the new one has settled.
+        let mut violations = check::check(&history, &run).violations.into_iter();
+        let Some(violation) = violations.find(|it| it.promise != Promise::Answered) else { return Ok(()) };
+        // A rebuilt capture or sweep does not say that it is one, so it seems to ignore a freeze. All but its answers are judged again.
+        let is_excused = |it: &&Instruction| {
+            violation.what.ends_with("paid while it was frozen")
+                && violation.operations[0].contains(&format!("{:?}", it.transfer))
+        };
+        let Some(excused) = rebuilt.iter().find(is_excused) else { return Err(Failure::History(violation)) };
+        history.payments.iter_mut().filter(|it| it.transfer == excused.transfer).for_each(|it| it.answer = None);
+    }
 }
 
 fn sorted(mut legs: Vec<(Transfer, Terms)>) -> Vec<(Transfer, Terms)> {
