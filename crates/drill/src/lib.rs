@@ -14,6 +14,15 @@
 
 #![expect(clippy::disallowed_types, reason = "no caller reaches the drill's own tables")]
 
+/// A number from the environment, for an experiment.
+macro_rules! switch {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
+        *VALUE
+    }};
+}
+
 mod audits;
 mod balances;
 mod bench;

@@ -85,6 +85,11 @@ impl PeerHealth {
         is_due
     }
 
+    /// Whether `node` has ever spoken, or been dialled aside.
+    pub fn has_met(&self, node: &Addr) -> bool {
+        self.nodes.contains_key(node) || self.dialled.contains_key(node)
+    }
+
     pub fn of(&self, node: &Addr) -> Contact {
         self.nodes.get(node).copied().unwrap_or_default()
     }

@@ -99,7 +99,7 @@ impl<C: Clients> Worker<C> {
             std::thread::sleep(self.clock.until(next_turn));
             let wake = [schedule.peek().map(|planned| planned.at), self.clients.next_tick()];
             self.clients.wait(&mut events, self.clock.until(wake.into_iter().flatten().fold(next_batch, Ord::min)))?;
-            next_turn = self.clock.elapsed() + TURN_INTERVAL;
+            next_turn = self.clock.elapsed() + Duration::from_micros(switch!("X_TURN", TURN_INTERVAL.as_micros() as u64));
 
             // Answers come before timers, so that a late turn does not make a node look silent.
             for event in &events {

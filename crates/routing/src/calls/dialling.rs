@@ -10,13 +10,21 @@
 
 use std::time::Duration;
 
-use rand::Rng;
+use rand::{Rng, seq::IteratorRandom};
+use types::Key;
 use wire::{Addr, DataOp, Op, Relay, Request, Route, RouteVersion};
 
 use super::{Call, Calls};
+use crate::{Routes, target::voters};
 
 /// A new leader's handshakes come at the rate of its calls, divided by this.
 const CALLS_PER_DIAL: u32 = 8;
+
+/// The mean time between a caller's dials ahead.
+const DIAL_AHEAD_INTERVAL: Duration = Duration::from_secs(2);
+
+/// A caller with so many connections makes no more ahead of need.
+const MAX_CONNECTIONS_AHEAD: usize = 16;
 
 /// When a caller connects to a leader.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -67,13 +75,32 @@ impl<T> Calls<T> {
     pub(super) fn send_through(&mut self, now: Duration, carrier: Addr, leader: Addr, mut call: Box<Call<T>>) {
         call.was_carried = true;
         self.outgoing.push((carrier.clone(), call.request(Relay::Detour)));
-        if let Some(key) =
-            call.key.filter(|_| self.rng.random_ratio(1, CALLS_PER_DIAL) && self.health.dial(now, &leader))
-        {
-            self.last_id += 1;
-            let op = Op::Data(DataOp::WhoLeads { key, known: RouteVersion::NONE });
-            self.outgoing.push((leader, Request::new(self.last_id, false, op)));
+        if let Some(key) = call.key.filter(|_| self.rng.random_ratio(1, switch!("X_PER_DIAL", CALLS_PER_DIAL.into()) as u32)) {
+            self.dial(now, leader, key);
         }
         self.wait_for(now, carrier, Relay::Gateway, call);
+    }
+
+    /// Beside a new call for `key`, connects to one more node if that is due: a voter of the key's shard, or else a seed.
+    pub(super) fn dial_ahead(&mut self, now: Duration, routes: &Routes, op: &Op) {
+        if self.dialling != Dialling::Aside || self.next_dial_ahead.is_some_and(|due| now < due) || switch!("X_AHEAD", 1) == 0 {
+            return;
+        }
+        let pause = DIAL_AHEAD_INTERVAL.mul_f32(self.rng.random_range(0.5..1.5));
+        let is_due = self.next_dial_ahead.replace(now + pause).is_some();
+        let Some(key) = op.key().filter(|_| is_due && self.health.connections() < MAX_CONNECTIONS_AHEAD) else { return };
+        let is_new = |node: &&Addr| !self.health.has_met(node);
+        let voter = voters(routes.get(key)).filter(is_new).choose(&mut self.rng);
+        if let Some(node) = voter.or_else(|| self.seeds.iter().filter(is_new).choose(&mut self.rng)) {
+            self.dial(now, node.clone(), key);
+        }
+    }
+
+    fn dial(&mut self, now: Duration, node: Addr, key: Key) {
+        if self.health.dial(now, &node) {
+            self.last_id += 1;
+            let op = Op::Data(DataOp::WhoLeads { key, known: RouteVersion::NONE });
+            self.outgoing.push((node, Request::new(self.last_id, false, op)));
+        }
     }
 }

@@ -79,6 +79,8 @@ pub struct Calls<T> {
     deferred: Share,
     fails_fast: bool,
     dialling: Dialling,
+    /// None until the first payment or read.
+    next_dial_ahead: Option<Duration>,
     next_early_inquiry: Duration,
     /// The leader that the last early inquiry was about.
     slow_leader: Option<Addr>,
@@ -113,6 +115,7 @@ impl<T> Calls<T> {
             deferred: Share::default(),
             fails_fast: false,
             dialling: Dialling::default(),
+            next_dial_ahead: None,
             next_early_inquiry: Duration::ZERO,
             slow_leader: None,
             next_route_fetch: Duration::ZERO,
@@ -146,6 +149,7 @@ impl<T> Calls<T> {
         let work = work.into();
         if work.op.is_routine() {
             self.review_gathering(now, routes);
+            self.dial_ahead(now, routes, &work.op);
         }
         if matches!(target, Target::Owner)
             && deadline >= now + timeouts::SILENCE

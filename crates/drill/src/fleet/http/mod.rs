@@ -1,7 +1,7 @@
 //! Clients that speak HTTP/1.1, as an ordinary application does. None knows of shards or leaders.
 //!
-//! Each has its own pool of connections, spread over the nodes. A call takes the one that has been idle longest, and
-//! queues if all are busy. After a timeout, a broken connection or an answer that is not
+//! Each has its own pool of connections, spread over the nodes. As in the packages in `clients/`, a call takes the one that was
+//! used last. If all are busy the client opens another, and the call takes whichever is free first. After a timeout, a broken connection or an answer that is not
 //! final, the same request goes to another node.
 //!
 //! A client that gathers does so as the packages in `clients/` do. A transfer leaves at once, unless a request has only
@@ -59,6 +59,10 @@ const SPACING: Duration = Duration::from_micros(250);
 /// The most transfers that a node takes in one batch.
 const MAX_BATCH: usize = 1000;
 
+/// These two are the packages'. A client has one dial under way for so many calls that wait for a connection.
+const CALLS_PER_DIAL: usize = 4;
+const KEEP_ALIVE: Duration = Duration::from_secs(5);
+
 /// For the first attempt. It doubles with each one, until it is longer than a node takes to give up.
 const TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_DOUBLINGS: u32 = 3;
@@ -77,6 +81,8 @@ pub fn connections(gathers: bool) -> usize {
 pub struct HttpClients {
     deadline: Duration,
     gathers: bool,
+    /// How long an idle connection is kept.
+    keep_alive: Duration,
     writer: Writer,
     nodes: Vec<Addr>,
     sockets: Sockets<Purpose>,
@@ -101,6 +107,8 @@ struct Purpose {
     node: usize,
     /// None while it is idle.
     request: Option<UnderWay>,
+    /// Whether it is being opened, for no call in particular.
+    is_spare: bool,
 }
 
 struct UnderWay {
@@ -114,8 +122,10 @@ const KINDS: [Kind; 3] = [None, Some(Wait::Committed), Some(Wait::Settled)];
 
 #[derive(Default)]
 struct Pool {
-    idle: VecDeque<usize>,
+    /// The connections that are idle, and since when. The latest is last.
+    idle: VecDeque<(usize, Duration)>,
     open: usize,
+    spares: usize,
     /// When its last request of gathered transfers left.
     last_left: Duration,
     lanes: [Lane; KINDS.len()],
@@ -145,6 +155,7 @@ impl HttpClients {
         let mut clients = HttpClients {
             deadline: scenario.end() + CALM,
             gathers: scenario.clients.gather,
+            keep_alive: if scenario.clients.connect == Connect::Ahead { Duration::MAX } else { Duration::from_secs(switch!("X_KEEP", KEEP_ALIVE.as_secs())) },
             writer: Writer::new(credentials.secret().clone()),
             nodes: nodes.to_vec(),
             sockets: Sockets::new(credentials, *has_own_cores)?,
@@ -178,7 +189,7 @@ impl HttpClients {
             self.sockets
                 .send(key, |bytes| self.writer.single(&read, addr, bytes))
                 .with_context(|| turned_away(addr))?;
-            self.pools[client].idle.push_back(key);
+            self.pools[client].idle.push_back((key, Duration::ZERO));
             self.pools[client].open += 1;
             keys.push((key, node));
         }
@@ -195,7 +206,7 @@ impl HttpClients {
         let (next, count) = (&mut self.pools[client].next_node, self.nodes.len());
         let node = if Some(*next) == to_avoid { (*next + 1) % count } else { *next };
         *next = (node + 1) % count;
-        Purpose { client, node, request: None }
+        Purpose { client, node, request: None, is_spare: false }
     }
 
     fn kind(&self, id: usize) -> Kind {
@@ -229,6 +240,9 @@ impl HttpClients {
         {
             if now >= self.deadline {
                 self.replies.push((self.calls.remove(id).ticket, Call::silence()));
+            } else if self.must_wait(now, id) {
+                self.pools[client].lane(kind).queue.push_front(id);
+                return self.open_spare(now, client, kind);
             } else if let Some(key) = self.take_connection(client, self.calls[id].last_node) {
                 self.send(now, key, kind, id);
             } else {
@@ -237,11 +251,40 @@ impl HttpClients {
         }
     }
 
+    /// Whether a first attempt finds connections, but none that is idle. It closes those that have been idle too long.
+    fn must_wait(&mut self, now: Duration, id: usize) -> bool {
+        let Call { client, last_node, .. } = self.calls[id];
+        while let Some(&(key, _)) = self.pools[client].idle.front().filter(|it| now.saturating_sub(it.1) > self.keep_alive) {
+            self.close(now, key);
+        }
+        let Pool { idle, open, spares, .. } = &self.pools[client];
+        last_node.is_none() && idle.is_empty() && open > spares && switch!("X_LATE", 1) == 1
+    }
+
+    fn open_spare(&mut self, now: Duration, client: usize, kind: Kind) {
+        let pool = &mut self.pools[client];
+        let waiting = if kind.is_some() { 1 } else { pool.lane(kind).queue.len() };
+        if pool.spares * CALLS_PER_DIAL >= waiting || pool.open >= connections(self.gathers) {
+            return;
+        }
+        let purpose = Purpose { is_spare: true, ..self.next_purpose(client, None) };
+        if let Ok(key) = self.sockets.connect(client, &self.nodes[purpose.node], purpose) {
+            self.pools[client].open += 1;
+            self.pools[client].spares += 1;
+            self.timeouts.set(key, Some(now + 2 * TIMEOUT));
+        }
+    }
+
+    fn serve_queues(&mut self, now: Duration, client: usize) {
+        KINDS.into_iter().for_each(|kind| self.serve_queue(now, client, kind));
+    }
+
     fn take_connection(&mut self, client: usize, to_avoid: Option<usize>) -> Option<usize> {
         let Pool { idle, open, .. } = &mut self.pools[client];
-        let elsewhere = idle.iter().position(|key| Some(self.sockets[*key].purpose.node) != to_avoid);
-        let place = elsewhere.or((*open == connections(self.gathers)).then_some(0));
-        place.and_then(|place| idle.remove(place)).or_else(|| {
+        let elsewhere = |&(key, _): &(usize, Duration)| Some(self.sockets[key].purpose.node) != to_avoid;
+        let elsewhere = if switch!("X_LIFO", 1) == 1 { idle.iter().rposition(elsewhere) } else { idle.iter().position(elsewhere) };
+        let place = elsewhere.or((*open >= connections(self.gathers)).then_some(0));
+        place.and_then(|place| idle.remove(place)).map(|(key, _)| key).or_else(|| {
             let purpose = self.next_purpose(client, to_avoid);
             self.sockets
                 .connect(client, &self.nodes[purpose.node], purpose)
@@ -273,7 +316,7 @@ impl HttpClients {
         self.sockets[key].purpose.request = Some(UnderWay { kind, exchange });
         match sent {
             Ok(()) => self.timeouts.set(key, Some(times_out)),
-            Err(_) => _ = self.close(now, key),
+            Err(_) => self.close(now, key),
         }
     }
 
@@ -289,22 +332,22 @@ impl HttpClients {
         self.pauses.set(id, Some(until.min(self.deadline)));
     }
 
-    /// Its calls, if it has any, are tried again. Gives their kind, for which the client then has room.
-    fn close(&mut self, now: Duration, key: usize) -> Option<Kind> {
-        let Purpose { client, request, .. } = self.sockets.close(key);
+    /// Its calls, if it has any, are tried again.
+    fn close(&mut self, now: Duration, key: usize) {
+        let Purpose { client, request, is_spare, .. } = self.sockets.close(key);
         self.timeouts.set(key, None);
         self.pools[client].open -= 1;
-        self.pools[client].idle.retain(|idle| *idle != key);
-        let UnderWay { kind, exchange } = request?;
+        self.pools[client].idle.retain(|&(idle, _)| idle != key);
+        self.pools[client].spares -= usize::from(is_spare);
+        let Some(UnderWay { kind, exchange }) = request else { return };
         self.pools[client].lane(kind).busy -= 1;
         exchange.calls().into_iter().for_each(|id| self.retry(now, id, None));
-        Some(kind)
     }
 
-    /// Takes in what has come of the connection's response. At its end it gives the kind of its calls, as `close` does.
-    fn hear(&mut self, now: Duration, key: usize, must_close: &mut bool) -> Result<Option<Kind>> {
+    /// Takes in what has come of the connection's response.
+    fn hear(&mut self, now: Duration, key: usize, must_close: &mut bool) -> Result<()> {
         let Connection { purpose: Purpose { client, request, .. }, unread, .. } = &mut self.sockets[key];
-        let Some(UnderWay { exchange, .. }) = request else { return Ok(None) };
+        let Some(UnderWay { exchange, .. }) = request else { return Ok(()) };
         let Heard { answers, is_over, is_last } = exchange.hear(unread, &self.calls).with_context(|| {
             let asks = Vec::from_iter(exchange.calls().into_iter().map(|id| &self.calls[id].ask));
             format!("{asks:?} was answered with {}", String::from_utf8_lossy(unread))
@@ -313,11 +356,10 @@ impl HttpClients {
         if let Some(kind) = ended {
             self.timeouts.set(key, None);
             *must_close |= is_last;
-            self.pools[*client].idle.push_back(key);
+            self.pools[*client].idle.push_back((key, now));
             self.pools[*client].lane(kind).busy -= 1;
         }
-        answers.into_iter().try_for_each(|(id, answer)| self.answered(now, id, answer))?;
-        Ok(ended)
+        answers.into_iter().try_for_each(|(id, answer)| self.answered(now, id, answer))
     }
 
     fn answered(&mut self, now: Duration, id: usize, answer: Answer) -> Result<()> {
@@ -362,7 +404,7 @@ impl Clients for HttpClients {
 
     fn prefetch(&self, client: usize) {
         server::prefetch(&self.pools[client]);
-        self.pools[client].idle.front().into_iter().for_each(|&key| self.sockets[key].prefetch());
+        self.pools[client].idle.back().into_iter().for_each(|&(key, _)| self.sockets[key].prefetch());
     }
 
     fn start(&mut self, now: Duration, client: usize, ask: Ask, ticket: Ticket) {
@@ -372,10 +414,20 @@ impl Clients for HttpClients {
 
     fn turn(&mut self, now: Duration, event: &Event) -> Result<()> {
         let Some((key, mut must_close)) = self.sockets.turn(event) else { return Ok(()) };
-        let client = self.sockets[key].purpose.client;
-        let answered = self.hear(now, key, &mut must_close)?;
-        let broken = must_close.then(|| self.close(now, key)).flatten();
-        answered.or(broken).into_iter().for_each(|kind| self.serve_queue(now, client, kind));
+        let Purpose { client, is_spare, .. } = self.sockets[key].purpose;
+        self.hear(now, key, &mut must_close)?;
+        if must_close {
+            self.close(now, key);
+        } else if is_spare {
+            self.sockets[key].purpose.is_spare = false;
+            self.timeouts.set(key, None);
+            self.pools[client].spares -= 1;
+            self.pools[client].idle.push_back((key, now));
+        }
+        // A spare that is refused is not replaced at once, which would be a hot loop.
+        if !(must_close && is_spare) {
+            self.serve_queues(now, client);
+        }
         Ok(())
     }
 
@@ -383,11 +435,12 @@ impl Clients for HttpClients {
         self.last_tick = now;
         while let Some(&Reverse((_, client))) = self.departures.peek().filter(|Reverse((time, _))| *time <= now) {
             self.departures.pop();
-            KINDS.into_iter().for_each(|kind| self.serve_queue(now, client, kind));
+            self.serve_queues(now, client);
         }
         while let Some(key) = self.timeouts.take_due(self.heard_until) {
             let client = self.sockets[key].purpose.client;
-            self.close(now, key).into_iter().for_each(|kind| self.serve_queue(now, client, kind));
+            self.close(now, key);
+            self.serve_queues(now, client);
         }
         while let Some(id) = self.pauses.take_due(self.heard_until) {
             self.enqueue(now, id);
