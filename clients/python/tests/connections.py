@@ -61,9 +61,30 @@ def threads_keep_their_connections(threads: int = 64) -> None:
     assert len(ports) <= 2 * threads, f"{len(ports)} connections"
 
 
+def a_stall_brings_few_dials_and_no_call_waits_for_them(threads: int = 13) -> None:
+    dials, stall_ended, send = list[None](), threading.Event(), socket.socket.sendall
+
+    def send_late(connection: socket.socket, data: Any) -> None:
+        stall_ended.wait()
+        send(connection, data)
+
+    def hang(*_: object) -> None:
+        dials.append(None)
+        time.sleep(20)
+        raise TimeoutError
+
+    with Client([URL], TOKEN, timeout=10, attempt_timeout=10) as client, ThreadPoolExecutor(threads) as pool:
+        client.account("1")
+        with patch.object(socket.socket, "sendall", send_late), patch("pennyrail._dial.Dialler.connect", hang):
+            threading.Timer(0.5, stall_ended.set).start()
+            assert all(pool.map(client.account, ["1"] * threads))
+    assert 1 <= len(dials) <= 3, f"{len(dials)} dials"
+
+
 if __name__ == "__main__":
     a_slow_name_is_reached()
     an_address_is_reached_behind_a_silent_one_and_a_closed_one()
     a_process_that_can_start_no_thread_connects()
     a_list_and_a_token_are_read_as_they_were_saved()
     threads_keep_their_connections()
+    a_stall_brings_few_dials_and_no_call_waits_for_them()

@@ -9,10 +9,10 @@ import type { LookupAddress } from "node:dns";
 import { lookup } from "node:dns/promises";
 import * as http from "node:http";
 import * as https from "node:https";
-import type { LookupFunction } from "node:net";
+import * as net from "node:net";
+import * as tls from "node:tls";
 
-/** A node closes a connection that has been idle for long. This is well short of that. */
-export const KEEP_ALIVE_MS = 5_000;
+import { Connection, Pool, type Waiter } from "./pool.js";
 
 /** The type of an answer that comes a line at a time. */
 export const LINES = "application/x-ndjson";
@@ -55,34 +55,71 @@ function beginLookUp(host: string): Promise<LookupAddress[]> {
   return addresses;
 }
 
-const sharedLookUp: LookupFunction = (host, _, answer) => {
+const sharedLookUp: net.LookupFunction = (host, _, answer) => {
   (lookUps.get(host) ?? beginLookUp(host)).then((addresses) => answer(null, addresses), (error) => answer(error, []));
 };
 
-/** With `autoSelectFamily`, an address that is closed or silent is passed over. */
-const options = { keepAlive: true, timeout: KEEP_ALIVE_MS, lookup: sharedLookUp, autoSelectFamily: true };
-const plainAgent = new http.Agent(options);
-const tlsAgent = new https.Agent(options);
+/** Gives nothing if it runs out of time. */
+function dial({ protocol, hostname, port }: URL, limits: Limits): Promise<Connection | undefined> {
+  const [isTls, host] = [protocol === "https:", hostname.replace(/^\[|\]$/g, "")];
+  const usualPort = isTls ? 443 : 80;
+  // With `autoSelectFamily`, an address that is closed or silent is passed over.
+  const choice = { lookup: sharedLookUp, autoSelectFamily: true, autoSelectFamilyAttemptTimeout: limits.addressTimeoutMs };
+  const options = { host, port: Number(port || usualPort), ...choice };
+  return new Promise((resolve, reject) => {
+    const socket: net.Socket = isTls ? tls.connect({ ...options, servername: net.isIP(host) ? "" : host }) : net.connect(options);
+    const timer = setTimeout(() => {
+      resolve(undefined);
+      socket.destroy();
+    }, limits.timeoutMs).unref();
+    // A request's own timer keeps the process alive, so a spare need not.
+    socket.setNoDelay().unref().on("error", reject).on("close", () => clearTimeout(timer));
+    socket.once(isTls ? "secureConnect" : "connect", () => {
+      clearTimeout(timer);
+      resolve(new Connection(socket, protocol, usualPort));
+    });
+  });
+}
+
+const pools = new Map<string, Pool>();
 
 /** Gives the whole answer, or throws. It follows no redirect. */
-export function exchange(url: string, { method, headers, body, onLine }: HttpRequest, limits: Limits): Promise<HttpResponse> {
-  const [begin, agent] = url.startsWith("https:") ? [https.request, tlsAgent] : [http.request, plainAgent];
+export function exchange(address: string, { method, headers, body, onLine }: HttpRequest, limits: Limits): Promise<HttpResponse> {
   return new Promise((resolve, reject) => {
-    const settings = { method, headers, agent, autoSelectFamilyAttemptTimeout: limits.addressTimeoutMs };
-    const request = begin(url, settings);
+    const url = new URL(address);
+    const pool = pools.get(url.origin) ?? new Pool();
+    pools.set(url.origin, pool);
+    let request: http.ClientRequest | undefined;
     const fail = (error: unknown): void => {
       reject(error);
-      request.destroy();
+      clearTimeout(timer);
+      pool.forget(waiter);
+      request?.destroy();
     };
     const timer = setTimeout(() => fail(new Error(`no whole answer in ${limits.timeoutMs} ms`)), limits.timeoutMs);
     // A request can close with neither an answer nor an error.
     const onEarlyClose = (): void => reject(new Error("the connection closed without an answer"));
-    request.on("error", reject).on("close", onEarlyClose).on("close", () => clearTimeout(timer));
-    request.on("response", (response) => {
-      request.off("close", onEarlyClose);
-      read(response, onLine).then(resolve, fail);
-    });
-    request.end(body);
+    const use = (connection: Connection): void => {
+      try {
+        request = (url.protocol === "https:" ? https : http).request(url, { method, headers, agent: connection });
+      } catch (error) {
+        connection.socket.destroy();
+        return fail(error);
+      }
+      request.on("error", reject).on("close", onEarlyClose);
+      request.on("close", () => {
+        clearTimeout(timer);
+        // The agent takes its socket back only after this event.
+        queueMicrotask(() => pool.giveBack(connection));
+      });
+      request.on("response", (response) => {
+        request?.off("close", onEarlyClose);
+        read(response, onLine).then(resolve, fail);
+      });
+      request.end(body);
+    };
+    const waiter: Waiter = { dial: () => dial(url, limits), use, fail };
+    pool.take(waiter);
   });
 }
 

@@ -5,7 +5,7 @@
  * each other node, and no payment waits to learn that one is silent.
  */
 
-import { KEEP_ALIVE_MS } from "./connections.js";
+import { KEEP_ALIVE_MS } from "./pool.js";
 
 const MAX_NODES = 8;
 

@@ -54,3 +54,25 @@ test("a proxy that switches protocols is passed over", { timeout: 30_000 }, asyn
 test("a firewall that demands a user agent lets the client through", async (context) => {
   await releaseAt(await serve(context, (request, response) => response.writeHead(request.headers["user-agent"] ? 204 : 403).end()));
 });
+
+test("a stall brings few dials, and no call waits for them", async (context) => {
+  const url = await serve(context, (...exchange) => setTimeout(released, 20, ...exchange));
+  await releaseAt(url);
+  const hung = context.mock.method(process.binding("tcp_wrap").TCP.prototype, "connect", () => 0);
+  await Promise.all(Array.from({ length: 13 }, () => releaseAt(url)));
+  assert.equal(hung.mock.callCount(), 3);
+});
+
+test("no call waits for another that is slow", async (context) => {
+  const held = [];
+  const url = await serve(context, (...exchange) => held.push(exchange) === 50 && held.forEach((it) => released(...it)));
+  await Promise.all(Array.from({ length: 50 }, () => releaseAt(url)));
+  assert.equal(held.length, 50);
+});
+
+test("one call after another keeps one connection", async (context) => {
+  const ports = new Set();
+  const url = await serve(context, (request, response) => released(ports.add(request.socket.remotePort), response));
+  for (let call = 0; call < 20; call++) await releaseAt(url);
+  assert.equal(ports.size, 1);
+});

@@ -6,21 +6,19 @@ after a whole answer.
 
 import ssl
 import time
-from collections import deque
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from urllib.parse import urlsplit
 
 import h11
 
+from ._pool import Pool
 from ._runtime import Runtime, Stream
 
 # What a request can end in, besides an answer. An `OSError` includes a `TimeoutError` and an `SSLError`.
 ERRORS = (h11.ProtocolError, OSError)
-
-# A node closes a connection that has been idle for long. This many seconds is well short of that.
-KEEP_ALIVE = 5.0
 
 # The type of an answer that comes a line at a time.
 LINES = "application/x-ndjson"
@@ -51,7 +49,6 @@ class Response:
 class _Connection:
     def __init__(self, stream: Stream) -> None:
         self.stream = stream
-        self.idle_until = 0.0
         self._http = h11.Connection(h11.CLIENT)
 
     async def exchange(self, host: str, target: str, request: Request, deadline: float) -> Response:
@@ -86,7 +83,6 @@ class _Connection:
         if self._http.their_state is not h11.DONE or self._http.our_state is not h11.DONE or any(self._http.trailing_data):
             return False
         self._http.start_next_cycle()
-        self.idle_until = time.monotonic() + KEEP_ALIVE
         return True
 
 
@@ -94,42 +90,31 @@ class Connections:
     def __init__(self, runtime: Runtime, nodes: Iterable[str], tls: ssl.SSLContext) -> None:
         self._runtime = runtime
         self._tls = tls
-        # The most recently used is last. Threads share these, so a connection is taken out before it is looked at.
-        self._idle = {node: deque[_Connection]() for node in nodes}
+        self._pools = {node: Pool(runtime, partial(self._connect, node)) for node in nodes}
 
     async def request(self, node: str, request: Request, timeout: float) -> Response:
         """Returns the whole answer, or raises one of `ERRORS`."""
-        deadline, url = time.monotonic() + timeout, urlsplit(node)
+        deadline, url, pool = time.monotonic() + timeout, urlsplit(node), self._pools[node]
         async with self._runtime.request_slot:
-            connection = self._take_idle(node) or await self._connect(node, deadline)
+            connection = None
             try:
+                connection = await pool.take(deadline)
                 return await connection.exchange(url.netloc.rpartition("@")[2], url.path + request.path, request, deadline)
+            except OSError as error:
+                if connection is None:
+                    raise ConnectError(error) from error
+                raise
             finally:
-                if connection.prepare_for_next():
-                    self._idle[node].append(connection)
-                else:
+                if connection and not connection.prepare_for_next():
                     connection.stream.close()
+                    connection = None
+                pool.give_back(connection)
 
     def close(self) -> None:
-        for idle in self._idle.values():
-            with suppress(IndexError):
-                while True:
-                    idle.pop().stream.close()
-
-    def _take_idle(self, node: str) -> _Connection | None:
-        idle, now = self._idle[node], time.monotonic()
-        with suppress(IndexError):
-            while idle[0].idle_until <= now:
-                idle.popleft().stream.close()
-            while (connection := idle.pop()).stream.has_ended():
-                connection.stream.close()
-            return connection
-        return None
+        for pool in self._pools.values():
+            pool.close()
 
     async def _connect(self, node: str, deadline: float) -> _Connection:
         url = urlsplit(node)
         tls, usual_port = (self._tls, 443) if url.scheme == "https" else (None, 80)
-        try:
-            return _Connection(await self._runtime.connect(url.hostname or "", url.port or usual_port, tls, deadline))
-        except OSError as error:
-            raise ConnectError(error) from error
+        return _Connection(await self._runtime.connect(url.hostname or "", url.port or usual_port, tls, deadline))

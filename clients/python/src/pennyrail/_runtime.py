@@ -13,7 +13,7 @@ import time
 from collections.abc import Awaitable, Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractAsyncContextManager, nullcontext
-from queue import SimpleQueue
+from queue import Empty, SimpleQueue
 from typing import Any, Protocol, TypeVar, cast
 
 from ._dial import Dialler
@@ -50,8 +50,8 @@ class Runtime(Protocol):
 
     def spawn(self, work: Coroutine[Any, Any, None]) -> None: ...
 
-    def promise(self) -> tuple[Callable[[Any], None], Awaitable[Any]]:
-        """A function that is to be called once, and what waits for its argument."""
+    def promise(self, deadline: float | None = None) -> tuple[Callable[[Any], None], Awaitable[Any]]:
+        """A function that is to be called once, and what waits for its argument, or raises a `TimeoutError`."""
 
 
 def run_blocking(work: Coroutine[Any, Any, T]) -> T:
@@ -114,11 +114,14 @@ class Threads:
             # The process is at its limit of threads, or is running its exit handlers.
             run_blocking(work)
 
-    def promise(self) -> tuple[Callable[[Any], None], Awaitable[Any]]:
+    def promise(self, deadline: float | None = None) -> tuple[Callable[[Any], None], Awaitable[Any]]:
         box: SimpleQueue[Any] = SimpleQueue()
 
         async def wait() -> Any:
-            return box.get()
+            try:
+                return box.get(timeout=None if deadline is None else _time_left(deadline))
+            except Empty:
+                raise TimeoutError("timed out") from None
 
         return box.put, wait()
 
@@ -166,9 +169,10 @@ class Asyncio:
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
-    def promise(self) -> tuple[Callable[[Any], None], Awaitable[Any]]:
+    def promise(self, deadline: float | None = None) -> tuple[Callable[[Any], None], Awaitable[Any]]:
         future = asyncio.get_running_loop().create_future()
-        return lambda value: None if future.cancelled() else future.set_result(value), future
+        wait = future if deadline is None else asyncio.wait_for(future, deadline - time.monotonic())
+        return lambda value: None if future.cancelled() else future.set_result(value), wait
 
     async def cancel_tasks(self) -> None:
         # A task that is cancelled before its first step would not tell its callers.

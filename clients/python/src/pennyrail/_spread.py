@@ -10,7 +10,7 @@ import threading
 import time
 from collections.abc import Sequence
 
-from ._connections import KEEP_ALIVE
+from ._pool import KEEP_ALIVE
 
 _MAX_NODES = 8
 

@@ -1,7 +1,9 @@
 //! A caller whose connections are dear meets a leader that it is not connected to.
 
+use std::collections::BTreeSet;
+
 use routing::{Dialling, Routes, Target};
-use wire::{Answer, Op, Relay, Unavailable};
+use wire::{Answer, Op, Relay, Response, Unavailable};
 
 use crate::{
     assert_goes_straight_to,
@@ -47,6 +49,50 @@ fn few_of_a_crowd_connect_with_their_first_call() {
         world.sent.iter().any(|(node, _)| *node == 1).then_some(())
     });
     assert!((60..140).contains(&dials.count()));
+}
+
+#[test]
+fn a_caller_connects_ahead_of_need_so_its_first_call_goes_straight_to_a_new_leader() {
+    for (entropy, next_leader) in (0..20).zip([1, 2, 4].into_iter().cycle()) {
+        let mut world = World::new(entropy);
+        world.calls.set_dialling(Dialling::Aside);
+        world.load(10_000, 100);
+        world.truth = route(2, [next_leader, 3, 0]);
+        world.sent.clear();
+        world.load(10, 10);
+        assert_eq!(calls_to(&world, next_leader), [Relay::No]);
+    }
+}
+
+#[test]
+fn dials_ahead_are_over_a_second_apart_delay_no_call_and_try_a_dead_node_once() {
+    for entropy in 0..20 {
+        let mut world = World::new(entropy);
+        world.calls.set_dialling(Dialling::Aside);
+        (world.moods[1], world.moods[4]) = (Mood::Paused, Mood::Killed);
+        for seconds in 0..30 {
+            world.load(1000, 10);
+            assert!(world.sent.iter().filter(|(node, _)| *node != 0).count() <= seconds.min(3));
+        }
+        assert_eq!(world.max_latency(), 1);
+    }
+}
+
+#[test]
+fn a_caller_with_many_seeds_connects_ahead_to_sixteen_nodes() {
+    let mut world = World::new(0);
+    world.calls.set_dialling(Dialling::Aside);
+    world.calls.set_seeds((0..1000).map(addr).collect());
+    let mut nodes = BTreeSet::new();
+    for _ in 0..200 {
+        world.call(Target::Owner);
+        for (node, request) in Vec::from_iter(world.calls.drain()) {
+            world.calls.handle(world.time(), &mut world.routes, &node, Response::new(request.id, Answer::Done));
+            nodes.insert(node);
+        }
+        world.now += 1000;
+    }
+    assert_eq!(nodes.len(), 16);
 }
 
 #[test]

@@ -1,0 +1,139 @@
+"""The connections to one node.
+
+A request that finds them all busy takes whichever is free first: one of those, or a spare that is dialled meanwhile.
+So no request waits for a handshake beside an idle connection, and a node's stall does not bring a dial for each call.
+
+Invariant: while any request waits, a dial is under way, so none depends on a slow request's end.
+"""
+
+import threading
+import time
+from collections import deque
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from typing import Generic, Protocol, TypeVar
+
+from ._runtime import Runtime, Stream
+
+# A node closes a connection that has been idle for long, or has shown no token. This many seconds is well short of either.
+KEEP_ALIVE = 5.0
+
+# One spare is dialled for so many requests that wait.
+_REQUESTS_PER_DIAL = 4
+
+
+class _HasStream(Protocol):
+    stream: Stream
+
+
+C = TypeVar("C", bound=_HasStream)
+
+
+@dataclass(eq=False)
+class _Waiter(Generic[C]):
+    deadline: float
+    wake: Callable[[None], None]
+    result: C | Exception
+
+
+class Pool(Generic[C]):
+    def __init__(self, runtime: Runtime, connect: Callable[[float], Awaitable[C]]) -> None:
+        self._runtime = runtime
+        self._connect = connect
+        self._lock = threading.Lock()
+        # Each with the time until which it is kept. The most recently used is last.
+        self._idle = deque[tuple[C, float]]()
+        self._waiters = deque[_Waiter[C]]()
+        # The requests that have a connection or want one.
+        self._users = 0
+        self._dials = 0
+        self._is_closed = False
+
+    async def take(self, deadline: float) -> C:
+        """`give_back` must follow, even if this raises."""
+        with self._lock:
+            self._users += 1
+            self._is_closed = False
+            if connection := self._take_idle():
+                return connection
+            is_alone = self._users == 1
+            if not is_alone:
+                wake, woken = self._runtime.promise(deadline)
+                waiter: _Waiter[C] = _Waiter(deadline, wake, TimeoutError())
+                self._waiters.append(waiter)
+        return await (self._connect(deadline) if is_alone else self._wait(waiter, woken))
+
+    def give_back(self, connection: C | None) -> None:
+        """Ends a request. Its connection is given only if it can carry another."""
+        with self._lock:
+            self._users -= 1
+            if connection:
+                self._offer(connection)
+
+    def close(self) -> None:
+        with self._lock:
+            self._is_closed = True
+            while self._idle:
+                self._idle.pop()[0].stream.close()
+
+    async def _wait(self, waiter: _Waiter[C], woken: Awaitable[None]) -> C:
+        try:
+            self._dial_if_short()
+            await woken
+        except BaseException:
+            with self._lock:
+                if waiter in self._waiters:
+                    self._waiters.remove(waiter)
+                elif not isinstance(waiter.result, Exception):
+                    self._offer(waiter.result)
+            raise
+        if isinstance(waiter.result, Exception):
+            raise waiter.result
+        return waiter.result
+
+    def _dial_if_short(self) -> None:
+        with self._lock:
+            if self._dials * _REQUESTS_PER_DIAL >= len(self._waiters):
+                return
+            deadline = max(waiter.deadline for waiter in self._waiters)
+            if deadline <= time.monotonic():
+                return
+            self._dials += 1
+        self._runtime.spawn(self._dial(deadline))
+
+    async def _dial(self, deadline: float) -> None:
+        result: C | Exception | None = None
+        try:
+            result = await self._connect(deadline)
+        except Exception as error:
+            # Requests that came after this dial began have time for another.
+            result = None if isinstance(error, TimeoutError) else error
+        finally:
+            with self._lock:
+                self._dials -= 1
+                if result:
+                    self._offer(result)
+        self._dial_if_short()
+
+    def _offer(self, result: C | Exception) -> None:
+        if self._waiters:
+            waiter = self._waiters.popleft()
+            waiter.result = result
+            waiter.wake(None)
+        elif isinstance(result, Exception):
+            return
+        elif self._is_closed:
+            result.stream.close()
+        else:
+            self._idle.append((result, time.monotonic() + KEEP_ALIVE))
+
+    def _take_idle(self) -> C | None:
+        now = time.monotonic()
+        while self._idle and self._idle[0][1] <= now:
+            self._idle.popleft()[0].stream.close()
+        while self._idle:
+            connection, _ = self._idle.pop()
+            if not connection.stream.has_ended():
+                return connection
+            connection.stream.close()
+        return None

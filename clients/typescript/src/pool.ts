@@ -1,0 +1,86 @@
+/**
+ * The connections to one node.
+ *
+ * A request that finds them all busy takes whichever is free first: one of those, or a spare that is dialled meanwhile.
+ * So no request waits for a handshake beside an idle connection, and a node's stall does not bring a dial for each call.
+ * An agent of Node.js binds a request to the socket that it dials for it, so each connection here has an agent to itself.
+ *
+ * Invariant: while any request waits, a dial is under way, so none depends on a slow request's end.
+ */
+
+import { Agent } from "node:http";
+import type { Socket } from "node:net";
+
+/** A node closes a connection that has been idle for long, or has shown no token. This is well short of either. */
+export const KEEP_ALIVE_MS = 5_000;
+
+/** One spare is dialled for so many requests that wait. */
+const REQUESTS_PER_DIAL = 4;
+
+export class Connection extends Agent {
+  constructor(readonly socket: Socket, readonly protocol: string, readonly defaultPort: number) {
+    super({ keepAlive: true, maxSockets: 1, timeout: KEEP_ALIVE_MS });
+  }
+
+  override createConnection(): Socket {
+    return this.socket;
+  }
+}
+
+export interface Waiter {
+  /** Gives nothing if it runs out of time. */
+  dial(): Promise<Connection | undefined>;
+  /** `giveBack` must follow. */
+  use(connection: Connection): void;
+  fail(error: unknown): void;
+}
+
+export class Pool {
+  /** The most recently used is last. */
+  #idle: Connection[] = [];
+  readonly #waiters = new Set<Waiter>();
+  #dials = 0;
+
+  take(waiter: Waiter): void {
+    this.#waiters.add(waiter);
+    for (let connection; this.#waiters.size > 0 && (connection = this.#idle.pop()); ) this.giveBack(connection);
+    this.#dialIfShort();
+  }
+
+  forget(waiter: Waiter): void {
+    this.#waiters.delete(waiter);
+  }
+
+  giveBack(connection: Connection): void {
+    if (!connection.socket.writable || !connection.socket.readable) return;
+    const waiter = this.#nextWaiter();
+    if (waiter) waiter.use(connection);
+    else this.#idle.push(connection);
+  }
+
+  #nextWaiter(): Waiter | undefined {
+    const [waiter] = this.#waiters;
+    this.#waiters.delete(waiter);
+    return waiter;
+  }
+
+  #dialIfShort(): void {
+    if (this.#dials * REQUESTS_PER_DIAL >= this.#waiters.size) return;
+    const [first] = this.#waiters;
+    this.#dials++;
+    first
+      .dial()
+      .then((connection) => connection && this.#adopt(connection), (error) => this.#nextWaiter()?.fail(error))
+      .finally(() => {
+        this.#dials--;
+        this.#dialIfShort();
+      });
+  }
+
+  #adopt(connection: Connection): void {
+    const { socket } = connection;
+    socket.setTimeout(KEEP_ALIVE_MS).on("timeout", () => this.#idle.includes(connection) && socket.destroy());
+    socket.on("close", () => (this.#idle = this.#idle.filter((other) => other !== connection)));
+    this.giveBack(connection);
+  }
+}
