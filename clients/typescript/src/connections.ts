@@ -59,6 +59,14 @@ const sharedLookUp: net.LookupFunction = (host, _, answer) => {
   (lookUps.get(host) ?? beginLookUp(host)).then((addresses) => answer(null, addresses), (error) => answer(error, []));
 };
 
+/** Making one reads every trusted certificate, which takes longer than a handshake. */
+let secureContext: tls.SecureContext | undefined;
+
+function connectSecurely(options: net.TcpNetConnectOpts & { host: string }): net.Socket {
+  secureContext ??= tls.createSecureContext();
+  return tls.connect({ ...options, secureContext, servername: net.isIP(options.host) ? "" : options.host });
+}
+
 /** Gives nothing if it runs out of time. */
 function dial({ protocol, hostname, port }: URL, limits: Limits): Promise<Connection | undefined> {
   const [isTls, host] = [protocol === "https:", hostname.replace(/^\[|\]$/g, "")];
@@ -67,7 +75,7 @@ function dial({ protocol, hostname, port }: URL, limits: Limits): Promise<Connec
   const choice = { lookup: sharedLookUp, autoSelectFamily: true, autoSelectFamilyAttemptTimeout: limits.addressTimeoutMs };
   const options = { host, port: Number(port || usualPort), ...choice };
   return new Promise((resolve, reject) => {
-    const socket: net.Socket = isTls ? tls.connect({ ...options, servername: net.isIP(host) ? "" : host }) : net.connect(options);
+    const socket = isTls ? connectSecurely(options) : net.connect(options);
     const timer = setTimeout(() => {
       resolve(undefined);
       socket.destroy();

@@ -11,11 +11,16 @@
 import { Agent } from "node:http";
 import type { Socket } from "node:net";
 
-/** A node closes a connection that has been idle for long, or has shown no token. This is well short of either. */
-export const KEEP_ALIVE_MS = 5_000;
+/**
+ * How long an idle connection is kept, and a spare that has yet to show a token. Each is well short of the time after
+ * which a node or a usual proxy closes it.
+ */
+const KEEP_ALIVE_MS = 30_000;
+const SPARE_KEEP_ALIVE_MS = 5_000;
 
-/** One spare is dialled for so many requests that wait. */
+/** One spare is dialled for so many requests that wait, up to a limit. */
 const REQUESTS_PER_DIAL = 4;
+const MAX_DIALS = 32;
 
 export class Connection extends Agent {
   constructor(readonly socket: Socket, readonly protocol: string, readonly defaultPort: number) {
@@ -65,7 +70,7 @@ export class Pool {
   }
 
   #dialIfShort(): void {
-    if (this.#dials * REQUESTS_PER_DIAL >= this.#waiters.size) return;
+    if (this.#dials * REQUESTS_PER_DIAL >= this.#waiters.size || this.#dials === MAX_DIALS) return;
     const [first] = this.#waiters;
     this.#dials++;
     first
@@ -79,7 +84,7 @@ export class Pool {
 
   #adopt(connection: Connection): void {
     const { socket } = connection;
-    socket.setTimeout(KEEP_ALIVE_MS).on("timeout", () => this.#idle.includes(connection) && socket.destroy());
+    socket.setTimeout(SPARE_KEEP_ALIVE_MS).on("timeout", () => this.#idle.includes(connection) && socket.destroy());
     socket.on("close", () => (this.#idle = this.#idle.filter((other) => other !== connection)));
     this.giveBack(connection);
   }

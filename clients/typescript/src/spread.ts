@@ -5,9 +5,10 @@
  * each other node, and no payment waits to learn that one is silent.
  */
 
-import { KEEP_ALIVE_MS } from "./pool.js";
-
 const MAX_NODES = 8;
+
+/** A node stays in use for this long after its last answer. */
+const IDLE_TIMEOUT_MS = 5_000;
 
 /** The time between one trial of a node and the next. */
 const TRIAL_INTERVAL_MS = 100;
@@ -24,7 +25,7 @@ export class Spread {
   choose(): string | undefined {
     for (const [node, answered] of this.#inUse) {
       this.#inUse.delete(node);
-      if (performance.now() < answered + KEEP_ALIVE_MS) {
+      if (performance.now() < answered + IDLE_TIMEOUT_MS) {
         this.#inUse.set(node, answered);
         return node;
       }

@@ -14,15 +14,6 @@
 
 #![expect(clippy::disallowed_types, reason = "no caller reaches the drill's own tables")]
 
-/// A number from the environment, for an experiment.
-macro_rules! switch {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
-        *VALUE
-    }};
-}
-
 mod audits;
 mod balances;
 mod bench;
@@ -164,8 +155,12 @@ fn run_with(program: &Path, source: &Source, options: &SiteOptions, view: &mut d
         let operator = &Operator::new(nodes.keys().cloned().collect(), site.credentials().clone())?;
         let opened_per_s = Some(operator.prepare(&scenario, &nodes)?);
         let play = Play { program, source, part: Part::WHOLE, start: None, nodes: &nodes, operator, site: Some(&site) };
-        let (recording, slow_causes) =
-            site.slow_causes_during(|| site::on_cores(options.client_cores, || play.run(view)));
+        let run = || {
+            // The clients' own cores may include the disk's, and the process that was pinned there would fall behind.
+            server::avoid_disk_interrupts(&site.dir);
+            play.run(view)
+        };
+        let (recording, slow_causes) = site.slow_causes_during(|| site::on_cores(options.client_cores, run));
         let report = judge::judge(vec![recording?], &Outside::default(), Duration::ZERO, |source, _| {
             // The judge gets the nodes' cores and memory.
             Balances::fetch(source, operator).inspect(|_| drop(site.stop()))

@@ -15,11 +15,14 @@ from typing import Generic, Protocol, TypeVar
 
 from ._runtime import Runtime, Stream
 
-# A node closes a connection that has been idle for long, or has shown no token. This many seconds is well short of either.
-KEEP_ALIVE = 5.0
+# The seconds for which an idle connection is kept, and a spare that has yet to show a token. Each is well short of the time
+# after which a node or a usual proxy closes it.
+_KEEP_ALIVE = 30.0
+_SPARE_KEEP_ALIVE = 5.0
 
-# One spare is dialled for so many requests that wait.
+# One spare is dialled for so many requests that wait, up to a limit.
 _REQUESTS_PER_DIAL = 4
+_MAX_DIALS = 32
 
 
 class _HasStream(Protocol):
@@ -68,7 +71,7 @@ class Pool(Generic[C]):
         with self._lock:
             self._users -= 1
             if connection:
-                self._offer(connection)
+                self._offer(connection, _KEEP_ALIVE)
 
     def close(self) -> None:
         with self._lock:
@@ -93,7 +96,7 @@ class Pool(Generic[C]):
 
     def _dial_if_short(self) -> None:
         with self._lock:
-            if self._dials * _REQUESTS_PER_DIAL >= len(self._waiters):
+            if self._dials * _REQUESTS_PER_DIAL >= len(self._waiters) or self._dials == _MAX_DIALS:
                 return
             deadline = max(waiter.deadline for waiter in self._waiters)
             if deadline <= time.monotonic():
@@ -115,7 +118,7 @@ class Pool(Generic[C]):
                     self._offer(result)
         self._dial_if_short()
 
-    def _offer(self, result: C | Exception) -> None:
+    def _offer(self, result: C | Exception, keep_alive: float = _SPARE_KEEP_ALIVE) -> None:
         if self._waiters:
             waiter = self._waiters.popleft()
             waiter.result = result
@@ -125,15 +128,15 @@ class Pool(Generic[C]):
         elif self._is_closed:
             result.stream.close()
         else:
-            self._idle.append((result, time.monotonic() + KEEP_ALIVE))
+            self._idle.append((result, time.monotonic() + keep_alive))
 
     def _take_idle(self) -> C | None:
         now = time.monotonic()
         while self._idle and self._idle[0][1] <= now:
             self._idle.popleft()[0].stream.close()
         while self._idle:
-            connection, _ = self._idle.pop()
-            if not connection.stream.has_ended():
+            connection, until = self._idle.pop()
+            if now < until and not connection.stream.has_ended():
                 return connection
             connection.stream.close()
         return None

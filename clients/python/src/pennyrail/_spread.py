@@ -10,9 +10,10 @@ import threading
 import time
 from collections.abc import Sequence
 
-from ._pool import KEEP_ALIVE
-
 _MAX_NODES = 8
+
+# A node stays in use for this many seconds after its last answer.
+_IDLE_TIMEOUT = 5.0
 
 # The seconds between one trial of a node and the next.
 _TRIAL_INTERVAL = 0.1
@@ -33,7 +34,7 @@ class Spread:
         with self._lock:
             for node in list(self._in_use):
                 answered = self._in_use.pop(node)
-                if time.monotonic() < answered + KEEP_ALIVE:
+                if time.monotonic() < answered + _IDLE_TIMEOUT:
                     self._in_use[node] = answered
                     return node
         return None

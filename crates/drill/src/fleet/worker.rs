@@ -32,8 +32,8 @@ const STARTS_PER_TURN: usize = 256;
 /// The same for clients that gather. Their calls cost a tenth as much, and less the more of them go together.
 const GATHERED_STARTS_PER_TURN: usize = 2048;
 
-/// Turns are at least this far apart, which saves a timer and a wake-up for each operation. The delay counts in the waits.
-const TURN_INTERVAL: Duration = Duration::from_micros(200);
+/// Turns are three times their length apart, within these bounds, which saves timers and wake-ups. The delay counts in the waits.
+const TURN_INTERVAL: [Duration; 2] = [Duration::from_micros(200), Duration::from_micros(600)];
 
 /// Takes `Orders` and then a `Clock` from standard input, and writes batches to standard output, each after its
 /// waits. The first is empty, and says that it is ready for the clock.
@@ -99,7 +99,7 @@ impl<C: Clients> Worker<C> {
             std::thread::sleep(self.clock.until(next_turn));
             let wake = [schedule.peek().map(|planned| planned.at), self.clients.next_tick()];
             self.clients.wait(&mut events, self.clock.until(wake.into_iter().flatten().fold(next_batch, Ord::min)))?;
-            next_turn = self.clock.elapsed() + Duration::from_micros(switch!("X_TURN", TURN_INTERVAL.as_micros() as u64));
+            let began = self.clock.elapsed();
 
             // Answers come before timers, so that a late turn does not make a node look silent.
             for event in &events {
@@ -117,6 +117,7 @@ impl<C: Clients> Worker<C> {
             let now = self.clock.elapsed();
             self.clients.tick(now);
             self.record();
+            next_turn = began + (3 * (self.clock.elapsed() - began)).clamp(TURN_INTERVAL[0], TURN_INTERVAL[1]);
             if next_batch <= now || self.recorder.is_full() {
                 if batches.send(self.recorder.take(now.into())).is_err() {
                     return Ok(());

@@ -6,11 +6,14 @@
 //! for which nothing waits. That makes the driver connect, and once the answer has come calls go straight there. So a busy caller
 //! connects at once, a crowd over seconds, and one that seldom calls perhaps never.
 //!
+//! Leaders change, and followers are asked about them, just when a cluster has the least time for handshakes. So a caller that
+//! keeps calling also *dials ahead*: every few seconds it connects to one more node that it knows of, up to a limit.
+//!
 //! **Invariant:** a call is carried once at most. After a silence, a refusal or a broken connection it goes straight to its leader.
 
 use std::time::Duration;
 
-use rand::{Rng, seq::IteratorRandom};
+use rand::{Rng, rngs::SmallRng, seq::IteratorRandom};
 use types::Key;
 use wire::{Addr, DataOp, Op, Relay, Request, Route, RouteVersion};
 
@@ -32,11 +35,31 @@ pub enum Dialling {
     /// With its first call there. This suits connections that are cheap, as without TLS.
     #[default]
     AtOnce,
-    /// Beside its first few calls, which go through a node that it is connected to.
+    /// Ahead of need, or else beside its first few calls, which go through a node that it is connected to.
     Aside,
     /// At once, until it is connected to so many nodes. Calls for any other go through `gateway`, and so through the overlay.
     /// This is for a node's own relay, which gathers its calls itself, and never chooses another gateway for that.
     UpTo { nodes: usize, gateway: Addr },
+}
+
+/// Spaces a caller's dials ahead, in time and in calls.
+#[derive(Default)]
+pub(super) struct DialsAhead {
+    /// None until the first call.
+    due: Option<Duration>,
+    calls_left: u32,
+}
+
+impl DialsAhead {
+    /// Returns whether a dial may go with this call.
+    fn count_call(&mut self, now: Duration, rng: &mut SmallRng) -> bool {
+        self.calls_left = self.calls_left.saturating_sub(1);
+        if self.calls_left > 0 || self.due.is_some_and(|due| now < due) {
+            return false;
+        }
+        self.calls_left = CALLS_PER_DIAL;
+        self.due.replace(now + DIAL_AHEAD_INTERVAL.mul_f32(rng.random_range(0.5..1.5))).is_some()
+    }
 }
 
 impl<T> Calls<T> {
@@ -75,7 +98,7 @@ impl<T> Calls<T> {
     pub(super) fn send_through(&mut self, now: Duration, carrier: Addr, leader: Addr, mut call: Box<Call<T>>) {
         call.was_carried = true;
         self.outgoing.push((carrier.clone(), call.request(Relay::Detour)));
-        if let Some(key) = call.key.filter(|_| self.rng.random_ratio(1, switch!("X_PER_DIAL", CALLS_PER_DIAL.into()) as u32)) {
+        if let Some(key) = call.key.filter(|_| self.rng.random_ratio(1, CALLS_PER_DIAL)) {
             self.dial(now, leader, key);
         }
         self.wait_for(now, carrier, Relay::Gateway, call);
@@ -83,12 +106,9 @@ impl<T> Calls<T> {
 
     /// Beside a new call for `key`, connects to one more node if that is due: a voter of the key's shard, or else a seed.
     pub(super) fn dial_ahead(&mut self, now: Duration, routes: &Routes, op: &Op) {
-        if self.dialling != Dialling::Aside || self.next_dial_ahead.is_some_and(|due| now < due) || switch!("X_AHEAD", 1) == 0 {
-            return;
-        }
-        let pause = DIAL_AHEAD_INTERVAL.mul_f32(self.rng.random_range(0.5..1.5));
-        let is_due = self.next_dial_ahead.replace(now + pause).is_some();
-        let Some(key) = op.key().filter(|_| is_due && self.health.connections() < MAX_CONNECTIONS_AHEAD) else { return };
+        let has_room = self.dialling == Dialling::Aside && self.health.connections() < MAX_CONNECTIONS_AHEAD;
+        let is_due = has_room && self.dials_ahead.count_call(now, &mut self.rng);
+        let Some(key) = is_due.then(|| op.key()).flatten() else { return };
         let is_new = |node: &&Addr| !self.health.has_met(node);
         let voter = voters(routes.get(key)).filter(is_new).choose(&mut self.rng);
         if let Some(node) = voter.or_else(|| self.seeds.iter().filter(is_new).choose(&mut self.rng)) {

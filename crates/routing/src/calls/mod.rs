@@ -36,6 +36,7 @@ use wire::{Addr, Answer, Op, Relay, Request, Response, Share, TokenId, Unavailab
 pub use self::dialling::Dialling;
 use self::{
     call::{Call, RouteId},
+    dialling::DialsAhead,
     first_attempts::{Answered, FirstAttempts},
     frames::Frames,
     gathering::Gathering,
@@ -79,8 +80,7 @@ pub struct Calls<T> {
     deferred: Share,
     fails_fast: bool,
     dialling: Dialling,
-    /// None until the first payment or read.
-    next_dial_ahead: Option<Duration>,
+    dials_ahead: DialsAhead,
     next_early_inquiry: Duration,
     /// The leader that the last early inquiry was about.
     slow_leader: Option<Addr>,
@@ -115,7 +115,7 @@ impl<T> Calls<T> {
             deferred: Share::default(),
             fails_fast: false,
             dialling: Dialling::default(),
-            next_dial_ahead: None,
+            dials_ahead: DialsAhead::default(),
             next_early_inquiry: Duration::ZERO,
             slow_leader: None,
             next_route_fetch: Duration::ZERO,

@@ -61,7 +61,7 @@ const MAX_BATCH: usize = 1000;
 
 /// These two are the packages'. A client has one dial under way for so many calls that wait for a connection.
 const CALLS_PER_DIAL: usize = 4;
-const KEEP_ALIVE: Duration = Duration::from_secs(5);
+const KEEP_ALIVE: Duration = Duration::from_secs(30);
 
 /// For the first attempt. It doubles with each one, until it is longer than a node takes to give up.
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -155,7 +155,7 @@ impl HttpClients {
         let mut clients = HttpClients {
             deadline: scenario.end() + CALM,
             gathers: scenario.clients.gather,
-            keep_alive: if scenario.clients.connect == Connect::Ahead { Duration::MAX } else { Duration::from_secs(switch!("X_KEEP", KEEP_ALIVE.as_secs())) },
+            keep_alive: if scenario.clients.connect == Connect::Ahead { Duration::MAX } else { KEEP_ALIVE },
             writer: Writer::new(credentials.secret().clone()),
             nodes: nodes.to_vec(),
             sockets: Sockets::new(credentials, *has_own_cores)?,
@@ -254,11 +254,13 @@ impl HttpClients {
     /// Whether a first attempt finds connections, but none that is idle. It closes those that have been idle too long.
     fn must_wait(&mut self, now: Duration, id: usize) -> bool {
         let Call { client, last_node, .. } = self.calls[id];
-        while let Some(&(key, _)) = self.pools[client].idle.front().filter(|it| now.saturating_sub(it.1) > self.keep_alive) {
+        while let Some(&(key, _)) =
+            self.pools[client].idle.front().filter(|it| now.saturating_sub(it.1) > self.keep_alive)
+        {
             self.close(now, key);
         }
         let Pool { idle, open, spares, .. } = &self.pools[client];
-        last_node.is_none() && idle.is_empty() && open > spares && switch!("X_LATE", 1) == 1
+        last_node.is_none() && idle.is_empty() && open > spares
     }
 
     fn open_spare(&mut self, now: Duration, client: usize, kind: Kind) {
@@ -281,8 +283,7 @@ impl HttpClients {
 
     fn take_connection(&mut self, client: usize, to_avoid: Option<usize>) -> Option<usize> {
         let Pool { idle, open, .. } = &mut self.pools[client];
-        let elsewhere = |&(key, _): &(usize, Duration)| Some(self.sockets[key].purpose.node) != to_avoid;
-        let elsewhere = if switch!("X_LIFO", 1) == 1 { idle.iter().rposition(elsewhere) } else { idle.iter().position(elsewhere) };
+        let elsewhere = idle.iter().rposition(|&(key, _)| Some(self.sockets[key].purpose.node) != to_avoid);
         let place = elsewhere.or((*open >= connections(self.gathers)).then_some(0));
         place.and_then(|place| idle.remove(place)).map(|(key, _)| key).or_else(|| {
             let purpose = self.next_purpose(client, to_avoid);
