@@ -37,7 +37,8 @@ impl Replicas {
     }
 
     /// Takes one step of one head start. They go one after another, so that a node's turns stay short however many it has.
-    /// They are urgent, since their leaders keep only so much log.
+    /// They are urgent, since their groups lack a voter and their leaders keep only so much log. A node that leads nothing
+    /// delays no payment by them, and takes a step in every turn.
     pub fn advance_head_starts(&mut self, cx: &mut Context) {
         self.has_head_starts = self.values().any(|it| it.snapshots.incoming.has_head_start());
         if !self.has_head_starts {
@@ -45,7 +46,9 @@ impl Replicas {
         }
         let Some((&id, blank)) = self.by_id.iter().find(|(_, it)| it.snapshots.incoming.can_step()) else { return };
         let donor_id = self.donor_of(blank).map(|donor| donor.group.consensus.id());
-        if !cx.budget.slots(&cx.delay).take(&mut self.head_starts, Priority::Urgent, &mut cx.env) {
+        if self.values().all(|replica| replica.leader.is_none()) {
+            cx.env.wake_by(cx.env.now);
+        } else if !cx.budget.slots(&cx.delay).take(&mut self.head_starts, Priority::Urgent, &mut cx.env) {
             return;
         }
         let records = CopyJob::new(0).step_size(Priority::Urgent, 0, &cx.env.config.limits);
