@@ -127,7 +127,7 @@ pub fn balance(
     // With a smaller gap, the move would only swap which node is the busier. A strained node's throughput wavers and
     // understates its load, so there the gap must be wider.
     let is_strained = view.condition_of(&successor.addr).is_some_and(Condition::is_strained);
-    let min_gap = shard_load / 2 + if is_strained { load } else { 0 };
+    let min_gap = (shard_load / 2).saturating_add(if is_strained { load } else { 0 });
     let reason = || format!("its node leads a weight of {load} against {} here", view.load.leader_load);
     (other_load.saturating_sub(load) > min_gap).then(|| paced(successor, reason(), view))
 }
@@ -195,6 +195,16 @@ mod tests {
         it.world.peer("c").leader_load = 2_000;
         assert_eq!(balanced_to(3_000, &it.world.group(), &it), None);
         assert_eq!(balanced_to(3_001, &it.world.group(), &it).unwrap(), "c");
+    }
+
+    #[test]
+    fn balance_passes_over_strained_nodes_that_are_catching_up() {
+        let mut it = Fixture::new();
+        for name in ["b", "c"] {
+            it.world.peer(name).leader_load = crate::params::CATCHING_UP_LEADER_LOAD;
+            it.world.peer(name).condition = Condition::Strained;
+        }
+        assert_eq!(balanced_to(9_000, &it.world.group(), &it), None);
     }
 
     #[test]
