@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 /// Entries that are further apart than this on average do not come on every beat.
-const MAX_GAP: Duration = Duration::from_millis(10);
+const MAX_GAP: Duration = Duration::from_millis(4);
 /// An entry is expected from this long before its time, until this long after.
 const TOLERANCE: Duration = Duration::from_micros(900);
 

@@ -16,7 +16,7 @@ const INTERVAL: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis
 /// whole milliseconds, but never beyond this.
 const BUSY_INTERVAL: Duration = Duration::from_millis(2);
 /// Every interval of a busy node divides this, so nodes beat together if their times agree modulo this.
-pub const BEAT_CYCLE: Duration = Duration::from_millis(360);
+pub const BEAT_CYCLE: Duration = Duration::from_millis(6);
 /// A node is busy while requests come closer together than this. It is under the shortest interval, so a caller that
 /// sends one request after another never makes a node busy, and is not slowed.
 const BUSY_GAP: Duration = Duration::from_micros(900);
@@ -62,7 +62,7 @@ impl BatchTimer {
         }
         let least =
             if self.commit_time * 2 >= INTERVAL[1] { INTERVAL[1] } else { (self.commit_time * 2).min(BUSY_INTERVAL) };
-        let millis = crate::knob(0, interval.max(least).as_micros().div_ceil(1000) as u64);
+        let millis = interval.max(least).as_micros().div_ceil(1000) as u64;
         Duration::from_millis((self.last.as_millis() as u64 + 1).next_multiple_of(millis))
     }
 
