@@ -72,6 +72,8 @@ pub enum Event {
     Archive(ArchiveResult),
     /// The fraction of recent time for which the driver's thread was busy. It is sent about twice a second.
     Busy(f32),
+    /// The share of one core that serving took in that time, callers' sockets included. It is 1 if one thread was not enough.
+    CoreUse(f32),
     /// Whether the machine is about to be taken away with its disk. A node that starts on such a disk is told before its first turn.
     Notice(bool),
     /// The room on the disk. The less there is, the more often it must be sent.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 /// Entries that are further apart than this on average do not come on every beat.
-const MAX_GAP: Duration = Duration::from_millis(4);
+const MAX_GAP: Duration = Duration::from_millis(7);
 /// An entry is expected from this long before its time, until this long after.
 const TOLERANCE: Duration = Duration::from_micros(900);
 
@@ -20,9 +20,10 @@ impl Rhythm {
         self.gap = (self.gap * 7 + gap.min(2 * MAX_GAP)) / 8;
     }
 
-    /// Whether an entry is due about now. None is if they come so often that one would always be.
-    pub fn is_due(&self, now: Duration) -> bool {
-        (2 * TOLERANCE..MAX_GAP).contains(&self.gap) && now.abs_diff(self.last + self.gap) < TOLERANCE
+    /// Whether an entry is due about now, or `within` so long. None is if they come so often that one would always be.
+    pub fn is_due(&self, now: Duration, within: Duration) -> bool {
+        let due = self.last + self.gap;
+        (2 * TOLERANCE..MAX_GAP).contains(&self.gap) && due < now + within.max(TOLERANCE) && now < due + TOLERANCE
     }
 }
 
@@ -32,10 +33,10 @@ mod tests {
 
     #[test]
     fn an_entry_is_expected_only_about_one_beat_after_the_last() {
-        for (gap, expected) in [(1, vec![]), (2, vec![2]), (3, vec![3]), (6, vec![])] {
+        for (gap, expected) in [(1, vec![]), (2, vec![2]), (3, vec![3]), (6, vec![6]), (9, vec![])] {
             let mut rhythm = Rhythm::default();
             (1..=100).for_each(|beat| rhythm.record(Duration::from_millis(beat * gap)));
-            let is_due = |after: &u64| rhythm.is_due(Duration::from_millis(100 * gap + after));
+            let is_due = |after: &u64| rhythm.is_due(Duration::from_millis(100 * gap + after), Duration::ZERO);
             assert_eq!(Vec::from_iter((0..10).filter(is_due)), expected);
         }
     }

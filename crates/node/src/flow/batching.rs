@@ -10,13 +10,17 @@
 
 use std::time::Duration;
 
+use super::long_beats::LongBeats;
+
 /// Beats are half a commit apart, within these bounds. Longer ones add to every wait, and did not shorten the tail.
 const INTERVAL: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(3)];
 /// A busy node's beats may be two commits apart, so the mean wait for a beat is about one commit. They are rounded up to
 /// whole milliseconds, but never beyond this.
 const BUSY_INTERVAL: Duration = Duration::from_millis(2);
 /// Every interval of a busy node divides this, so nodes beat together if their times agree modulo this.
-pub const BEAT_CYCLE: Duration = Duration::from_millis(6);
+pub const BEAT_CYCLE: Duration = Duration::from_millis(12);
+/// An event loop does about this many times as much work with short beats as with long ones.
+const SHORT_BEATS_COST: f32 = 1.2;
 /// A node is busy while requests come closer together than this. It is under the shortest interval, so a caller that
 /// sends one request after another never makes a node busy, and is not slowed.
 const BUSY_GAP: Duration = Duration::from_micros(900);
@@ -34,6 +38,7 @@ pub(crate) struct BatchTimer {
     /// As of the last beat.
     is_busy: bool,
     last: Duration,
+    pub long_beats: LongBeats,
 }
 
 impl BatchTimer {
@@ -42,11 +47,31 @@ impl BatchTimer {
     }
 
     pub fn count_requests(&mut self, count: usize, now: Duration) {
+        self.long_beats.count_requests(count);
         self.drained_at = (self.drained_at.max(now) + BUSY_GAP * count as u32).min(now + 2 * BURST * BUSY_GAP);
     }
 
     pub fn is_busy(&self) -> bool {
         self.is_busy
+    }
+
+    fn has_long_beats(&self) -> bool {
+        self.is_busy && self.long_beats.are_on()
+    }
+
+    /// How busy the node would be without long beats. That decides when to split, since a handoff brings short ones back.
+    pub fn busy_at_short_beats(&self, busy: f32) -> f32 {
+        if self.has_long_beats() { (busy * SHORT_BEATS_COST).min(1.0) } else { busy }
+    }
+
+    /// A payment's wait, less what long beats may have added. That part is chosen, and is no sign of heat.
+    pub fn wait_at_short_beats(&self, wait: Duration) -> Duration {
+        if self.has_long_beats() { wait.saturating_sub(INTERVAL[1]) } else { wait }
+    }
+
+    /// About how long an entry takes to reach its followers and be synced there, or less. Its leader's own sync can wait as long.
+    pub fn leaders_slack(&self) -> Duration {
+        (self.commit_time / 2).min(BUSY_INTERVAL)
     }
 
     /// Whether the next beat is still to come, and will most likely have requests.
@@ -60,9 +85,12 @@ impl BatchTimer {
         if !self.is_busy {
             return self.last + interval;
         }
-        let least =
-            if self.commit_time * 2 >= INTERVAL[1] { INTERVAL[1] } else { (self.commit_time * 2).min(BUSY_INTERVAL) };
-        let millis = interval.max(least).as_micros().div_ceil(1000) as u64;
+        let least = if self.commit_time * 2 >= INTERVAL[1] {
+            INTERVAL[1]
+        } else {
+            (self.commit_time * 2).min(BUSY_INTERVAL)
+        };
+        let millis = interval.max(least).as_micros().div_ceil(1000) as u64 * if self.has_long_beats() { 2 } else { 1 };
         Duration::from_millis((self.last.as_millis() as u64 + 1).next_multiple_of(millis))
     }
 

@@ -17,6 +17,7 @@
 //! | [`shares`] | how much of a bounded queue one token may hold |
 //! | [`waits`] | how many of the open requests may wait for any one shard |
 //! | [`batching`] | how often to propose an entry |
+//! | [`long_beats`] | when a node that is short of CPU proposes half as often |
 //! | [`upload_size`] | how much to send to the archive at once |
 
 pub(crate) mod backpressure;
@@ -25,6 +26,7 @@ pub(crate) mod budget;
 pub(crate) mod delay;
 pub(crate) mod intake;
 pub(crate) mod links;
+pub(crate) mod long_beats;
 pub(crate) mod pacing;
 pub(crate) mod readers;
 pub(crate) mod shares;

@@ -8,6 +8,9 @@ pub(super) const SLOT: Duration = Duration::from_millis(2);
 /// The length of a slot while the node is congested.
 pub(super) const CONGESTED_SLOT: Duration = Duration::from_millis(8);
 
+/// Beats stay short for this long after a handoff, while its callers find the new leader and that learns their payees.
+pub(super) const AFTER_HANDOFF: Duration = Duration::from_secs(2);
+
 /// A standing delay above this means that the node is congested.
 pub(super) const TARGET_DELAY: Duration = Duration::from_millis(5);
 

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+/// A write that somebody waits for is held this long at most, for others to share its sync.
+pub(super) const FOLLOWERS_LINGER: Duration = Duration::from_micros(400);
+
 /// A shard seems lost once questions about it have found no evidence for this long, which is longer than an election takes.
 pub(super) const LOST_AFTER: Duration = Duration::from_millis(500);
 

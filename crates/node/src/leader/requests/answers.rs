@@ -101,7 +101,7 @@ impl Leader {
                 if !replayed {
                     self.placement.load.count_transfer(transfer.from.key(), origin.arrival);
                 }
-                cx.load.record_payment(whole_wait);
+                cx.load.record_payment(cx.batch_timer.wait_at_short_beats(whole_wait));
                 cx.env.metrics.paid(outcome, replayed, latency);
                 cx.env.output.answer(origin.caller(call), Answer::Paid { outcome, replayed });
             }
@@ -130,7 +130,7 @@ impl Leader {
 /// Turns the result of a command into its caller's answer.
 fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Group, cx: &mut Context) {
     if let Ok(Some((outcome, replayed))) = result.as_ref().map(Applied::outcome) {
-        cx.load.record_payment(cx.callers_wait() + (cx.env.now - request.arrival()));
+        cx.load.record_payment(cx.callers_wait() + cx.batch_timer.wait_at_short_beats(cx.env.now - request.arrival()));
         cx.env.metrics.paid(outcome, replayed, cx.env.now - request.arrival());
     }
     let answer = match (result, &request.op) {
