@@ -85,11 +85,8 @@ impl BatchTimer {
         if !self.is_busy {
             return self.last + interval;
         }
-        let least = if self.commit_time * 2 >= INTERVAL[1] {
-            INTERVAL[1]
-        } else {
-            (self.commit_time * 2).min(BUSY_INTERVAL)
-        };
+        let least =
+            if self.commit_time * 2 >= INTERVAL[1] { INTERVAL[1] } else { (self.commit_time * 2).min(BUSY_INTERVAL) };
         let millis = interval.max(least).as_micros().div_ceil(1000) as u64 * if self.has_long_beats() { 2 } else { 1 };
         Duration::from_millis((self.last.as_millis() as u64 + 1).next_multiple_of(millis))
     }

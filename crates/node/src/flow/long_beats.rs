@@ -8,14 +8,15 @@ use std::time::Duration;
 
 use super::timeouts::AFTER_HANDOFF;
 
-/// Long beats begin once serving takes this share of a core, and end once it takes less than the second.
+/// Long beats begin once serving takes this share of a core, and end once it takes less than the second. The two differ
+/// by what long beats save, so that a load has the same waits after a burst as before it.
 const BEGIN_ABOVE: f32 = 0.5;
-const END_BELOW: f32 = 0.25;
+const END_BELOW: f32 = 0.4;
 /// A rate of requests is clearly higher than another if it is this many times as high.
 const CLEARLY_HIGHER: f32 = 1.15;
 /// In reports: how long beats stay long on trial, and once they have passed one, and how long they stay short once they have failed.
 const TRIAL: u32 = 2;
-const PASSED: u32 = 30;
+const PASSED: u32 = 16;
 const FAILED: u32 = 60;
 
 #[derive(Clone, Copy, Default)]
@@ -62,11 +63,15 @@ impl LongBeats {
         let lately = rate.max(std::mem::replace(&mut self.last_rate, rate));
         self.phase = match self.phase {
             _ if core_use < END_BELOW || now < self.short_until => Phase::Unneeded,
-            Phase::Unneeded | Phase::Short { left: 1 } if core_use <= BEGIN_ABOVE => Phase::Unneeded,
+            Phase::Unneeded | Phase::Short { left: 1 } | Phase::Comparing { .. } if core_use <= BEGIN_ABOVE => {
+                Phase::Unneeded
+            }
             Phase::Unneeded => Phase::Short { left: 1 },
             Phase::Short { left: 1 } => Phase::Long { left: TRIAL, before: rate },
             Phase::Short { left } => Phase::Short { left: left - 1 },
-            Phase::Long { left: 1, before } => Phase::Comparing { before, during: lately },
+            Phase::Long { left, before } if left == 1 || before > CLEARLY_HIGHER * lately => {
+                Phase::Comparing { before, during: lately }
+            }
             Phase::Long { left, before } => Phase::Long { left: left - 1, before },
             Phase::Comparing { before, during } => match [before, rate].map(|it| it > CLEARLY_HIGHER * during) {
                 [_, false] => Phase::Long { left: PASSED, before: rate },
@@ -99,15 +104,15 @@ mod tests {
     fn beats_are_long_only_while_the_node_is_short_of_cpu() {
         let beats = &mut LongBeats::default();
         assert_eq!(
-            [0.4, 0.6, 0.4, 0.2].map(|core_use| long_reports(beats, 100, core_use, |_, _| 5_000)),
-            [0, 94, 97, 1]
+            [0.45, 0.6, 0.45, 0.6, 0.3].map(|core_use| long_reports(beats, 100, core_use, |_, _| 5_000)),
+            [0, 92, 6, 92, 1]
         );
     }
 
     #[test]
     fn a_load_that_rises_or_falls_steeply_is_not_taken_for_callers_who_wait() {
-        assert!(long_reports(&mut LongBeats::default(), 100, 0.9, |report, _| 100 * report * report) > 85);
-        assert!(long_reports(&mut LongBeats::default(), 100, 0.9, |report, _| 1_000_000 / (1 + report)) > 85);
+        assert!(long_reports(&mut LongBeats::default(), 100, 0.9, |report, _| 100 * report * report) > 80);
+        assert!(long_reports(&mut LongBeats::default(), 100, 0.9, |report, _| 1_000_000 / (1 + report)) > 80);
     }
 
     #[test]

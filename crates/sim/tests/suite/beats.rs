@@ -55,7 +55,9 @@ fn a_lone_call_after_a_rush_waits_for_no_long_beat() {
     let start = world.now();
     for _ in 0..20 {
         pay(world);
-        world.settle().unwrap();
+        while world.calls().last().unwrap().reply.is_none() {
+            world.run_for(MS / 10).unwrap();
+        }
     }
     assert!(world.now() - start < 20 * 5 * MS, "{:?}", world.now() - start);
 }
