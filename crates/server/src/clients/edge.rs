@@ -114,6 +114,7 @@ pub struct Edge {
 pub struct Post {
     pub mail: Sender<Mail>,
     pub waker: Waker,
+    pub thread: OnceLock<std::thread::Thread>,
     pub meter: Mutex<Meter>,
 }
 
@@ -143,6 +144,7 @@ impl Post {
     /// If this fails, the worker's next review wakes it.
     pub fn wake(&self) {
         let _ = self.waker.wake();
+        self.thread.get().into_iter().for_each(std::thread::Thread::unpark);
     }
 
     pub fn meter(&self) -> MutexGuard<'_, Meter> {
