@@ -65,20 +65,3 @@ pub use replica::{
     replay::{CaughtUp, Damaged, Replay},
 };
 pub use tokens::store::{KeyedHash, Tokens};
-
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-static KNOBS: [AtomicU64; 16] = [const { AtomicU64::new(0) }; 16];
-static COUNTS: [AtomicU64; 20] = [const { AtomicU64::new(0) }; 20];
-pub fn knob(n: usize, or: u64) -> u64 { match KNOBS[n].load(Relaxed) { 0 => or, v => v } }
-pub fn micros(n: usize, or: std::time::Duration) -> std::time::Duration { std::time::Duration::from_micros(knob(n, or.as_micros() as u64)) }
-pub fn count(n: usize, by: u64) { COUNTS[n].fetch_add(by, Relaxed); }
-pub fn watch_knobs() {
-    let Ok(path) = std::env::var("KNOBS") else { return };
-    std::thread::spawn(move || loop {
-        if let Ok(t) = std::fs::read_to_string(&path) { for (k, v) in KNOBS.iter().zip(t.split_whitespace()) { k.store(v.parse().unwrap(), Relaxed) } }
-        let own = format!("{path}.{}", std::process::id());
-        _ = std::fs::write(format!("{own}n"), format!("[{},{COUNTS:?}]", std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64()));
-        _ = std::fs::rename(format!("{own}n"), own);
-        std::thread::sleep(std::time::Duration::from_millis(100));
-    });
-}

@@ -20,8 +20,6 @@ impl Rhythm {
         self.gap = (self.gap * 7 + gap.min(2 * MAX_GAP)) / 8;
     }
 
-    pub fn is_after(&self, time: Duration) -> bool { self.gap < MAX_GAP && self.last + self.gap + TOLERANCE / 2 > time }
-
     /// Whether an entry is due about now, or `within` so long. None is if they come so often that one would always be.
     pub fn is_due(&self, now: Duration, within: Duration) -> bool {
         let due = self.last + self.gap;

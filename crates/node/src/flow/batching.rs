@@ -56,7 +56,7 @@ impl BatchTimer {
     }
 
     fn has_long_beats(&self) -> bool {
-        crate::knob(11,0)==0 && self.is_busy && self.long_beats.are_on()
+        self.is_busy && self.long_beats.are_on()
     }
 
     /// How busy the node would be without long beats. That decides when to split, since a handoff brings short ones back.
@@ -87,7 +87,7 @@ impl BatchTimer {
         }
         let least =
             if self.commit_time * 2 >= INTERVAL[1] { INTERVAL[1] } else { (self.commit_time * 2).min(BUSY_INTERVAL) };
-        let millis = crate::knob(0, interval.max(least).as_micros().div_ceil(1000) as u64 * if self.has_long_beats() { 2 } else { 1 });
+        let millis = interval.max(least).as_micros().div_ceil(1000) as u64 * if self.has_long_beats() { 2 } else { 1 };
         Duration::from_millis((self.last.as_millis() as u64 + 1).next_multiple_of(millis))
     }
 

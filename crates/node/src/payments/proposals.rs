@@ -99,7 +99,6 @@ pub(crate) struct Proposal {
 
 impl Proposal {
     fn make(batch: Batch, waiters: Vec<Waiter>, reads: Reads, group: &mut Group, env: &Env) -> Proposal {
-        crate::count(2, 1);
         let index = group.consensus.propose(&encode(&batch));
         Proposal { index, proposed: env.now, batch: Some(batch), waiters, reads }
     }

@@ -106,7 +106,6 @@ impl ReceiptSender {
                     else {
                         break;
                     };
-crate::count(3,1);
                     queue.rate.delivered(round, shards, net.env.now);
                     let delivery = Arc::new(delivery);
                     if let Some(leader) = addressee {

@@ -114,7 +114,6 @@ pub struct Edge {
 pub struct Post {
     pub mail: Sender<Mail>,
     pub waker: Waker,
-    pub thread: OnceLock<std::thread::Thread>,
     pub meter: Mutex<Meter>,
 }
 
@@ -144,7 +143,6 @@ impl Post {
     /// If this fails, the worker's next review wakes it.
     pub fn wake(&self) {
         let _ = self.waker.wake();
-        self.thread.get().into_iter().for_each(std::thread::Thread::unpark);
     }
 
     pub fn meter(&self) -> MutexGuard<'_, Meter> {

@@ -170,7 +170,7 @@ impl Relay {
             broken.extend(link.send(now, &mut desk.output).err().map(|error| (slot, error)));
         }
         if is_round {
-            self.next_round = now + (GATHERING_PER_FRAME * frames).min(MAX_GATHERING) * node::knob(7, 1) as u32;
+            self.next_round = now + (GATHERING_PER_FRAME * frames).min(MAX_GATHERING);
         }
         broken.into_iter().for_each(|(slot, error)| self.close(now, slot, &error));
     }

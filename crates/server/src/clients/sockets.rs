@@ -126,7 +126,7 @@ impl ClientSockets {
             posts.push(Post {
                 mail,
                 waker: Waker::new(poll.registry(), Source::Inbox.into())?,
-                meter: Default::default(), thread: Default::default(),
+                meter: Default::default(),
             });
             ends.push((Poller::new(poll), mailbox));
         }

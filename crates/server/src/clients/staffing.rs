@@ -41,13 +41,13 @@ impl Staffing {
         let (all, busiest) = (workers.iter().sum::<f32>(), workers.iter().copied().fold(0.0, f32::max));
         // A thread that has lost its core for a moment looks busy too, so connections move only after a second such window.
         let is_strained = self.threads > 0 && busiest > GROW_ABOVE;
-        let must_grow = if self.threads == 0 { event_loop > GROW_ABOVE && node::knob(8,0)==0 || node::knob(8,0)==2 } else { is_strained && self.was_strained };
+        let must_grow = if self.threads == 0 { event_loop > GROW_ABOVE } else { is_strained && self.was_strained };
         let is_calm = all < SHRINK_BELOW * self.threads.saturating_sub(1) as f32 && !is_strained;
         self.calm_windows = if is_calm { self.calm_windows + 1 } else { 0 };
         self.was_strained = is_strained && !must_grow;
         if must_grow {
             self.threads = self.max_threads.min(self.threads + 1);
-        } else if self.calm_windows == CALM_WINDOWS || self.threads == 1 && (event_loop + all < RECALL_BELOW && node::knob(8,0)==0 || node::knob(8,0)==1) {
+        } else if self.calm_windows == CALM_WINDOWS || self.threads == 1 && event_loop + all < RECALL_BELOW {
             (self.threads, self.calm_windows) = (self.threads - 1, 0);
         }
     }

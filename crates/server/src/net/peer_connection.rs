@@ -230,7 +230,7 @@ impl PeerConnection {
 
     /// Holds a packet until [`PeerConnection::flush`], less its copies if too many wait already.
     pub fn queue(&mut self, pass: Instant, mut packet: Packet) {
-        self.has_sent = true; node::count(if is_direct(&packet) {5} else {6}, 1);
+        self.has_sent = true;
         self.first_queued.get_or_insert(self.frames.bytes.len());
         if is_direct(&packet) {
             self.last_direct = pass;

@@ -79,8 +79,6 @@ impl OverlayLink {
             Urgency::Urgent => {
                 let counted = if is_large { self.last_length.clamp(1, URGENT_PACKETS_PER_ROUND) } else { 1 };
                 let due = self.last_packet + round * counted / URGENT_PACKETS_PER_ROUND;
-                if crate::knob(5,0) == 1 && self.queue.iter().all(|it| !matches!(it.payload, Payload::Response(Response { answer: Answer::Currencies { .. }, .. }))) || crate::knob(5,0) == 2 { return env.is_due_on_beat(Duration::ZERO); }
- let due = due.min(self.last_packet + Duration::from_micros(2250));
                 due <= env.now || env.is_due_on_beat(due)
             }
         }

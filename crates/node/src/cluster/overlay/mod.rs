@@ -90,7 +90,6 @@ impl Overlay {
         {
             self.build(hints, env);
         }
-        self.round = crate::micros(1, ROUND_PER_NEIGHBOUR) * hints.nodes().len().min(shards).max(1) as u32;
         let own = &env.config.addr;
         let is_slow = |node: &&Addr| peers.report(node).is_some_and(|report| report.condition.is_slow());
         self.avoided = self.graph.neighbours(own).filter(is_slow).cloned().collect();

@@ -124,7 +124,6 @@ impl Payees {
                 continue;
             }
             let wait = waits.claim(owner, checks.len());
-crate::count(4,1);
             self.asked += checks.len();
             let accounts = checks.iter().map(|&(account, _)| account).collect();
             net.call(PeerOp::CurrenciesOf(accounts), Target::Owner, RpcTag::Checks(checks, wait));
