@@ -26,6 +26,7 @@ RUNS = {  # cores, and arguments. The longest come first
 }
 UPGRADE = (4, "--seed 2709 --wallet --rate 400 --faults upgrade")
 NEED_OLDER = (scenes.volumes.upgrade_through_power_cuts.__name__, scenes.feeds.feed_from_before_the_upgrade.__name__)
+LONGEST = scenes.salvages.salvage_after_the_dates_stepped_back.__name__
 SCENE_CORES = defaultdict(lambda: 1, one_machines_clock=2, pauses_under_holds=2, rolled_back_unevenly=2)
 SCENE_CORES.update({scene.__name__: 3 for scene in scenes.costs.SCENES + scenes.outages.UNDER_RETRIES})
 SCENE_CORES.update(lagging_merge=3, unreliable_s3=2, terms_in_batches=2, rival_openings=2, slow_s3=2, throttled_s3=2)
@@ -63,6 +64,7 @@ def jobs(args):
         runs.append(run("upgrade", *UPGRADE, "--binary", args.older, "--newer", args.binary))
     programs = ["--binary", args.binary, "--clients", args.clients, *(["--older", args.older] if args.older else [])]
     names = [name for name in scenes.SCENES if args.older or name not in NEED_OLDER]
+    names.sort(key=lambda name: name != LONGEST)
     staged = [Job(name, SCENE_CORES[name], ["scene", args.folder / name, name, *programs]) for name in names]
     only = args.only or ["runs", "scenes"]
     return [job for kind, some in (("runs", runs), ("scenes", staged)) for job in some if kind in only or job.name in only]

@@ -118,7 +118,7 @@ class Node:
             witness.unlink()
 
     def wipe(self):
-        shutil.rmtree(self.data)
+        shutil.rmtree(self.data, ignore_errors=self.data.is_mount())  # a volume is emptied, and stays
 
     def back_up(self):
         shutil.rmtree(self.copy, ignore_errors=True)

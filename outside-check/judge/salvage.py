@@ -33,7 +33,7 @@ def judge(history: History, verdicts: Verdicts) -> None:
         reads = {line["account"]: line["reply"] for line in lines["read"] if line.get("last") and line["status"] == 200 and since < line["start"] < until}
         judge_books(statements, reads, report, history, verdicts)
         judge_kept(statements, reads, is_safe, history, verdicts)
-    rebuilt = {(payment["from"], payment["key"]) for payment in report["rebuilt"]}
+    rebuilt = {(payment["from"], payment["key"]): [payment, *payment.get("fees", ())] for payment in report["rebuilt"]}
     for transfer in history.transfers:
         if not verdicts.expect("N31", transfer.answers and transfer.answers[-1]["start"] > resent["at"], "a resent key got no outcome", transfer):
             continue
@@ -44,9 +44,14 @@ def judge(history: History, verdicts: Verdicts) -> None:
             debits = [entry for entry in statements[transfer.payer].values() if entry["transfer"] == transfer.key and entry["amount"] < 0]
             told = [(last["reply"]["sequence"], -transfer.total)] if last["status"] == 201 else []
             verdicts.expect("N31", [(entry["sequence"], entry["amount"]) for entry in debits] == told, "a resent key's outcome is not what it paid", last, debits)
-        if len(history.keys[transfer.payer, transfer.key]) == 1 and outcome(last) == "idempotency_conflict":
-            may_conflict = (transfer.payer, transfer.key) in rebuilt and {"fees", "hold"} & transfer.terms.keys()
-            verdicts.expect("N31", may_conflict, "a key conflicts with itself", first, last)
+        if len(history.keys[transfer.payer, transfer.key]) > 1:
+            continue
+        if legs := rebuilt.get((transfer.payer, transfer.key)):
+            is_partly_paid = Counter((leg["to"], leg["amount"]) for leg in legs) < Counter(transfer.legs)
+            is_true = outcome(last) == "idempotency_conflict" if is_partly_paid else last["status"] == 201 and last.get("replayed")
+            verdicts.expect("N31 N49", is_true, "a rebuilt payment's retry is not answered by its credits", legs, last)
+        else:
+            verdicts.expect("N31", outcome(last) != "idempotency_conflict", "a key conflicts with itself", first, last)
 
 
 def judge_books(statements: dict, reads: dict, report: dict, history: History, verdicts: Verdicts) -> None:

@@ -64,7 +64,7 @@ PROMISES = {
 }
 EXCHANGES = ("transfer", "read", "open", "page", "look_up", "audit", "shards", "handoff", "nonsense", "hold", "release", "freeze")
 EXTRAS = ("batch", "bad_batch", "mint", "revoke", "door", "without_tls", "future", "status", "flood", "tide")
-SPECIAL = ("crossing", "top_up", "refill", "ready", "serves", "period", "backup", "restored", "restored_retry", "changes", "bulk")
+SPECIAL = ("crossing", "top_up", "refill", "ready", "serves", "period", "backup", "restored", "restored_retry", "changes", "bulk", "ruled")
 FLOODED = ("sent", "paid", "put_off")
 
 

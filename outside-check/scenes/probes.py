@@ -10,11 +10,11 @@ from scenes.stage import Stage, within
 READY_TIMEOUT = 40  # seconds: 10 for a node to count as dead, and the rest to copy small shards between handoffs
 
 
-async def claim_ready(stage: Stage, node: Node) -> None:
+async def claim_ready(stage: Stage, node: Node, promises: str = "G11 N5") -> None:
     deadline = time.time() + READY_TIMEOUT
     while (seen := await stage.api.ready(node.name))[0] != 200 and time.time() < deadline:
         await sleep(0.01)
-    stage.claim("G11 N5", "no shard is lost when each machine goes as soon as the last one's successor is ready", seen[0] == 200, [node.name, seen])
+    stage.claim(promises, "no shard is lost when each machine goes as soon as the last one's successor is ready", seen[0] == 200, [node.name, seen])
 
 
 async def machines_replaced_by_readyz(stage: Stage) -> None:

@@ -11,6 +11,7 @@ import record
 from faults import network
 from faults.node import Node
 from ids import bits_of, new_key
+from judge.lifetimes import seconds
 from recorder.api import each, insist
 from recorder.closing import await_credits, read_whole_statement
 from recorder.feed import Chain, following
@@ -19,19 +20,22 @@ from scenes.leases import ANSWERS, calls
 from scenes.restores import back_up, replace
 from scenes.stage import RATE, WAIT, Stage, Unstaged
 
+AHEAD = 1800  # seconds, which is less than the holds last
+
 
 class Salvage:
     """Callers and consumers that go on until the cluster has halted, and the steps that follow."""
 
-    def __init__(self, stage: Stage) -> None:
-        self.stage, self.holds, self.report = stage, [], None
+    def __init__(self, stage: Stage, with_feed: bool = True) -> None:
+        """judge/feed.py compares dates with the callers' clock, so a scene with wrong clocks has no consumers."""
+        self.stage, self.with_feed, self.holds, self.report = stage, with_feed, [], None
         stage.is_closed = True  # the judges of a ledger that loses nothing do not apply
 
     @asynccontextmanager
     async def under_load(self) -> AsyncIterator[None]:
         stage = self.stage
         self.holders = await stage.accounts("", 100)
-        (clients, cards), self.chains = await stage.callers(), consumers(stage)
+        (clients, cards), self.chains = await stage.callers(), consumers(stage) if self.with_feed else []
         async with following(self.chains), stage.repeating(clients.act, 2 * RATE), stage.repeating(cards.act, RATE / 2), stage.repeating(self.hold, 10):
             await sleep(10)
             yield
@@ -91,7 +95,12 @@ class Salvage:
         await await_credits(api)
         await self.read_books()
         stage.writer.write("resent", at=resent)
-        exposed = [one["prefix"].rstrip("*") for one in report["exposed"]]
+        if self.with_feed:
+            await self.follow_on()
+
+    async def follow_on(self) -> None:
+        stage, api = self.stage, self.stage.api
+        exposed = [one["prefix"].rstrip("*") for one in self.report["exposed"]]
         for chain in self.chains:
             chain.api = api
         for chain in [*self.chains, *(chain.fork(stage.rng.randrange(len(chain.cursors))) for chain in self.chains), Chain(api)]:
@@ -133,19 +142,75 @@ async def salvage_of_two_replicas(stage: Stage) -> None:
     await salvage.restore()
 
 
+async def leave_a_lagging_replica(stage: Stage, harmed: list[Node]) -> None:
+    with stage.cutting(network.between(harmed[2:], stage.nodes)):
+        await sleep(3)
+        with stage.without_archive():
+            await sleep(3)
+            await stage.kill(*harmed[:2])
+    await sleep(2)
+
+
 async def salvage_from_a_lagging_replica(stage: Stage) -> None:
     """The survivor and the archive miss the shard's last seconds, so payments must be rebuilt from their credits."""
     _, harmed = await stage.found_two_shards_apart()
     salvage = Salvage(stage)
     async with salvage.under_load():
-        with stage.cutting(network.between(harmed[2:], stage.nodes)):
-            await sleep(3)
-            with stage.without_archive():
-                await sleep(3)
-                await stage.kill(*harmed[:2])
-        await sleep(2)
+        await leave_a_lagging_replica(stage, harmed)
         await salvage.run(harmed[:2], at_most="1")
     await salvage.restore()
+
+
+def set_clocks(stage: Stage, error: float) -> None:
+    with stage.fault("clocks_ahead" if error else "clocks_set_right", "all", stage.nodes):
+        for node in stage.nodes:
+            node.set_clock(error)
+
+
+def claim_windows(salvage: Salvage, harmed_from: float) -> None:
+    exposed = salvage.report["exposed"]
+    in_time = exposed and all(seconds(one["since"]) <= harmed_from for one in exposed)
+    salvage.stage.claim("N48", "by the callers' clock, each window starts before anything was lost", in_time, [harmed_from, exposed])
+
+
+async def salvage_while_clocks_are_ahead(stage: Stage) -> None:
+    """The survivor's last records have dates that are yet to come."""
+    _, harmed = await stage.found_two_shards_apart()
+    salvage = Salvage(stage, with_feed=False)
+    async with salvage.under_load():
+        set_clocks(stage, AHEAD)
+        await sleep(8)
+        harmed_from = time.time()
+        await leave_a_lagging_replica(stage, harmed)
+        await salvage.run(harmed[:2], at_most="1")
+    claim_windows(salvage, harmed_from)
+    await salvage.restore()
+
+
+async def salvage_after_the_dates_stepped_back(stage: Stage) -> None:
+    """The only copy is a backup whose dates are later than those of all history since. The dates take ten minutes to follow the clocks back."""
+    _, harmed = await stage.found_two_shards_apart()
+    async with stage.load():
+        set_clocks(stage, AHEAD)
+        await sleep(8)
+        await back_up(stage)
+    set_clocks(stage, 0)
+    await sleep(610)
+    [account] = await stage.accounts("1", 1)
+    if seconds((await stage.order("GET", f"/v1/accounts/{account}/entries"))["entries"][0]["time"]) > time.time() + 1:
+        raise Unstaged("the dates did not step back")
+    salvage = Salvage(stage, with_feed=False)
+    async with salvage.under_load():
+        early = list(salvage.holds)
+        await sleep(20)  # for those holds to reach the archive
+        harmed_from = time.time()
+        await stage.kill(*harmed)
+        await salvage.run(harmed, at_most="1")
+    claim_windows(salvage, harmed_from)
+    await salvage.restore()
+    for line in stage.lines()["capture"][: len(early)]:
+        is_kept = line["reply"] and line["reply"].get("code") == ("hold_not_open" if line["released"] else None)
+        stage.claim("N48", "an archived hold or release is kept, whatever its file's date", is_kept, line)
 
 
 async def salvage_of_three_replicas(stage: Stage) -> None:
@@ -237,6 +302,8 @@ async def salvage_of_a_merges_taker(stage: Stage) -> None:
 SCENES = [
     salvage_of_two_replicas,
     salvage_from_a_lagging_replica,
+    salvage_while_clocks_are_ahead,
+    salvage_after_the_dates_stepped_back,
     salvage_of_three_replicas,
     salvage_of_the_first_shard,
     salvage_in_a_split,
