@@ -3,7 +3,7 @@
 //! **Invariant:** a backup is one consistent cut, and every piece is a state from that cut on. So a payment is either complete in
 //! the backup, or has its open legs in the backup's outboxes, or has all its records in files that the backup does not lead to.
 
-use super::{Evidence, pairing::Leg};
+use super::{Evidence, legs::Leg};
 use crate::{Invalid, Key, Link, Record, Shard};
 
 /// With no backup it is the empty ledger.

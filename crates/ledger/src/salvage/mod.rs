@@ -10,6 +10,7 @@
 //! No clock decides what is read or kept. The [`baseline`] bounds that, and [`window`] says from when answers may be lost.
 
 mod baseline;
+mod legs;
 mod losses;
 mod order;
 mod pairing;
@@ -163,7 +164,8 @@ fn attempt<E: Evidence>(
     pairing::check_tails(&pieces, evidence)?;
     let replayed = replay::replay(&mut pieces, &archived.late, evidence)?;
     let mut report = SalvageReport { replayed: replayed.len() as u64, ..SalvageReport::default() };
-    let orphans = pairing::settle(&mut pieces, archived, &replayed, baseline, now, evidence, &mut report)?;
+    let unpaired = (archived.late, archived.payments);
+    let orphans = pairing::settle(&mut pieces, unpaired, &replayed, baseline, now, evidence, &mut report)?;
     report.exposed = pieces.all.iter().filter_map(|piece| piece.exposure).collect();
     report.unexplained = losses::unexplained(&pieces, &orphans);
     losses::book(&mut pieces, &orphans, now, evidence, &mut report)?;

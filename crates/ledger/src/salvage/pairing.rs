@@ -9,13 +9,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{
     Evidence, Provenance, SalvageReport, Setback,
     baseline::Baseline,
+    legs::{Leg, legs},
+    order::Timed,
     pieces::{EntryName, PaymentKey, Pieces},
-    replay::Archived,
 };
-use crate::{
-    Currency, Fact, Fee, Instruction, Invalid, Prefix, Receipt, ReceiptId, Record, Shard, Stream, Terms, Timestamp,
-    Transfer,
-};
+use crate::{Currency, Fact, Fee, Instruction, Invalid, Prefix, Record, Shard, Stream, Terms, Timestamp, Transfer};
 
 /// A debit that was lost, as its credits show it.
 pub(super) struct Orphan {
@@ -37,15 +35,6 @@ struct Payment {
 /// The payments of which an exposed key may lack a part.
 #[derive(Default)]
 pub(super) struct Payments(BTreeMap<PaymentKey, Payment>);
-
-/// What one payee is owed.
-#[derive(Clone)]
-pub(super) struct Leg {
-    transfer: Transfer,
-    terms: Terms,
-    currency: Currency,
-    receipt: Option<ReceiptId>,
-}
 
 /// Whether a part of the record's payment was filed under an exposed key. A receipt is filed under its stream's.
 fn is_at_stake(pieces: &Pieces, record: &Record) -> bool {
@@ -73,7 +62,7 @@ pub(super) fn check_tails<E: Evidence>(pieces: &Pieces, evidence: &mut E) -> Res
 /// Makes every credit that is owed, and returns the lost debits, oldest first.
 pub(super) fn settle<E: Evidence>(
     pieces: &mut Pieces,
-    Archived { late, mut payments, .. }: Archived,
+    (late, mut payments): (Vec<Timed>, Payments),
     replayed: &BTreeSet<EntryName>,
     baseline: &mut Baseline,
     now: Timestamp,
@@ -182,31 +171,6 @@ impl Payments {
             receipts.push(leg);
         }
     }
-}
-
-impl Leg {
-    pub fn unacknowledged(shard: &Shard) -> impl Iterator<Item = Leg> {
-        shard.outboxes().flat_map(|(stream, outbox)| {
-            outbox.after(0).map(move |&Receipt { number, transfer: id, from, to, amount, currency }| {
-                let terms = outbox.terms.get(&number).map_or_else(Terms::default, |terms| Terms::clone(terms));
-                Leg {
-                    transfer: Transfer { id, from, to, amount },
-                    terms,
-                    currency,
-                    receipt: Some(ReceiptId { stream, number }),
-                }
-            })
-        })
-    }
-}
-
-fn legs(debit: &Record) -> Vec<Leg> {
-    let Fact::Debited(entry, first) = debit.fact else { return Vec::new() };
-    let legs = debit.terms().credits(debit.transfer).zip(0..).map(|((transfer, terms), place)| {
-        let receipt = first.map(|first| ReceiptId { number: first.number + place, ..first });
-        Leg { transfer, terms, currency: entry.currency, receipt }
-    });
-    legs.collect()
 }
 
 fn credit(pieces: &mut Pieces, Leg { transfer, terms, currency, .. }: Leg, at: Timestamp) -> Result<Record, Invalid> {
