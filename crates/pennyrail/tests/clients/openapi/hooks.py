@@ -10,6 +10,7 @@ from schemathesis.core.failures import AcceptedNegativeData
 from schemathesis.openapi.checks import RejectedPositiveData
 
 RESERVES = 0x5245_5345_5256_0045
+CLOSING = "POST /v1/accounts/{id}/close"
 
 
 def number(account):
@@ -18,11 +19,17 @@ def number(account):
     return int(account) if account.isdigit() else uuid.UUID(account).int
 
 
+def named(case):
+    return number(unquote(case.path_parameters["id"]))
+
+
 def breaks_a_rule(case):
     body = case.body if isinstance(case.body, dict) else {}
     objects = [body, case.path_parameters or {}, *body.get("transfers", [])]
     fees = body.get("fees") or []
     objects += [fee for fields in objects for fee in fields.get("fees") or []]
+    caps = [fields["cap"] for fields in objects if fields.get("cap")]
+    objects += caps
     accounts = (body.get("payers") or []) + (body.get("payees") or [])
     query = case.query or {}
     times = [datetime.fromisoformat(query[end].upper()) for end in ("since", "until") if query.get(end)]
@@ -32,6 +39,8 @@ def breaks_a_rule(case):
         any(isinstance(value, float) for value in values)
         or any(re.fullmatch("[0-9]{39}", str(value)) and int(value) >> 128 for value in values)
         or any(len(str(fields.get("reference")).encode()) > 64 for fields in objects)  # a schema counts characters
+        or any(len(cap["name"].encode()) > 32 for cap in caps)
+        or (body.get("partial") and not body.get("refund_of"))
         or "cursor" in query  # only one that the ledger gave is good
         or times != sorted(times)
         or len(accounts) > 100
@@ -39,8 +48,16 @@ def breaks_a_rule(case):
         or ("feed" in body.get("scopes", []) and bool(accounts))
         or ("from" in body and any(number(body["from"]) == number(leg["to"]) for leg in [body, *fees]))
         or sum(leg.get("amount", 0) for leg in [body, *fees]) >> 53
-        or (case.operation.label == "PUT /v1/accounts/{id}" and number(unquote(case.path_parameters["id"])) >> 64 == RESERVES)
+        or (case.operation.label in ("PUT /v1/accounts/{id}", CLOSING) and named(case) >> 64 == RESERVES)
+        or (case.operation.label == CLOSING and named(case) == number(body["sweep_to"]))
     )
+
+
+@schemathesis.hook
+def before_call(context, case, kwargs):
+    # The examples' payer must stay open, or no later payment would be paid.
+    if case.operation.label == CLOSING and case.path_parameters.get("id") == "1001":
+        case.path_parameters["id"] = "1000"
 
 
 @schemathesis.hook
