@@ -119,6 +119,8 @@ We kept 32, since the day met its 13 GiB only narrowly, and these runs are too n
 
 ## Beats of 3 ms, and one sync for each
 
+[Long beats](long-beats.md) came after these.
+
 A node with four replicas still cost about 0.4 of a core at any load. It made 4.5 passes and two syncs for each beat of 2 ms. Four passes is the floor: propose, take the others' entries, acknowledge them, and commit.
 
 `a990c99c` has five ideas behind switches, which changed every 2 s within one run. Three nodes with four shards were on the disk of a shared VM, beside compilers. Figures are ms of CPU a second for each node's serving threads,
