@@ -1779,3 +1779,35 @@ These are as strict, or stricter:
 
 `fairness::one_tokens_unanswered_batches_leave_room_for_anothers` failed once on `42949aaa`, with more than 16 batches refused, while the outside check shared CI's cores at a load average of 65.
 A thread that is 750 ms late refuses every batch, which would explain it. Twelve plays of the test by itself passed, six of them crowded on four cores. Neither the test nor the node was changed.
+It is [traced below](#failures-under-other-seeds-and-on-starved-machines).
+
+## The checker, the seeds and two repairs, up to `7c448712`
+
+A second reader, a model that wrote none of them, read these changes since `7ef9068b`. **None is weaker.**
+
+| change | verdict |
+| --- | --- |
+| `check/src/lib.rs` takes a history in parts | As strict. It gathers the same nine kinds of mention, and only rules about a single call are judged part by part. Each test's history is also judged in two parts, and must get the same verdict. |
+| `check/src/progress.rs` | As strict. The limits and the search for silences are the same. It borrows payments that it used to clone. |
+| `seeded/upgrade.rs` | Stricter, since its end also checks the feed. |
+| `seeded/mod.rs` | Stricter: six more kinds of faults, the feed's check, and more kinds of clients. `excuse_zones` waives only a rule that is new. Four fifths of the seeds linger, as the library does, so sending at once gets a fifth of the seeds that it had. |
+| `seeded/nemesis.rs` | As strict. The new kinds are drawn only by new adversaries, so the old ones keep their mix. `trust` is as blind as it was: a node vouches for every stranded replica, whichever disks are named. No seed gives up a disk that is only cut off, which is a new case and not a lost one. |
+| `sim/scripts/README.md` | It says "many seeds" for 20. No script has fewer than it had. |
+| `terms_in_batches` | Stricter. The six kinds that it leaves out of the outcomes did not exist, any unknown kind still fails, and each of the six has a new claim. Those claims would not notice a missing freeze, release or expiry. |
+| `b0ce4e6e` | Stricter in all three places. |
+| `edd81d74` | Stricter than at `7ef9068b`: the split must end within the payment's 5 s too. |
+
+## Failures under other seeds, and on starved machines
+
+These were traced on `7c448712`. **None is a wrong answer**, and no limit, load or seed was changed. A script that prints another line still ends with the checkers, and each passed them.
+
+| test | failed | cause | kind |
+| --- | --- | --- | --- |
+| `nodes/steep-dusk-with-a-threshold` | 1 seed of 32 | The load passes the threshold after 3 s, the split is decided 1.6 to 1.8 s later, and the copy takes 3.2 s. The script looks at 8 s. Seed 0 is 150 ms early, and seed 4 is 40 ms late, by the phase of the load's samples. | An expectation with almost no slack. Nothing promises that time. |
+| `overload/flood-meets-a-merge` | 1 of 32 | Seed 29 seals after 2.4 s, and seed 0 after 5.9. The merged shard has the slow disks, and commits about 470 a second. So the *prompter* seal leaves it more than it can do in 30 s. | An expectation that fits only some seeds. A quicker merge would fail it more often. |
+| `overload/dead-shard-refuses-only-its-own` | 6 of 32 | It takes 161 to 164 transfers, where seed 0 takes 159. A receipt counts only once its debit is applied. Under seed 16, the last six were all admitted within 4 ms. | An expectation that fits only some seeds. Promise 9 holds, but the limit can be passed by the open requests, which the known limits had not said. |
+| `crowd::a_range_is_sealed_*_a_thousand_times_slower` | 3 of 16 on earlier code, and 0 of 16 here | It sits on the edge of bug 43, which shows at 4,000 times slower. | A promise of time, on starved machines. Not reproduced, with the world's seed varied and the load's the same. |
+| `dead_shards::the_other_shards_serve_while_the_dead_ones_are_called_too` | Once on earlier code, by 2.05 s for 2. All five ordinary tests of its file pass 12 seeds of 12 here. | It bounds bug 24, which is open: promise 9 says one second. | A broken promise of time, which is known. The miss of 2 s was not reproduced. |
+| `fairness::one_tokens_unanswered_batches_*` | 3 runs of 6, at idle priority under a load average of 120 | Every refusal came 2 s or more after its round began. A thread that is 750 ms late refuses every batch, as it is meant to. | Load shedding on a starved machine, as in bugs 43 and 47. The test's message gives those times. |
+
+The tests that took over 4 s on two busy cores are `long`, but for one of each kind. That is 116 more, and CI runs them. `hold_clocks.rs` and `many_refunds.rs` share their setup, with the same shape and calls.
