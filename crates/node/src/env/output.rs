@@ -157,3 +157,21 @@ impl Output {
         self.effects.extend(frames.map(|frame| Effect::Respond(frame.client, frame.responses)));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ledger::{Key, Stream};
+
+    use super::*;
+
+    /// Its sender would otherwise drop the receipts for the half that a split has taken elsewhere.
+    #[test]
+    fn a_letter_is_returned_unless_its_whole_prefix_was_credited() {
+        let delivery = DeliveryId { stream: Stream(Key(0)), prefix: "1".parse().unwrap(), through: 7 };
+        for (part, reply) in [("1", Letter::Credited(delivery)), ("10", Letter::Returned(delivery))] {
+            let (mut output, sender) = (Output::default(), Addr::from("a"));
+            output.answer(Caller::Mail(Box::new((sender.clone(), delivery))), Answer::Delivered(part.parse().unwrap()));
+            assert_eq!(output.letters, [(sender, reply)]);
+        }
+    }
+}

@@ -115,3 +115,21 @@ impl DeliveryRate {
 fn interval(shards: usize) -> Duration {
     Duration::from_secs(shards as u64) / MAX_RATE
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_payee_does_not_wait_behind_a_merchant_who_has_used_up_the_rate() {
+        let (mut rate, shards, now) = (DeliveryRate::default(), 400, Duration::ZERO);
+        for _ in 0..4 * BURST {
+            rate.count(1.into());
+            rate.delivered(Duration::ZERO, shards, now);
+        }
+        rate.count(1.into());
+        assert!(rate.due(shards, false) > now);
+        rate.count(2.into());
+        assert_eq!(rate.due(shards, false), now);
+    }
+}

@@ -213,3 +213,24 @@ pub(super) fn narrow_size(env: &Env) -> usize {
 fn salt(env: &Env) -> u64 {
     ledger::digest(&env.config.entropy)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{env::wal::Wal, testing};
+
+    #[test]
+    fn one_witness_that_is_silent_or_differs_keeps_a_narrow_panel_from_being_unanimous() {
+        let mut env = Env::new(testing::config("a"), testing::IDENTITY, None, Wal::new(0, 1), Duration::ZERO);
+        let (nodes, own) = (BTreeSet::from(["b", "c", "d", "e", "f", "g"].map(Addr::from)), Timestamp(1_000_000));
+        let members = Members { nodes: &nodes, records: &BTreeMap::new() };
+        let mut check = Check::begin(nodes.clone(), false, &members, &mut env);
+        let showing = |origin| Answer { wall: Running { origin, own }, kept: None, round_trip: Duration::ZERO };
+        check.answers.extend(nodes.iter().skip(1).map(|node| (node.clone(), showing(own))));
+        let verdicts = [None, Some(own.plus(Duration::from_secs(8))), Some(own)].map(|time| {
+            check.answers.extend(time.map(|time| (Addr::from("b"), showing(time))));
+            check.is_unanimous(Bounds::exactly(own), own)
+        });
+        assert_eq!(verdicts, [false, false, true]);
+    }
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use client::{Ask, Reply, Wait};
 use ledger::{AccountId, Prefix, Transfer, TransferId};
-use sim::{Fault, Shape, World};
+use sim::{Fault, Parties, Party, Shape, World};
 
 use crate::fixtures::chosen_seeds;
 
@@ -44,12 +44,16 @@ impl Stadium {
 
     /// The reserve pays the merchant so many times in a second.
     fn pay(&mut self, rate: u32) {
+        self.pay_every(1000 * MS / rate, rate);
+    }
+
+    fn pay_every(&mut self, gap: Duration, times: u32) {
         let Stadium { world, from, to, .. } = self;
-        for _ in 0..rate {
+        for _ in 0..times {
             let id = TransferId::new(world.date(), world.calls().len() as u128);
             let transfer = Transfer { id, from: *from, to: *to, amount: 1.try_into().unwrap() };
             world.ask(0, Ask::Pay(transfer, Wait::Committed)).unwrap();
-            world.run_for(1000 * MS / rate).unwrap();
+            world.run_for(gap).unwrap();
         }
     }
 
@@ -112,4 +116,20 @@ fn the_backlog_of_an_outage_is_audited_as_soon_as_the_shard_is_back() {
     stadium.world.run_for(3000 * MS).unwrap();
     let Reply::Audited(Ok(totals)) = stadium.reply(audit) else { panic!("{:?}", stadium.reply(audit)) };
     assert!(totals[0].excess() == 0 && (100_000..200_000).contains(&totals[0].in_flight), "{totals:?}");
+}
+
+/// The auditor's question is held up on its way to the merchant, and the receipts from after the reserve's cut are not.
+#[test]
+fn an_audit_adds_up_though_credits_overtake_its_question() {
+    let mut stadium = Stadium::new(1);
+    stadium.pay(1);
+    let to = stadium.merchants_nodes.iter().copied().map(Party::Node).collect();
+    for auditor in Vec::from_iter(stadium.world.nodes().filter(|node| !stadium.merchants_nodes.contains(node))) {
+        let stall = stadium.world.inject(Fault::Stall { from: Parties::node(auditor), to }).unwrap();
+        let audit = stadium.world.ask(1, Ask::AuditAt(Party::Node(auditor).addr())).unwrap();
+        stadium.pay_every(2 * MS, 25);
+        stadium.world.heal(stall).and_then(|()| stadium.world.settle()).unwrap();
+        let Reply::Audited(Ok(totals)) = stadium.reply(audit) else { panic!("n{auditor} refused the audit") };
+        assert_eq!(totals[0].excess(), 0);
+    }
 }

@@ -14,6 +14,7 @@ mod dead_shards;
 mod distant_spare;
 mod elections;
 mod feed;
+mod fees;
 mod fixtures;
 mod growth;
 mod head_starts;

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use client::{Ask, Reply};
 use ledger::Prefix;
 use sim::{Fault, FaultId, Parties, Party, Shape, World};
-use wire::Intent;
+use wire::{Intent, Note};
 
 const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
@@ -39,12 +39,17 @@ fn power_off(world: &mut World, node: usize) -> FaultId {
     world.inject(Fault::Crash { node, loses_power: true, damage: None }).unwrap()
 }
 
-/// Cuts the node's power at the very step at which it has agreed.
-fn release(world: &mut World, node: usize) -> FaultId {
+/// Stops at the very step at which the node has agreed.
+fn await_release(world: &mut World, node: usize) {
     let (call, deadline) = (assign(world, node, Intent::Released), world.now() + SECOND);
     while !is_done(world, call) {
         assert!(world.step(deadline).unwrap(), "n{node} does not agree");
     }
+}
+
+/// Cuts the node's power at the very step at which it has agreed.
+fn release(world: &mut World, node: usize) -> FaultId {
+    await_release(world, node);
     power_off(world, node)
 }
 
@@ -221,4 +226,31 @@ fn a_release_may_be_repeated_though_the_node_is_needed_again() {
         world.run_for(10 * SECOND).unwrap();
         assert!(is_done(&world, call), "off: {is_off}: {:?}", world.calls()[call].reply);
     }
+}
+
+/// The split's giver is not the shard that confirms the release, and the node hears from it only afterwards.
+#[test]
+fn a_released_node_never_makes_a_replica_that_was_on_its_way() {
+    let mut world = cluster(9, 1);
+    let others = idle(&world);
+    world.ask(0, Ask::Split(Prefix::ROOT)).and_then(|_| world.settle()).unwrap();
+    let (spare, deadline) = (idle(&world)[0], world.now() + SECOND);
+    world.take_notes();
+    world.ask(0, Ask::Split("1".parse().unwrap())).unwrap();
+    while !world.take_notes().iter().any(|(_, note)| matches!(note, Note::Decided { .. })) {
+        assert!(world.step(deadline).unwrap(), "no split was decided");
+    }
+    let from = others.into_iter().filter(|&node| node != spare).map(Party::Node).collect();
+    let stall = world.inject(Fault::Stall { from, to: Parties::node(spare) }).unwrap();
+    await_release(&mut world, spare);
+
+    world.heal(stall).unwrap();
+    let (deadline, mut was_chosen) = (world.now() + SECOND, false);
+    while world.step(deadline).unwrap() {
+        assert_eq!(world.replicas(spare), [], "a released node made a replica");
+        for replica in world.nodes().flat_map(|node| world.replicas(node)) {
+            was_chosen |= replica.roster.members().any(|member| Party::node_at(&member.addr) == spare);
+        }
+    }
+    assert!(was_chosen, "the race was not met");
 }

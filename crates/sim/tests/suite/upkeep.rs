@@ -752,3 +752,19 @@ fn assert_a_deposed_leaders_release_stalls_no_drain(is_repeated: bool) {
     }
     assert!(crossings > 0, "the race was not met");
 }
+
+/// The second arrives during the first one's first round, while the version that both name is still the latest.
+#[test]
+fn of_two_edits_that_name_one_version_only_one_is_carried_out() {
+    let (mut world, leader) = trio(1);
+    let Reply::Done(Err(Error::OtherVersion(version))) = ask(&mut world, Ask::PolicyVersion) else {
+        panic!("the policy's version is unknown")
+    };
+    status(&mut world, leader);
+    let calls = [min_nodes(), split_above()]
+        .map(|edit| (edit, world.ask(0, Ask::EditPolicyIf(Box::new(edit), version)).unwrap()));
+    world.run_for(5 * SECOND).unwrap();
+    let confirmed = calls.into_iter().filter(|&(_, call)| is_confirmed(&world, call));
+    let policies = Vec::from_iter(confirmed.map(|(edit, _)| edit.applied_to(world.shape().policy)));
+    assert_eq!(policies, [world.status(leader).unwrap().policy]);
+}

@@ -330,3 +330,14 @@ fn an_overruling_outlasts_the_leader_that_has_just_confirmed_it() {
 fn a_sleeper_needs_no_pause_under_its_first_seeds() {
     play_under(0..20, &SLEEPER.replace("run 5ms\n", ""));
 }
+
+/// How far the split has come by the end of the flood is chance.
+#[test]
+#[ignore = "long"]
+fn a_mark_that_a_seal_has_refused_outdates_no_shard() {
+    let script = include_str!("../../../scripts/many-seeds/mark-behind-a-seal");
+    (0..40).into_par_iter().for_each(|seed| {
+        let output = goldenscript::generate(&mut Runner::new(seed), script);
+        assert!(output.as_ref().is_ok_and(|it| it.contains("fare: committed")), "with seed {seed}: {output:?}");
+    });
+}
