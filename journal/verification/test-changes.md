@@ -1811,3 +1811,32 @@ These were traced on `7c448712`. **None is a wrong answer**, and no limit, load 
 | `fairness::one_tokens_unanswered_batches_*` | 3 runs of 6, at idle priority under a load average of 120 | Every refusal came 2 s or more after its round began. A thread that is 750 ms late refuses every batch, as it is meant to. | Load shedding on a starved machine, as in bugs 43 and 47. The test's message gives those times. |
 
 The tests that took over 4 s on two busy cores are `long`, but for one of each kind. That is 116 more, and CI runs them. `hold_clocks.rs` and `many_refunds.rs` share their setup, with the same shape and calls.
+
+## Every line that a test lost after `7c448712`
+
+A second reader, a model that wrote none of them, read the changes up to `d9e60095`, with those to the checkers and the simulator's judges. No test was deleted, and no limit, timing or seed was eased.
+
+The reader made one rule strict again, and nobody else has checked that. The checker let any earlier refund excuse `refund_exceeds_payment`, where a whole one must get `already_refunded`. Only partial refunds add up, and a history shows it.
+
+**These allow more than they did.** Each follows from a change to the product, so none was undone:
+
+| change | what it allows | justified? |
+| --- | --- | --- |
+| The salvage's judge keeps an undone call, as unanswered, where it left it out (seed 1987) | Such a call may explain a change. | Yes. A deposed leader's tail may have applied it, and only a call in a named window is treated so. |
+| It gives a rebuilt payment's contents to attempts with the same credits, and leaves out a mismatch with a lost payee | Rules that the credits do not show are not compared. | Yes. These are narrower than the three excuses that they replace. But the feed's checker keeps ten violations of a kind, so ten that are excused could hide another. |
+| The checker judges no sums for an account with an unanswered `up_to` payment or closing | The account's plain payments lose that check too. | It is wider than its cause. Seeds answer every call in the end, so it bears mostly on drills with rules. |
+| The fixture in `rules/salvage.rs` is given every file | It does not try the choice of files. | Yes. The simulator and `stores/disasters.rs` do. |
+| The transit wallet's second refund is paid | The example shows no `already_refunded`. | Yes. Its story changed, and its faults did not. |
+
+These are as strict, or stricter:
+
+| change | verdict |
+| --- | --- |
+| Bug 195's expected failure is an ordinary test, and its script has lost its pause | Stricter. |
+| `lines_of_chance` joins "activated" with the stage after it | The same stages in the same order. |
+| `check_feed` drains its reference consumer once more | Every consumer is still judged, and must agree with it. |
+| `check_all_can_pay` passes over closed accounts, and a closing is exempt from a freeze | Neither existed before. |
+| `transcripts.rs` hashes an account's seven published fields | The pinned digests are the same. |
+| `records.rs`, `disaster.rs` and the checker of refunds compare rulings | Stricter. Two whole refunds still break the promise. |
+| Every seed has commuters | More cases. Listed seeds take another course. |
+| The rest | They follow new fields and signatures. |

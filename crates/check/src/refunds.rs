@@ -67,7 +67,7 @@ impl Case<'_> {
         // The least and the most that had been refunded before it.
         let least: u64 =
             rivals.clone().filter(|it| is_committed(it) && sequence(it) < sequence(refund)).map(amount).sum();
-        let most: u64 = rivals.clone().filter(|it| may_be_earlier(it)).map(amount).sum();
+        let most: u64 = rivals.clone().filter(|it| may_be_earlier(it) && !excludes(it)).map(amount).sum();
         let is_all_known = self.payments.iter().chain(&self.refunds).all(|it| it.outcome().is_some());
 
         let (promise, what) = match refund.outcome() {

@@ -81,6 +81,10 @@ fn each_wrong_outcome_breaks_its_promise() {
         (vec![sale(), refund(2, 2, 1, Some(Rejection::UnknownPayment))], Promise::JustRejection),
         (vec![sale(), refund(2, 2, 30, Some(Rejection::RefundExceedsPayment))], Promise::JustRejection),
         (
+            vec![sale(), refund(2, 2, 20, None), refund(3, 2, 20, Some(Rejection::RefundExceedsPayment))],
+            Promise::JustRejection,
+        ),
+        (
             vec![sale(), refund(2, 2, 1, Some(Rejection::AlreadyRefunded)), refund(3, 2, 1, None)],
             Promise::JustRejection,
         ),
