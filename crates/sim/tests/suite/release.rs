@@ -234,13 +234,16 @@ fn a_released_node_never_makes_a_replica_that_was_on_its_way() {
     let mut world = cluster(9, 1);
     let others = idle(&world);
     world.ask(0, Ask::Split(Prefix::ROOT)).and_then(|_| world.settle()).unwrap();
-    let (spare, deadline) = (idle(&world)[0], world.now() + SECOND);
+    let (spare, deadline) = (idle(&world)[0], world.now() + 5 * SECOND);
+    let from = others.iter().copied().filter(|&node| node != spare).map(Party::Node).collect();
+    // The split would rather go to the first shard's nodes.
+    let to = world.nodes().filter(|node| !others.contains(node)).map(Party::Node).collect();
+    world.inject(Fault::Cut { from, to, both_ways: true }).unwrap();
     world.take_notes();
     world.ask(0, Ask::Split("1".parse().unwrap())).unwrap();
     while !world.take_notes().iter().any(|(_, note)| matches!(note, Note::Decided { .. })) {
         assert!(world.step(deadline).unwrap(), "no split was decided");
     }
-    let from = others.into_iter().filter(|&node| node != spare).map(Party::Node).collect();
     let stall = world.inject(Fault::Stall { from, to: Parties::node(spare) }).unwrap();
     await_release(&mut world, spare);
 

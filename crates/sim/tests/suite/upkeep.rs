@@ -762,7 +762,7 @@ fn of_two_edits_that_name_one_version_only_one_is_carried_out() {
     };
     status(&mut world, leader);
     let calls = [min_nodes(), split_above()]
-        .map(|edit| (edit, world.ask(0, Ask::EditPolicyIf(Box::new(edit), version)).unwrap()));
+        .map(|edit| (edit, world.ask(0, Ask::SetReplicasIf(Box::new(edit), 3, version)).unwrap()));
     world.run_for(5 * SECOND).unwrap();
     let confirmed = calls.into_iter().filter(|&(_, call)| is_confirmed(&world, call));
     let policies = Vec::from_iter(confirmed.map(|(edit, _)| edit.applied_to(world.shape().policy)));

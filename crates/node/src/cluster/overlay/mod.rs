@@ -307,7 +307,8 @@ mod tests {
     fn in_a_large_cluster_a_retry_goes_direct_only_once_the_overlay_has_long_brought_no_answer() {
         let mut env = Env::new(testing::config("a"), testing::IDENTITY, None, Wal::new(0, 1), Duration::ZERO);
         let graph = Graph::new(&routing::Routes::default(), &env.config.addr);
-        let mut overlay = Overlay { graph, latest_call: 1, ..Overlay::default() };
+        let mut overlay =
+            Overlay { paths: graph.paths(&env.config.addr, &[]), graph, latest_call: 1, ..Overlay::default() };
         let carried = [Duration::ZERO, ANSWER_TIMEOUT / 2, ANSWER_TIMEOUT].map(|now| {
             env.now = now;
             overlay.send_request("b".into(), Request::new(1, false, Op::Peer(PeerOp::CurrencyOf(1.into()))), &mut env);
