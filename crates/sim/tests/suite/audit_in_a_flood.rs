@@ -124,9 +124,12 @@ fn an_audit_adds_up_though_credits_overtake_its_question() {
     let mut stadium = Stadium::new(1);
     stadium.pay(1);
     let to = stadium.merchants_nodes.iter().copied().map(Party::Node).collect();
-    for auditor in Vec::from_iter(stadium.world.nodes().filter(|node| !stadium.merchants_nodes.contains(node))) {
-        let stall = stadium.world.inject(Fault::Stall { from: Parties::node(auditor), to }).unwrap();
+    let auditors = Vec::from_iter(stadium.world.nodes().filter(|node| !stadium.merchants_nodes.contains(node)));
+    // At some of these moments the round that chooses the cut's number is under way, and the cut has not been asked for.
+    for (auditor, after) in auditors.into_iter().flat_map(|node| (1..8).map(move |step| (node, MS * step / 4))) {
         let audit = stadium.world.ask(1, Ask::AuditAt(Party::Node(auditor).addr())).unwrap();
+        stadium.world.run_for(after).unwrap();
+        let stall = stadium.world.inject(Fault::Stall { from: Parties::node(auditor), to }).unwrap();
         stadium.pay_every(2 * MS, 25);
         stadium.world.heal(stall).and_then(|()| stadium.world.settle()).unwrap();
         let Reply::Audited(Ok(totals)) = stadium.reply(audit) else { panic!("n{auditor} refused the audit") };
