@@ -22,3 +22,31 @@ Three changed a signature, the order of a struct's fields, or another file's con
 A trial is one test, or ten seeds, in a process of its own. A failure counts only if the same test or seed passes with no switch on.
 Every bug has its first trial before any has its second, so a limit of time leaves only the hard ones without a verdict. The test that last caught a bug is recorded, and goes first.
 Seeds are not recorded, since any change to the code deals them anew. Expected failures are no trials: a bug that merely changes the course of a run can make one pass.
+
+## The first whole run
+
+It was on `7c448712`, on a machine with a load average over 100, and was stopped and resumed twice. The last 47 that were caught had their likeliest tests tried first, by a script with the same programs that did not repeat them without the bug.
+**Of 321 bugs, 303 were caught by the tests or seeds that the list named.** One more had been given too narrow a filter. None of the other 17 showed a fault in the product.
+
+These seven passed every one of their tests that was run. For the last four, from 1 to 16 long tests on other subjects were left out.
+
+| bug | why | what catches it |
+| --- | --- | --- |
+| `restore-forgets-cursors` | It was in code that only checks a backup, since shards load their own. | It is planted in the load. |
+| `released-node-takes-a-replica` | The test looked only after 200 ms, and a split that names a released node is soon given up. | A new test holds the invitation up, and looks at every step. |
+| `superseded-order-is-confirmed` | Its test was deleted with the orders that name no version. | A new test races two edits of one version. |
+| `most-of-a-narrow-panel-confirms` | Not traced. It has survived before. | A new unit test. **No test of a cluster shows that this rule is needed.** |
+| `retries-go-direct`, `one-share-for-all-payees` | Not traced. Letters may have taken most of the traffic that they shaped. | New unit tests. Both rules are only for speed. |
+| `copy-ignores-its-inflow` | Handoffs have a constant of their own. | A unit test that there was already. |
+
+Ten were not caught by the first 100 seeds, and there was no time for thousands. `expect-ignores-epoch` and `failed-sync-is-not-redone` were caught within 200 more. The other eight name a test instead, so nothing says that the seeds still catch them:
+
+| bug | what catches it |
+| --- | --- |
+| `reads-cross-the-seal`, `levelled-past-an-open-receipt`, `link-takes-times-to-rise`, `unvouched-follows-any-leader` | Tests that there were already. That of the first tries only the ledger's half of the bug. |
+| `a-part-passes-for-a-letter` | A new unit test. |
+| `cut-only-when-asked`, `settled-before-its-fees`, `mark-stored-uncommitted` | New tests on the simulator. The mark's race needs a copy whose last rounds outlast archiving's rest, and 4 seeds of 20 meet it. |
+
+`load-does-not-wait-for-home` is caught only by an assertion about its test's setup. A script may also catch a bug by a line that merely differs.
+
+**Cost.** A seed takes 0.4 s of CPU in this build. Each of the two builds took 6 to 8 minutes at idle priority, with the dependencies built.

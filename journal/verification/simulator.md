@@ -15,7 +15,7 @@ cargo run --release -p sim -- seeds 0..3000 --faults sleepers  # a node is long 
 cargo run --release -p sim -- seeds 0..3000 --faults trust     # the same, and an operator trusts the disks around it
 cargo run --release -p sim -- seeds 0..3000 --faults clones    # as volumes, where no witness can see that its disk was away
 cargo run --release -p sim -- trace 57          # one seed; --messages for every packet
-cargo run --release -p sim --bin plant          # every planted bug: about 6 CPU-hours, which --part K/N divides
+cargo run --release -p sim --bin plant          # every planted bug, in one build
 cargo test -p sim                               # 800 seeds, those that ever failed, and the scripts
 ```
 
