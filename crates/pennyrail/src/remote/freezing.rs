@@ -5,7 +5,7 @@ use client::Client;
 use http::{Problem, view};
 use ledger::AccountId;
 
-use super::{Action, Report, money::account};
+use super::{Action, Report, values::account};
 
 #[derive(Args)]
 pub struct SetFrozen<const FROZEN: bool> {

@@ -5,10 +5,7 @@ use client::Client;
 use http::{Problem, parse, view};
 use ledger::{AccountId, Bookmark, Query, UsedKey};
 
-use super::{
-    Action, Report,
-    money::{account, describe},
-};
+use super::{Action, Report, money::describe, values::account};
 
 #[derive(Args)]
 pub struct Statement {

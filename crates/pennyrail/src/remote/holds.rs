@@ -8,7 +8,8 @@ use serde_json::json;
 
 use super::{
     Action, Report,
-    money::{account, amount, given_or_new, with_next_step},
+    money::{given_or_new, with_next_step},
+    values::{account, amount},
 };
 
 #[derive(Args)]

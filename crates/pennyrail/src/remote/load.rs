@@ -7,7 +7,7 @@ use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use ledger::{Amount, Currency};
 use serde_json::json;
 
-use super::{Action, Report, money::amount};
+use super::{Action, Report, values::amount};
 
 #[derive(Args)]
 pub struct Load {

@@ -3,6 +3,7 @@
 pub mod audit;
 mod backup;
 mod changes;
+mod closing;
 mod freezing;
 mod history;
 mod holds;
@@ -17,6 +18,7 @@ mod status;
 mod tokens;
 mod trust;
 mod upgrade;
+mod values;
 
 use std::{
     io::Write,
@@ -53,7 +55,7 @@ pub enum Command {
     /// Let a frozen account pay again
     Thaw(Remote<freezing::SetFrozen<false>>),
     /// Pay out an account's whole balance, and close it for good
-    Close(Remote<rules::Close>),
+    Close(Remote<closing::Close>),
     /// Show an account's entries, newest first
     Statement(Remote<history::Statement>),
     /// Show what became of a transfer

@@ -10,6 +10,7 @@ use ledger::{
 use super::{
     Action, Report,
     rules::{self, RuleOptions},
+    values::{account, amount},
 };
 
 #[derive(Args)]
@@ -177,10 +178,6 @@ pub fn with_next_step(error: PayError, payer: AccountId, id: TransferId) -> Prob
     problem
 }
 
-pub fn account(text: &str) -> Result<AccountId, Invalid> {
-    text.trim().parse()
-}
-
 fn payer(text: &str) -> Result<Payer, Invalid> {
     match text.trim().strip_prefix("cashier:") {
         Some(code) => code.parse().map(Payer::Cashier),
@@ -191,11 +188,6 @@ fn payer(text: &str) -> Result<Payer, Invalid> {
 fn fee(text: &str) -> Result<Fee, Invalid> {
     let (to, units) = text.split_once('=').ok_or(Invalid("a fee is an account and an amount, such as 1003=5"))?;
     Ok(Fee { to: account(to)?, amount: amount(units)? })
-}
-
-pub fn amount(text: &str) -> Result<Amount, Invalid> {
-    // Whatever is not a whole number is out of range, as 0 is.
-    Amount::try_from(text.trim().parse().unwrap_or(0))
 }
 
 /// Each term after a comma. A reference is quoted and escaped, since whoever paid chose its characters.

@@ -1,13 +1,10 @@
-//! The rules of `pennyrail pay`, and `pennyrail close`.
+//! The rules of `pennyrail pay`.
 
 use clap::Args;
-use client::{AccountId, Cap, Client, Closing, Invalid, Rules, TransferId, Wait};
-use http::{Problem, view};
+use client::{Cap, Invalid, Rules};
+use http::view;
 
-use super::{
-    Action, Report,
-    money::{account, amount, given_or_new, with_next_step},
-};
+use super::values::amount;
 
 #[derive(Args)]
 pub struct RuleOptions {
@@ -28,33 +25,6 @@ pub struct RuleOptions {
 impl From<RuleOptions> for Rules {
     fn from(RuleOptions { if_sequence, up_to, cap, partial }: RuleOptions) -> Rules {
         Rules { if_sequence, up_to, cap, partial, ..Rules::default() }
-    }
-}
-
-#[derive(Args)]
-pub struct Close {
-    #[arg(value_parser = account)]
-    account: AccountId,
-    /// The account that gets its balance, or reserve:CODE for a currency's reserve
-    #[arg(long, value_name = "ACCOUNT", value_parser = account)]
-    sweep_to: AccountId,
-    /// The idempotency key, a UUIDv7. Repeat it to retry. A new one sweeps any later credits [default: a new one]
-    #[arg(long)]
-    key: Option<TransferId>,
-}
-
-impl Action for Close {
-    async fn act(self, client: &Client) -> Result<Report, Problem> {
-        let Close { account, sweep_to, key } = self;
-        let id = given_or_new(key);
-        let closed = client.close_account(Closing { id, account, sweep_to }, Wait::Settled).await;
-        let closed = closed.map_err(|error| with_next_step(error, account, id))?;
-        let done = if closed.replayed && key.is_some() { "already closed" } else { "closed" };
-        let view = view::Sweep::new(id, closed);
-        Ok(Report::new(
-            format!("{done} {account}, and swept {} to {sweep_to} ({}, key {id})", view.swept, view.status),
-            view,
-        ))
     }
 }
 

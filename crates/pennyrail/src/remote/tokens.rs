@@ -8,7 +8,7 @@ use http::{
 };
 use ledger::AccountId;
 
-use super::{Action, Remote, Report, money::account};
+use super::{Action, Remote, Report, values::account};
 
 #[derive(Subcommand)]
 pub enum Command {

@@ -3,9 +3,17 @@
 use anyhow::{Result, ensure};
 use client::{Ask, Commit, Error, PayError, Reply, Unknown, Wait};
 use ledger::{Amount, Query};
+use serde::Deserialize;
 
-use super::responses::Sweep;
 use crate::fleet::recorder::Ticket;
+
+/// The answer to a closing.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+pub struct Sweep {
+    pub swept: u64,
+    #[serde(skip)]
+    pub replayed: bool,
+}
 
 pub struct Call {
     pub client: usize,

@@ -11,7 +11,7 @@ use ledger::{
 use serde::Deserialize;
 use slab::Slab;
 
-use super::call::Call;
+use super::call::{Call, Sweep};
 use crate::{clock, rules_json::RuleMembers};
 
 /// HTTP does not name receipts. This one tells the checker that the credit may come later than the answer.
@@ -23,13 +23,6 @@ pub enum Answer {
     VersionMismatch,
     Swept(Sweep),
     NotFinal { retry_after: Option<Duration> },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
-pub struct Sweep {
-    pub swept: u64,
-    #[serde(skip)]
-    pub replayed: bool,
 }
 
 #[derive(Default)]
