@@ -108,6 +108,7 @@ Older entries also use these words:
 - [payment-rules.md](decisions/payment-rules.md): rules on a payment.
 - [planted-bugs.md](decisions/planted-bugs.md): one build for all the planted bugs.
 - [rotating-credentials.md](decisions/rotating-credentials.md): changing the authority and the nodes' secret with no outage.
+- [long-beats.md](decisions/long-beats.md): long beats.
 - [test-tiers.md](decisions/test-tiers.md): where the tests' time went.
 - [dependencies.md](decisions/dependencies.md): what we build on, and the traps in `raft`.
 
