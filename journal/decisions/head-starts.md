@@ -19,8 +19,23 @@ The price is that the rebooted node walks its shard twice, to copy it and to wri
 
 An offer rides on a copy that has already begun, and the leader declines it by going on. So it has no timer, and a lost offer costs only a whole copy. The entries' end moves on twice at most, so the copy ends under any load.
 
+## Figures
+
+Three nodes on six cores of a busy host, with TLS, four shards of 2.5 million accounts, and 20,000 transfers a second. One node is rebooted and stays away for 10 s. Each row is one run.
+
+| | from the first learner until all four shards had their snapshots |
+| --- | --- |
+| copied afresh | 25 s |
+| head starts, with a step every 2 ms | 14 s for each shard in turn. The run ended after two. |
+| **head starts, with a step in every turn while the node leads nothing** | 9.7 s, and 3.1 s for the first |
+
+[Zones](zones.md#the-return-looked-at-again) has the effect on the p99.
+
 ## Wrong guesses
 
+- The pace of an urgent job seemed enough, and was on small shards. On large ones the event loop slept for most of the time.
+- With the entries' end fixed at the offer, Raft sent the 15 s of log that had come since in one burst, which held up the leader for 100 ms.
+- Reporting `u32::MAX` as the leader load overflowed a sum if the node was also strained. A seed of `--faults reboots` found that.
 - We first offered only the last entry that the old replica had applied. No leader took it: a leader drops what all members have acknowledged, and a follower has always acknowledged more than it knows to be committed.
   The offer names the terms of those entries too.
 - An old copy seemed to be just a shorter head start. It is safe as one, but for the same reason the leader seldom has the entries that it lacks.
@@ -28,3 +43,4 @@ An offer rides on a copy that has already begun, and the leader declines it by g
 ## Tests
 
 `crates/sim/tests/suite/head_starts.rs` has a folder from another history with the same indexes and terms, which only the digest exposes. In the seeds, a head start that differs is a failure.
+`--faults reboots` makes head starts common: 3,000 fresh seeds passed, with 3,867 of them.

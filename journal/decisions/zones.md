@@ -66,3 +66,27 @@ Before a cut-off node closed its connections and sent `Retry-After: 0`, the run 
 **The return misses its target.** We guessed that all groups' copies came at once, and let each node take part in one at a time (the commit "Send a returning zone one large copy at a time").
 In two pairs of runs on six nodes the worst second was 71 and 50 ms with that, and 43 and 39 without, against 17 before. So it was taken out. Sending the copies at low priority gave 37 and 61 ms. The worst seconds are those in which the nodes start and read their folders,
 on cores that they share with the others. We have not shown that this is the cause.
+
+## The return, looked at again
+
+The nodes' logs of one return showed four causes.
+
+| cause | cure |
+| --- | --- |
+| Every leader walked and sent its whole shard. | [Head starts](head-starts.md). |
+| In a zone of two, the first node back took all eight replicas, and then moved some on. It passed for a spare that stands in for a zone's only node. | A repair remembers which nodes were out. |
+| A node's first handshake seeded the TLS library's generator, and held up its event loop and its door for 50 to 220 ms. | The node seeds it before it listens. |
+| A node was handed leads while its other replicas were still catching up. | It reports the greatest leader load until then. |
+
+The worst second's p99 during the return, against the usual one, in ms. Each figure is one run of `small-zone-out --tls --scale 0.5` on 8 cores of a busy host. The first two rows alternated. The cures were not timed one by one.
+
+| | binary | with `--http` |
+| --- | --- | --- |
+| before | **32** against 14.3, **52** against 18.4, 21 against 14.1 | |
+| the first three cures | **35** against 14.8, 27 against 13.9, 26 against 13.8 | |
+| all four, with no pause in head starts | 25 against 13.1, **34** against 14.9 | 19 against 15.7 |
+
+So **the target of twice is still missed in some runs**, and these few hardly tell the builds apart. In the last row the worst second is the one in which the nodes start. We take its cause to be the replay of their logs,
+with a thread for each replica, on cores that they share with the other nodes and the load. The full size has not been played.
+
+A new leader also reports no load until its first sample, so several leads may go to one idle node at once, and one then moves again. That stands.
