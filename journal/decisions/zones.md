@@ -84,9 +84,9 @@ The worst second's p99 during the return, against the usual one, in ms. Each fig
 | --- | --- | --- |
 | before | **32** against 14.3, **52** against 18.4, 21 against 14.1 | |
 | the first three cures | **35** against 14.8, 27 against 13.9, 26 against 13.8 | |
-| all four, with no pause in head starts | 25 against 13.1, **34** against 14.9 | 19 against 15.7 |
+| all four, with no pause in head starts | 25 against 13.1, **34** against 14.9, **35** against 16.1 | 19 against 15.7, 33 against 21.0 |
 
-So **the target of twice is still missed in some runs**, and these few hardly tell the builds apart. In the last row the worst second is the one in which the nodes start. We take its cause to be the replay of their logs,
+So **the target of twice is still missed in some runs**, and these few hardly tell the builds apart. In the last row the worst second is the one in which the nodes start, and one run had another as bad two seconds later. The other nodes logged waits for a core. We take its cause to be the replay of their logs,
 with a thread for each replica, on cores that they share with the other nodes and the load. The full size has not been played.
 
 A new leader also reports no load until its first sample, so several leads may go to one idle node at once, and one then moves again. That stands.
