@@ -3,6 +3,7 @@
 mod deadlines;
 mod late_captures;
 mod out_of_reach;
+mod overdue;
 mod rules;
 mod slow_answers;
 mod steps_back;

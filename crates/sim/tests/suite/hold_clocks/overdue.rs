@@ -1,0 +1,91 @@
+//! Calls that wait for a hold whose date has passed while it still has the timer of its opening.
+
+use rand::{SeedableRng, rngs::SmallRng};
+
+use super::*;
+
+/// Holds all of the rider's money, and returns as soon as that is answered.
+fn hold_all(world: &mut World, seconds: u64) -> TransferId {
+    let (id, amount) = (TransferId::new(world.date(), 1), 1000.try_into().unwrap());
+    let hold = Hold { id, account: RIDER.into(), amount, expires_in: seconds.try_into().unwrap() };
+    world.ask(0, Ask::Hold(hold)).unwrap();
+    await_answers(world);
+    id
+}
+
+/// Sends a payment that needs the hold's money. However long that has waited, the hold's release must get it paid.
+fn assert_paid_within(world: &mut World, hold: TransferId, limit: Duration) {
+    let date = world.date();
+    let call = send(world, date, None);
+    world.run_for(limit).unwrap();
+    let was_in_time = is_paid(world, call);
+    world.ask(0, Ask::ReleaseHold(RIDER.into(), hold)).and_then(|_| world.run_for(3 * SECOND)).unwrap();
+    assert!(is_paid(world, call), "the release did not end the wait");
+    assert!(was_in_time, "the payment waited for an overdue hold");
+}
+
+/// Each story has its fault once the hold is of this age.
+fn outage(age: Duration) {
+    let mut world = cluster(0, 3);
+    let hold = hold_all(&mut world, 30);
+    world.run_for(age).unwrap();
+    restart_all(&mut world, |_| {});
+    assert_paid_within(&mut world, hold, 5 * SECOND);
+}
+
+fn backup(age: Duration) {
+    let mut world = cluster(0, 3);
+    let hold = hold_all(&mut world, 3600);
+    world.run_for(age).and_then(|()| world.ask(0, Ask::Backup(Party::Node(0).addr(), 1))).unwrap();
+    restore_after_two_hours(world, hold);
+}
+
+fn restore_after_two_hours(mut old: World, hold: TransferId) {
+    old.run_for(5 * SECOND).unwrap();
+    old.skip_to(old.date().plus(7200 * SECOND)).unwrap();
+    let backup = old.backups().next().unwrap();
+    let mut world = World::restore(&old, backup, old.shape().clone(), &mut SmallRng::seed_from_u64(0)).unwrap();
+    assert_paid_within(&mut world, hold, 30 * SECOND);
+}
+
+fn restart_with_clocks_ahead(age: Duration) {
+    let mut world = cluster(0, 3);
+    let hold = hold_all(&mut world, 3600);
+    world.run_for(age).unwrap();
+    restart_all(&mut world, |world| set_clocks(world, &[0, 1, 2], 3 * HOUR_MS));
+    world.run_for(3 * SECOND).unwrap();
+    set_clocks(&mut world, &[0, 1, 2], 0);
+    assert_paid_within(&mut world, hold, 30 * SECOND);
+}
+
+#[test]
+fn a_hold_that_was_two_seconds_old_at_an_outage_or_a_backup_keeps_no_payment_waiting() {
+    for story in [outage, backup, restart_with_clocks_ahead] {
+        story(2 * SECOND);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the payment waited for an overdue hold")]
+fn known_bug_260_a_hold_from_just_before_an_outage_keeps_no_payment_waiting() {
+    outage(Duration::ZERO);
+}
+
+#[test]
+#[should_panic(expected = "the payment waited for an overdue hold")]
+fn known_bug_261_a_hold_from_just_before_a_backup_keeps_no_payment_waiting_after_a_restore() {
+    // Each hold is opened just before the backup's cut. At some lags no pass over the timers comes between the two.
+    for lag in 0..10 {
+        let mut world = cluster(0, 3);
+        world.run_for(lag * 10 * MS).unwrap();
+        world.ask(0, Ask::Backup(Party::Node(0).addr(), 1)).and_then(|_| world.run_for(80 * MS)).unwrap();
+        let hold = hold_all(&mut world, 3600);
+        restore_after_two_hours(world, hold);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the payment waited for an overdue hold")]
+fn known_bug_262_a_hold_from_just_before_a_restart_with_clocks_ahead_keeps_no_payment_waiting() {
+    restart_with_clocks_ahead(Duration::ZERO);
+}
