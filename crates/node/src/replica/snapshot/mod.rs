@@ -8,6 +8,7 @@
 
 mod file;
 mod head_start;
+mod kind;
 mod receive;
 mod save;
 mod send;
@@ -15,6 +16,7 @@ mod send;
 use ledger::Shard;
 use wire::{Note, SnapshotEnd};
 
+pub(crate) use self::kind::SliceKind;
 use self::{
     file::admits_snapshot,
     head_start::{Donation, Donor},
@@ -32,17 +34,6 @@ use crate::{
     flow::budget::Slots,
     group::Group,
 };
-
-/// What one of a copy's messages holds.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum SliceKind {
-    /// A slice of the shard, or the last part of one.
-    Records,
-    /// A slice of the entries after a head start, or the last part of one.
-    Entries,
-    /// A part of a slice that goes on in the next message.
-    Fragment,
-}
 
 /// One replica's snapshots.
 #[derive(Default)]

@@ -6,9 +6,9 @@ use ledger::{Restore, Shard};
 use wire::{Addr, Note, PeerMessage, ReplicaId, SnapshotEnd, SnapshotSlice};
 
 use super::{
-    SliceKind,
     file::File,
     head_start::{Donor, HeadStart, Step},
+    kind::SliceKind,
 };
 use crate::{SnapshotId, consensus::Consensus, env::Env, group::Group};
 

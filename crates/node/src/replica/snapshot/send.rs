@@ -11,7 +11,7 @@ use ledger::{CopyId, Slice};
 use rand::Rng;
 use wire::{Member, PeerMessage, ReplicaId, SnapshotSlice};
 
-use super::{SliceKind, file::WINDOW, head_start::Missing};
+use super::{file::WINDOW, head_start::Missing, kind::SliceKind};
 use crate::{
     env::Env,
     flow::{
