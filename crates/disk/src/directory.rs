@@ -13,7 +13,7 @@ use std::{
 };
 
 use rustix::{
-    fs::{AtFlags, Dir, Mode, OFlags, major, minor, mkdirat, openat, renameat, unlinkat},
+    fs::{AtFlags, Dir, FallocateFlags, Mode, OFlags, fallocate, major, minor, mkdirat, openat, renameat, unlinkat},
     io::Errno,
 };
 
@@ -137,6 +137,11 @@ impl File for LocalFile {
             }
         }
         self.cached.write_all_at(bytes, offset)
+    }
+
+    /// Where blocks cannot be reserved, the file gets a hole. A lack of room then shows when that is written.
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        fallocate(&self.cached, FallocateFlags::empty(), 0, size).or_else(|_| self.cached.set_len(size))
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -33,6 +33,8 @@ pub trait File {
     /// Fills all of `buffer`.
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Lengthens the file to `size` with zeros, and does not write them.
+    fn allocate(&self, size: u64) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
     fn stamp(&self) -> io::Result<Stamp>;
 

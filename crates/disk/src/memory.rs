@@ -280,6 +280,11 @@ impl File for MemoryFile {
         Ok(())
     }
 
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        let end = self.size()?;
+        self.write(end, &vec![0; (size - end) as usize])
+    }
+
     fn sync(&self) -> io::Result<()> {
         let result = self.folder.change().map(drop);
         let contents = &mut *lock(&self.inode);

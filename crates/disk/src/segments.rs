@@ -7,6 +7,7 @@
 //! **At least a block of [`filler`] follows the log's end**, so whatever else lies there, zeros included, is a broken record, and a
 //! file without that block was cut short. A new segment is all filler, so that syncing a write changes none of the file system's
 //! own records. One that is used again keeps its old bytes, and each write brings its own block of filler.
+//! So it is with a new one that was only [allocated](Segments::allocate), whose old bytes are zeros.
 
 use std::io;
 
@@ -178,6 +179,16 @@ impl<F: Folder> Segments<F> {
     pub fn new(folder: F, head: Head, rng: SmallRng) -> Segments<F> {
         let head = Head { has_stayed: true, ..head };
         Segments { folder, head, rng, retired: Vec::new(), unfinished: None, spare: None }
+    }
+
+    /// Begins the next segment, of at least `size` bytes, as one that needs only the least filler.
+    pub fn allocate(&mut self, size: u64) -> io::Result<()> {
+        let segment = self.take_file(size)?;
+        if segment.file.size()? < size {
+            segment.file.allocate(size)?;
+        }
+        self.unfinished = Some((Segment { filled: Some(Segment::<F>::min_length(LABEL_BYTES)), ..segment }, 0));
+        Ok(())
     }
 
     /// Gives the next segment, of at least `size` bytes, what filler it needs before `end`.

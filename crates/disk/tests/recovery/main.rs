@@ -3,5 +3,6 @@
 mod broken_logs;
 mod crashes;
 mod damage;
+mod large_syncs;
 mod machine;
 mod witness;
