@@ -4,12 +4,17 @@
 //! all that the node knows, except applied entries, in one write. It then snapshots each replica in turn, at or
 //! after the entry that it had applied at that moment. Once those snapshots are in the log, the older log can go.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use wire::{Note, ReplicaId};
 
 use super::set::Replicas;
-use crate::{Effect, Tokens, cluster::lost_disks::LostDisks, context::Context, env::wal::Record};
+use crate::{
+    Effect, Tokens,
+    cluster::lost_disks::LostDisks,
+    context::Context,
+    env::{Env, wal::Record},
+};
 
 /// A node whose snapshots are small does not let its log reach the limit. It checkpoints once the log is this many times
 /// their size, and at least `MIN_LOG_BYTES`. Every sync takes a block, so even a quiet node's log would reach any limit.
@@ -17,10 +22,32 @@ use crate::{Effect, Tokens, cluster::lost_disks::LostDisks, context::Context, en
 const LOG_PER_SNAPSHOT: u64 = 8;
 const MIN_LOG_BYTES: u64 = 8 << 20;
 
+/// A checkpoint is put off while its snapshots would come to more than this for each second since the last. A log that grows
+/// faster needs the disk's bandwidth for itself.
+const MAX_SNAPSHOT_BYTES_PER_SECOND: f64 = 5e6;
+/// But not once the log is this many times the snapshots, since a start must replay it.
+const MAX_PUT_OFF_LOG_PER_SNAPSHOT: u64 = 5;
+/// Nor once the log takes one part in so many of the memory, into which a start reads it, or of the disk's free space, which
+/// other nodes may share.
+const MEMORY_PER_PUT_OFF_BYTE: u64 = 4;
+const FREE_PER_PUT_OFF_BYTE: u64 = 16;
+
 #[derive(Default)]
 pub(crate) struct Checkpoint {
     /// During a checkpoint, the replicas that still need a snapshot, and the index that each must reach.
     needed: Option<BTreeMap<ReplicaId, u64>>,
+    /// When the last one began, or else when the node started.
+    began: Duration,
+}
+
+/// Whether a checkpoint that is due by its sizes had better wait, if it has `rested` for so long.
+fn is_put_off(snapshot_bytes: u64, rested: Duration, env: &Env) -> bool {
+    // Each disk uses its own share of these limits, from a half to all. Otherwise nodes with even loads would checkpoint together.
+    let share = 0.5 + f64::from(env.identity.disk.0 as u8) / 512.0;
+    let room = (env.config.memory_bytes / MEMORY_PER_PUT_OFF_BYTE).min(env.free_bytes / FREE_PER_PUT_OFF_BYTE);
+    let max_log_bytes = room.min(MAX_PUT_OFF_LOG_PER_SNAPSHOT * snapshot_bytes);
+    rested.as_secs_f64() * MAX_SNAPSHOT_BYTES_PER_SECOND < share * snapshot_bytes as f64
+        && (env.wal.bytes() as f64) < share * max_log_bytes as f64
 }
 
 impl Checkpoint {
@@ -34,7 +61,9 @@ impl Checkpoint {
             let limit = cx.env.config.limits.log_bytes.min(MIN_LOG_BYTES.max(LOG_PER_SNAPSHOT * snapshot_bytes));
             let early_limit = MIN_LOG_BYTES.min(limit / LOG_PER_SNAPSHOT).max(snapshot_bytes / LOG_PER_SNAPSHOT);
             let bytes = cx.env.wal.bytes();
-            if bytes > limit.max(snapshot_bytes) || bytes > early_limit && cx.env.is_short_of_disk {
+            let rested = cx.env.now.saturating_sub(self.began);
+            let is_due = bytes > limit.max(snapshot_bytes) && !is_put_off(snapshot_bytes, rested, &cx.env);
+            if is_due || bytes > early_limit && cx.env.is_short_of_disk {
                 self.restate(replicas, tokens, lost_disks, cx);
             }
             return;
@@ -68,7 +97,7 @@ impl Checkpoint {
         }
         cx.env.wal.flush(true, &mut cx.env.output.effects);
         let needed = replicas.iter().map(|(&id, replica)| (id, replica.group.applied.index));
-        self.needed = Some(needed.collect());
+        (self.needed, self.began) = (Some(needed.collect()), cx.env.now);
         cx.env.wake_by(cx.env.now);
     }
 }
