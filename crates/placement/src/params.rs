@@ -131,6 +131,8 @@ pub const MIN_HOT_OPS: u32 = 4_000;
 pub const MIN_OPEN_REQUESTS_TO_SPLIT: usize = 128;
 /// A node that works all the time, and whose callers wait this long, is saturated.
 pub const LONG_WAIT: Duration = Duration::from_millis(32);
+/// A shard whose callers wait this long has stalled. Its node begins to refuse calls, and callers then hold theirs back.
+pub const STALLED_WAIT: Duration = Duration::from_millis(100);
 /// A load forecast to grow by this factor could outrun a paced copy, so its split is urgent.
 pub const STEEP_GROWTH: f32 = 1.3;
 /// A shard with this many accounts compares `split_above` with its load at the end of the [`FORECAST_HORIZON`]. A smaller one splits

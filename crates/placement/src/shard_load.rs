@@ -13,9 +13,9 @@ use crate::{
     load_curve::LoadCurve,
     node_load::leader_load,
     params::{
-        ASSUMED_GROWING_SHARE, COOLDOWN_LOAD_CHANGE, COOLDOWN_MERGE_AFTERS, FORECAST_HORIZON, MIN_HOT_OPS, MIN_RISE,
-        MIN_SAMPLE_HISTORY, RECENT_SAMPLES, REMEMBERED_READS, SAMPLE_PERIOD, SAMPLED_KEYS, SLOPE_SAMPLES,
-        SMALL_MACHINE_CORES, TREND_NOISE, TREND_STEP_SAMPLES,
+        ASSUMED_GROWING_SHARE, COOLDOWN_LOAD_CHANGE, COOLDOWN_MERGE_AFTERS, FORECAST_HORIZON, MIN_HOT_OPS,
+        MIN_OPEN_REQUESTS_TO_SPLIT, MIN_RISE, MIN_SAMPLE_HISTORY, RECENT_SAMPLES, REMEMBERED_READS, SAMPLE_PERIOD,
+        SAMPLED_KEYS, SLOPE_SAMPLES, SMALL_MACHINE_CORES, STALLED_WAIT, TREND_NOISE, TREND_STEP_SAMPLES,
     },
 };
 
@@ -34,6 +34,14 @@ pub(crate) struct Sample {
     pub is_undisturbed: bool,
     pub is_saturated: bool,
     pub open_requests: usize,
+}
+
+impl Sample {
+    /// Whether a queue of the shard's own kept its callers waiting for so long, by Little's law.
+    pub fn keeps_waiting(&self, wait: Duration) -> bool {
+        self.open_requests >= MIN_OPEN_REQUESTS_TO_SPLIT
+            && self.open_requests as f32 > self.ops as f32 * wait.as_secs_f32()
+    }
 }
 
 /// The recent load on one shard, kept by its leader.
@@ -170,6 +178,32 @@ impl ShardLoad {
     /// Whether most of the recent samples pass.
     pub(crate) fn is_recently(&self, passes: impl Fn(&Sample) -> bool) -> bool {
         self.recent().filter(|sample| passes(sample)).count() > RECENT_SAMPLES / 2
+    }
+
+    /// Whether the load is over `limit` in the latest sample and most of the recent ones, leaving out any backlog.
+    ///
+    /// Callers hold their calls back during a stall, and send them afterwards. So what has been missing since a stall, by the
+    /// level before it, is taken off the samples that follow. If that level is unknown, the mean stands in for it.
+    pub(crate) fn is_over(&self, limit: u32, now: Duration) -> bool {
+        let samples = Vec::from_iter(self.samples_in(MIN_SAMPLE_HISTORY, now));
+        let stall = samples.iter().position(|it| it.keeps_waiting(STALLED_WAIT)).unwrap_or(samples.len());
+        let level = match stall.checked_sub(RECENT_SAMPLES) {
+            Some(first) => median_ops(samples[first..stall].iter().copied()).into(),
+            None => samples.iter().map(|it| u64::from(it.ops)).sum::<u64>() / samples.len().max(1) as u64,
+        };
+        let (mut missing, mut over) = (0, 0);
+        for (place, sample) in samples.iter().enumerate() {
+            let ops = u64::from(sample.ops);
+            let made_up = ops.saturating_sub(level).min(missing);
+            missing = missing - made_up + if place < stall { 0 } else { level.saturating_sub(ops) };
+            over += usize::from(place + RECENT_SAMPLES >= samples.len() && ops - made_up > limit.into());
+        }
+        self.ops > limit && over > RECENT_SAMPLES / 2
+    }
+
+    /// Whether a stall may be the cause of what looks like a trend.
+    pub(crate) fn has_lately_stalled(&self) -> bool {
+        self.samples.iter().rev().take(4 * TREND_STEP_SAMPLES).any(|it| it.keeps_waiting(STALLED_WAIT))
     }
 
     /// Whether most of the oldest samples pass.

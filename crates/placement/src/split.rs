@@ -43,8 +43,8 @@ pub fn is_urgent(load: &ShardLoad, view: &View) -> bool {
 /// This goes by the shard's queue, because a saturated node may get less done than a warm one.
 fn saturates_node(load: &ShardLoad, view: &View) -> bool {
     // A node that paces its callers answers promptly whatever it has taken up, so Little's law gives their wait.
-    let keeps_waiting = |it: &Sample| it.open_requests as f32 > it.ops as f32 * LONG_WAIT.as_secs_f32();
-    let is_saturated = |it: &Sample| it.is_saturated || it.node_utilization > SATURATED_BUSY && keeps_waiting(it);
+    let is_saturated =
+        |it: &Sample| it.is_saturated || it.node_utilization > SATURATED_BUSY && it.keeps_waiting(LONG_WAIT);
     load.is_recently(|sample| is_saturated(sample) && sample.open_requests >= MIN_OPEN_REQUESTS_TO_SPLIT)
         && is_among_hottest(load, view)
 }
@@ -92,7 +92,7 @@ impl SplitReason {
         }
         let reason = match view.policy.split_above {
             Some(limit) => {
-                let is_over = load.ops() > limit && load.is_recently(|sample| sample.ops > limit);
+                let is_over = load.is_over(limit, view.now);
                 // What callers have saved up during a power cut is no lasting load, and every shard would split for it.
                 let is_backlog = view.load.power_returned.is_some_and(|at| view.now < at + MIN_SAMPLE_HISTORY);
                 let reason = is_over.then_some(SplitReason::Threshold(limit));
@@ -108,7 +108,8 @@ impl SplitReason {
         let share_of_horizon = (shard.accounts as f32 / FORECAST_ACCOUNTS as f32).min(1.0);
         let growth = (1.0 + (load.growth() - 1.0) * share_of_horizon).min(MAX_FORECAST_GROWTH);
         let will_pass = |ops: u32| ops <= limit && ops as f32 * growth > limit as f32;
-        (will_pass(load.ops()) && load.is_recently(|it| will_pass(it.ops))).then_some(SplitReason::Forecast(limit))
+        let is_rising = will_pass(load.ops()) && load.is_recently(|it| will_pass(it.ops));
+        (is_rising && !load.has_lately_stalled()).then_some(SplitReason::Forecast(limit))
     }
 
     fn by_heat(load: &ShardLoad, view: &View) -> Option<SplitReason> {
@@ -329,6 +330,41 @@ mod tests {
         assert_eq!(reason(&it), None);
         it.run(3, 21_000, 0.1);
         assert_eq!(reason(&it), Some(SplitReason::Threshold(20_000)));
+    }
+
+    /// Whether a large shard that has taken 5,000 a second would ever split at 8,000, in these samples after a stall of `periods`.
+    fn splits_after_a_stall(periods: usize, samples: &[u32]) -> bool {
+        let mut it = Fixture::new();
+        (it.world.policy.split_above, it.world.accounts) = (Some(8_000), FORECAST_ACCOUNTS);
+        it.run(5, 5_000, 0.1);
+        it.is_overloaded = true;
+        (0..periods).for_each(|_| it.sample(1_000, 0.1));
+        it.is_overloaded = false;
+        samples.iter().any(|&ops| {
+            it.sample(ops, 0.1);
+            it.load.is_over(8_000, it.now) || SplitReason::by_forecast(8_000, &it.load, &it.world.shard()).is_some()
+        })
+    }
+
+    #[test]
+    fn a_stalls_backlog_is_neither_a_load_over_the_threshold_nor_a_rising_one() {
+        assert!(!splits_after_a_stall(6, &[9_000; 6]));
+        assert!(!splits_after_a_stall(6, &[4_000, 4_000, 6_000, 7_000, 7_000, 7_000, 7_000]));
+    }
+
+    #[test]
+    fn a_load_that_outlasts_a_stalls_backlog_passes_the_threshold() {
+        assert!(splits_after_a_stall(2, &[9_000; 5]));
+    }
+
+    #[test]
+    fn a_shard_that_stalls_under_a_load_over_its_threshold_splits_at_once() {
+        let mut it = Fixture::new();
+        it.world.policy.split_above = Some(8_000);
+        it.run(5, 1_000, 0.1);
+        it.is_overloaded = true;
+        (0..3).for_each(|_| it.sample(9_000, 1.0));
+        assert_eq!(reason(&it), Some(SplitReason::Threshold(8_000)));
     }
 
     #[test]
