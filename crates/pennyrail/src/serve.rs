@@ -178,7 +178,7 @@ impl Args {
             insecure: self.insecure,
             drill: self.drill,
             is_overloaded: &crate::heap::IS_OVERLOADED,
-            logged_bytes: &crate::heap::LOGGED_BYTES,
+            logs_fast: &crate::heap::LOGS_FAST,
         };
         // It takes no load until its event loop runs.
         options.is_overloaded.store(true, Ordering::Relaxed);

@@ -143,6 +143,10 @@ impl Wal {
         !self.open.is_empty()
     }
 
+    pub fn open_bytes(&self) -> usize {
+        self.open.len()
+    }
+
     pub fn is_synced(&self, write: u64) -> bool {
         write <= self.synced
     }

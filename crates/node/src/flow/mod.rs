@@ -26,6 +26,7 @@ pub(crate) mod budget;
 pub(crate) mod delay;
 pub(crate) mod intake;
 pub(crate) mod links;
+pub(crate) mod log_pace;
 pub(crate) mod long_beats;
 pub(crate) mod pacing;
 pub(crate) mod readers;

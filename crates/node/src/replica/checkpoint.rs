@@ -4,7 +4,7 @@
 //! all that the node knows, except applied entries, in one write. It then snapshots each replica in turn, at or
 //! after the entry that it had applied at that moment. Once those snapshots are in the log, the older log can go.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use wire::{Note, ReplicaId};
 
@@ -14,6 +14,7 @@ use crate::{
     cluster::lost_disks::LostDisks,
     context::Context,
     env::{Env, wal::Record},
+    flow::log_pace::LogPace,
 };
 
 /// A node whose snapshots are small does not let its log reach the limit. It checkpoints once the log is this many times
@@ -22,10 +23,8 @@ use crate::{
 const LOG_PER_SNAPSHOT: u64 = 8;
 const MIN_LOG_BYTES: u64 = 8 << 20;
 
-/// A checkpoint is put off while its snapshots would come to more than this for each second since the last. A log that grows
-/// faster needs the disk's bandwidth for itself.
-const MAX_SNAPSHOT_BYTES_PER_SECOND: f64 = 5e6;
-/// But not once the log is this many times the snapshots, since a start must replay it.
+/// A fast log needs the disk's bandwidth for itself, so its checkpoint is put off. But not once it is this many times the
+/// snapshots, since a start must replay it.
 const MAX_PUT_OFF_LOG_PER_SNAPSHOT: u64 = 5;
 /// Nor once the log takes one part in so many of the memory, into which a start reads it, or of the disk's free space, which
 /// other nodes may share.
@@ -36,18 +35,16 @@ const FREE_PER_PUT_OFF_BYTE: u64 = 16;
 pub(crate) struct Checkpoint {
     /// During a checkpoint, the replicas that still need a snapshot, and the index that each must reach.
     needed: Option<BTreeMap<ReplicaId, u64>>,
-    /// When the last one began, or else when the node started.
-    began: Duration,
+    pub log_pace: LogPace,
 }
 
-/// Whether a checkpoint that is due by its sizes had better wait, if it has `rested` for so long.
-fn is_put_off(snapshot_bytes: u64, rested: Duration, env: &Env) -> bool {
+/// Whether a fast log may go on growing, though it is due a checkpoint.
+fn has_room_to_grow(snapshot_bytes: u64, env: &Env) -> bool {
     // Each disk uses its own share of these limits, from a half to all. Otherwise nodes with even loads would checkpoint together.
     let share = 0.5 + f64::from(env.identity.disk.0 as u8) / 512.0;
     let room = (env.config.memory_bytes / MEMORY_PER_PUT_OFF_BYTE).min(env.free_bytes / FREE_PER_PUT_OFF_BYTE);
     let max_log_bytes = room.min(MAX_PUT_OFF_LOG_PER_SNAPSHOT * snapshot_bytes);
-    rested.as_secs_f64() * MAX_SNAPSHOT_BYTES_PER_SECOND < share * snapshot_bytes as f64
-        && (env.wal.bytes() as f64) < share * max_log_bytes as f64
+    (env.wal.bytes() as f64) < share * max_log_bytes as f64
 }
 
 impl Checkpoint {
@@ -61,8 +58,8 @@ impl Checkpoint {
             let limit = cx.env.config.limits.log_bytes.min(MIN_LOG_BYTES.max(LOG_PER_SNAPSHOT * snapshot_bytes));
             let early_limit = MIN_LOG_BYTES.min(limit / LOG_PER_SNAPSHOT).max(snapshot_bytes / LOG_PER_SNAPSHOT);
             let bytes = cx.env.wal.bytes();
-            let rested = cx.env.now.saturating_sub(self.began);
-            let is_due = bytes > limit.max(snapshot_bytes) && !is_put_off(snapshot_bytes, rested, &cx.env);
+            let is_put_off = || self.log_pace.is_fast(cx.env.now) && has_room_to_grow(snapshot_bytes, &cx.env);
+            let is_due = bytes > limit.max(snapshot_bytes) && !is_put_off();
             if is_due || bytes > early_limit && cx.env.is_short_of_disk {
                 self.restate(replicas, tokens, lost_disks, cx);
             }
@@ -97,7 +94,33 @@ impl Checkpoint {
         }
         cx.env.wal.flush(true, &mut cx.env.output.effects);
         let needed = replicas.iter().map(|(&id, replica)| (id, replica.group.applied.index));
-        (self.needed, self.began) = (Some(needed.collect()), cx.env.now);
+        self.needed = Some(needed.collect());
         cx.env.wake_by(cx.env.now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::DiskId;
+
+    use super::*;
+    use crate::{Config, Identity, env::wal::Wal, testing};
+
+    const GB: u64 = 1_000_000_000;
+
+    #[test]
+    fn a_fast_log_outgrows_the_snapshots_only_with_room_to_spare() {
+        let may_grow = |log_gb, memory_gb, free_gb, disk| {
+            let config = Config { memory_bytes: memory_gb * GB, ..testing::config("a") };
+            let identity = Identity { disk: DiskId(disk), ..testing::IDENTITY };
+            let mut env = Env::new(config, identity, None, Wal::new(log_gb * GB, 1), Default::default());
+            env.free_bytes = free_gb * GB;
+            has_room_to_grow(GB, &env)
+        };
+        assert!(may_grow(2, 64, 1000, 0));
+        assert!(!may_grow(3, 64, 1000, 0), "the log is too long to replay");
+        assert!(!may_grow(2, 12, 1000, 0), "the memory is too small");
+        assert!(!may_grow(2, 64, 50, 0), "the disk is too small");
+        assert!(may_grow(3, 64, 1000, u64::MAX), "two disks have the same limits");
     }
 }
