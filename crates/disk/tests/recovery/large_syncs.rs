@@ -15,10 +15,10 @@ fn machine() -> Machine {
     }
 }
 
-/// `logged` follows what the node has been told.
+/// `logged` follows what the node has been told. Numbers are odd, so there is no checkpoint and the segments grow.
 fn sync_batches(run: &mut Run, batches: u64, logged: &mut u64) -> io::Result<()> {
     (0..batches).try_for_each(|_| {
-        (*logged + 1..=*logged + WRITES_PER_SYNC).try_for_each(|number| write(run, number))?;
+        (1..=WRITES_PER_SYNC).try_for_each(|count| write(run, (*logged | 1) + 2 * count))?;
         *logged = run.log.sync()?.unwrap();
         do_chores(run)
     })
@@ -36,13 +36,13 @@ fn after(batches: u64) -> Machine {
 fn a_segment_is_not_filled_for_large_syncs() {
     let machine = after(20);
     let spare = machine.folder.list().unwrap().into_iter().rfind(|name| name.starts_with("log-")).unwrap();
-    assert_eq!(machine.read(&spare)[1 << 10..], [0; 3 << 10]);
+    assert!(machine.read(&spare).ends_with(&[0; 3 << 10]));
 }
 
 #[test]
 fn an_unfilled_segment_shows_whether_its_last_sync_has_been_zeroed() {
     for batches in 15..40 {
-        let (machine, last) = (after(batches), batches * WRITES_PER_SYNC);
+        let (machine, last) = (after(batches), 1 + 2 * batches * WRITES_PER_SYNC);
         let zeroed = Machine { folder: machine.folder.copy(), ..Machine::default() };
         let run = machine.start();
         assert_eq!((run.node.writes.last(), run.has_broken_log), (Some(&last), false), "after {batches} syncs");
