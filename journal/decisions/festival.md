@@ -45,6 +45,7 @@ The plateau lasts only 60 s, which flatters the change: by arithmetic, an endles
 **Splits.** Callers hold their calls back during a stall, and send them afterwards. Of the eight needless splits above, three took that for a load over the threshold, and five for a rising one.
 A leader takes what has been missing since a stall off the samples that follow. One that took the lead after the stall cannot, and may still split.
 On three nodes, we delayed every packet by 250 ms for 4 s, with a shard at three quarters of its threshold. It split before the change, and not after.
+At first any slow shard counted as stalled, and one with slow disks and few callers then missed a real rise. The script `retries-are-no-load` caught that, so a stall also takes 1,000 open requests. The drills here ran before that.
 
 **Huge pages.** [Purging every 2 s](background-writes.md#memory-purging) was thought to cost nothing, from a trial with a million accounts. It breaks up huge pages, and a payment touches eleven pages.
 These runs had 3 nodes on 8 crowded cores, at 250,000 transfers a second. The commit "Try four ways to keep a busy heap in huge pages" has each design.

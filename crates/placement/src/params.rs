@@ -133,6 +133,8 @@ pub const MIN_OPEN_REQUESTS_TO_SPLIT: usize = 128;
 pub const LONG_WAIT: Duration = Duration::from_millis(32);
 /// A shard whose callers wait this long has stalled. Its node begins to refuse calls, and callers then hold theirs back.
 pub const STALLED_WAIT: Duration = Duration::from_millis(100);
+/// With fewer open requests its node has room for every call, however slow it is. Each is then counted when it was made.
+pub const MIN_STALLED_REQUESTS: usize = 1_000;
 /// A load forecast to grow by this factor could outrun a paced copy, so its split is urgent.
 pub const STEEP_GROWTH: f32 = 1.3;
 /// A shard with this many accounts compares `split_above` with its load at the end of the [`FORECAST_HORIZON`]. A smaller one splits

@@ -13,9 +13,9 @@ use crate::{
     load_curve::LoadCurve,
     node_load::leader_load,
     params::{
-        ASSUMED_GROWING_SHARE, COOLDOWN_LOAD_CHANGE, COOLDOWN_MERGE_AFTERS, FORECAST_HORIZON, MIN_HOT_OPS,
-        MIN_OPEN_REQUESTS_TO_SPLIT, MIN_RISE, MIN_SAMPLE_HISTORY, RECENT_SAMPLES, REMEMBERED_READS, SAMPLE_PERIOD,
-        SAMPLED_KEYS, SLOPE_SAMPLES, SMALL_MACHINE_CORES, STALLED_WAIT, TREND_NOISE, TREND_STEP_SAMPLES,
+        ASSUMED_GROWING_SHARE, COOLDOWN_LOAD_CHANGE, COOLDOWN_MERGE_AFTERS, FORECAST_HORIZON, MIN_HOT_OPS, MIN_RISE,
+        MIN_SAMPLE_HISTORY, MIN_STALLED_REQUESTS, RECENT_SAMPLES, REMEMBERED_READS, SAMPLE_PERIOD, SAMPLED_KEYS,
+        SLOPE_SAMPLES, SMALL_MACHINE_CORES, STALLED_WAIT, TREND_NOISE, TREND_STEP_SAMPLES,
     },
 };
 
@@ -39,8 +39,11 @@ pub(crate) struct Sample {
 impl Sample {
     /// Whether a queue of the shard's own kept its callers waiting for so long, by Little's law.
     pub fn keeps_waiting(&self, wait: Duration) -> bool {
-        self.open_requests >= MIN_OPEN_REQUESTS_TO_SPLIT
-            && self.open_requests as f32 > self.ops as f32 * wait.as_secs_f32()
+        self.open_requests as f32 > self.ops as f32 * wait.as_secs_f32()
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.open_requests >= MIN_STALLED_REQUESTS && self.keeps_waiting(STALLED_WAIT)
     }
 }
 
@@ -186,7 +189,7 @@ impl ShardLoad {
     /// level before it, is taken off the samples that follow. If that level is unknown, the mean stands in for it.
     pub(crate) fn is_over(&self, limit: u32, now: Duration) -> bool {
         let samples = Vec::from_iter(self.samples_in(MIN_SAMPLE_HISTORY, now));
-        let stall = samples.iter().position(|it| it.keeps_waiting(STALLED_WAIT)).unwrap_or(samples.len());
+        let stall = samples.iter().position(|it| it.is_stalled()).unwrap_or(samples.len());
         let level = match stall.checked_sub(RECENT_SAMPLES) {
             Some(first) => median_ops(samples[first..stall].iter().copied()).into(),
             None => samples.iter().map(|it| u64::from(it.ops)).sum::<u64>() / samples.len().max(1) as u64,
@@ -203,7 +206,7 @@ impl ShardLoad {
 
     /// Whether a stall may be the cause of what looks like a trend.
     pub(crate) fn has_lately_stalled(&self) -> bool {
-        self.samples.iter().rev().take(4 * TREND_STEP_SAMPLES).any(|it| it.keeps_waiting(STALLED_WAIT))
+        self.samples.iter().rev().take(4 * TREND_STEP_SAMPLES).any(|it| it.is_stalled())
     }
 
     /// Whether most of the oldest samples pass.
