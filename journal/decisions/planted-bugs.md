@@ -25,10 +25,10 @@ Seeds are not recorded, since any change to the code deals them anew. Expected f
 
 ## The first whole run
 
-It was on `7c448712`, on a machine with a load average over 100, and was stopped and resumed twice. The last 47 that were caught had their likeliest tests tried first, by a script with the same programs that did not repeat them without the bug.
+It was on `7c448712`, on a machine with a load average over 100, and was stopped and resumed twice. The last 45 that were caught had their likeliest tests tried first, by a script with the same programs that did not repeat them without the bug.
 **Of 321 bugs, 303 were caught by the tests or seeds that the list named.** One more had been given too narrow a filter. None of the other 17 showed a fault in the product.
 
-These seven passed every one of their tests that was run. For the last four, from 1 to 16 long tests on other subjects were left out.
+These seven passed every one of their tests that was run. For two of them, up to five long tests on other subjects were left out.
 
 | bug | why | what catches it |
 | --- | --- | --- |
