@@ -49,4 +49,8 @@ Ten were not caught by the first 100 seeds, and there was no time for thousands.
 
 `load-does-not-wait-for-home` is caught only by an assertion about its test's setup. A script may also catch a bug by a line that merely differs.
 
-**Cost.** A seed takes 0.4 s of CPU in this build. Each of the two builds took 6 to 8 minutes at idle priority, with the dependencies built.
+## The second
+
+**On the code of `4c5c1e66`, one run of `plant` caught all 342 bugs.** It took 9 min 45 s and 60 CPU-minutes, with 24 trials at once at idle priority on a crowded machine.
+Of that, 281 s went on an incremental build. A build of the whole workspace had taken 6 to 8 minutes there, with the dependencies built.
+A seed takes 0.4 s of CPU in this build. The dearest bug, `discard-needs-cover`, needed seed 1,110, though the first run had caught it within about 100.
