@@ -109,6 +109,8 @@ Older entries also use these words:
 - [planted-bugs.md](decisions/planted-bugs.md): one build for all the planted bugs.
 - [rotating-credentials.md](decisions/rotating-credentials.md): changing the authority and the nodes' secret with no outage.
 - [long-beats.md](decisions/long-beats.md): long beats.
+- [cold-callers.md](decisions/cold-callers.md): ten thousand cold callers in the rush.
+- [festival.md](decisions/festival.md): why the festival collapsed.
 - [test-tiers.md](decisions/test-tiers.md): where the tests' time went.
 - [dependencies.md](decisions/dependencies.md): what we build on, and the traps in `raft`.
 
