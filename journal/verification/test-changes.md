@@ -18,6 +18,7 @@ again, and three had hidden a fault in the ledger, which was then mended (the [f
 | The seeds that once failed no longer replay those runs, and a copy of a disk from two boots ago is unvouched, not set aside | [the thirteenth](#the-thirteenth-check) |
 | `many-seeds/strain` may end unevenly under 7 seeds of 20. Its first form, with no such allowance, is an expected failure | [bug 39](../bugs/39-eased-tests-and-unexplained-runs.md) |
 | The seeds no longer catch `witness-ignores-run`. Only a test of `disk` does | [the last check](#the-check-of-the-last-changes) |
+| Twelve planted bugs name a narrow test, since the first seeds or the simulator's older tests missed them. The drill's callers connect more gently | [file by file](#file-by-file-from-7c448712-to-11976652) |
 | A node that is slow for a moment has a probation of 4 s, and not 30 | [the check for a thousand nodes](#the-check-of-the-changes-for-a-thousand-nodes) |
 
 Runs that failed on overloaded machines are [among the known limits](../../docs/reference/known-issues.md).
@@ -1816,7 +1817,7 @@ The tests that took over 4 s on two busy cores are `long`, but for one of each k
 
 A second reader, a model that wrote none of them, read the changes up to `ad932621`, with those to the checkers and the judges. No test was deleted, and no limit, timing or seed was eased.
 
-The reader made one rule strict again, and nobody else has checked that. The checker let any earlier refund excuse `refund_exceeds_payment`, where a whole one must get `already_refunded`. Only partial refunds add up, and a history shows it.
+The reader made one rule strict again, and [the next reader](#file-by-file-from-7c448712-to-11976652) checked that. The checker let any earlier refund excuse `refund_exceeds_payment`, where a whole one must get `already_refunded`. Only partial refunds add up, and a history shows it.
 
 **These allow more than they did.** Each follows from a change to the product, so none was undone:
 
@@ -1842,3 +1843,38 @@ These are as strict, or stricter:
 | The test of `rhythm.rs` expects entries that are 6 ms apart | Its limit rose for long beats, and a case of 9 ms keeps the other side. |
 | Every seed has commuters | More cases. Listed seeds take another course. |
 | The rest | They follow new fields and signatures. |
+
+## File by file, from `7c448712` to `11976652`
+
+Another model, which wrote none of the changes, read each test, checker and harness that `git diff --numstat` shows to have lost a line. It ran nothing.
+**No change excuses a wrong answer, and no older scenario's rates, faults or limits were changed.** One test was dropped, the one-seed stand-in for bug 195, whose seed is among the 24 that must now pass.
+
+These ask less, or something else:
+
+| files | change | verdict |
+| --- | --- | --- |
+| The drill's `fleet/http/mod.rs` | A client takes the connection that it used last, and dials once for every four calls that wait. With `on-demand` it closes one after 30 s of idleness. | **Gentler in a stall**, since fewer handshakes follow. It is honest: the packages do the same, the calls are the same, and each wait counts from its planned time. It says nothing of callers with other pools. |
+| The drill's binary callers, through `routing` | With TLS they dial ahead, as the library does. | **Less cold.** `production-rush` makes [as many handshakes, but early](../decisions/cold-callers.md), so it no longer shows a crowd that dials a new leader at the peak. |
+| The drill's `fleet/worker.rs`, `lib.rs`, `conduct/{faults,reclaims}.rs` | Turns are up to 0.6 ms apart, from 0.2. The load avoids the disk's core, and folders are wiped on the nodes' cores. | The same schedule, and the delay counts in the waits. Calls come in larger bunches, which may save the nodes wake-ups. So a gain over earlier figures is not the nodes' alone. |
+| `planted-bugs.toml` | None of the 321 was deleted. Eight that the seeds had to catch name a test, and four name a unit test in place of the simulator's. | **A weaker claim**, which [the journal](../decisions/planted-bugs.md) states. Only the ledger's half of `reads-cross-the-seal` is tried. Four other filters are narrower, and so stricter. |
+| `openapi/hooks.py` | It excuses a 400 for a cap's name over 32 bytes, `partial` with no `refund_of`, the closing of a reserve, and a sweep to the same account. It closes 1000 in place of 1001. | As strict on the older API. Each is a rule of the product that the schema does not state, and closing the examples' payer would have blunted every later payment. |
+| The outside check's `faults/node.py` | Wiping a mounted folder ignores errors. | Wider than its cause, which is that the mount point stays. A file that could not be deleted would go unseen. |
+| About 120 tests are `long` | The default command leaves them out. | `.ci/run` runs the ignored tests of every target that gained one. |
+| `check/src/{timeline,feed/delivery}.rs`, `seeded/salvage/verdict.rs`, `sim/src/feed.rs`, `rules/salvage.rs`, `clients/examples.rs` | See the section above. | Agreed. Also, the feed's checker accepts any event under the key of an unanswered `up_to`, partial refund or closing. |
+| The simulator's `world/clients.rs` | A caller sends rules again if a node that has not heard of the upgrade refuses them. | Only that new answer is retried. |
+
+These are as strict, or stricter:
+
+| files | verdict |
+| --- | --- |
+| `check/src/refunds.rs`, `histories/terms.rs` | The line of `840fd9af` is right. With no rules, a history gets the verdict that it got before. |
+| `check/src/{attempts,existence,freezes,history,holds,moment,verdict,feed/order}.rs` | They judge the new outcomes. The only exemption is a closing's, from a freeze. |
+| The drill's `fleet/http/{call,requests,responses}.rs`, `fleet/recorder.rs`, `feed/json.rs`, `load/payments.rs`, `scenario/{flow,mod}.rs` | They add rules. An older flow draws the same numbers, and a replay must match in more fields. |
+| The simulator's `dates.rs`, `records.rs`, `seeded/{disaster,load,merchants,mod,riders,salvage/mod}.rs`, `world/{archive,consumers,host,salvage}.rs`; `fuzz/src/seeds.rs` | More callers, faults and comparisons. The simulator has long beats, but not a leader's longer wait for its sync, which no test covers. |
+| `bin/plant/{list,main}.rs` | A failure counts only if the same trial passes without the bug, and a timeout is no catch. |
+| `scripts/many_seeds.rs`, `disks/overruled-new-group-is-repaired-once-compared` | Stricter for bug 195. The joined line demands the same stages in the same order. |
+| `suite/{hold_clocks,many_refunds,release,audit_in_a_flood,salvage,scripts/mod}.rs`, `processes/fairness.rs` | The same shapes, seeds and bounds. The shared fixture equals both that it replaced, field by field. |
+| `stores/disasters.rs`, `rules/transcripts.rs`, the test in `rhythm.rs` | They follow the product, and keep every kind of assertion. |
+| `access/tests/tls.rs`, `stores/main.rs`, `clients/terms.rs`, `processes/{narrow_tokens,schema}.rs`, `calls/dialling.rs`, the drill's `judge/tests.rs`, the tests in `snapshot/send.rs` and `tokens/store.rs` | Only imports, visibility and new fields. |
+| `samples/4` | Written again, as an unreleased format's may be. Its schema only gained lines, and the older formats' samples are untouched. |
+| The outside check's `judge/{__init__,salvage,verdicts}.py`, `promises.py`, `scenes/{__init__,probes,salvages}.py` | More promises and scenes. The older scenes keep their faults and timing. |
