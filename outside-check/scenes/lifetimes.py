@@ -117,4 +117,33 @@ async def holds_through_leaps_of_callers_too(stage: Stage) -> None:
     await leap_under_holds(stage, riders_too=True)
 
 
-SCENES = [holds_through_failovers, holds_through_restarts, holds_through_leaps, holds_through_leaps_of_callers_too]
+async def holds_while_clocks_step_to_and_fro(stage: Stage) -> None:
+    """All clocks step ahead, back and ahead again. Holds from each span are captured once both their lifetime and their date have passed."""
+    nodes, step, lifetime = await stage.found(3), 60, 14
+    api, (shop, *riders) = stage.api, await stage.accounts("", 101)
+
+    async def ride() -> None:
+        if not riders:
+            return
+        rider, key, asked = riders.pop(), new_key(stage.rng), time.time()
+        opened = await insist(lambda: api.hold(key, rider, WALLET, lifetime))
+        due = max(time.time() + lifetime, seconds(opened["expires_at"]) - step)
+        await sleep(asked + lifetime - 0.5 - time.time())
+        status, reply = await api.transfer(new_key(stage.rng), rider, shop, 1, patience=0.4)
+        if time.time() < asked + lifetime:
+            stage.claim("G25 N10", "a hold lasts as long as was asked", status != 201, [opened, reply])
+        await sleep(due + stage.rng.uniform(0.2, 3) - time.time())
+        status, reply = await api.transfer(new_key(stage.rng), rider, shop, 1, terms={"hold": key})
+        stage.claim("N11", "an overdue hold is not captured", status != 201, [opened, reply])
+
+    stage.is_closed = True  # a call that needs such a hold may wait for ten minutes
+    with stage.fault("clocks_step", "all", nodes):
+        async with stage.repeating(ride, 10):
+            for error in (step, 0, step):
+                await sleep(3)
+                for node in nodes:
+                    node.set_clock(error)
+            await sleep(1)
+
+
+SCENES = [holds_through_failovers, holds_through_restarts, holds_through_leaps, holds_through_leaps_of_callers_too, holds_while_clocks_step_to_and_fro]
