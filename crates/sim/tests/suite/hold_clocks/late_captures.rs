@@ -64,3 +64,19 @@ fn a_capture_is_not_judged_by_a_reading_of_the_clocks_from_before_it_was_sent() 
     world.run_for(MS).and_then(|()| world.heal(pause)).and_then(|()| world.run_for(SECOND)).unwrap();
     assert_eq!((held(&mut world), is_paid(&world, capture)), (0, false));
 }
+
+#[test]
+#[should_panic(expected = "the capture was paid after the hold's date and lifetime")]
+fn known_bug_263_a_hold_from_a_step_that_is_undone_and_made_again_is_not_captured_late() {
+    let mut world = cluster(0, 3);
+    set_clocks(&mut world, &[0, 1, 2], HOUR_MS);
+    world.run_for(SECOND).unwrap();
+    let (id, amount) = (TransferId::new(world.date(), 1), 900.try_into().unwrap());
+    outcome(&mut world, Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in: 15.try_into().unwrap() }));
+    set_clocks(&mut world, &[0, 1, 2], 0);
+    world.run_for(3 * SECOND).unwrap();
+    set_clocks(&mut world, &[0, 1, 2], HOUR_MS);
+    world.run_for(60 * SECOND).unwrap();
+    let is_paid = matches!(tap_out(&mut world, id), Outcome::Committed { .. });
+    assert!(!is_paid, "the capture was paid after the hold's date and lifetime");
+}
