@@ -204,5 +204,7 @@ fn judge(hold: &TimedHold, age: Duration, earliest: Option<Timestamp>, clock: &C
         true => (Timing::Due(end), left.unwrap_or_default() + MAX_EXTRA_DELAY),
         false => (Timing::Dated(end), MAX_JITTER),
     };
-    (is_checked && end <= hold.expires.plus(max_delay)).then_some(timing)
+    // Only its timer shows that a hold was dated by clocks that were ahead, and they may step ahead again.
+    let is_dated_ahead = hold.expires > end.plus(MAX_SKEW);
+    (is_checked && end <= hold.expires.plus(max_delay) && !is_dated_ahead).then_some(timing)
 }

@@ -424,7 +424,9 @@ impl Clock {
         let kept = self.kept_at_most().plus(MAX_SKEW);
         let confirmed = self.estimate.confirmed;
         let followed = confirmed.plus(step_timeout(lead(latest, kept)));
-        latest >= expires && kept >= expires.min(followed).min(lifetime.map_or(expires, |it| it.end(confirmed)))
+        let is_dated_ahead = lifetime.is_some_and(|it| it.end(kept) < expires);
+        let due = expires.min(followed).min(lifetime.map_or(expires, |it| it.end(confirmed)));
+        latest >= expires && (is_dated_ahead || kept >= due)
     }
 
     /// A time that has passed by the wall clocks, but for a step back that the node has seen. None unless they have been checked lately.

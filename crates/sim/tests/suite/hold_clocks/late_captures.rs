@@ -66,8 +66,7 @@ fn a_capture_is_not_judged_by_a_reading_of_the_clocks_from_before_it_was_sent() 
 }
 
 #[test]
-#[should_panic(expected = "the capture was paid after the hold's date and lifetime")]
-fn known_bug_263_a_hold_from_a_step_that_is_undone_and_made_again_is_not_captured_late() {
+fn a_hold_from_a_step_that_is_undone_and_made_again_is_not_captured_late() {
     let mut world = cluster(0, 3);
     set_clocks(&mut world, &[0, 1, 2], HOUR_MS);
     world.run_for(SECOND).unwrap();
