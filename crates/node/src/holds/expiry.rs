@@ -80,7 +80,8 @@ pub(crate) fn awaits_expiry(
     if let Some(id) = terms.captures_hold() {
         let Some(hold) = holds.iter().find(|hold| hold.id == id) else { return false };
         let mut timers = shard.timed_holds(Some(transfer.from)).take_while(|it| it.account == transfer.from);
-        if clock.may_be_overdue(hold.expires, timers.find(|it| it.id == id).and_then(|it| it.lifetime)) {
+        let timer = timers.find(|it| it.id == id).and_then(|it| Some((it.lifetime?, it.age)));
+        if clock.may_be_overdue(hold.expires, timer) {
             return true;
         } else if needed <= hold.amount.get() {
             return false;

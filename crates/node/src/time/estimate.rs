@@ -60,6 +60,8 @@ pub(super) struct Estimate {
     pub pending_jumps: Jumps,
     /// Whether the node itself knows a step back to be one. A kept time that it has only inherited may be from a fast clock.
     pub has_seen_step: bool,
+    /// Whether this run has seen most clocks go back, if only to undo a step. Any hold may then be dated ahead of the kept time.
+    pub has_gone_back: bool,
     /// The step that most clocks have made, and the node's count of time when it found that.
     step: Option<(Standing, Duration)>,
 }
@@ -82,6 +84,7 @@ impl Estimate {
             jumps,
             pending_jumps: jumps,
             has_seen_step: false,
+            has_gone_back: false,
             step: None,
         }
     }
@@ -99,6 +102,7 @@ impl Estimate {
         let Bounds { low, high } = most.time;
         let likely = if most.spread <= MAX_JITTER { closest(most.time, own) } else { self.guess(readings, own).low };
         let date = likely.clamp(low.minus(ROUNDING), high.clamp(low, low.plus(MAX_SKEW)).plus(ROUNDING));
+        self.has_gone_back |= self.step.is_some() && high.plus(MAX_SKEW) < self.earliest.at(own).low;
         self.earliest = Running { origin: low, own };
 
         // A node whose two times are both ahead of most clocks has witnessed no step. Its clocks are fast.
@@ -131,6 +135,7 @@ impl Estimate {
             (self.standing, self.step, self.missed) = (Standing::Confirmed, None, Duration::ZERO);
             self.confirmed = low.plus(env.now);
         }
+        self.has_gone_back |= self.standing == Standing::SteppedBack;
         self.keeps_time |= disputed.is_none() || inherited.is_some();
         let counts = readings.iter().filter_map(|it| it.kept).map(|it| it.low).filter(|&it| it <= date);
         let origin = disputed.unwrap_or_else(|| counts.fold(low, Timestamp::max));

@@ -414,19 +414,20 @@ impl Clock {
         self.date(self.read_at).map(|date| date.plus(self.estimate.slack))
     }
 
-    /// Whether a hold's date may have come. `lifetime` is its timer's, if that has one.
+    /// Whether a hold's date may have come. `timer` is the lifetime and the age that its timer has, if any.
     ///
     /// It goes by the clocks that may have dated the hold. So the kept time can speak against clocks that have stepped forward
     /// only while every hold like this that was opened since the step would still have its timer, and time left on it.
-    pub fn may_be_overdue(&self, expires: Timestamp, lifetime: Option<Lifetime>) -> bool {
+    /// Nor can it once they have gone back, as this node may have seen, or as a timer shows that runs out before its hold's date.
+    pub fn may_be_overdue(&self, expires: Timestamp, timer: Option<(Lifetime, Duration)>) -> bool {
         let Some(latest) = self.latest() else { return true };
         // The kept time may lack the delay of an answer.
         let kept = self.kept_at_most().plus(MAX_SKEW);
         let confirmed = self.estimate.confirmed;
         let followed = confirmed.plus(step_timeout(lead(latest, kept)));
-        let is_dated_ahead = lifetime.is_some_and(|it| it.end(kept) < expires);
-        let due = expires.min(followed).min(lifetime.map_or(expires, |it| it.end(confirmed)));
-        latest >= expires && (is_dated_ahead || kept >= due)
+        let is_dated_ahead = timer.is_some_and(|(it, age)| it.end(kept) < expires.plus(age));
+        let due = expires.min(followed).min(timer.map_or(expires, |(it, _)| it.end(confirmed)));
+        latest >= expires && (self.estimate.has_gone_back || is_dated_ahead || kept >= due)
     }
 
     /// A time that has passed by the wall clocks, but for a step back that the node has seen. None unless they have been checked lately.

@@ -67,15 +67,34 @@ fn a_capture_is_not_judged_by_a_reading_of_the_clocks_from_before_it_was_sent() 
 
 #[test]
 fn a_hold_from_a_step_that_is_undone_and_made_again_is_not_captured_late() {
+    for (step_ms, do_all_restart) in [(HOUR_MS, false), (HOUR_MS, true), (14_000, false), (14_000, true)] {
+        let mut world = cluster(0, 3);
+        set_clocks(&mut world, &[0, 1, 2], step_ms);
+        world.run_for(SECOND).unwrap();
+        assert_no_late_capture(&mut world, 15, |world| {
+            set_clocks(world, &[0, 1, 2], 0);
+            world.run_for(3 * SECOND).unwrap();
+            if do_all_restart {
+                bounce(world);
+            }
+            world.run_for(3 * SECOND).unwrap();
+            set_clocks(world, &[0, 1, 2], step_ms);
+            world.run_for(SECOND).unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_hold_is_not_captured_late_once_clocks_that_were_long_behind_are_set_right() {
     let mut world = cluster(0, 3);
-    set_clocks(&mut world, &[0, 1, 2], HOUR_MS);
-    world.run_for(SECOND).unwrap();
     let (id, amount) = (TransferId::new(world.date(), 1), 900.try_into().unwrap());
-    outcome(&mut world, Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in: 15.try_into().unwrap() }));
+    outcome(&mut world, Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in: 620.try_into().unwrap() }));
+    set_clocks(&mut world, &[0, 1, 2], -300_000);
+    world.run_for(630 * SECOND).unwrap();
     set_clocks(&mut world, &[0, 1, 2], 0);
-    world.run_for(3 * SECOND).unwrap();
-    set_clocks(&mut world, &[0, 1, 2], HOUR_MS);
-    world.run_for(60 * SECOND).unwrap();
-    let is_paid = matches!(tap_out(&mut world, id), Outcome::Committed { .. });
-    assert!(!is_paid, "the capture was paid after the hold's date and lifetime");
+    world.run_for(SECOND).unwrap();
+    let date = world.date();
+    let capture = send(&mut world, date, Some(HoldTerm::Capture(id)));
+    world.run_for(5 * SECOND).unwrap();
+    assert!(!is_paid(&world, capture));
 }

@@ -1,0 +1,22 @@
+# 263. A hold is captured late after every clock has gone back and forward again
+
+**Found by** `sim trace --faults upgrade 800000496`, on `56b13ebd` and `11976652`.
+
+**How it showed.** Every clock stepped ahead, a hold of 2 s was opened, and the clocks stepped back and ahead again. Its capture was paid 0.25 s after its `expires_at` and its lifetime, against promise 25.
+In a script a hold of 15 s was captured 50 s late. No money was lost or doubled.
+
+**Cause.** After a step forward, the capture of an older hold goes by the kept time for up to ten minutes, so that a bad time server stops none. That took every older hold to be dated by the kept time.
+This one was dated ahead of it. When the first step was undone, its timer was replaced by a deadline at that distant date, and its lifetime was forgotten.
+A step back that lasts until the kept time follows it leaves every open hold dated ahead in the same way.
+
+**Fix.**
+
+- A hold keeps its timer if that would run out over a second before its date. Its capture then goes by the clocks, at any leader.
+- A node that has seen most clocks go back judges every capture by the clocks, until it restarts.
+
+**Cost.** When a time server goes wrong for the second time, captures of holds that seem overdue get "try again" until it is mended. A hold that was dated ahead has its age logged until it is closed.
+
+**What it does not cover**, by reading. The second rule is only in memory. A leader that did not see the clocks go back still goes by the kept time after a step forward, if the hold has no timer that tells.
+That needs a step back that lasted ten minutes, or a timer that has lost about as much as the step. To close it, the nodes would have to log steps back and pass them on, as they do jumps.
+
+**Tests.** `a_hold_from_a_step_that_is_undone_and_made_again_is_not_captured_late` and `a_hold_is_not_captured_late_once_clocks_that_were_long_behind_are_set_right`.
