@@ -15,7 +15,7 @@ export interface components {
             /** @description True once it has been closed, and left out until then. A closed account pays nothing, and is still credited. */
             closed?: boolean;
             currency: string;
-            /** @description A frozen account pays nothing but the holds that it has open. It is still credited. */
+            /** @description A frozen account pays only its open holds, and the sweep of a closing. It is still credited. */
             frozen?: boolean;
             id: string;
             /** @description The hash of the id, in 16 hex digits. The shard whose prefix it starts with owns the account. */

@@ -28,7 +28,7 @@ pub struct AccountChange {
 
 /// Freeze or thaw an account
 ///
-/// From the answer on, a frozen account pays nothing but the holds that it has open. It is still credited.
+/// From the answer on, a frozen account pays only its open holds, and the sweep of a closing. It is still credited.
 /// Each change raises the version, so a delayed duplicate changes nothing. If an answer is lost, read the account,
 /// or repeat the request with its `Idempotency-Key`: that is recognised until the account is changed again.
 #[utoipa::path(

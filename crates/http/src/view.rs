@@ -46,7 +46,7 @@ pub struct Account {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub available: Option<u64>,
-    /// A frozen account pays nothing but the holds that it has open. It is still credited.
+    /// A frozen account pays only its open holds, and the sweep of a closing. It is still credited.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub frozen: Option<bool>,

@@ -186,7 +186,7 @@ pub struct Account {
     pub sequence: u64,
     /// The part of the balance that open holds reserve.
     pub held: u64,
-    /// A frozen account pays nothing but the holds that it has open. It is still credited.
+    /// A frozen account pays only its open holds, and the sweep of a closing. It is still credited.
     pub frozen: bool,
     /// How many times it has been frozen or thawed. The next such change must name this number.
     pub version: u64,

@@ -21,7 +21,7 @@ class Account(TypedDict):
     currency: str
     frozen: NotRequired[bool]
     """
-    A frozen account pays nothing but the holds that it has open. It is still credited.
+    A frozen account pays only its open holds, and the sweep of a closing. It is still credited.
     """
     id: str
     key: str
