@@ -12,11 +12,12 @@ A step back that lasts until the kept time follows it leaves every open hold dat
 **Fix.**
 
 - A hold keeps its timer if that would run out over a second before its date. Its capture then goes by the clocks, at any leader.
-- A node that has seen most clocks go back judges every capture by the clocks, until it restarts.
+- Once most clocks have gone back, every capture is judged by the clocks. Nodes log that with their jumps, and pass it on.
 
 **Cost.** When a time server goes wrong for the second time, captures of holds that seem overdue get "try again" until it is mended. A hold that was dated ahead has its age logged until it is closed.
 
-**What it does not cover**, by reading. The second rule is only in memory. A leader that did not see the clocks go back still goes by the kept time after a step forward, if the hold has no timer that tells.
-That needs a step back that lasted ten minutes, or a timer that has lost about as much as the step. To close it, the nodes would have to log steps back and pass them on, as they do jumps.
+**What lost.** In `60643ae6` the second rule was only in memory, so a restart forgot it. Never going by the kept time would be simpler, but a first bad time server would then stop every capture.
+
+**What it cannot cover.** No node sees a step back that is made while all are down, and is no longer than that outage.
 
 **Tests.** `a_hold_from_a_step_that_is_undone_and_made_again_is_not_captured_late` and `a_hold_is_not_captured_late_once_clocks_that_were_long_behind_are_set_right`.

@@ -60,8 +60,6 @@ pub(super) struct Estimate {
     pub pending_jumps: Jumps,
     /// Whether the node itself knows a step back to be one. A kept time that it has only inherited may be from a fast clock.
     pub has_seen_step: bool,
-    /// Whether this run has seen most clocks go back, if only to undo a step. Any hold may then be dated ahead of the kept time.
-    pub has_gone_back: bool,
     /// The step that most clocks have made, and the node's count of time when it found that.
     step: Option<(Standing, Duration)>,
 }
@@ -84,7 +82,6 @@ impl Estimate {
             jumps,
             pending_jumps: jumps,
             has_seen_step: false,
-            has_gone_back: false,
             step: None,
         }
     }
@@ -102,7 +99,7 @@ impl Estimate {
         let Bounds { low, high } = most.time;
         let likely = if most.spread <= MAX_JITTER { closest(most.time, own) } else { self.guess(readings, own).low };
         let date = likely.clamp(low.minus(ROUNDING), high.clamp(low, low.plus(MAX_SKEW)).plus(ROUNDING));
-        self.has_gone_back |= self.step.is_some() && high.plus(MAX_SKEW) < self.earliest.at(own).low;
+        self.jumps.has_gone_back |= self.step.is_some() && high.plus(MAX_SKEW) < self.earliest.at(own).low;
         self.earliest = Running { origin: low, own };
 
         // A node whose two times are both ahead of most clocks has witnessed no step. Its clocks are fast.
@@ -124,7 +121,7 @@ impl Estimate {
             let (has_lasted, length) = (counted >= since + timeout, lead(low, kept));
             if step == Standing::SteppedForward {
                 let last = self.jumps.last.max(kept.plus(env.now).minus(counted.saturating_sub(since)));
-                self.pending_jumps = Jumps { last, sum: self.jumps.sum.saturating_add(length) };
+                self.pending_jumps = Jumps { last, sum: self.jumps.sum.saturating_add(length), ..self.jumps };
             }
             if has_lasted {
                 self.jumps = self.pending_jumps;
@@ -135,7 +132,7 @@ impl Estimate {
             (self.standing, self.step, self.missed) = (Standing::Confirmed, None, Duration::ZERO);
             self.confirmed = low.plus(env.now);
         }
-        self.has_gone_back |= self.standing == Standing::SteppedBack;
+        self.jumps.has_gone_back |= self.standing == Standing::SteppedBack;
         self.keeps_time |= disputed.is_none() || inherited.is_some();
         let counts = readings.iter().filter_map(|it| it.kept).map(|it| it.low).filter(|&it| it <= date);
         let origin = disputed.unwrap_or_else(|| counts.fold(low, Timestamp::max));
@@ -223,6 +220,11 @@ impl Estimate {
 /// otherwise matches their early end. So no delay puts a date ahead, and entries wait out what it may be behind.
 fn closest(bounds: Bounds, own: Timestamp) -> Timestamp {
     if Bounds::exactly(own).is_near(bounds, ROUNDING) { own } else { bounds.high.min(bounds.low.plus(MAX_JITTER)) }
+}
+
+/// All that either of these tells.
+pub(super) fn merged(ours: Jumps, theirs: Jumps) -> Jumps {
+    Jumps { has_gone_back: ours.has_gone_back || theirs.has_gone_back, ..ours.max(theirs) }
 }
 
 /// For how long a step forward of this length must last, at least, before any node's kept time follows it.

@@ -28,7 +28,7 @@ pub(crate) use self::{
 };
 use self::{
     check::{Answer, Check, Witnesses, narrow_size, quorum},
-    estimate::{Estimate, is_contested, is_vouched, step_timeout},
+    estimate::{Estimate, is_contested, is_vouched, merged, step_timeout},
     limits::{
         BUSY_INTERVAL, CHECK_TIMEOUT, IDLE_INTERVAL, MAX_GAP, MAX_ROUND_TRIP, OUTLIER_TIMEOUT, RECORD_INTERVAL,
         ROUNDING, URGENT_INTERVAL,
@@ -166,14 +166,14 @@ impl Clock {
     }
 
     pub fn answer(&self, node: &Addr, question: u64, env: &mut Env) {
-        if let Some(jumps) = self.jumps(env) {
-            env.output.send(node, PeerMessage::Jumps(jumps));
+        if self.estimate.jumps != Jumps::default() && env.format >= Format::V4 {
+            env.output.send(node, PeerMessage::Jumps(self.estimate.jumps));
         }
         env.output.send(node, PeerMessage::ThisTime(question));
     }
 
     pub fn hear_jumps(&mut self, jumps: Jumps) {
-        self.estimate.jumps = self.estimate.jumps.max(jumps);
+        self.estimate.jumps = merged(self.estimate.jumps, jumps);
     }
 
     /// The part of the kept time that no node has counted. Format 3 can make no use of it.
@@ -319,7 +319,7 @@ impl Clock {
         if env.disk_stall.is_suspected() {
             return;
         }
-        let jumps = self.estimate.jumps.max(self.estimate.pending_jumps);
+        let jumps = merged(self.estimate.jumps, self.estimate.pending_jumps);
         if jumps != self.logged_jumps && env.format >= Format::V4 {
             self.logged_jumps = jumps;
             env.wal.append(&Record::Jumps(jumps));
@@ -334,7 +334,7 @@ impl Clock {
 
     /// What the node's next run must know.
     pub fn restate(&self) -> impl Iterator<Item = Record> + use<> {
-        let jumps = Some(self.logged_jumps).filter(|jumps| !jumps.sum.is_zero());
+        let jumps = Some(self.logged_jumps).filter(|&jumps| jumps != Jumps::default());
         jumps.map(Record::Jumps).into_iter().chain(self.time_to_log().map(Record::Time))
     }
 
@@ -418,7 +418,7 @@ impl Clock {
     ///
     /// It goes by the clocks that may have dated the hold. So the kept time can speak against clocks that have stepped forward
     /// only while every hold like this that was opened since the step would still have its timer, and time left on it.
-    /// Nor can it once they have gone back, as this node may have seen, or as a timer shows that runs out before its hold's date.
+    /// Nor can it once they have gone back, as any node may have seen, or as a timer shows that runs out before its hold's date.
     pub fn may_be_overdue(&self, expires: Timestamp, timer: Option<(Lifetime, Duration)>) -> bool {
         let Some(latest) = self.latest() else { return true };
         // The kept time may lack the delay of an answer.
@@ -427,7 +427,7 @@ impl Clock {
         let followed = confirmed.plus(step_timeout(lead(latest, kept)));
         let is_dated_ahead = timer.is_some_and(|(it, age)| it.end(kept) < expires.plus(age));
         let due = expires.min(followed).min(timer.map_or(expires, |(it, _)| it.end(confirmed)));
-        latest >= expires && (self.estimate.has_gone_back || is_dated_ahead || kept >= due)
+        latest >= expires && (self.estimate.jumps.has_gone_back || is_dated_ahead || kept >= due)
     }
 
     /// A time that has passed by the wall clocks, but for a step back that the node has seen. None unless they have been checked lately.

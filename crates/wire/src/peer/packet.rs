@@ -133,6 +133,8 @@ pub struct Jumps {
     /// The cluster's time just before the last of them.
     pub last: Timestamp,
     pub sum: Duration,
+    /// Whether most clocks have ever gone back, if only to undo a jump. Any hold may then be dated ahead of the cluster's time.
+    pub has_gone_back: bool,
 }
 
 /// The most that the sender's memory allows the shards in which both it and the receiver vote, all together.

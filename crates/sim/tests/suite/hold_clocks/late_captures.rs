@@ -86,15 +86,21 @@ fn a_hold_from_a_step_that_is_undone_and_made_again_is_not_captured_late() {
 
 #[test]
 fn a_hold_is_not_captured_late_once_clocks_that_were_long_behind_are_set_right() {
-    let mut world = cluster(0, 3);
-    let (id, amount) = (TransferId::new(world.date(), 1), 900.try_into().unwrap());
-    outcome(&mut world, Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in: 620.try_into().unwrap() }));
-    set_clocks(&mut world, &[0, 1, 2], -300_000);
-    world.run_for(630 * SECOND).unwrap();
-    set_clocks(&mut world, &[0, 1, 2], 0);
-    world.run_for(SECOND).unwrap();
-    let date = world.date();
-    let capture = send(&mut world, date, Some(HoldTerm::Capture(id)));
-    world.run_for(5 * SECOND).unwrap();
-    assert!(!is_paid(&world, capture));
+    for do_all_restart in [false, true] {
+        let mut world = cluster(0, 3);
+        let (id, amount) = (TransferId::new(world.date(), 1), 900.try_into().unwrap());
+        outcome(&mut world, Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in: 620.try_into().unwrap() }));
+        set_clocks(&mut world, &[0, 1, 2], -300_000);
+        world.run_for(620 * SECOND).unwrap();
+        if do_all_restart {
+            bounce(&mut world);
+        }
+        world.run_for(10 * SECOND).unwrap();
+        set_clocks(&mut world, &[0, 1, 2], 0);
+        world.run_for(SECOND).unwrap();
+        let date = world.date();
+        let capture = send(&mut world, date, Some(HoldTerm::Capture(id)));
+        world.run_for(5 * SECOND).unwrap();
+        assert!(!is_paid(&world, capture));
+    }
 }
