@@ -168,4 +168,5 @@ That includes zeroing the log's segments before each use.
 - [after-the-second-pass.md](measurements/after-the-second-pass.md): full-size runs after the second pass.
 - [the-rush-on-twelve-machines.md](measurements/the-rush-on-twelve-machines.md): the production rush on twelve machines.
 - [rules-through-every-interface.md](measurements/rules-through-every-interface.md): the rules on a payment, through every interface.
+- [the-final-build.md](measurements/the-final-build.md): the final build of format 4.
 - [peers.md](measurements/peers.md): against PostgreSQL, and the cost of a batched transfer.
