@@ -74,4 +74,21 @@ async def three_replicas_to_five_and_back(stage: Stage) -> None:
                 await sleep(2)
 
 
-SCENES = [notices_in_a_merge, three_replicas_to_five_and_back]
+async def fewer_replicas_as_a_zone_dies(stage: Stage) -> None:
+    """The order comes before any leader can have missed the zone's two voters."""
+    zones = await found_in_zones(stage, 6)
+    await stage.split_to(2)
+    accounts = await stage.accounts("", 24)
+    for zone in zones:
+        others = [node for node in stage.nodes if node not in zone]
+        await change_replicas(stage, 5)
+        async with stage.served("N19 N21", "every shard serves while one zone is out", accounts, others, HANDOFF + 0.2):
+            await sleep(3)
+            await stage.kill(*zone)
+            await stage.must("policy", "--replicas", 3)
+            await sleep(15)
+        await stage.start(*zone)
+        await stage.await_service()
+
+
+SCENES = [notices_in_a_merge, three_replicas_to_five_and_back, fewer_replicas_as_a_zone_dies]
