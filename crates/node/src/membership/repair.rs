@@ -14,7 +14,7 @@
 //! A split's new group is repaired too, since its giver may be away for any time after the seal. It is never moved.
 //!
 //! When the policy asks for more voters, a group gains one at a time. When it asks for fewer, the group loses one at a time, and only
-//! while all that it is to keep are sound.
+//! while all that it is to keep are sound, and have answered since the leader learnt of the policy.
 //!
 //! A learner whose copy has failed, or keeps coming too late for the log, would start from nothing again. So it is given up,
 //! and another node is tried first.
@@ -114,6 +114,8 @@ pub(crate) struct Repair {
     has_deadline: bool,
     /// While the group grows from its founder: how many nodes there are, and when the last of them joined.
     joined: (usize, Duration),
+    /// When this leader found that the group has more voters than the policy asks for.
+    surplus_since: Option<Duration>,
 }
 
 impl Repair {
@@ -418,9 +420,11 @@ impl Repair {
         }
 
         let keeps_up = |it: &&Member| group.is_responsive(it, cx.net.env) && !consensus.misses(it.replica, cx.net.env);
-        if roster.voters.len() > wanted
+        let now = cx.net.env.now;
+        self.surplus_since = (roster.voters.len() > wanted).then(|| self.surplus_since.unwrap_or(now));
+        if let Some(since) = self.surplus_since
             && !is_short
-            && kept.iter().all(keeps_up)
+            && kept.iter().all(|it| keeps_up(it) && consensus.silence(it.replica, cx.net.env) < now - since)
             && let Some(surplus) = roster.voters.iter().filter(|voter| !kept.contains(voter)).min_by_key(keeps_up)
         {
             let reason = format!("demote the voter on {}: the policy asks for {wanted} replicas", surplus.name);

@@ -83,6 +83,19 @@ fn a_shard_keeps_its_surplus_voters_while_one_that_it_needs_is_lost() {
 }
 
 #[test]
+fn shards_go_on_serving_if_fewer_replicas_are_asked_for_just_after_a_zone_has_died() {
+    for (zone, seed) in (0..3).flat_map(|zone| (0..3).map(move |seed| (zone, seed))) {
+        let mut cluster = Cluster::of(Shape { replicas: 5, zones: 3, ..shape(6) }, 2, seed).with_accounts();
+        for node in cluster.world.nodes_in(zone) {
+            cluster.world.inject(Fault::Crash { node, loses_power: false, damage: None }).unwrap();
+        }
+        assert_eq!(cluster.set_replicas(3), Reply::Done(Ok(())));
+        cluster.run(2 * SECOND);
+        assert!(cluster.p99(SECOND) < SECOND, "zone {zone}, seed {seed}");
+    }
+}
+
+#[test]
 fn too_few_replicas_and_more_than_there_are_machines_are_refused() {
     let mut cluster = Cluster::of(shape(4), 1, 1).with_accounts();
     for count in [1, 2, 5] {
