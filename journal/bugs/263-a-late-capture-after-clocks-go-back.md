@@ -18,6 +18,6 @@ A step back that lasts until the kept time follows it leaves every open hold dat
 
 **What lost.** In `60643ae6` the second rule was only in memory, so a restart forgot it. Never going by the kept time would be simpler, but a first bad time server would then stop every capture.
 
-**What it cannot cover.** No node sees a step back that is made while all are down, and is no longer than that outage.
+**What it cannot cover.** No node sees a step back that is made while all are down, and is no longer than that outage. Format 3 neither logs a step back nor passes it on, so until the upgrade a restart forgets it.
 
 **Tests.** `a_hold_from_a_step_that_is_undone_and_made_again_is_not_captured_late` and `a_hold_is_not_captured_late_once_clocks_that_were_long_behind_are_set_right`.
