@@ -141,6 +141,8 @@ That includes zeroing the log's segments before each use.
 - [request-path-read.md](verification/request-path-read.md): a reading of the new request path, zones and leaving.
 - [feed-salvage-and-speed-read.md](verification/feed-salvage-and-speed-read.md): a reading of the feed, the salvage and the speed work.
 - [independent-check-feed-and-salvage.md](verification/independent-check-feed-and-salvage.md): the check from outside, with the change feed and salvage.
+- [final-seeds.md](verification/final-seeds.md): fresh seeds on the final code of format 4.
+- [independent-check-final.md](verification/independent-check-final.md): the check from outside, with rules, rotation and reboots.
 - [attacks-replayed.md](verification/attacks-replayed.md): floods of colliding keys, wrong clocks and full nodes, tried again on real processes.
 - [real-machines.md](verification/real-machines.md): power cuts and partitions on twelve separate machines.
 - [operating.md](verification/operating.md): the operator's guide, followed on six machines while payments flowed.

@@ -1878,3 +1878,13 @@ These are as strict, or stricter:
 | `access/tests/tls.rs`, `stores/main.rs`, `clients/terms.rs`, `processes/{narrow_tokens,schema}.rs`, `calls/dialling.rs`, the drill's `judge/tests.rs`, the tests in `snapshot/send.rs` and `tokens/store.rs` | Only imports, visibility and new fields. |
 | `samples/4` | Written again, as an unreleased format's may be. Its schema only gained lines, and the older formats' samples are untouched. |
 | The outside check's `judge/{__init__,salvage,verdicts}.py`, `promises.py`, `scenes/{__init__,probes,salvages}.py` | More promises and scenes. The older scenes keep their faults and timing. |
+
+### After that reading
+
+These were read by someone other than their author.
+
+| file | verdict |
+| --- | --- |
+| `disk/src/memory.rs` | As strict. The fault still harms the last sync that ended, and leaves alone only what follows a missing record. The judge is unchanged. |
+| `outside-check/judge/salvage.py` | Stricter. A rebuilt payment may conflict only if a payee is missing, and must otherwise be a replay. |
+| `hold_clocks/late_captures.rs` | Stricter. It also restarts every node. |
