@@ -6,12 +6,16 @@ Times are in ms. *Steal* is the seconds for which the host kept the cores waitin
 
 ## The production rush
 
-These are all the runs of the final builds, on 32 EPYC cores that ran nothing else. TLS had `--client-cores 20-31`, and HTTPS `21-31`. The build was `7dc9c11f`. All passed.
+These are all the runs of the final builds, on 32 EPYC cores that ran nothing else. TLS had `--client-cores 20-31`, and HTTPS `21-31`. The first of each is of `7dc9c11f`, and the others of `9edee44e` on another machine. All passed.
 
 | | steal | commit p50, p99 | moving p99 | settle p99 | over 300, in a million | longest wait | generator's lag, p99 | CPU of nodes; of clients, s |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | TLS | 3 | 9.8, 17 | **17** | 41 | 0.3 | 1,260 | 0.8 | 1,328; 608 |
+| TLS | 9 | 10.0, 17 | **24** | 41 | 0 | 271 | 0.8 | 1,400; 635 |
+| TLS | 2 | 9.9, 19 | **18** | 43 | 0 | 92 | 0.8 | 1,339; 605 |
 | HTTPS | 5 | 12.5, 20 | **18** | 43 | 0.1 | 361 | 0.9 | 1,658; 505 |
+| HTTPS | 2 | 12.3, 19 | **20** | 42 | 0.1 | 689 | 0.9 | 1,639; 506 |
+| HTTPS | 4 | 12.5, 20 | **20** | 43 | 0 | 142 | 1.0 | 1,656; 511 |
 
 **Much of the gain over the second pass's 488 and 114 is the drill's**, which [no longer starves one of its processes](../decisions/cold-callers.md). The rest is from dialling ahead, the new pools and long beats, which were not timed apart at full size.
 On a host that withheld 300 s or more, an earlier build's moving p99 was 333 or worse, so the machine has little to spare.
