@@ -36,6 +36,13 @@ Six runs of `7dc9c11f` on 32 EPYC cores that ran nothing else. All passed, with 
 **Every other run was meant to be of `7ef9068b`, but our script named the new program in both checkouts.** So there is no alternating comparison. `7ef9068b` has taken 1,270 to 1,400 s of CPU on other such machines, with a moving p99 of 14 on a quiet one.
 [Long beats](../decisions/long-beats.md) probably account for both the fall in CPU from the second pass's 1,270 s, and the rise in the commit p99 from its 9.5. A faster machine may account for some of the first.
 
+These ran once each, in turn, on the development machine. All passed. `2617bca` had no LTO.
+
+| build | steal | commit p99 | moving p99 | settle p99 | nodes' CPU, s | memory, MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| `7ef9068b` | 106 | 86 | 50 | 128 | 1,498 | 12,606 |
+| `2617bca` | 64 | 156 | 154 | 247 | 2,001 | 26,806 |
+
 ## The festival
 
 One run of `7dc9c11f`, with `--tls --client-cores 23-31` and a steal of 2. It passed, with 14 splits and 10 merges, and **missed its 50 ms**: the commit p50 was 15, its p99 156, the moving p99 397 and the settle p99 230.
