@@ -42,6 +42,9 @@ These ran once each, in turn, on the development machine. All passed. `2617bca` 
 | --- | --- | --- | --- | --- | --- | --- |
 | `7ef9068b` | 106 | 86 | 50 | 128 | 1,498 | 12,606 |
 | `2617bca` | 64 | 156 | 154 | 247 | 2,001 | 26,806 |
+| `9edee44e` | 56 | 18 | 16 | 39 | 1,401 | 10,776 |
+
+**On this one machine the CPU is 0.94 times that of `7ef9068b`, which misses 0.8.** So the six runs above may owe much to their machine.
 
 ## The festival
 
