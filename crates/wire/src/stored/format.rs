@@ -17,8 +17,10 @@ impl Format {
     pub const V2: Format = Format(2);
     /// The format of version 0.1.0.
     pub const V3: Format = Format(3);
-    /// Not published yet, so it may still change.
+    /// It brought the lease on the fence, the change feed and rules on payments.
     pub const V4: Format = Format(4);
+    /// Not published yet, so it may still change.
+    pub const V5: Format = Format(5);
 }
 
 impl fmt::Display for Format {
@@ -35,7 +37,7 @@ pub struct Formats {
 }
 
 impl Formats {
-    pub const OF_THIS_BUILD: Formats = Formats { oldest: Format::V3, newest: Format::V4 };
+    pub const OF_THIS_BUILD: Formats = Formats { oldest: Format::V4, newest: Format::V5 };
 
     pub fn check(self, found: Format) -> Result<(), Unsupported> {
         (self.oldest..=self.newest).contains(&found).then_some(()).ok_or(Unsupported { found, supported: self })
