@@ -7,7 +7,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use ledger::{Absence, AccountId, Collected, Command, Receipt, Shard, Terms, Timestamp, Transfer};
-use wire::{Format, Op, PeerOp};
+use wire::{Op, PeerOp};
 
 use super::bundle::{Bundle, Read, Write};
 use crate::{
@@ -97,13 +97,6 @@ pub(crate) struct Proposal {
     pub reads: Reads,
 }
 
-impl Proposal {
-    fn make(batch: Batch, waiters: Vec<Waiter>, reads: Reads, group: &mut Group, env: &Env) -> Proposal {
-        let index = group.consensus.propose(&encode(&batch));
-        Proposal { index, proposed: env.now, batch: Some(batch), waiters, reads }
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct Proposals {
     /// Handoff steps have priority over other commands, because a split is what relieves an overloaded shard.
@@ -127,6 +120,8 @@ pub(crate) struct Proposals {
     cut: u64,
     /// The latest era that any shard is known to have begun.
     pub era: u16,
+    /// The last era whose beginning this leader has proposed.
+    era_begun: u16,
     own_steps: u64,
     len: usize,
 }
@@ -264,11 +259,10 @@ impl Proposals {
         if let Some((accounts, at)) = self.expired.take_if(|_| limit > 0 && group.consensus.can_propose()) {
             self.copy.spend(accounts.len() as u64 * CHANGES_PER_COMMAND);
             let batch = Batch { at, commands: vec![Command::ExpireHolds(accounts)] };
-            self.in_flight.push_back(Proposal::make(batch, vec![Waiter::Expiry], Reads::default(), group, env));
+            self.append(batch, vec![Waiter::Expiry], Reads::default(), group, clock, env);
         }
         // In a tie, `withdraw_dated` has left only commands whose records can do with the date of the shard's last entry.
-        let undated = || if env.format >= Format::V4 { Timestamp(0) } else { clock.time(env.now) };
-        let at = if clock.is_tied() { Some(undated()) } else { clock.date(env.now) };
+        let at = if clock.is_tied() { Some(Timestamp(0)) } else { clock.date(env.now) };
         let (Some(due), Some(at)) = (self.due, at) else { return };
         let datable = self.count_datable(clock.wait(), env);
         let limit = if datable == 0 { 0 } else { limit };
@@ -289,12 +283,9 @@ impl Proposals {
             self.commands.push_front(step);
             ahead += 1;
         }
-        let era = if env.format >= Format::V4 && !clock.is_tied() { self.era.max(1) } else { 0 };
-        let is_behind = group.shard.served().is_some() && group.shard.present().era() < era;
         // Anything queued may have been caused after another shard took this cut, so the cut goes first.
-        let cut = (std::mem::replace(&mut self.cut, latest_cut) < latest_cut).then_some(Command::Cut(latest_cut));
-        for command in is_behind.then_some(Command::BeginEra(era)).into_iter().chain(cut) {
-            self.commands.push_front((Some(command), Waiter::Nobody));
+        if std::mem::replace(&mut self.cut, latest_cut) < latest_cut {
+            self.commands.push_front((Some(Command::Cut(latest_cut)), Waiter::Nobody));
             self.queued += 1;
             self.len += 1;
             ahead += 1;
@@ -302,7 +293,7 @@ impl Proposals {
         let (commands, waiters, work) = self.take_commands(ahead, limit, behind);
         self.waiting.iter_mut().for_each(|(_, count)| *count -= behind + datable - self.commands.len());
         let reads = std::mem::take(&mut self.reads);
-        self.in_flight.push_back(Proposal::make(Batch { at, commands }, waiters, reads, group, env));
+        self.append(Batch { at, commands }, waiters, reads, group, clock, env);
         self.copy.spend(work as u64 * CHANGES_PER_COMMAND);
         batch_timer.record_proposal(env.now);
         if self.commands.is_empty() && self.steps.is_empty() {
@@ -310,6 +301,30 @@ impl Proposals {
         } else {
             env.wake_by(env.now);
         }
+    }
+
+    /// Proposes an entry, after one that begins an era if the shard is behind. No entry may do without that in era 0, which
+    /// records no opening, freeze or end of a hold. So the first era begins even in a tie, at a date that has passed.
+    fn append(
+        &mut self,
+        batch: Batch,
+        waiters: Vec<Waiter>,
+        reads: Reads,
+        group: &mut Group,
+        clock: &Clock,
+        env: &Env,
+    ) {
+        let (era, begun) = (self.era.max(1), self.era_begun.max(group.shard.present().era()));
+        if begun < era
+            && group.shard.served().is_some()
+            && let Some(at) = clock.date(env.now).or((begun == 0).then(|| clock.passed()))
+        {
+            (self.era_begun, self.len) = (era, self.len + 1);
+            let beginning = Batch { at, commands: vec![Command::BeginEra(era)] };
+            self.append(beginning, vec![Waiter::Nobody], Reads::default(), group, clock, env);
+        }
+        let index = group.consensus.propose(&encode(&batch));
+        self.in_flight.push_back(Proposal { index, proposed: env.now, batch: Some(batch), waiters, reads });
     }
 
     /// How many of `commands` have waited this long. They wait in rounds, so one may wait for twice as long.
@@ -412,3 +427,6 @@ fn is_dated(command: &Command, request: &PendingRequest, shard: &Shard) -> bool 
         _ => command.transfer().is_some_and(|transfer| shard.is_new(transfer.from, transfer.id, request.absence)),
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -397,6 +397,11 @@ impl Clock {
         self.estimate.earliest.at(self.own).high.plus(elapsed)
     }
 
+    /// The last date on which the clocks agreed, or else the earliest that they show.
+    pub fn passed(&self) -> Timestamp {
+        self.estimate.passed.unwrap_or_else(|| self.time(self.read_at))
+    }
+
     /// The date for an entry. None while the node waits for a check, and in a tie.
     pub fn date(&self, elapsed: Duration) -> Option<Timestamp> {
         let is_known = self.standing() != Standing::Unknown && !self.is_tied();
