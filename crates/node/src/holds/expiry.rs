@@ -8,7 +8,6 @@ use ledger::{Command, Hold, Shard, Terms, Timestamp, Transfer};
 
 use super::timers::{jumps_since, time_left};
 use crate::{
-    env::Env,
     payments::proposals::{Proposals, Waiter},
     time::{Clock, MAX_SKEW},
 };
@@ -22,14 +21,14 @@ pub(crate) struct Expiry {
 }
 
 impl Expiry {
-    pub fn tick(&mut self, proposals: &mut Proposals, shard: &Shard, clock: &mut Clock, env: &Env) {
+    pub fn tick(&mut self, proposals: &mut Proposals, shard: &Shard, clock: &mut Clock) {
         let Some(kept) = clock.kept() else { return };
         if self.is_outstanding || shard.with_expired_holds(kept.plus(MAX_SKEW)).next().is_none() {
             return;
         }
         clock.want_check();
         let Some(passed) = clock.earliest().map(|time| time.min(kept)) else { return };
-        if let Some(command) = time_older_holds(passed, shard, clock, env) {
+        if let Some(command) = time_older_holds(passed, shard, clock) {
             self.is_outstanding = true;
             return proposals.push(command, Waiter::Expiry);
         }
@@ -47,13 +46,13 @@ impl Expiry {
 
 /// Gives timers to the next holds that seem due, if they may be older than a jump that the kept time has followed.
 /// Such a hold has none yet if its shard had no leader then, or one that was cut off.
-fn time_older_holds(passed: Timestamp, shard: &Shard, clock: &Clock, env: &Env) -> Option<Command> {
-    clock.jumps(env)?;
+fn time_older_holds(passed: Timestamp, shard: &Shard, clock: &Clock) -> Option<Command> {
+    clock.jumps()?;
     let beyond = shard.with_expired_holds(passed).nth(MAX_ACCOUNTS);
     let due = shard.expired_holds(passed).take_while(|&(account, _)| Some(account) != beyond);
-    let older = due.filter(|(_, hold)| jumps_since(hold.id, clock, env).is_some());
+    let older = due.filter(|(_, hold)| jumps_since(hold.id, clock).is_some());
     let timings = Vec::from_iter(
-        older.map(|(account, hold)| (account, hold.id, time_left(hold.id, hold.expires, passed, clock, env))),
+        older.map(|(account, hold)| (account, hold.id, time_left(hold.id, hold.expires, passed, clock))),
     );
     (!timings.is_empty()).then_some(Command::TimeHolds(timings))
 }

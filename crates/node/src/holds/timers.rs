@@ -12,7 +12,6 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use ledger::{AccountId, Command, Lifetime, Shard, TimedHold, Timestamp, Timing, TransferId};
-use wire::Format;
 
 use super::timeouts::{LAP, LOG_INTERVAL, LOG_INTERVAL_PER_HOLD, MAX_EXTRA_DELAY, PASS_INTERVAL};
 use crate::{
@@ -22,7 +21,7 @@ use crate::{
         proposals::{Proposals, Waiter},
         timeouts::FUTURE_TOLERANCE,
     },
-    time::{Clock, MAX_JITTER, MAX_SKEW, Standing, lead},
+    time::{Clock, MAX_SKEW, Standing, lead},
 };
 
 /// Holds that are looked at in one tick: about a millisecond's work.
@@ -98,8 +97,8 @@ impl Timers {
             clock.want_check();
             let key = (hold.account, hold.id);
             let watch = self.met.remove(&key).or_else(|| self.met_before.remove(&key));
-            if let Some(kept) = kept_before_a_step(clock, env).filter(|_| hold.lifetime.is_none()) {
-                timings.push((hold.account, hold.id, time_left(hold.id, hold.expires, kept, clock, env)));
+            if let Some(kept) = kept_before_a_step(clock).filter(|_| hold.lifetime.is_none()) {
+                timings.push((hold.account, hold.id, time_left(hold.id, hold.expires, kept, clock)));
                 continue;
             }
             let watch = self.met.entry(key).or_insert(watch.unwrap_or_else(|| Watch::new(hold.age, clock, env)));
@@ -141,8 +140,8 @@ impl Watch {
 }
 
 /// The kept time, if most clocks have stepped ahead of it and holds can be given timers for what they have left.
-fn kept_before_a_step(clock: &Clock, env: &Env) -> Option<Timestamp> {
-    clock.kept().filter(|_| clock.standing() == Standing::SteppedForward && env.format >= Format::V4)
+fn kept_before_a_step(clock: &Clock) -> Option<Timestamp> {
+    clock.kept().filter(|_| clock.standing() == Standing::SteppedForward)
 }
 
 /// The kept time, if most clocks are behind it and nothing else shows that it has passed. It dates entries and makes holds
@@ -154,7 +153,7 @@ fn kept_beyond_the_clocks(clock: &Clock) -> Option<Timestamp> {
 
 /// Timers for some of the holds that have none and need one.
 fn new_timers(shard: &Shard, clock: &Clock, env: &Env) -> impl Iterator<Item = (AccountId, TransferId, Timing)> {
-    let (stepped, time) = (kept_before_a_step(clock, env), clock.time(env.now));
+    let (stepped, time) = (kept_before_a_step(clock), clock.time(env.now));
     let lags = clock.standing() == Standing::Unconfirmed && clock.kept() < Some(time.minus(MAX_SKEW));
     let until = if stepped.is_some() {
         Some(Timestamp(u64::MAX))
@@ -165,19 +164,19 @@ fn new_timers(shard: &Shard, clock: &Clock, env: &Env) -> impl Iterator<Item = (
         (
             account,
             hold.id,
-            stepped.map_or(Timing::Aged(Duration::ZERO), |kept| time_left(hold.id, hold.expires, kept, clock, env)),
+            stepped.map_or(Timing::Aged(Duration::ZERO), |kept| time_left(hold.id, hold.expires, kept, clock)),
         )
     })
 }
 
 /// The jumps that the kept time may have followed since a hold with this key was opened.
-pub(super) fn jumps_since(id: TransferId, clock: &Clock, env: &Env) -> Option<Duration> {
-    clock.jumps(env).filter(|jumps| id.date().minus(FUTURE_TOLERANCE) <= jumps.last).map(|jumps| jumps.sum)
+pub(super) fn jumps_since(id: TransferId, clock: &Clock) -> Option<Duration> {
+    clock.jumps().filter(|jumps| id.date().minus(FUTURE_TOLERANCE) <= jumps.last).map(|jumps| jumps.sum)
 }
 
 /// The kept time may also have followed a step back since the hold was opened, but no hold is much older than its key.
-pub(super) fn time_left(id: TransferId, expires: Timestamp, kept: Timestamp, clock: &Clock, env: &Env) -> Timing {
-    let counted = kept.minus(jumps_since(id, clock, env).unwrap_or_default());
+pub(super) fn time_left(id: TransferId, expires: Timestamp, kept: Timestamp, clock: &Clock) -> Timing {
+    let counted = kept.minus(jumps_since(id, clock).unwrap_or_default());
     Timing::Left(lead(expires, counted.max(id.date().minus(FUTURE_TOLERANCE))))
 }
 
@@ -198,13 +197,9 @@ fn judge(hold: &TimedHold, age: Duration, earliest: Option<Timestamp>, clock: &C
     }
     let time = clock.latest().filter(|_| clock.standing() == Standing::Confirmed)?;
     let end = left.map_or(hold.expires, |left| time.plus(left));
-    let is_checked = env.now - clock.checked_at() < age && jumps_since(hold.id, clock, env).is_none();
-    // Format 3 has only the hold's date to put it in, and a much later one would hide that the hold is overdue.
-    let (timing, max_delay) = match env.format >= Format::V4 {
-        true => (Timing::Due(end), left.unwrap_or_default() + MAX_EXTRA_DELAY),
-        false => (Timing::Dated(end), MAX_JITTER),
-    };
+    let is_checked = env.now - clock.checked_at() < age && jumps_since(hold.id, clock).is_none();
+    let max_delay = left.unwrap_or_default() + MAX_EXTRA_DELAY;
     // Only its timer shows that a hold was dated by clocks that were ahead, and they may step ahead again.
     let is_dated_ahead = hold.expires > end.plus(MAX_SKEW);
-    (is_checked && end <= hold.expires.plus(max_delay) && !is_dated_ahead).then_some(timing)
+    (is_checked && end <= hold.expires.plus(max_delay) && !is_dated_ahead).then_some(Timing::Due(end))
 }

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use ledger::Timestamp;
-use wire::{Format, Jumps};
+use wire::Jumps;
 
 use super::{
     check::{Majority, Reading},
@@ -115,9 +115,7 @@ impl Estimate {
                 self.has_seen_step = self.has_lately_passed(high.plus(MAX_SKEW), own, env.now);
             }
             (self.standing, self.step) = (step, Some((step, since)));
-            // Format 3 cannot give an open hold a timer for the rest of its lifetime.
-            let is_harmless = step == Standing::SteppedForward && env.format >= Format::V4;
-            let timeout = if is_harmless { step_timeout(lead(low, kept)) } else { STEP_TIMEOUT };
+            let timeout = if step == Standing::SteppedForward { step_timeout(lead(low, kept)) } else { STEP_TIMEOUT };
             let (has_lasted, length) = (counted >= since + timeout, lead(low, kept));
             if step == Standing::SteppedForward {
                 let last = self.jumps.last.max(kept.plus(env.now).minus(counted.saturating_sub(since)));

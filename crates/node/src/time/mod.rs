@@ -18,7 +18,7 @@ use std::{
 };
 
 use ledger::{Lifetime, Timestamp};
-use wire::{Addr, Format, Jumps, Note, PeerMessage};
+use wire::{Addr, Jumps, Note, PeerMessage};
 
 pub(crate) use self::{
     check::Members,
@@ -166,7 +166,7 @@ impl Clock {
     }
 
     pub fn answer(&self, node: &Addr, question: u64, env: &mut Env) {
-        if self.estimate.jumps != Jumps::default() && env.format >= Format::V4 {
+        if self.estimate.jumps != Jumps::default() {
             env.output.send(node, PeerMessage::Jumps(self.estimate.jumps));
         }
         env.output.send(node, PeerMessage::ThisTime(question));
@@ -176,9 +176,9 @@ impl Clock {
         self.estimate.jumps = merged(self.estimate.jumps, jumps);
     }
 
-    /// The part of the kept time that no node has counted. Format 3 can make no use of it.
-    pub fn jumps(&self, env: &Env) -> Option<Jumps> {
-        Some(self.estimate.jumps).filter(|jumps| !jumps.sum.is_zero() && env.format >= Format::V4)
+    /// The part of the kept time that no node has counted.
+    pub fn jumps(&self) -> Option<Jumps> {
+        Some(self.estimate.jumps).filter(|jumps| !jumps.sum.is_zero())
     }
 
     /// Runs early in each turn, once the node has joined a cluster.
@@ -320,7 +320,7 @@ impl Clock {
             return;
         }
         let jumps = merged(self.estimate.jumps, self.estimate.pending_jumps);
-        if jumps != self.logged_jumps && env.format >= Format::V4 {
+        if jumps != self.logged_jumps {
             self.logged_jumps = jumps;
             env.wal.append(&Record::Jumps(jumps));
         }

@@ -18,7 +18,7 @@ use ledger::{
 };
 use node::Limits;
 use sim::{Damage, Fault, FaultId, Parties, Party, World};
-use wire::{Addr, Format, Formats, Intent, Role};
+use wire::{Addr, Intent, Role};
 
 use crate::fixtures::one_shard;
 
@@ -30,20 +30,13 @@ const GATE: u128 = 2;
 
 /// One shard on three of the nodes, whose clocks have agreed for some seconds. The rider has 1,000.
 fn cluster(seed: u64, nodes: usize) -> World {
-    let mut world = young_cluster(Formats::OF_THIS_BUILD, seed, nodes);
+    let mut world = young_cluster(seed, nodes);
     world.run_for(5 * SECOND).unwrap();
     world
 }
 
-/// The same, before its upgrade.
-fn cluster_of_format_3(nodes: usize) -> World {
-    let mut world = young_cluster(Formats { oldest: Format::V3, newest: Format::V3 }, 0, nodes);
-    world.run_for(5 * SECOND).unwrap();
-    world
-}
-
-fn young_cluster(formats: Formats, seed: u64, nodes: usize) -> World {
-    one_shard::with_accounts(World::of_build(formats, one_shard::shape(nodes), seed, 0).unwrap(), RIDER, GATE, 1000)
+fn young_cluster(seed: u64, nodes: usize) -> World {
+    one_shard::with_accounts(World::new(one_shard::shape(nodes), seed, 0).unwrap(), RIDER, GATE, 1000)
 }
 
 fn outcome(world: &mut World, ask: Ask) -> Outcome {
@@ -294,14 +287,6 @@ fn outside_the_fault_model_a_hold_has_its_whole_date_though_every_node_that_is_u
     assert!(expires >= expires_in.end(date), "the date is early");
 }
 
-#[test]
-fn a_hold_from_clocks_that_are_behind_is_whole_in_format_3_too() {
-    let mut world = cluster_of_format_3(7);
-    let holders = holders(&world);
-    let outages = restart_a_minute_behind(&mut world, |node| holders.contains(&node));
-    assert_lasted(time_a_hold(&mut world, 60 * SECOND, |world| put_right(world, outages)), 60..=65);
-}
-
 /// The hold's age is in the log, and goes with its account.
 #[test]
 fn such_a_hold_keeps_its_age_through_a_split_and_new_leaders() {
@@ -509,13 +494,12 @@ fn a_hold_that_is_asked_for_at_the_moment_of_a_thaw_has_its_whole_date() {
 #[ignore = "long"]
 fn a_hold_that_is_asked_for_as_a_frozen_shard_is_reconnected_is_whole() {
     for (phase, nodes) in (0..6).zip([7, 12].into_iter().cycle()) {
-        for mut world in [cluster(0, nodes), cluster_of_format_3(nodes)] {
-            world.run_for(phase * 30 * MS).unwrap();
-            let cut = freeze_and_cut_off_the_holders(&mut world);
-            world.heal(cut).unwrap();
-            let set_right = |world: &mut World| set_clocks(world, &holders(world), 0);
-            assert_lasted(time_a_hold(&mut world, 60 * SECOND, set_right), 60..=62);
-        }
+        let mut world = cluster(0, nodes);
+        world.run_for(phase * 30 * MS).unwrap();
+        let cut = freeze_and_cut_off_the_holders(&mut world);
+        world.heal(cut).unwrap();
+        let set_right = |world: &mut World| set_clocks(world, &holders(world), 0);
+        assert_lasted(time_a_hold(&mut world, 60 * SECOND, set_right), 60..=62);
     }
 }
 
@@ -576,8 +560,8 @@ fn a_follower_whose_two_clocks_leap_ahead_together_lengthens_no_hold() {
 }
 
 #[test]
-fn a_follower_that_leaps_ahead_lengthens_no_hold_in_format_3() {
-    let mut world = cluster_of_format_3(3);
+fn a_follower_that_leaps_ahead_lengthens_no_hold_by_a_second() {
+    let mut world = cluster(0, 3);
     let [_, node, _] = roles(&world);
     leap_an_hour_ahead(&mut world, node);
     assert_holds_are_exact(&mut world, 1, 0);
@@ -715,11 +699,10 @@ fn an_older_hold_is_not_closed_early_by_such_clocks() {
     assert_lasted(time_a_hold(&mut world, Duration::ZERO, story), 60..=75);
 }
 
-/// Nodes that are gone also keep a cluster from its upgrade. Seed 40491 of `--faults upgrade` ended so.
 #[test]
-fn a_hold_expires_before_the_upgrade_too_and_no_earlier_for_clocks_that_are_ahead() {
+fn a_hold_expires_without_most_nodes_and_no_earlier_for_clocks_that_are_ahead() {
     for (skew_ms, seconds) in [(0, 60..=135), (HOUR_MS, 60..=80)] {
-        let mut world = cluster_of_format_3(7);
+        let mut world = cluster(0, 7);
         let story = |world: &mut World| {
             destroy_most_nodes(world);
             let holders = holders(world);
@@ -733,7 +716,7 @@ fn a_hold_expires_before_the_upgrade_too_and_no_earlier_for_clocks_that_are_ahea
 /// Both holds seem due. The long one may be, for all that the nodes know, so its capture waits until the clocks are right.
 #[test]
 fn the_timer_of_one_hold_closes_no_other() {
-    let mut world = cluster_of_format_3(7);
+    let mut world = cluster(0, 7);
     let long = tap_in(&mut world);
     let (id, amount) = (TransferId::new(world.date(), 3), 1.try_into().unwrap());
     outcome(&mut world, Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in: 10.try_into().unwrap() }));
@@ -750,7 +733,7 @@ fn the_timer_of_one_hold_closes_no_other() {
 /// The nodes that are left had yet to log any time when they restarted.
 #[test]
 fn a_hold_expires_though_no_node_that_is_left_has_a_time_in_its_log() {
-    let mut world = young_cluster(Formats::OF_THIS_BUILD, 0, 7);
+    let mut world = young_cluster(0, 7);
     let story = |world: &mut World| {
         destroy_most_nodes(world);
         bounce(world);
@@ -888,15 +871,14 @@ fn a_leader_whose_monotonic_clock_runs_ten_times_too_fast_lengthens_no_hold() {
 /// With the third node down, the leader's own clock confirms no time, and so its kept time is never replaced.
 #[test]
 fn nor_does_one_that_hears_no_majority_of_right_clocks() {
-    for mut world in [cluster(0, 3), cluster_of_format_3(3)] {
-        let [node, _, third] = roles(&world);
-        world.inject(kill(third)).and_then(|_| world.run_for(5 * SECOND)).unwrap();
-        world.inject(Fault::Clock { node, skew_ms: -HOUR_MS, rate: 300 }).unwrap();
-        world.run_for(30 * SECOND).unwrap();
-        assert_eq!(leader(&world), node);
-        let surplus = surplus_ms(&mut world, 10);
-        assert!(surplus < 1500, "the hold is long by {surplus} ms");
-    }
+    let mut world = cluster(0, 3);
+    let [node, _, third] = roles(&world);
+    world.inject(kill(third)).and_then(|_| world.run_for(5 * SECOND)).unwrap();
+    world.inject(Fault::Clock { node, skew_ms: -HOUR_MS, rate: 300 }).unwrap();
+    world.run_for(30 * SECOND).unwrap();
+    assert_eq!(leader(&world), node);
+    let surplus = surplus_ms(&mut world, 10);
+    assert!(surplus < 1500, "the hold is long by {surplus} ms");
 }
 
 /// The leader's two clocks agree with each other, and it hears as many wrong clocks as right ones.
@@ -920,20 +902,19 @@ fn a_leader_whose_two_clocks_leap_ahead_expires_no_hold() {
 #[test]
 fn a_leader_whose_two_clocks_run_fast_expires_no_hold_by_a_follower_that_has_just_died() {
     for dies in [1, 2] {
-        for mut world in [cluster(0, 3), cluster_of_format_3(3)] {
-            let nodes = roles(&world);
-            let (expires, _) = open_briefly(&mut world, 10);
-            world.run_for(300 * MS).and_then(|()| world.inject(kill(nodes[dies]))).unwrap();
-            let mut skew_ms = 0;
-            while world.date().plus(300 * MS) < expires {
-                world.inject(Fault::Clock { node: nodes[0], skew_ms, rate: 200 }).unwrap();
-                world.run_for(20 * MS).unwrap();
-                skew_ms += 20;
-            }
-            assert_eq!((leader(&world), held(&mut world)), (nodes[0], 1), "the hold is short");
-            world.run_for(SECOND).unwrap();
-            assert_eq!(held(&mut world), 0, "the hold is long");
+        let mut world = cluster(0, 3);
+        let nodes = roles(&world);
+        let (expires, _) = open_briefly(&mut world, 10);
+        world.run_for(300 * MS).and_then(|()| world.inject(kill(nodes[dies]))).unwrap();
+        let mut skew_ms = 0;
+        while world.date().plus(300 * MS) < expires {
+            world.inject(Fault::Clock { node: nodes[0], skew_ms, rate: 200 }).unwrap();
+            world.run_for(20 * MS).unwrap();
+            skew_ms += 20;
         }
+        assert_eq!((leader(&world), held(&mut world)), (nodes[0], 1), "the hold is short");
+        world.run_for(SECOND).unwrap();
+        assert_eq!(held(&mut world), 0, "the hold is long");
     }
 }
 
@@ -982,13 +963,12 @@ fn keep_paying(world: &mut World, count: usize, gap: Duration) {
     }
 }
 
-/// Plays the story in both formats, with the leader and all other nodes. No outcome may be dated before its call.
+/// Plays the story with the leader and all other nodes. No outcome may be dated before its call.
 fn assert_no_date_is_early(nodes: usize, story: impl Fn(&mut World, usize, Parties)) {
-    for mut world in [cluster(0, nodes), cluster_of_format_3(nodes)] {
-        let node = leader(&world);
-        story(&mut world, node, Parties::NODES.without(Parties::node(node)));
-        world.finish(Vec::new()).and_then(|_| world.check_records(30 * SECOND)).unwrap();
-    }
+    let mut world = cluster(0, nodes);
+    let node = leader(&world);
+    story(&mut world, node, Parties::NODES.without(Parties::node(node)));
+    world.finish(Vec::new()).and_then(|_| world.check_records(30 * SECOND)).unwrap();
 }
 
 /// Suspends the leader for two seconds. The first packets that it then hears have waited for all that time.
@@ -1058,11 +1038,10 @@ fn a_check_from_before_a_freeze_dates_nothing_early() {
 
 #[test]
 fn nor_does_it_shorten_a_hold() {
-    for mut world in [cluster_of_format_3(3), cluster(0, 3)] {
-        freeze_after_a_check(&mut world, 4 * SECOND);
-        let set_right = |world: &mut World| set_clocks(world, &[leader(world)], 0);
-        assert_lasted(time_a_hold(&mut world, 4 * SECOND, set_right), 60..=66);
-    }
+    let mut world = cluster(0, 3);
+    freeze_after_a_check(&mut world, 4 * SECOND);
+    let set_right = |world: &mut World| set_clocks(world, &[leader(world)], 0);
+    assert_lasted(time_a_hold(&mut world, 4 * SECOND, set_right), 60..=66);
 }
 
 /// The old packets are most of the clocks, and bear each other out.
@@ -1171,39 +1150,28 @@ fn a_hold_is_on_time_after_a_pause_that_one_other_node_has_counted() {
 #[test]
 fn a_hold_that_fell_due_in_an_outage_is_not_captured_and_gets_no_payment_rejected() {
     for are_most_gone in [false, true] {
-        for mut world in [cluster(0, 7), cluster_of_format_3(7)] {
-            let (id, amount) = (TransferId::new(world.date(), 1), 900.try_into().unwrap());
-            let expires_in = 10.try_into().unwrap();
-            outcome(&mut world, Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in }));
-            if are_most_gone {
-                destroy_most_nodes(&mut world);
-            }
-            restart_all(&mut world, |_| ());
-            let calls = [(2, Some(HoldTerm::Capture(id))), (3, None)].map(|(serial, hold)| {
-                let id = TransferId::new(world.date(), serial);
-                let transfer = Transfer { id, from: RIDER.into(), to: GATE.into(), amount };
-                let instruction = Instruction { transfer, terms: Terms { hold, ..Terms::default() } };
-                world.ask(0, Ask::pay(instruction, Wait::Committed)).unwrap()
-            });
-            world.run_for(30 * SECOND).unwrap();
-            let [capture, payment] = calls.map(|call| {
-                let again = world.calls()[call].ask.clone();
-                outcome(&mut world, again)
-            });
-            assert_eq!(capture, Outcome::Rejected(Rejection::HoldNotOpen));
-            assert!(matches!(payment, Outcome::Committed { .. }), "{payment:?}");
+        let mut world = cluster(0, 7);
+        let (id, amount) = (TransferId::new(world.date(), 1), 900.try_into().unwrap());
+        let expires_in = 10.try_into().unwrap();
+        outcome(&mut world, Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in }));
+        if are_most_gone {
+            destroy_most_nodes(&mut world);
         }
+        restart_all(&mut world, |_| ());
+        let calls = [(2, Some(HoldTerm::Capture(id))), (3, None)].map(|(serial, hold)| {
+            let id = TransferId::new(world.date(), serial);
+            let transfer = Transfer { id, from: RIDER.into(), to: GATE.into(), amount };
+            let instruction = Instruction { transfer, terms: Terms { hold, ..Terms::default() } };
+            world.ask(0, Ask::pay(instruction, Wait::Committed)).unwrap()
+        });
+        world.run_for(30 * SECOND).unwrap();
+        let [capture, payment] = calls.map(|call| {
+            let again = world.calls()[call].ask.clone();
+            outcome(&mut world, again)
+        });
+        assert_eq!(capture, Outcome::Rejected(Rejection::HoldNotOpen));
+        assert!(matches!(payment, Outcome::Committed { .. }), "{payment:?}");
     }
-}
-
-/// Every node could write format 4, in which the step would give the hold a timer, but the cluster has not been upgraded.
-#[test]
-fn in_format_3_a_hold_outlasts_a_step_of_every_clock_by_the_kept_time() {
-    let mut world = cluster_of_format_3(3);
-    (0..3).for_each(|node| world.install(node, Formats::OF_THIS_BUILD));
-    bounce(&mut world);
-    let step = |world: &mut World| set_clocks(world, &[0, 1, 2], 20_000);
-    assert_lasted(time_a_hold(&mut world, Duration::ZERO, step), 60..=62);
 }
 
 /// No node has counted the suspension, so the hold stays open after its date.

@@ -1,6 +1,5 @@
-//! When a payment with rules must wait: for an overdue hold, and for the upgrade.
+//! A payment with rules must wait for an overdue hold.
 
-use client::PayError;
 use ledger::{Closing, Rules};
 
 use super::*;
@@ -30,14 +29,5 @@ fn an_overdue_hold_neither_shrinks_a_payout_nor_rejects_a_closing() {
         let ask = ask(&world);
         let outcome = outcome(&mut world, ask);
         assert!(matches!(outcome, Outcome::Committed { balance: 0, .. }), "{outcome:?}");
-    }
-}
-
-#[test]
-fn a_cluster_of_format_3_refuses_rules_and_says_why() {
-    let mut world = cluster_of_format_3(3);
-    for ask in [payout(&world), closing(&world)] {
-        let refusal = world.ask(0, ask).and_then(|_| world.settle()).unwrap_err().to_string();
-        assert!(refusal.contains(&format!("{:?}", PayError::Invalid(Rules::NEEDS_UPGRADE.into()))), "{refusal}");
     }
 }

@@ -98,25 +98,23 @@ fn assert_dated(world: &mut World, after_ms: RangeInclusive<i64>) {
 /// Each answer takes longer than the suspension did, so none refutes the time from before that.
 #[test]
 fn a_clock_that_is_behind_dates_nothing_early_however_many_checks_are_slow() {
-    for mut world in [cluster(0, 3), cluster_of_format_3(3)] {
-        let node = distance_the_followers(&mut world, 150 * MS);
-        let pause = world.inject(Fault::Pause { node, suspended: true }).unwrap();
-        world.run_for(140 * MS).unwrap();
-        set_clocks(&mut world, &[node], -HOUR_MS);
-        world.heal(pause).unwrap();
-        assert_dated(&mut world, -52..=700);
-    }
+    let mut world = cluster(0, 3);
+    let node = distance_the_followers(&mut world, 150 * MS);
+    let pause = world.inject(Fault::Pause { node, suspended: true }).unwrap();
+    world.run_for(140 * MS).unwrap();
+    set_clocks(&mut world, &[node], -HOUR_MS);
+    world.heal(pause).unwrap();
+    assert_dated(&mut world, -52..=700);
 }
 
 /// The wall clock runs on through a suspension and the monotonic one does not, so the first seems to step. A slow start is alike.
 #[test]
 fn slow_answers_move_no_date_off_a_right_clock() {
-    for mut world in [cluster(0, 3), cluster_of_format_3(3)] {
-        let node = distance_the_followers(&mut world, 45 * MS);
-        let pause = world.inject(Fault::Pause { node, suspended: true }).unwrap();
-        world.run_for(90 * MS).and_then(|()| world.heal(pause)).and_then(|()| world.run_for(150 * MS)).unwrap();
-        assert_dated(&mut world, 0..=10);
-    }
+    let mut world = cluster(0, 3);
+    let node = distance_the_followers(&mut world, 45 * MS);
+    let pause = world.inject(Fault::Pause { node, suspended: true }).unwrap();
+    world.run_for(90 * MS).and_then(|()| world.heal(pause)).and_then(|()| world.run_for(150 * MS)).unwrap();
+    assert_dated(&mut world, 0..=10);
 }
 
 /// The leader's clock is within a second of what its only peer's answers allow.

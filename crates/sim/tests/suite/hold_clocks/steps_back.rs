@@ -15,29 +15,27 @@ fn open_in_a_wrong_time(world: &mut World, key_lead: Duration, seconds: u64) -> 
 #[test]
 fn a_hold_from_a_wrong_time_is_closed_on_time_after_the_clocks_are_set_right() {
     for restarts_leader in [false, true] {
-        for mut world in [cluster(0, 3), cluster_of_format_3(3)] {
-            let hold = open_in_a_wrong_time(&mut world, Duration::ZERO, 60);
-            if restarts_leader {
-                let node = leader(&world);
-                restart(&mut world, node, MS);
-            }
-            world.run_for(57_900 * MS).unwrap();
-            assert_eq!(held(&mut world), 900, "the hold is short");
-            world.run_for(400 * MS).unwrap();
-            assert_eq!(held(&mut world), 0, "the hold is long");
-            assert_eq!(tap_out(&mut world, hold), Outcome::Rejected(Rejection::HoldNotOpen));
+        let mut world = cluster(0, 3);
+        let hold = open_in_a_wrong_time(&mut world, Duration::ZERO, 60);
+        if restarts_leader {
+            let node = leader(&world);
+            restart(&mut world, node, MS);
         }
+        world.run_for(57_900 * MS).unwrap();
+        assert_eq!(held(&mut world), 900, "the hold is short");
+        world.run_for(400 * MS).unwrap();
+        assert_eq!(held(&mut world), 0, "the hold is long");
+        assert_eq!(tap_out(&mut world, hold), Outcome::Rejected(Rejection::HoldNotOpen));
     }
 }
 
 #[test]
 fn a_hold_from_a_wrong_time_is_counted_out_if_every_node_restarts_as_the_clocks_are_set_right() {
-    for mut world in [cluster(0, 3), cluster_of_format_3(3)] {
-        let hold = open_in_a_wrong_time(&mut world, 3600 * SECOND, 3);
-        bounce(&mut world);
-        world.run_for(20 * SECOND).unwrap();
-        assert_eq!(tap_out(&mut world, hold), Outcome::Rejected(Rejection::HoldNotOpen));
-    }
+    let mut world = cluster(0, 3);
+    let hold = open_in_a_wrong_time(&mut world, 3600 * SECOND, 3);
+    bounce(&mut world);
+    world.run_for(20 * SECOND).unwrap();
+    assert_eq!(tap_out(&mut world, hold), Outcome::Rejected(Rejection::HoldNotOpen));
 }
 
 /// The other two inherit that node's count, so to all three it looks as if every clock had stepped back.
