@@ -65,6 +65,31 @@ The same goes for two old copies that each hold a replica of one roster, with th
 **`trust` by replica id was not built.** The journal had suggested it, for a replica that lies beside its replacement. It would only move the operator's word to another place. If the replacement was placed after the copy was put back,
 the entry that added it was committed without the old replica, so a majority of the others holds all that it has forgotten. If the copy holds both, it is the second open case.
 
+### The evidence was erased
+
+**Found by** an independent reading of the known limits, which restored one of three real processes with its witness, on `158f405f`. A balance was spent twice. The replica with the first payment came back, and status found nothing.
+
+**Cause.** Raft assumes that no committed entry is ever contradicted. It acknowledges an append below its commit index unread, and a snapshot then replaces the log.
+
+**Fix.** `consensus/forks.rs` compares each append with the committed entries. Two committed entries of different terms at one index prove a fork, whatever the terms of the two replicas.
+The replica then [keeps its state, and stops the shard](../../docs/internals/vouching.md#when-a-log-has-forked). The leader does that with the `Compare` that old copies get, so every replica, status and a salvage already know what it means.
+**This does not prevent the second payment.**
+
+**What lost.**
+
+- To act on any difference from a leader of the present term. A pre-vote can raise a commit index without raising the term, so a deposed leader could have stopped a sound shard.
+- A new message to the leader. It would have worked only after the upgrade.
+- To stop the node. Its other shards would lose a voter, and the fork would replace it and serve on.
+- The first version rejected every append. Raft answers each heartbeat response with an append, so the two replicas sent each other ever more, and the test never ended.
+
+**Cost.** A comparison of terms for each appended entry. A forked shard now needs a salvage, where it used to serve on.
+
+**Tests.** Two in `crates/sim/tests/suite/forks.rs` fail without the fix.
+
+**Still open.** A replica that was replaced or merged away during its absence deletes itself on hearing the route, and one that is sent a snapshot before any append takes it
+(`known_bug_17_a_contradicted_replica_is_kept_*`). Both need the leader to know the first index of each past term, which no snapshot holds.
+A restored *leader* that goes on in its own term forks the log with equal terms, which only a hash chain would show.
+
 ## A torn sector
 
 **How it showed.** The log wrote its last block again with each sync until it was full, and a segment's first records shared a block with its label. A disk that destroys the sector that it is writing when the power goes

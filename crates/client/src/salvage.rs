@@ -58,12 +58,14 @@ impl<'a> Group<'a> {
         self.0.iter().any(|(_, it, _)| it.replica == voter && counts(it))
     }
 
-    /// An unvouched disk may be an old copy, so it counts only if every voter is there.
+    /// An unvouched disk may be an old copy, so it counts only if every voter is there. No log of a group that has
+    /// forked holds all that was committed.
     fn has_majority(&self) -> bool {
-        self.rosters().all(|roster| {
-            roster.is_quorum(|voter| self.has(voter, |it| it.vouched))
-                || roster.voters.iter().all(|voter| self.has(voter.replica, |_| true))
-        })
+        self.0.iter().all(|(_, it, _)| !it.outdated)
+            && self.rosters().all(|roster| {
+                roster.is_quorum(|voter| self.has(voter, |it| it.vouched))
+                    || roster.voters.iter().all(|voter| self.has(voter.replica, |_| true))
+            })
     }
 
     /// Whether it can serve again, with `trust` if need be.

@@ -128,10 +128,11 @@ fn forming(status: &Status, spread: Spread) -> Option<Finding> {
 
 fn outdated(status: &Status) -> Option<Finding> {
     let outdated = shards(status, |shard| shard.state == ShardState::Outdated)?;
-    let summary =
-        format!("The archive has later entries than {outdated}, which will not serve: the folders are old copies.");
-    let advice = "Stop every node. If the latest folders still exist, put them back and start again. If not, \
-                  restore the ledger from a backup, as docs/guides/backup.md says.";
+    let summary = format!(
+        "The archive, or a replica, has later entries than {outdated}, which will not serve: the folders are old copies."
+    );
+    let advice = "Stop every node, and keep every folder. If the latest folders still exist, put them back and start \
+                  again. If not, or if a machine was restored with its memory, see docs/guides/recover.md.";
     finding(Severity::Critical, "shard_outdated", summary, advice)
 }
 

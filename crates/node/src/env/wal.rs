@@ -71,6 +71,8 @@ pub(crate) enum Record {
     Jumps(wire::Jumps),
     /// A salvage has ended this cluster, which served in that format. Since [`Format::V4`].
     Halted(Format),
+    /// A leader has committed other entries than this replica has. Since [`Format::V5`].
+    Contradicted(ReplicaId),
 }
 
 /// Why a group has yet to be compared with the archive, though its replicas are vouched for. The strictest comes last.

@@ -13,7 +13,7 @@
 
 use std::time::Duration;
 
-use ledger::{ArchiveMark, Command, Marker, Shard};
+use ledger::{ArchiveMark, Command, Marker, Prefix, Shard};
 use wire::Unavailable;
 
 use super::timeouts::MARKS_RETRY_INTERVAL;
@@ -73,6 +73,15 @@ impl RollbackCheck {
         }
     }
 
+    /// Makes the shard outdated if one of its members has committed entries that it lacks. They stand for a mark that it never reaches.
+    pub fn condemn_if_forked(&mut self, proposals: &mut Proposals, group: &Group) {
+        let unreachable = ArchiveMark { prefix: Prefix::ROOT, number: u64::MAX };
+        if group.consensus.has_forked() && group.shard.is_behind(unreachable) && !matches!(self.state, State::Suspect) {
+            proposals.push(Command::Compare(unreachable), Waiter::Compare);
+            self.state = State::Suspect;
+        }
+    }
+
     /// `marks` is None if they could not be read.
     pub fn read(&mut self, marks: Option<&[ArchiveMark]>, proposals: &mut Proposals, shard: &Shard, env: &Env) {
         let State::Reading(marker) = self.state else { return };
@@ -98,7 +107,7 @@ impl RollbackCheck {
 
     /// Why the shard must take no request now.
     pub fn objection(&self, group: &Group) -> Option<Unavailable> {
-        if group.shard.is_outdated() {
+        if group.consensus.has_forked() || group.shard.is_outdated() {
             return Some(Unavailable::Outdated);
         }
         // The receiver of a split has nothing to compare until it has taken its parcels. Its doubt lasts beyond them.

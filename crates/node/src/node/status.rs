@@ -139,7 +139,7 @@ impl Replica {
             role: consensus.role(),
             missing: voters.filter(|&voter| consensus.misses(voter, env) || bars_trust(voter)).collect(),
             vouched: consensus.is_vouched() && !(consensus.leads() && awaits_archive),
-            outdated: shard.is_outdated(),
+            outdated: shard.is_outdated() || consensus.has_forked(),
             term: consensus.term(),
             applied: applied.index,
             commands: *commands,

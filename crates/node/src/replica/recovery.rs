@@ -111,6 +111,10 @@ impl Recovery {
                 let Some(replica) = self.replicas.get_mut(&replica) else { return };
                 replica.caveat = caveat;
             }
+            Record::Contradicted(replica) => {
+                let Some(replica) = self.replicas.get_mut(&replica) else { return };
+                replica.is_contradicted = true;
+            }
             Record::OldCopy(replica) => {
                 let Some(replica) = self.replicas.get_mut(&replica) else { return };
                 replica.boots.flaw = Flaw::OldCopy;

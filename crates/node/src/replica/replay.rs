@@ -27,6 +27,7 @@ pub(crate) struct Recovered {
     pub vouched_in: Boot,
     pub boots: Boots,
     pub caveat: Caveat,
+    pub is_contradicted: bool,
     pub hard_state: HardState,
     pub entries: VecDeque<RaftEntry>,
     pub snapshot: Option<Saved>,
@@ -48,6 +49,7 @@ impl Recovered {
             vouched_in,
             boots: Boots::default(),
             caveat: Caveat::None,
+            is_contradicted: false,
             hard_state,
             entries,
             snapshot: None,
@@ -69,6 +71,7 @@ pub struct CaughtUp {
     pub(crate) vouched_in: Boot,
     pub(crate) boots: Boots,
     pub(crate) caveat: Caveat,
+    pub(crate) is_contradicted: bool,
     pub(crate) snapshot: Option<Saved>,
     pub(crate) hard_state: HardState,
     /// The log position of its snapshot, or of its creation if it has none. `roster` is as of this position.
@@ -89,7 +92,8 @@ impl Replay {
     }
 
     pub fn apply(self) -> Result<CaughtUp, Damaged> {
-        let Recovered { origin, vouched_in, boots, caveat, hard_state, entries, snapshot, loading } = self.recovered;
+        let Recovered { origin, vouched_in, boots, caveat, is_contradicted, hard_state, entries, snapshot, loading } =
+            self.recovered;
         let damaged = |problem| Damaged(format!("replica {:?} has {problem}", origin.member.replica));
         let (mut shard, base, mut commands, roster) = match (&snapshot, loading) {
             (Some(Saved { end, .. }), Loading::Whole(shard)) => {
@@ -130,6 +134,7 @@ impl Replay {
             origin,
             vouched_in,
             caveat,
+            is_contradicted,
             boots,
             snapshot,
             hard_state,

@@ -16,6 +16,7 @@ mod elections;
 mod feed;
 mod fees;
 mod fixtures;
+mod forks;
 mod growth;
 mod head_starts;
 mod heavy_handoffs;

@@ -123,7 +123,7 @@ pub struct ReplicaStatus {
     /// A leader says no for as long as it has yet to compare its shard with the archive, after a reboot. That of a split's
     /// new group says yes between its early comparison and its activation.
     pub vouched: bool,
-    /// Whether its shard has been found to be older than the archive, and so serves no more.
+    /// Whether its shard has been found to be older than the archive, or to have forked, and so serves no more.
     pub outdated: bool,
     pub term: u64,
     /// The index of the last entry applied.

@@ -3,7 +3,7 @@
 //! **Invariant:** a replica is deleted only when a committed fact shows that it will never be needed again: another
 //! group owns its anchor in a later epoch, or a roster of its own group no longer lists it. The only others are one that
 //! remembers nothing, and so may never vote, and a learner whose first copy does not fit.
-//! A tombstone keeps it from being created again.
+//! A tombstone keeps it from being created again. A contradicted replica is never deleted, since those facts may be a fork's.
 
 use wire::{Note, ReplicaId, Roster, Stage};
 
@@ -22,6 +22,7 @@ impl Replicas {
     pub fn drop_ended(&mut self, cx: &mut Context) {
         let ended = self
             .iter()
+            .filter(|(_, it)| !it.group.consensus.is_contradicted())
             .filter(|(_, it)| it.has_ended(cx) || self.is_replaced(it, &cx.env) || self.is_outlived(it, &cx.env));
         self.drop_all(ended.map(|(id, _)| *id).collect(), cx);
     }

@@ -99,7 +99,7 @@ impl Snapshots {
         let Received { leader, term, .. } = received;
         let position = Position { index: received.end.index, term: received.end.term };
         // Under another leader, this log may have been extended with entries that must not be thrown away.
-        if group.consensus.term() != term {
+        if group.consensus.is_contradicted() || group.consensus.term() != term {
             received.abandon(env);
             return false;
         }

@@ -1,0 +1,94 @@
+//! Notices that a group's log has *forked*: a leader has committed one entry where this replica has committed another.
+//! It takes a voter that has forgotten an entry unseen, as when its machine is restored with its memory.
+//!
+//! **Invariant:** such a replica is *contradicted*. It may hold the only copy of a payment, so it never again follows, votes or
+//! campaigns. It rejects every leader, which then stops the shard for good.
+//!
+//! The rejection is a heartbeat response with `reject` set. Raft itself never sends one, so it needs no new format.
+
+use raft::eraftpb::{Message, MessageType};
+use wire::{Addr, Format, PeerMessage};
+
+use super::{Consensus, Position, codec};
+use crate::env::{Env, wal::Record};
+
+/// What a replica knows of a fork.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Fork {
+    None,
+    /// A contradicted member has rejected this replica's lead.
+    Reported,
+    Contradicted {
+        is_logged: bool,
+    },
+}
+
+impl Consensus {
+    pub fn is_contradicted(&self) -> bool {
+        matches!(self.fork, Fork::Contradicted { .. })
+    }
+
+    pub fn has_forked(&self) -> bool {
+        self.fork != Fork::None
+    }
+
+    pub fn contradict(&mut self, is_logged: bool) {
+        (self.fork, self.followed) = (Fork::Contradicted { is_logged }, None);
+        self.step_down_to(self.term());
+    }
+
+    /// The record that a checkpoint writes for it.
+    pub fn restate_contradiction(&self) -> Option<Record> {
+        (self.fork == Fork::Contradicted { is_logged: true }).then_some(Record::Contradicted(self.id()))
+    }
+
+    /// Format 4 has no record for it. There a replica that restarts is contradicted again by its leader's next append.
+    pub(super) fn log_contradiction(&mut self, env: &mut Env) {
+        if self.fork == (Fork::Contradicted { is_logged: false }) && env.format >= Format::V5 {
+            self.fork = Fork::Contradicted { is_logged: true };
+            self.last_write = env.wal.append(&Record::Contradicted(self.id()));
+        }
+    }
+
+    /// Returns whether Raft may see the message.
+    pub(super) fn watch_for_fork(&mut self, from: &Addr, message: &Message, env: &mut Env) -> bool {
+        use MessageType::{MsgAppend, MsgHeartbeat, MsgHeartbeatResponse};
+        let difference = if message.msg_type == MsgAppend { self.first_difference(message) } else { None };
+        let is_news = difference.is_some_and(|index| index <= message.commit) && !self.is_contradicted();
+        if is_news {
+            self.contradict(false);
+            // The commit index is the evidence, and it is otherwise logged only with the next entry.
+            self.write(Vec::new(), env);
+            self.log_contradiction(env);
+        }
+        if self.is_contradicted() {
+            // Raft follows each heartbeat response with an append, so to reject every append would never end.
+            if is_news || message.msg_type == MsgHeartbeat {
+                let (msg_type, to, term) = (MsgHeartbeatResponse, message.from, message.term);
+                let rejection = Message { msg_type, from: self.id().0, to, term, reject: true, ..Message::default() };
+                env.output.send(from, PeerMessage::Raft(codec::encode(&rejection)));
+            }
+            return false;
+        }
+        if message.msg_type == MsgHeartbeatResponse && message.reject {
+            self.fork = Fork::Reported;
+        }
+        // A deposed leader may differ in entries that it has not committed. Any other is contradicted once it has committed them.
+        difference.is_none() || message.term < self.term()
+    }
+
+    /// The first entry that is committed here, and of which this append shows that its sender has another.
+    fn first_difference(&self, append: &Message) -> Option<u64> {
+        let log = &self.raw.raft.raft_log;
+        // Raft gives term 0 for an entry that is no longer in memory. Terms never fall along a log, so they still bound it.
+        let term_at = |index| log.term(index).ok().filter(|&term| term > 0);
+        let last_term = term_at(log.committed)?;
+        let differs = |theirs: &Position| match theirs.index > log.committed {
+            true => theirs.term < last_term,
+            false => term_at(theirs.index).map_or(theirs.term > last_term, |term| term != theirs.term),
+        };
+        let entries = append.entries.iter().map(|entry| Position { index: entry.index, term: entry.term });
+        let previous = (append.log_term > 0).then_some(Position { index: append.index, term: append.log_term });
+        previous.into_iter().chain(entries).find(differs).map(|theirs| theirs.index.min(log.committed))
+    }
+}
