@@ -6,7 +6,10 @@ mod reading;
 use std::time::{Duration, SystemTime};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use tokio::time::{Instant, sleep};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep},
+};
 use types::{FeedAnswer, FeedQuery, Want};
 use wire::Format;
 
@@ -26,6 +29,8 @@ pub struct Follower {
     client: Client,
     cursor: FeedCursor,
     limit: u32,
+    /// The task that reads the next page, if one has been asked for. It outlives a `next` that is dropped, but not the follower.
+    reading: JoinSet<Result<Changes, FeedError>>,
 }
 
 impl Client {
@@ -55,13 +60,26 @@ impl Client {
 
     /// Follows the change feed from this cursor, in pages of up to `limit` events.
     pub fn follow(&self, cursor: FeedCursor, limit: u32) -> Follower {
-        Follower { client: self.clone(), cursor, limit }
+        Follower { client: self.clone(), cursor, limit, reading: JoinSet::new() }
     }
 
     /// Fails unless the cluster has been upgraded to a format with a change feed. It takes the scope `read`.
     pub async fn check_feed(&self) -> Result<(), Error> {
         let has_feed = self.status(None).await?.format >= Format::V4;
         has_feed.then_some(()).ok_or_else(|| Error::Conflict(FeedQuery::NEEDS_UPGRADE.into()))
+    }
+
+    async fn next_page(self, cursor: FeedCursor, limit: u32) -> Result<Changes, FeedError> {
+        // A retry from `now` starts later than the first attempt did, so that one must not wait.
+        let wait = if cursor.source == cursor::Source::Now { Duration::ZERO } else { self.timeout };
+        loop {
+            match self.changes(&cursor, limit, wait).await {
+                Err(FeedError::Failed(Error::Unknown(Unknown::Silence | Unknown::Unavailable(_)))) => {
+                    sleep(RETRY_INTERVAL).await
+                }
+                page => return page,
+            }
+        }
     }
 
     /// The first reply that has news or has failed answers for all.
@@ -78,16 +96,19 @@ impl Client {
 }
 
 impl Follower {
-    /// The next page. It is empty if there has been no event for as long as the client's timeout.
-    /// It retries for as long as the ledger is unavailable. Dropping the future loses no event.
+    /// The next page. It is empty if there has been no event for as long as the client's timeout. From `now` the first is empty
+    /// too, and comes at once, so that there is a cursor to store.
+    /// It retries for as long as the ledger is unavailable. Dropping the future loses no event: the next call gives the same page.
     pub async fn next(&mut self) -> Result<Changes, FeedError> {
-        loop {
-            match self.client.changes(&self.cursor, self.limit, self.client.timeout).await {
-                Err(FeedError::Failed(Error::Unknown(Unknown::Silence | Unknown::Unavailable(_)))) => {
-                    sleep(RETRY_INTERVAL).await
-                }
-                page => return page.inspect(|page| self.cursor = page.cursor.clone()),
-            }
+        let is_resumed = !self.reading.is_empty();
+        if !is_resumed {
+            self.reading.spawn(self.client.clone().next_page(self.cursor.clone(), self.limit));
         }
+        let Some(Ok(page)) = self.reading.join_next().await else { return Err(Error::from(Unknown::Stopped).into()) };
+        let mut page = page?;
+        // A page that an earlier call began may lack events that were committed before this one.
+        page.caught_up &= !is_resumed;
+        self.cursor = page.cursor.clone();
+        Ok(page)
     }
 }

@@ -171,10 +171,16 @@ impl Bench {
     }
 
     pub fn run_as(&self, token: &str, args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Output {
+        self.command(PROGRAM, token).args(args).output().unwrap()
+    }
+
+    /// A program whose environment names this cluster.
+    pub fn command(&self, program: &str, token: &str) -> Command {
         let ca = self.cluster.admin.tls().map(|_| ("PENNYRAIL_CA", self.cluster.authority.ca()));
-        let mut command = Command::new(PROGRAM);
+        let mut command = Command::new(program);
         command.env("PENNYRAIL_TOKEN", token).envs(ca);
-        command.env("PENNYRAIL_NODE", self.cluster.nodes[0].addr.as_str()).args(args).output().unwrap()
+        command.env("PENNYRAIL_NODE", self.cluster.nodes[0].addr.as_str());
+        command
     }
 
     pub fn leader(&mut self) -> usize {

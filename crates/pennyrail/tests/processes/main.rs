@@ -13,6 +13,7 @@ mod edge;
 mod fairness;
 mod faulty_disk;
 mod feed;
+mod feed_consumers;
 mod freezes;
 mod harness;
 mod isolation;

@@ -1,0 +1,111 @@
+//! The project's own consumers of the change feed lose no event, whatever is dropped, killed or loses power.
+
+use std::{
+    fs,
+    pin::pin,
+    process::Output,
+    task::{Context, Waker},
+};
+
+use client::FeedCursor;
+use ledger::Prefix;
+
+use crate::{
+    backups::said,
+    harness::{Bench, PROGRAM, eventually},
+};
+
+const APPEND: &str = r#""$0" changes --cursor-file cursor >> events.jsonl"#;
+
+fn with_history() -> Bench {
+    let bench = Bench::start(1);
+    bench.pay(3);
+    bench
+}
+
+/// Runs a line of shell in the bench's folder. `$0` is the program.
+fn shell(bench: &Bench, line: &str) -> Output {
+    let mut shell = bench.command("sh", bench.cluster.admin.secret().reveal());
+    shell.args(["-c", line, PROGRAM]).current_dir(bench.dir.path()).output().unwrap()
+}
+
+#[test]
+#[ignore = "needs strace"]
+fn events_reach_the_disk_before_the_cursor_that_has_passed_them() {
+    let bench = with_history();
+    said(shell(&bench, &format!("strace -o trace -y -e trace=fsync,fdatasync,/^rename {APPEND}")));
+    let trace = fs::read_to_string(bench.dir.path().join("trace")).unwrap();
+    let folder = format!("{}>", bench.dir.path().file_name().unwrap().display());
+    let mut calls = trace.lines();
+    for step in [&folder, "/events.jsonl>", "/cursor.new>", "rename", &folder] {
+        assert!(calls.any(|call| call.contains(step)), "{step} is missing or early:\n{trace}");
+    }
+}
+
+#[test]
+fn the_cursor_passes_no_event_that_is_left_in_a_pipe() {
+    let bench = with_history();
+    let output = shell(&bench, r#""$0" changes --cursor-file cursor | (dd bs=1 count=1; sleep 0.2)"#);
+    assert_eq!(output.stdout, b"{");
+    assert!(!bench.dir.path().join("cursor").exists());
+}
+
+#[test]
+fn a_run_removes_the_half_event_that_another_left_and_nothing_else() {
+    let bench = with_history();
+    let (events, file) = (said(bench.run(["changes"])), bench.dir.path().join("events.jsonl"));
+    let event = events.lines().find(|event| event.contains(":-")).unwrap();
+    let line = format!("{event}\n");
+    let cuts = [1, 20, event.find(":-").unwrap() + 2, event.len() - 1];
+    let torn = cuts.map(|cut| (format!("{line}{}", &event[..cut]), line.as_str()));
+    let others = [
+        (event[..20].into(), ""),
+        (format!("{line}{{\0\0\0"), &line),
+        (event.into(), &line),
+        ("a heading".into(), "a heading\n"),
+    ];
+    for (left, kept) in torn.into_iter().chain(others) {
+        fs::write(&file, &left).unwrap();
+        said(shell(&bench, &format!("rm -f cursor; {APPEND}")));
+        assert_eq!(fs::read_to_string(&file).unwrap().trim_end(), format!("{kept}{events}").trim_end(), "{left}");
+    }
+}
+
+#[test]
+fn a_cursor_file_overrides_the_option_only_if_it_has_a_cursor() {
+    let bench = with_history();
+    let file = bench.dir.path().join("cursor");
+    let run_with = |text: &str| {
+        fs::write(&file, text).unwrap();
+        shell(&bench, r#""$0" changes --cursor now --cursor-file cursor"#)
+    };
+    for blank in ["", "\n", "\u{feff}\r\n"] {
+        assert_eq!(said(run_with(blank)), "");
+    }
+    bench.pay(1);
+    let saved_again = format!("\u{feff}{}\r\n", fs::read_to_string(&file).unwrap().trim());
+    assert_eq!(said(run_with(&saved_again)).lines().count(), 2);
+    assert!(String::from_utf8_lossy(&run_with("then").stderr).contains("--cursor-file cursor"));
+}
+
+#[test]
+fn a_follower_from_now_gives_events_though_every_wait_is_dropped() {
+    let bench = with_history();
+    let mut follower = bench.client.follow(FeedCursor::now(Prefix::ROOT), 100);
+    let mut poll_once = || {
+        let _inside = bench.runtime.enter();
+        match pin!(follower.next()).poll(&mut Context::from_waker(Waker::noop())) {
+            std::task::Poll::Ready(page) => Some(page.unwrap().events.len()),
+            std::task::Poll::Pending => None,
+        }
+    };
+    let mut events = eventually(&mut poll_once);
+    for _ in 0..5 {
+        events += poll_once().unwrap_or(0);
+        bench.pay(1);
+    }
+    while events < 10 {
+        events += eventually(|| poll_once().filter(|&events| events > 0));
+    }
+    assert_eq!(events, 10);
+}
