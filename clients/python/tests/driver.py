@@ -2,6 +2,7 @@
 
 The last argument is the client's settings. Each line of input is a list of calls, which are made at once, and each line
 of output is the list of their results. The TypeScript package has a driver that speaks the same JSON.
+In a call, `{"float": "NaN"}` stands for that number.
 """
 
 import asyncio
@@ -59,12 +60,20 @@ def begin(client: Client | AsyncClient, name: str, *args: Any) -> object:
         case "entries", (account, page_size, *times):
             period = dict(zip(["since", "until"], map(datetime.fromisoformat, times)))
             return client.entries(account, page_size=page_size, **period)
+        case "then_change", (changes, call):
+            result = begin(client, *call)
+            call[-1].update(changes)
+            return result
         case "changes", (cursor,):
             return client.changes(cursor=cursor)
         case "follow", (limit,):
             pages = client.follow(limit=limit)
             return takewhile(has_events, pages) if isinstance(pages, Iterator) else while_there_are_events(pages)
     return getattr(client, name)(*args)
+
+
+def read_calls(line: str) -> Any:
+    return json.loads(line, object_hook=lambda fields: float(fields["float"]) if "float" in fields else fields)
 
 
 def as_json(result: object) -> object:
@@ -82,7 +91,7 @@ def serve_with_threads(client: Client) -> None:
 
     with client, ThreadPoolExecutor(32) as threads:
         for line in sys.stdin:
-            print(json.dumps(list(threads.map(attempt, json.loads(line)))), flush=True)
+            print(json.dumps(list(threads.map(attempt, read_calls(line)))), flush=True)
 
 
 async def serve_with_asyncio(client: AsyncClient) -> None:
@@ -97,7 +106,7 @@ async def serve_with_asyncio(client: AsyncClient) -> None:
 
     async with client:
         while line := await asyncio.to_thread(sys.stdin.readline):
-            print(json.dumps(await asyncio.gather(*map(attempt, json.loads(line)))), flush=True)
+            print(json.dumps(await asyncio.gather(*map(attempt, read_calls(line)))), flush=True)
 
 
 if __name__ == "__main__":

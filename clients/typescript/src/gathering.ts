@@ -9,6 +9,7 @@ import { setImmediate as nextTurn, setTimeout as sleep } from "node:timers/promi
 
 import { Batch, type Ending, TRANSFER } from "./batch.js";
 import type { Limits } from "./connections.js";
+import { encode } from "./encoding.js";
 import { NoAnswer, Refused } from "./errors.js";
 import type { Answer, Result } from "./judging.js";
 import type { NewTransfer, Transfer } from "./models.js";
@@ -47,7 +48,7 @@ export class Gatherer {
     const isPlain = !("id" in transfer || "toJSON" in transfer);
     const fits = (wait === "settled" || wait === "committed") && isPlain && KEY.test(key);
     if (fits && (this.#filling.has(wait) || began < leaves)) {
-      const json = JSON.stringify({ id: key, ...transfer, wait: undefined });
+      const json = encode({ id: key, ...transfer, wait: undefined });
       const ending = await this.#join(wait, key, json, leaves);
       if (ending instanceof Error) throw ending;
       if (ending) return ending as Answer<Transfer>;

@@ -9,6 +9,7 @@ import { validateHeaderValue } from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { exchange, type Limits } from "./connections.js";
+import { encode } from "./encoding.js";
 import { NoAnswer, Refused } from "./errors.js";
 import { type Answer, failureOf, type Form, judge, type Result } from "./judging.js";
 
@@ -79,7 +80,7 @@ export class Transport {
   /** Makes one call, as `retry` does. */
   async send<T>(method: string, path: string, form: Form, body?: object, key?: string, expected: Expectations = {}): Promise<Answer<T>> {
     const headers = key === undefined ? this.headers : { ...this.headers, "Idempotency-Key": key.trim() };
-    const request = { method, headers, body: JSON.stringify(body) };
+    const request = { method, headers, body: body && encode(body) };
     const named = expected.isNamed === false ? undefined : key;
     for (const [name, value] of Object.entries(headers)) validateHeaderValue(name, value);
     const attempt = (node: string, limits: Limits): Promise<Result<T>> =>

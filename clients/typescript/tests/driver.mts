@@ -3,6 +3,7 @@
  *
  * The argument is the client's settings. Each line of input is a list of calls, which are made at once, and each line
  * of output is the list of their results. The Python package has a driver that speaks the same JSON.
+ * In a call, `{"float": "NaN"}` stands for that number.
  */
 
 import { createInterface } from "node:readline";
@@ -49,6 +50,12 @@ async function perform(name: string, args: any[]): Promise<unknown> {
     for await (const entry of client.entries(account, { pageSize, since, until })) entries.push(entry);
     return entries;
   }
+  if (name === "then_change") {
+    const [changes, [method, ...rest]] = args;
+    const result = perform(method, rest);
+    Object.assign(rest.at(-1), changes);
+    return result;
+  }
   if (name === "changes") return client.changes({ cursor: args[0] });
   if (name === "follow") {
     const pages = [];
@@ -72,5 +79,5 @@ async function attempt([name, ...args]: [string, ...unknown[]]): Promise<unknown
 }
 
 for await (const line of createInterface({ input: process.stdin })) {
-  console.log(JSON.stringify(await Promise.all(JSON.parse(line).map(attempt))));
+  console.log(JSON.stringify(await Promise.all(JSON.parse(line, (_, value) => (value?.float ? Number(value.float) : value)).map(attempt))));
 }

@@ -1,14 +1,18 @@
 """The calls that a wallet makes, for `Client` and `AsyncClient` alike."""
 
-from collections.abc import AsyncGenerator, Awaitable, Mapping
+import ssl
+from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Mapping, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
+from pathlib import Path
 from typing import Any, cast
 from urllib.parse import quote, urlencode
 
 from . import models
-from ._gathering import Gatherer
-from ._transport import Answer, Form, RefusedRetry, Transport
+from ._gathering import Gatherer, Payment
+from ._process import PerProcess
+from ._runtime import Runtime
+from ._transport import Answer, Form, RefusedRetry, Transport, encode
 from .errors import NoAnswer, Refused
 from .keys import new_key
 from .outcomes import Committed, Conflict, Outcome, Rejected, Unknown
@@ -31,22 +35,49 @@ _TOKEN_CHANGE = {"id", "revoked", "unconfirmed"}
 
 
 class Calls:
-    def __init__(self, transport: Transport) -> None:
-        self._transport = transport
-        self._gatherer = Gatherer(transport)
+    """A call that takes a dict is not an `async def`, which would read it only when awaited, and perhaps changed."""
 
-    async def transfer(self, key: str, transfer: models.NewTransfer) -> Outcome[models.Transfer]:
+    def __init__(
+        self,
+        runtime: Callable[[], Runtime],
+        nodes: Sequence[str],
+        token: str,
+        timeout: float,
+        attempt_timeout: float,
+        ca: str | None,
+    ) -> None:
+        # A fork may be unable to read the file. The line break keeps an empty one from meaning the system's authorities.
+        nodes, authorities = list(nodes), Path(ca).read_text("ascii", "ignore") + "\n" if ca else None
+
+        def start() -> Gatherer:
+            tls = ssl.create_default_context(cadata=authorities)
+            return Gatherer(Transport(runtime(), nodes, token, timeout, attempt_timeout, tls))
+
+        self._gatherer = PerProcess(start)
+
+    @property
+    def _transport(self) -> Transport:
+        return self._gatherer.get().transport
+
+    async def close(self) -> None:
+        for gatherer in self._gatherer.own():
+            await gatherer.transport.runtime.cancel_tasks()
+            gatherer.transport.connections.close()
+
+    def transfer(self, key: str, transfer: models.NewTransfer) -> Coroutine[Any, Any, Outcome[models.Transfer]]:
         """Pays, at most once for this payer and key, however often it is called."""
-        return await _outcome(self._gatherer.send(key, transfer))
+        payment = Payment(key, transfer)
+        return _outcome(lambda: self._gatherer.get().send(payment))
 
-    async def hold(self, key: str, hold: models.NewHold) -> Outcome[models.Hold]:
+    def hold(self, key: str, hold: models.NewHold) -> Coroutine[Any, Any, Outcome[models.Hold]]:
         """Reserves money, at most once for this account and key. A transfer whose `hold` is this key captures it."""
-        return await _outcome(self._transport.send("POST", "/v1/holds", _HOLD, hold, key))
+        text = encode(hold)
+        return _outcome(lambda: self._transport.send("POST", "/v1/holds", _HOLD, text, key))
 
     async def close_account(self, key: str, id: str, sweep_to: str) -> Outcome[models.Sweep]:
         """Pays out the whole balance and closes the account, at most once for this key. A new key sweeps again."""
-        path = _path("accounts", id, "close")
-        return await _outcome(self._transport.send("POST", path, _SWEEP, {"sweep_to": sweep_to}, key))
+        path, text = _path("accounts", id, "close"), encode({"sweep_to": sweep_to})
+        return await _outcome(lambda: self._transport.send("POST", path, _SWEEP, text, key))
 
     async def release_hold(self, account: str, key: str) -> None:
         """Frees what the hold reserves, if it is still open. After `hold_not_found` this call will free nothing."""
@@ -72,7 +103,7 @@ class Calls:
 
     async def set_frozen(self, id: str, frozen: bool, version: int) -> models.Account:
         """Freezes or thaws an account that has this version. After `version_mismatch` this call changes nothing."""
-        path, change = _path("accounts", id), {"frozen": frozen, "version": version}
+        path, change = _path("accounts", id), encode({"frozen": frozen, "version": version})
         try:
             answer = await self._transport.send("PATCH", path, _ACCOUNT, change, new_key(), is_named=False)
             return cast(models.Account, answer.body)
@@ -131,9 +162,12 @@ class Calls:
         """Creates a currency, unless it exists with this supply."""
         return cast(models.Currency, await self._call("PUT", _path("currencies", code), _CURRENCY, {"supply": supply}))
 
-    async def create_token(self, token: models.NewToken) -> models.TokenChange:
+    def create_token(self, token: models.NewToken) -> Coroutine[Any, Any, models.TokenChange]:
         """Makes a token. If an answer is lost, the retry makes a second, and nobody has the secret of the first."""
-        answer = await self._transport.send("POST", "/v1/tokens", _TOKEN_CHANGE, token, node_wait=_TOKEN_WAIT)
+        return self._create_token(encode(token))
+
+    async def _create_token(self, text: str) -> models.TokenChange:
+        answer = await self._transport.send("POST", "/v1/tokens", _TOKEN_CHANGE, text, node_wait=_TOKEN_WAIT)
         return cast(models.TokenChange, answer.body)
 
     async def revoke_token(self, id: str) -> models.TokenChange:
@@ -143,7 +177,7 @@ class Calls:
         return cast(models.TokenChange, answer.body)
 
     async def _call(self, method: str, path: str, form: Form, body: Mapping[str, object] | None = None) -> Any:
-        return (await self._transport.send(method, path, form, body)).body
+        return (await self._transport.send(method, path, form, None if body is None else encode(body))).body
 
     async def _find(self, path: str, form: Form, missing: models.Code) -> Any:
         try:
@@ -154,10 +188,10 @@ class Calls:
             raise
 
 
-async def _outcome(sending: Awaitable[Answer]) -> Outcome[Any]:
+async def _outcome(send: Callable[[], Awaitable[Answer]]) -> Outcome[Any]:
     """Only a success or a rejection is final. Any other error may have followed an attempt that was paid."""
     try:
-        answer = await sending
+        answer = await send()
     except NoAnswer as silence:
         return Unknown(silence)
     except Refused as refusal:

@@ -102,20 +102,23 @@ class Pool(Generic[C]):
             if deadline <= time.monotonic():
                 return
             self._dials += 1
-        self._runtime.spawn(self._dial(deadline))
+        self._runtime.spawn(self._dial(deadline), self._end_dial)
 
     async def _dial(self, deadline: float) -> None:
-        result: C | Exception | None = None
+        result: C | Exception
         try:
             result = await self._connect(deadline)
-        except Exception as error:
+        except TimeoutError:
             # Requests that came after this dial began have time for another.
-            result = None if isinstance(error, TimeoutError) else error
-        finally:
-            with self._lock:
-                self._dials -= 1
-                if result:
-                    self._offer(result)
+            return
+        except Exception as error:
+            result = error
+        with self._lock:
+            self._offer(result)
+
+    def _end_dial(self) -> None:
+        with self._lock:
+            self._dials -= 1
         self._dial_if_short()
 
     def _offer(self, result: C | Exception, keep_alive: float = _SPARE_KEEP_ALIVE) -> None:

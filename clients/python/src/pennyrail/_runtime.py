@@ -48,7 +48,10 @@ class Runtime(Protocol):
 
     async def sleep(self, seconds: float) -> None: ...
 
-    def spawn(self, work: Coroutine[Any, Any, None]) -> None: ...
+    def spawn(self, work: Coroutine[Any, Any, None], then: Callable[[], None]) -> None:
+        """Calls `then` however the work ends. A task that is cancelled before its first step runs no `finally` of its own."""
+
+    async def cancel_tasks(self) -> None: ...
 
     def promise(self, deadline: float | None = None) -> tuple[Callable[[Any], None], Awaitable[Any]]:
         """A function that is to be called once, and what waits for its argument, or raises a `TimeoutError`."""
@@ -107,12 +110,21 @@ class Threads:
     async def sleep(self, seconds: float) -> None:
         time.sleep(seconds)
 
-    def spawn(self, work: Coroutine[Any, Any, None]) -> None:
+    def spawn(self, work: Coroutine[Any, Any, None], then: Callable[[], None]) -> None:
+        def run() -> None:
+            try:
+                run_blocking(work)
+            finally:
+                then()
+
         try:
-            threading.Thread(target=run_blocking, args=(work,), daemon=True).start()
+            threading.Thread(target=run, daemon=True).start()
         except RuntimeError:
             # The process is at its limit of threads, or is running its exit handlers.
-            run_blocking(work)
+            run()
+
+    async def cancel_tasks(self) -> None:
+        """A thread cannot be cancelled. Each ends by its deadline."""
 
     def promise(self, deadline: float | None = None) -> tuple[Callable[[Any], None], Awaitable[Any]]:
         box: SimpleQueue[Any] = SimpleQueue()
@@ -164,19 +176,27 @@ class Asyncio:
     async def sleep(self, seconds: float) -> None:
         await asyncio.sleep(seconds)
 
-    def spawn(self, work: Coroutine[Any, Any, None]) -> None:
+    def spawn(self, work: Coroutine[Any, Any, None], then: Callable[[], None]) -> None:
         task = asyncio.create_task(work)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
+        task.add_done_callback(lambda _: then())
 
     def promise(self, deadline: float | None = None) -> tuple[Callable[[Any], None], Awaitable[Any]]:
         future = asyncio.get_running_loop().create_future()
-        wait = future if deadline is None else asyncio.wait_for(future, deadline - time.monotonic())
-        return lambda value: None if future.cancelled() else future.set_result(value), wait
+
+        async def wait(until: float) -> Any:
+            # In Python 3.11, `asyncio.wait_for` swallows a cancellation that comes together with the result.
+            async with asyncio.timeout(until - time.monotonic()):
+                return await future
+
+        def resolve(value: Any) -> None:
+            if not future.cancelled():
+                future.set_result(value)
+
+        return resolve, future if deadline is None else wait(deadline)
 
     async def cancel_tasks(self) -> None:
-        # A task that is cancelled before its first step would not tell its callers.
-        await asyncio.sleep(0)
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)

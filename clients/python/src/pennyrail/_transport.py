@@ -11,7 +11,7 @@ import random
 import re
 import ssl
 import time
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeAlias, TypeGuard
 
@@ -32,6 +32,9 @@ _MAX_ATTEMPT = 86_400.0
 
 # The fields that a call's success has, or None if it has no body.
 Form: TypeAlias = set[str] | None
+
+# It writes a NaN or an infinity as such, which a node refuses.
+encode = json.JSONEncoder(separators=(",", ":")).encode
 
 
 @dataclass(slots=True)
@@ -85,7 +88,7 @@ class Transport:
         method: str,
         path: str,
         form: Form,
-        body: Mapping[str, object] | None = None,
+        text: str | None = None,
         key: str | None = None,
         *,
         is_named: bool = True,
@@ -95,7 +98,7 @@ class Transport:
     ) -> Answer:
         """Makes one call, as `retry` does. With `is_named`, a success must have the key as its id."""
         headers = self.headers if key is None else self.headers | {"Idempotency-Key": key}
-        request = Request(method, path, headers, None if body is None else json.dumps(body).encode())
+        request = Request(method, path, headers, None if text is None else text.encode())
 
         async def attempt(node: str, timeout: float) -> Result:
             try:

@@ -1,7 +1,5 @@
 """The client for threads, and the client for asyncio."""
 
-import os
-import ssl
 from collections.abc import AsyncGenerator, Iterator, Sequence
 from contextlib import suppress
 from datetime import datetime
@@ -10,7 +8,6 @@ from typing import Self, TypeVar
 from . import models
 from ._calls import Calls
 from ._runtime import Asyncio, Threads, run_blocking
-from ._transport import Transport
 from .outcomes import Outcome
 
 T = TypeVar("T")
@@ -31,19 +28,13 @@ class AsyncClient(Calls):
         attempt_timeout: float = 2,
         ca: str | None = None,
     ) -> None:
-        self._runtime = Asyncio()
-        tls = ssl.create_default_context(cafile=ca)
-        super().__init__(Transport(self._runtime, nodes, token, timeout, attempt_timeout, tls))
+        super().__init__(Asyncio, nodes, token, timeout, attempt_timeout, ca)
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()
-
-    async def close(self) -> None:
-        await self._runtime.cancel_tasks()
-        self._transport.connections.close()
 
 
 class Client:
@@ -62,8 +53,7 @@ class Client:
         attempt_timeout: float = 2,
         ca: str | None = None,
     ) -> None:
-        self._settings = (list(nodes), token, timeout, attempt_timeout, ssl.create_default_context(cafile=ca))
-        self._start()
+        self._calls = Calls(Threads, nodes, token, timeout, attempt_timeout, ca)
 
     def __enter__(self) -> Self:
         return self
@@ -72,57 +62,57 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        self._transport.connections.close()
+        run_blocking(self._calls.close())
 
     def transfer(self, key: str, transfer: models.NewTransfer) -> Outcome[models.Transfer]:
         """Pays, at most once for this payer and key, however often it is called."""
-        return run_blocking(self._calls().transfer(key, transfer))
+        return run_blocking(self._calls.transfer(key, transfer))
 
     def hold(self, key: str, hold: models.NewHold) -> Outcome[models.Hold]:
         """Reserves money, at most once for this account and key. A transfer whose `hold` is this key captures it."""
-        return run_blocking(self._calls().hold(key, hold))
+        return run_blocking(self._calls.hold(key, hold))
 
     def close_account(self, key: str, id: str, sweep_to: str) -> Outcome[models.Sweep]:
         """Pays out the whole balance and closes the account, at most once for this key. A new key sweeps again."""
-        return run_blocking(self._calls().close_account(key, id, sweep_to))
+        return run_blocking(self._calls.close_account(key, id, sweep_to))
 
     def release_hold(self, account: str, key: str) -> None:
         """Frees what the hold reserves, if it is still open. After `hold_not_found` this call will free nothing."""
-        run_blocking(self._calls().release_hold(account, key))
+        run_blocking(self._calls.release_hold(account, key))
 
     def look_up(self, payer: str, key: str) -> models.PastTransfer | None:
         """What became of a key. None is not final: an attempt may still be on its way."""
-        return run_blocking(self._calls().look_up(payer, key))
+        return run_blocking(self._calls.look_up(payer, key))
 
     def account(self, id: str) -> models.Account | None:
         """A linearizable read. None if there is no such account."""
-        return run_blocking(self._calls().account(id))
+        return run_blocking(self._calls.account(id))
 
     def open_account(self, id: str, currency: str) -> models.Account:
         """Opens an empty account, unless it exists with this currency."""
-        return run_blocking(self._calls().open_account(id, currency))
+        return run_blocking(self._calls.open_account(id, currency))
 
     def set_frozen(self, id: str, frozen: bool, version: int) -> models.Account:
         """Freezes or thaws an account that has this version. After `version_mismatch` this call changes nothing."""
-        return run_blocking(self._calls().set_frozen(id, frozen, version))
+        return run_blocking(self._calls.set_frozen(id, frozen, version))
 
     def create_currency(self, code: str, supply: int) -> models.Currency:
         """Creates a currency, unless it exists with this supply."""
-        return run_blocking(self._calls().create_currency(code, supply))
+        return run_blocking(self._calls.create_currency(code, supply))
 
     def create_token(self, token: models.NewToken) -> models.TokenChange:
         """Makes a token. If an answer is lost, the retry makes a second, and nobody has the secret of the first."""
-        return run_blocking(self._calls().create_token(token))
+        return run_blocking(self._calls.create_token(token))
 
     def revoke_token(self, id: str) -> models.TokenChange:
         """Revokes the token with this id, for good. After `NoAnswer` some nodes may still take it."""
-        return run_blocking(self._calls().revoke_token(id))
+        return run_blocking(self._calls.revoke_token(id))
 
     def entries(
         self, account: str, *, since: datetime | None = None, until: datetime | None = None, page_size: int = 100
     ) -> Iterator[models.Entry]:
         """An account's entries, newest first, from `since` up to but not including `until`. It pages as needed."""
-        yield from _blocking(self._calls().entries(account, since=since, until=until, page_size=page_size))
+        yield from _blocking(self._calls.entries(account, since=since, until=until, page_size=page_size))
 
     def changes(
         self, *, prefix: str = "", cursor: str | None = None, limit: int = 1000, wait_ms: int = 0
@@ -131,21 +121,11 @@ class Client:
 
         With no event to give it waits for one, up to `wait_ms` or half of the client's timeout.
         """
-        return run_blocking(self._calls().changes(prefix=prefix, cursor=cursor, limit=limit, wait_ms=wait_ms))
+        return run_blocking(self._calls.changes(prefix=prefix, cursor=cursor, limit=limit, wait_ms=wait_ms))
 
     def follow(self, *, prefix: str = "", cursor: str | None = None, limit: int = 1000) -> Iterator[models.Changes]:
         """Every page of the change feed from there on, through any outage. After 2 s with no event, a page is empty."""
-        yield from _blocking(self._calls().follow(prefix=prefix, cursor=cursor, limit=limit))
-
-    def _start(self) -> None:
-        self._transport = Transport(Threads(), *self._settings)
-        self._owned = (os.getpid(), Calls(self._transport))
-
-    def _calls(self) -> Calls:
-        """A fork inherits its parent's sockets and unsent transfers, and must use neither."""
-        if self._owned[0] != os.getpid():
-            self._start()
-        return self._owned[1]
+        yield from _blocking(self._calls.follow(prefix=prefix, cursor=cursor, limit=limit))
 
 
 def _blocking(items: AsyncGenerator[T, None]) -> Iterator[T]:

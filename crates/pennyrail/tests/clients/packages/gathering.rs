@@ -42,7 +42,7 @@ impl Counter {
     }
 }
 
-fn at_once(package: &mut Driver, calls: &[Value]) -> Vec<Value> {
+pub fn at_once(package: &mut Driver, calls: &[Value]) -> Vec<Value> {
     package.begin(calls);
     package.finish()
 }

@@ -66,6 +66,7 @@ macro_rules! in_each_language {
     )*};
 }
 
+mod contents;
 mod gathering;
 mod rules;
 
@@ -98,6 +99,14 @@ fn forks_of_one_python_client_each_get_their_own_answers() {
     let up = Up::with_accounts(1, 2);
     let mut forks = driver::python("clients/python/tests/forks.py");
     assert!(forks.args([up.url(0), &up.token]).status().unwrap().success());
+}
+
+#[test]
+#[ignore = "needs Python and Node.js"]
+fn a_cancelled_task_stops_and_closing_leaves_no_call_hanging() {
+    let up = Up::with_accounts(1, 2);
+    let mut cancellation = driver::python("clients/python/tests/cancellation.py");
+    assert!(cancellation.args([up.url(0), &up.token]).status().unwrap().success());
 }
 
 #[test]
