@@ -138,6 +138,19 @@ impl Memory {
         Memory(Arc::new(Mutex::new(State { synced_names: names.clone(), names, ..State::default() })))
     }
 
+    /// The same, as `cp` or `mv` leaves it: no name and no byte has been synced.
+    pub fn unsynced_copy(&self) -> Memory {
+        let copy = self.copy();
+        let State { names, synced_names, name_changes, .. } = &mut *lock(&copy.0);
+        synced_names.clear();
+        for (name, inode) in names {
+            let Contents { synced, unsynced, .. } = &mut *lock(inode);
+            unsynced.push((0, std::mem::take(synced)));
+            name_changes.push((None, Some((name.clone(), inode.clone()))));
+        }
+        copy.clone()
+    }
+
     /// Flips one bit of a file that has not been set aside, short of the filler or zeros at its end. Returns the file's name.
     pub fn flip_bit(&self, seed: u64) -> Option<String> {
         let mut rng = SmallRng::seed_from_u64(seed);

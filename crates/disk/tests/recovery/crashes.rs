@@ -247,3 +247,16 @@ fn no_series_of_power_cuts_that_destroy_blocks_loses_a_logged_write() {
         }
     }
 }
+
+#[test]
+fn a_start_makes_a_folder_durable_that_has_just_been_moved() {
+    for seed in 0..20 {
+        let mut machine = Machine::default();
+        machine.found().unwrap();
+        commit(&mut machine.start(), 1..=12);
+        machine.folder = machine.folder.unsynced_copy();
+        commit(&mut machine.start(), [13]);
+        machine.lose_power(seed);
+        assert_eq!(machine.start().node.writes, Vec::from_iter(0..=13), "seed {seed}");
+    }
+}
