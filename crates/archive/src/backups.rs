@@ -61,7 +61,7 @@ impl Archive {
 
     pub async fn manifest(&self, name: BackupName) -> Result<Manifest, Error> {
         let path = manifest_path(name);
-        match self.store.get(&path).await? {
+        match self.store.get_durable(&path).await? {
             None if self.objects(name).await?.is_empty() => Err(Error::NoBackup(name, self.location.clone())),
             None => Err(Error::BadBackup(name, "is incomplete: it has no manifest".into())),
             Some(contents) => unseal_manifest(name, &path, &contents),
@@ -107,6 +107,16 @@ impl Archive {
     /// Whether a salvage has made this backup.
     pub async fn is_salvaged(&self, name: BackupName) -> Result<bool, Error> {
         Ok(self.store.size(&report_path(name)).await?.is_some())
+    }
+
+    /// Whether a salvage has made any of the backups, and so has ended the cluster.
+    pub(crate) async fn has_salvage(&self) -> Result<bool, Error> {
+        for name in self.backups().await?.into_iter().rev() {
+            if self.is_salvaged(name).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// For parts that no manifest names.

@@ -55,6 +55,12 @@ pub enum Error {
     CopiedFence(Location, String),
     #[error("the fence at {0} has just been changed by another command; try again")]
     FenceChanged(Location),
+    #[error("the fence's link `leases/{1}` at {0} is damaged")]
+    DamagedLink(Location, u64),
+    #[error("the fence has been changed, but its new link could not be copied, so run the command again: {0}")]
+    LinkNotCopied(Box<Error>),
+    #[error("this cluster does not wait for {0:016x}")]
+    NotAwaited(u64),
 }
 
 impl Error {
@@ -76,7 +82,12 @@ impl Error {
             Error::Denied(_) => "the archive refuses this node's credentials",
             Error::Unreachable(_) => "the archive cannot be reached, or fails requests",
             Error::TimedOut(_) => "the archive does not answer",
-            Error::NoFence(_) | Error::CopiedFence(..) | Error::FenceChanged(_) => "the fence cannot be used",
+            Error::NoFence(_)
+            | Error::CopiedFence(..)
+            | Error::FenceChanged(_)
+            | Error::DamagedLink(..)
+            | Error::LinkNotCopied(_)
+            | Error::NotAwaited(_) => "the fence cannot be used",
             Error::Folder(_) => "the archive's folder cannot be made",
         }
     }

@@ -7,8 +7,16 @@
 //! **Invariant:** the last link accounts for every lease that may still run, in this cluster and in those that it replaces.
 //! And a link counts as the last only if its place shows no later one, and also shows that it is this cluster's, and the
 //! one that the link names. An unmounted folder, an emptied bucket or a copy cannot.
+//!
+//! Nobody acts on a link before it is durable, since its writer may have stopped before the sync. The last link is
+//! [kept](Archive::keep_link) at the place that it names and in the archive, from which a lost fence is made again.
 
-use std::{collections::BTreeMap, fmt, fs, io, os::unix::fs::MetadataExt, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt, fs, io,
+    os::unix::fs::MetadataExt,
+    time::Duration,
+};
 
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
@@ -73,10 +81,22 @@ impl FenceState {
         &self.place.address
     }
 
-    /// How long after this link was written the leases have surely ended that are not of its own length and cluster.
+    /// How long after this link was written the replaced clusters' leases have surely ended. With none of those, it is how
+    /// long until the cluster's own longer leases have. Only the first wait keeps the cluster from serving.
     pub fn wait(&self) -> Option<Duration> {
         let shortened = (self.longest > self.lease).then_some(self.longest);
-        self.awaited.values().copied().chain(shortened).max().map(wire::time_to_outlast)
+        self.awaited.values().copied().max().or(shortened).map(wire::time_to_outlast)
+    }
+
+    /// With all of the change but its place.
+    fn changed(mut self, change: &FenceChange) -> Result<FenceState, Error> {
+        if let Some(&cluster) = change.stopped.iter().find(|cluster| !self.awaited.contains_key(cluster)) {
+            return Err(Error::NotAwaited(cluster));
+        }
+        self.awaited.retain(|cluster, _| !change.stopped.contains(cluster));
+        self.lease = change.lease.unwrap_or(self.lease);
+        self.longest = self.longest.max(self.lease);
+        Ok(self)
     }
 
     /// What a replacement of `cluster`, whose link this is, must wait for.
@@ -87,10 +107,21 @@ impl FenceState {
     }
 }
 
+/// What an operator asks of a fence. It makes one link, so it is done whole or not at all.
+#[derive(Clone, Default, PartialEq)]
+pub struct FenceChange {
+    pub lease: Option<Duration>,
+    pub place: Option<Location>,
+    /// The replaced clusters of which the operator has declared that no node runs.
+    pub stopped: Vec<u64>,
+}
+
 /// The last link that was read, and a connection to the place that it names.
 pub struct Fence {
     state: FenceState,
     place: Archive,
+    /// A change succeeds only once its link is here too. A node has none, since its lease must not wait for the archive.
+    archive: Option<Archive>,
 }
 
 impl Fence {
@@ -117,7 +148,7 @@ impl Fence {
     pub async fn find(start: &Archive) -> Result<Fence, Error> {
         let state = start.latest_link().await?.ok_or_else(|| Error::NoFence(start.location.clone()))?;
         let follow_at = async |location: Location| {
-            let mut fence = Fence { state: state.clone(), place: start.other(location).await? };
+            let mut fence = Fence { state: state.clone(), place: start.other(location).await?, archive: None };
             fence.refresh().await.map(|()| fence)
         };
         match follow_at(start.parse(&state.place.address)?).await {
@@ -132,8 +163,8 @@ impl Fence {
     }
 
     /// The same, but it fails if the chain is open, and ends at what may be a copy of the place that the nodes read.
-    pub async fn find_original(start: &Archive) -> Result<Fence, Error> {
-        let fence = Fence::find(start).await?;
+    pub async fn find_original(archive: &Archive) -> Result<Fence, Error> {
+        let fence = Fence { archive: Some(archive.patient()), ..Fence::find(archive).await? };
         if fence.state.successor.is_none() && fence.place.describe().await? != fence.state.place {
             return Err(Error::CopiedFence(fence.place.location, fence.state.place.to_string()));
         }
@@ -147,17 +178,28 @@ impl Fence {
     /// If it succeeds, the [state](Fence::state) was the last link at some moment during the call.
     pub async fn refresh(&mut self) -> Result<(), Error> {
         while self.state.successor.is_none() {
-            let (next, is_own) =
-                futures_util::future::join(self.place.link(self.state.number + 1), self.place.verify()).await;
+            let number = self.state.number;
+            let held = path(number);
+            let (next, held, is_own) =
+                tokio::join!(self.place.link(number + 1), self.place.store.get(&held), self.place.verify());
             let Some(next) = next? else {
                 is_own?;
-                return self.check_identity().await;
+                self.check_identity().await?;
+                if held?.is_none_or(|held| held != self.place.encode(&self.state)) {
+                    self.place.keep_link(&self.state).await?;
+                }
+                return Ok(());
             };
-            if next.place != self.state.place {
-                self.place = self.place.other(self.place.parse(&next.place.address)?).await?;
-            }
-            self.state = next;
+            self.adopt(next).await?;
         }
+        Ok(())
+    }
+
+    async fn adopt(&mut self, next: FenceState) -> Result<(), Error> {
+        if next.place != self.state.place {
+            self.place = self.place.other(self.place.parse(&next.place.address)?).await?;
+        }
+        self.state = next;
         Ok(())
     }
 
@@ -174,59 +216,43 @@ impl Fence {
         self.state.successor.as_ref().map_or(Ok(()), |_| Err(Error::Fenced(self.place.location.clone())))
     }
 
-    pub async fn set_lease(&mut self, lease: Duration) -> Result<(), Error> {
-        let longest = self.state.longest.max(lease);
-        self.append(FenceState { lease, longest, ..self.state.clone() }).await
+    /// It is safe to repeat, unless it declares a cluster stopped. It fails if the state is no longer the last link.
+    pub async fn change(&mut self, change: &FenceChange) -> Result<(), Error> {
+        self.check_open()?;
+        let mut next = self.state.clone().changed(change)?;
+        if let Some(location) = &change.place {
+            next.place = self.archive.as_ref().unwrap_or(&self.place).claim_other(location).await?.describe().await?;
+        }
+        self.append(next).await
     }
 
     /// The caller must have let the [wait](FenceState::wait) pass since it first saw this link.
     pub async fn end_wait(&mut self) -> Result<(), Error> {
-        self.append(FenceState { longest: self.state.lease, awaited: BTreeMap::new(), ..self.state.clone() }).await
+        let longest = if self.state.awaited.is_empty() { self.state.lease } else { self.state.longest };
+        self.append(FenceState { longest, awaited: BTreeMap::new(), ..self.state.clone() }).await
     }
 
-    /// On the operator's word that no node of these replaced clusters runs.
-    pub async fn stop_awaiting(&mut self, clusters: &[u64]) -> Result<(), Error> {
-        let mut next = self.state.clone();
-        next.awaited.retain(|cluster, _| !clusters.contains(cluster));
-        self.append(next).await
-    }
-
-    pub async fn move_to(&mut self, location: &Location) -> Result<(), Error> {
-        let place = self.place.claim_other(location).await?;
-        self.append(FenceState { place: place.describe().await?, ..self.state.clone() }).await?;
-        self.place = place;
-        self.copy_to(&self.place).await
-    }
-
-    /// Goes on at `location` without the fence's place. That rests on the operator's word that nobody can reach the place any
-    /// more, and that the cluster was not replaced there. A link that is lost with it may have given leases of any length.
-    pub async fn recreate(archive: &Archive, location: &Location) -> Result<Fence, Error> {
+    /// Goes on without the fence's place, at the change's or else in the archive. That rests on the operator's word that nobody
+    /// can reach the place any more, and that the cluster was not replaced there.
+    pub async fn recreate(archive: &Archive, change: &FenceChange) -> Result<Fence, Error> {
         archive.verify().await?;
-        let place = archive.claim_other(location).await?;
-        let copies = [archive.latest_link().await?, place.latest_link().await?];
-        let (described, longest) = (place.describe().await?, *wire::LEASES.end());
-        let state = match copies.into_iter().flatten().max_by_key(|link| link.number) {
-            Some(last) if last.successor.is_some() => return Err(Error::Fenced(archive.location.clone())),
-            Some(last) if last.place == described => last,
-            Some(last) => FenceState { number: last.number + 1, place: described, longest, ..last },
-            None => FenceState { longest, ..FenceState::late(described) },
-        };
-        place.create_link(&state).await?;
-        Ok(Fence { state, place })
-    }
-
-    /// Lets a reader of that archive skip the places where the fence has been before.
-    pub async fn copy_to(&self, archive: &Archive) -> Result<(), Error> {
-        archive.create_link(&self.state).await
+        let place = archive.claim_other(change.place.as_ref().unwrap_or(&archive.location)).await?;
+        let described = place.describe().await?;
+        let copies = [place.presumed_link().await?, archive.presumed_link().await?];
+        let unknown = || FenceState { number: 0, longest: *wire::LEASES.end(), ..FenceState::late(described.clone()) };
+        let last = copies.into_iter().flatten().max_by_key(|link| link.number).unwrap_or_else(unknown);
+        let is_halted = last.is_halted || archive.has_salvage().await?;
+        let state = FenceState { number: last.number + 1, place: described, is_halted, ..last }.changed(change)?;
+        let fence = Fence { state, place, archive: Some(archive.patient()) };
+        fence.check_open()?;
+        fence.place.create_link(&fence.state).await?;
+        fence.spread().await.map(|()| fence)
     }
 
     /// Gives no more leases, and leaves the chain open for the restore that follows a salvage. It is safe to repeat.
     pub async fn halt(&mut self) -> Result<(), Error> {
         self.refresh().await?;
-        match self.state.is_halted {
-            true => self.check_open(),
-            false => self.append(FenceState { is_halted: true, ..self.state.clone() }).await,
-        }
+        self.append(FenceState { is_halted: true, ..self.state.clone() }).await
     }
 
     /// Ends the chain, so that no node gets another lease. It fails if the state is no longer the last link.
@@ -236,11 +262,21 @@ impl Fence {
         self.place.point_to(successor.cluster, &address).await.map(drop)
     }
 
+    /// A state that is the present one needs no link, but whoever wrote that may have stopped before it was copied.
     async fn append(&mut self, mut next: FenceState) -> Result<(), Error> {
         self.check_open()?;
-        next.number += 1;
-        self.place.create_link(&next).await?;
-        self.state = next;
+        if next != self.state {
+            next.number += 1;
+            self.place.create_link(&next).await?;
+            self.adopt(next).await?;
+        }
+        self.spread().await
+    }
+
+    async fn spread(&self) -> Result<(), Error> {
+        for keeper in [&self.place].into_iter().chain(&self.archive) {
+            keeper.keep_link(&self.state).await.map_err(|why| Error::LinkNotCopied(why.into()))?;
+        }
         Ok(())
     }
 }
@@ -248,17 +284,52 @@ impl Fence {
 impl Archive {
     /// The latest link of the fence's chain of which there is a copy here. Later ones may be at the place that it names.
     pub async fn latest_link(&self) -> Result<Option<FenceState>, Error> {
-        match self.store.names(&FOLDER.into()).await?.iter().filter_map(|name| name.parse().ok()).max() {
-            Some(number) => self.link(number).await,
+        match self.link_numbers().await?.last() {
+            Some(&number) => self.link(number).await,
             None => Ok(None),
         }
     }
 
+    /// What must be assumed of a fence that cannot be read: the latest sound link here, under the highest number that is taken.
+    /// A link that is lost or damaged may have given leases of any length.
+    pub async fn presumed_link(&self) -> Result<Option<FenceState>, Error> {
+        let (numbers, longest) = (self.link_numbers().await?, *wire::LEASES.end());
+        let Some(&number) = numbers.last() else { return Ok(None) };
+        for &earlier in numbers.iter().rev() {
+            match self.link(earlier).await {
+                Ok(None) | Err(Error::DamagedLink(..)) => {}
+                sound => return Ok(sound?.map(|link| FenceState { number, longest, ..link })),
+            }
+        }
+        // Nothing says that the wait for a replaced cluster has ended.
+        let awaited = BTreeMap::from_iter(self.parent().await?.map(|parent| (parent.cluster, longest)));
+        Ok(Some(FenceState { number, longest, awaited, ..FenceState::late(self.describe().await?) }))
+    }
+
+    /// Makes sure that a sound and durable copy of a link is here. It fails if another link has its number.
+    pub async fn keep_link(&self, link: &FenceState) -> Result<(), Error> {
+        match self.link(link.number).await {
+            Ok(Some(kept)) if kept == *link => Ok(()),
+            Ok(Some(_)) => Err(Error::FenceChanged(self.location.clone())),
+            // Another cluster's link looks like a damaged one.
+            Ok(None) | Err(Error::DamagedLink(..)) if self.owner().await? != self.cluster => {
+                Err(Error::Foreign(self.location.clone()))
+            }
+            Ok(None) => self.create_link(link).await,
+            Err(Error::DamagedLink(..)) => self.store.replace(&path(link.number), self.encode(link).into()).await,
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn link_numbers(&self) -> Result<BTreeSet<u64>, Error> {
+        Ok(self.store.names(&FOLDER.into()).await?.iter().filter_map(|name| name.parse().ok()).collect())
+    }
+
     async fn link(&self, number: u64) -> Result<Option<FenceState>, Error> {
-        let Some(bytes) = self.store.get(&path(number)).await? else { return Ok(None) };
+        let Some(bytes) = self.store.get_durable(&path(number)).await? else { return Ok(None) };
         let link = serde_json::Deserializer::from_slice(&bytes).into_iter::<FenceState>().next().and_then(Result::ok);
         let link = link.filter(|link| link.number == number && self.encode(link).as_bytes() == bytes);
-        link.map(Some).ok_or_else(|| Error::BadLineage(self.location.clone(), FOLDER))
+        link.map(Some).ok_or_else(|| Error::DamagedLink(self.location.clone(), number))
     }
 
     async fn create_link(&self, link: &FenceState) -> Result<(), Error> {

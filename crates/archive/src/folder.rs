@@ -171,6 +171,13 @@ impl OpenFolder {
         folder.0.sync_all()
     }
 
+    /// Syncs what is at `path`, if anything is, and each folder on the way to it.
+    pub fn sync(&self, path: &str) -> io::Result<()> {
+        let Some(file) = found(self.open(path, OFlags::RDONLY))? else { return Ok(()) };
+        sync_found(&file)?;
+        path.rsplit_once('/').map_or_else(|| sync_found(&self.0), |(parent, _)| self.sync(parent))
+    }
+
     /// As in a bucket, a folder goes with its last object, and it is no error if the object has gone already.
     pub fn delete(&self, mut path: &str) -> io::Result<()> {
         found(unlinkat(&self.0, path, AtFlags::empty()))?;
@@ -251,6 +258,11 @@ impl OpenFolder {
     fn open(&self, path: &str, flags: OFlags) -> io::Result<File> {
         Ok(openat(&self.0, path, flags | OFlags::CLOEXEC, Mode::from(0o666))?.into())
     }
+}
+
+/// A file system that can only be read, such as an image, has no sync and needs none.
+fn sync_found(file: &File) -> io::Result<()> {
+    file.sync_all().or_else(|error| if error.kind() == ErrorKind::InvalidInput { Ok(()) } else { Err(error) })
 }
 
 /// As in a bucket, there is nothing under the name of a file.

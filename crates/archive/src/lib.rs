@@ -48,7 +48,7 @@ use crate::{
     reader::Reader,
     store::Store,
 };
-pub use fence::{Fence, FenceState};
+pub use fence::{Fence, FenceChange, FenceState};
 pub use index::VERSION;
 
 /// Holds the id of the cluster that the archive belongs to.

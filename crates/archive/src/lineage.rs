@@ -124,6 +124,7 @@ impl Archive {
     /// The archive of the cluster that has replaced this one's, if any has.
     pub(crate) async fn successor(&self) -> Result<Option<Archive>, Error> {
         let Some(fence) = read_text(&self.store, FENCE).await? else { return Ok(None) };
+        self.store.sync(&FENCE.into()).await?;
         let unreadable = || Error::BadLineage(self.location.clone(), FENCE);
         let (id, location) = fence.trim_end().split_once('\n').ok_or_else(unreadable)?;
         let next = Archive::open_with(location.parse().map_err(|_| unreadable())?, &self.variables).await?;

@@ -27,6 +27,9 @@ impl Archive {
         for fingerprint in revoked.iter().filter(|fingerprint| !stored.contains(fingerprint)) {
             self.store.create(&format!("{FOLDER}/{}", hex::encode(fingerprint.0)).into(), Bytes::new()).await?;
         }
+        if revoked.iter().any(|fingerprint| stored.contains(fingerprint)) {
+            self.store.sync(&FOLDER.into()).await?;
+        }
         Ok(stored)
     }
 

@@ -97,6 +97,18 @@ impl Store {
         self.send(Limit::Learnt("get"), path, OpenFolder::read, async |bucket, path| bucket.get(&path).await).await
     }
 
+    /// For an object that the caller will rely on to outlast a power cut.
+    pub async fn get_durable(&self, path: &Path) -> Result<Option<Bytes>, Error> {
+        let Some(contents) = self.get(path).await? else { return Ok(None) };
+        self.sync(path).await.map(|()| Some(contents))
+    }
+
+    /// Makes an object durable that was only found, or the names under a prefix. A folder shows a name before its writer has
+    /// synced it, and the writer may never do so. A bucket shows only what is durable.
+    pub async fn sync(&self, path: &Path) -> Result<(), Error> {
+        self.send(Limit::Write, path, OpenFolder::sync, async |_, _| Ok(())).await
+    }
+
     /// It gives fewer bytes if the object ends within the range.
     pub async fn get_range(&self, path: &Path, Range { start, end }: Range<u64>) -> Result<Option<Bytes>, Error> {
         let of_bucket = async move |bucket: Bucket, path| bucket.get_range(&path, start..end).await;

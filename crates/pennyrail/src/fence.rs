@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use archive::{Archive, Error, Fence, Location};
+use archive::{Archive, Error, Fence, FenceChange, Location};
 use humantime::format_duration;
 use wire::ClusterId;
 
@@ -47,26 +47,16 @@ impl Args {
     }
 
     async fn change(&self, archive: &Archive) -> Result<Fence> {
-        let mut fence = match (Fence::find_original(archive).await, &self.move_to) {
-            (Err(error @ Error::Fenced(_)), _) => return Err(error.into()),
+        let stopped = self.stopped.iter().map(|cluster| cluster.0).collect();
+        let change = FenceChange { lease: self.lease, place: self.move_to.clone(), stopped };
+        let mut fence = match Fence::find_original(archive).await {
+            Err(error @ Error::Fenced(_)) => return Err(error.into()),
             // The operator's word is taken only if the place cannot speak for itself.
-            (Err(_), Some(place)) if self.old_place_gone => Fence::recreate(archive, place).await?,
-            (found, _) => found.context(ADVICE)?,
+            Err(_) if self.old_place_gone => return Ok(Fence::recreate(archive, &change).await?),
+            found => found.context(ADVICE)?,
         };
-        for ClusterId(cluster) in &self.stopped {
-            ensure!(fence.state().awaited.contains_key(cluster), "this cluster does not wait for {cluster:016x}");
-        }
-        if !self.stopped.is_empty() {
-            fence.stop_awaiting(&Vec::from_iter(self.stopped.iter().map(|cluster| cluster.0))).await?;
-        }
-        if let Some(lease) = self.lease {
-            fence.set_lease(lease).await?;
-        }
-        if let Some(place) = &self.move_to {
-            fence.move_to(place).await?;
-        }
-        if self.lease.is_some() || self.move_to.is_some() {
-            fence.copy_to(archive).await?;
+        if change != FenceChange::default() {
+            fence.change(&change).await?;
         }
         Ok(fence)
     }

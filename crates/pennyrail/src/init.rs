@@ -46,9 +46,15 @@ pub struct Args {
     stopped: Vec<ClusterId>,
     // This lets a restore go on whose old fence is lost. It is off because an old cluster that does return is then a second
     // live ledger, for good. Give it only once its machines or disks are deleted. See journal/decisions/fence-lease.md.
-    /// Declare that no node of these clusters can ever run again, so that their fence need not be reached either
+    /// Declare that no node of these clusters can ever run again, which a restore needs if their fence is lost
     #[arg(long, value_name = "CLUSTER_ID", requires = "replace", value_delimiter = ',', value_parser = cluster_id)]
     destroyed: Vec<ClusterId>,
+    // This lets a ledger be restored that has no fence left. It is off because only the fence keeps restores from two copies of
+    // an archive from both serving. Give it only once the fence's place is deleted. See
+    // journal/bugs/301-two-restores-leave-two-ledgers.md.
+    /// Declare that the old fence is gone for good or never existed, and that no other restore has replaced its cluster
+    #[arg(long, requires = "replace")]
+    without_fence: bool,
     /// How long the cluster serves without reaching its fence. A replacement waits this long, and a tenth more [default: 15min,
     /// or the replaced cluster's]
     #[arg(long, value_name = "TIME", value_parser = crate::fence::lease)]
@@ -76,6 +82,7 @@ impl Args {
                 replaces: self.replace,
                 stopped: &self.stopped,
                 destroyed: &self.destroyed,
+                without_fence: self.without_fence,
             };
             tokio::runtime::Runtime::new()?.block_on(self.restore(successor, name, from))?;
         } else {

@@ -61,8 +61,11 @@ pub struct Successor<'a> {
     pub replaces: Option<ClusterId>,
     /// The clusters of which the operator has declared that no node runs, or will. Their leases are not waited for.
     pub stopped: &'a [ClusterId],
-    /// The same, for clusters whose fence may be out of reach too.
+    /// The same, for clusters none of whose nodes can ever run again.
     pub destroyed: &'a [ClusterId],
+    /// The operator's word that the replaced cluster's fence is gone for good, or never existed, and that no restore from
+    /// another copy of its archive has replaced it.
+    pub without_fence: bool,
 }
 
 /// The cluster that a restore replaces.
@@ -216,16 +219,23 @@ impl Successor<'_> {
             "cluster {id} was founded by an earlier version, so its nodes may hold no lease. Stop each for good, and give \
              --stopped {id}"
         );
-        match fence {
-            Ok(fence) => Ok(Replaced { archive, state: Some(fence.state().clone()), fence: Some(fence) }),
-            Err(why) if self.destroyed.contains(&cluster) || !holds_leases && matches!(why, Error::NoFence(_)) => {
-                Ok(Replaced { state: archive.latest_link().await?, archive, fence: None })
-            }
-            Err(error) => Err(error).context(format!(
-                "the fence that cluster {id} reads cannot be closed, so its nodes could spend the same balances again. If \
-                 none of them can ever run again, give --destroyed {id}"
-            )),
-        }
+        let why = match fence {
+            Ok(fence) => return Ok(Replaced { archive, state: Some(fence.state().clone()), fence: Some(fence) }),
+            Err(why) => why,
+        };
+        ensure!(
+            self.destroyed.contains(&cluster) || !holds_leases && matches!(why, Error::NoFence(_)),
+            "the fence that cluster {id} reads cannot be closed, so its nodes could spend the same balances again. If none of \
+             them can ever run again, give --destroyed {id}: {why}"
+        );
+        // The fence is all that restores from different copies of an archive have in common.
+        ensure!(
+            self.without_fence,
+            "the fence of cluster {id} cannot be closed, so a restore from another copy of its archive could make a second \
+             live ledger. If the fence can come back, wait for it. If it is gone for good or never existed, and no other \
+             restore has replaced this cluster, give --without-fence: {why}"
+        );
+        Ok(Replaced { state: archive.presumed_link().await?, archive, fence: None })
     }
 }
 

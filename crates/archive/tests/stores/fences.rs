@@ -1,12 +1,20 @@
 //! The chain that says where a cluster's fence is, and which leases may run.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, fs, path::PathBuf, time::Duration};
 
-use archive::{Archive, Error, Fence, Location};
+use archive::{Archive, Error, Fence, FenceChange, Location};
 
 use crate::{CLUSTER, in_folder, on_s3, s3};
 
 const LEASE: Duration = Duration::from_secs(10);
+
+fn lasting(lease: Duration) -> FenceChange {
+    FenceChange { lease: Some(lease), ..Default::default() }
+}
+
+fn moving(place: Location) -> FenceChange {
+    FenceChange { place: Some(place), ..Default::default() }
+}
 
 async fn found(archive: &Archive) -> Fence {
     archive.claim().await.unwrap();
@@ -19,7 +27,7 @@ async fn a_longer_lease_counts_at_once_and_a_shorter_one_only_after_the_wait() {
     let dir = tempfile::tempdir().unwrap();
     let mut fence = found(&in_folder(dir.path(), CLUSTER)).await;
     for lease in [2 * LEASE, LEASE / 2, LEASE] {
-        fence.set_lease(lease).await.unwrap();
+        fence.change(&lasting(lease)).await.unwrap();
         assert_eq!(fence.state().leases(CLUSTER)[&CLUSTER], 2 * LEASE);
     }
     assert_eq!(fence.state().wait(), Some(Duration::from_secs(22)));
@@ -36,8 +44,8 @@ async fn of_commands_that_have_read_the_same_link_only_one_changes_the_fence() {
     let mut late = found(&old).await;
     Fence::find_original(&old).await.unwrap().close(&new).await.unwrap();
     assert!(matches!(late.close(&rival).await, Err(Error::FenceChanged(_))));
-    assert!(matches!(late.set_lease(2 * LEASE).await, Err(Error::FenceChanged(_))));
-    assert!(matches!(late.move_to(&server.url("third").parse().unwrap()).await, Err(Error::FenceChanged(_))));
+    assert!(matches!(late.change(&lasting(2 * LEASE)).await, Err(Error::FenceChanged(_))));
+    assert!(matches!(late.change(&moving(server.url("third").parse().unwrap())).await, Err(Error::FenceChanged(_))));
     late.refresh().await.unwrap();
     assert_eq!(late.state().successor.as_ref().unwrap().0, 2);
 }
@@ -49,14 +57,14 @@ async fn a_reader_follows_the_fence_through_its_moves_and_an_unmounted_folder_gi
     let archive = in_folder(&first, CLUSTER);
     let (mut reader, mut mover) = (found(&archive).await, Fence::find(&archive).await.unwrap());
     for place in [&third, &first, &third] {
-        mover.move_to(&Location::Folder(place.clone())).await.unwrap();
+        mover.change(&moving(Location::Folder(place.clone()))).await.unwrap();
     }
     reader.refresh().await.unwrap();
     assert_eq!(reader.state(), mover.state());
 
-    std::fs::rename(&third, away).and_then(|()| std::fs::create_dir(&third)).unwrap();
+    fs::rename(&third, away).and_then(|()| fs::create_dir(&third)).unwrap();
     assert!(reader.refresh().await.is_err() && Fence::find(&archive).await.is_err());
-    Fence::recreate(&archive, &Location::Folder(first)).await.unwrap();
+    Fence::recreate(&archive, &FenceChange::default()).await.unwrap();
     assert_eq!(Fence::find_original(&archive).await.unwrap().state().lease, LEASE);
 }
 
@@ -65,8 +73,8 @@ async fn a_damaged_link_gives_no_lease() {
     let dir = tempfile::tempdir().unwrap();
     let (archive, link) = (in_folder(dir.path(), CLUSTER), dir.path().join("leases/1"));
     found(&archive).await;
-    std::fs::write(&link, std::fs::read_to_string(&link).unwrap().replacen(":10,", ":90,", 1)).unwrap();
-    assert!(matches!(Fence::find(&archive).await, Err(Error::BadLineage(..))));
+    fs::write(&link, fs::read_to_string(&link).unwrap().replacen(":10,", ":90,", 1)).unwrap();
+    assert!(matches!(Fence::find(&archive).await, Err(Error::DamagedLink(_, 1))));
 }
 
 #[tokio::test]
@@ -79,6 +87,113 @@ async fn a_fence_in_another_bucket_may_have_credentials_of_its_own() {
     let own = s3::CREDENTIALS.map(|(name, value)| (format!("PENNYRAIL_FENCE_{name}"), value.into()));
     let variables = wrong.into_iter().chain(own).chain([("PENNYRAIL_FENCE".into(), place.clone())]);
     let archive = Archive::with_variables(Location::Folder(dir.path().into()), CLUSTER, variables).unwrap();
-    found(&archive).await.move_to(&place.parse().unwrap()).await.unwrap();
+    found(&archive).await.change(&moving(place.parse().unwrap())).await.unwrap();
     assert_eq!(Fence::find_original(&archive).await.unwrap().state().address(), place);
+}
+
+/// A cluster whose fence is in a third place.
+struct Apart {
+    dir: tempfile::TempDir,
+    archive: Archive,
+    fence: Fence,
+}
+
+impl Apart {
+    async fn awaiting(awaited: &[(u64, Duration)]) -> Apart {
+        let dir = tempfile::tempdir().unwrap();
+        let (archive, third) =
+            (in_folder(&dir.path().join("archive"), CLUSTER), Location::Folder(dir.path().join("third")));
+        archive.claim().await.unwrap();
+        Fence::found(&archive, Some(&third), LEASE, awaited.iter().copied().collect()).await.unwrap();
+        Apart { fence: Fence::find_original(&archive).await.unwrap(), dir, archive }
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    fn flip_a_bit(&self, name: &str) {
+        let mut bytes = fs::read(self.path(name)).unwrap();
+        bytes[30] ^= 1;
+        fs::write(self.path(name), bytes).unwrap();
+    }
+
+    async fn lose_and_recreate(&self) -> Fence {
+        fs::remove_dir_all(self.path("third")).unwrap();
+        Fence::recreate(&self.archive, &moving(Location::Folder(self.path("new")))).await.unwrap();
+        Fence::find_original(&self.archive).await.unwrap()
+    }
+}
+
+#[tokio::test]
+async fn a_fence_that_is_made_anew_remembers_a_salvage() {
+    let mut apart = Apart::awaiting(&[]).await;
+    apart.fence.halt().await.unwrap();
+    assert!(apart.lose_and_recreate().await.state().is_halted);
+}
+
+#[tokio::test]
+async fn a_halt_fails_until_the_archive_has_its_link() {
+    let mut apart = Apart::awaiting(&[]).await;
+    fs::rename(apart.path("archive"), apart.path("away")).unwrap();
+    assert!(matches!(apart.fence.halt().await, Err(Error::LinkNotCopied(_))));
+    fs::rename(apart.path("away"), apart.path("archive")).unwrap();
+    Fence::find_original(&apart.archive).await.unwrap().halt().await.unwrap();
+    assert!(apart.lose_and_recreate().await.state().is_halted);
+}
+
+#[tokio::test]
+async fn a_fence_that_is_made_anew_withholds_leases_only_for_those_of_the_replaced_cluster() {
+    let apart = Apart::awaiting(&[(9, LEASE)]).await;
+    let mut fence = apart.lose_and_recreate().await;
+    assert_eq!(fence.state().wait(), Some(Duration::from_secs(11)));
+    fence.end_wait().await.unwrap();
+    assert_eq!(fence.state().leases(CLUSTER), [(CLUSTER, *wire::LEASES.end())].into());
+}
+
+#[tokio::test]
+async fn a_reader_puts_back_a_link_that_is_lost_or_damaged() {
+    let mut apart = Apart::awaiting(&[]).await;
+    apart.fence.change(&lasting(2 * LEASE)).await.unwrap();
+    let sound = fs::read(apart.path("third/leases/2")).unwrap();
+    for harm in [Apart::flip_a_bit, |apart: &Apart, name: &str| fs::remove_file(apart.path(name)).unwrap()] {
+        harm(&apart, "third/leases/2");
+        apart.fence.refresh().await.unwrap();
+        assert_eq!(fs::read(apart.path("third/leases/2")).unwrap(), sound);
+    }
+}
+
+#[tokio::test]
+async fn a_reader_gets_no_lease_from_a_link_whose_number_another_has_taken() {
+    let mut apart = Apart::awaiting(&[]).await;
+    apart.fence.change(&lasting(2 * LEASE)).await.unwrap();
+    ["third/leases/2", "archive/leases/2"].iter().for_each(|name| fs::remove_file(apart.path(name)).unwrap());
+    Fence::find_original(&apart.archive).await.unwrap().halt().await.unwrap();
+    assert!(matches!(apart.fence.refresh().await, Err(Error::FenceChanged(_))));
+}
+
+#[tokio::test]
+async fn a_fence_is_made_anew_though_the_archives_link_is_damaged() {
+    let apart = Apart::awaiting(&[]).await;
+    apart.flip_a_bit("archive/leases/1");
+    let state = apart.lose_and_recreate().await.state().clone();
+    assert_eq!((state.number, state.longest, state.is_halted), (2, *wire::LEASES.end(), false));
+}
+
+#[tokio::test]
+async fn a_salvages_report_stands_in_for_its_damaged_link() {
+    let mut apart = Apart::awaiting(&[]).await;
+    apart.fence.halt().await.unwrap();
+    apart.archive.write_salvage_report(wire::BackupName(ledger::Timestamp(1)), "{}".into()).await.unwrap();
+    apart.flip_a_bit("archive/leases/2");
+    assert!(apart.lose_and_recreate().await.state().is_halted);
+}
+
+#[tokio::test]
+async fn a_change_with_a_wrong_place_changes_nothing() {
+    let mut apart = Apart::awaiting(&[(9, LEASE)]).await;
+    in_folder(&apart.path("taken"), CLUSTER + 1).claim().await.unwrap();
+    let (before, place) = (apart.fence.state().clone(), Some(Location::Folder(apart.path("taken"))));
+    assert!(apart.fence.change(&FenceChange { lease: Some(2 * LEASE), place, stopped: vec![9] }).await.is_err());
+    assert_eq!(*Fence::find(&apart.archive).await.unwrap().state(), before);
 }

@@ -34,6 +34,10 @@ int fdatasync(int fd) {
     return order == 'b' ? fail(EIO) : syscall(SYS_fdatasync, fd);
 }
 
+int fsync(int fd) {
+    return order_for(fd) == 'n' ? fail(EIO) : syscall(SYS_fsync, fd);
+}
+
 ssize_t pwrite64(int fd, const void *bytes, size_t count, off64_t offset) {
     return order_for(fd) == 'f' ? fail(ENOSPC) : syscall(SYS_pwrite64, fd, bytes, count, offset);
 }

@@ -1,6 +1,11 @@
 //! Disks that fail, fill up, crawl or hang under the shipped binary, by way of `faulty_disk.c`. It needs no root.
 
-use std::{fs, process::Command, time::Duration};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+    time::Duration,
+};
 
 use server::local::Process;
 use wire::Role;
@@ -19,28 +24,44 @@ pub enum Disk {
     Slow = b's',
     /// No sync returns.
     Hung = b'h',
+    /// Each sync of a folder, or of a file with its metadata, fails.
+    LosingNames = b'n',
 }
 
 impl Disk {
     pub fn put_under(self, node: &Process) {
-        fs::write(node.data.with_extension("orders"), [self as u8]).unwrap();
+        self.put_at(&node.data);
     }
+
+    pub fn put_at(self, folder: &Path) {
+        fs::write(folder.with_extension("orders"), [self as u8]).unwrap();
+    }
+}
+
+/// Builds the library in `dir`, and returns its path.
+pub fn compile(dir: &Path) -> PathBuf {
+    let library = dir.join("faulty_disk.so");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/faulty_disk.c");
+    assert!(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status().unwrap().success());
+    library
+}
+
+/// The words before a command that give it a faulty disk at `folder`.
+pub fn prefix(library: &Path, folder: &Path) -> [String; 4] {
+    [
+        "env".into(),
+        format!("LD_PRELOAD={}", library.display()),
+        format!("FAULTY_FOLDER={}/", folder.canonicalize().unwrap().display()),
+        format!("FAULTY_ORDERS={}", folder.with_extension("orders").display()),
+    ]
 }
 
 impl Bench {
     pub fn with_faulty_disks(nodes: usize) -> Bench {
         let mut bench = Bench::start(nodes);
-        let library = bench.dir.path().join("faulty_disk.so");
-        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/faulty_disk.c");
-        assert!(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status().unwrap().success());
+        let library = compile(bench.dir.path());
         for node in &mut bench.cluster.nodes {
-            let environment = [
-                "env".into(),
-                format!("LD_PRELOAD={}", library.display()),
-                format!("FAULTY_FOLDER={}/", node.data.canonicalize().unwrap().display()),
-                format!("FAULTY_ORDERS={}", node.data.with_extension("orders").display()),
-            ];
-            node.command.splice(..0, environment);
+            node.command.splice(..0, prefix(&library, &node.data));
             node.kill();
             node.start().unwrap();
         }

@@ -13,6 +13,7 @@ use tempfile::tempdir;
 
 use crate::{
     backups::{archive, back_up, cluster_of, replace_from, said},
+    faulty_disk::{self, Disk},
     harness::{Bench, PROGRAM, assert_fails, eventually, run},
 };
 
@@ -139,7 +140,7 @@ fn a_restore_from_a_copy_of_a_lost_archive_is_refused_unless_the_old_cluster_is_
     fs::rename(&copy, &original).unwrap();
     assert_fails(&replace_from(&original, &old, &name, &id, &new, &[]).0, "only a copy");
 
-    let (output, command) = replace_from(&original, &old, &name, &id, &new, &["--destroyed", &id]);
+    let (output, command) = replace_from(&original, &old, &name, &id, &new, &["--destroyed", &id, "--without-fence"]);
     said(output);
     switch(&mut old, command);
     old.pay(1);
@@ -219,4 +220,53 @@ fn a_local_cluster_serves_from_a_copy_of_its_whole_folder() {
     fs::rename(copy(first.dir.path()), dir.path()).unwrap();
     fs::remove_dir_all(archive(&first)).unwrap();
     Bench::around(Cluster::start(&Plan::new(PROGRAM, dir.path().into(), 1)).unwrap(), dir).pay(1);
+}
+
+#[test]
+fn restores_from_a_copy_and_from_an_original_that_was_away_leave_one_ledger() {
+    let mut old = Bench::start(1);
+    let (name, original, away) = (back_up(&old), archive(&old), old.dir.path().join("away"));
+    old.cluster.nodes[0].kill();
+    let (id, copy, [first, second]) = (cluster_of(&original), copy(&original), [(); 2].map(|()| tempdir().unwrap()));
+    let restore = |from, new| replace_from(from, &old, &name, &id, new, &["--destroyed", &id]).0;
+    fs::rename(&original, &away).unwrap();
+    assert_fails(&restore(&copy, &first), "second live ledger");
+    fs::rename(&away, &original).unwrap();
+    said(restore(&original, &second));
+    assert_fails(&restore(&copy, &first), "this ledger is held by");
+}
+
+#[test]
+fn nodes_keep_the_last_link_in_the_archive() {
+    let mut bench = Bench::start_founded_with(1, "--lease=3s");
+    move_fence_to_a_third_place(&mut bench);
+    said(fence(&archive(&bench), &["--lease=4s"]));
+    let link = archive(&bench).join("leases/3");
+    let sound = fs::read(&link).unwrap();
+    fs::write(&link, &sound[1..]).unwrap();
+    eventually(|| fs::read(&link).ok().filter(|link| *link == sound));
+}
+
+/// Nodes and restores read the chain as this command does.
+#[test]
+fn a_link_is_not_believed_until_its_reader_has_synced_it() {
+    let mut bench = Bench::start(1);
+    move_fence_to_a_third_place(&mut bench);
+    bench.cluster.nodes[0].kill();
+    // This is what a command leaves that stops before its sync.
+    said(fence(&archive(&bench), &["--lease=4s"]));
+    fs::remove_file(archive(&bench).join("leases/3")).unwrap();
+    let links = bench.dir.path().join("fence/leases");
+    let prefix = faulty_disk::prefix(&faulty_disk::compile(bench.dir.path()), &links);
+    let read = |disk: Disk| {
+        disk.put_at(&links);
+        Command::new(&prefix[0])
+            .args(&prefix[1..])
+            .args([PROGRAM, "fence", "--archive"])
+            .arg(archive(&bench))
+            .output()
+            .unwrap()
+    };
+    assert_fails(&read(Disk::LosingNames), "Input/output error");
+    said(read(Disk::Sound));
 }

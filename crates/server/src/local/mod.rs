@@ -288,7 +288,7 @@ fn adopt_fence(folder: &Path) -> Result<()> {
         let archive = archive::Archive::open(location.clone()).await?;
         let place = archive.latest_link().await?.map(|link| PathBuf::from(link.address()));
         if place.is_some_and(|place| place.is_absolute() && place.ends_with(ARCHIVE)) {
-            archive::Fence::recreate(&archive, &location).await?;
+            archive::Fence::recreate(&archive, &Default::default()).await?;
         }
         Ok(())
     })

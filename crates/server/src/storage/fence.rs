@@ -3,15 +3,23 @@
 
 use std::{
     fs, io,
-    sync::mpsc::{Sender, channel},
+    sync::{
+        Arc,
+        mpsc::{Sender, channel},
+    },
     thread,
     time::{Duration, Instant},
 };
 
-use archive::{Error, Fence, Location};
+use archive::{Archive, Error, Fence, FenceState, Location};
 use disk::{KeptLease, LocalFile};
 use node::{ArchiveResult, Event, Lease, Now};
-use tokio::{runtime::Builder, task::spawn_blocking, time::timeout};
+use tokio::{
+    runtime::Builder,
+    sync::OnceCell,
+    task::{JoinHandle, spawn_blocking},
+    time::timeout,
+};
 use uuid::Uuid;
 use wire::ClusterId;
 
@@ -47,10 +55,13 @@ struct Lookout {
     /// Where the fence was when the operator last said so.
     hint: Option<Location>,
     archive: ArchivePlace,
+    connected: Arc<OnceCell<Archive>>,
     fence: Option<Fence>,
     timeout: Duration,
-    /// The number of the fence's last link, and when this run first saw it.
-    seen: (u64, Instant),
+    /// The fence's last link, and when this run first saw it. A fence that is made anew may use a number again.
+    seen: (Option<FenceState>, Instant),
+    /// Keeps that link in the archive. No look waits for it.
+    copying: Option<JoinHandle<Result<(), Error>>>,
     /// With the id of the machine's boot.
     witness: Option<(LocalFile, u64)>,
     /// The last lease that a look has given.
@@ -70,10 +81,21 @@ pub fn spawn(
     let kept =
         witness.as_ref().zip(cluster).and_then(|((file, boot), cluster)| KeptLease::new(cluster, *boot).read(file));
     kept.into_iter().for_each(|lease| tell(ArchiveResult::KeptLease(lease)));
-    let (seen, lease) = ((0, Instant::now()), kept.unwrap_or_default());
-    let mut lookout =
-        Lookout { hint, archive, fence: None, timeout: FIRST_LOOK_TIMEOUT, seen, witness, lease, last_warning: None };
-    let ((sender, looks), runtime) = (channel(), Builder::new_current_thread().enable_all().build()?);
+    let (seen, lease) = ((None, Instant::now()), kept.unwrap_or_default());
+    let mut lookout = Lookout {
+        hint,
+        archive,
+        connected: Arc::default(),
+        fence: None,
+        timeout: FIRST_LOOK_TIMEOUT,
+        seen,
+        copying: None,
+        witness,
+        lease,
+        last_warning: None,
+    };
+    let (sender, looks) = channel();
+    let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("fence").enable_all().build()?;
     thread::Builder::new().name("fence".into()).spawn(move || {
         looks.into_iter().for_each(|look| tell(runtime.block_on(lookout.look(look))));
     })?;
@@ -88,7 +110,11 @@ fn machine_boot() -> Option<u64> {
 
 impl Lookout {
     async fn look(&mut self, look: Look) -> ArchiveResult {
-        let trouble = match self.read(&look).await {
+        let read = self.read(&look).await;
+        if read.is_ok() {
+            self.copy_link(look.cluster);
+        }
+        let trouble = match read {
             _ if self.fence.as_ref().is_some_and(|it| it.state().is_halted && it.check_open().is_ok()) => {
                 return ArchiveResult::Halted;
             }
@@ -130,6 +156,18 @@ impl Lookout {
         ArchiveResult::Lease(Err(trouble))
     }
 
+    /// If it fails, the next look tries again.
+    fn copy_link(&mut self, cluster: ClusterId) {
+        if let Some(fence) = &self.fence
+            && self.copying.as_ref().is_none_or(JoinHandle::is_finished)
+        {
+            let (place, archive, link) = (self.archive.clone(), self.connected.clone(), fence.state().clone());
+            self.copying = Some(tokio::spawn(async move {
+                archive.get_or_try_init(|| connect(place, cluster)).await?.keep_link(&link).await
+            }));
+        }
+    }
+
     fn may_warn(&mut self) -> bool {
         let is_due = self.last_warning.is_none_or(|at| at.elapsed() >= WARNING_INTERVAL);
         if is_due {
@@ -144,8 +182,8 @@ impl Lookout {
         self.follow(look).await?;
         let fence = self.fence.as_mut().expect("a fence was followed and not kept");
         fence.check_open()?;
-        if self.seen.0 != fence.state().number {
-            self.seen = (fence.state().number, Instant::now());
+        if self.seen.0.as_ref() != Some(fence.state()) {
+            self.seen = (Some(fence.state().clone()), Instant::now());
         }
         let wait = fence.state().wait().map(|wait| wait.saturating_sub(self.seen.1.elapsed()));
         let ended =
@@ -177,8 +215,12 @@ impl Lookout {
     }
 }
 
+async fn connect(place: ArchivePlace, cluster: ClusterId) -> Result<Archive, Error> {
+    spawn_blocking(move || place.connect(cluster)).await.expect("connecting has panicked")
+}
+
 async fn find(start: ArchivePlace, cluster: ClusterId, may_found: bool) -> Result<Fence, Error> {
-    let start = spawn_blocking(move || start.connect(cluster)).await.expect("connecting has panicked")?;
+    let start = connect(start, cluster).await?;
     if may_found && start.latest_link().await?.is_none() {
         Fence::found_late(&start).await?;
     }
