@@ -44,3 +44,5 @@ made 534 payments, the slowest in 57 ms, and curl 143, the slowest in 199 ms wit
 
 The check is a caller's view. It sees which certificate a node shows and which secrets it accepts, but not which secret it shows, so it passes
 a node that was given only the certificates of `switch`. `finish` tries the old secret, and not the old certificate, which is of no use for getting in without a secret.
+
+The secret now changes one round after the certificate, in a step of its own: see [bug 330](../bugs/330-a-rotation-tells-the-thief-the-new-secret.md).

@@ -8,12 +8,7 @@
 //! | `node/` | every node, and no client |
 //! | `rotation/` | nobody: it is there only during a [`Rotation`](crate::Rotation) |
 
-use std::{
-    fs::{DirBuilder, File},
-    io::Write,
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
-    path::{Path, PathBuf},
-};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use rcgen::{
@@ -21,7 +16,12 @@ use rcgen::{
 };
 use rustls::pki_types::ServerName;
 
-use crate::{Credentials, fingerprint, new_secret, read_text, tls::NODE_NAME};
+use crate::{
+    Credentials,
+    files::{make_private_folder, write},
+    fingerprint, new_secret, read_text,
+    tls::NODE_NAME,
+};
 
 const ADMIN_TOKEN: &str = "admin.token";
 pub(crate) const CA_KEY: &str = "ca.key";
@@ -44,8 +44,7 @@ impl Authority {
         for file in [self.ca(), node.join(SECRET)] {
             ensure!(!is_certified || file.exists(), "{} is missing; copy it back from a node", file.display());
         }
-        let made = DirBuilder::new().recursive(true).mode(0o700).create(&node);
-        made.with_context(|| format!("cannot make {}", node.display()))?;
+        make_private_folder(&node)?;
         if !node.join(SECRET).exists() {
             let token = new_secret();
             write(&self.admin_token(), token.reveal())?;
@@ -112,15 +111,4 @@ impl Authority {
 /// A node signs once in each handshake, and on the library's default curve, P-384, that takes several times as long.
 fn new_key() -> Result<KeyPair> {
     Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
-}
-
-/// For its owner's eyes only, and durably.
-pub(crate) fn write(path: &Path, text: &str) -> Result<()> {
-    let write = || {
-        let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
-        writeln!(file, "{}", text.trim_end())?;
-        file.sync_all()?;
-        path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `authority` | makes a cluster's secrets and certificates |
 //! | `rotation` | replaces them, in steps |
+//! | `files` | writes them whole, and durably |
 //! | `hosts` | reads the hosts that a certificate names |
 //! | `membership`, `credentials` | what a node shows, and what a client shows |
 //! | `keyring` | checks a token, and holds its caller to its grant |
@@ -14,6 +15,7 @@
 
 mod authority;
 mod credentials;
+mod files;
 mod hosts;
 mod keyring;
 mod membership;

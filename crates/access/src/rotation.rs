@@ -1,6 +1,7 @@
 //! Replaces the authority and the nodes' secret, in steps that each take one round of restarts.
 //!
-//! **Invariant:** a node accepts what is shown by a node that is one step ahead of it or behind it.
+//! **Invariant:** a node accepts what is shown by a node that is one step ahead of it or behind it. And nothing that trusts the
+//! old authority shows the new secret, since whoever it dials may be the thief of the old credentials.
 //!
 //! While a rotation lasts, `rotation/old` and `rotation/new` each hold whole credentials, which never change. A step only
 //! copies from those, so one that was interrupted can be run again.
@@ -11,7 +12,8 @@ use anyhow::{Context, Result, ensure};
 
 use crate::{
     Authority, Credentials, Membership,
-    authority::{ADMIN_FINGERPRINT, CA, CA_KEY, CERTIFICATE, KEY, OTHER_SECRET, SECRET, write},
+    authority::{ADMIN_FINGERPRINT, CA, CA_KEY, CERTIFICATE, KEY, OTHER_SECRET, SECRET},
+    files::{make_private_folder, sync_parent, write},
     hosts::hosts,
     read_text,
 };
@@ -21,21 +23,24 @@ use crate::{
 pub enum RotationStep {
     /// Nodes show the old credentials, and accept both.
     Prepare,
-    /// Nodes show the new credentials, and accept both.
+    /// Nodes show the new certificate and the old secret, and accept both of each.
     Switch,
+    /// Nodes show the new credentials. They accept only the new authority, and both secrets.
+    Distrust,
     /// Nodes accept only the new credentials.
     Retire,
     /// The old credentials are deleted.
     Finish,
 }
 
-use RotationStep::{Finish, Prepare, Retire, Switch};
+use RotationStep::{Distrust, Finish, Prepare, Retire, Switch};
 
 impl RotationStep {
     pub fn next(self) -> RotationStep {
         match self {
             Prepare => Switch,
-            Switch => Retire,
+            Switch => Distrust,
+            Distrust => Retire,
             Retire => Finish,
             Finish => Prepare,
         }
@@ -44,14 +49,19 @@ impl RotationStep {
 
 pub struct Rotation(pub Authority);
 
+/// The generation whose certificate or secret a node shows, and any other that it accepts.
+type Choice<'a> = (&'a Authority, Option<&'a Authority>);
+
 /// Callers whose treatment shows which step a node has reached.
 #[derive(Clone)]
 pub struct RotationProbes {
-    /// These two trust both authorities, so any node lets one of them in.
+    /// It trusts the authorities that nodes trust after the last step, as do the next two.
     pub old_secret: Credentials,
+    /// These two show that certificate, and the secret that nodes show after the last step.
+    pub old_certificate: Credentials,
+    pub new_certificate: Credentials,
+    /// It trusts only the new authority.
     pub new_secret: Credentials,
-    /// It shows the new certificate and the new secret, and trusts only what nodes show after the last step.
-    pub new_node: Credentials,
 }
 
 impl Rotation {
@@ -78,14 +88,13 @@ impl Rotation {
         if last == Finish {
             self.begin()?;
         }
-        let draft = self.step_file().with_extension("new");
-        write(&draft, &step.to_string())?;
-        fs::rename(draft, self.step_file()).and_then(|()| fs::File::open(self.dir())?.sync_all())?;
+        write(&self.step_file(), &step.to_string())?;
         let [old, new] = &self.generations();
         match step {
-            Prepare => self.install(old, Some(new)),
-            Switch => self.install(new, Some(old)),
-            Retire | Finish => self.install(new, None),
+            Prepare => self.install((old, Some(new)), (old, Some(new))),
+            Switch => self.install((new, Some(old)), (old, Some(new))),
+            Distrust => self.install((new, None), (new, Some(old))),
+            Retire | Finish => self.install((new, None), (new, None)),
         }
     }
 
@@ -93,12 +102,15 @@ impl Rotation {
     pub fn probes(&self) -> Result<RotationProbes> {
         let [old, new] = self.generations();
         let (old_node, new_node) = (Membership::read(&old.node())?, Membership::read(&new.node())?);
-        let both = read_text(&old.node().join(CA))? + &read_text(&new.ca())?;
-        let shown = if self.last_step()? == Prepare { both.clone() } else { read_text(&new.ca())? };
+        let (trusted, shown) = match self.last_step()? {
+            Prepare | Switch => (read_text(&old.node().join(CA))? + &read_text(&new.ca())?, &old_node.credentials),
+            Distrust | Retire | Finish => (read_text(&new.ca())?, &new_node.credentials),
+        };
         Ok(RotationProbes {
-            old_secret: old_node.credentials.trusting(&both)?,
-            new_secret: new_node.credentials.clone().trusting(&both)?,
-            new_node: new_node.credentials.certified(&shown, &new.node())?,
+            old_certificate: shown.clone().certified(&trusted, &old.node())?,
+            new_certificate: shown.clone().certified(&trusted, &new.node())?,
+            old_secret: old_node.credentials.trusting(&trusted)?,
+            new_secret: new_node.credentials.trusting(&read_text(&new.ca())?)?,
         })
     }
 
@@ -110,23 +122,25 @@ impl Rotation {
         new.make_secrets()?;
         new.certify(&hosts(&read_text(&node.join(CERTIFICATE))?)?)?;
         fs::remove_file(new.admin_token())?;
-        fs::create_dir_all(old.node())?;
+        make_private_folder(&old.node())?;
         [SECRET, ADMIN_FINGERPRINT, CA, CERTIFICATE, KEY]
             .iter()
             .try_for_each(|file| write(&old.node().join(file), &read_text(&node.join(file))?))
     }
 
-    fn install(&self, shown: &Authority, other: Option<&Authority>) -> Result<()> {
+    fn install(&self, (certifier, other_authority): Choice, (secret, other_secret): Choice) -> Result<()> {
         let read = |from: &Authority, file| read_text(&from.node().join(file));
-        let others = |file| other.map_or(Ok(String::new()), |other| read(other, file));
-        let (node, authorities) = (self.0.node(), read(shown, CA)? + &others(CA)?);
+        let read_any = |from: Option<&Authority>, file| from.map_or(Ok(String::new()), |from| read(from, file));
+        let (node, authorities) = (self.0.node(), read(certifier, CA)? + &read_any(other_authority, CA)?);
+        // The authorities go first, so that an interrupted step never leaves the new secret beside the old authority.
         write(&self.0.ca(), &authorities)?;
         write(&node.join(CA), &authorities)?;
         // It is emptied and not deleted, since copying a folder over another deletes nothing there.
-        write(&node.join(OTHER_SECRET), &others(SECRET)?)?;
-        [SECRET, CERTIFICATE, KEY].into_iter().try_for_each(|file| write(&node.join(file), &read(shown, file)?))?;
-        if other.is_none() {
-            write(&self.0.0.join(CA_KEY), &read_text(&shown.0.join(CA_KEY))?)?;
+        write(&node.join(OTHER_SECRET), &read_any(other_secret, SECRET)?)?;
+        write(&node.join(SECRET), &read(secret, SECRET)?)?;
+        [CERTIFICATE, KEY].into_iter().try_for_each(|file| write(&node.join(file), &read(certifier, file)?))?;
+        if other_authority.is_none() {
+            write(&self.0.0.join(CA_KEY), &read_text(&certifier.0.join(CA_KEY))?)?;
         }
         Ok(())
     }
@@ -135,10 +149,10 @@ impl Rotation {
         let failed = || format!("cannot delete {}", self.dir().display());
         // The step goes first, so that it is never there without the credentials.
         if self.step_file().exists() {
-            fs::remove_file(self.step_file()).with_context(failed)?;
+            fs::remove_file(self.step_file()).and_then(|()| sync_parent(&self.step_file())).with_context(failed)?;
         }
         if self.dir().exists() {
-            fs::remove_dir_all(self.dir()).with_context(failed)?;
+            fs::remove_dir_all(self.dir()).and_then(|()| sync_parent(&self.dir())).with_context(failed)?;
         }
         Ok(())
     }

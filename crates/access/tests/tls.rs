@@ -1,6 +1,6 @@
 //! Two ends of TLS, with no socket between them.
 
-use access::{Authority, Keyring, Membership, Rotation, RotationStep, Tls};
+use access::{Authority, Keyring, Membership, Rotation, RotationProbes, RotationStep, Tls};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 /// With `ca`, it trusts that authority, though its own certificate is from another.
@@ -127,15 +127,54 @@ fn every_authority_in_a_bundle_is_trusted_however_its_files_were_joined() {
 fn nodes_accept_each_other_if_they_are_at_most_one_step_of_a_rotation_apart() {
     let (first, authority, _dir) = node(None);
     let (rotation, mut nodes) = (Rotation(authority), vec![first]);
-    for step in [RotationStep::Prepare, RotationStep::Switch, RotationStep::Retire] {
+    for step in [RotationStep::Prepare, RotationStep::Switch, RotationStep::Distrust, RotationStep::Retire] {
         rotation.take(step).unwrap();
         nodes.push(Membership::read(&rotation.0.node()).unwrap());
     }
     let accepts =
         |host: usize, guest: usize| Keyring::new(&nodes[host]).is_nodes_secret(nodes[guest].secret().unwrap());
-    for (one, other) in (0..4_usize).flat_map(|one| (0..4).map(move |other| (one, other))) {
+    for (one, other) in (0..5_usize).flat_map(|one| (0..5).map(move |other| (one, other))) {
         let found = [can_link(&nodes[one], &nodes[other]), accepts(one, other) && accepts(other, one)];
-        assert_eq!(found, [one.abs_diff(other) <= 1; 2], "{one} and {other}");
+        // Each is accepted from the first step, shown from this one, and the only one from the next.
+        let agree = |shown: usize| {
+            let (behind, ahead) = (one.min(other), one.max(other));
+            !(behind == 0 && ahead >= shown || behind < shown && ahead > shown)
+        };
+        assert_eq!(found, [agree(2), agree(3)], "{one} and {other}");
+        assert_eq!(found == [true; 2], one.abs_diff(other) <= 1, "{one} and {other}");
+    }
+}
+
+#[test]
+fn no_step_of_a_rotation_shows_the_new_secret_to_whoever_has_the_old_credentials() {
+    let (old, authority, _dir) = node(None);
+    let (rotation, mut step) = (Rotation(authority), RotationStep::Prepare);
+    while step != RotationStep::Finish {
+        rotation.take(step).unwrap();
+        let (node, probes) = (Membership::read(&rotation.0.node()).unwrap(), rotation.probes().unwrap());
+        let RotationProbes { old_secret, old_certificate, new_certificate, new_secret } = probes;
+        for caller in [node.credentials, old_secret, old_certificate, new_certificate, new_secret] {
+            let ends = [Tls::client(caller.tls().unwrap()), Tls::server(&old.servers.as_ref().unwrap().http)];
+            let said = caller.secret().reveal().as_bytes();
+            let [_, (heard, _)] = converse(ends.map(Result::unwrap), said, 1 << 20, |_, _| {});
+            assert!(heard.is_empty() || heard == old.secret().unwrap().reveal().as_bytes(), "after `{step}`");
+        }
+        step = step.next();
+    }
+}
+
+#[test]
+fn a_write_that_fails_leaves_nothing_that_a_second_run_takes_as_made() {
+    for file in ["admin.token", "node/secret", "ca.key", "ca.pem", "node/ca.pem", "node/node.key", "node/node.pem"] {
+        let dir = tempfile::tempdir().unwrap();
+        let authority = Authority(dir.path().into());
+        let make = || authority.make_secrets().and_then(|()| authority.certify(&[]));
+        std::fs::create_dir(authority.node()).unwrap();
+        std::os::unix::fs::symlink("/dev/full", dir.path().join(format!("{file}.new"))).unwrap();
+        assert!(make().is_err() && !dir.path().join(file).exists(), "{file}");
+        make().unwrap();
+        let node = Membership::read(&authority.node()).unwrap();
+        assert!(can_link(&node, &node), "{file}");
     }
 }
 

@@ -49,7 +49,8 @@ impl Args {
         match self.step {
             RotationStep::Prepare => println!("Give {ca}, which has both authorities, to every client."),
             RotationStep::Switch => println!("Go on only if every client has loaded both authorities, from {ca}."),
-            RotationStep::Retire => println!("Give {ca}, which has only the new authority, to every client."),
+            RotationStep::Distrust => println!("Give {ca}, which has only the new authority, to every client."),
+            RotationStep::Retire => println!("Each node accepts the old secret until it is restarted."),
             RotationStep::Finish if last == self.step => println!("No rotation is under way in {dir}."),
             RotationStep::Finish => println!("The old authority and the old secret are deleted from {dir}."),
         }
@@ -63,7 +64,7 @@ impl Args {
     /// Fails unless every node has taken the `last` step, or is excused.
     async fn check_nodes(&self, last: RotationStep, probes: RotationProbes) -> Result<()> {
         let timeout = self.timeout.unwrap_or(DEFAULT_TIMEOUT);
-        let accepted = if last == RotationStep::Prepare { &probes.old_secret } else { &probes.new_secret };
+        let accepted = if last == RotationStep::Retire { &probes.new_secret } else { &probes.old_secret };
         let client = Client::connect(self.seeds.node.clone(), accepted.clone()).await;
         let client = client.context("cannot list the nodes; name one that serves with --node")?.with_timeout(timeout);
         let nodes = client.node_records().await?;
@@ -100,14 +101,21 @@ impl Args {
 
 async fn progress(node: Addr, last: RotationStep, probes: RotationProbes, timeout: Duration) -> Progress {
     let client = |credentials: Credentials| Client::new(vec![node.clone()], credentials).with_timeout(timeout);
-    let [old, new, peer] = [probes.old_secret, probes.new_secret, probes.new_node].map(client);
-    let at = || Some(node.clone());
-    match tokio::join!(old.status(at()), new.status(at()), peer.status(at())) {
-        (old, _, Ok(status)) if last != RotationStep::Retire || matches!(old, Err(Error::Denied(_))) => {
-            Progress::Done(status.known_nodes as usize)
-        }
+    let ask = async |credentials: &Credentials| client(credentials.clone()).status(Some(node.clone())).await;
+    // A node that still shows the old certificate is never shown the new secret, so it cannot be asked with that yet.
+    let newest = if last == RotationStep::Prepare { &probes.old_secret } else { &probes.new_secret };
+    let (old, new, old_peer, new_peer) =
+        tokio::join!(ask(&probes.old_secret), ask(newest), ask(&probes.old_certificate), ask(&probes.new_certificate));
+    let denies_old = matches!(old, Err(Error::Denied(_)));
+    let refuses_enough = match last {
+        RotationStep::Prepare | RotationStep::Switch => true,
+        RotationStep::Distrust => old_peer.is_err(),
+        RotationStep::Retire | RotationStep::Finish => old_peer.is_err() && denies_old,
+    };
+    match (old, new, new_peer) {
+        (_, Ok(_), Ok(status)) if refuses_enough => Progress::Done(status.known_nodes as usize),
         // A node that cannot yet tell which tokens are valid neither takes the old secret nor denies it.
-        (Err(_), Err(_), _) | (Err(_), _, Ok(_)) => Progress::Silent(new.contact(&node).await),
+        (Err(_), _, _) if old_peer.is_err() => Progress::Silent(client(probes.old_secret.clone()).contact(&node).await),
         _ => Progress::Behind,
     }
 }

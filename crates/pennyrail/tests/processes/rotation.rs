@@ -280,9 +280,12 @@ fn a_step_of_a_rotation_changes_nothing_until_every_node_has_taken_the_one_befor
         assert!(contents(&site.0.cluster.authority.0) == before, "{step}");
     };
     refuse(&site, "switch", "the next step is `prepare`");
-    for [step, next, later] in
-        [["prepare", "switch", "retire"], ["switch", "retire", "finish"], ["retire", "finish", "prepare"]]
-    {
+    for [step, next, later] in [
+        ["prepare", "switch", "distrust"],
+        ["switch", "distrust", "retire"],
+        ["distrust", "retire", "finish"],
+        ["retire", "finish", "prepare"],
+    ] {
         let files = [(); 2].map(|()| (said(site.rotate(step)), contents(&site.0.cluster.authority.0)).1);
         assert!(files[0] == files[1], "`{step}` gave other files the second time");
         refuse(&site, later, &format!("the next step is `{next}`"));
@@ -303,7 +306,7 @@ fn a_node_that_sleeps_through_a_rotation_is_told_so_and_needs_only_the_latest_fi
         (0..if falls_asleep_after == "prepare" { 3 } else { 2 }).for_each(|node| site.restart(node));
         site.0.cluster.nodes[2].pause().unwrap();
         assert_fails(&site.rotate("switch --timeout=2s"), "--without n3");
-        for step in ["switch", "retire", "finish"] {
+        for step in ["switch", "distrust", "retire", "finish"] {
             assert!(said(site.rotate(&format!("{step} --without n3 --timeout=2s"))).contains("was not checked"));
             (0..2).for_each(|node| site.install(node));
             (0..2).for_each(|node| site.wait_for(node, "servez", r#""status":"serving""#));
