@@ -1,6 +1,6 @@
 //! Who may ask what, what they may see of the answer, and what a request costs their token.
 
-use types::{AccountId, Outcome, Query, QueryResult, Record, Terms, Transfer, Want};
+use types::{AccountId, Instruction, Outcome, Query, QueryResult, Record, Terms, Transfer, Want};
 
 use crate::{AdminOp, Answer, DataOp, Denial, Fingerprint, Grant, Intent, NodesDigest, Op, Scope, TokenId};
 
@@ -31,7 +31,8 @@ impl Grant {
     /// Whether a look-up may show it this record. Without `Read`, it sees only a transfer that it could have made itself,
     /// or the opening of a hold, which names no payee and no balance.
     pub fn may_see(&self, record: &Record) -> bool {
-        self.has(Scope::Read) || record.terms().opens_hold().is_some() || self.may_make(record.transfer, record.terms())
+        let Instruction { transfer, terms } = record.request();
+        self.has(Scope::Read) || terms.opens_hold().is_some() || self.may_make(transfer, &terms)
     }
 
     fn may_freeze(&self, account: AccountId) -> bool {

@@ -6,7 +6,9 @@ use std::{
 };
 
 use access::{Keyring, Membership, TokenState};
-use client::{Credentials, Denial, Error, Fee, Hold, Instruction, PayError, Rejection, Unknown, Wait, new_transfer_id};
+use client::{
+    Cap, Credentials, Denial, Error, Fee, Hold, Instruction, PayError, Rejection, Rules, Unknown, Wait, new_transfer_id,
+};
 use ledger::{AccountId, Fact, HoldTerm, Lifetime, Transfer};
 use serde_json::{Value, json};
 use server::local::ask;
@@ -125,9 +127,16 @@ fn a_gate_looks_up_only_what_it_could_have_paid() {
     let (payees, max_amount) = (Some([OPERATOR.into()].into()), MAX_FARE.try_into().ok());
     let token = |scopes| bench.token(Grant { payees: payees.clone(), max_amount, ..grant(scopes, None) }).0;
     let (gate, reader) = (token(&["pay"]), token(&["pay", "read"]));
-    for (payment, is_a_fare) in
-        [(fare(OPERATOR, MAX_FARE), true), (fare(OPERATOR, MAX_FARE + 1), false), (fare(THIEF, 1), false)]
-    {
+    // It asks for more than a fare, and its cap lets it pay only 1.
+    let mut capped = fare(OPERATOR, MAX_FARE + 1);
+    let cap = Some(Cap { name: "fares".parse().unwrap(), period: 1, max: 1.try_into().unwrap() });
+    capped.terms = capped.terms.with(Rules { up_to: true, cap, ..Rules::default() });
+    for (payment, is_a_fare) in [
+        (capped, false),
+        (fare(OPERATOR, MAX_FARE), true),
+        (fare(OPERATOR, MAX_FARE + 1), false),
+        (fare(THIEF, 1), false),
+    ] {
         let id = payment.transfer.id;
         bench.runtime.block_on(bench.client.transfer(payment, Wait::Settled)).unwrap();
         for (token, is_shown) in [(&gate, is_a_fare), (&reader, true)] {
