@@ -34,7 +34,7 @@ fn cap(text: &str) -> Result<Cap, Invalid> {
         return Err(Invalid("a cap is a name, a period and a maximum, such as fares:20270108:700"));
     };
     let period = period.trim().parse().map_err(|_| Invalid("a cap's period is a whole number, such as 20270108"))?;
-    Ok(Cap { name: name.parse()?, period, max: amount(max)? })
+    Ok(Cap { name: name.trim().parse()?, period, max: amount(max)? })
 }
 
 /// Each rule after a comma. A cap's name is quoted and escaped, since whoever paid chose its characters.
@@ -49,4 +49,14 @@ pub fn describe(rules: &view::Rules) -> String {
         rules.closes.map(|_| ", closing the account".into()),
     ];
     parts.into_iter().flatten().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spaces_around_the_parts_of_a_cap_are_ignored() {
+        assert_eq!(cap(" bus fares\u{a0} : 20270108 : 700 ").unwrap(), cap("bus fares:20270108:700").unwrap());
+    }
 }
