@@ -112,7 +112,9 @@ pub struct TokenState {
     pub grant: Grant,
     /// The transfers of its HTTP batches that have no answer yet.
     pub unanswered_transfers: Share,
-    /// What its connections to the binary port hold in memory.
+    /// What its unanswered HTTP requests for the change feed take, in calls.
+    pub feed_places: Share,
+    /// What its connections hold in memory.
     pub buffered_bytes: Share,
     connections: Share,
     revoked_at: OnceLock<Instant>,
@@ -126,6 +128,7 @@ impl TokenState {
             id,
             grant,
             unanswered_transfers: Share::default(),
+            feed_places: Share::default(),
             buffered_bytes: Share::default(),
             connections: Share::default(),
             revoked_at: OnceLock::new(),

@@ -9,15 +9,18 @@ use std::{
     time::Duration,
 };
 
+use access::TokenState;
 use axum::{Extension, extract::RawQuery, http::header::CONTENT_TYPE, response::IntoResponse};
 use client::{FeedCursor, Reading};
 use serde::Serialize;
 use types::{AccountId, Currency, EventId, Fact, HoldEnd, Outcome, Record, TransferId};
 use utoipa::ToSchema;
+use wire::{Claim, Share};
 
 use crate::{
     Problem,
-    guard::CallersClient,
+    guard::{Caller, CallersClient},
+    load::OVERLOADED,
     parse,
     problem::MEDIA_TYPE,
     schema,
@@ -33,6 +36,25 @@ const USUAL_EVENT_BYTES: usize = 360;
 /// Whether the cluster has been seen to have a feed. A program of format 3 would drop the connection on which it was asked for one.
 #[derive(Clone, Default)]
 pub(crate) struct HasFeed(Arc<AtomicBool>);
+
+/// What all tokens' unanswered requests for the feed share. A place is one open call, or room for `EVENTS_PER_PLACE` events.
+/// That is fewer calls than a client keeps open, and about 200 MB of events.
+const MAX_PLACES: usize = 40_000;
+const EVENTS_PER_PLACE: u32 = 40;
+
+/// The places that are taken.
+#[derive(Clone, Default)]
+pub(crate) struct Places(Arc<Share>);
+
+impl Places {
+    /// Fails if the token is beyond its share.
+    fn claim(&self, token: &TokenState, calls: usize, events: u32) -> Result<[Claim; 2], client::Error> {
+        let places = calls + (events / EVENTS_PER_PLACE) as usize;
+        let claims = [&token.feed_places, &self.0].map(|share| share.claim(places));
+        let is_within_share = token.feed_places.is_within(MAX_PLACES.saturating_sub(self.0.held()));
+        is_within_share.then_some(claims).ok_or(OVERLOADED.into())
+    }
+}
 
 /// One page of the change feed.
 #[derive(Debug, Serialize, ToSchema)]
@@ -201,6 +223,8 @@ impl From<&client::Changes> for Changes {
 pub(crate) async fn get_changes(
     CallersClient(client): CallersClient,
     Extension(HasFeed(has_feed)): Extension<HasFeed>,
+    caller: Caller,
+    places: Extension<Places>,
     RawQuery(query): RawQuery,
 ) -> Result<impl IntoResponse, Problem> {
     let (cursor, limit, wait) = read_query(query.as_deref().unwrap_or_default())?;
@@ -208,6 +232,7 @@ pub(crate) async fn get_changes(
         client.check_feed().await?;
         has_feed.store(true, Relaxed);
     }
+    let _claims = places.claim(&caller, client.calls_for_changes(&cursor).await?, limit)?;
     let page = client.changes(&cursor, limit, wait).await?;
     Ok(([(CONTENT_TYPE, "application/json")], page_json(page).expect("a page is not JSON")))
 }

@@ -124,6 +124,11 @@ impl BodyReader {
         input.split_off(..usize::try_from(length).ok()?)
     }
 
+    /// Whether the head has stated a length beyond this.
+    pub fn exceeds(&self, max_bytes: usize) -> bool {
+        matches!(self.part, Part::Whole(length) if length > max_bytes as u64)
+    }
+
     /// Moves what it can from `input` to `body`. Returns whether the body has ended.
     pub fn read(&mut self, input: &mut &[u8], body: &mut Vec<u8>) -> Result<bool, MalformedBody> {
         let mut copy = |input: &mut &[u8], left: u64| {

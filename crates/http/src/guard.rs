@@ -1,12 +1,16 @@
 //! Who may make which request.
 //!
 //! **Invariant:** a path needs an admin's token unless [`need`] says less, so a forgotten one is shut, not open. And
-//! once a connection has shown a token, each of its requests costs that token something, whatever its path or answer.
+//! a request is charged only to the token that it shows itself, since a proxy may put many callers on one connection.
 
 use std::{
+    ops::Range,
     sync::{
         Arc, Mutex, MutexGuard,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        atomic::{
+            AtomicBool,
+            Ordering::{Relaxed, SeqCst},
+        },
     },
     time::{Duration, Instant},
 };
@@ -37,6 +41,9 @@ use crate::{
 /// An answer to a read counts against its token's rate as one request for each of these, if that is more than its weight.
 /// At the default rate that is 40 MB of JSON a second, or about a tenth of a core.
 const ANSWER_BYTES_PER_REQUEST: u64 = 4 << 10;
+
+/// The same for a body that is too large, which costs only its decryption.
+const DROPPED_BYTES_PER_REQUEST: usize = 16 << 10;
 
 /// The token that a request came with.
 pub(crate) type Caller = Extension<Arc<TokenState>>;
@@ -148,7 +155,7 @@ async fn guard(mut request: Request, next: Next) -> Response {
             let is_read = matches!(*request.method(), Method::GET | Method::HEAD);
             let response = answer_in_time(arrival, next.run(request)).await.into_response();
             connection.is_revoking_itself.store(false, SeqCst);
-            if let Some(token) = connection.token().filter(|_| is_read) {
+            if let Some(token) = connection.caller().filter(|_| is_read) {
                 charge_for_answer(&token, response.body().size_hint().lower());
             }
             response
@@ -171,7 +178,7 @@ async fn authorize(
     // With no route, there is only a 404 to be had.
     let (need, route) = route.map_or((Need::Nothing, ""), |route| (need(method.as_str(), route), route));
     if let Need::Nothing = need {
-        return connection.token().map_or(Ok(None), |token| charge(token, &need, route).map(|_| None));
+        return connection.caller().map_or(Ok(None), |token| charge(token, &need, route).map(|_| None));
     }
     let (secret, began) = (bearer(headers.get(AUTHORIZATION).map(|value| value.as_bytes())), Instant::now());
     loop {
@@ -206,6 +213,8 @@ pub struct ConnectionAuth {
     /// How many more connections the node had room for when it accepted this one.
     free_connections: usize,
     permit: Mutex<Option<(Fingerprint, ConnectionPermit)>>,
+    /// Whether the request that is being served has shown no valid token.
+    serves_stranger: AtomicBool,
     /// Whether the request that is being served revokes the very token that it came with.
     is_revoking_itself: AtomicBool,
 }
@@ -216,6 +225,7 @@ impl ConnectionAuth {
             keyring,
             free_connections,
             permit: Mutex::default(),
+            serves_stranger: AtomicBool::new(true),
             is_revoking_itself: AtomicBool::new(false),
         }
     }
@@ -239,13 +249,36 @@ impl ConnectionAuth {
         self.keyring.is_current()
     }
 
-    fn token(&self) -> Option<Arc<TokenState>> {
+    /// The last valid token that the connection has shown.
+    pub fn token(&self) -> Option<Arc<TokenState>> {
         self.permit().as_ref().map(|(_, permit)| permit.token().clone())
     }
 
-    /// Takes note of the token in a request to the API, ahead of its body. It is judged with the request.
+    /// The token that the present request has shown.
+    fn caller(&self) -> Option<Arc<TokenState>> {
+        self.token().filter(|_| !self.serves_stranger())
+    }
+
+    /// A new request's head has come. It is a stranger's until it has shown a token.
+    pub fn begin_request(&self) {
+        self.serves_stranger.store(true, Relaxed);
+    }
+
+    /// Whether the present request has shown no valid token. Nobody pays for it, so it must be the connection's last.
+    pub fn serves_stranger(&self) -> bool {
+        self.serves_stranger.load(Relaxed)
+    }
+
+    /// Charges for a part of a body that is read only to be dropped.
+    pub fn charge_for_dropped(&self, bytes: Range<usize>) {
+        let requests = bytes.end / DROPPED_BYTES_PER_REQUEST - bytes.start / DROPPED_BYTES_PER_REQUEST;
+        self.caller().inspect(|token| token.spend_more(requests as u32));
+    }
+
+    /// Takes note of the token in a request, ahead of its body. It is judged with the request. Only one to the API makes a
+    /// connection known.
     pub fn glance_at(&self, head: &Head) {
-        if head.uri.path().starts_with("/v1/") {
+        if head.uri.path().starts_with("/v1/") || self.is_known() {
             _ = self.show(&bearer(head.values("authorization").next()));
         }
     }
@@ -254,7 +287,7 @@ impl ConnectionAuth {
     /// read until this one is answered, so the delay is backpressure.
     pub fn charge_refusal(&self, status: StatusCode) -> Duration {
         let refusals = [StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN, StatusCode::TOO_MANY_REQUESTS];
-        let Some(token) = refusals.contains(&status).then(|| self.token()).flatten() else { return Duration::ZERO };
+        let Some(token) = refusals.contains(&status).then(|| self.caller()).flatten() else { return Duration::ZERO };
         token.count_refusal(1);
         token.refusal_delay()
     }
@@ -285,12 +318,13 @@ impl ConnectionAuth {
 
     fn show(&self, secret: &Secret) -> Result<Arc<TokenState>, Refusal> {
         let (mut last, fingerprint) = (self.permit(), access::fingerprint(secret));
-        if let Some((_, permit)) =
-            last.as_ref().filter(|(shown, permit)| *shown == fingerprint && !permit.token().is_revoked())
+        let token = match last.as_ref().filter(|(shown, permit)| *shown == fingerprint && !permit.token().is_revoked())
         {
-            return Ok(permit.token().clone());
-        }
-        Ok(last.insert((fingerprint, self.keyring.admit(secret, self.free_connections)?)).1.token().clone())
+            Some((_, permit)) => permit.token().clone(),
+            None => last.insert((fingerprint, self.keyring.admit(secret, self.free_connections)?)).1.token().clone(),
+        };
+        self.serves_stranger.store(false, Relaxed);
+        Ok(token)
     }
 
     fn permit(&self) -> MutexGuard<'_, Option<(Fingerprint, ConnectionPermit)>> {

@@ -109,6 +109,11 @@ impl Tls {
         !self.outgoing.is_empty()
     }
 
+    /// What has come of a record or a handshake message that is not yet whole.
+    pub fn unopened_bytes(&self) -> usize {
+        self.incoming.len()
+    }
+
     /// Whether the other end has said that it will send no more. It may still be sent to.
     pub fn has_ended(&self) -> bool {
         matches!(&self.stage, Stage::Traffic(traffic) if traffic.has_peer_ended)

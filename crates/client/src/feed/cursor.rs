@@ -8,6 +8,11 @@ use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use serde::{Deserialize, Serialize};
 use types::{FeedTime, Head, Invalid, Key, KeyRange, Prefix, Stretch, Timestamp};
 
+/// A reader leaves about 64 at most. Each costs a call, so a cursor with many more is not taken.
+const MAX_STRETCHES: usize = 256;
+
+pub(super) const ALTERED: Invalid = Invalid("give that of an earlier page, unchanged, or `now`");
+
 /// Where a consumer of the change feed goes on. It works at any node, for ever. Store it as text.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FeedCursor {
@@ -72,6 +77,11 @@ impl FeedCursor {
         (lowest.era() > 0 && lowest.era() == self.era).then(|| lowest.date())
     }
 
+    /// Where the last window ended for this key. Its shard's present had reached that, and never goes back.
+    pub(super) fn window_end(&self, key: Key) -> Option<FeedTime> {
+        self.stretches.iter().find(|stretch| stretch.keys.contains(key)).map(|stretch| stretch.until)
+    }
+
     fn unpack(bytes: &[u8]) -> Option<FeedCursor> {
         let (bytes, _) = bytes.split_last_chunk().filter(|(bytes, sum)| **sum == checksum(bytes))?;
         let Packed::First { prefix, source, era, stretches: packed } = postcard::from_bytes(bytes).ok()?;
@@ -87,7 +97,8 @@ impl FeedCursor {
             let head = it.head.map(|(time, passed)| Head { time: FeedTime(time ^ since), passed });
             stretches.push(Stretch { keys, since: FeedTime(since), until: FeedTime(it.until ^ since), head });
         }
-        let is_possible = !stretches.is_empty() && stretches.iter().all(|stretch| stretch.is_possible());
+        let is_possible =
+            (1..=MAX_STRETCHES).contains(&stretches.len()) && stretches.iter().all(|stretch| stretch.is_possible());
         is_possible.then_some(FeedCursor { prefix, source, era, stretches })
     }
 }
@@ -119,6 +130,6 @@ impl FromStr for FeedCursor {
 
     fn from_str(text: &str) -> Result<FeedCursor, Invalid> {
         let cursor = BASE64_URL_SAFE_NO_PAD.decode(text).ok().and_then(|bytes| FeedCursor::unpack(&bytes));
-        cursor.ok_or(Invalid("give that of an earlier page, unchanged, or `now`"))
+        cursor.ok_or(ALTERED)
     }
 }

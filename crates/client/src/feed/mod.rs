@@ -58,6 +58,16 @@ impl Client {
         }
     }
 
+    /// About how many calls a page from this cursor has open at once, by the routes that are known so far.
+    pub async fn calls_for_changes(&self, cursor: &FeedCursor) -> Result<usize, Error> {
+        let (mut routes, prefix) = (self.driver.map(self.timeout).await?, cursor.prefix);
+        if routes.spans().next().is_none() {
+            self.routes(None).await?;
+            routes = self.driver.map(self.timeout).await?;
+        }
+        Ok(cursor.stretches.len() + routes.spans().filter(|(span, _)| prefix.contains(span.first())).count())
+    }
+
     /// Follows the change feed from this cursor, in pages of up to `limit` events.
     pub fn follow(&self, cursor: FeedCursor, limit: u32) -> Follower {
         Follower { client: self.clone(), cursor, limit, reading: JoinSet::new() }

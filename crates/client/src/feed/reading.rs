@@ -11,7 +11,7 @@ use std::time::Duration;
 use routing::Routes;
 use types::{FeedAnswer, FeedQuery, FeedTime, Key, Present, Record, Stretch, Want};
 
-use super::cursor::{FeedCursor, Source};
+use super::cursor::{ALTERED, FeedCursor, Source};
 use crate::{Ask, Error, Reply, Unknown};
 
 /// The shards that are read at once. Each may leave two stretches in the cursor.
@@ -50,6 +50,8 @@ pub enum FeedError {
 pub struct Reading {
     /// The cursor that it started from, but for its source and era, which are kept current.
     cursor: FeedCursor,
+    /// The source that it started from.
+    given_by: Source,
     limit: usize,
     wait: Duration,
     timeout: Duration,
@@ -126,6 +128,7 @@ impl Reading {
         Reading {
             stage: if parts.iter().any(Part::is_unread) { Stage::Reading } else { Stage::Resting },
             parts,
+            given_by: cursor.source,
             cursor,
             limit: limit.clamp(1, Reading::MAX_LIMIT) as usize,
             wait,
@@ -260,6 +263,10 @@ impl Reading {
         let is_foreign = matches!(self.cursor.source, Source::Cluster(cluster) if cluster != present.cluster);
         if is_foreign && part.stretch.reach() > present.shared {
             return Err(FeedError::CursorLost);
+        }
+        let is_own = self.given_by == Source::Cluster(present.cluster);
+        if is_own && self.cursor.window_end(part.stretch.keys.first) > Some(present.time) {
+            return Err(Error::Invalid(format!("cursor: it is ahead of the ledger; {ALTERED}")).into());
         }
         let rest = part.split_after(present.last);
         part.present = Some(present);

@@ -21,8 +21,10 @@ pub enum FeedProgress {
     Done(FeedAnswer),
     /// The rest of the work needs only the archive.
     Unfinished(Box<Replay>),
-    /// The shard does not serve the first key, or its present has not reached the end of the stretch.
+    /// The shard does not serve the first key.
     NotHere,
+    /// The shard's feed has not begun, or its present has not reached the end of the stretch.
+    NotYet,
     /// Records of era 0 get their feed times from their files, and some are in none yet.
     Unarchived,
 }
@@ -42,14 +44,18 @@ impl Shard {
         let (Stretch { keys, since, .. }, _) = stretch.split_after(served.last());
         let limit = match query.want {
             Want::News => return FeedProgress::Done(FeedAnswer::News(self.may_have_news(stretch))),
-            _ if self.present.era() == 0 => return FeedProgress::NotHere,
+            // The reader then asks for the present, which shows whether this leader was behind or the cursor is false.
+            Want::Events { .. } if self.present.era() == 0 || self.present < stretch.until => {
+                return FeedProgress::Done(FeedAnswer::OtherCluster);
+            }
+            _ if self.present.era() == 0 => return FeedProgress::NotYet,
             Want::Present => {
                 let (latest, shared) = (self.store.latest(keys), self.shared_with(query.cluster, keys.cover()));
                 let present = Present { last: keys.last, cluster, time: self.present, latest, shared };
                 return FeedProgress::Done(FeedAnswer::Present(present));
             }
             _ if query.cluster != cluster => return FeedProgress::Done(FeedAnswer::OtherCluster),
-            _ if self.present < stretch.until => return FeedProgress::NotHere,
+            _ if self.present < stretch.until => return FeedProgress::NotYet,
             Want::Window => None,
             Want::Events { limit } => Some(limit.clamp(1, MAX_EVENTS) as usize),
         };

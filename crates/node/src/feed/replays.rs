@@ -52,7 +52,9 @@ impl Replays {
                     self.jobs.insert(query, (Job::Running(vec![request]), claim));
                     return cost;
                 }
-                FeedProgress::Unfinished(_) | FeedProgress::Unarchived => Answer::Retry(Unavailable::Searching),
+                FeedProgress::Unfinished(_) | FeedProgress::NotYet | FeedProgress::Unarchived => {
+                    Answer::Retry(Unavailable::Searching)
+                }
             },
         };
         env.output.answer(request.caller, answer);

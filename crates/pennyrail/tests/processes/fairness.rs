@@ -71,6 +71,12 @@ fn cpu_time(bench: &Bench) -> Duration {
     Duration::from_millis(ticks * 10)
 }
 
+/// The most memory that the first node has had.
+pub fn peak_mib(bench: &Bench) -> usize {
+    let status = fs::read_to_string(format!("/proc/{}/status", bench.cluster.nodes[0].pid().unwrap())).unwrap();
+    status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1).unwrap().parse::<usize>().unwrap() >> 10
+}
+
 /// Sends `opening` on each socket, and then `repeated` as fast as the node takes it, while another token pays over
 /// HTTP. The flood must cost the node little CPU time: unlike latency, that does not depend on what else is running.
 fn assert_flood_is_cheap(bench: &Bench, sockets: Vec<TcpStream>, opening: &[u8], repeated: &[u8]) {
@@ -261,11 +267,8 @@ fn a_list_of_tokens_is_not_refused_for_its_own_charge() {
 fn frames_that_end_together_take_little_more_memory_than_their_bytes() {
     const FRAMES: usize = 64;
     let bench = Bench::start(1);
-    let peak_mib = || {
-        let status = fs::read_to_string(format!("/proc/{}/status", bench.cluster.nodes[0].pid().unwrap())).unwrap();
-        status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1).unwrap().parse::<usize>().unwrap() >> 10
-    };
-    let (before, large) = (peak_mib(), [hello(&bench.cluster.admin), frame([with_fees(340_000)].into_iter())].concat());
+    let (before, large) =
+        (peak_mib(&bench), [hello(&bench.cluster.admin), frame([with_fees(340_000)].into_iter())].concat());
     let (most, last) = large.split_at(large.len() - 1);
     let sockets = Vec::from_iter((0..FRAMES).map(|_| connect(&bench, false)));
     sockets.iter().for_each(|mut socket| socket.write_all(most).unwrap());
@@ -274,7 +277,7 @@ fn frames_that_end_together_take_little_more_memory_than_their_bytes() {
     sockets.iter().for_each(|mut socket| _ = socket.write_all(last));
     bench.cluster.nodes[0].resume().unwrap();
     sockets.iter().for_each(|mut socket| _ = socket.read(&mut [0]));
-    let grown = peak_mib() - before;
+    let grown = peak_mib(&bench) - before;
     assert!(grown < 4 * FRAMES, "{FRAMES} frames of 1 MiB took {grown} MiB");
 }
 
@@ -506,7 +509,7 @@ fn one_tokens_unfinished_frames_leave_memory_for_anothers() {
     assert!(answered.and_then(|()| honest.read_exact(&mut [0])).is_ok(), "the other token's connection was closed");
 }
 
-fn allow_many_files() {
+pub fn allow_many_files() {
     let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
     let limit = rustix::process::Rlimit { current: limit.maximum, ..limit };
     rustix::process::setrlimit(rustix::process::Resource::Nofile, limit).unwrap();

@@ -15,6 +15,7 @@ mod faulty_disk;
 mod feed;
 mod feed_consumers;
 mod freezes;
+mod greedy_callers;
 mod harness;
 mod isolation;
 mod keys;

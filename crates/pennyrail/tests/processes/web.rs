@@ -12,7 +12,7 @@ use crate::harness::TEST_TIMEOUT;
 
 pub struct Web {
     stream: BufReader<Box<dyn Stream>>,
-    token: String,
+    pub token: String,
     /// The last response said that it was the connection's last.
     pub is_ended: bool,
 }

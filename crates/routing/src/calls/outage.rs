@@ -10,7 +10,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use types::{Key, Prefix};
-use wire::{Addr, AdminOp, DataOp, Op, PeerOp, Request, RouteVersion, Share, Unavailable};
+use wire::{Addr, DataOp, Op, PeerOp, Request, RouteVersion, Share, Unavailable};
 
 use super::{Call, Calls, timeouts::SILENCE};
 use crate::Routes;
@@ -44,8 +44,8 @@ impl Need {
         match op {
             Op::Peer(PeerOp::CurrenciesOf(_)) => Some(Need::AnyReplica),
             Op::Peer(PeerOp::CurrencyOf(_)) => Some(Need::Account),
-            Op::Peer(_) | Op::Admin(AdminOp::Split(_) | AdminOp::Merge(_) | AdminOp::Upgrade(_)) => None,
-            _ => Some(Need::Leader),
+            Op::Peer(_) | Op::Admin(_) => None,
+            Op::Data(_) => Some(Need::Leader),
         }
     }
 }

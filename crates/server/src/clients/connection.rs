@@ -2,6 +2,8 @@
 
 use std::io;
 
+use wire::Claim;
+
 use crate::{
     clients::{
         desk::Desk,
@@ -15,6 +17,14 @@ use crate::{
     },
 };
 
+/// A client of the binary port that leaves this much unread is closed. An HTTP connection holds only one answer.
+const MAX_UNSENT_BYTES: usize = 16 << 20;
+
+/// The limit on all connections' buffers together. One that holds more than `SMALL_BUFFER_BYTES` is closed if its token
+/// is beyond its share of this. Those that have shown no token have one share among them.
+const MAX_BUFFERED_BYTES: usize = 256 << 20;
+const SMALL_BUFFER_BYTES: usize = 16 << 10;
+
 pub struct Connection {
     pub serial: Serial,
     pub stream: Stream,
@@ -22,6 +32,8 @@ pub struct Connection {
     pub fd: FdPermit,
     /// Whether it has a place in one of its worker's queues.
     pub is_queued: bool,
+    /// What it was last found to hold, as a part of its token's share and of all buffers.
+    pub buffer_claims: Option<[Claim; 2]>,
 }
 
 pub enum Protocol {
@@ -58,12 +70,26 @@ impl Connection {
         }
     }
 
-    /// Counts what it holds in memory, and returns whether it may. HTTP's own limits bound that of its connections.
+    /// Counts what it holds in memory, and returns whether it may.
     pub fn is_within_limits(&mut self, edge: &Edge) -> bool {
-        match &mut self.protocol {
-            Protocol::Frames(frames) => frames.claim_buffers(&self.stream, edge),
-            Protocol::Http(_) => true,
+        let unread = match &self.protocol {
+            Protocol::Frames(_) if self.stream.unsent_bytes() > MAX_UNSENT_BYTES => return false,
+            Protocol::Frames(frames) if frames.node().is_some() => return true,
+            Protocol::Frames(frames) => frames.unread_bytes(),
+            Protocol::Http(http) => http.unread_bytes(),
+        };
+        let held = unread + self.stream.held_bytes();
+        self.buffer_claims = None;
+        if held == 0 {
+            return true;
         }
+        let token = match &self.protocol {
+            Protocol::Frames(frames) => frames.token().cloned(),
+            Protocol::Http(http) => http.token(),
+        };
+        let own = token.as_ref().map_or(&edge.strangers_bytes, |token| &token.buffered_bytes);
+        self.buffer_claims = Some([own, &edge.buffered_bytes].map(|share| share.claim(held)));
+        held <= SMALL_BUFFER_BYTES || own.is_within(MAX_BUFFERED_BYTES.saturating_sub(edge.buffered_bytes.held()))
     }
 
     /// Takes its share of a pass, and returns how many bytes it worked on. After an error it must be closed.

@@ -192,5 +192,5 @@ fn welcome(serial: Serial, socket: TcpStream, is_http: bool, edge: &Edge, now: I
     let stream = Stream::new(socket, tls.transpose().ok()?).ok()?;
     let protocol =
         if is_http { Protocol::Http(Http::new(serial, edge, now)) } else { Protocol::Frames(Frames::default()) };
-    Some(Connection { serial, stream, protocol, fd, is_queued: false })
+    Some(Connection { serial, stream, protocol, fd, is_queued: false, buffer_claims: None })
 }

@@ -101,6 +101,8 @@ pub struct Edge {
     pub is_recalled: AtomicBool,
     /// What all connections to the binary port hold in memory.
     pub buffered_bytes: Share,
+    /// The part of that which is held by connections that have shown no token.
+    pub strangers_bytes: Share,
     pub http_connections: Share,
     /// The calls that have been mailed to the relay and have not ended, and those of them that wait for a shard in trouble.
     pub open_calls: AtomicUsize,

@@ -4,19 +4,22 @@
 //! link, and a client's yields only the requests that its token allows at that moment. A pass decodes a bounded
 //! number of a connection's bytes, and its token pays for each of them, whether the request is allowed or not.
 
-use std::io::{self, ErrorKind};
+use std::{
+    io::{self, ErrorKind},
+    sync::Arc,
+};
 
 use access::{ConnectionPermit, Refusal, Tls, TokenState};
 use wire::{
-    Addr, AdminOp, Answer, Claim, ClusterId, DataOp, Denial, FrameError, Hello, Op, Request, RequestDecoder, Response,
-    Scope, Unavailable,
+    Addr, AdminOp, Answer, ClusterId, DataOp, Denial, FrameError, Hello, Op, Request, RequestDecoder, Response, Scope,
+    Unavailable,
 };
 
 use crate::{
     clients::{
         auth::Auth,
         desk::{Desk, SHARE_BYTES},
-        edge::{Edge, Serial},
+        edge::Serial,
     },
     net::stream::{ReadBuffers, Stream},
 };
@@ -36,14 +39,6 @@ const BYTES_PER_REFUSAL: usize = 32;
 
 /// A client has this many reviews, a second apart, to finish a frame that it has begun.
 const REVIEWS_PER_FRAME: u8 = 10;
-
-/// A client that leaves this much unread is closed.
-const MAX_UNSENT_BYTES: usize = 16 << 20;
-
-/// The limit on all clients' buffers together. A connection that holds more than `SMALL_BUFFER_BYTES` is closed
-/// if its token is beyond its share of this.
-const MAX_BUFFERED_BYTES: usize = 256 << 20;
-const SMALL_BUFFER_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 enum Caller {
@@ -68,8 +63,6 @@ pub struct Frames {
     /// Whether its last share of a pass ended before `partial` did. Nothing more is read until that is decoded.
     has_backlog: bool,
     responses: Vec<Response>,
-    /// What it was last found to hold, as a part of its token's share and of all buffers.
-    buffer_claims: Option<[Claim; 2]>,
 }
 
 /// Why a connection must close, as its caller is told.
@@ -91,7 +84,7 @@ impl From<FrameError> for CloseReason {
 }
 
 impl Frames {
-    pub fn token(&self) -> Option<&TokenState> {
+    pub fn token(&self) -> Option<&Arc<TokenState>> {
         match &self.caller {
             Caller::Client(permit) => Some(permit.token()),
             Caller::Unknown | Caller::Node(_) => None,
@@ -121,22 +114,14 @@ impl Frames {
         self.token().is_some_and(|token| !token.refusal_delay().is_zero())
     }
 
-    /// Brings its token's share of the buffers up to date. Returns whether it may go on holding what it does.
-    pub fn claim_buffers(&mut self, stream: &Stream, edge: &Edge) -> bool {
-        let held = stream.unsent_bytes() + self.partial.len();
-        self.buffer_claims = None;
-        let Some(token) = self.token().filter(|_| held > 0) else { return true };
-        let claims = [&token.buffered_bytes, &edge.buffered_bytes].map(|share| share.claim(held));
-        let is_within_share =
-            token.buffered_bytes.is_within(MAX_BUFFERED_BYTES.saturating_sub(edge.buffered_bytes.held()));
-        self.buffer_claims = Some(claims);
-        stream.unsent_bytes() <= MAX_UNSENT_BYTES && (is_within_share || held <= SMALL_BUFFER_BYTES)
+    pub fn unread_bytes(&self) -> usize {
+        self.partial.len()
     }
 
     /// Once a second. Fails if it is too slow to send a frame, or its token has been revoked.
     pub fn review(&mut self) -> io::Result<()> {
         self.reviews = self.reviews.saturating_add(u8::from(!self.partial.is_empty() && !self.has_backlog));
-        let must_close = self.reviews > REVIEWS_PER_FRAME || self.token().is_some_and(TokenState::must_disconnect);
+        let must_close = self.reviews > REVIEWS_PER_FRAME || self.token().is_some_and(|token| token.must_disconnect());
         if must_close { Err(ErrorKind::TimedOut.into()) } else { Ok(()) }
     }
 

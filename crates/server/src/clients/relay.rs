@@ -206,7 +206,7 @@ impl Relay {
 /// Gives the slot of a new link, which keeps it until the socket or the failure has come by mail.
 fn dial(node: &Addr, links: &mut Slab<LeaderLink>, desk: &Desk) -> usize {
     let (slot, node, edge) = (links.insert(LeaderLink::new(node.clone(), desk.now)), node.clone(), desk.edge.clone());
-    desk.edge.router.runtime.spawn(async move {
+    desk.edge.router.general.runtime.spawn(async move {
         let socket = dial::connect(node.as_str(), STALL_TIMEOUT).await.and_then(|socket| socket.into_std());
         edge.post(FIRST).send(Mail::Dialled(slot, socket));
     });

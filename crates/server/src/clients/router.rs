@@ -1,6 +1,8 @@
 //! Serves the HTTP requests that the fast path does not, on a thread of their own, so that a long statement or a status
 //! delays no payment. Its handlers are ordinary clients of the cluster. They authenticate there with the nodes' secret, so the
 //! HTTP API itself must check each caller's token.
+//!
+//! The change feed has a second thread and client, so that no probe, freeze or revocation waits behind its calls.
 
 use std::{
     future::poll_fn,
@@ -26,6 +28,12 @@ use tower_service::Service;
 use wire::Addr;
 
 pub struct Router {
+    pub general: Lane,
+    feed: Lane,
+}
+
+/// A thread, and handlers with a client of their own.
+pub struct Lane {
     pub runtime: Handle,
     routes: axum::Router,
 }
@@ -39,14 +47,21 @@ pub struct Piece {
 }
 
 impl Router {
-    /// `controls` is served beside the API. The thread runs for as long as the process does.
+    /// `controls` is served beside the API. The threads run for as long as the process does.
     pub fn spawn(node: &Addr, credentials: &Credentials, controls: axum::Router) -> io::Result<Router> {
+        let lane = |name, controls| Lane::spawn(name, node, credentials, controls);
+        Ok(Router { general: lane("http", controls)?, feed: lane("feed", axum::Router::new())? })
+    }
+}
+
+impl Lane {
+    fn spawn(name: &str, node: &Addr, credentials: &Credentials, controls: axum::Router) -> io::Result<Lane> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let api =
             runtime.block_on(async { http::router(Client::failing_fast(vec![node.clone()], credentials.clone())) });
-        let router = Router { runtime: runtime.handle().clone(), routes: http::guarded(api.merge(controls)) };
-        thread::Builder::new().name("http".into()).spawn(move || runtime.block_on(std::future::pending::<()>()))?;
-        Ok(router)
+        let lane = Lane { runtime: runtime.handle().clone(), routes: http::guarded(api.merge(controls)) };
+        thread::Builder::new().name(name.into()).spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+        Ok(lane)
     }
 }
 
@@ -61,12 +76,8 @@ pub fn request(head: &Head, auth: &Arc<ConnectionAuth>, arrived: Instant) -> Opt
 ///
 /// A request runs to its end even if its caller hangs up. Its calls to the cluster go on in any case, and must count against
 /// the token's share for as long as they do.
-pub fn serve(
-    Router { runtime, routes }: &Router,
-    head: Parts,
-    body: Option<&[u8]>,
-    send: impl Fn(Piece) + Send + 'static,
-) -> AbortHandle {
+pub fn serve(router: &Router, head: Parts, body: Option<&[u8]>, send: impl Fn(Piece) + Send + 'static) -> AbortHandle {
+    let Lane { runtime, routes } = if head.uri.path() == http::CHANGES { &router.feed } else { &router.general };
     let broken =
         || Body::from_stream(tokio_stream::once(Err::<Bytes, _>(io::Error::from(io::ErrorKind::UnexpectedEof))));
     let connection = head.extensions.get::<Arc<ConnectionAuth>>().map_or_else(Weak::new, Arc::downgrade);

@@ -142,6 +142,7 @@ impl ClientSockets {
             bell: Bell::default(),
             is_recalled: false.into(),
             buffered_bytes: Default::default(),
+            strangers_bytes: Default::default(),
             http_connections: Default::default(),
             open_calls: 0.into(),
             stalled_calls: 0.into(),

@@ -63,6 +63,12 @@ impl Stream {
         self.unsent.len()
     }
 
+    /// The memory that it holds for bytes on their way. A buffer counts whole until its last byte has left.
+    pub fn held_bytes(&self) -> usize {
+        let unsent = if self.unsent.len() > 0 { self.unsent.bytes.capacity() } else { 0 };
+        unsent + self.tls.as_ref().map_or(0, Tls::unopened_bytes)
+    }
+
     /// Gives what has come, which may be nothing. The end of the stream is an error.
     pub fn read<'a>(&mut self, ReadBuffers { sealed, plain }: &'a mut ReadBuffers) -> io::Result<&'a [u8]> {
         if self.has_ended() {

@@ -65,7 +65,7 @@ pub enum FeedAnswer {
         events: Vec<Record>,
         rest: Option<Stretch>,
     },
-    /// In place of `Events`: the query's cluster is another, so the reader must first have its cursor judged.
+    /// In place of `Events`: the query's cluster is another, or its stretch ends after the present, so the reader must first have its cursor judged.
     OtherCluster,
 }
 

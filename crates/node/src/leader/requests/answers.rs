@@ -190,7 +190,8 @@ fn answer_present(request: PendingRequest, group: &Group, cx: &mut Context) {
     let cluster = cx.env.cluster_config().cluster.0;
     match request.op.feed_query().map(|query| group.shard.read_feed(query, cluster, &mut 0)) {
         Some(FeedProgress::Done(present)) => cx.env.output.answer(request.caller, Answer::Feed(present.into())),
-        _ => cx.env.output.answer(request.caller, Answer::Retry(Unavailable::NoOwner)),
+        Some(FeedProgress::NotHere) => cx.returned.push(request),
+        _ => cx.env.output.answer(request.caller, Answer::Retry(Unavailable::Searching)),
     }
 }
 

@@ -168,7 +168,8 @@ impl Leader {
         } else if cx.clock.is_tied() {
             Unavailable::Crowded
         } else if latest.is_none() && Some(date) > cx.clock.kept() {
-            Unavailable::NoOwner
+            // Only this key must wait. `NoOwner` would make its caller take the whole shard for down.
+            Unavailable::Crowded
         } else if awaits_expiry(transfer, terms, &self.proposals, shard, &cx.clock) {
             Unavailable::Crowded
         } else if takes_memory(transfer.from, terms, shard) && !has_memory(group, cx) {

@@ -125,7 +125,9 @@ impl Ledger {
                     break answer;
                 }
             },
-            FeedProgress::NotHere | FeedProgress::Unarchived => return Reply::Feed(Err(Unknown::Silence.into())),
+            FeedProgress::NotHere | FeedProgress::NotYet | FeedProgress::Unarchived => {
+                return Reply::Feed(Err(Unknown::Silence.into()));
+            }
         };
         Reply::Feed(Ok(answer.into()))
     }
