@@ -732,3 +732,47 @@ async fn a_refill_does_not_need_the_archive_for_a_note_that_has_been_written_bef
     client.refill_cashiers("PNY".parse().unwrap(), 600).await.unwrap();
     assert_eq!(balance_in_the_end(&ledger, Vec::new(), odd), 600);
 }
+
+/// A salvage from format 3 brings back the logbook's notes, and not its version.
+#[tokio::test]
+async fn a_refill_pays_what_it_reports_though_the_logbook_is_back_at_an_old_version() {
+    for version in 0..4 {
+        let (ledger, odd) = cashiers_at_600(100, 5000);
+        for _ in 0..2 {
+            refill_through(&ledger, |_, _| None).await.unwrap();
+            ledger.lock().unwrap().accounts.get_mut(&odd).unwrap().balance = 100;
+        }
+        let logbook = AccountId::logbook("PNY".parse().unwrap());
+        let set_back = |it: &mut Account| (it.version, it.frozen) = (version, version % 2 == 1);
+        ledger.lock().unwrap().accounts.entry(logbook).and_modify(set_back);
+        let Refill { drawn, .. } = refill_through(&ledger, |_, _| None).await.unwrap();
+        assert_eq!((drawn, balance_in_the_end(&ledger, Vec::new(), odd)), (500, 600), "from version {version}");
+    }
+}
+
+#[tokio::test]
+async fn a_refill_shuts_out_a_run_whose_payment_of_1_a_salvage_has_rebuilt() {
+    let (ledger, odd) = cashiers_at_600(100, 500);
+    cut_refill(&ledger, 5).await;
+    let rebuild = |it: &mut Record| it.entry().map(|entry| it.fact = Fact::Debited(entry, Some(ReceiptId::rebuilt(0))));
+    assert_eq!(ledger.lock().unwrap().records.values_mut().filter_map(rebuild).count(), 1);
+    refill_through(&ledger, |_, _| None).await.unwrap();
+    assert_eq!(balance_in_the_end(&ledger, Vec::new(), odd), 600);
+}
+
+#[tokio::test]
+async fn a_refill_funds_the_other_cashiers_though_one_cannot_be_read_or_paid() {
+    for is_readable in [false, true] {
+        let (ledger, odd) = cashiers_at_600(100, 5000);
+        let away = AccountId::cashiers("PNY".parse().unwrap()).find(|&id| id != odd).unwrap();
+        ledger.lock().unwrap().accounts.get_mut(&away).unwrap().balance = 100;
+        let refuse = move |op: &Op, _: &mut SlowLedger| {
+            let is_paid = op.payment().is_some_and(|(transfer, _)| transfer.to == away);
+            // A client gives up at once on this refusal.
+            (is_paid || !is_readable && *op == Op::Data(DataOp::Read(away)))
+                .then_some(Answer::Retry(Unavailable::OutOfMemory))
+        };
+        refill_through(&ledger, refuse).await.unwrap_err();
+        assert_eq!(balance_in_the_end(&ledger, Vec::new(), odd), 600);
+    }
+}

@@ -15,13 +15,13 @@
 
 mod run;
 
-use std::cmp::Ordering;
+use std::{cmp::Ordering, collections::BTreeMap};
 
 use tokio::time::{Instant, sleep};
 use types::{Account, AccountId, Amount, Currency, Page};
 
 use self::run::Run;
-use crate::{Ask, Client, Error, Reply, client::ask_all, versions};
+use crate::{Client, Error, versions};
 
 /// A refill that is alone pays in two rounds, and finds nothing left to do in the next.
 const USUAL_ROUNDS: u32 = 2;
@@ -90,26 +90,31 @@ impl Client {
         Ok(Run::prepare(self, currency).await?.version())
     }
 
-    /// Pays each cashier until it is seen at the balance, or a credit to it is not seen to arrive.
+    /// Pays each cashier until it is seen at the balance, or something fails for it. It goes on with the others, and reports
+    /// that failure last, so a shard that is down leaves only its own cashiers dry.
     async fn level(&self, run: &mut Run<'_>, currency: Currency, balance: u64, lowest: &mut u64) -> Result<(), Error> {
         let mut cashiers =
             Vec::from_iter(AccountId::cashiers(currency).map(|id| Cashier { id, levelled: None, sequence: 0 }));
+        let mut failures = BTreeMap::new();
         for round in 0..MAX_ROUNDS {
             let started = Instant::now();
             let ids = Vec::from_iter(cashiers.iter().map(|cashier| cashier.id));
-            let found = self.account_batch(&ids).await.into_iter().collect::<Result<Vec<_>, _>>()?;
-            let missing = ids.iter().zip(&found).filter(|(_, account)| account.is_none());
-            ask_all!(self, missing.map(|(&id, _)| Ask::EnsureOpen(id, currency)), Reply::Opened)
-                .try_for_each(|it| it.map(drop))?;
+            let mut found = Vec::new();
+            for (cashier, read) in cashiers.drain(..).zip(self.read_or_open(&ids, currency).await) {
+                match read {
+                    Ok(account) => found.push((cashier, account)),
+                    Err(error @ Error::Unknown(_)) => _ = failures.insert(cashier.id, error),
+                    Err(error) => return Err(error),
+                }
+            }
             let held = |account: &Option<Account>| account.map_or(0, |account| account.balance);
-            if !run.has_begun() {
-                *lowest = found.iter().map(held).min().unwrap_or(0);
+            if let Some(least) = found.iter().map(|(_, account)| held(account)).min().filter(|_| !run.has_begun()) {
+                *lowest = least;
                 run.begin().await?;
             }
 
             let (reserve, mut draws, mut returns) = (AccountId::reserve(currency), Vec::new(), Vec::new());
-            let mut unfinished = Vec::new();
-            for (Cashier { id, levelled, .. }, account) in cashiers.into_iter().zip(&found) {
+            for &(Cashier { id, levelled, .. }, ref account) in &found {
                 let (side, gap) = (held(account).cmp(&balance), held(account).abs_diff(balance));
                 let (list, from, to, amount, levelled) = match side {
                     _ if round > 0 && (gap == 0 || levelled == Some(side)) => continue,
@@ -118,17 +123,14 @@ impl Client {
                     _ => (&mut draws, reserve, id, gap, Some(side)),
                 };
                 list.extend(Amount::try_from(amount).map(|amount| ((from, to), amount)));
-                unfinished.push(Cashier { id, levelled, sequence: account.map_or(0, |account| account.sequence) });
+                cashiers.push(Cashier { id, levelled, sequence: account.map_or(0, |account| account.sequence) });
             }
-            if unfinished.is_empty() {
-                return Ok(());
+            if cashiers.is_empty() {
+                break;
             }
-            if !run.pay(&returns).await?.is_empty() {
-                return Ok(());
-            }
-            let unsettled = run.pay(&draws).await?;
-            unfinished.retain(|cashier| !unsettled.contains(&cashier.id));
-            cashiers = unfinished;
+            failures.extend(run.pay(&returns).await?);
+            failures.extend(run.pay(&draws).await?);
+            cashiers.retain(|cashier| !failures.contains_key(&cashier.id));
             // Refills that undo each other's work in step would go on doing so, without a random backoff.
             if round >= USUAL_ROUNDS {
                 sleep(started.elapsed().mul_f64(rand::random_range(0.0..4.0))).await;
@@ -141,7 +143,16 @@ impl Client {
                 ));
             }
         }
-        Ok(())
+        failures.into_values().next().map_or(Ok(()), Err)
+    }
+
+    /// Gives None for each that did not exist, and has been opened.
+    async fn read_or_open(&self, ids: &[AccountId], currency: Currency) -> Vec<Result<Option<Account>, Error>> {
+        let mut found = self.account_batch(ids).await;
+        let missing = Vec::from_iter((0..ids.len()).filter(|&place| found[place] == Ok(None)));
+        let opened = self.open_batch(&Vec::from_iter(missing.iter().map(|&place| ids[place])), currency).await;
+        missing.into_iter().zip(opened).for_each(|(place, opened)| found[place] = opened.map(|()| None));
+        found
     }
 
     /// How many transfers there have been between the reserve and a cashier, since it was last read.

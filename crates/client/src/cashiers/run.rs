@@ -11,6 +11,8 @@
 //!
 //! The logbook's own voids are its notes. One gives each run its date, and one says that all runs up to some number are over.
 //! No note needs money, and a run that finds the logbook thawed reads none but its own, so it does not need the archive.
+//!
+//! A salvage may bring back notes without the versions that they had. So a run passes over every number that has a note already.
 
 use std::{collections::HashMap, time::Duration};
 
@@ -39,8 +41,8 @@ pub struct Run<'a> {
     keys: Option<Keys>,
     /// How many keys of each series have an outcome.
     used: HashMap<Pair, u32>,
-    /// Whether it has committed a payment whose credit was not seen to arrive.
-    has_unsettled: bool,
+    /// Why one of its payments, or the credit of one, may still arrive.
+    in_doubt: Option<Error>,
     /// The sums that it has paid from the reserve, and to it.
     pub drawn: u64,
     pub returned: u64,
@@ -80,7 +82,7 @@ impl<'a> Run<'a> {
             follows_unfinished,
             keys: None,
             used,
-            has_unsettled: false,
+            in_doubt: None,
             drawn: 0,
             returned: 0,
         })
@@ -105,7 +107,7 @@ impl<'a> Run<'a> {
         self.keys.expect("a refill went on though it had not begun")
     }
 
-    async fn take_number(&self) -> Result<Keys, Error> {
+    async fn take_number(&mut self) -> Result<Keys, Error> {
         let logbook = AccountId::logbook(self.currency);
         if self.version == 0 {
             match self.client.open(logbook, self.currency).await {
@@ -122,59 +124,63 @@ impl<'a> Run<'a> {
                 written => written?,
             }
         }
-        match self.client.set_frozen(logbook, true, self.version).await {
-            Err(Error::OtherVersion(_)) => Err(overtaken()),
-            Err(error) => Err(error),
-            Ok(_) => self.keys_of(self.version + 1).await,
+        loop {
+            let number = self.version + 1;
+            let was_used = self.read(Note::Begun, number).await?.or(self.read(Note::Over, number).await?).is_some();
+            match self.client.set_frozen(logbook, true, self.version).await {
+                Err(Error::OtherVersion(_)) => return Err(overtaken()),
+                Err(error) => return Err(error),
+                Ok(_) if was_used => (self.version, self.follows_unfinished) = (number, true),
+                Ok(_) => return self.keys_of(number).await,
+            }
         }
     }
 
-    /// Gives the payees whose credits were not seen to arrive. Those must not be paid again. After any error but a
-    /// conflict, nobody may be.
-    pub async fn pay(&mut self, payments: &[(Pair, Amount)]) -> Result<Vec<AccountId>, Error> {
+    /// Gives the cashiers whose payments have failed, or were not seen to settle, each with the reason. Those must not be paid again.
+    pub async fn pay(&mut self, payments: &[(Pair, Amount)]) -> Result<Vec<(AccountId, Error)>, Error> {
         let transfer = |&(pair @ (from, to), amount): &(Pair, Amount)| {
             let place = self.used.get(&pair).copied().unwrap_or(0);
             Transfer { id: self.keys().get(pair, place), from, to, amount }
         };
         let transfers = Vec::from_iter(payments.iter().map(transfer));
         let client = self.client.with_settle_timeout(self.client.timeout);
-        let (mut unsettled, mut conflict) = (Vec::new(), None);
+        let (mut failures, mut is_overtaken) = (Vec::new(), false);
         for (outcome, &((from, to), amount)) in
             client.transfer_batch(&transfers, Wait::Settled).await.into_iter().zip(payments)
         {
-            match outcome {
+            let failure = match outcome {
                 Ok(commit) => {
                     let sum = if from.is_reserve() { &mut self.drawn } else { &mut self.returned };
                     *sum = sum.saturating_add(amount.get());
-                    unsettled.extend((!commit.settled).then_some(to));
+                    (!commit.settled).then_some(Unknown::Unavailable(Unavailable::NotCredited).into())
                 }
-                Err(PayError::Unknown(reason)) => return Err(reason.into()),
-                Err(PayError::Invalid(why)) => return Err(Error::Invalid(why)),
+                Err(PayError::Unknown(reason)) => Some(reason.into()),
+                Err(PayError::Invalid(why)) => return Err(self.in_doubt.insert(Error::Invalid(why)).clone()),
                 Err(PayError::Conflict) => {
-                    conflict = Some(overtaken());
+                    is_overtaken = true;
                     continue;
                 }
-                Err(PayError::Rejected { reason, .. }) => {
-                    conflict = Some(Error::Conflict(match reason {
-                        Rejection::InsufficientFunds { .. } if from.is_reserve() => {
-                            "the reserve ran out; refill the cashiers again with a smaller balance".into()
-                        }
-                        _ => format!("{from} could not pay; refill the cashiers again ({reason})"),
-                    }));
-                }
+                Err(PayError::Rejected { reason, .. }) => Some(Error::Conflict(match reason {
+                    Rejection::InsufficientFunds { .. } if from.is_reserve() => {
+                        "the reserve ran out; refill the cashiers again with a smaller balance".into()
+                    }
+                    _ => format!("{from} could not pay; refill the cashiers again ({reason})"),
+                })),
+            };
+            match &failure {
+                None | Some(Error::Conflict(_)) => *self.used.entry((from, to)).or_default() += 1,
+                Some(unknown) => self.in_doubt = Some(unknown.clone()),
             }
-            *self.used.entry((from, to)).or_default() += 1;
+            failures.extend(failure.map(|error| (if from.is_reserve() { to } else { from }, error)));
         }
-        self.has_unsettled |= !unsettled.is_empty();
-        conflict.map_or(Ok(unsettled), Err)
+        if is_overtaken { Err(overtaken()) } else { Ok(failures) }
     }
 
-    /// Fails unless the run has begun, and nothing that it has sent can still arrive. A conflict leaves no payment's outcome unknown.
+    /// Fails unless the run has begun, and nothing that it has sent can still arrive.
     pub fn check_can_go_on(&self, so_far: &Result<(), Error>) -> Result<(), Error> {
         match so_far {
-            Err(error) if !self.has_begun() || !matches!(error, Error::Conflict(_)) => Err(error.clone()),
-            _ if self.has_unsettled => Err(Unknown::Unavailable(Unavailable::NotCredited).into()),
-            _ => Ok(()),
+            Err(error) if !self.has_begun() => Err(error.clone()),
+            _ => self.in_doubt.clone().map_or(Ok(()), Err),
         }
     }
 
@@ -274,11 +280,11 @@ impl<'a> Run<'a> {
     async fn use_up(&self, voids: &[Instruction]) -> Result<Vec<bool>, Error> {
         let was_used = |outcome| match outcome {
             Err(PayError::Rejected { .. }) => Ok(false),
-            Err(PayError::Conflict) => Ok(true),
+            // A payment of 1 that a salvage has rebuilt takes the void for its own retry.
+            Ok(_) | Err(PayError::Conflict) => Ok(true),
             Err(PayError::Unknown(Unknown::Denied(denial))) => Err(Error::Denied(denial)),
             Err(PayError::Unknown(reason)) => Err(reason.into()),
             Err(PayError::Invalid(why)) => Err(Error::Invalid(why)),
-            Ok(_) => Err(Unknown::Misunderstood.into()),
         };
         self.client.transfer_batch(voids, Wait::Committed).await.into_iter().map(was_used).collect()
     }
