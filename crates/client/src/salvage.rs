@@ -68,10 +68,10 @@ impl<'a> Group<'a> {
             })
     }
 
-    /// Whether it can serve again, with `trust` if need be.
+    /// Whether it can serve again, with `trust` if need be. A leader is elected under the applied roster, and then commits each later one.
     fn can_elect(&self) -> bool {
         let may_vote = |voter| self.has(voter, |it| !it.cannot_be_trusted());
-        self.rosters().any(|roster| roster.is_quorum(may_vote)) && self.0.iter().all(|(_, it, _)| !it.outdated)
+        self.rosters().all(|roster| roster.is_quorum(may_vote)) && self.0.iter().all(|(_, it, _)| !it.outdated)
     }
 
     fn state(&self) -> &'a ReplicaStatus {
@@ -115,6 +115,12 @@ impl Survivors {
             served.extend(sealed.filter(|it| groups.contains_key(&it.receiving_group())).map(|it| it.moving()));
         }
         Prefix::ROOT.without(&served)
+    }
+
+    /// Whether a restore is under way, which explains keys that nobody serves, and every group that is known can go on.
+    fn is_only_loading(&self) -> bool {
+        self.0.iter().flat_map(|node| &node.status.replicas).any(ReplicaStatus::leads_a_load)
+            && self.groups().values().all(Group::can_elect)
     }
 
     /// Whether an earlier salvage has begun, so that there is no way back.
@@ -195,6 +201,9 @@ impl Client {
         let is_stopped = survivors.stopped_keys().iter().any(|keys| before.iter().any(|it| it.overlaps(*keys)));
         if survivors.0.is_empty() || !is_stopped && !survivors.has_halted() {
             return Err(refusal("no shard has lost its majority. If one does not serve, see `pennyrail status`"));
+        }
+        if !survivors.has_halted() && survivors.is_only_loading() {
+            return Err(refusal("the cluster is still loading the backup that it was restored from; wait for that"));
         }
         Ok(survivors)
     }

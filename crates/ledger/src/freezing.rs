@@ -3,7 +3,11 @@
 //! **Invariant:** at most one change is ever made from each version of an account. Every change raises the version, even
 //! one that leaves the account as it was, so it also fences off every earlier request that is still on its way.
 
-use crate::{Amount, Applied, Fact, Refusal, SetFrozen, books::Books, store::Restrictions};
+use crate::{
+    Amount, Applied, Fact, Refusal, SetFrozen,
+    books::Books,
+    store::{Found, Restrictions},
+};
 
 impl Books<'_> {
     pub(crate) fn set_frozen(&mut self, change: SetFrozen) -> Result<Applied, Refusal> {
@@ -14,13 +18,18 @@ impl Books<'_> {
         let is_retry =
             (current.version.checked_sub(1), current.frozen, current.nonce) == (Some(version), frozen, nonce);
         if current.version == version {
-            let changed = Restrictions { frozen, version: version + 1, nonce, ..current.clone() };
-            self.store.edit(id.key()).restrict(&account, changed);
-            let fact = if frozen { Fact::Frozen } else { Fact::Thawed };
-            self.record_change(&account, fact, u128::from(version + 1).into(), Amount::MIN);
+            self.change_version(&account, frozen, version + 1, nonce);
         } else if !is_retry {
             return Err(Refusal::OtherVersion(current.version));
         }
         Ok(Applied::Frozen(Some(Box::new(self.store.show(account)))))
+    }
+
+    /// Freezes or thaws the account, and gives it this later version.
+    pub(crate) fn change_version(&mut self, account: &Found, frozen: bool, version: u64, nonce: u64) {
+        let changed = Restrictions { frozen, version, nonce, ..self.store.restrictions(account).clone() };
+        self.store.edit(account.key).restrict(account, changed);
+        let fact = if frozen { Fact::Frozen } else { Fact::Thawed };
+        self.record_change(account, fact, u128::from(version).into(), Amount::MIN);
     }
 }

@@ -25,6 +25,7 @@ mod snapshot;
 mod spending;
 mod state;
 mod store;
+mod supply;
 
 pub use backup::{BACKUP_CUT_STRIDE, BackupCut, BackupSlice, Outline, Restored};
 pub use command::{Applied, Command, Findings, Payee, Refusal, Step, Timing};

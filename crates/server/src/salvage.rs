@@ -1,14 +1,14 @@
 //! The order of a salvage's steps, and the reads and writes of the archive that [`ledger::salvage`] needs.
 //!
-//! **Invariant:** nothing is changed until the loss, the archive and the fence have been checked. Every later step can be
-//! repeated. The manifest comes last, so a backup exists only of a cluster that has halted, and whose fence gives no more leases.
+//! **Invariant:** nothing is changed until the loss, the archive, the fence and the latest backup have been checked. Every later step can be
+//! repeated, and none needs any one file of history. The manifest comes last, so a backup exists only of a cluster that has halted, and whose fence gives no more leases.
 
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
 use archive::{Archive, Error, Fence, Location};
 use client::{Client, Survivors};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use ledger::{
     Ending, Evidence, Excerpt, FileId, GroupId, Key, Link, Prefix, Provenance, Remnant, SalvageReport, Salvaged, Shard,
     Timestamp, Total, Wanted, WholeFile,
@@ -57,6 +57,9 @@ impl Plan {
                 Err(Error::NoFence(_)) if format(&survivors) < Format::V4 => None,
                 found => Some(found.context("the fence cannot be used; see `pennyrail fence`")?),
             };
+            if let Some(config) = survivors.0.iter().find_map(|node| node.status.cluster_config) {
+                latest_backup(&archive, config.origin).await.context("the latest backup cannot be read")?;
+            }
             Ok((archive, location, fence))
         };
         let (archive, location, fence) = check.await.context("this has changed nothing")?;
@@ -103,8 +106,9 @@ impl Plan {
             shards.push(shard);
             progress("shards written", shards.len() as u64, count);
         }
-        let manifest =
-            Manifest { format: format(&halted), name, cluster_config, cut, shards, policy: status.policy, tokens };
+        // No earlier version may restore what it would misread. But a restore knows a cluster that has no leases by its format.
+        let format = Some(format(&halted)).filter(|&served| served < Format::V4).unwrap_or(Format::V5);
+        let manifest = Manifest { format, name, cluster_config, cut, shards, policy: status.policy, tokens };
         let outcome = Outcome { manifest, report, ended, accounts, totals };
         archive.write_salvage_report(name, describe(&outcome)).await?;
         archive.write_manifest(&outcome.manifest).await?;
@@ -122,28 +126,50 @@ fn format(survivors: &Survivors) -> Format {
 
 /// The cluster's latest intact backup, or else the one that it was restored from, with the archive that holds it.
 async fn latest_backup(archive: &Archive, origin: Origin) -> Result<Option<(Archive, Manifest)>> {
-    let mut places = Vec::from_iter(archive.backups().await?.into_iter().map(|name| (archive.patient(), name)));
-    if let Origin::Replacement(name) | Origin::Rehearsal(name) = origin {
-        places.extend(archive.parent().await?.map(|parent| (parent, name)));
-    }
-    let (mut backups, is_unusable) =
-        (Vec::new(), |it: &Error| matches!(it, Error::BadBackup(..) | Error::NoBackup(..)));
-    for (place, name) in places {
-        match place.manifest(name).await {
-            // An earlier salvage has made entries that the cluster never had.
-            Ok(_) if place.cluster() == archive.cluster() && place.is_salvaged(name).await? => {}
-            Err(error) if is_unusable(&error) => {}
-            manifest => backups.push((place, manifest?)),
+    let mut own = Vec::new();
+    for name in archive.backups().await? {
+        // An earlier salvage has made entries that the cluster never had. Its report is written before its manifest.
+        if let Some(manifest) = usable(archive.manifest(name).await)?
+            && !archive.is_salvaged(name).await?
+        {
+            own.push(manifest);
         }
     }
-    backups.sort_by_key(|(_, manifest)| manifest.cut);
-    while let Some((place, manifest)) = backups.pop() {
-        match place.check_parts(manifest.name).await {
-            Err(error) if is_unusable(&error) => tracing::warn!("{error}, so an earlier one is used if need be"),
-            checked => return Ok(checked.map(|()| Some((place, manifest)))?),
+    own.sort_by_key(|manifest| manifest.cut);
+    while let Some(manifest) = own.pop() {
+        if is_intact(&archive.patient(), manifest.name).await? {
+            return Ok(Some((archive.patient(), manifest)));
         }
+    }
+    if let Origin::Replacement(name) | Origin::Rehearsal(name) = origin
+        && let Some(parent) = archive.parent().await?
+        && is_intact(&parent, name).await?
+    {
+        let manifest = parent.manifest(name).await?;
+        return Ok(Some((parent, manifest)));
     }
     Ok(None)
+}
+
+async fn is_intact(place: &Archive, backup: BackupName) -> Result<bool, Error> {
+    let checked = place.check_parts(backup).await.inspect_err(|error| tracing::warn!("{error}"));
+    Ok(usable(checked)?.is_some())
+}
+
+/// None if the backup is missing, incomplete or damaged.
+fn usable<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
+    match result {
+        Err(Error::BadBackup(..) | Error::NoBackup(..)) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Tells a file that is lost from a store that cannot be reached, which is worth another run.
+fn readable<T>(file: FileId, result: Result<T, Error>) -> Result<Result<T, FileId>, Error> {
+    match result {
+        Err(Error::Missing(_) | Error::Damaged(..) | Error::NoArchive(_)) => Ok(Err(file)),
+        result => result.map(Ok),
+    }
 }
 
 /// The evidence, as the archive holds it.
@@ -183,22 +209,25 @@ impl Evidence for Stored<'_> {
         Ok(Some(Handle::current().block_on(read)?.shard))
     }
 
-    fn scan(&mut self, known: &[(Key, Link)], each: &mut dyn FnMut(WholeFile)) -> Result<()> {
+    fn scan(&mut self, known: &[(Key, Link)], each: &mut dyn FnMut(WholeFile)) -> Result<Vec<FileId>> {
         Handle::current().block_on(async {
             let files = self.archive.files_beyond(known.iter().copied()).await?;
-            let reads = stream::iter(&files).map(|&file| self.archive.whole_file(file));
+            let reads = stream::iter(&files).map(async |&file| readable(file, self.archive.whole_file(file).await));
+            let mut unreadable = Vec::new();
             let (mut reads, mut done) = (reads.buffered(FILES_PER_CORE * crate::cores()), 0);
             while let Some(file) = reads.try_next().await? {
-                each(file);
+                unreadable.extend(file.map(&mut *each).err());
                 done += 1;
                 (self.progress)("files of history read", done, files.len() as u64);
             }
-            Ok(())
+            Ok(unreadable)
         })
     }
 
-    fn read(&mut self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Excerpt>> {
-        Ok(Handle::current().block_on(self.archive.read_all(parts))?)
+    fn read(&mut self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Result<Excerpt, FileId>>> {
+        let read =
+            async |part @ (file, _)| readable(file, self.archive.read_all(vec![part]).await.map(|mut it| it.remove(0)));
+        Ok(Handle::current().block_on(try_join_all(parts.into_iter().map(read)))?)
     }
 }
 

@@ -15,7 +15,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::{Excerpt, Link, Row};
-use crate::{Key, Mark, Record, TransferId, store::Store};
+use crate::{FileId, Key, Mark, Record, TransferId, store::Store};
 
 /// The most links that a look-up follows at once.
 const MAX_ROUND_LINKS: usize = 64;
@@ -80,6 +80,11 @@ impl LookUp {
     /// The links to follow next, the oldest first. With none, the id is absent.
     pub fn round(&self) -> impl ExactSizeIterator<Item = &Link> {
         self.pending.iter().rev().take(self.width)
+    }
+
+    /// Gives up the links to a file that cannot be read. Its proof is then worth nothing.
+    pub fn pass_over(&mut self, file: FileId) {
+        self.pending.retain(|link| link.file != file);
     }
 
     /// Takes what each link of the round led to, and gives the id's outcome if it is there.

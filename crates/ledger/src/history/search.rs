@@ -247,6 +247,13 @@ impl Search {
         }
     }
 
+    /// Lets a salvage's look-up go on without a file that cannot be read. It may still find its record, but proves no absence.
+    pub(crate) fn pass_over(self, file: FileId) -> Result<Progress, Invalid> {
+        let Search { query, bucket, goal: Goal::Outcome(mut look_up) } = self else { return Err(BROKEN) };
+        look_up.pass_over(file);
+        Ok(pursue(query, bucket, Goal::Outcome(look_up)))
+    }
+
     /// Takes an excerpt for each part that it wanted, in order. Fails if one is not what its link promised.
     pub fn absorb(self, excerpts: Vec<Excerpt>) -> Result<Progress, Invalid> {
         let Search { query, bucket, goal } = self;

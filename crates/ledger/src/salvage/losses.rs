@@ -7,21 +7,31 @@ use std::collections::BTreeMap;
 
 use super::{Evidence, SalvageReport, Setback, pairing::Orphan, pieces::Pieces, refunds};
 use crate::{
-    AccountId, Amount, Currency, Entry, Fact, Instruction, Invalid, ReceiptId, Rules, Terms, Timestamp, Transfer,
-    TransferId, books::Books,
+    Account, AccountId, Amount, Currency, Entry, Fact, Instruction, Invalid, ReceiptId, Rules, Terms, Timestamp,
+    Transfer, TransferId,
 };
 
 /// For each currency whose money will not add up once the orphans are debited: how much is missing.
-pub(super) fn unexplained(pieces: &Pieces, orphans: &[Orphan]) -> BTreeMap<Currency, i128> {
+pub(super) fn unexplained<'a>(
+    pieces: &Pieces,
+    orphans: impl IntoIterator<Item = &'a Orphan>,
+) -> BTreeMap<Currency, i128> {
     let mut missing = BTreeMap::<Currency, i128>::new();
     let mut add = |currency, amount| *missing.entry(currency).or_default() += amount;
     for cut in pieces.all.iter().filter_map(|piece| piece.shard.count()) {
         cut.sums.supplies.iter().for_each(|&(currency, supply)| add(currency, supply.get().into()));
         cut.sums.balances.iter().for_each(|(&currency, &sum)| add(currency, -(sum as i128)));
     }
-    orphans.iter().for_each(|it| add(it.currency, total(&it.instruction).into()));
+    orphans.into_iter().for_each(|it| add(it.currency, total(&it.instruction).into()));
     missing.retain(|_, amount| *amount != 0);
     missing
+}
+
+/// Where the money adds up without the doubtful debits, their payers have them. The others are rebuilt, so that their keys cannot
+/// pay again, and the loss account pays for them, so that no wallet is debited twice.
+pub(super) fn settle_doubts(pieces: &Pieces, orphans: &mut Vec<Orphan>) {
+    let missing = unexplained(pieces, orphans.iter().filter(|it| !it.is_doubtful));
+    orphans.retain(|it| !it.is_doubtful || missing.contains_key(&it.currency));
 }
 
 pub(super) fn book<E: Evidence>(
@@ -31,18 +41,27 @@ pub(super) fn book<E: Evidence>(
     evidence: &mut E,
     report: &mut SalvageReport,
 ) -> Result<(), Setback<E::Error>> {
+    for currency in pieces.reopened_reserves.clone() {
+        note_if_lost(pieces, currency, now, report);
+    }
     let unexplained = report.unexplained.clone();
     let mut losses = Losses { pieces, now, report, keys: 0 };
     for (&currency, &missing) in unexplained.iter().filter(|(_, missing)| **missing > 0) {
         let found = losses.instruction(AccountId::loss(currency), AccountId::loss(currency), missing as u64)?;
         losses.pieces.credit(found.transfer, &found.terms, currency, now)?;
     }
+    for id in std::mem::take(&mut losses.pieces.overheld) {
+        losses.pieces.account(id).into_iter().try_for_each(|account| losses.fund(id, account.currency, 0))?;
+    }
     for piece in losses.pieces.all.iter_mut().filter(|_| !orphans.is_empty()) {
         let ReceiptId { stream, number } = ReceiptId::LAST_REBUILT;
         piece.shard.cursors.raise(stream, piece.prefix, number);
     }
-    for &Orphan { ref instruction, currency, .. } in orphans {
+    for &Orphan { ref instruction, currency, is_doubtful, .. } in orphans {
         let mark = refunds::rules_of_mark(losses.pieces, instruction, orphans, evidence)?;
+        if is_doubtful {
+            losses.advance(instruction.transfer.from, currency, total(instruction))?;
+        }
         losses.fund(instruction.transfer.from, currency, total(instruction))?;
         losses.pieces.debit(instruction, Some(&mark), currency, now)?;
         losses.report.rebuilt.push(instruction.clone());
@@ -54,6 +73,15 @@ pub(super) fn book<E: Evidence>(
         losses.pieces.debit(&written_off, None, currency, now)?;
     }
     Ok(())
+}
+
+/// It must come before the salvage issues any of the currency.
+fn note_if_lost(pieces: &mut Pieces, currency: Currency, now: Timestamp, report: &mut SalvageReport) {
+    let mut books = pieces.books(AccountId::reserve(currency).key(), now);
+    if books.supply(currency) == 0 {
+        books.set_awaits_supply(currency, true);
+        report.lost_currencies.insert(currency);
+    }
 }
 
 fn total(instruction: &Instruction) -> u64 {
@@ -71,21 +99,26 @@ struct Losses<'a> {
 impl Losses<'_> {
     /// Sees that the account has this much beside its holds.
     fn fund(&mut self, account: AccountId, currency: Currency, needed: u64) -> Result<(), Invalid> {
-        let (loss, short) = (AccountId::loss(currency), needed.saturating_sub(self.pieces.available(account)));
+        let (balance, held) = self.pieces.account(account).map_or((0, 0), |it| (it.balance, it.held));
+        self.advance(account, currency, (needed + held).saturating_sub(balance))
+    }
+
+    /// Adds this much to the account, at the loss account's cost.
+    fn advance(&mut self, account: AccountId, currency: Currency, amount: u64) -> Result<(), Invalid> {
+        let loss = AccountId::loss(currency);
         if account == loss {
-            self.fund_loss_account(currency, needed, loss)
-        } else if short > 0 {
-            self.fund_loss_account(currency, short, account)?;
-            self.pay(loss, account, currency, short)
+            self.draw(currency, amount, loss)
+        } else if amount > 0 {
+            self.draw(currency, amount.saturating_sub(self.pieces.available(loss)), account)?;
+            self.pay(loss, account, currency, amount)
         } else {
             Ok(())
         }
     }
 
-    /// It takes nothing from the `spared` account, for which the money is meant.
-    fn fund_loss_account(&mut self, currency: Currency, needed: u64, spared: AccountId) -> Result<(), Invalid> {
+    /// Adds this much to the loss account. It takes nothing from the `spared` account, for which the money is meant.
+    fn draw(&mut self, currency: Currency, mut short: u64, spared: AccountId) -> Result<(), Invalid> {
         let (loss, reserve) = (AccountId::loss(currency), AccountId::reserve(currency));
-        let mut short = needed.saturating_sub(self.pieces.available(loss));
         for payer in std::iter::once(reserve).chain(AccountId::cashiers(currency)).filter(|it| *it != spared) {
             match short.min(self.pieces.available(payer)) {
                 _ if short == 0 => break,
@@ -101,12 +134,9 @@ impl Losses<'_> {
     }
 
     fn issue(&mut self, currency: Currency, amount: Amount) -> Result<(), Invalid> {
-        let id = AccountId::reserve(currency);
-        let reserve = self.pieces.open(id, currency, self.now)?;
-        let mut books = self.pieces.books(id.key(), self.now);
-        books.raise_supply(currency, amount)?;
-        let transfer = Transfer { id: TransferId::from(0), from: id, to: id, amount };
-        books.post(reserve, reserve.account.balance + amount.get(), transfer, Terms::NONE, Fact::Issued);
+        note_if_lost(self.pieces, currency, self.now, self.report);
+        let reserve = self.pieces.open(AccountId::reserve(currency), currency, self.now)?;
+        self.pieces.books(reserve.key, self.now).issue_more(reserve, amount)?;
         *self.report.issued.entry(currency).or_default() += amount.get();
         Ok(())
     }
@@ -127,8 +157,12 @@ impl Losses<'_> {
 }
 
 impl Pieces {
+    fn account(&self, id: AccountId) -> Option<Account> {
+        self.of(id.key()).shard.account(id).ok().flatten()
+    }
+
     fn available(&self, id: AccountId) -> u64 {
-        self.of(id.key()).shard.account(id).ok().flatten().map_or(0, |account| account.available())
+        self.account(id).map_or(0, |account| account.available())
     }
 
     pub(super) fn credit(
@@ -162,15 +196,6 @@ impl Pieces {
             .zip(rebuilt)
             .into_iter()
             .for_each(|(payment, mark)| books.mark_refunded(transfer, payment, mark));
-        Ok(())
-    }
-}
-
-impl Books<'_> {
-    pub(super) fn raise_supply(&mut self, currency: Currency, amount: Amount) -> Result<(), Invalid> {
-        let key = AccountId::reserve(currency).key();
-        let supply = self.store.bucket(key).and_then(|bucket| bucket.supplies.get(&currency)).map_or(0, |it| it.get());
-        self.store.edit(key).set_supply(currency, (supply + amount.get()).try_into()?);
         Ok(())
     }
 }

@@ -19,7 +19,7 @@ mod refunds;
 mod replay;
 mod window;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use self::window::Exposure;
 use self::{baseline::Baseline, pieces::Pieces};
@@ -72,11 +72,12 @@ pub trait Evidence {
     fn backed_up(&mut self, key: Key) -> Result<Option<Shard>, Self::Error>;
 
     /// Shows every file that this cluster has written, whether or not a shard has named it. It may leave out those that these
-    /// buckets' links lead to. Any order is right, and that of their writing takes the least memory.
-    fn scan(&mut self, known: &[(Key, Link)], each: &mut dyn FnMut(WholeFile)) -> Result<(), Self::Error>;
+    /// buckets' links lead to. Any order is right, and that of their writing takes the least memory. Returns those that it
+    /// has passed over, because they are damaged.
+    fn scan(&mut self, known: &[(Key, Link)], each: &mut dyn FnMut(WholeFile)) -> Result<Vec<FileId>, Self::Error>;
 
-    /// Reads these parts of files, in the cluster's archive or its ancestors.
-    fn read(&mut self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Excerpt>, Self::Error>;
+    /// Reads these parts of files, in the cluster's archive or its ancestors. For a file that is missing or damaged, it gives the name.
+    fn read(&mut self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Result<Excerpt, FileId>>, Self::Error>;
 }
 
 /// The cluster that a salvage ends.
@@ -112,6 +113,10 @@ pub struct SalvageReport {
     pub unexplained: BTreeMap<Currency, i128>,
     /// By how much a supply was raised, because its reserve and cashiers could not cover the losses.
     pub issued: BTreeMap<Currency, u64>,
+    /// The currencies whose creation was lost. Each gets its supply when it is created again.
+    pub lost_currencies: BTreeSet<Currency>,
+    /// The files of history that it needed, and found missing or damaged.
+    pub unreadable: BTreeSet<FileId>,
 }
 
 /// Why an attempt has been given up.
@@ -164,11 +169,14 @@ fn attempt<E: Evidence>(
     pairing::check_tails(&pieces, evidence)?;
     let replayed = replay::replay(&mut pieces, &archived.late, evidence)?;
     let mut report = SalvageReport { replayed: replayed.len() as u64, ..SalvageReport::default() };
+    report.unreadable.extend(archived.unreadable);
     let unpaired = (archived.late, archived.payments);
-    let orphans = pairing::settle(&mut pieces, unpaired, &replayed, baseline, now, evidence, &mut report)?;
+    let mut orphans = pairing::settle(&mut pieces, unpaired, &replayed, baseline, now, evidence, &mut report)?;
     report.exposed = pieces.all.iter().filter_map(|piece| piece.exposure).collect();
+    losses::settle_doubts(&pieces, &mut orphans);
     report.unexplained = losses::unexplained(&pieces, &orphans);
     losses::book(&mut pieces, &orphans, now, evidence, &mut report)?;
+    report.unreadable.extend(pieces.unreadable.take());
     Ok((pieces, report))
 }
 

@@ -11,7 +11,7 @@ use super::{
     baseline::Baseline,
     legs::{Leg, legs},
     order::Timed,
-    pieces::{EntryName, PaymentKey, Pieces},
+    pieces::{EntryName, PaymentKey, Pieces, Recorded},
 };
 use crate::{Currency, Fact, Fee, Instruction, Invalid, Prefix, Record, Shard, Stream, Terms, Timestamp, Transfer};
 
@@ -21,6 +21,8 @@ pub(super) struct Orphan {
     at: Timestamp,
     pub instruction: Instruction,
     pub currency: Currency,
+    /// Whether the payer may have the debit after all, in a file that cannot be read.
+    pub is_doubtful: bool,
 }
 
 /// What is known of one payer's key.
@@ -52,7 +54,7 @@ pub(super) fn remembered(shard: &Shard) -> impl Iterator<Item = Record> {
 /// A tail may have paid from keys that another remnant has won. Unless that one has the same outcome, the tail was overwritten.
 pub(super) fn check_tails<E: Evidence>(pieces: &Pieces, evidence: &mut E) -> Result<(), Setback<E::Error>> {
     for (&(key, source), &outcome) in &pieces.unproven {
-        if pieces.look_up(key, evidence)?.and_then(|record| record.outcome()) != Some(outcome) {
+        if pieces.look_up(key, evidence)?.record().and_then(|record| record.outcome()) != Some(outcome) {
             return Err(Setback::Demoted(source, Provenance::Past));
         }
     }
@@ -116,10 +118,15 @@ pub(super) fn settle<E: Evidence>(
         if debit.is_none()
             && pieces.is_exposed(key.0.key())
             && let Some(orphan) = orphan(credits)
-            && pieces.look_up(key, evidence)?.is_none()
         {
-            pieces.widen_window(key.0.key(), orphan.at);
-            orphans.push(orphan);
+            match pieces.look_up(key, evidence)? {
+                Recorded::Yes(_) => {}
+                Recorded::No => {
+                    pieces.widen_window(key.0.key(), orphan.at);
+                    orphans.push(orphan);
+                }
+                Recorded::Unknown => orphans.push(Orphan { is_doubtful: true, ..orphan }),
+            }
         }
     }
     close_streams(pieces, numbers, now);
@@ -185,7 +192,7 @@ fn orphan(mut credits: Vec<Record>) -> Option<Orphan> {
     let first = credits.pop()?;
     let fees = credits.iter().map(|it| Fee { to: it.transfer.to, amount: it.transfer.amount }).collect();
     let instruction = Instruction { transfer: first.transfer, terms: Terms { fees, ..first.terms().clone() } };
-    Some(Orphan { at, instruction, currency: first.entry()?.currency })
+    Some(Orphan { at, instruction, currency: first.entry()?.currency, is_doubtful: false })
 }
 
 fn raise(numbers: &mut BTreeMap<Stream, u64>, stream: Stream, number: u64) {

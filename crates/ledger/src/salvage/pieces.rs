@@ -4,14 +4,15 @@
 //! its keys since: its group serves them, or has sealed them for a receiver whose majority still waits for them.
 
 use std::{
+    cell::RefCell,
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
 };
 
 use super::{Ending, Evidence, Exposure, Provenance, Remnant, Setback, window::Dates};
 use crate::{
-    Absence, AccountId, Applied, Command, Currency, Cursors, Epoch, GroupId, HashSecret, Invalid, Key, Marker, Outcome,
-    Prefix, Progress, Query, QueryResult, Record, Shard, Timestamp, TransferId,
+    Absence, AccountId, Applied, Command, Currency, Cursors, Epoch, FileId, GroupId, HashSecret, Invalid, Key, Marker,
+    Outcome, Prefix, Progress, Query, QueryResult, Record, Shard, Timestamp, TransferId,
     books::Books,
     cut::Cuts,
     store::{Copier, Found},
@@ -45,6 +46,26 @@ pub(super) struct Pieces {
     pub unproven: BTreeMap<(PaymentKey, usize), Outcome>,
     /// The credits that their deliveries have made, which no cursor counts. Each is with its remnant's place.
     pub delivered: BTreeSet<(EntryName, usize)>,
+    /// The accounts that the replay has left with more in holds than they have.
+    pub overheld: BTreeSet<AccountId>,
+    /// The currencies whose reserves it has opened again.
+    pub reopened_reserves: BTreeSet<Currency>,
+    /// The files that look-ups have passed over.
+    pub unreadable: RefCell<BTreeSet<FileId>>,
+}
+
+/// What a payer's history has of one key.
+pub(super) enum Recorded {
+    Yes(Record),
+    No,
+    /// It is in no file that can be read, but may be in one that cannot.
+    Unknown,
+}
+
+impl Recorded {
+    pub fn record(self) -> Option<Record> {
+        if let Recorded::Yes(record) = self { Some(record) } else { None }
+    }
 }
 
 /// The keys that a remnant holds, after what ranks it among the others that hold them. The best is the greatest.
@@ -192,6 +213,9 @@ impl Pieces {
 
     /// The account, which is opened again if its opening was lost.
     pub fn open(&mut self, id: AccountId, currency: Currency, at: Timestamp) -> Result<Found, Invalid> {
+        if id.is_reserve() && self.find(id).is_none() {
+            self.reopened_reserves.insert(currency);
+        }
         let mut books = self.books(id.key(), at);
         let found = books.store.find(id).unwrap_or_else(|| books.add_account(books.empty_account(id, currency)));
         (found.account.currency == currency).then_some(found).ok_or(Invalid("an account has entries in two currencies"))
@@ -202,20 +226,29 @@ impl Pieces {
         &self,
         (payer, id): PaymentKey,
         evidence: &mut E,
-    ) -> Result<Option<Record>, Setback<E::Error>> {
-        let progress = self.search(Query::Outcome { payer, id }, evidence)?;
-        Ok(if let Progress::Found(QueryResult::Outcome(Some(record))) = progress { Some(*record) } else { None })
+    ) -> Result<Recorded, Setback<E::Error>> {
+        Ok(match self.search(Query::Outcome { payer, id }, evidence)? {
+            Some(Progress::Found(QueryResult::Outcome(Some(record)))) => Recorded::Yes(*record),
+            Some(_) => Recorded::No,
+            None => Recorded::Unknown,
+        })
     }
 
-    /// Takes a search to its end.
-    pub fn search<E: Evidence>(&self, query: Query, evidence: &mut E) -> Result<Progress, Setback<E::Error>> {
+    /// Takes a look-up to its end. None if only a file that cannot be read could tell.
+    pub fn search<E: Evidence>(&self, query: Query, evidence: &mut E) -> Result<Option<Progress>, Setback<E::Error>> {
         let begun = self.of(query.account().key()).shard.search(query, Absence::NONE);
-        let mut progress = begun.expect("a piece does not serve its keys")?;
+        let (mut progress, mut has_read_all) = (begun.expect("a piece does not serve its keys")?, true);
         while let Progress::Unfinished(search) = progress {
-            let excerpts = evidence.read(search.wants()).map_err(Setback::Failed)?;
-            progress = search.absorb(excerpts)?;
+            progress = match evidence.read(search.wants()).map_err(Setback::Failed)?.into_iter().collect() {
+                Ok(excerpts) => search.absorb(excerpts)?,
+                Err(file) => {
+                    has_read_all = false;
+                    self.unreadable.borrow_mut().insert(file);
+                    search.pass_over(file)?
+                }
+            };
         }
-        Ok(progress)
+        Ok(Some(progress).filter(|it| has_read_all || matches!(it, Progress::Found(_))))
     }
 
     pub fn into_shards(self, cut: u64) -> Vec<Shard> {

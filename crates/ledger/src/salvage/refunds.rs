@@ -16,10 +16,10 @@ pub(super) fn rules_of_mark<E: Evidence>(
     let (Some(id), piece) = (terms.refund_of, pieces.of(refund.from.key())) else { return Ok(Rules::default()) };
     let (refunds, left) =
         match pieces.search(Query::RefundMark { refunder: refund.from, payer: refund.to, id }, evidence)? {
-            Progress::PartlyRefunded(Mark::Partial { refunds, refundable, .. }) => (refunds, refundable),
-            Progress::Absent(_) => {
+            Some(Progress::PartlyRefunded(Mark::Partial { refunds, refundable, .. })) => (refunds, refundable),
+            Some(Progress::Absent(_)) => {
                 let mut lost = orphans.iter().map(|orphan| orphan.instruction.transfer);
-                let paid = match Original::of(*refund, pieces.look_up((refund.to, id), evidence)?.as_ref()) {
+                let paid = match Original::of(*refund, pieces.look_up((refund.to, id), evidence)?.record().as_ref()) {
                     Original::Paid(amount) => Some(amount),
                     _ => lost.find(|it| (it.id, it.from, it.to) == (id, refund.to, refund.from)).map(|it| it.amount),
                 };

@@ -13,7 +13,7 @@ use super::{
     pieces::{EntryName, Pieces},
 };
 use crate::{
-    AccountId, Fact, FeedTime, Hold, HoldEnd, Invalid, Record, SetFrozen, Timestamp,
+    AccountId, Fact, FeedTime, FileId, Hold, HoldEnd, Invalid, Record, Timestamp, TransferId,
     books::Books,
     store::{Found, StoredRecord},
 };
@@ -25,6 +25,7 @@ pub(super) struct Archived {
     pub payments: Payments,
     /// The latest era of any file.
     pub era: u16,
+    pub unreadable: Vec<FileId>,
 }
 
 /// It demotes a remnant that an archived record contradicts.
@@ -46,11 +47,11 @@ pub(super) fn gather<E: Evidence>(
             }
         }
     };
-    evidence.scan(&baseline.links, &mut take).map_err(Setback::Failed)?;
+    let unreadable = evidence.scan(&baseline.links, &mut take).map_err(Setback::Failed)?;
     let late = order::join(late);
     match demoted.or_else(|| Some(Setback::Demoted(contradicted_tail(pieces, &late)?, Provenance::Past))) {
         Some(setback) => Err(setback),
-        None => Ok(Archived { late, payments, era: latest_era }),
+        None => Ok(Archived { late, payments, era: latest_era, unreadable }),
     }
 }
 
@@ -81,6 +82,38 @@ fn check_may_spend<E>(pieces: &Pieces, next: &Record) -> Result<(), Setback<E>> 
     }
 }
 
+/// Follows a replayed record, which shows that the account's holds fitted at that time. If they do not, either a tail has opened one
+/// that was never committed, or the end of one is not recorded. A hold from before the replay is closed only if it must have ended.
+/// The loss account funds any other for which there is no room. `opened` has the holds that the replay has opened.
+fn fit_holds<E>(
+    pieces: &mut Pieces,
+    id: AccountId,
+    at: Timestamp,
+    opened: &BTreeSet<(AccountId, TransferId)>,
+) -> Result<(), Setback<E>> {
+    let balance = pieces.find(id).map_or(0, |found| found.account.balance);
+    let holds = |pieces: &Pieces| pieces.of(id.key()).shard.open_holds(id).to_vec();
+    let (piece, open) = (pieces.of(id.key()), holds(pieces));
+    if open.len() <= Hold::MAX_OPEN && open.iter().map(|hold| hold.amount.get()).sum::<u64>() <= balance {
+        return Ok(());
+    }
+    let source = piece.source;
+    let of_tail =
+        Vec::from_iter(open.iter().map(|it| it.id).filter(|&it| pieces.unproven.contains_key(&((id, it), source))));
+    // In era 0 a release leaves no record.
+    if !of_tail.is_empty() && piece.shard.present().era() > 0 {
+        return Err(Setback::Demoted(source, Provenance::Past));
+    }
+    pieces.books(id.key(), at).close_holds(id, HoldEnd::Released, |hold| hold.amount.get() > balance);
+    _ = pieces.books(id.key(), at).expire_holds(&[id], at);
+    let open = holds(pieces);
+    let recent = open.iter().filter(|hold| opened.contains(&(id, hold.id)) || of_tail.contains(&hold.id));
+    let excess = Vec::from_iter(recent.take(open.len().saturating_sub(Hold::MAX_OPEN)));
+    pieces.books(id.key(), at).close_holds(id, HoldEnd::Released, |hold| excess.contains(&hold));
+    pieces.overheld.insert(id);
+    Ok(())
+}
+
 /// Adds the archived records that the exposed keys lack, and returns the entries among them.
 pub(super) fn replay<E: Evidence>(
     pieces: &mut Pieces,
@@ -93,7 +126,7 @@ pub(super) fn replay<E: Evidence>(
         _ = piece.shard.begin_era(1, Timestamp::default());
     }
     let mut replayed = BTreeSet::new();
-    let mut captured = BTreeSet::new();
+    let (mut opened, mut captured) = (BTreeSet::new(), BTreeSet::new());
     for (time, record) in order::for_replay(archived.iter().collect()) {
         let (id, at) = (record.account(), time.date());
         match record.fact {
@@ -109,16 +142,21 @@ pub(super) fn replay<E: Evidence>(
                     pieces.widen_window(id.key(), record.at);
                     replayed.insert((id, entry.sequence));
                     captured.extend(record.terms().captures_hold().map(|hold| (id, hold)));
+                    fit_holds(pieces, id, at, &opened)?;
                 }
             }
             Fact::Rejected(_) | Fact::Held | Fact::NothingSwept { .. } => {
-                if pieces.look_up((id, record.transfer.id), evidence)?.is_none() {
+                if pieces.look_up((id, record.transfer.id), evidence)?.record().is_none() {
                     check_may_spend(pieces, record)?;
                     pieces.widen_window(id.key(), record.at);
                     let mut books = pieces.books(id.key(), at);
                     books.decide_again(record);
                     // The files of era 0 have no marks, so there a hold may come after its capture.
                     books.close_holds(id, HoldEnd::Captured, |hold| captured.contains(&(id, hold.id)));
+                    if record.fact == Fact::Held {
+                        opened.insert((id, record.transfer.id));
+                        fit_holds(pieces, id, at, &opened)?;
+                    }
                 }
             }
             Fact::Opened(currency) if pieces.find(id).is_none() => _ = pieces.open(id, currency, at)?,
@@ -137,11 +175,13 @@ impl Books<'_> {
         self.close_holds(id, HoldEnd::Captured, |hold| Some(hold.id) == terms.captures_hold());
         self.post(account, balance, record.transfer, terms, |_| record.fact);
         match record.fact {
-            Fact::Issued(entry) => self.raise_supply(entry.currency, record.transfer.amount)?,
+            Fact::Issued(entry) => {
+                self.raise_supply(entry.currency, record.transfer.amount)?;
+                self.set_awaits_supply(entry.currency, false);
+            }
             Fact::Debited(..) => self.follow_debit(&account, record.transfer, terms),
             _ => {}
         }
-        self.shed_holds(id);
         Ok(())
     }
 
@@ -150,7 +190,6 @@ impl Books<'_> {
         let (id, terms) = (record.account(), record.terms());
         if let (Fact::Held, Some(account), Some(lifetime)) = (record.fact, self.store.find(id), terms.opens_hold()) {
             self.open_hold(&account, record.transfer, terms, lifetime);
-            self.shed_holds(id);
         } else {
             self.store.edit(id.key()).append_with(&StoredRecord::new(self.at, record.transfer, record.fact, 0), terms);
         }
@@ -165,19 +204,11 @@ impl Books<'_> {
         let account = record.account();
         if let Fact::HoldClosed(end) = record.fact {
             self.close_holds(account, end, |hold| hold.id == record.transfer.id);
-        } else if let Some(version) = record.version().and_then(|version| version.checked_sub(1)) {
-            _ = self.set_frozen(SetFrozen { account, frozen: record.fact == Fact::Frozen, version, nonce: 0 });
-        }
-    }
-
-    /// Closes the holds for which the account has no room, the first to expire first. The records of their ends are lost.
-    fn shed_holds(&mut self, id: AccountId) {
-        while let Some(found) = self.store.find(id)
-            && let restrictions = self.store.restrictions(&found)
-            && (restrictions.held() > found.account.balance || restrictions.holds.len() > Hold::MAX_OPEN)
-            && let Some(&first) = restrictions.holds.iter().min_by_key(|hold| hold.deadline())
+        } else if let Some((version, found)) = record.version().zip(self.store.find(account))
+            && version > self.store.restrictions(&found).version
         {
-            self.close_holds(id, HoldEnd::Released, |hold| hold.id == first.id);
+            // The versions before it may be missing, since era 0 records none.
+            self.change_version(&found, record.fact == Fact::Frozen, version, 0);
         }
     }
 }

@@ -164,6 +164,14 @@ impl Cluster {
         self.commit(group, Step::Begin { handoff, address: Bytes::new() }).unwrap();
     }
 
+    /// Splits the first shard.
+    fn split(&mut self) {
+        self.begin(0);
+        while self.groups[0].shard.giving().is_some() {
+            self.hand_off(0);
+        }
+    }
+
     fn lose_some_disks(&mut self) {
         for group in 0..self.groups.len() {
             let log = self.groups[group].log.clone();
@@ -196,7 +204,7 @@ impl Cluster {
         let search = |shard: &Shard| shard.search(Query::Outcome { payer, id }, Absence::default()).ok();
         let mut progress = ledger.shards().iter().find_map(search).unwrap().unwrap();
         while let Progress::Unfinished(search) = progress {
-            let excerpts = self.read(search.wants()).unwrap();
+            let excerpts = self.read(search.wants()).unwrap().into_iter().map(Result::unwrap).collect();
             progress = search.absorb(excerpts).unwrap();
         }
         if let Progress::Found(QueryResult::Outcome(record)) = progress { record.map(|it| *it) } else { None }
@@ -219,13 +227,13 @@ impl Evidence for Cluster {
         Ok(self.remnants()?.pop().map(|backup| backup.shard))
     }
 
-    fn scan(&mut self, _: &[(Key, Link)], each: &mut dyn FnMut(WholeFile)) -> Result<(), Invalid> {
+    fn scan(&mut self, _: &[(Key, Link)], each: &mut dyn FnMut(WholeFile)) -> Result<Vec<FileId>, Invalid> {
         self.files.values().for_each(|file| each(file.into()));
-        Ok(())
+        Ok(Vec::new())
     }
 
-    fn read(&mut self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Excerpt>, Invalid> {
-        Ok(parts.into_iter().map(|(file, wanted)| self.files[&file].excerpt(wanted)).collect())
+    fn read(&mut self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Result<Excerpt, FileId>>, Invalid> {
+        Ok(parts.into_iter().map(|(file, wanted)| Ok(self.files.get(&file).ok_or(file)?.excerpt(wanted))).collect())
     }
 }
 
@@ -436,10 +444,7 @@ fn with_rebuilt(tail: Vec<Command>, lost: Vec<Command>) -> Shard {
         }
     }
     cluster.pay(0, transfer(1, shop, card, 10).into());
-    cluster.begin(0);
-    while cluster.groups[0].shard.giving().is_some() {
-        cluster.hand_off(0);
-    }
+    cluster.split();
     let tail = tail.into_iter().map(|command| (cluster.now, command)).collect();
     cluster.remnants.insert(0, (0, cluster.groups[0].log.len(), tail, Provenance::Minority));
     lost.into_iter().for_each(|command| _ = cluster.commit(0, command).unwrap());
@@ -503,4 +508,115 @@ fn an_account_that_a_tail_or_the_archive_shows_as_closed_stays_closed() {
         let account = salvaged_account(vec![], vec![commands]);
         assert_eq!((account.closed, account.balance), (true, 0));
     }
+}
+
+/// The files are put back afterwards, so that each key's outcome can be read.
+#[test]
+fn a_salvage_finishes_without_some_files_and_takes_no_payment_from_a_wallet_twice() {
+    let mut named = 0;
+    for seed in 0..1000 {
+        let mut cluster = Cluster::new(seed, SUPPLY);
+        (0..300).for_each(|_| cluster.step());
+        cluster.lose_some_disks();
+        let ending = Ending { cluster: 1, max_depth: DEPTH, now: cluster.now };
+        let missing = BTreeMap::from_iter(cluster.files.extract_if(.., |_, _| cluster.rng.random_ratio(1, 4)));
+        let Salvaged { ledger, report, .. } = salvage(&mut cluster, ending, || GroupId(1)).unwrap();
+        assert!(report.unreadable.iter().all(|file| missing.contains_key(file)), "seed {seed}");
+        named += report.unreadable.len();
+
+        let linked = Vec::from_iter(ledger.shards().iter().flat_map(Shard::links).map(|(_, link)| link.file));
+        cluster.files.extend(missing);
+        let rows = linked.iter().flat_map(|file| cluster.files[file].rows());
+        let debits = Vec::from_iter(rows.map(|row| &row.record).filter(|it| matches!(it.fact, Fact::Debited(..))));
+        for Instruction { transfer, terms } in &report.rebuilt {
+            let owner = ledger.shards().iter().find(|shard| shard.serves(transfer.from.key())).unwrap();
+            let own_files =
+                owner.links().filter(|(bucket, _)| Prefix::of(*bucket, DEPTH).contains(transfer.from.key()));
+            let is_own = |it: &Record| (it.transfer.from, it.transfer.id) == (transfer.from, transfer.id);
+            let has_both = debits.iter().any(|it| is_own(it))
+                && own_files
+                    .filter(|(_, link)| link.level == 0)
+                    .any(|(_, link)| cluster.files[&link.file].rows().any(|it| is_own(&it.record)));
+            let is_advanced = |it: &Instruction| {
+                (it.transfer.to, it.transfer.amount.get()) == (transfer.from, terms.total(transfer.amount))
+            };
+            assert!(!has_both || report.losses.iter().any(is_advanced), "seed {seed}: {transfer:?} was taken twice");
+        }
+    }
+    assert!(named > 100, "only {named} look-ups met a missing file");
+}
+
+fn hold(number: u64, amount: u64) -> Command {
+    let Transfer { id, from: account, amount, .. } = transfer(200 + number, 1.into(), 1.into(), amount);
+    payment(&Hold { id, account, amount, expires_in: 3600.try_into().unwrap() }.into())
+}
+
+fn has_hold(Salvaged { ledger, .. }: &Salvaged, number: u64) -> bool {
+    ledger.shards()[0].has_open_hold(1.into(), hold(number, 1).transfer().unwrap().id)
+}
+
+#[test]
+fn an_archived_payment_that_leaves_no_room_for_a_tails_hold_refutes_the_tail() {
+    let rest = payment(&transfer(100, 1.into(), 2.into(), 4).into());
+    let salvaged = salvaged(vec![(-50_000, hold(0, 6))], vec![hold(1, 3)], vec![vec![(1, rest)]]);
+    assert_eq!([0, 1].map(|number| has_hold(&salvaged, number)), [true, false]);
+    assert_eq!(salvaged.report.losses, []);
+}
+
+/// A salvage from a copy that has `kept`, and from the files of `later`. No release, freeze or thaw is recorded until an era begins.
+fn salvaged_from_era_0(kept: Vec<Command>, later: Vec<Command>) -> Salvaged {
+    let mut cluster = Cluster::new(0, SUPPLY);
+    kept.into_iter().for_each(|command| _ = cluster.commit(0, command).unwrap());
+    cluster.remnants.insert(0, (0, cluster.groups[0].log.len(), vec![], Provenance::Minority));
+    later.into_iter().for_each(|command| _ = cluster.commit(0, command).unwrap());
+    while cluster.groups[0].shard.unarchived() > 0 {
+        cluster.archive(0);
+    }
+    let ending = Ending { cluster: 1, max_depth: DEPTH, now: cluster.now };
+    salvage(&mut cluster, ending, || GroupId(1)).unwrap()
+}
+
+#[test]
+fn holds_whose_releases_were_not_recorded_do_not_push_out_an_older_one() {
+    for (count, amount, paid) in [(1, 3, 4), (Hold::MAX_OPEN as u64, 1, 1)] {
+        let release = |number| Command::ReleaseHold { account: 1.into(), id: hold(number, 1).transfer().unwrap().id };
+        let later = (1..=count).flat_map(|number| [hold(number, amount), release(number)]);
+        let later = later.chain([payment(&transfer(100, 1.into(), 2.into(), paid).into())]);
+        let salvaged = salvaged_from_era_0(vec![hold(0, 6)], later.collect());
+        let shard = &salvaged.ledger.shards()[0];
+        let account = shard.account(1.into()).unwrap().unwrap();
+        assert!(has_hold(&salvaged, 0) && account.held <= account.balance, "{account:?}");
+        assert!(shard.open_holds(account.id).len() <= Hold::MAX_OPEN);
+    }
+}
+
+#[test]
+fn an_archived_freeze_is_replayed_though_the_change_before_it_was_not_recorded() {
+    let freeze = Command::SetFrozen(SetFrozen { account: 1.into(), frozen: true, version: 1, nonce: 2 });
+    let Salvaged { ledger, .. } = salvaged_from_era_0(vec![], vec![set_frozen(false), Command::BeginEra(1), freeze]);
+    let account = ledger.shards()[0].account(1.into()).unwrap().unwrap();
+    assert_eq!((account.frozen, account.version), (true, 2));
+}
+
+#[test]
+fn a_currency_whose_creation_was_lost_gets_its_supply_when_it_is_created_again() {
+    let (mut cluster, currency) = (Cluster::new(0, SUPPLY), "EUR".parse().unwrap());
+    cluster.split();
+    let reserve = AccountId::reserve(currency);
+    let [lost, healthy] = if cluster.groups[0].shard.serves(reserve.key()) { [0, 1] } else { [1, 0] };
+    let rider = under(&healthy.to_string(), 20);
+    let issue = |supply: u64| Command::Issue { currency, supply: supply.try_into().unwrap() };
+    cluster.commit(lost, issue(1000)).unwrap();
+    cluster.commit(healthy, Command::Open { account: rider, currency }).unwrap();
+    let (transfer, payee) = (transfer(100, reserve, rider, 70), Payee::Holds(currency));
+    cluster.commit(lost, Command::Pay { transfer, payee, absence: Absence::default() }).unwrap();
+    cluster.deliver(lost, healthy);
+    cluster.remnants.insert(0, (healthy, cluster.groups[healthy].log.len(), vec![], Provenance::Majority));
+    let ending = Ending { cluster: 1, max_depth: DEPTH, now: cluster.now };
+    let Salvaged { ledger, report, .. } = salvage(&mut cluster, ending, || GroupId(1)).unwrap();
+    assert_eq!(Vec::from_iter(report.lost_currencies), [currency]);
+
+    let mut shard = ledger.into_shards().remove(lost);
+    assert_eq!([69, 1000, 1000, 2000].map(|supply| shard.run(issue(supply)).is_ok()), [false, true, true, false]);
+    assert_eq!(shard.balance(reserve), 930);
 }

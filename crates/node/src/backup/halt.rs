@@ -39,7 +39,8 @@ pub(crate) struct Halt {
     pub format: Format,
     /// The write to the log that holds the halt.
     write: u64,
-    uploads: BTreeMap<ReplicaId, Upload>,
+    /// Each run of a salvage has copies of its own, so that two at once do not disturb each other.
+    uploads: BTreeMap<(ReplicaId, BackupName), Upload>,
 }
 
 /// One part is with the driver at a time, unless it has failed or is complete.
@@ -76,21 +77,23 @@ impl Halt {
 
     /// Starts the replica's copy if need be, and says how it stands.
     pub fn copy(&mut self, backup: BackupName, group: &mut Group, env: &mut Env) -> Answer {
-        let replica = group.consensus.id();
-        let is_over = |upload: &Upload| upload.next.backup != backup || upload.failure.is_some();
-        if let Some((_, over)) = self.uploads.extract_if(replica..=replica, |_, upload| is_over(upload)).next() {
-            over.copy.into_iter().for_each(|copy| group.shard.cancel_copy(copy));
-            if let Some(reason) = over.failure.filter(|_| over.next.backup == backup) {
-                return Answer::Conflict(reason);
-            }
+        let name = (group.consensus.id(), backup);
+        if let Some((_, Upload { copy, failure: Some(reason), .. })) =
+            self.uploads.extract_if(name..=name, |_, upload| upload.failure.is_some()).next()
+        {
+            copy.into_iter().for_each(|copy| group.shard.cancel_copy(copy));
+            return Answer::Conflict(reason);
         }
-        let upload = self.uploads.entry(replica).or_insert_with(|| Upload::start(backup, group, env));
+        let upload = self.uploads.entry(name).or_insert_with(|| Upload::start(backup, group, env));
         let copied = StoredCopy { backup, id: upload.next.copy, parts: upload.next.number };
         Answer::Salvage(if upload.sent.is_some() { SalvageAnswer::Copying } else { SalvageAnswer::Copied(copied) })
     }
 
     pub fn part_written(&mut self, part: PartId, result: &Result<(), String>, group: &mut Group, env: &mut Env) {
-        let Some(upload) = self.uploads.get_mut(&group.consensus.id()).filter(|it| it.next == part) else { return };
+        let Some(upload) = self.uploads.get_mut(&(group.consensus.id(), part.backup)).filter(|it| it.next == part)
+        else {
+            return;
+        };
         upload.failure = result.clone().err();
         if let Some((sent, bytes)) = upload.sent.filter(|_| result.is_ok()) {
             upload.part_limit.note(bytes, env.now.saturating_sub(sent));

@@ -76,6 +76,7 @@ fn as_json(outcome @ Outcome { manifest, report, .. }: &Outcome) -> Value {
             "advanced": advanced(outcome, AccountId::loss(total.currency)),
             "unexplained": report.unexplained.get(&total.currency).map_or(0, |amount| *amount as i64),
             "issued": report.issued.get(&total.currency).unwrap_or(&0),
+            "creation_lost": report.lost_currencies.contains(&total.currency),
         })
     });
     json!({
@@ -84,6 +85,7 @@ fn as_json(outcome @ Outcome { manifest, report, .. }: &Outcome) -> Value {
         "exposed": Value::from_iter(exposed),
         "currencies": Value::from_iter(currencies),
         "rebuilt": Value::from_iter(report.rebuilt.iter().map(payment)),
+        "unreadable_files": Value::from_iter(report.unreadable.iter().map(ToString::to_string)),
         "losses": Value::from_iter(report.losses.iter().map(payment)),
     })
 }
@@ -111,6 +113,15 @@ fn as_text(outcome @ Outcome { manifest, report, accounts, totals, .. }: &Outcom
         lines.extend(
             report.issued.get(&code).map(|it| format!("The reserve was short, so the supply has risen by {it}.")),
         );
+    }
+    let lost = report.lost_currencies.iter();
+    lines.extend(lost.map(|code| format!("The creation of {code} was lost. Create it again, with its first supply.")));
+    if !report.unreadable.is_empty() {
+        lines.push(format!(
+            "Files of history that are missing or damaged: {}. If you can put them back, do so and run this again. If not, \
+             restore with --skip-history-check.",
+            report.unreadable.len()
+        ));
     }
     lines.extend(
         windows(outcome).map(|[keys, since, until]| format!("May be lost: {keys}* from {since} until {until}")),

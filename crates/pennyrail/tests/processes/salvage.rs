@@ -209,3 +209,38 @@ fn a_shard_with_no_replica_left_is_salvaged_from_its_backup_and_the_archive() {
     assert!(new.runtime.block_on(new.client.transfer_batch(&[later], Wait::Settled)).remove(0).unwrap().replayed);
     assert_eq!(new.balance(), 4);
 }
+
+#[test]
+#[ignore = "long"]
+fn a_salvage_names_the_files_of_history_that_are_damaged_and_finishes() {
+    let mut bench = forgetful(3);
+    bench.pay(3);
+    wait_until_archived(&bench);
+    bench.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
+    let days = fs::read_dir(archive(&bench).join("history")).unwrap();
+    let files = days.flat_map(|day| fs::read_dir(day.unwrap().path()).unwrap()).map(|file| file.unwrap().path());
+    let file = { files }.find(|file| file.extension().is_some_and(|it| it == "parquet")).unwrap();
+    fs::remove_file(&file).and_then(|()| fs::write(&file, "damaged")).unwrap();
+
+    let report = report(&bench, salvage(&bench, "n2,n3"));
+    assert_eq!(report["unreadable_files"], Value::from_iter(file.file_stem().unwrap().to_str()));
+}
+
+#[test]
+#[ignore = "long"]
+fn a_salvage_needs_the_ancestors_archive_only_for_its_backup_and_finds_that_out_before_it_halts() {
+    let old = Bench::start(3);
+    let mut bench = rehearse(&old, &back_up(&old), 3);
+    let (place, away) = (archive(&old), old.dir.path().join("away"));
+    fs::rename(&place, &away).unwrap();
+    bench.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
+    assert_fails(&salvage(&bench, "n2,n3"), "this has changed nothing");
+
+    fs::rename(&away, &place).unwrap();
+    bench.cluster.nodes[1..].iter_mut().for_each(|node| node.start().unwrap());
+    bench.pay(1);
+    said(bench.run_as_nodes(["backup"]));
+    fs::rename(&place, &away).unwrap();
+    bench.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
+    said(salvage(&bench, "n2,n3"));
+}

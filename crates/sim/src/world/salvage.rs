@@ -115,7 +115,7 @@ impl Evidence for Stored<'_> {
         Ok(backup.map(|it| it.shard).find(|shard| shard.serves(key)))
     }
 
-    fn scan(&mut self, known: &[(Key, Link)], each: &mut dyn FnMut(WholeFile)) -> Result<(), Invalid> {
+    fn scan(&mut self, known: &[(Key, Link)], each: &mut dyn FnMut(WholeFile)) -> Result<Vec<FileId>, Invalid> {
         let (mut files, mut links) = (BTreeMap::from_iter(&self.world.archive), known.to_vec());
         while let Some((bucket, Link { file, level, .. })) = links.pop() {
             files.remove(&file);
@@ -124,10 +124,56 @@ impl Evidence for Stored<'_> {
             }
         }
         files.into_values().for_each(|file| each(file.into()));
-        Ok(())
+        Ok(Vec::new())
     }
 
-    fn read(&mut self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Excerpt>, Invalid> {
-        Ok(parts.into_iter().map(|(file, wanted)| self.world.archive[&file].excerpt(wanted)).collect())
+    fn read(&mut self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Result<Excerpt, FileId>>, Invalid> {
+        Ok(parts
+            .into_iter()
+            .map(|(file, wanted)| Ok(self.world.archive.get(&file).ok_or(file)?.excerpt(wanted)))
+            .collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::{Prefix, Timestamp};
+    use wire::{Member, ReplicaId, Roster};
+
+    use super::*;
+    use crate::Shape;
+
+    fn settled() -> World {
+        let mut world = World::new(Shape::plain(3), 0, 0).unwrap();
+        world.settle().unwrap();
+        world
+    }
+
+    #[test]
+    fn a_second_run_of_a_salvage_leaves_the_first_ones_copy_alone() {
+        let mut world = settled();
+        let latest = world.survivors(true).unwrap().latest_replicas().remove(0);
+        let copy = |name| world.take_step(&latest.node, SalvageStep::Copy(BackupName(Timestamp(name)), latest.replica));
+        let [first, _, again] = [1, 2, 1].map(copy).map(Result::unwrap);
+        assert_eq!(first, again);
+    }
+
+    /// One old voter and the new one survive. They are a majority only of a roster that they cannot commit.
+    #[test]
+    fn a_shard_that_loses_a_second_voter_while_the_first_is_replaced_has_stopped() {
+        let mut survivors = settled().survivors(false).unwrap();
+        survivors.0.retain(|node| !node.status.replicas.is_empty());
+        let mut last = survivors.0[0].status.replicas[0].roster.clone();
+        survivors.0.retain(|node| node.status.replicas[0].replica != last.voters[0].replica);
+        assert_eq!(survivors.stopped_keys(), []);
+
+        let replaced = Member { replica: ReplicaId(u64::MAX), ..last.voters[0].clone() };
+        let voters = [vec![replaced.clone()], last.voters.clone()].concat();
+        let joint = Roster { voters, leaving: Some(replaced.replica), ..last.clone() };
+        last.version += 1;
+        for node in &mut survivors.0 {
+            (node.status.replicas[0].roster, node.logs[0].rosters) = (joint.clone(), vec![last.clone()]);
+        }
+        assert_eq!(survivors.stopped_keys(), [Prefix::ROOT]);
     }
 }
