@@ -8,14 +8,14 @@ use types::{Handoff, Prefix, Total};
 use wire::{Addr, BackupName, BackupProgress, Format, NodeStatus, Policy, PolicyEdit, Roster, Route, Unavailable};
 
 use crate::{
-    Ask, Client, Error, Reply, Unknown,
+    Ask, Client, Error, Ordered, Reply, Unknown,
     client::{ask, ask_all},
     versions,
 };
 
 /// Between a split's seal and its activation only one half has a new route. This is how long to wait for the other.
 const SPLIT_ROUTE_TIMEOUT: Duration = Duration::from_secs(1);
-const ASK_AGAIN: Duration = Duration::from_millis(20);
+pub(crate) const ASK_AGAIN: Duration = Duration::from_millis(20);
 /// How often a node is asked how its backup is going.
 pub(crate) const BACKUP_POLL: Duration = Duration::from_millis(100);
 /// A backup is given up once this many questions in a row have had no answer. With the usual timeout that takes a minute.
@@ -140,7 +140,7 @@ impl Client {
         ask!(self, Ask::ReplacePolicy(policy), Reply::Done)
     }
 
-    /// Changes some of the policy's fields, and returns the policy. Its other fields may trail another change by a moment.
+    /// Changes some of the policy's fields, and returns the policy with every change that has been confirmed by then.
     pub async fn edit_policy(&self, edit: PolicyEdit) -> Result<Policy, Error> {
         self.edit_policy_if(edit, None).await
     }
@@ -148,32 +148,35 @@ impl Client {
     /// Like [`edit_policy`](Client::edit_policy). If it names a [version](Client::policy_version) that the policy no longer has,
     /// it changes nothing.
     pub async fn edit_policy_if(&self, edit: PolicyEdit, version: Option<u64>) -> Result<Policy, Error> {
-        let status = self.status(None).await?;
-        let policy = edit.applied_to(status.policy).as_read();
-        // It is sent even if that node has it already, since it may be on that disk alone.
-        if let Some(version) = version {
-            versions::check(version, self.policy_version().await?)?;
-            self.send_checked(Ask::EditPolicyIf(Box::new(edit), version)).await?;
-        } else if edit != PolicyEdit::default() {
-            ask!(self, Ask::EditPolicy(Box::new(edit)), Reply::Done)?;
-        }
-        Ok(policy)
+        Ok(self.order_policy(None, edit, version).await?.policy)
     }
 
     /// Like [`edit_policy_if`](Client::edit_policy_if), and in the same order sets the number of replicas of each shard. Shards
     /// gain or lose theirs after it has returned, while they serve.
     pub async fn set_replicas_if(&self, replicas: u8, edit: PolicyEdit, version: Option<u64>) -> Result<Policy, Error> {
-        let status = self.status(None).await?;
-        if status.format < Format::V4 {
-            return match status.cluster_config {
-                Some(cluster) if cluster.replicas == replicas => self.edit_policy_if(edit, version).await,
-                _ => Err(Error::Conflict(Policy::REPLICAS_NEED_UPGRADE.into())),
-            };
+        Ok(self.order_policy(Some(replicas), edit, version).await?.policy)
+    }
+
+    /// Either of those two, which also returns the number of replicas.
+    pub async fn order_policy(
+        &self,
+        replicas: Option<u8>,
+        edit: PolicyEdit,
+        version: Option<u64>,
+    ) -> Result<Ordered, Error> {
+        // It is sent even if the policy has those values already, since they may be on one disk alone.
+        if replicas.is_some() || version.is_some() {
+            let present = self.policy_version().await?;
+            versions::check(version.unwrap_or(present), present)?;
+            self.send_checked(match replicas {
+                Some(replicas) => Ask::SetReplicasIf(Box::new(edit), replicas, present),
+                None => Ask::EditPolicyIf(Box::new(edit), present),
+            })
+            .await?;
+        } else if edit != PolicyEdit::default() {
+            ask!(self, Ask::EditPolicy(Box::new(edit)), Reply::Done)?;
         }
-        let present = self.policy_version().await?;
-        versions::check(version.unwrap_or(present), present)?;
-        self.send_checked(Ask::SetReplicasIf(Box::new(edit), replicas, present)).await?;
-        Ok(edit.applied_to(status.policy).as_read())
+        self.policy().await
     }
 
     /// Makes the cluster write the newest format that any node supports, and returns it. **No node can then go back to

@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// A node that takes longer than this to give its status is taken for dead.
-const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// One node of the cluster, as [`Client::nodes`] finds it.
 #[derive(Clone, Debug, PartialEq)]

@@ -236,6 +236,14 @@ impl Client {
         Ok((Survivors(survivors), silent))
     }
 
+    /// A node as a salvage sees it. Unlike its status, this is answered after a halt too.
+    pub async fn survivor(&self, node: Addr) -> Result<Survivor, Error> {
+        match ask!(self, Ask::Salvage(Some(node), SalvageStep::Survey.into()), Reply::Salvage)? {
+            SalvageAnswer::Survivor(survivor) => Ok(*survivor),
+            _ => Err(Error::Unknown(Unknown::Silence)),
+        }
+    }
+
     /// Has halted nodes copy these replicas to that backup's folder. `progress` is told how many are there.
     pub async fn copy_remnants(
         &self,

@@ -254,7 +254,6 @@ pub struct Session<T> {
     nonce: u64,
     /// The nodes of another cluster, or of another version of the wire format: which of those, and when it last showed.
     incompatible: BTreeMap<Addr, (Unknown, Duration)>,
-    refuses_rules: bool,
 }
 
 struct Pending<T> {
@@ -301,19 +300,12 @@ impl<T: Clone> Session<T> {
             replies: Vec::new(),
             nonce: types::mix(entropy),
             incompatible: BTreeMap::new(),
-            refuses_rules: false,
         }
     }
 
     /// From now on a call that needs a shard which is known to be down ends at once, and not at its deadline.
     pub fn fail_fast(&mut self) {
         self.calls.fail_fast();
-    }
-
-    /// While this is set, a transfer that has rules is refused without being sent. A node of version 0.1.0 could not read it, and
-    /// would drop the connection with all the calls on it.
-    pub fn refuse_rules(&mut self, refuses: bool) {
-        self.refuses_rules = refuses;
     }
 
     /// Chooses when it connects to a leader. With TLS, choose [`Dialling::Aside`].
@@ -332,9 +324,7 @@ impl<T: Clone> Session<T> {
         let mut follow_up = None;
         if let Some((transfer, terms, wait)) = ask.payment() {
             // The first check keeps out the opening of a hold, which has another kind of reply.
-            let too_early =
-                (self.refuses_rules && terms.rules.is_some()).then_some(types::Invalid(types::Rules::NEEDS_UPGRADE));
-            if let Some(invalid) = transfer.validate().and_then(|()| terms.validate(transfer)).err().or(too_early) {
+            if let Err(invalid) = transfer.validate().and_then(|()| terms.validate(transfer)) {
                 return self.replies.push((tag, Kind::Paid.failed(Error::Invalid(invalid.to_string()))));
             }
             if wait == Wait::Settled {

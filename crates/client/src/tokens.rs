@@ -98,9 +98,6 @@ impl Client {
 
     /// Creates a token. Its secret is generated here, and the cluster is told only the secret's fingerprint.
     pub async fn make_token(&self, grant: Grant) -> Result<(Secret, Spread), Error> {
-        if grant.scopes.contains(&wire::Scope::Feed) {
-            self.check_feed().await?;
-        }
         grant.validate().map_err(|problem| Error::Invalid(problem.into()))?;
         let secret = access::new_secret();
         let token = Token { fingerprint: access::fingerprint(&secret), grant, revoked: false };

@@ -33,10 +33,6 @@ pub const DEFAULT_LIMIT: u32 = 1000;
 /// With UUIDs for the accounts' ids.
 const USUAL_EVENT_BYTES: usize = 360;
 
-/// Whether the cluster has been seen to have a feed. A program of format 3 would drop the connection on which it was asked for one.
-#[derive(Clone, Default)]
-pub(crate) struct HasFeed(Arc<AtomicBool>);
-
 /// What all tokens' unanswered requests for the feed share. A place is one open call, or room for `EVENTS_PER_PLACE` events.
 /// That is fewer calls than a client keeps open, and about 200 MB of events.
 const MAX_PLACES: usize = 40_000;
@@ -222,16 +218,11 @@ impl From<&client::Changes> for Changes {
 )]
 pub(crate) async fn get_changes(
     CallersClient(client): CallersClient,
-    Extension(HasFeed(has_feed)): Extension<HasFeed>,
     caller: Caller,
     places: Extension<Places>,
     RawQuery(query): RawQuery,
 ) -> Result<impl IntoResponse, Problem> {
     let (cursor, limit, wait) = read_query(query.as_deref().unwrap_or_default())?;
-    if !has_feed.load(Relaxed) {
-        client.check_feed().await?;
-        has_feed.store(true, Relaxed);
-    }
     let _claims = places.claim(&caller, client.calls_for_changes(&cursor).await?, limit)?;
     let page = client.changes(&cursor, limit, wait).await?;
     Ok(([(CONTENT_TYPE, "application/json")], page_json(page).expect("a page is not JSON")))

@@ -106,16 +106,9 @@ impl PolicyChange {
             min_nodes: self.min_nodes,
             backup_every: self.backup_every_s.map(|every| every.map(Duration::from_secs_f64)),
         };
-        let (replicas, policy) = match self.replicas {
-            Some(replicas) => (replicas, client.set_replicas_if(replicas, edit, version).await),
-            None => (replicas(&client.status(None).await?)?, client.edit_policy_if(edit, version).await),
-        };
-        Ok(Policy::new(policy.map_err(Problem::of_order)?, replicas))
+        let ordered = client.order_policy(self.replicas, edit, version).await.map_err(Problem::of_order)?;
+        Ok(Policy::new(ordered.policy, ordered.replicas))
     }
-}
-
-fn replicas(status: &wire::NodeStatus) -> Result<u8, Problem> {
-    Ok(status.cluster_config.ok_or_else(|| Problem::unavailable("this node has not joined a cluster yet"))?.replicas)
 }
 
 /// Show the scaling policy
@@ -127,8 +120,8 @@ fn replicas(status: &wire::NodeStatus) -> Result<u8, Problem> {
     )
 )]
 pub(crate) async fn get_policy(CallersClient(client): CallersClient) -> Result<Json<Policy>, Problem> {
-    let status = client.status(None).await?;
-    Ok(Json(Policy::new(status.policy, replicas(&status)?)))
+    let ordered = client.policy().await?;
+    Ok(Json(Policy::new(ordered.policy, ordered.replicas)))
 }
 
 /// Read the version that a change of policy names

@@ -64,7 +64,7 @@ pub async fn fleet(
 
 /// Whether this node is alive
 ///
-/// It is 200 once the node has joined a cluster, whatever becomes of the other nodes. See also `/servez` and `/readyz`.
+/// It is 200 once the node has joined a cluster, whatever becomes of the other nodes, and during a salvage too. See also `/servez` and `/readyz`.
 #[utoipa::path(
     get, path = "/healthz",
     responses(
@@ -74,7 +74,13 @@ pub async fn fleet(
 )]
 pub async fn health(State(client): State<Client>) -> Result<Json<view::Health>, Problem> {
     let (client, node) = (client.with_timeout(HEALTH_TIMEOUT), client.seeds().first().cloned());
-    let status = client.status(node.clone()).await?;
+    let status = match (client.status(node.clone()).await, &node) {
+        // A node that a salvage has halted may hold the last copy of a payment, so nothing must destroy it as dead.
+        (Err(client::Error::Conflict(_)), Some(node)) => {
+            return Ok(Json(view::Health::from(&client.survivor(node.clone()).await?.status)));
+        }
+        (status, _) => status?,
+    };
     status.cluster_config.ok_or_else(|| Problem::unavailable("this node has not joined a cluster yet"))?;
     let routes = client.routes(node).await?;
     if routes.is_empty() {

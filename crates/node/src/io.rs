@@ -134,11 +134,9 @@ pub enum ArchiveTask {
     /// Asks which cluster the archive belongs to, for a node that has joined none. The effect names the cluster that has
     /// welcomed the node.
     FindOwner,
-    /// Asks the fence for a lease that begins at `since`. A cluster that was founded in an earlier format has no fence until
-    /// one of its nodes founds it.
+    /// Asks the fence for a lease that begins at `since`.
     LookAtFence {
         since: Now,
-        may_found: bool,
     },
     /// Stores the mark, and only then the files, of which there is at least one. The cluster's format decides which programs
     /// must be able to read the mark.

@@ -42,10 +42,16 @@ impl Args {
         }
         notice.give().with_context(unusable)?;
         let (began, mut heard_at, mut state) = (Instant::now(), Instant::now(), "the node has not answered".to_owned());
+        let mut has_marked = false;
         loop {
             if let Some(departure) = notice.take_progress() {
                 heard_at = Instant::now();
                 if departure == Departure::Complete {
+                    // The node may have restarted since it said so. So it must say so again, once no restart can forget that.
+                    if !std::mem::replace(&mut has_marked, true) {
+                        notice.mark_as_met().with_context(unusable)?;
+                        continue;
+                    }
                     return Ok(writeln!(std::io::stdout(), "{}", describe(departure))?);
                 }
                 if std::mem::replace(&mut state, describe(departure)) != state {
@@ -70,6 +76,13 @@ fn describe(departure: Departure) -> String {
             )
         }
         Departure::Unconfirmed => "the node is empty, but a shard may still count on it".into(),
+        Departure::NotJoined => {
+            "the node has not joined, so a shard may count on its machine; mount its volume and the archive".into()
+        }
+        Departure::Ended => {
+            "a salvage or a restore has ended the node's cluster, and its disk may be needed until the new one serves"
+                .into()
+        }
         Departure::Complete => "the node has left, and its disk may be destroyed".into(),
     }
 }

@@ -79,9 +79,6 @@ impl Rules {
     /// The most partial refunds of one payment. A look-up in the archive reads the mark of each.
     pub const MAX_REFUNDS: u16 = 1000;
 
-    pub const NEEDS_UPGRADE: &str =
-        "if_sequence, up_to, cap, partial refunds and closing an account exist only after `pennyrail upgrade`";
-
     pub(crate) fn validate(&self, transfer: Transfer, terms: &Terms) -> Result<(), Invalid> {
         let Transfer { id, from: account, to: sweep_to, .. } = transfer;
         let is_bare_closing =

@@ -73,12 +73,6 @@ impl Client {
         Follower { client: self.clone(), cursor, limit, reading: JoinSet::new() }
     }
 
-    /// Fails unless the cluster has been upgraded to a format with a change feed. It takes the scope `read`.
-    pub async fn check_feed(&self) -> Result<(), Error> {
-        let has_feed = self.status(None).await?.format >= Format::V4;
-        has_feed.then_some(()).ok_or_else(|| Error::Conflict(FeedQuery::NEEDS_UPGRADE.into()))
-    }
-
     async fn next_page(self, cursor: FeedCursor, limit: u32) -> Result<Changes, FeedError> {
         // A retry from `now` starts later than the first attempt did, so that one must not wait.
         let wait = if cursor.source == cursor::Source::Now { Duration::ZERO } else { self.timeout };

@@ -61,6 +61,7 @@ impl Hints {
                 // A release that was never confirmed must not undo it.
                 Intent::Drain => Intent::Drain,
                 Intent::Removed if self.refuses_replicas() => Intent::Removed,
+                Intent::Removed if self.keeps_drain => Intent::Drain,
                 _ if self.is_released => Intent::Released,
                 Intent::Released if self.is_offered => Intent::Released,
                 Intent::Serve | Intent::Released | Intent::Removed => Intent::Serve,
@@ -197,7 +198,6 @@ impl Hints {
         let (founded, spread) = (env.cluster_config(), self.zones.spread(replicas));
         let serving = self.node_records().values().filter(|record| record.intent == Intent::Serve);
         match spread.places(serving.map(|record| &record.domain)) {
-            _ if env.format < wire::Format::V4 => Some(wire::Policy::REPLICAS_NEED_UPGRADE.into()),
             _ if replicas < founded.min_replicas() => Some(format!(
                 "a cluster that was founded with {} replicas keeps {} at least",
                 founded.replicas,

@@ -1,4 +1,4 @@
-//! Keeps the node's lease on the fence, without which it answers nothing about money.
+//! Keeps the node's lease on the fence, without which it does not speak for the ledger.
 //!
 //! **Invariant:** a lease is counted from a moment before some node of the cluster found that no restore had replaced it.
 //! So however late an answer comes, and through however many nodes a lease has been passed, it ends no later than its length
@@ -92,7 +92,7 @@ impl Leaseholder {
                 // The fence usually answers before another node need be asked.
                 self.next_round = env.now + URGENT_LEASE_INTERVAL;
             }
-            env.use_archive(ArchiveTask::LookAtFence { since: self.now, may_found: env.format < Format::V4 });
+            env.use_archive(ArchiveTask::LookAtFence { since: self.now });
         }
         let renewal = wire::renewal_interval(self.lease.length);
         if env.now >= self.next_round && (!self.is_held() || self.age(self.lease) > 2 * renewal) {
@@ -143,7 +143,6 @@ impl Leaseholder {
     pub fn end_turn(&mut self, output: &mut Output) {
         if !self.is_held() {
             self.askers.clear();
-            output.withhold_money();
         }
         for (node, question) in self.askers.drain(..) {
             let (left, length) = (self.lease.left(self.now), self.lease.length);

@@ -34,6 +34,8 @@ const PACKET_MESSAGES: usize = 1024;
 #[derive(Default)]
 pub(crate) struct Output {
     pub effects: Vec<Effect>,
+    /// Answers that leave whatever the node's state.
+    pub ungated: Vec<Effect>,
     messages: BTreeMap<Addr, Vec<PeerMessage>>,
     pub frames: Vec<ClientFrame>,
     /// The place of each in `frames`, and of the one that was last added to.
@@ -91,31 +93,13 @@ impl Output {
         self.letters.push((to, letter));
     }
 
-    /// Turns every answer about money that has not left yet into "try again".
-    pub fn withhold_money(&mut self) {
-        let to_nodes = self.messages.values_mut().flatten().filter_map(|message| match message {
-            PeerMessage::Response(response) => Some(response),
-            _ => None,
-        });
-        let responses = self.frames.iter_mut().flat_map(|frame| &mut frame.responses).chain(to_nodes);
-        for Response { answer, .. } in responses.chain(self.overlay_responses.iter_mut().map(|it| &mut it.1)) {
-            use Answer::{
-                Account, Audited, Found, HoldIsOpen, NotOpen, Opened, OpenerForgotten, Paid, Released, UnknownCurrency,
-            };
-            if let Paid { .. }
-            | Account(_)
-            | Found(_)
-            | Answer::Feed(_)
-            | Opened { .. }
-            | Released { .. }
-            | HoldIsOpen
-            | Audited(_)
-            | NotOpen { .. }
-            | OpenerForgotten
-            | UnknownCurrency = answer
-            {
-                *answer = Answer::Retry(wire::Unavailable::NoOwner);
+    /// Answers an operator who is reviving or salvaging these very nodes, and must hear of a `Conflict` though they have no lease.
+    pub fn answer_in_any_state(&mut self, caller: Caller, answer: Answer) {
+        match caller {
+            Caller::Client(client, _, id) => {
+                self.ungated.push(Effect::Respond(client, vec![Response::new(id, answer)]))
             }
+            node => self.answer(node, answer),
         }
     }
 

@@ -74,7 +74,7 @@ impl Node {
                 for Request { id, token, op, .. } in requests {
                     let caller = Caller::Client(client, token, id);
                     let answer = self.answer_while_halted(token, op, &caller);
-                    self.cx.env.output.answer(caller, answer);
+                    self.cx.env.output.answer_in_any_state(caller, answer);
                 }
             }
             Event::Packet(from, Packet { cluster, messages, .. }) if cluster == self.cluster() => {
@@ -96,6 +96,7 @@ impl Node {
         }
     }
 
+    /// It names what is allowed, so a new operation is refused.
     fn answer_while_halted(&mut self, token: TokenId, op: Op, caller: &Caller) -> Answer {
         let is_operator =
             token == TokenId::NONE || self.salvage.operators.contains(&token) && !self.tokens.is_revoked(token);

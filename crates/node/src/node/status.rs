@@ -95,11 +95,6 @@ impl Node {
         self.cx.env.cluster_config.map(|cluster_config| cluster_config.cluster)
     }
 
-    /// Whether the node has joined a cluster whose format has no [rules](ledger::Rules) yet.
-    pub fn refuses_rules(&self) -> bool {
-        self.cluster().is_some() && self.cx.env.format < wire::Format::V4
-    }
-
     /// Each replica's state, and the index of the last entry applied to it.
     pub fn shards(&self) -> impl Iterator<Item = (ReplicaId, u64, &Shard)> {
         self.replicas.iter().map(|(&id, replica)| (id, replica.group.applied.index, &replica.group.shard))

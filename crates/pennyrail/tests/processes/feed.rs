@@ -152,19 +152,6 @@ fn after_a_restore_a_cursor_from_beyond_the_cut_is_refused_by_name() {
 }
 
 #[test]
-fn the_feed_begins_with_the_upgrade_and_reaches_back_before_it() {
-    let mut bench = Bench::start_before_the_upgrade(1);
-    crate::backups::forget_at_once(&mut bench);
-    samples::leave_every_record(|words| bench.run(words.split(' ')));
-    assert_eq!(get(&bench, 0, "").0, 409);
-    assert!(!bench.run(["token", "create", "early", "--scopes", "feed"]).status.success());
-    ["upgrade", "freeze 1003"].iter().for_each(|words| _ = said(bench.run(words.split(' '))));
-    let (events, _) = catch_up(&bench, "limit=3", "");
-    assert_eq!(story(&events, "1003"), "entry 1000, entry 2, held 90, entry -30, held 80, frozen 1");
-    assert_entries_are_the_statements(&bench, &events);
-}
-
-#[test]
 fn the_feed_reads_the_archive_of_every_earlier_format() {
     for format in samples::formats().filter(|&format| format < Format::V4) {
         let ledger = samples::restore(&samples::sample(format).join("archive"));

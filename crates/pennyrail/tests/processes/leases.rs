@@ -171,10 +171,13 @@ fn a_fence_in_a_third_place_stops_the_old_cluster_and_admits_one_restore_from_an
 
 #[test]
 fn a_backup_of_format_3_replaces_only_a_cluster_that_is_declared_stopped() {
-    let old = Bench::start_before_the_upgrade(1);
-    let (name, id, new) = (back_up(&old), cluster_of(&archive(&old)), tempdir().unwrap());
-    assert_fails(&replace_from(&archive(&old), &old, &name, &id, &new, &[]).0, &format!("--stopped {id}"));
-    said(replace_from(&archive(&old), &old, &name, &id, &new, &["--stopped", &id]).0);
+    let (bench, old, new) = (Bench::start(1), tempdir().unwrap(), tempdir().unwrap());
+    let old = old.path().join("archive");
+    crate::samples::copy(&crate::samples::sample(wire::Format::V3).join("archive"), &old);
+    let backup = fs::read_dir(old.join("backups")).unwrap().next().unwrap().unwrap().file_name();
+    let (name, id) = (backup.to_str().unwrap(), cluster_of(&old));
+    assert_fails(&replace_from(&old, &bench, name, &id, &new, &[]).0, &format!("--stopped {id}"));
+    said(replace_from(&old, &bench, name, &id, &new, &["--stopped", &id]).0);
 }
 
 /// A restore would close the original, and take the cluster for fenced.

@@ -1,6 +1,6 @@
 //! Changes of the policy, as the command line and the HTTP API make them.
 
-use std::time::Duration;
+use std::{net::TcpStream, thread, time::Duration};
 
 use client::{Client, Error, Policy};
 use http::policy::PolicyChange;
@@ -49,6 +49,31 @@ fn of_two_writes_of_the_whole_policy_through_one_client_one_is_refused() {
     assert!(matches!(results, [Ok(()), Err(Error::Conflict(_))]), "{results:?}");
     eventually(|| bench.cluster.statuses().iter().all(|status| status.policy == changes[0]).then_some(()));
     bench.runtime.block_on(bench.client.set_policy(Policy { split_above: Some(12_345), ..read() })).unwrap();
+}
+
+#[test]
+#[ignore = "long"]
+fn a_node_that_has_missed_a_change_answers_the_next_with_both() {
+    let mut bench = Bench::start(3);
+    bench.pay(1);
+    let (leader, admin) = (bench.leader(), bench.cluster.admin.clone());
+    let behind = (leader + 1) % 3;
+    bench.cluster.nodes[behind].kill();
+    assert_eq!(bench.order(leader, &admin, "PATCH /v1/policy", r#"{"min_nodes": 7}"#).0, 200);
+    let version = bench.runtime.block_on(bench.client.policy_version()).unwrap();
+    let others = [leader, (leader + 2) % 3];
+    others.iter().for_each(|&node| bench.cluster.nodes[node].pause().unwrap());
+    bench.cluster.nodes[behind].start().unwrap();
+    let answer = thread::scope(|scope| {
+        let request = format!("PATCH /v1/policy?version={version}");
+        let (bench, admin) = (&bench, &admin);
+        eventually(|| TcpStream::connect(bench.cluster.nodes[behind].addr.as_str()).ok());
+        let change = scope.spawn(move || bench.http(behind, admin, &request, r#"{"split_above": 12345}"#));
+        thread::sleep(Duration::from_millis(300));
+        others.iter().for_each(|&node| bench.cluster.nodes[node].resume().unwrap());
+        change.join().unwrap().1
+    });
+    assert!(answer["min_nodes"] == 7 && answer["split_above"] == 12345, "{answer}");
 }
 
 #[test]

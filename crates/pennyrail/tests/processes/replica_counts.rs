@@ -46,8 +46,3 @@ fn the_number_of_replicas_rises_and_falls_and_backups_and_the_fleet_follow_it() 
     assert_eq!(machines_wanted(&bench), 4);
     bench.pay(10);
 }
-
-#[test]
-fn the_number_of_replicas_is_fixed_until_the_upgrade() {
-    assert_fails(&Bench::start_before_the_upgrade(5).run(["policy", "--replicas", "5"]), "pennyrail upgrade");
-}

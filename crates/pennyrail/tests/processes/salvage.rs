@@ -94,6 +94,9 @@ fn a_salvage_under_load_keeps_what_healthy_shards_confirm_and_its_lost_nodes_can
         (output, load.join().unwrap())
     });
     let report = report(&bench, output);
+    for (node, _) in bench.cluster.nodes.iter().enumerate().filter(|(_, node)| !lost.contains(&node.name)) {
+        assert_eq!(bench.http(node, &bench.cluster.admin, "GET /healthz", "").0, 200, "a survivor seems dead");
+    }
     assert!(!report["rebuilt"].as_array().unwrap().is_empty());
     assert!((0..RIDERS).any(|number| !may_be_lost(&report, rider(number), SystemTime::now())));
 

@@ -1,9 +1,6 @@
 //! What both ports need in order to authenticate a connection.
 
-use std::sync::{
-    Arc, OnceLock,
-    atomic::{AtomicBool, Ordering::SeqCst},
-};
+use std::sync::{Arc, OnceLock};
 
 use access::{Keyring, Membership, ServerConfigs};
 use node::Node;
@@ -18,8 +15,6 @@ pub struct Auth {
     pub tls: Option<ServerConfigs>,
     /// Set once the node has joined.
     pub cluster: Arc<OnceLock<ClusterId>>,
-    /// What [`Node::refuses_rules`] said at the last turn.
-    pub refuses_rules: Arc<AtomicBool>,
     /// What the keyring was last told, and whether that was current.
     told: Option<(TokensVersion, bool)>,
 }
@@ -27,14 +22,7 @@ pub struct Auth {
 impl Auth {
     pub fn new(membership: &Membership) -> Auth {
         let keyring = Arc::new(Keyring::new(membership));
-        Auth {
-            fds: FdBudget::new(),
-            keyring,
-            tls: membership.servers.clone(),
-            cluster: Arc::default(),
-            refuses_rules: Arc::default(),
-            told: None,
-        }
+        Auth { fds: FdBudget::new(), keyring, tls: membership.servers.clone(), cluster: Arc::default(), told: None }
     }
 
     /// Brings the keyring up to date. It must run before a turn's responses leave, so that whoever hears that a token
@@ -42,9 +30,6 @@ impl Auth {
     pub fn follow(&mut self, node: &Node) {
         if let Some(cluster) = node.cluster() {
             self.cluster.get_or_init(|| cluster);
-        }
-        if self.refuses_rules.load(SeqCst) != node.refuses_rules() {
-            self.refuses_rules.store(node.refuses_rules(), SeqCst);
         }
         let (tokens, are_current) = (node.tokens(), node.is_enrolled());
         let latest = Some((tokens.version(), are_current));

@@ -92,9 +92,8 @@ impl Relay {
         delayed.chain(round).chain(giving_up).chain(self.session.next_tick().map(|tick| self.started + tick)).min()
     }
 
-    pub fn start(&mut self, now: Instant, calls: Vec<Call>, edge: &Edge) {
+    pub fn start(&mut self, now: Instant, calls: Vec<Call>, _edge: &Edge) {
         let now = now - self.started;
-        self.session.refuse_rules(edge.auth.refuses_rules.load(Relaxed));
         for Call { tag, token, ask } in calls {
             let deadline = now + http::call_timeout(&ask);
             self.session.start_for(token, now, ask, deadline, tag);

@@ -23,6 +23,7 @@ use tokio::{
 use uuid::Uuid;
 use wire::ClusterId;
 
+use super::unfenced::Unfenced;
 use crate::{
     ArchivePlace,
     inbox::{InboxSender, Message},
@@ -48,7 +49,6 @@ pub struct FencePlan {
 pub struct Look {
     pub cluster: ClusterId,
     pub since: Now,
-    pub may_found: bool,
 }
 
 struct Lookout {
@@ -57,6 +57,8 @@ struct Lookout {
     archive: ArchivePlace,
     connected: Arc<OnceCell<Archive>>,
     fence: Option<Fence>,
+    /// Set while the node may have to found the fence.
+    unfenced: Option<Unfenced>,
     timeout: Duration,
     /// The fence's last link, and when this run first saw it. A fence that is made anew may use a number again.
     seen: (Option<FenceState>, Instant),
@@ -74,6 +76,7 @@ pub fn spawn(
     hint: Option<Location>,
     archive: ArchivePlace,
     (witness, cluster): (Option<LocalFile>, Option<ClusterId>),
+    unfenced: Unfenced,
     to_loop: InboxSender,
 ) -> io::Result<Sender<Look>> {
     let tell = move |result| to_loop.post(Message::Event(Event::Archive(result)));
@@ -86,7 +89,7 @@ pub fn spawn(
         hint,
         archive,
         connected: Arc::default(),
-        fence: None,
+fence: None, unfenced: Some(unfenced).filter(Unfenced::is_set),
         timeout: FIRST_LOOK_TIMEOUT,
         seen,
         copying: None,
@@ -180,6 +183,7 @@ impl Lookout {
     /// The first node that has seen a wait pass writes that down, so no later start of any node waits again.
     async fn read(&mut self, look: &Look) -> Result<Result<Duration, Duration>, Error> {
         self.follow(look).await?;
+        self.unfenced.take().map_or(Ok(()), Unfenced::clear)?;
         let fence = self.fence.as_mut().expect("a fence was followed and not kept");
         fence.check_open()?;
         if self.seen.0.as_ref() != Some(fence.state()) {
@@ -204,7 +208,7 @@ impl Lookout {
             }
         }
         // A node that has been told of another place must not begin a second chain in the archive.
-        let may_found = look.may_found && self.hint.is_none() && self.fence.is_none();
+        let may_found = self.unfenced.is_some() && self.hint.is_none() && self.fence.is_none();
         for start in self.hint.clone().map(ArchivePlace::At).into_iter().chain([self.archive.clone()]) {
             match within(&mut self.timeout, find(start, look.cluster, may_found)).await {
                 Err(error) if !matches!(error, Error::Fenced(_)) => _ = failure.get_or_insert(error),

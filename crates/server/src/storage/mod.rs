@@ -5,4 +5,5 @@ pub mod data_folder;
 pub mod fence;
 pub mod notice;
 pub mod space;
+pub(crate) mod unfenced;
 pub mod writers;

@@ -5,7 +5,7 @@
 
 use std::{
     fs::{self, File},
-    io,
+    io::{self, Write},
     path::{Path, PathBuf},
     sync::mpsc,
     thread,
@@ -17,8 +17,9 @@ use node::{Departure, Event};
 use super::data_folder::if_there;
 use crate::inbox::{InboxSender, Message};
 
-/// It is empty, and the node leaves for as long as it exists.
+/// The node leaves for as long as it exists. It is empty until the node has left, and then holds [`LEFT`].
 const NOTICE: &str = "leaving";
+const LEFT: &[u8] = b"left\n";
 /// The node keeps writing its [`Departure`] here, and whoever reads that deletes it.
 const PROGRESS: &str = "leaving.progress";
 
@@ -35,7 +36,7 @@ impl Notice {
 
     /// Any progress that is taken after this was reported under this notice.
     pub fn give(&self) -> io::Result<()> {
-        File::create(self.0.join(NOTICE))?;
+        File::options().create(true).append(true).open(self.0.join(NOTICE))?;
         if_there(fs::remove_file(self.0.join(PROGRESS)))?;
         File::open(&self.0)?.sync_all()
     }
@@ -54,6 +55,19 @@ impl Notice {
 
     pub(crate) fn is_given(&self) -> io::Result<bool> {
         self.0.join(NOTICE).try_exists()
+    }
+
+    /// Whether the node has said, under this notice, that its disk may be destroyed.
+    pub(crate) fn is_met(&self) -> io::Result<bool> {
+        Ok(fs::read(self.0.join(NOTICE))? == LEFT)
+    }
+
+    /// Keeps later runs of the node from taking a replica. It fails if the notice has been taken back.
+    pub fn mark_as_met(&self) -> io::Result<()> {
+        let mut notice = File::options().write(true).open(self.0.join(NOTICE))?;
+        notice.write_all(LEFT)?;
+        notice.sync_data()?;
+        if_there(fs::remove_file(self.0.join(PROGRESS)))
     }
 
     /// Keeps the node told, for as long as the process lives. It knows already whether the notice `was_given`.

@@ -144,14 +144,6 @@ impl World {
             self.trace(|| format!("c{client} hears #{call}: {reply:?}"));
             (self.now, call).hash(&mut self.fingerprint);
             let Some(reply) = self.divert_to_consumer(call, reply) else { continue };
-            // A node that has yet to hear of the upgrade refuses rules, which is not final.
-            if matches!(&reply, Reply::Paid(Err(PayError::Invalid(why))) if why == ledger::Rules::NEEDS_UPGRADE)
-                && self.has_rules()
-            {
-                self.open_calls -= 1;
-                self.resume(call)?;
-                continue;
-            }
             self.count_reply(call, &reply)?;
             let call = &mut self.calls[call];
             match (&call.ask, reply) {

@@ -164,3 +164,24 @@ fn a_node_that_has_left_is_forgotten_once_it_has_gone() {
     cluster.run(65 * SECOND);
     assert_eq!(cluster.world.status(0).unwrap().known_nodes, 5);
 }
+
+#[test]
+fn a_drain_outlasts_the_removal_of_a_node_that_had_left_and_returns() {
+    for (is_drained, undoes_while_off) in [(true, false), (true, true), (false, true)] {
+        let mut cluster = in_three_zones(6, 2, 1);
+        if is_drained {
+            cluster.world.ask(0, Ask::Assign(sim::Party::Node(1).addr(), Intent::Drain)).unwrap();
+            cluster.run(SECOND);
+        }
+        assert!(cluster.leave(&[1]));
+        let fault = cluster.world.inject(kill(1)).unwrap();
+        cluster.run(70 * SECOND);
+        assert_eq!(cluster.world.status(0).unwrap().known_nodes, 5);
+        cluster.world.set_notice(1, !undoes_while_off);
+        cluster.world.heal(fault).unwrap();
+        cluster.run(5 * SECOND);
+        cluster.world.set_notice(1, false);
+        cluster.run(5 * SECOND);
+        assert_eq!((cluster.world.status(0).unwrap().known_nodes, cluster.says_it_leaves(1)), (6, is_drained));
+    }
+}

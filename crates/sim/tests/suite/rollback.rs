@@ -5,7 +5,7 @@ use std::time::Duration;
 use client::{Ask, Reply, Wait};
 use ledger::{AccountId, Prefix, Transfer, TransferId};
 use sim::{Fault, Parties, Party, Shape, World};
-use wire::{Failpoint, Format, Formats, ReplicaStatus, Role, Stage};
+use wire::{Failpoint, ReplicaStatus, Role, Stage};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -284,39 +284,4 @@ fn old_copies_that_have_gone_their_own_way_are_outdated_by_an_idle_mark() {
 
     exchange_folders(&mut world, false);
     assert_eq!(balance(&mut world, newcomer), Some(0));
-}
-
-/// The order to upgrade reaches the leader while a mark is being committed, and the others never hear of it. They could go back to a
-/// program that files no marks by prefix. The simulated archive checks the order of the formats.
-#[test]
-fn a_mark_is_of_format_4_only_if_every_later_leader_knows_of_the_upgrade() {
-    const LATENCY: Duration = Duration::from_millis(20);
-    for phase in 0..20 {
-        let limits = node::Limits { retry_window: SECOND, ..Default::default() };
-        let shape = Shape { clients: 2, limits, network_latency: LATENCY, ..Shape::plain(3) };
-        let mut world = World::of_build(Formats { oldest: Format::V3, newest: Format::V3 }, shape, 0, 0).unwrap();
-        let (currency, to) = ("PNY".parse().unwrap(), AccountId::from(1));
-        finish(&mut world, Ask::Issue(currency, 200.try_into().unwrap()));
-        for node in 0..3 {
-            world.install(node, Formats::OF_THIS_BUILD);
-            let stop = world.inject(Fault::Crash { node, loses_power: false, damage: None }).unwrap();
-            world.heal(stop).and_then(|()| world.settle()).unwrap();
-        }
-        finish(&mut world, Ask::Open(to, currency));
-        for number in 0..100 + phase {
-            let (id, from) = (TransferId::new(world.date(), number), AccountId::reserve(currency));
-            world.ask(1, Ask::Pay(Transfer { id, from, to, amount: 1.try_into().unwrap() }, Wait::Committed)).unwrap();
-            world.run_for(LATENCY / 2).unwrap();
-        }
-
-        let leader = world.nodes().find(|&node| world.replicas(node)[0].role == Role::Leader).unwrap();
-        let from = Parties::node(leader);
-        world.inject(Fault::Cut { from, to: Parties::NODES.without(from), both_ways: false }).unwrap();
-        world.ask(0, Ask::Upgrade(Format::V4)).unwrap();
-        world.run_for(3 * LATENCY).unwrap();
-        let operator = [Party::Client(0)].into_iter().collect();
-        world.inject(Fault::Cut { from: operator, to: Parties::NODES, both_ways: true }).unwrap();
-        world.run_for(5 * SECOND).unwrap();
-        assert!(world.nodes().all(|node| (world.status(node).unwrap().format == Format::V4) == (node == leader)));
-    }
 }

@@ -83,10 +83,6 @@ pub struct Present {
     pub shared: FeedTime,
 }
 
-impl FeedQuery {
-    pub const NEEDS_UPGRADE: &str = "the change feed and its scope exist only after `pennyrail upgrade`";
-}
-
 impl KeyRange {
     pub fn contains(self, key: Key) -> bool {
         (self.first..=self.last).contains(&key)

@@ -21,7 +21,7 @@ pub enum DataOp {
     Read(AccountId),
     /// `Found`: a page of a statement, or what became of a transfer. It is linearizable too.
     Search(Query),
-    /// `Feed`, or `Conflict` before format 4.
+    /// `Feed`.
     Feed(Box<FeedQuery>),
 
     /// `Opened`, `UnknownCurrency`, or `Conflict` if it exists with another currency.

@@ -31,6 +31,11 @@ impl NodeRecord {
         self.intent == Intent::Drain && self.version & (NOTICE_WHILE_DRAINED | NOTICE_WHILE_SERVING) != 0
     }
 
+    /// Whether it has a notice, and an operator had drained it before that.
+    pub fn has_notice_after_drain(&self) -> bool {
+        self.has_notice() && self.version & NOTICE_WHILE_SERVING == 0
+    }
+
     /// The record that follows this one when its node has a notice. Its version rises by far less than an order's does.
     pub fn with_notice(self) -> NodeRecord {
         let bit = if self.intent == Intent::Drain { NOTICE_WHILE_DRAINED } else { NOTICE_WHILE_SERVING };

@@ -120,7 +120,6 @@ impl Ord for Basis {
 impl Policy {
     /// Why a write is refused if the policy [is other](Policy::is_other_than) than its caller knows.
     pub const HAS_CHANGED: &str = "the policy has changed since it was read; read it again, and repeat the change";
-    pub const REPLICAS_NEED_UPGRADE: &str = "the number of replicas can change only after `pennyrail upgrade`";
     /// Each leader keeps its measurements for this long.
     pub const LONGEST_MERGE_AFTER: Duration = Duration::from_secs(3600);
     pub const BACKUP_INTERVALS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(365 * 86_400);

@@ -49,10 +49,9 @@ impl Node {
             AdminOp::TrustWithoutArchive(prefix) => {
                 return self.overrulings.begin(sender.caller, prefix, &mut self.replicas, &mut self.cx.env);
             }
-            _ if self.cx.env.cluster_config.is_none() => RETRY,
             op => return self.admit_as_member(sender, op),
         };
-        self.cx.env.output.answer(sender.caller, answer);
+        self.cx.env.output.answer_in_any_state(sender.caller, answer);
     }
 
     /// Admits what only a node that has joined its cluster can take.
@@ -74,11 +73,6 @@ impl Node {
             AdminOp::TokenAt(node, _) | AdminOp::PutTokenAt(node, ..) if node != *own => RETRY,
             AdminOp::TokensAfter(after) => return self.show_in_turn(sender, View::TokensAfter(after)),
             AdminOp::TokenAt(_, id) => Answer::Tokens(self.tokens.with_id(id).take(1).cloned().collect()),
-            AdminOp::PutTokenAt(_, token, _)
-                if token.grant.scopes.contains(&wire::Scope::Feed) && self.cx.env.format < wire::Format::V4 =>
-            {
-                RETRY
-            }
             AdminOp::PutTokenAt(_, token, nodes) => {
                 let is_news = nodes != NodesDigest::of(self.cx.hints.nodes()) && nodes != self.digest_with_rosters();
                 return self.tokens.put(sender.caller, token, is_news, &self.cx.hints, &mut self.cx.env);

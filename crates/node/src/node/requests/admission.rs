@@ -2,9 +2,17 @@
 //!
 //! **Invariant:** a node holds a bounded number of requests, and one that it refuses has changed nothing.
 
-use wire::{Answer, Op, Relay, Request, TokenId};
+use wire::{Answer, Op, Relay, Request, TokenId, Unavailable};
 
-use crate::{Node, context::PendingRequest, env::output::Caller, node::timeouts::OVERLOAD_DURATION};
+use crate::{
+    Node,
+    context::PendingRequest,
+    env::output::Caller,
+    node::{
+        gate::{Need, State, need},
+        timeouts::OVERLOAD_DURATION,
+    },
+};
 
 /// Who has sent a request, and whether it may be passed on.
 pub(super) struct Sender {
@@ -40,6 +48,9 @@ impl Node {
 
     /// Admits a request about whose token no quorum is left to ask.
     pub(crate) fn admit_checked(&mut self, caller: Caller, Request { relay, token, op, .. }: Request) {
+        if self.state() == State::Joining && need(&op) != Need::Nothing {
+            return self.cx.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
+        }
         let sender = Sender { caller, token, relay };
         match op {
             Op::Data(op) => self.admit_data(sender, op),

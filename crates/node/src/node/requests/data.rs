@@ -1,12 +1,9 @@
 //! Admits and dispatches what applications ask: payments, reads, openings, holds and freezes.
 
-use ledger::{AccountId, Currency, FeedQuery, Query, Rules, Shard, Transfer, TransferId};
-use wire::{Answer, DataOp, Denial, Format, Op, Unavailable};
+use ledger::{AccountId, Currency, Query, Shard, Transfer, TransferId};
+use wire::{Answer, DataOp, Denial, Op};
 
-use super::{
-    admission::Sender,
-    dispatch::{Diversion, local_owner},
-};
+use super::{admission::Sender, dispatch::local_owner};
 use crate::{
     Node,
     context::{Context, LongRead, PendingRequest, View, network},
@@ -19,11 +16,6 @@ impl Node {
             _ if self.tokens.is_revoked(sender.token) => Answer::Denied(Denial::Revoked),
             DataOp::Routes => return self.cx.read_in_turn(sender.token, LongRead::View(sender.caller, View::Routes)),
             DataOp::Cluster => Answer::Cluster(self.cluster()),
-            _ if self.cx.env.cluster_config.is_none() => Answer::Retry(Unavailable::NoOwner),
-            DataOp::Feed(_) if self.cx.env.format < Format::V4 => Answer::Conflict(FeedQuery::NEEDS_UPGRADE.into()),
-            DataOp::PayWith(ref it) if it.terms.rules.is_some() && self.refuses_rules() => {
-                Answer::Invalid(Rules::NEEDS_UPGRADE.into())
-            }
             DataOp::WhoLeads { key, known } => {
                 return self.with_inquiries(|it, evidence, env| it.take(sender.caller, key, known, evidence, env));
             }
@@ -35,8 +27,7 @@ impl Node {
     pub(super) fn dispatch_data(&mut self, mut request: PendingRequest) {
         self.refunds.share_progress(&mut request);
         let group = match local_owner(&request, Shard::serves, &self.replicas, &self.cx) {
-            Ok(group) if self.cx.lease.is_held() => group,
-            Ok(group) => return self.divert(request, Diversion::Await(Some(group.id))),
+            Ok(group) => group,
             Err(diversion) => return self.divert(request, diversion),
         };
         // A retry that the archive answers needs neither its payee nor the log, so a flood of them costs little.

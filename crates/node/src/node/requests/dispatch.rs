@@ -15,6 +15,7 @@ use crate::{
     context::{Context, PENDING_TIMEOUT, PendingRequest, RPC_TIMEOUT, RpcTag},
     flow::waits::Wait,
     group::Group,
+    node::gate::{Need, need},
     replica::{Replica, set::Replicas},
 };
 
@@ -41,7 +42,11 @@ pub(super) fn local_owner<'a>(
     if let Some(Replica { leader: Some(leader), group, .. }) = local
         && can_answer(&group.shard, key)
     {
-        return leader.objection(group).map_or(Ok(group), |reason| Err(Diversion::Retry(reason)));
+        return match leader.objection(group) {
+            Some(reason) => Err(Diversion::Retry(reason)),
+            None if !cx.lease.is_held() && need(&request.op) == Need::Lease => Err(Diversion::Await(Some(id))),
+            None => Ok(group),
+        };
     }
     let is_electing =
         local.is_some_and(|it| it.group.consensus.is_vouched() && it.group.consensus.role() == Role::Candidate);

@@ -22,7 +22,6 @@ impl Node {
             _ if matches!(sender.caller, Caller::Client(..)) => Answer::Invalid("only a node may ask that".into()),
             _ if self.tokens.is_revoked(sender.token) => Answer::Denied(Denial::Revoked),
             PeerOp::Capacity => Answer::Capacity(Box::new(self.capacity())),
-            _ if self.cx.env.cluster_config.is_none() => Answer::Retry(Unavailable::NoOwner),
             PeerOp::Keep(order) => return self.orders.keep(sender.caller, *order, network!(mut self.cx)),
             PeerOp::KeepForLeader(order) => {
                 return self.orders.keep_for_leader(sender.caller, *order, &self.replicas, network!(mut self.cx));

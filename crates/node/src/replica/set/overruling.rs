@@ -62,7 +62,7 @@ impl Overrulings {
         });
         let is_due = |(_, counted): &mut (_, Vec<_>)| counted.iter().all(|id| !self.unconfirmed.contains_key(id));
         for (caller, _) in self.callers.extract_if(.., |(_, counted)| counted.iter().any(|id| lost.contains(id))) {
-            env.output.answer(caller, Answer::Conflict(LEAD_LOST.into()));
+            env.output.answer_in_any_state(caller, Answer::Conflict(LEAD_LOST.into()));
         }
         for (caller, counted) in self.callers.extract_if(.., is_due) {
             env.output.answer(caller, Answer::Trusted(counted.len() as u32));
