@@ -7,7 +7,7 @@ use std::{
 };
 
 use tokio::{net::lookup_host, time::timeout};
-use wire::{Addr, Format, NodeStatus};
+use wire::{Addr, NodeStatus};
 
 use crate::{
     Ask, Client, Error, Reply,
@@ -42,7 +42,7 @@ pub enum Contact {
 
 impl Client {
     /// Whether any one machine may be taken away: every shard, and every new shard of a split, has shown during this call that
-    /// it has all of its voters. That node is asked, or any. It must support [`Format::V4`].
+    /// it has all of its voters. That node is asked, or any.
     pub async fn is_whole(&self, node: Option<Addr>) -> Result<bool, Error> {
         ask!(self, Ask::Census(node), Reply::Whole)
     }
@@ -58,8 +58,8 @@ impl Client {
             return BTreeMap::new();
         }
         let hasty = self.with_timeout(RELAY_TIMEOUT);
-        let can_relay = |node: &NodeStatus| node.cluster_config.is_some() && node.formats.newest >= Format::V4;
-        let mut relays = Vec::from_iter(heard.values().filter(|node| can_relay(node)).map(|node| &node.addr));
+        let mut relays =
+            Vec::from_iter(heard.values().filter(|node| node.cluster_config.is_some()).map(|node| &node.addr));
         // Nodes that share a shard have a connection already, and so need no name server.
         let mut neighbours = BTreeMap::<&Addr, BTreeSet<&Addr>>::new();
         for &relay in &relays {
@@ -70,7 +70,10 @@ impl Client {
         let seeds = Vec::from_iter(self.seeds().iter().filter(|seed| !silent.contains(seed)));
         if relays.is_empty() && !seeds.is_empty() {
             let statuses = ask_all!(hasty, seeds.iter().map(|&seed| Ask::Status(Some(seed.clone()))), Reply::Status);
-            let able = seeds.into_iter().zip(statuses).filter(|(_, status)| status.as_deref().is_ok_and(can_relay));
+            let able = seeds
+                .into_iter()
+                .zip(statuses)
+                .filter(|(_, status)| status.as_deref().is_ok_and(|it| it.cluster_config.is_some()));
             relays.extend(able.map(|(seed, _)| seed));
         }
         if relays.is_empty() {

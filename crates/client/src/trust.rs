@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use types::Prefix;
-use wire::{Addr, Format, Member, NodeStatus, ReplicaStatus, Role, Trust};
+use wire::{Addr, Member, NodeStatus, ReplicaStatus, Role, Trust};
 
 use crate::{
     Ask, Client, Error, Reply,
@@ -57,8 +57,6 @@ pub struct Trusted {
     pub nodes: Vec<(Addr, Result<u32, Error>)>,
     /// The names of the nodes whose disks have been given up.
     pub lost: BTreeSet<String>,
-    /// Whether a node that returns on one of those disks will stop, and keep it. Every node's version must support format 4.
-    pub keeps_lost_disks: bool,
 }
 
 impl Client {
@@ -82,16 +80,10 @@ impl Client {
         let revivals = Revival::all(&running, prefix, broken_logs);
         check_named(&revivals, lost)?;
 
-        let earlier =
-            BTreeSet::from_iter(running.iter().filter(|it| it.formats.newest < Format::V4).map(|it| &it.addr));
         let calls = Vec::from_iter(revivals.iter().flat_map(|it| it.nodes.iter().map(move |node| (node.clone(), it))));
-        let asks = Vec::from_iter(calls.iter().cloned().map(|(node, Revival { trust, .. })| {
-            match (earlier.contains(&node), broken_logs) {
-                (false, _) => Ask::TrustWithout(node, Box::new(trust.clone())),
-                (true, false) => Ask::Trust(node, trust.prefix),
-                (true, true) => Ask::TrustBrokenLogs(node, trust.prefix),
-            }
-        }));
+        let asks = Vec::from_iter(
+            calls.iter().cloned().map(|(node, Revival { trust, .. })| Ask::TrustWithout(node, Box::new(trust.clone()))),
+        );
         let (answers, mut lost) = (ask_all!(self, asks, Reply::Trusted), BTreeSet::new());
         for ((node, revival), answer) in calls.into_iter().zip(answers) {
             if matches!(answer, Ok(1..)) {
@@ -100,8 +92,7 @@ impl Client {
             let count = counts.entry(node).or_insert(Ok(0));
             *count = count.clone().and_then(|count| Ok(count + answer?));
         }
-        let keeps_lost_disks = earlier.is_empty();
-        Ok(Trusted { nodes: counts.into_iter().collect(), lost, keeps_lost_disks })
+        Ok(Trusted { nodes: counts.into_iter().collect(), lost })
     }
 
     /// Lets the shards under `prefix` that wait for the archive after a reboot serve without it, and says how many each

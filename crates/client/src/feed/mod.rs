@@ -10,8 +10,7 @@ use tokio::{
     task::JoinSet,
     time::{Instant, sleep},
 };
-use types::{FeedAnswer, FeedQuery, Want};
-use wire::Format;
+use types::{FeedAnswer, Want};
 
 pub use self::{
     cursor::FeedCursor,

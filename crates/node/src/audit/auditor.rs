@@ -19,7 +19,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use ledger::{GroupId, Prefix, Stream, Sums, Tally};
 use routing::{Routes, Target};
-use wire::{Answer, Claim, Format, PeerOp, TokenId, Unavailable};
+use wire::{Answer, Claim, PeerOp, TokenId, Unavailable};
 
 use super::coverage::{gaps, shards_in};
 use crate::{
@@ -142,7 +142,7 @@ impl Audit {
             return Some(unaudited(uncounted, net.hints.routes()));
         }
         self.rounds += 1;
-        *round = if self.rounds == LULL_ROUND && net.overlay.is_large() && net.env.format >= Format::V4 {
+        *round = if self.rounds == LULL_ROUND && net.overlay.is_large() {
             Round { slot: round.slot, asks_for_lull: true, ..Round::default() }
         } else {
             *cut += 1;

@@ -57,9 +57,7 @@ struct Upload {
 }
 
 impl Halt {
-    /// The folder is raised to the format that has a halt, so that no earlier version serves on it.
     pub fn begin(format: Format, env: &mut Env) -> Halt {
-        env.raise_format(Format::V4);
         Halt { write: env.wal.append(&Record::Halted(format)), ..Halt::recalled(format, env) }
     }
 

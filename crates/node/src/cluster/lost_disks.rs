@@ -7,13 +7,11 @@
 //!
 //! Another shard may need that disk for its majority. So an operator who has copied it can take it back, at its own node.
 //!
-//! Format 3 has no message and no record for a fate. There it is sent as the watermark of a stream that no shard can have,
-//! and logged as the quota of a node that cannot exist. A version without format 4 takes no harm from either.
+//! Format 3 had no record for a fate, so its logs hold one as the quota of a node that cannot exist.
 
 use std::collections::BTreeMap;
 
-use ledger::{Key, MARKS, Stream, Watermark};
-use wire::{DiskFate, DiskId, Format, Gossip, MemoryQuota, PeerMessage};
+use wire::{DiskFate, DiskId, MemoryQuota, PeerMessage};
 
 use crate::{
     Effect,
@@ -60,37 +58,21 @@ impl LostDisks {
             fate.version = fate.version.saturating_add(1);
             self.merge(fate);
         }
-        env.wal.append(&record(fate, env.format));
-    }
-
-    /// Takes the fates that format 3 sends as watermarks.
-    pub fn hear_gossip(&mut self, gossip: &Gossip, env: &mut Env) {
-        for &Watermark { stream, through } in &gossip.watermarks {
-            let disk = DiskId(stream.0.0);
-            if disk == tag(disk) && stream != MARKS {
-                self.learn(DiskFate { disk, version: through }, env);
-            }
-        }
+        env.wal.append(&Record::DiskFate(fate));
     }
 
     /// Puts the fates before a packet's other messages.
-    pub fn preface(&self, format: Format, mut messages: Vec<PeerMessage>) -> Vec<PeerMessage> {
+    pub fn preface(&self, mut messages: Vec<PeerMessage>) -> Vec<PeerMessage> {
         if self.versions.is_empty() {
             return messages;
         }
-        let fates = if format >= Format::V4 {
-            PeerMessage::DiskFates(self.fates().collect())
-        } else {
-            let watermarks = self.fates().map(|it| Watermark { stream: Stream(Key(it.disk.0)), through: it.version });
-            PeerMessage::Gossip(Box::new(Gossip { watermarks: watermarks.collect(), ..Gossip::default() }))
-        };
-        messages.insert(0, fates);
+        messages.insert(0, PeerMessage::DiskFates(self.fates().collect()));
         messages
     }
 
     /// What a checkpoint must write again.
-    pub fn restate(&self, format: Format) -> impl Iterator<Item = Record> {
-        self.fates().map(move |fate| record(fate, format))
+    pub fn restate(&self) -> impl Iterator<Item = Record> {
+        self.fates().map(Record::DiskFate)
     }
 
     fn fates(&self) -> impl Iterator<Item = DiskFate> {
@@ -98,19 +80,9 @@ impl LostDisks {
     }
 }
 
-/// The disk's id with its lowest bit set, which no shard's lowest key has.
+/// The disk's id with its lowest bit set, as format 3 has stored it.
 fn tag(disk: DiskId) -> DiskId {
     DiskId(disk.0 | 1)
-}
-
-fn record(fate: DiskFate, format: Format) -> Record {
-    if format >= Format::V4 {
-        return Record::DiskFate(fate);
-    }
-    Record::MemoryQuota(
-        NOWHERE.into(),
-        MemoryQuota { replicas: fate.version, accounts: fate.disk.0, unarchived: 0, even_part: 0 },
-    )
 }
 
 fn stop_reason(disk: DiskId) -> String {

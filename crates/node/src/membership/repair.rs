@@ -34,7 +34,7 @@ use placement::{
     node_load::accounts_that_fit,
     targets::{first_home, new_member},
 };
-use wire::{Addr, Birth, Create, Format, Intent, Member, NodeCapacity, PeerMessage, ReplicaId, Roster, Spread};
+use wire::{Addr, Birth, Create, Intent, Member, NodeCapacity, PeerMessage, ReplicaId, Roster, Spread};
 
 use super::{
     leadership::abdicate,
@@ -552,7 +552,5 @@ pub(crate) fn invite(group: &Group, env: &mut Env) {
 
 pub(crate) fn send_invitation(create: Create, accounts: u64, env: &mut Env) {
     let (to, create) = (create.member.addr.clone(), Box::new(create));
-    let has_size = env.format >= Format::V4;
-    env.output
-        .send(&to, if has_size { PeerMessage::CreateSized(create, accounts) } else { PeerMessage::Create(create) });
+    env.output.send(&to, PeerMessage::CreateSized(create, accounts));
 }

@@ -131,17 +131,14 @@ impl Node {
             PeerMessage::WhichTokens(theirs) => self.tokens.note_request(from, theirs, &mut cx.hints, &mut cx.env),
             PeerMessage::Tokens { tokens, .. } => tokens.into_iter().for_each(|it| self.tokens.learn(it, &mut cx.env)),
             PeerMessage::DiskFates(fates) => fates.into_iter().for_each(|it| self.lost_disks.learn(it, &mut cx.env)),
-            PeerMessage::Gossip(gossip) => {
-                self.lost_disks.hear_gossip(&gossip, &mut cx.env);
-                cx.hints.hear_gossip(from, *gossip, &mut cx.env)
-            }
+            PeerMessage::Gossip(gossip) => cx.hints.hear_gossip(from, *gossip, &mut cx.env),
         }
     }
 
     fn create_replica(&mut self, from: &Addr, create: Create, accounts: u64) {
         let was_idle = self.replicas.is_empty();
         self.replicas.create(from, create, accounts, &mut self.cx);
-        if was_idle && !self.replicas.is_empty() && self.cx.overlay.takes_letters(&self.cx.env) {
+        if was_idle && !self.replicas.is_empty() && self.cx.overlay.is_large() {
             self.payees.copy_cache_of(from, &mut self.cx.env);
         }
     }

@@ -21,7 +21,7 @@ impl Reminders {
     }
 
     pub fn advance(&mut self, shard: &Shard, net: &mut Network) {
-        if !net.overlay.takes_letters(net.env) {
+        if !net.overlay.is_large() {
             return self.awaited.clear();
         }
         while let Some((stream, (number, payee))) = self.awaited.pop_first() {

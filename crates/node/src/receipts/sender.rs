@@ -79,8 +79,8 @@ impl ReceiptSender {
 
         let (round, shards) = (net.overlay.round(), self.prefixes.len());
         let own = Stream(group.shard.anchor().0);
-        let may_post = net.overlay.takes_letters(net.env)
-            && group.shard.receipts() <= net.env.config.limits.outbox_receipts / POSTED_SHARE;
+        let may_post =
+            net.overlay.is_large() && group.shard.receipts() <= net.env.config.limits.outbox_receipts / POSTED_SHARE;
         self.streams.retain(|&stream, queues| {
             let Some(outbox) = group.shard.outbox(stream) else { return stream == own };
             if queues.sort(outbox, &self.prefixes, payees) {

@@ -87,7 +87,7 @@ impl Checkpoint {
         let joined = cx.env.cluster_config.map(Record::Joined).into_iter();
         let joined = joined.chain(cx.quotas.restate());
         let tokens = tokens.all().cloned().map(Record::Token);
-        let tombstones = replicas.tombstones().map(Record::Dropped).chain(lost_disks.restate(cx.env.format));
+        let tombstones = replicas.tombstones().map(Record::Dropped).chain(lost_disks.restate());
         let states = replicas.values().flat_map(|replica| replica.restate(cx.env.identity.boot));
         for record in joined.chain(time).chain(cx.hints.restate()).chain(tokens).chain(tombstones).chain(states) {
             cx.env.wal.append(&record);

@@ -4,8 +4,6 @@
 //! a node that is *short of disk* checkpoints early, and its shards remember less and take no handoff. One with less room still
 //! gives up its large snapshots.
 
-use wire::Format;
-
 use super::set::Replicas;
 use crate::{context::Context, env::Env};
 
@@ -13,7 +11,7 @@ use crate::{context::Context, env::Env};
 pub(crate) fn review(free_bytes: u64, replicas: &mut Replicas, cx: &mut Context) {
     cx.env.free_bytes = free_bytes;
     cx.env.is_short_of_disk = is_short(replicas, &cx.env);
-    cx.load.is_short_of_disk = cx.env.is_short_of_disk && cx.env.format >= Format::V4;
+    cx.load.is_short_of_disk = cx.env.is_short_of_disk;
     replicas.values_mut().for_each(|replica| replica.snapshots.abandon_without_room(&mut replica.group, &mut cx.env));
 }
 

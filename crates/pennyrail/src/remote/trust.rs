@@ -37,7 +37,7 @@ pub struct Trust {
 impl Action for Trust {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
         let named = Vec::from_iter(self.lost.iter().map(|name| name.trim().to_owned()));
-        let Trusted { nodes: answers, lost, keeps_lost_disks } = match self.without_archive {
+        let Trusted { nodes: answers, lost } = match self.without_archive {
             true => Trusted { nodes: client.trust_without_archive(self.prefix).await?, ..Trusted::default() },
             false => client.trust(self.prefix, &named, self.broken_logs).await?,
         };
@@ -57,10 +57,7 @@ impl Action for Trust {
             });
             nodes.push(json!({ "node": node, "trusted": trusted.ok() }));
         }
-        let on_return = match keeps_lost_disks {
-            true => "If it comes back with this version, its node stops and erases nothing",
-            false => "Start no node on it: while any node runs an earlier version, that may overwrite it",
-        };
+        let on_return = "If it comes back, its node stops and erases nothing";
         lines.extend(lost.iter().map(|name| format!("The disk of {name} has been given up. {on_return}.")));
         let whom = match self.without_archive {
             true => "This reaches only shards that have a leader",

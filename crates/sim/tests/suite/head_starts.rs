@@ -10,7 +10,7 @@ use sim::{
     Damage, Fault, FaultId, Parties, Path, Shape, World,
     seeded::{self, Faults},
 };
-use wire::{Format, Formats, Note, Role};
+use wire::{Note, Role};
 
 use crate::fixtures::{ask_at_once, fund};
 
@@ -102,12 +102,6 @@ fn a_node_is_handed_no_lead_until_its_last_head_start_has_ended() {
     };
     let events = Vec::from_iter(world.take_notes().into_iter().filter_map(is_lead));
     assert_eq!(events.iter().position(|&is_lead| is_lead), Some(8), "{events:?}");
-}
-
-#[test]
-fn a_rebooted_node_is_copied_afresh_in_format_3() {
-    let world = World::of_build(Formats { oldest: Format::V3, newest: Format::V3 }, shape(1 << 20), 0, 0).unwrap();
-    assert_eq!(reboot(funded(world), None).0, [false; 0]);
 }
 
 /// Every folder goes back, and the group then writes other entries at the same indexes of the same term. Only the digest can

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wire::{Addr, Answer, Envelope, Format, Letter, Op, Payload, PeerMessage, PeerOp, Request, Response};
+use wire::{Addr, Answer, Envelope, Letter, Op, Payload, PeerMessage, PeerOp, Request, Response};
 
 use super::tags::Tags;
 use crate::{
@@ -48,8 +48,7 @@ impl OverlayLink {
             Payload::Request(Request { op: Op::Peer(PeerOp::CurrenciesOf(_)), .. })
             | Payload::Response(Response { answer: Answer::Currencies { .. }, .. }) => Urgency::Urgent,
             _ if self.queue.len() >= LETTERS_PER_PACKET => Urgency::NextRound,
-            Payload::Letter(Letter::Deliver(_) | Letter::Credited(_)) => Urgency::NextPost,
-            Payload::Probe if env.format >= Format::V4 => Urgency::NextPost,
+            Payload::Letter(Letter::Deliver(_) | Letter::Credited(_)) | Payload::Probe => Urgency::NextPost,
             _ => Urgency::NextRound,
         });
         if self.queue.is_empty() {
@@ -92,8 +91,7 @@ impl OverlayLink {
             env.output.send(to, PeerMessage::Mail(mail));
         }
         if self.queue.iter().any(|it| it.payload == Payload::Probe && it.from == env.config.addr) {
-            let wait = if env.format >= Format::V4 { POST_INTERVAL } else { Duration::ZERO };
-            self.probe_deadline.get_or_insert(env.now + wait + PROBE_TIMEOUT);
+            self.probe_deadline.get_or_insert(env.now + POST_INTERVAL + PROBE_TIMEOUT);
             self.last_probe = Some(env.now);
         }
         env.output.send_all(to, self.queue.drain(..).map(PeerMessage::Forward));

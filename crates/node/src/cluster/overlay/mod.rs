@@ -19,7 +19,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use ledger::Key;
 use placement::Peers;
-use wire::{Addr, Answer, DataOp, Envelope, Format, Op, Payload, PeerMessage, PeerOp, Relay, Request, ShortEnvelope};
+use wire::{Addr, Answer, DataOp, Envelope, Op, Payload, PeerMessage, PeerOp, Relay, Request, ShortEnvelope};
 
 use self::{
     bypass::Bypasses,
@@ -128,14 +128,9 @@ impl Overlay {
         (self.built_at, self.graph_life, self.carried_by_graph) = (env.now, GRAPH_LIFE_PER_SHARD * shards as u32, 0);
     }
 
-    /// Whether nodes forward for each other.
+    /// Whether nodes forward for each other. In a small cluster a delivery takes one hop, and mostly shares a packet as it is.
     pub fn is_large(&self) -> bool {
         !self.graph.is_empty()
-    }
-
-    /// In a small cluster a delivery takes one hop, and mostly shares a packet as it is.
-    pub fn takes_letters(&self, env: &Env) -> bool {
-        self.is_large() && env.format >= Format::V4
     }
 
     /// Whether letters fill packets so fast that they hardly wait.

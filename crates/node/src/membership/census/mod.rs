@@ -17,7 +17,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use ledger::{Handoff, Prefix};
 use routing::Target;
-use wire::{Addr, AdminOp, Answer, Claim, Format, NodeStatus, Op, PeerOp, Unavailable};
+use wire::{Addr, AdminOp, Answer, Claim, NodeStatus, Op, PeerOp, Unavailable};
 
 use self::evidence::{Evidence, Verdict};
 use super::timeouts::{CENSUS_TIMEOUT, MIN_CENSUS_INTERVAL, VOTER_TIMEOUT};
@@ -176,21 +176,18 @@ impl Round {
     }
 }
 
-/// Asks for the census of a prefix. The overlay keeps its taker from gaining every other node as a peer, once all that might
-/// forward the call can read it.
+/// Asks for the census of a prefix. The overlay keeps its taker from gaining every other node as a peer.
 pub(crate) fn ask(prefix: Prefix, tag: RpcTag, net: &mut Network) {
     let (op, target) = (Op::Peer(PeerOp::Census(prefix)), Target::Node(taker(prefix, net)));
     let call = net.calls.start_direct(net.env.now, net.hints.routes(), op, target, net.env.now + CENSUS_TIMEOUT, tag);
-    if net.env.format >= Format::V4 {
-        net.overlay.carry(call);
-    }
+    net.overlay.carry(call);
 }
 
 /// The node that takes the census of a prefix: the leader of its lowest key, or else this one. Any node would find the same.
 fn taker(prefix: Prefix, net: &Network) -> Addr {
     let leader = net.hints.routes().get(prefix.first()).and_then(|route| route.leader());
     let record = leader.and_then(|leader| net.hints.node_records().get(&leader.addr));
-    record.filter(|record| record.formats.newest >= Format::V4).map_or(&net.env.config.addr, |it| &it.addr).clone()
+    record.map_or(&net.env.config.addr, |it| &it.addr).clone()
 }
 
 fn ask_for_receiver(round: u64, giver: Addr, split: Handoff, net: &mut Network) {

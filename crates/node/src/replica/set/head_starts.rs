@@ -1,6 +1,6 @@
 //! Pairs a blank replica with the unvouched one that it replaces on the same node, and paces their work on the head start.
 
-use wire::{Addr, Format, PeerMessage, SnapshotSlice};
+use wire::{Addr, PeerMessage, SnapshotSlice};
 
 use super::Replicas;
 use crate::{
@@ -19,7 +19,6 @@ impl Replicas {
     /// The leader takes the offer by going on with entries, and declines it by going on as before.
     pub(super) fn offer_head_start(&self, leader: &Addr, slice: &SnapshotSlice, env: &mut Env) {
         if slice.number < MAX_OFFERS
-            && env.format >= Format::V4
             && let Some(blank) = self.get(&slice.to).filter(|it| !it.snapshots.incoming.head_start_differs)
             && let Some(donor) = self.donor_of(blank)
         {

@@ -2,8 +2,7 @@
 //!
 //! **Invariant:** no new replica takes a node beyond its limit on accounts. The node itself judges that, since any number
 //! of leaders may have found the same room in their surveys. An invitation says how large the shard is, and the new replica
-//! reserves that much. A copy that outgrows its reservation goes on only while it fits. In format 3 an invitation has no
-//! size, and that rule alone applies.
+//! reserves that much. A copy that outgrows its reservation goes on only while it fits.
 //!
 //! A replica takes no more room for good if it replaces one on the same node, or is split from one. Its copy does for a
 //! while, so beyond the limit such copies run one at a time.
