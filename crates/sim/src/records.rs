@@ -21,8 +21,6 @@ struct Records {
 
 /// How far a key's date may be ahead of the time at which it is taken.
 const MAX_KEY_LEAD: Duration = Duration::from_secs(10);
-/// For how long after its date format 3 may capture a hold.
-const MAX_CAPTURE_DELAY: Duration = Duration::from_millis(50);
 
 impl World {
     /// For a world that has finished. Its history has been checked, so the payers' answers are the truth.
@@ -65,24 +63,20 @@ impl World {
         Ok(())
     }
 
-    /// No capture may be paid that was first asked for after its hold's date. Once most clocks have been wrong, that is by the
-    /// clock which dated the capture, and the hold's lifetime must have passed too.
+    /// No capture may be paid in an entry from its hold's date on, or if it was first asked for after that date.
     fn check_captures(&self, records: &Records) -> Result<(), Failure> {
         let (mut seen, mut holds) = (HashSet::new(), BTreeMap::new());
         for call in self.calls() {
-            if let (Ask::Hold(hold), Some((answered, Reply::Held(Ok(held))))) = (&call.ask, &call.reply) {
-                let over = *answered + Duration::from_secs(hold.expires_in.seconds());
-                holds.entry((hold.account, hold.id)).or_insert((held.expires.plus(MAX_CAPTURE_DELAY), over));
+            if let (Ask::Hold(hold), Some((_, Reply::Held(Ok(held))))) = (&call.ask, &call.reply) {
+                holds.entry((hold.account, hold.id)).or_insert(held.expires);
             }
             if let Some((transfer, terms, _)) = call.ask.payment()
                 && seen.insert((transfer.from, transfer.id))
-                && let Some(&(expires, over)) = terms.captures_hold().and_then(|id| holds.get(&(transfer.from, id)))
+                && let Some(&expires) = terms.captures_hold().and_then(|id| holds.get(&(transfer.from, id)))
                 && let Some(record) = records.outcomes.get(&(transfer.from, transfer.id))
                 && record.entry().is_some()
             {
-                let answered = call.reply.as_ref().filter(|_| call.paid().is_some() && call.start > over);
-                let by_its_date = answered.map(|(answered, _)| record.at.minus(*answered - call.start));
-                if self.earliest_date(call.start).or(by_its_date) > Some(expires) {
+                if record.at >= expires || self.earliest_date(call.start) > Some(expires) {
                     return Err(Failure::Misrecorded(format!("{call:?} captured a hold that was overdue")));
                 }
             }

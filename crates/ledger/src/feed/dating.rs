@@ -19,7 +19,16 @@ fn ending(cluster: u64) -> Stream {
     Stream(Key(cluster | 1))
 }
 
+fn has_stepped_back(at: Timestamp, present: Timestamp) -> bool {
+    at != Timestamp(0) && at.plus(MAX_DATE_CORRECTION) < present
+}
+
 impl Shard {
+    /// The date that the records of an entry dated `at` get, if the present has that date when it is applied.
+    pub fn corrected_date(at: Timestamp, present: Timestamp) -> Timestamp {
+        if has_stepped_back(at, present) { at } else { at.max(present) }
+    }
+
     /// No record of the keys that it serves will ever be added before this. It is [`FeedTime::START`] until the feed has begun.
     pub fn present(&self) -> FeedTime {
         self.present
@@ -44,8 +53,7 @@ impl Shard {
         if era == 0 {
             return FeedTime::new(0, at);
         }
-        let has_stepped_back = at != Timestamp(0) && at.plus(MAX_DATE_CORRECTION) < self.present.date();
-        let time = FeedTime::new(era.saturating_add(has_stepped_back.into()), at);
+        let time = FeedTime::new(era.saturating_add(has_stepped_back(at, self.present.date()).into()), at);
         if time > self.present {
             self.set_present(time);
         }

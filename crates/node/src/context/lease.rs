@@ -6,8 +6,7 @@
 //!
 //! This is the only safety argument that rests on the rate of clocks. Elections, handoffs and receipts need no lease.
 //!
-//! A virtual machine may be frozen with both its clocks. So a lease goes by the latest wall clock that the node has heard, and
-//! ends before such a node can commit with another, or lend to it.
+//! A lease ends by the first clock that says so: either of the node's own, or [a peer's](super::peer_clocks).
 
 use std::time::Duration;
 
@@ -15,7 +14,10 @@ use ledger::Timestamp;
 use rand::{Rng, seq::IteratorRandom};
 use wire::{Addr, Format, LeaseStatus, PeerMessage};
 
-use super::timeouts::{LEASE_RETRY_INTERVAL, SLOW_LOOK, URGENT_LEASE_INTERVAL};
+use super::{
+    peer_clocks::{Leads, PeerClocks},
+    timeouts::{LEASE_RETRY_INTERVAL, SLOW_LOOK, URGENT_LEASE_INTERVAL},
+};
 use crate::{
     ArchiveTask, Lease, Now,
     cluster::{gossip::Hints, peers::Peers},
@@ -29,17 +31,19 @@ const MAX_ASKED: usize = 3;
 pub(crate) struct Leaseholder {
     /// As of the latest turn, or result of a look.
     now: Now,
-    /// The latest of the other nodes' clocks, since this lease was taken and during the one before. So a wrong one is forgotten.
-    heard: [Timestamp; 2],
+    /// The latest wall clock at that moment, this node's or a peer's.
+    latest: Timestamp,
+    peer_clocks: PeerClocks,
     lease: Lease,
     /// The lease of the last run. It is taken up once a look is in trouble.
     kept: Option<Lease>,
     look_began: Option<Duration>,
+    leads_at_look: Leads,
     next_look: Duration,
     /// Why the last look gave no lease.
     trouble: Option<String>,
     /// The number of the latest question, and when it was first asked. It is repeated until it is answered, however slow the link.
-    question: Option<(u64, Now)>,
+    question: Option<(u64, Now, Leads)>,
     /// Some node has answered that question, so the next round asks a new one.
     is_answered: bool,
     next_round: Duration,
@@ -49,19 +53,27 @@ pub(crate) struct Leaseholder {
 
 impl Leaseholder {
     pub fn read_clocks(&mut self, now: Now) {
-        self.now = Now { wall: self.heard.into_iter().fold(now.wall, Timestamp::max), ..now };
+        (self.now, self.latest) = (now, self.peer_clocks.read(now.wall));
     }
 
-    pub fn hear_clock(&mut self, clock: Timestamp) {
-        self.heard[0] = self.heard[0].max(clock);
+    pub fn hear_clock(&mut self, from: &Addr, wall: Timestamp, kept: Option<Timestamp>) {
+        self.peer_clocks.hear(from, wall, kept);
+    }
+
+    pub fn hear_time(&mut self, from: &Addr, question: u64) {
+        self.peer_clocks.hear_answer(from, question);
+    }
+
+    fn left(&self) -> Duration {
+        self.lease.left(Now { wall: self.latest, ..self.now })
     }
 
     pub fn is_held(&self) -> bool {
-        self.lease.runs_at(self.now)
+        !self.left().is_zero()
     }
 
     pub fn status(&self) -> LeaseStatus {
-        LeaseStatus { left: self.lease.left(self.now), length: self.lease.length, trouble: self.trouble.clone() }
+        LeaseStatus { left: self.left(), length: self.lease.length, trouble: self.trouble.clone() }
     }
 
     /// Whether the node has no lease, and a look at the fence has failed to give it one.
@@ -69,9 +81,13 @@ impl Leaseholder {
         self.trouble.is_some() && !self.is_held()
     }
 
-    /// The time since the look at the fence that this lease comes from.
+    /// The time since the look at the fence that this lease comes from, by the node's own clocks.
     fn age(&self, lease: Lease) -> Duration {
         lease.length.saturating_sub(lease.left(self.now))
+    }
+
+    fn age_of_held(&self) -> Duration {
+        self.lease.length.saturating_sub(self.left())
     }
 
     pub fn tick(&mut self, hints: &mut Hints, peers: &Peers, env: &mut Env) {
@@ -82,12 +98,14 @@ impl Leaseholder {
             self.trouble.get_or_insert_with(|| "the fence is slow to answer".into());
         }
         if let Some(kept) = self.kept.take_if(|_| self.trouble.is_some()) {
-            self.take(kept, hints);
+            self.take(kept, &Leads::default(), hints);
         }
+        self.peer_clocks.conclude();
+        self.review(self.is_held(), hints);
         // A step of the wall clock, or a suspension, can end a lease long before its renewal is due.
         let has_lapsed_early = !self.is_held() && self.trouble.is_none();
         if self.look_began.is_none() && (env.now >= self.next_look || has_lapsed_early) {
-            self.look_began = Some(env.now);
+            (self.look_began, self.leads_at_look) = (Some(env.now), self.peer_clocks.leads());
             if has_lapsed_early {
                 // The fence usually answers before another node need be asked.
                 self.next_round = env.now + URGENT_LEASE_INTERVAL;
@@ -95,19 +113,22 @@ impl Leaseholder {
             env.use_archive(ArchiveTask::LookAtFence { since: self.now });
         }
         let renewal = wire::renewal_interval(self.lease.length);
-        if env.now >= self.next_round && (!self.is_held() || self.age(self.lease) > 2 * renewal) {
+        if env.now >= self.next_round && (!self.is_held() || self.age_of_held() > 2 * renewal) {
             self.next_round =
                 env.now + if self.is_held() { LEASE_RETRY_INTERVAL.min(renewal) } else { URGENT_LEASE_INTERVAL };
-            self.ask_peers(hints, peers, env);
+            self.ask_peers(peers, env);
+            if self.lease.runs_at(self.now) {
+                self.peer_clocks.ask_voters(hints, env);
+            }
         }
     }
 
     /// It asks only nodes that it is in touch with anyway, and those first that reach the archive.
-    fn ask_peers(&mut self, hints: &Hints, peers: &Peers, env: &mut Env) {
+    fn ask_peers(&mut self, peers: &Peers, env: &mut Env) {
         self.question.take_if(|_| std::mem::take(&mut self.is_answered));
-        let (question, _) = *self.question.get_or_insert_with(|| (env.rng.random(), self.now));
-        let newest = |node| hints.node_records().get(node).map_or(env.format, |it| it.formats.newest.max(env.format));
-        let able = Vec::from_iter(peers.addrs().into_iter().filter(|node| newest(*node) >= Format::V4));
+        let (question, ..) =
+            *self.question.get_or_insert_with(|| (env.rng.random(), self.now, self.peer_clocks.leads()));
+        let able = Vec::from_iter(peers.addrs());
         let mut asked = Vec::from_iter(able.iter().filter(|node| peers.reaches_archive(node)).choose(&mut env.rng));
         let others = able.iter().filter(|node| !asked.contains(node));
         asked.extend(others.choose_multiple(&mut env.rng, MAX_ASKED - asked.len()));
@@ -119,7 +140,8 @@ impl Leaseholder {
             wire::renewal_interval(lease.length).saturating_sub(self.age(lease))
         });
         (self.look_began, self.next_look) = (None, self.now.elapsed + pause);
-        self.trouble = result.map(|lease| self.take(lease, hints)).err();
+        let leads = std::mem::take(&mut self.leads_at_look);
+        self.trouble = result.map(|lease| self.take(lease, &leads, hints)).err();
     }
 
     /// A node that can see the fence does not go by this lease, since its cluster may have been replaced while it was stopped.
@@ -132,9 +154,9 @@ impl Leaseholder {
     }
 
     pub fn hear_answer(&mut self, question: u64, left: Duration, length: Duration, hints: &mut Hints) {
-        if let Some((_, asked)) = self.question.filter(|(open, _)| *open == question) {
+        if let Some((_, asked, leads)) = self.question.clone().filter(|(open, ..)| *open == question) {
             self.is_answered = true;
-            self.take(Lease { length, ..Lease::new(asked, left.min(*wire::LEASES.end())) }, hints);
+            self.take(Lease { length, ..Lease::new(asked, left.min(*wire::LEASES.end())) }, &leads, hints);
         }
     }
 
@@ -144,18 +166,26 @@ impl Leaseholder {
         if !self.is_held() {
             self.askers.clear();
         }
-        for (node, question) in self.askers.drain(..) {
-            let (left, length) = (self.lease.left(self.now), self.lease.length);
+        for (node, question) in std::mem::take(&mut self.askers) {
+            let (left, length) = (self.left(), self.lease.length);
             output.send(&node, PeerMessage::ThisLease { question, left, length });
         }
     }
 
     /// Keeps the lease that comes from the later look.
-    fn take(&mut self, lease: Lease, hints: &mut Hints) {
-        if lease.runs_at(self.now) && (!self.is_held() || self.age(lease) <= self.age(self.lease)) {
-            // Requests that wait for a lease are dispatched again.
-            hints.owners_changed |= !self.is_held();
-            (self.lease, self.heard) = (lease, [Timestamp::default(), self.heard[0]]);
+    fn take(&mut self, lease: Lease, leads: &Leads, hints: &mut Hints) {
+        if lease.runs_at(self.now) && (!self.is_held() || self.age(lease) <= self.age_of_held()) {
+            let was_held = self.is_held();
+            self.lease = lease;
+            self.peer_clocks.begin_lease(leads);
+            self.review(was_held, hints);
         }
+    }
+
+    /// Follows a change in the errors of the peers' clocks.
+    fn review(&mut self, was_held: bool, hints: &mut Hints) {
+        self.read_clocks(self.now);
+        // Requests that wait for a lease are dispatched again.
+        hints.owners_changed |= !was_held && self.is_held();
     }
 }

@@ -3,6 +3,7 @@
 pub(crate) mod archive;
 pub(crate) mod lease;
 pub(crate) mod network;
+mod peer_clocks;
 mod pending;
 mod placing;
 mod timeouts;

@@ -4,7 +4,7 @@
 //! first. The command closes what is due by its entry's date, so it has an entry of its own. That is dated by a time which
 //! has passed both by the wall clocks and by the count of the nodes.
 
-use ledger::{Command, Hold, Shard, Terms, Timestamp, Transfer};
+use ledger::{AccountId, Command, Hold, Shard, Terms, Timestamp, Transfer};
 
 use super::timers::{jumps_since, time_left};
 use crate::{
@@ -57,14 +57,26 @@ fn time_older_holds(passed: Timestamp, shard: &Shard, clock: &Clock) -> Option<C
     (!timings.is_empty()).then_some(Command::TimeHolds(timings))
 }
 
+/// Whether the payer has a hold that is open, or that has been given its date and is not applied yet.
+#[inline]
+pub(crate) fn has_holds(payer: AccountId, proposals: &Proposals, shard: &Shard) -> bool {
+    !shard.open_holds(payer).is_empty() || proposals.first_unapplied_expiry(payer).is_some()
+}
+
 /// Whether the transfer might be rejected, paid, or paid in part, only because a hold is still open that may be overdue.
 pub(crate) fn awaits_expiry(
     transfer: Transfer,
     terms: &Terms,
-    proposals: &Proposals,
+    proposals: &mut Proposals,
     shard: &Shard,
     clock: &Clock,
 ) -> bool {
+    // A slow commit can outlast a short hold.
+    if let Some(expires) = proposals.first_unapplied_expiry(transfer.from)
+        && clock.latest().is_none_or(|time| time >= expires)
+    {
+        return true;
+    }
     let holds = shard.open_holds(transfer.from);
     let Some(first) = holds.iter().map(|hold| hold.expires).min() else { return false };
     let latest = clock.latest_possible();
@@ -78,9 +90,7 @@ pub(crate) fn awaits_expiry(
     let mut needed = terms.total(transfer.amount);
     if let Some(id) = terms.captures_hold() {
         let Some(hold) = holds.iter().find(|hold| hold.id == id) else { return false };
-        let mut timers = shard.timed_holds(Some(transfer.from)).take_while(|it| it.account == transfer.from);
-        let timer = timers.find(|it| it.id == id).and_then(|it| Some((it.lifetime?, it.age)));
-        if clock.may_be_overdue(hold.expires, timer) {
+        if clock.latest().is_none_or(|time| time >= hold.expires) {
             return true;
         } else if needed <= hold.amount.get() {
             return false;
@@ -88,16 +98,11 @@ pub(crate) fn awaits_expiry(
         needed -= hold.amount.get();
     }
     // What the whole balance cannot cover is rejected with or without the holds.
-    let most = payer.balance.saturating_add(proposals.credits_to(transfer.from));
-    if terms.least_total(transfer.amount) > most {
+    let ahead = proposals.unapplied(transfer.from);
+    if i128::from(terms.least_total(transfer.amount)) > i128::from(payer.balance) + ahead.credits {
         return false;
     }
     // The payer's other requests that are ahead of this one may all succeed.
-    let mut open = holds.len();
-    let ahead = proposals.payments().filter(|(it, _)| it.from == transfer.from && it.id != transfer.id);
-    for (earlier, terms) in ahead.filter(|(it, terms)| terms.least_total(it.amount) <= most) {
-        needed = needed.saturating_add(terms.total(earlier.amount));
-        open += usize::from(terms.opens_hold().is_some());
-    }
-    needed > payer.balance - payer.held || terms.opens_hold().is_some() && open >= Hold::MAX_OPEN
+    i128::from(needed) + ahead.debits > i128::from(payer.balance - payer.held)
+        || terms.opens_hold().is_some() && holds.len() as i128 + ahead.new_holds >= Hold::MAX_OPEN as i128
 }

@@ -4,11 +4,17 @@
 //! commit only if this replica still led at that point, so the shard as that entry leaves it is a linearizable answer.
 //! Under load an entry is always about to be proposed, so a read costs no message of its own.
 
-use std::{collections::VecDeque, time::Duration};
+mod unapplied;
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use ledger::{Absence, AccountId, Collected, Command, Receipt, Shard, Terms, Timestamp, Transfer};
-use wire::{Op, PeerOp};
+use wire::{Answer, Op, PeerOp, Unavailable};
 
+use self::unapplied::{Sums, Unapplied};
 use super::bundle::{Bundle, Read, Write};
 use crate::{
     context::PendingRequest,
@@ -87,9 +93,14 @@ pub(crate) struct Reads {
 /// [`Waiter::Writers`] has no command of its own, since its commands are made from its calls.
 type Queued = (Option<Command>, Waiter);
 
+/// A hold that an entry in flight may open: its account, its earliest date, and the entry's index.
+type NewHold = (AccountId, Timestamp, u64);
+
 pub(crate) struct Proposal {
     index: u64,
     proposed: Duration,
+    /// Its part of [`Proposals::new_holds`].
+    holds: Vec<NewHold>,
     /// What the entry holds, until that is applied.
     batch: Option<Batch>,
     /// The waiters of the entry's commands, in order.
@@ -112,6 +123,8 @@ pub(crate) struct Proposals {
     /// The earliest deadline of any queued command or read. None if nothing is queued.
     due: Option<Duration>,
     in_flight: VecDeque<Proposal>,
+    unapplied: Unapplied,
+    new_holds: BTreeSet<NewHold>,
     /// Keeps commands from changing a moving range faster than the handoff copies it.
     copy: Backpressure,
     /// How far that copy's first pass has fallen behind. It slows commands as uncopied changes do, but never stops them.
@@ -122,6 +135,8 @@ pub(crate) struct Proposals {
     pub era: u16,
     /// The last era whose beginning this leader has proposed.
     era_begun: u16,
+    /// The date that the records of this leader's last entry get.
+    dated: Timestamp,
     own_steps: u64,
     len: usize,
 }
@@ -136,6 +151,7 @@ impl Proposals {
     pub fn push_by(&mut self, due: Duration, command: Command, waiter: Waiter) {
         self.due = Some(self.due.map_or(due, |other| other.min(due)));
         self.own_steps += u64::from(matches!(waiter, Waiter::Step));
+        self.unapplied.add(&waiter);
         let queue = if matches!(command, Command::Handoff(_) | Command::Load(_)) {
             &mut self.steps
         } else {
@@ -151,7 +167,9 @@ impl Proposals {
             self.due = Some(Duration::ZERO);
             self.queued += writes.calls.len();
             self.len += writes.calls.len();
-            self.commands.push_back((None, Waiter::Writers(writes)));
+            let waiter = Waiter::Writers(writes);
+            self.unapplied.add(&waiter);
+            self.commands.push_back((None, waiter));
         }
     }
 
@@ -200,29 +218,23 @@ impl Proposals {
                 waiter => self.commands.push_back((command, waiter)),
             }
         }
-        self.waiting = None;
+        (self.waiting, self.unapplied) = (None, Unapplied::default());
         self.queued -= withdrawn.len();
         self.len -= withdrawn.len();
         self.due.take_if(|_| self.commands.is_empty() && self.steps.is_empty() && self.reads.len == 0);
         withdrawn
     }
 
-    /// The callers' transfers that are not applied yet.
-    pub fn payments(&self) -> impl Iterator<Item = (Transfer, &Terms)> {
-        self.waiters().flat_map(Waiter::payments)
-    }
-
-    /// The most that the commands which are not applied yet can add to this account's balance.
-    pub fn credits_to(&self, account: AccountId) -> u64 {
-        let legs = self.payments().flat_map(|(transfer, terms)| terms.legs(transfer)).map(|it| (it.to, it.amount));
-        let receipts = self.waiters().flat_map(Waiter::receipts).map(|it| (it.to, it.amount));
-        let credits = legs.chain(receipts).filter(|&(payee, _)| payee == account);
-        credits.fold(0, |sum, (_, amount)| sum.saturating_add(amount.get()))
-    }
-
-    fn waiters(&self) -> impl Iterator<Item = &Waiter> {
+    /// What the commands that are not applied yet may do to this account.
+    pub fn unapplied(&mut self, account: AccountId) -> Sums {
         let proposed = self.in_flight.iter().flat_map(|proposal| &proposal.waiters);
-        proposed.chain(self.commands.iter().map(|(_, waiter)| waiter))
+        self.unapplied.of(account, proposed.chain(self.commands.iter().map(|(_, waiter)| waiter)), self.len)
+    }
+
+    /// The earliest date of any hold that an entry in flight may open for this account.
+    #[inline]
+    pub fn first_unapplied_expiry(&self, account: AccountId) -> Option<Timestamp> {
+        self.new_holds.range((account, Timestamp(0), 0)..).next().filter(|it| it.0 == account).map(|it| it.1)
     }
 
     /// This leader's own steps that are not applied yet.
@@ -290,7 +302,8 @@ impl Proposals {
             self.len += 1;
             ahead += 1;
         }
-        let (commands, waiters, work) = self.take_commands(ahead, limit, behind);
+        self.dated = Shard::corrected_date(at, self.dated).max(Shard::corrected_date(at, group.shard.present().date()));
+        let (commands, waiters, work) = self.take_commands(ahead, limit, behind, &group.shard, env);
         self.waiting.iter_mut().for_each(|(_, count)| *count -= behind + datable - self.commands.len());
         let reads = std::mem::take(&mut self.reads);
         self.append(Batch { at, commands }, waiters, reads, group, clock, env);
@@ -324,7 +337,14 @@ impl Proposals {
             self.append(beginning, vec![Waiter::Nobody], Reads::default(), group, clock, env);
         }
         let index = group.consensus.propose(&encode(&batch));
-        self.in_flight.push_back(Proposal { index, proposed: env.now, batch: Some(batch), waiters, reads });
+        let new_hold = |waiter: &Waiter| {
+            let Waiter::Caller(request) = waiter else { return None };
+            let (transfer, terms) = request.op.payment()?;
+            Some((transfer.from, terms.opens_hold()?.end(batch.at), index))
+        };
+        let holds = Vec::from_iter(waiters.iter().filter_map(new_hold));
+        self.new_holds.extend(&holds);
+        self.in_flight.push_back(Proposal { index, proposed: env.now, holds, batch: Some(batch), waiters, reads });
     }
 
     /// How many of `commands` have waited this long. They wait in rounds, so one may wait for twice as long.
@@ -339,11 +359,26 @@ impl Proposals {
 
     /// Takes the first `ahead` commands, and more until they come to `limit` or only `behind` are left.
     /// Returns them, their waiters and their work.
-    fn take_commands(&mut self, ahead: usize, mut limit: usize, behind: usize) -> (Vec<Command>, Vec<Waiter>, usize) {
+    fn take_commands(
+        &mut self,
+        ahead: usize,
+        mut limit: usize,
+        behind: usize,
+        shard: &Shard,
+        env: &mut Env,
+    ) -> (Vec<Command>, Vec<Waiter>, usize) {
         let (mut commands, mut waiters, mut work) = (Vec::with_capacity(self.queued.min(ahead + limit)), Vec::new(), 0);
         while self.commands.len() > behind
             && let Some((command, mut waiter)) = self.commands.pop_front_if(|_| commands.len() < ahead || work < limit)
         {
+            if let Waiter::Caller(request) = &waiter
+                && self.is_late_capture(request, shard)
+            {
+                env.output.answer(request.caller.clone(), Answer::Retry(Unavailable::Crowded));
+                self.unapplied.remove(&waiter);
+                (self.queued, self.len) = (self.queued - 1, self.len - 1);
+                continue;
+            }
             if let Waiter::Writers(writes) = &mut waiter {
                 if writes.has_frame_of(MAX_CALLS_OF_LARGE_FRAME, limit - work) {
                     limit = work + MAX_CALLS_OF_LARGE_FRAME;
@@ -362,6 +397,17 @@ impl Proposals {
         (commands, waiters, work)
     }
 
+    /// Whether the request might capture a hold whose date has come by the entry that is being made.
+    fn is_late_capture(&self, request: &PendingRequest, shard: &Shard) -> bool {
+        let Some((transfer, terms)) = request.op.payment() else { return false };
+        let Some(id) = terms.captures_hold() else { return false };
+        let has_come = match shard.open_holds(transfer.from).iter().find(|hold| hold.id == id) {
+            Some(hold) => self.dated >= hold.expires,
+            None => self.first_unapplied_expiry(transfer.from).is_some_and(|expires| self.dated >= expires),
+        };
+        has_come && shard.is_new(transfer.from, transfer.id, request.absence)
+    }
+
     /// Takes what the entry at this index holds, if this leader proposed it. That spares decoding it.
     pub fn take_batch(&mut self, index: u64) -> Option<Batch> {
         self.in_flight.front_mut().filter(|proposal| proposal.index == index)?.batch.take()
@@ -372,6 +418,8 @@ impl Proposals {
     pub fn applied(&mut self, index: u64, batch_timer: &mut BatchTimer, env: &mut Env) -> Proposal {
         let proposal = self.in_flight.pop_front().filter(|proposal| proposal.index == index);
         let proposal = proposal.expect("a leader applied an entry that is not its oldest proposal");
+        proposal.waiters.iter().for_each(|waiter| self.unapplied.remove(waiter));
+        proposal.holds.iter().for_each(|hold| _ = self.new_holds.remove(hold));
         batch_timer.committed(env.now - proposal.proposed);
         env.profiler.committed(env.now - proposal.proposed);
         self.own_steps -= proposal.waiters.iter().filter(|waiter| matches!(waiter, Waiter::Step)).count() as u64;
@@ -383,6 +431,7 @@ impl Proposals {
         let queued = Proposal {
             index: 0,
             proposed: Duration::ZERO,
+            holds: Vec::new(),
             batch: None,
             waiters: self.steps.into_iter().chain(self.commands).map(|(_, waiter)| waiter).collect(),
             reads: self.reads,

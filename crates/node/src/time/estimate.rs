@@ -51,8 +51,6 @@ pub(super) struct Estimate {
     pub date: Running,
     /// By how much the wall clocks may be ahead of that, for all that the answers prove. It is about the delay of a question.
     pub slack: Duration,
-    /// The kept time at the last check in which most clocks agreed with it.
-    pub confirmed: Timestamp,
     /// By how much the time may be later still: every clock may be behind the log.
     pub leeway: Duration,
     pub jumps: Jumps,
@@ -77,7 +75,6 @@ impl Estimate {
             earliest: wall,
             date: wall,
             slack: Duration::ZERO,
-            confirmed: Timestamp::default(),
             leeway: Duration::ZERO,
             jumps,
             pending_jumps: jumps,
@@ -94,12 +91,16 @@ impl Estimate {
         self.kept.map(|kept| kept.at(own).low)
     }
 
+    /// What the kept time would be if every gap that it has left out was a pause.
+    pub fn kept_with_gaps(&self, own: Timestamp) -> Option<Timestamp> {
+        self.kept.map(|kept| kept.at(own).high.plus(self.missed))
+    }
+
     /// Goes by a majority that agrees. `counted` is the node's count of time.
     pub fn follow(&mut self, most: Majority, readings: &[Reading], own: Timestamp, counted: Duration, env: &Env) {
         let Bounds { low, high } = most.time;
         let likely = if most.spread <= MAX_JITTER { closest(most.time, own) } else { self.guess(readings, own).low };
         let date = likely.clamp(low.minus(ROUNDING), high.clamp(low, low.plus(MAX_SKEW)).plus(ROUNDING));
-        self.jumps.has_gone_back |= self.step.is_some() && high.plus(MAX_SKEW) < self.earliest.at(own).low;
         self.earliest = Running { origin: low, own };
 
         // A node whose two times are both ahead of most clocks has witnessed no step. Its clocks are fast.
@@ -128,9 +129,7 @@ impl Estimate {
         });
         if disputed.is_none() {
             (self.standing, self.step, self.missed) = (Standing::Confirmed, None, Duration::ZERO);
-            self.confirmed = low.plus(env.now);
         }
-        self.jumps.has_gone_back |= self.standing == Standing::SteppedBack;
         self.keeps_time |= disputed.is_none() || inherited.is_some();
         let counts = readings.iter().filter_map(|it| it.kept).map(|it| it.low).filter(|&it| it <= date);
         let origin = disputed.unwrap_or_else(|| counts.fold(low, Timestamp::max));
@@ -160,8 +159,9 @@ impl Estimate {
     /// Goes by the clocks in reach, which may all be wrong, unless they are tied. `asked` is when the check began.
     pub fn make_do(&mut self, readings: &[Reading], own: Timestamp, asked: Duration) {
         let expected = (self.keeps_time && !self.is_tied).then(|| self.expected(own));
-        let winners =
-            without_losers(readings, Known { passed: self.passed.unwrap_or_default().minus(asked), expected });
+        let (passed, with_gaps) =
+            (self.passed.unwrap_or_default().minus(asked), self.kept_with_gaps(own).filter(|_| self.keeps_time));
+        let winners = without_losers(readings, Known { passed, expected, with_gaps });
         match &winners {
             Some(winners) => self.go_by(winners, own),
             None => self.date_by(readings.iter().fold(own, |it, other| it.max(other.wall.high)), own, own),
@@ -220,13 +220,8 @@ fn closest(bounds: Bounds, own: Timestamp) -> Timestamp {
     if Bounds::exactly(own).is_near(bounds, ROUNDING) { own } else { bounds.high.min(bounds.low.plus(MAX_JITTER)) }
 }
 
-/// All that either of these tells.
-pub(super) fn merged(ours: Jumps, theirs: Jumps) -> Jumps {
-    Jumps { has_gone_back: ours.has_gone_back || theirs.has_gone_back, ..ours.max(theirs) }
-}
-
 /// For how long a step forward of this length must last, at least, before any node's kept time follows it.
-pub(super) fn step_timeout(length: Duration) -> Duration {
+fn step_timeout(length: Duration) -> Duration {
     length.clamp(MIN_STEP_TIMEOUT, STEP_TIMEOUT)
 }
 

@@ -17,7 +17,7 @@ use std::{
     time::Duration,
 };
 
-use ledger::{Lifetime, Timestamp};
+use ledger::Timestamp;
 use wire::{Addr, Jumps, Note, PeerMessage};
 
 pub(crate) use self::{
@@ -28,7 +28,7 @@ pub(crate) use self::{
 };
 use self::{
     check::{Answer, Check, Witnesses, narrow_size, quorum},
-    estimate::{Estimate, is_contested, is_vouched, merged, step_timeout},
+    estimate::{Estimate, is_contested, is_vouched},
     limits::{
         BUSY_INTERVAL, CHECK_TIMEOUT, IDLE_INTERVAL, MAX_GAP, MAX_ROUND_TRIP, OUTLIER_TIMEOUT, RECORD_INTERVAL,
         ROUNDING, URGENT_INTERVAL,
@@ -173,7 +173,7 @@ impl Clock {
     }
 
     pub fn hear_jumps(&mut self, jumps: Jumps) {
-        self.estimate.jumps = merged(self.estimate.jumps, jumps);
+        self.estimate.jumps = self.estimate.jumps.max(jumps);
     }
 
     /// The part of the kept time that no node has counted.
@@ -319,7 +319,7 @@ impl Clock {
         if env.disk_stall.is_suspected() {
             return;
         }
-        let jumps = merged(self.estimate.jumps, self.estimate.pending_jumps);
+        let jumps = self.estimate.jumps.max(self.estimate.pending_jumps);
         if jumps != self.logged_jumps {
             self.logged_jumps = jumps;
             env.wal.append(&Record::Jumps(jumps));
@@ -419,22 +419,6 @@ impl Clock {
         self.date(self.read_at).map(|date| date.plus(self.estimate.slack))
     }
 
-    /// Whether a hold's date may have come. `timer` is the lifetime and the age that its timer has, if any.
-    ///
-    /// It goes by the clocks that may have dated the hold. So the kept time can speak against clocks that have stepped forward
-    /// only while every hold like this that was opened since the step would still have its timer, and time left on it.
-    /// Nor can it once they have gone back, as any node may have seen, or as a timer shows that runs out before its hold's date.
-    pub fn may_be_overdue(&self, expires: Timestamp, timer: Option<(Lifetime, Duration)>) -> bool {
-        let Some(latest) = self.latest() else { return true };
-        // The kept time may lack the delay of an answer.
-        let kept = self.kept_at_most().plus(MAX_SKEW);
-        let confirmed = self.estimate.confirmed;
-        let followed = confirmed.plus(step_timeout(lead(latest, kept)));
-        let is_dated_ahead = timer.is_some_and(|(it, age)| it.end(kept) < expires.plus(age));
-        let due = expires.min(followed).min(timer.map_or(expires, |(it, _)| it.end(confirmed)));
-        latest >= expires && (self.estimate.jumps.has_gone_back || is_dated_ahead || kept >= due)
-    }
-
     /// A time that has passed by the wall clocks, but for a step back that the node has seen. None unless they have been checked lately.
     pub fn earliest(&self) -> Option<Timestamp> {
         let is_fresh = self.standing() != Standing::Unknown && self.read_at < self.checked_at + IDLE_INTERVAL;
@@ -444,11 +428,10 @@ impl Clock {
         is_fresh.then(|| self.peers.values().map(|peer| peer.shown).max().map_or(time, |shown| shown.min(time)))
     }
 
-    /// What the kept time would be if every gap that it has left out was a pause.
+    /// The latest time that both the count and the date allow.
     fn kept_at_most(&self) -> Timestamp {
         let date = self.estimate.date.at(self.own).high;
-        let with_gaps = self.estimate.kept.map(|kept| kept.at(self.own).high.plus(self.estimate.missed));
-        with_gaps.map_or(date, |time| time.min(date)).plus(self.read_at)
+        self.estimate.kept_with_gaps(self.own).map_or(date, |time| time.min(date)).plus(self.read_at)
     }
 
     /// The latest date that a right clock may show. None while the node waits for a check, and in a tie.

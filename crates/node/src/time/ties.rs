@@ -5,6 +5,9 @@
 //!
 //! A node's count is no proof of its own wall clock, since both may have been frozen or fast together. It proves only that some
 //! share of that time has passed, which is enough to refute a clock that stood still meanwhile.
+//!
+//! Nor does a clock win just because the others have lost. One that contradicts every count in reach is no witness, unless a
+//! pause explains that with every clock right.
 
 use ledger::Timestamp;
 
@@ -14,13 +17,15 @@ use super::{
     origin::{Bounds, lead},
 };
 
-/// What a node knew of the time before a check. Both are [origins](super::origin).
+/// What a node knew of the time before a check. These are [origins](super::origin).
 #[derive(Clone, Copy)]
 pub(super) struct Known {
     /// No right clock is behind this.
     pub passed: Timestamp,
     /// Where its clocks have taken the last time that it went by.
     pub expected: Option<Bounds>,
+    /// What its count would be if every gap that it has left out was a pause. None unless it keeps time.
+    pub with_gaps: Option<Timestamp>,
 }
 
 /// Gives the readings without the clocks that have lost, or None in a tie. The first reading is the node's own.
@@ -54,6 +59,12 @@ pub(super) fn without_losers(readings: &[Reading], known: Known) -> Option<Vec<R
     let holds_out =
         |wall: Bounds| is_counted(wall) && !is_counted(winner) || is_own_count(wall) && wall.low > winner.high;
     if 2 * votes(winner) <= credible.len() || credible.iter().any(|&wall| !agree(wall, winner) && holds_out(wall)) {
+        return None;
+    }
+    let has_sound_count = readings.iter().filter_map(|it| it.kept).any(|it| it.high.plus(MAX_SKEW) >= known.passed);
+    let may_follow_a_pause =
+        votes(winner) == readings.len() && known.with_gaps.is_none_or(|latest| winner.low <= latest.plus(MAX_SKEW));
+    if has_sound_count && !is_counted(winner) && !may_follow_a_pause {
         return None;
     }
     // The count of a node whose wall clock has lost may still bear the winner out.

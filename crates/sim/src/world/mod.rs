@@ -144,6 +144,8 @@ pub struct World {
     faults_injected: u64,
     /// The nodes whose clocks have ever been wrong.
     wrong_clocks: BTreeSet<usize>,
+    /// Whether any clock has run fast.
+    has_fast_clock: bool,
     /// Whether a zone may hold too many voters, until the world next settles.
     excuses_zones: bool,
     /// While an operator changes the number of replicas: the least that is asked for. The shape has the most.
@@ -214,6 +216,7 @@ impl World {
             faults: Vec::new(),
             faults_injected: 0,
             wrong_clocks: BTreeSet::new(),
+            has_fast_clock: false,
             excuses_zones: false,
             fewest_replicas: None,
             harm: Harm::default(),

@@ -2,6 +2,7 @@
 
 mod deadlines;
 mod late_captures;
+mod minorities;
 mod out_of_reach;
 mod overdue;
 mod rules;
@@ -9,6 +10,7 @@ mod slow_answers;
 mod steps_back;
 mod ties;
 mod unaffordable;
+mod unwitnessed;
 
 use std::{ops::RangeInclusive, time::Duration};
 
@@ -182,9 +184,14 @@ fn a_bad_time_server_does_not_expire_a_hold_in_a_minute() {
     let mut world = cluster(0, 3);
     let hold = tap_in(&mut world);
     world.run_for(120 * SECOND).unwrap();
-    world.inject(Fault::TimeServer { skew_ms: 3 * HOUR_MS, callers: false }).unwrap();
+    let fault = world.inject(Fault::TimeServer { skew_ms: 3 * HOUR_MS, callers: false }).unwrap();
     world.run_for(60 * SECOND).unwrap();
-    assert!(matches!(tap_out(&mut world, hold), Outcome::Committed { .. }));
+    let date = world.date();
+    let capture = send(&mut world, date, Some(HoldTerm::Capture(hold)));
+    world.run_for(2 * SECOND).unwrap();
+    assert!(world.calls()[capture].paid().is_none(), "the wrong clocks have decided the capture");
+    world.heal(fault).and_then(|()| world.run_for(2 * SECOND)).unwrap();
+    assert!(is_paid(&world, capture));
 }
 
 /// The wrong clocks outlast the ten minutes after which a step is trusted, and then every node starts afresh.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use client::{Ask, Reply};
 use sim::{Fault, Parties, Party, Shape, World};
 use wire::{Format, Formats};
 
@@ -29,6 +30,13 @@ fn pays_within(limit: Duration, world: &mut World) -> bool {
     pay(world);
     world.run_for(limit).unwrap();
     has_paid(world)
+}
+
+/// Unlike a payment, a read needs no date.
+fn reads_within(limit: Duration, world: &mut World) -> bool {
+    let call = world.ask(0, Ask::Read(1.into())).unwrap();
+    world.run_for(limit).unwrap();
+    matches!(world.calls()[call].reply, Some((_, Reply::Read(Ok(_)))))
 }
 
 #[test]
@@ -121,5 +129,45 @@ fn a_clock_that_stays_wrong_costs_no_payment_and_shortens_no_lease() {
         assert!((0..20).all(|_| pays_within(SECOND / 4, &mut world)));
         world.inject(cut(Parties::NODES)).unwrap();
         assert!((0..30).all(|_| pays_within(SECOND / 4, &mut world)));
+    }
+}
+
+#[test]
+fn one_clock_that_steps_past_the_end_of_the_lease_stops_nothing_while_the_fence_is_away() {
+    for (node, dies_after) in (0..3).flat_map(|node| [None, Some(SECOND / 20), Some(SECOND)].map(|it| (node, it))) {
+        let mut world = cluster();
+        let began = world.now();
+        world.inject(cut(Parties::NODES)).unwrap();
+        world.inject(Fault::Clock { node, skew_ms: 3_600_000, rate: 100 }).unwrap();
+        if let Some(span) = dies_after {
+            let crash = Fault::Crash { node, loses_power: false, damage: None };
+            world.run_for(span).and_then(|()| world.inject(crash)).unwrap();
+        }
+        assert!(pays_within(2 * SECOND, &mut world), "the clock of n{node} has stopped the cluster");
+        assert!((0..16).all(|_| pays_within(SECOND / 4, &mut world)));
+        world.run_for(began + LEASE - world.now()).unwrap();
+        assert!(!pays_within(5 * SECOND, &mut world), "the lease has grown");
+    }
+}
+
+#[test]
+fn a_clock_that_was_once_wrong_hides_no_later_freeze_of_another_node() {
+    for frozen in [1, 2] {
+        let mut world = cluster();
+        world.inject(Fault::Clock { node: 0, skew_ms: 3_600_000, rate: 100 }).unwrap();
+        world.run_for(5 * SECOND).and_then(|()| world.inject(cut(Parties::NODES))).unwrap();
+        world.inject(Fault::Crash { node: 0, loses_power: false, damage: None }).unwrap();
+        world.run_for(SECOND).and_then(|()| world.freeze(frozen, 2 * LEASE)).unwrap();
+        assert!(!reads_within(5 * SECOND, &mut world), "n{frozen} has revived the cluster");
+    }
+}
+
+#[test]
+fn two_nodes_that_were_frozen_together_do_not_outvote_the_one_that_saw_the_lease_end() {
+    for awake in 0..3 {
+        let (mut world, frozen) = (cluster(), [1, 2].map(|place| (awake + place) % 3));
+        world.inject(cut(Parties::NODES)).unwrap();
+        world.freeze_all(&frozen, 2 * LEASE).and_then(|()| world.run_for(SECOND)).unwrap();
+        assert!(!reads_within(5 * SECOND, &mut world), "{frozen:?} have revived the cluster");
     }
 }

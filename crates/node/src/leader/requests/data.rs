@@ -8,7 +8,7 @@ use wire::{Answer, DataOp, Op, Unavailable};
 use crate::{
     context::{Context, LongRead, PendingRequest},
     group::Group,
-    holds::expiry::awaits_expiry,
+    holds::expiry::{awaits_expiry, has_holds},
     leader::Leader,
     payments::{
         bundle::{Bundle, Read, Write},
@@ -24,7 +24,7 @@ impl Leader {
         let Op::Data(op) = &request.op else { unreachable!("the request is not an application's") };
         let shard = &group.shard;
         // Whether a hold is overdue must be judged by a reading of the clocks from after the request was sent.
-        if !cx.env.is_in_turn && op.payment().is_some_and(|(it, _)| !shard.open_holds(it.from).is_empty()) {
+        if !cx.env.is_in_turn && op.payment().is_some_and(|(it, _)| has_holds(it.from, &self.proposals, shard)) {
             return cx.returned.push(request);
         }
         let command = match *op {
@@ -102,7 +102,7 @@ impl Leader {
         writes.retain(singles, |write| match *write {
             // Whether a hold defers a payment depends on the payer's others, so each of those must be queued before the next is judged.
             Write::Pay { transfer, .. } => {
-                group.shard.open_holds(transfer.from).is_empty()
+                !has_holds(transfer.from, &self.proposals, &group.shard)
                     && transfer.id.validate().is_ok()
                     && self.reason_to_defer(transfer, Terms::NONE, Absence::default(), group, cx).is_none()
             }
@@ -170,7 +170,7 @@ impl Leader {
         } else if latest.is_none() && Some(date) > cx.clock.kept() {
             // Only this key must wait. `NoOwner` would make its caller take the whole shard for down.
             Unavailable::Crowded
-        } else if awaits_expiry(transfer, terms, &self.proposals, shard, &cx.clock) {
+        } else if awaits_expiry(transfer, terms, &mut self.proposals, shard, &cx.clock) {
             Unavailable::Crowded
         } else if takes_memory(transfer.from, terms, shard) && !has_memory(group, cx) {
             Unavailable::OutOfMemory

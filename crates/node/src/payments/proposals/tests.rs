@@ -1,10 +1,17 @@
-//! A folder of format 3 holds shards whose feed has not begun. No cluster of this build makes one, so they are staged here.
+//! What a simulated cluster cannot be made to show: shards whose feed has not begun, exact dates, and the work of a long queue.
 
-use ledger::{Currency, Hold, Instruction, TransferId};
-use wire::{ClusterConfig, Packet, PeerMessage, Policy};
+use ledger::{Currency, Hold, HoldTerm, Instruction, Payee, TransferId};
+use wire::{ClusterConfig, DataOp, Packet, PeerMessage, Policy};
 
 use super::*;
-use crate::{Effect, Event, Node, Now, Recovery, env::wal::Record, found, group::Change, testing};
+use crate::{
+    Effect, Event, Node, Now, Recovery,
+    env::{output::Caller, wal::Record},
+    found,
+    group::Change,
+    holds::expiry::awaits_expiry,
+    testing,
+};
 
 const OPENED: Timestamp = Timestamp(1_800_000_000_000);
 const LOGGED: Timestamp = Timestamp(OPENED.0 + 60_000);
@@ -27,19 +34,27 @@ fn leader_beside_a_clock(lead: Duration) -> Node {
     node
 }
 
-/// Opens a hold in era 0, lets `close` queue the shard's next entry, and applies all that is proposed.
-fn assert_the_end_of_a_hold_is_recorded(mut node: Node, close: fn(&mut Proposals, Hold)) {
-    let (group, cx) = (&mut node.replicas.values_mut().next().unwrap().group, &mut node.cx);
+/// Opens a hold of one second on an ample balance, in era 0.
+fn lead_with_a_hold(group: &mut Group, at: Timestamp) -> Hold {
     let (currency, amount): (Currency, _) = ("PNY".parse().unwrap(), 5.try_into().unwrap());
-    let (id, account) = (TransferId::new(OPENED, 1), AccountId::reserve(currency));
+    let (id, account) = (TransferId::new(at, 1), AccountId::reserve(currency));
     let hold = Hold { id, account, amount, expires_in: 1.try_into().unwrap() };
     let (instruction, absence) = (Instruction::from(hold).into(), Absence::default());
-    let opening =
-        Command::PayWith { instruction, payee: ledger::Payee::Unchecked, absence, findings: Default::default() };
-    group.shard.apply_all(OPENED, vec![Command::Issue { currency, supply: amount }, opening], |it| _ = it.unwrap());
+    let opening = Command::PayWith { instruction, payee: Payee::Unchecked, absence, findings: Default::default() };
+    group.shard.apply_all(
+        at,
+        vec![Command::Issue { currency, supply: 1_000_000.try_into().unwrap() }, opening],
+        |it| _ = it.unwrap(),
+    );
     assert!(group.shard.has_open_hold(account, id) && group.shard.present().era() == 0);
-
     group.consensus.campaign();
+    hold
+}
+
+/// Lets `close` queue the shard's next entry, and applies all that is proposed.
+fn assert_the_end_of_a_hold_is_recorded(mut node: Node, close: fn(&mut Proposals, Hold)) {
+    let (group, cx) = (&mut node.replicas.values_mut().next().unwrap().group, &mut node.cx);
+    let hold = lead_with_a_hold(group, OPENED);
     let (mut proposals, records, last) = (Proposals::default(), group.shard.appended(), group.consensus.last_index());
     close(&mut proposals, hold);
     cx.env.now += Duration::from_millis(100);
@@ -49,7 +64,7 @@ fn assert_the_end_of_a_hold_is_recorded(mut node: Node, close: fn(&mut Proposals
         let Ok(Change::Batch(Batch { at, commands })) = Change::of(&entry) else { panic!("an entry is no batch") };
         group.shard.apply_all(at, commands, |it| _ = it.unwrap());
     }
-    assert!(!group.shard.has_open_hold(account, id));
+    assert!(!group.shard.has_open_hold(hold.account, hold.id));
     assert_eq!(group.shard.appended(), records + 1, "the end of the hold has no record");
     assert!((LOGGED..=LOGGED.plus(cx.env.now)).contains(&group.shard.present().date()), "the record is misdated");
 }
@@ -68,4 +83,71 @@ fn a_first_entry_in_a_tie_of_the_clocks_begins_the_feed() {
     assert_the_end_of_a_hold_is_recorded(node, |proposals, Hold { account, id, .. }| {
         proposals.push(Command::ReleaseHold { account, id }, Waiter::Nobody)
     });
+}
+
+fn push_payment(instruction: Instruction, proposals: &mut Proposals) {
+    let op = Op::Data(DataOp::PayWith(instruction.clone().into()));
+    let request = PendingRequest::new(
+        Caller::Node("n2".into(), 0),
+        wire::TokenId::NONE,
+        None,
+        op,
+        wire::Relay::No,
+        Duration::ZERO,
+    );
+    let (instruction, payee, absence) = (instruction.into(), Payee::Unchecked, Absence::default());
+    proposals
+        .push(Command::PayWith { instruction, payee, absence, findings: Default::default() }, Waiter::Caller(request));
+}
+
+fn payment(hold: Hold, serial: u128) -> Transfer {
+    Transfer { id: TransferId::new(LOGGED, serial), from: hold.account, to: 1.into(), amount: 5.try_into().unwrap() }
+}
+
+#[test]
+fn a_queued_capture_is_not_proposed_in_an_entry_from_its_holds_date_on() {
+    let ms = Duration::from_millis;
+    for (left_ms, present_lead_ms, is_proposed) in [(1, 0, true), (0, 0, false), (500, 499, true), (500, 500, false)] {
+        let mut node = leader_beside_a_clock(Duration::ZERO);
+        let (group, cx) = (&mut node.replicas.values_mut().next().unwrap().group, &mut node.cx);
+        cx.env.now += ms(100);
+        let (date, mut proposals) = (cx.clock.date(cx.env.now).unwrap(), Proposals::default());
+        let hold = lead_with_a_hold(group, date.minus(ms(1000 - left_ms)));
+        group.shard.apply(date.plus(ms(present_lead_ms)), Command::BeginEra(1)).unwrap();
+        let terms = Terms { hold: Some(HoldTerm::Capture(hold.id)), ..Terms::default() };
+        push_payment(Instruction { transfer: payment(hold, 2), terms }, &mut proposals);
+        proposals.propose(group, 0, &cx.clock, &mut cx.batch_timer, &mut cx.env);
+        let batch = proposals.take_batch(group.consensus.last_index()).unwrap();
+        assert_eq!((batch.commands.len(), proposals.len()), (is_proposed.into(), is_proposed.into()));
+    }
+}
+
+/// It takes a fraction of a second. A walk over the queue for each payment would take many minutes.
+#[test]
+fn a_payer_with_an_overdue_hold_is_judged_in_constant_time_however_long_the_queue() {
+    let mut node = leader_beside_a_clock(Duration::ZERO);
+    let (group, cx) = (&mut node.replicas.values_mut().next().unwrap().group, &mut node.cx);
+    let (hold, mut proposals, began) =
+        (lead_with_a_hold(group, OPENED), Proposals::default(), std::time::Instant::now());
+    for serial in 1..=200_000 {
+        let transfer = payment(hold, serial);
+        let waits = awaits_expiry(transfer, Terms::NONE, &mut proposals, &group.shard, &cx.clock);
+        assert_eq!(waits, serial == 200_000, "only the last payment needs the hold's money");
+        assert!(began.elapsed() < Duration::from_secs(20), "only {serial} payments were judged in time");
+        push_payment(Instruction { transfer, terms: Terms::default() }, &mut proposals);
+    }
+}
+
+#[test]
+fn a_hold_whose_opening_is_not_applied_by_its_date_decides_no_payment() {
+    let mut node = leader_beside_a_clock(Duration::ZERO);
+    let (group, cx) = (&mut node.replicas.values_mut().next().unwrap().group, &mut node.cx);
+    let (hold, mut proposals) = (Hold { account: 2.into(), ..lead_with_a_hold(group, LOGGED) }, Proposals::default());
+    push_payment(hold.into(), &mut proposals);
+    for tenth in 1..=11 {
+        cx.env.now = tenth * Duration::from_millis(100);
+        cx.clock.read(Now { elapsed: cx.env.now, uptime: cx.env.now, wall: LOGGED.plus(cx.env.now) });
+        proposals.propose(group, 0, &cx.clock, &mut cx.batch_timer, &mut cx.env);
+        assert_eq!(awaits_expiry(payment(hold, 2), Terms::NONE, &mut proposals, &group.shard, &cx.clock), tenth == 11);
+    }
 }

@@ -104,3 +104,19 @@ fn a_hold_is_not_captured_late_once_clocks_that_were_long_behind_are_set_right()
         assert!(!is_paid(&world, capture));
     }
 }
+
+/// Machines with no clock battery start where they stopped, and their time daemons then set them right.
+#[test]
+fn a_hold_is_not_captured_late_after_an_outage_that_the_clocks_missed() {
+    let mut world = cluster(0, 3);
+    let (id, amount) = (TransferId::new(world.date(), 1), 900.try_into().unwrap());
+    outcome(&mut world, Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in: 30.try_into().unwrap() }));
+    restart_all(&mut world, |world| set_clocks(world, &[0, 1, 2], -60_000));
+    world.run_for(3 * SECOND).unwrap();
+    set_clocks(&mut world, &[0, 1, 2], 0);
+    world.run_for(SECOND).unwrap();
+    let date = world.date();
+    let capture = send(&mut world, date, Some(HoldTerm::Capture(id)));
+    world.run_for(30 * SECOND).unwrap();
+    assert_eq!((held(&mut world), is_paid(&world, capture)), (0, false));
+}
