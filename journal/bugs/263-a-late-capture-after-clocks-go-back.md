@@ -21,3 +21,17 @@ A step back that lasts until the kept time follows it leaves every open hold dat
 **What it cannot cover.** No node sees a step back that is made while all are down, and is no longer than that outage. Format 3 neither logs a step back nor passes it on, so until the upgrade a restart forgets it.
 
 **Tests.** `a_hold_from_a_step_that_is_undone_and_made_again_is_not_captured_late` and `a_hold_is_not_captured_late_once_clocks_that_were_long_behind_are_set_right`.
+
+## The exception is gone
+
+**Found by** an independent reading of the known limits, on real processes of `158f405f`. All nodes were down for 30 s, and started with their clocks where they had stopped. Once those were set right, a capture was paid 15 s late, in format 4.
+
+**Cause.** No rule can tell a step that mends the clocks from one that breaks them. Besides, a capture was judged when it was queued, and dated when it was proposed.
+
+**Fix.** What lost above has won: no capture goes by the kept time. `Proposals` also refuses one whose entry's records would be dated at or after `expires_at`. `Jumps::has_gone_back` is no longer set or read.
+
+**Cost.** While a bad time server has most clocks ahead, captures of holds that seem overdue get "try again".
+A check where the entry is applied would need a new command. Without it, a merge that is applied just before a capture can still give it the other half's date, if that half's clock was ahead.
+
+**Tests.** `a_hold_is_not_captured_late_after_an_outage_that_the_clocks_missed` and `a_queued_capture_is_not_proposed_in_an_entry_from_its_holds_date_on` fail without the fix.
+A simulated story for the second passed without it, and was dropped. The seeds now judge each capture by its entry's date.

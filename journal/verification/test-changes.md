@@ -1888,3 +1888,11 @@ These were read by someone other than their author.
 | `disk/src/memory.rs` | As strict. The fault still harms the last sync that ended, and leaves alone only what follows a missing record. The judge is unchanged. |
 | `outside-check/judge/salvage.py` | Stricter. A rebuilt payment may conflict only if a payee is missing, and must otherwise be a replay. |
 | `hold_clocks/late_captures.rs` | Stricter. It also restarts every node. |
+
+## Captures and the judge of time
+
+No second reader has checked these yet.
+
+- `a_bad_time_server_does_not_expire_a_hold_in_a_minute` had a capture paid in an entry dated after `expires_at`, which is bug 263. It now wants the capture to wait, and to be paid once the clocks are mended.
+- The seeds allow no late capture, for 50 ms. Beside a wrong clock they allow a date 200 ms behind, for 225, and 1 s ahead, for 4. Once a clock has run fast they still allow 4 s (bug 178): `clocks` 193 and 198 fail with 1 s.
+- The stories of holds in format 3 are gone, with the plant `new-command-before-the-order`, whose branch no longer exists.
