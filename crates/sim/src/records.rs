@@ -75,10 +75,9 @@ impl World {
                 && let Some(&expires) = terms.captures_hold().and_then(|id| holds.get(&(transfer.from, id)))
                 && let Some(record) = records.outcomes.get(&(transfer.from, transfer.id))
                 && record.entry().is_some()
+                && (record.at >= expires || self.earliest_date(call.start) > Some(expires))
             {
-                if record.at >= expires || self.earliest_date(call.start) > Some(expires) {
-                    return Err(Failure::Misrecorded(format!("{call:?} captured a hold that was overdue")));
-                }
+                return Err(Failure::Misrecorded(format!("{call:?} captured a hold that was overdue")));
             }
         }
         Ok(())
