@@ -776,3 +776,33 @@ async fn a_refill_funds_the_other_cashiers_though_one_cannot_be_read_or_paid() {
         assert_eq!(balance_in_the_end(&ledger, Vec::new(), odd), 600);
     }
 }
+
+/// Loads the accounts 1 and 2. The first one's balance changes just before the first payment that `is_moment` picks.
+async fn load_beside_a_rider(is_moment: fn(Transfer) -> bool) {
+    let currency = "PNY".parse().unwrap();
+    let reserve = Account::new(AccountId::reserve(currency), currency, 100, 1);
+    let ledger = Arc::new(Mutex::new(SlowLedger { accounts: [(reserve.id, reserve)].into(), ..Default::default() }));
+    let served = ledger.clone();
+    let node = node(move |op| {
+        let mut ledger = served.lock().unwrap();
+        if op.payment().is_some_and(|(transfer, _)| is_moment(transfer)) {
+            ledger.accounts.get_mut(&1.into()).unwrap().sequence += 2;
+        }
+        Some(ledger.answer(op))
+    });
+    let bulk = Bulk { accounts: 1..3, currency, balance: Amount::try_from(7).ok() };
+    Client::new(vec![node.await], Credentials::default()).load(bulk, |_| {}).await.unwrap();
+    let balances = [1.into(), 2.into(), reserve.id].map(|id| balance_in_the_end(&ledger, Vec::new(), id));
+    assert_eq!(balances, [0, 7, 93], "it paid a used account");
+}
+
+#[tokio::test]
+async fn a_load_passes_over_an_account_that_has_been_used_since_it_was_opened() {
+    load_beside_a_rider(|transfer| transfer.from.is_reserve()).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "it paid a used account")]
+async fn known_bug_317_a_load_passes_over_an_account_that_is_used_while_its_payment_is_on_the_way() {
+    load_beside_a_rider(|transfer| transfer.to == 1.into()).await;
+}

@@ -620,3 +620,23 @@ fn a_currency_whose_creation_was_lost_gets_its_supply_when_it_is_created_again()
     assert_eq!([69, 1000, 1000, 2000].map(|supply| shard.run(issue(supply)).is_ok()), [false, true, true, false]);
     assert_eq!(shard.balance(reserve), 930);
 }
+
+#[test]
+#[should_panic(expected = "the cap was exceeded")]
+fn known_bug_321_a_cap_counts_a_rebuilt_payment_once_that_has_been_sent_again() {
+    let cap = Cap { name: "day".parse().unwrap(), period: 1, max: 5.try_into().unwrap() };
+    let fare = |id| from_the_card(id, 5, false, Rules { cap: Some(cap.clone()), ..Rules::default() });
+    let shard = &mut with_rebuilt(vec![], vec![fare(2)]);
+    assert_eq!(send(shard, fare(2)), Ok((true, 0, 0)));
+    assert!(send(shard, fare(3)).is_err(), "the cap was exceeded");
+}
+
+#[test]
+#[should_panic(expected = "a frozen card paid")]
+fn known_bug_321_a_card_whose_freeze_was_lost_pays_nothing_new() {
+    let card = under("0", 0);
+    let freeze = Command::SetFrozen(SetFrozen { account: card, frozen: true, version: 0, nonce: 1 });
+    let mut shard = with_rebuilt(vec![], vec![freeze]);
+    _ = shard.run(from_the_card(2, 5, false, Rules::default()));
+    assert_eq!(shard.balance(card), 20, "a frozen card paid");
+}
