@@ -1,0 +1,13 @@
+# 302. A link of the fence was believed before it was synced
+
+**Found by** independent testing of storage faults.
+
+**How it showed.** A restore or a move stopped before its sync, and a power cut took the link away. Two ledgers then paid.
+
+**Cause.** A folder shows a name before it is durable, and readers never synced it.
+
+**Fix.** Readers sync a link, a manifest, a revocation or the object `fence` that they found. Each look checks that the held link is still there, and puts it back.
+
+**Test.** `a_link_is_not_believed_until_its_reader_has_synced_it`. Neither case of a restore shows any more. The case of a move no longer reaches its verdict. The test has not been run without the fix.
+
+**Cost.** One more read for each look, and a few syncs.
