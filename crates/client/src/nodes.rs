@@ -25,7 +25,7 @@ pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Node {
     /// What the cluster knows of it by gossip.
     pub record: NodeRecord,
-    /// Its own report, or `None` if it did not answer. A released node is not asked.
+    /// Its own report, or `None` if it did not answer. A released node is asked only when it is released again.
     pub status: Option<NodeStatus>,
     /// It runs, but gave no report, since it cannot tell whether the caller's token has been revoked.
     pub withholds_status: bool,
@@ -145,7 +145,7 @@ impl Client {
 
     /// Like [`assign`](Client::assign). If it names a [version](Client::node_version) that the node's record no longer has, it
     /// changes nothing.
-    pub async fn assign_if(&self, node: Node, intent: Intent, version: Option<u64>) -> Result<Node, Error> {
+    pub async fn assign_if(&self, mut node: Node, intent: Intent, version: Option<u64>) -> Result<Node, Error> {
         if let Some(version) = version {
             versions::check(version, self.node_version(&node.record.addr).await?)?;
         }
@@ -171,7 +171,7 @@ impl Client {
             self.check_machines_without(&node.record, cluster.replicas).await?;
         }
         if (node.record.intent, intent) == (Intent::Released, Intent::Released) {
-            self.release_again(&node.record.addr, version).await?;
+            node.status = self.release_again(&node.record.addr, version).await?;
         } else {
             self.send_assignment(&node.record.addr, intent, version).await?;
         }
@@ -215,14 +215,16 @@ impl Client {
 
     /// The record may be stale, so the node itself is asked. But it may be off already, and the record is then confirmed
     /// as any order is, by nodes that would have heard of its return.
-    async fn release_again(&self, node: &Addr, version: Option<u64>) -> Result<(), Error> {
+    /// Returns its status only if it has itself agreed. A silent one may be booting, and is then bound by nothing.
+    async fn release_again(&self, node: &Addr, version: Option<u64>) -> Result<Option<NodeStatus>, Error> {
         let hasty = self.with_timeout(STATUS_TIMEOUT.min(self.timeout));
         match hasty.send_assignment(node, Intent::Released, version).await {
+            Ok(()) => Ok(self.prompt_statuses(vec![node.clone()]).await.remove(node)),
             // A node that tells of another version is not silent: it has been started again.
             Err(Error::Unknown(why)) if why != Unknown::Overtaken => {
-                ask!(self, Ask::ConfirmRelease(node.clone()), Reply::Done)
+                ask!(self, Ask::ConfirmRelease(node.clone()), Reply::Done).map(|()| None)
             }
-            answer => answer,
+            Err(error) => Err(error),
         }
     }
 

@@ -35,7 +35,7 @@ pub struct Node {
     pub replicas: usize,
     /// How many of them lead.
     pub leads: usize,
-    /// The share of its time that it works, or null if it is dead or released.
+    /// The share of its time that it works, or null if it did not answer. A released node is asked only by a release.
     pub busy: Option<f32>,
 }
 
@@ -160,6 +160,7 @@ pub(crate) async fn undrain(
 /// Release an idle node
 ///
 /// Once this has succeeded the node takes no replica, and may be switched off. It serves again when it is next started.
+/// So if `busy` is null, order no stop: the node did not answer, and its machine may be booting.
 #[utoipa::path(
     post, path = "/v1/nodes/{name}/release",
     params(("name" = String, Path, description = "The node's name or address", example = "n3"), Named),

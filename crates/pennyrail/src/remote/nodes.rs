@@ -64,7 +64,10 @@ pub struct Release {
 impl Action for Release {
     async fn act(self, client: &Client) -> Result<Report, Problem> {
         let node = nodes::assign(client, &self.name, Intent::Released).await?;
-        Ok(Report::new(format!("{} may be switched off, and serves again when it is next started", self.name), node))
+        let caveat =
+            if node.busy.is_none() { "; it does not answer, so order no stop if it may be booting" } else { "" };
+        let text = format!("{} may be switched off, and serves again when it is next started{caveat}", self.name);
+        Ok(Report::new(text, node))
     }
 }
 

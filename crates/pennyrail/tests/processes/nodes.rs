@@ -220,15 +220,51 @@ fn a_node_that_was_installed_afresh_under_another_address_is_not_taken_for_the_o
     assert!(bench.run(["remove", old.as_str(), "--node", seed.as_str()]).status.success());
 }
 
+/// It leaves a file in this folder for each of its orders.
+fn example_scheduler(bench: &Bench, kept: usize, orders: &std::path::Path) -> std::process::Child {
+    let mut python = std::process::Command::new("python3");
+    python.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/scheduler.py"));
+    python.args([
+        "--stop",
+        "touch stop-{}",
+        "--start",
+        "touch start-{}",
+        "--keep",
+        &format!("n{}", kept + 1),
+        "--linger",
+        "1",
+    ]);
+    python.arg(&bench.cluster.nodes[kept].http).env("PENNYRAIL_TOKEN", bench.cluster.admin.secret().reveal());
+    python.current_dir(orders).spawn().unwrap()
+}
+
+#[test]
+#[ignore = "needs Python"]
+fn the_example_scheduler_stops_no_machine_that_may_be_booting_when_it_starts() {
+    let (mut bench, orders) = (Bench::start(6), tempfile::tempdir().unwrap());
+    let spares = || serde_json::from_value(request(&bench, "GET", "/v1/fleet", Value::Null).1["release"].take()).ok();
+    let [booting, running]: [String; 2] = eventually(spares);
+    for name in [&booting, &running] {
+        eventually(|| bench.run(["release", name]).status.success().then_some(()));
+    }
+    bench.cluster.nodes[booting[1..].parse::<usize>().unwrap() - 1].kill();
+    assert_eq!(request(&bench, "PATCH", "/v1/policy", json!({"min_nodes": 6})).0, 200);
+
+    let mut scheduler = example_scheduler(&bench, 0, orders.path());
+    let told = |order: String| orders.path().join(order).exists();
+    let has_acted = std::panic::catch_unwind(|| {
+        eventually(|| (told(format!("start-{booting}")) && told(format!("stop-{running}"))).then_some(()))
+    });
+    scheduler.kill().and_then(|()| scheduler.wait()).unwrap();
+    has_acted.unwrap();
+    assert!(!told(format!("stop-{booting}")) && !told(format!("start-{running}")));
+}
+
 #[test]
 #[ignore = "needs Python"]
 fn the_example_scheduler_stops_a_node_once_it_is_released_and_starts_it_when_it_is_wanted() {
     let (mut bench, orders) = (Bench::start(6), tempfile::tempdir().unwrap());
-    let mut python = std::process::Command::new("python3");
-    python.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/scheduler.py"));
-    python.args(["--stop", "touch stop-{}", "--start", "touch start-{}", "--keep", "n2", "--linger", "1"]);
-    python.arg(&bench.cluster.nodes[1].http).env("PENNYRAIL_TOKEN", bench.cluster.admin.secret().reveal());
-    let mut scheduler = python.current_dir(&orders).spawn().unwrap();
+    let mut scheduler = example_scheduler(&bench, 1, orders.path());
 
     let checked = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
         let told = |verb| Vec::from_iter((0..6).filter(|n| orders.path().join(format!("{verb}-n{}", n + 1)).exists()));
