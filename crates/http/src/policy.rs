@@ -120,8 +120,10 @@ impl PolicyChange {
     )
 )]
 pub(crate) async fn get_policy(CallersClient(client): CallersClient) -> Result<Json<Policy>, Problem> {
-    let ordered = client.policy().await?;
-    Ok(Json(Policy::new(ordered.policy, ordered.replicas)))
+    let status = client.status(None).await?;
+    let cluster =
+        status.cluster_config.ok_or_else(|| Problem::unavailable("this node has not joined a cluster yet"))?;
+    Ok(Json(Policy::new(status.policy, cluster.replicas)))
 }
 
 /// Read the version that a change of policy names

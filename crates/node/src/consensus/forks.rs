@@ -9,19 +9,8 @@
 use raft::eraftpb::{Message, MessageType};
 use wire::{Addr, Format, PeerMessage};
 
-use super::{Consensus, Position, codec};
+use super::{Consensus, Fork, Position, codec};
 use crate::env::{Env, wal::Record};
-
-/// What a replica knows of a fork.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Fork {
-    None,
-    /// A contradicted member has rejected this replica's lead.
-    Reported,
-    Contradicted {
-        is_logged: bool,
-    },
-}
 
 impl Consensus {
     pub fn is_contradicted(&self) -> bool {

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use ledger::Timestamp;
 use rand::{Rng, seq::IteratorRandom};
-use wire::{Addr, Format, LeaseStatus, PeerMessage};
+use wire::{Addr, LeaseStatus, PeerMessage};
 
 use super::{
     peer_clocks::{Leads, PeerClocks},

@@ -4,9 +4,25 @@ use ledger::{GroupId, Handoff, Shard};
 use placement::node_load::accounts_that_fit;
 use wire::{ClusterId, Condition, Facts, NodeCapacity, NodeStatus, ReplicaId, ReplicaStatus, Roster, Stage};
 
+use super::gate::State;
 use crate::{Node, context::Context, env::Env, group::Group, handoff::giver, leader::Leader, replica::Replica};
 
 impl Node {
+    /// A lease is judged by the clocks of the latest turn.
+    pub(crate) fn state(&self) -> State {
+        if self.fence.is_some() {
+            State::Fenced
+        } else if self.salvage.halt.is_some() {
+            State::Halted
+        } else if self.cluster().is_none() {
+            State::Joining
+        } else if self.cx.lease.is_held() {
+            State::Serving
+        } else {
+            State::Unleased
+        }
+    }
+
     /// The answer to another node's survey.
     pub(super) fn capacity(&self) -> NodeCapacity {
         let Context { env: Env { config, identity, .. }, load, .. } = &self.cx;

@@ -485,6 +485,8 @@ mod tests {
         assert!(!unsynced.iter().any(tells) && turn(&mut node, &mut disk).iter().any(tells));
 
         let mut node = testing::start(config, disk).unwrap();
+        let lease = crate::Lease::new(Now::default(), Duration::from_secs(60));
+        node.handle(Now::default(), Event::Archive(crate::ArchiveResult::Lease(Ok(lease))));
         let revoke = Request::new(
             1,
             false,

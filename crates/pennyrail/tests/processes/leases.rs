@@ -177,7 +177,7 @@ fn a_backup_of_format_3_replaces_only_a_cluster_that_is_declared_stopped() {
     let backup = fs::read_dir(old.join("backups")).unwrap().next().unwrap().unwrap().file_name();
     let (name, id) = (backup.to_str().unwrap(), cluster_of(&old));
     assert_fails(&replace_from(&old, &bench, name, &id, &new, &[]).0, &format!("--stopped {id}"));
-    said(replace_from(&old, &bench, name, &id, &new, &["--stopped", &id]).0);
+    said(replace_from(&old, &bench, name, &id, &new, &["--stopped", &id, "--without-fence"]).0);
 }
 
 /// A restore would close the original, and take the cluster for fenced.

@@ -60,7 +60,7 @@ fn a_node_that_has_missed_a_change_answers_the_next_with_both() {
     let behind = (leader + 1) % 3;
     bench.cluster.nodes[behind].kill();
     assert_eq!(bench.order(leader, &admin, "PATCH /v1/policy", r#"{"min_nodes": 7}"#).0, 200);
-    let version = bench.runtime.block_on(bench.client.policy_version()).unwrap();
+    let version = bench.http(leader, &admin, "GET /v1/policy/version", "").1["version"].as_str().unwrap().to_owned();
     let others = [leader, (leader + 2) % 3];
     others.iter().for_each(|&node| bench.cluster.nodes[node].pause().unwrap());
     bench.cluster.nodes[behind].start().unwrap();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use client::{Ask, Reply};
 use sim::{Fault, Parties, Party, Shape, World};
-use wire::{Format, Formats};
+use wire::Formats;
 
 use crate::archive_access::{cut, leader, open_account, pay};
 
@@ -76,7 +76,8 @@ fn a_leader_that_alone_cannot_reach_the_fence_serves_on_the_lease_of_another_nod
 
 #[test]
 fn a_leader_whose_peers_cannot_lend_a_lease_hands_its_shard_over() {
-    let mut world = cluster_of(3, Formats { oldest: Format::V3, newest: Format::V3 });
+    let mut world = cluster();
+    world.inject(Fault::NoLeaseRequests).unwrap();
     let first = leader(&world);
     world.inject(cut(Party::Node(first).into())).and_then(|_| world.supervise(first)).unwrap();
     world.run_for(LEASE).unwrap();

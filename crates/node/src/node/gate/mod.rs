@@ -10,7 +10,7 @@ mod tests;
 
 use wire::{Addr, AdminOp, Answer, DataOp, Envelope, Op, Payload, PeerMessage, PeerOp, Response, Unavailable};
 
-use crate::{Effect, Node};
+use crate::Effect;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum State {
@@ -34,23 +34,6 @@ pub(crate) enum Need {
     Membership,
     /// It reads or changes the ledger. A node without a lease may pass it on, but does not carry it out.
     Lease,
-}
-
-impl Node {
-    /// A lease is judged by the clocks of the latest turn.
-    pub(crate) fn state(&self) -> State {
-        if self.fence.is_some() {
-            State::Fenced
-        } else if self.salvage.halt.is_some() {
-            State::Halted
-        } else if self.cluster().is_none() {
-            State::Joining
-        } else if self.cx.lease.is_held() {
-            State::Serving
-        } else {
-            State::Unleased
-        }
-    }
 }
 
 pub(crate) fn need(op: &Op) -> Need {

@@ -3,7 +3,7 @@ use std::time::Duration;
 use wire::{Format, Request, TokenId};
 
 use super::*;
-use crate::{ArchiveResult, ClientId, Departure, Event, Lease, Now, Recovery, env::output::Caller, testing};
+use crate::{ArchiveResult, ClientId, Departure, Event, Lease, Node, Now, Recovery, env::output::Caller, testing};
 
 const STATES: [State; 5] = [State::Joining, State::Unleased, State::Serving, State::Halted, State::Fenced];
 const RETRY: Answer = Answer::Retry(Unavailable::NoOwner);
