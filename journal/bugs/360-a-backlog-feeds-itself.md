@@ -13,3 +13,5 @@
 **Cost.** TypeScript now has 256 calls under way in each lane at most. Python may have 768 in all, where it had 256.
 
 **What was tried.** Two designs were weighed and not built. Plain LIFO starves some of many workers. Dropping calls that have little time left needs a threshold that suits every timeout.
+
+**What is left.** The first case, a pause, passes. The burst still shows: 715 of 34,045 reads timed out on shared cores, where over half had. That was not traced.

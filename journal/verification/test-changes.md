@@ -1896,3 +1896,13 @@ No second reader has checked these yet.
 - `a_bad_time_server_does_not_expire_a_hold_in_a_minute` had a capture paid in an entry dated after `expires_at`, which is bug 263. It now wants the capture to wait, and to be paid once the clocks are mended.
 - The seeds allow no late capture, for 50 ms. Beside a wrong clock they allow a date 200 ms behind, for 225, and 1 s ahead, for 4. Once a clock has run fast they still allow 4 s (bug 178): `clocks` 193 and 198 fail with 1 s.
 - The stories of holds in format 3 are gone, with the plant `new-command-before-the-order`, whose branch no longer exists.
+
+## The end of service in format 3, and the gate
+
+No second reader has checked these yet.
+
+- The scripts `upgrade`, `migration` and `old-founder-takes-no-upgrade`, and the tests in `lost_disks` and `reservations`, name each format one higher.
+- Five tests of serving in format 3 are gone: its marks, its copies after a reboot, and its refusals of rules, of the feed and of `--replicas`.
+- `a_leader_whose_peers_cannot_lend_a_lease_hands_its_shard_over` drops the requests for a lease, where it used format 3 to the same end.
+- `a_backup_of_format_3_replaces_only_a_cluster_that_is_declared_stopped` uses the sample. It and one other restore give `--without-fence` (bug 301).
+- `a_node_that_restarts_still_names_the_newcomer_that_had_its_tokens` gives its node a lease (bug 300). The tests of rotation take one more step (bug 330).
