@@ -1,6 +1,6 @@
 //! Admits and dispatches what applications ask: payments, reads, openings, holds and freezes.
 
-use ledger::{AccountId, Currency, FeedQuery, Query, Rules, Shard, Transfer, TransferId};
+use ledger::{AccountId, ClearCap, Currency, FeedQuery, Query, Rules, Shard, Transfer, TransferId};
 use wire::{Answer, DataOp, Denial, Format, Op, Unavailable};
 
 use super::{
@@ -24,6 +24,7 @@ impl Node {
             DataOp::PayWith(ref it) if it.terms.rules.is_some() && self.refuses_rules() => {
                 Answer::Invalid(Rules::NEEDS_UPGRADE.into())
             }
+            DataOp::ClearCap(_) if self.cx.env.format < Format::V5 => Answer::Conflict(ClearCap::NEEDS_UPGRADE.into()),
             DataOp::WhoLeads { key, known } => {
                 return self.with_inquiries(|it, evidence, env| it.take(sender.caller, key, known, evidence, env));
             }
@@ -39,6 +40,9 @@ impl Node {
             Ok(group) => return self.divert(request, Diversion::Await(Some(group.id))),
             Err(diversion) => return self.divert(request, diversion),
         };
+        if let Some(refusal) = self.refusal_to_close_hold(request.token, &request.op, &group.shard) {
+            return self.cx.env.output.answer(request.caller, refusal);
+        }
         // A retry that the archive answers needs neither its payee nor the log, so a flood of them costs little.
         if let Some((Transfer { from: payer, id, .. }, _)) = request.op.payment()
             && is_late(&self.cx)(id)
