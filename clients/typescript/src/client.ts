@@ -6,7 +6,7 @@ import type { Answer, Form } from "./judging.js";
 import { newKey } from "./keys.js";
 import * as models from "./models.js";
 import type { Outcome } from "./outcomes.js";
-import { type Options, RefusedRetry, Transport } from "./transport.js";
+import { type Lane, type Options, RefusedRetry, Transport } from "./transport.js";
 
 /** A node that changes a token waits up to 2 s for a shard that is down, and as long again for a node that is. */
 const TOKEN_WAIT_MS = 4_000;
@@ -83,7 +83,7 @@ export class Client {
 
   /** What became of a key. Null is not final: an attempt may still be on its way. */
   lookUp(payer: string, key: string): Promise<models.PastTransfer | null> {
-    return this.#find(path("accounts", payer, "transfers", key), PAST_TRANSFER, "transfer_not_found");
+    return this.#find(path("accounts", payer, "transfers", key), PAST_TRANSFER, "transfer_not_found", "history");
   }
 
   /** A linearizable read. Null if there is no such account. */
@@ -115,7 +115,7 @@ export class Client {
     if (since) query.set("since", since.toISOString());
     if (until) query.set("until", until.toISOString());
     for (;;) {
-      const page = await this.#call<models.Statement>("GET", `${path("accounts", account, "entries")}?${query}`, STATEMENT);
+      const page = await this.#read<models.Statement>(`${path("accounts", account, "entries")}?${query}`, STATEMENT, "history");
       yield* page.entries;
       if (!page.next) return;
       query.set("cursor", page.next);
@@ -126,7 +126,7 @@ export class Client {
   async changes({ prefix = "", cursor = "", limit = 1000, waitMs = 0 }: ChangesOptions = {}): Promise<models.Changes> {
     const nodeWaitMs = Math.floor(Math.min(waitMs, this.#transport.timeoutMs / 2));
     const target = `/v1/changes?${new URLSearchParams({ prefix, cursor, limit: String(limit), wait_ms: String(nodeWaitMs) })}`;
-    return (await this.#transport.send<models.Changes>("GET", target, CHANGES, undefined, undefined, { nodeWaitMs })).body;
+    return this.#read(target, CHANGES, "history", nodeWaitMs);
   }
 
   /** Every page of the change feed from there on, through any outage. After 2 s with no event, a page is empty. */
@@ -165,9 +165,13 @@ export class Client {
     return (await this.#transport.send<T>(method, path, form, body)).body;
   }
 
-  async #find<T>(path: string, form: Form, missing: models.Code): Promise<T | null> {
+  async #read<T>(path: string, form: Form, lane?: Lane, nodeWaitMs?: number): Promise<T> {
+    return (await this.#transport.send<T>("GET", path, form, undefined, undefined, { lane, nodeWaitMs })).body;
+  }
+
+  async #find<T>(path: string, form: Form, missing: models.Code, lane?: Lane): Promise<T | null> {
     try {
-      return await this.#call<T>("GET", path, form);
+      return await this.#read<T>(path, form, lane);
     } catch (error) {
       if (error instanceof Refused && error.code === missing) return null;
       throw error;

@@ -55,7 +55,7 @@ export class Gatherer {
       // The caller may have changed its object since the call.
       transfer = { ...JSON.parse(json), id: undefined, wait };
     }
-    return this.#counted(this.#transport.send("POST", "/v1/transfers", TRANSFER, transfer, key, { began }));
+    return this.#counted(this.#transport.send("POST", "/v1/transfers", TRANSFER, transfer, key, { lane: "transfers", began }));
   }
 
   #join(wait: string, key: string, json: string, leaves: number): Promise<Ending> {
@@ -92,7 +92,7 @@ export class Gatherer {
       return result;
     };
     try {
-      await this.#counted(this.#transport.retry(attempt, { began: batch.began, chosen: this.#spread.choose() }));
+      await this.#counted(this.#transport.retry(attempt, { lane: "transfers", began: batch.began, chosen: this.#spread.choose() }));
     } catch (error) {
       if (!(error instanceof Refused)) batch.end(error instanceof NoAnswer ? error : new NoAnswer(String(error)));
       else if (error.code === "unauthorized") batch.end(error);

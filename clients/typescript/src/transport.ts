@@ -8,6 +8,7 @@
 import { validateHeaderValue } from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { Admission } from "./admission.js";
 import { exchange, type Limits } from "./connections.js";
 import { encode } from "./encoding.js";
 import { NoAnswer, Refused } from "./errors.js";
@@ -31,7 +32,11 @@ export interface Options {
   attemptTimeoutMs?: number;
 }
 
+/** A call waits for admission only behind those of its own lane. A read of history may wait long, for the archive or an event. */
+export type Lane = "transfers" | "history" | "others";
+
 interface Expectations {
+  lane?: Lane;
   /** Whether a success must have the key as its id. */
   isNamed?: boolean;
   /** How long a sound node may itself wait. */
@@ -58,6 +63,7 @@ export class Transport {
    * first node last. They are chosen by chance, so that no pattern of calls keeps in step with the choice.
    */
   #suspectsFirst = false;
+  readonly #lanes = { transfers: new Admission(), history: new Admission(), others: new Admission() };
   readonly headers: Record<string, string>;
   readonly timeoutMs: number;
   readonly #attemptTimeoutMs: number;
@@ -92,7 +98,7 @@ export class Transport {
 
   /** Makes attempts until one is a success, or throws `Refused` or `NoAnswer`. */
   async retry<T>(attempt: (node: string, limits: Limits) => Promise<Result<T>>, expected: Expectations): Promise<Answer<T>> {
-    const { nodeWaitMs = 0, mayEndToken = false, began = performance.now(), chosen } = expected;
+    const { lane = "others", nodeWaitMs = 0, mayEndToken = false, began = performance.now(), chosen } = expected;
     const deadline = began + this.timeoutMs;
     let attemptTimeoutMs = this.#attemptTimeoutMs + nodeWaitMs;
     let backoffMs = MIN_BACKOFF_MS;
@@ -107,31 +113,39 @@ export class Transport {
       let retryAfterMs = 0;
       let unauthorized: Refused | undefined;
       let isUnsure = false;
-      const order = chosen ? [chosen, ...this.#others(chosen)] : [...this.#nodes.slice(skipped), ...this.#nodes.slice(0, skipped)];
-      for (const node of order) {
-        const leftMs = deadline - performance.now();
-        if (leftMs <= 0) {
-          this.#suspectsFirst ||= isBrief;
-          throw new NoAnswer(`no answer in ${this.timeoutMs} ms; ${withExcuse(reason, excuse)}`);
+      // A call keeps its place for a whole round, so it does not queue again behind those that wait for a silent node.
+      if (!(await this.#lanes[lane].enter(Math.max(0, Math.min(deadline - performance.now(), MAX_TIMER_MS))))) {
+        throw new NoAnswer(`no answer in ${this.timeoutMs} ms, behind this client's other calls; ${withExcuse(reason, excuse)}`);
+      }
+      try {
+        const order = chosen ? [chosen, ...this.#others(chosen)] : [...this.#nodes.slice(skipped), ...this.#nodes.slice(0, skipped)];
+        for (const node of order) {
+          const leftMs = deadline - performance.now();
+          if (leftMs <= 0) {
+            this.#suspectsFirst ||= isBrief;
+            throw new NoAnswer(`no answer in ${this.timeoutMs} ms; ${withExcuse(reason, excuse)}`);
+          }
+          const timeoutMs = Math.ceil(Math.min(attemptTimeoutMs, leftMs, MAX_TIMER_MS));
+          const result = await attempt(node, { timeoutMs, addressTimeoutMs });
+          if ("reason" in result) {
+            if (!result.isFromNode && node !== this.#nodes[0]) this.#nodes = [...this.#others(node), node];
+            reason = `${node}: ${result.reason}`;
+            if (result.isFromNode) excuse = reason;
+            retryAfterMs = Math.max(retryAfterMs, result.retryAfterMs);
+            isUnsure ||= !result.wasNotSent;
+            isRetry ||= isUnsure;
+          } else if (result instanceof Refused && result.code === "unauthorized") {
+            // A node that is cut off may not have heard of a new token.
+            unauthorized = result;
+            reason = `${node}: ${result.message}`;
+          } else {
+            if (node !== chosen) [this.#nodes, this.#suspectsFirst] = [[node, ...this.#others(node)], false];
+            if (result instanceof Refused) throw isRetry ? new RefusedRetry(result.problem, result.replayed) : result;
+            return result;
+          }
         }
-        const timeoutMs = Math.ceil(Math.min(attemptTimeoutMs, leftMs, MAX_TIMER_MS));
-        const result = await attempt(node, { timeoutMs, addressTimeoutMs });
-        if ("reason" in result) {
-          if (!result.isFromNode && node !== this.#nodes[0]) this.#nodes = [...this.#others(node), node];
-          reason = `${node}: ${result.reason}`;
-          if (result.isFromNode) excuse = reason;
-          retryAfterMs = Math.max(retryAfterMs, result.retryAfterMs);
-          isUnsure ||= !result.wasNotSent;
-          isRetry ||= isUnsure;
-        } else if (result instanceof Refused && result.code === "unauthorized") {
-          // A node that is cut off may not have heard of a new token.
-          unauthorized = result;
-          reason = `${node}: ${result.message}`;
-        } else {
-          if (node !== chosen) [this.#nodes, this.#suspectsFirst] = [[node, ...this.#others(node)], false];
-          if (result instanceof Refused) throw isRetry ? new RefusedRetry(result.problem, result.replayed) : result;
-          return result;
-        }
+      } finally {
+        this.#lanes[lane].leave();
       }
       if (unauthorized && !isUnsure) {
         if (!(isRetry && mayEndToken)) throw unauthorized;

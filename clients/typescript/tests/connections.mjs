@@ -76,3 +76,40 @@ test("one call after another keeps one connection", async (context) => {
   for (let call = 0; call < 20; call++) await releaseAt(url);
   assert.equal(ports.size, 1);
 });
+
+const releases = (client, length) => Array.from({ length }, () => client.releaseHold("1", "key"));
+
+/** Like a process that is short of time, it answers 256 requests in each interval, and the oldest first. */
+function serveSlowly(context, intervalMs, requests) {
+  const queue = [];
+  const timer = setInterval(() => queue.splice(0, 256).forEach((exchange) => released(...exchange)), intervalMs);
+  context.after(() => clearInterval(timer));
+  return serve(context, (...exchange) => requests.push(queue.push(exchange)));
+}
+
+test("time in the queue is not a node's", async (context) => {
+  const requests = [];
+  const client = new Client([await serveSlowly(context, 500, requests)], "token", { timeoutMs: 60_000, attemptTimeoutMs: 4_000 });
+  await Promise.all(releases(client, 3_000));
+  assert.equal(requests.length, 3_000);
+});
+
+test("a new call is answered behind a backlog that cannot be", async (context) => {
+  const client = new Client([await serveSlowly(context, 1_000, [])], "token", { timeoutMs: 8_000, attemptTimeoutMs: 8_000 });
+  const backlog = [];
+  for (let second = 0; second < 6; second++) {
+    backlog.push(Promise.allSettled(releases(client, 1_000)));
+    await new Promise((resolve) => setTimeout(resolve, 1_000));
+  }
+  assert.ok(await Promise.race([client.releaseHold("1", "key").then(() => true), backlog[4].then(() => false)]));
+  await Promise.all(backlog);
+});
+
+test("a value that JSON would drop or make null is refused, and an absent one is not", async (context) => {
+  const client = new Client([await serve(context, notFound)], "token");
+  const create = (max_amount) => client.createToken({ name: "gate", scopes: ["pay"], max_amount });
+  for (const value of [NaN, Object(NaN), new Date(NaN), () => 5, Symbol(), 5n, new Set([5]), [undefined]]) {
+    await assert.rejects(create(value), { code: "invalid_request" });
+  }
+  for (const value of [undefined, null, 5]) await assert.rejects(create(value), { code: "hold_not_found" });
+});

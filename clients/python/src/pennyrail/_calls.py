@@ -12,7 +12,7 @@ from . import models
 from ._gathering import Gatherer, Payment
 from ._process import PerProcess
 from ._runtime import Runtime
-from ._transport import Answer, Form, RefusedRetry, Transport, encode
+from ._transport import Answer, Form, Lane, RefusedRetry, Transport, encode
 from .errors import NoAnswer, Refused
 from .keys import new_key
 from .outcomes import Committed, Conflict, Outcome, Rejected, Unknown
@@ -91,7 +91,7 @@ class Calls:
     async def look_up(self, payer: str, key: str) -> models.PastTransfer | None:
         """What became of a key. None is not final: an attempt may still be on its way."""
         path = _path("accounts", payer, "transfers", key)
-        return cast(models.PastTransfer | None, await self._find(path, _PAST_TRANSFER, "transfer_not_found"))
+        return cast(models.PastTransfer | None, await self._find(path, _PAST_TRANSFER, "transfer_not_found", "history"))
 
     async def account(self, id: str) -> models.Account | None:
         """A linearizable read. None if there is no such account."""
@@ -125,7 +125,8 @@ class Calls:
         path, query = _path("accounts", account, "entries"), {"limit": str(page_size)}
         query |= {name: _rfc3339(time) for name, time in [("since", since), ("until", until)] if time is not None}
         while True:
-            page: models.Statement = await self._call("GET", f"{path}?{urlencode(query)}", _STATEMENT)
+            answer = await self._transport.send("GET", f"{path}?{urlencode(query)}", _STATEMENT, lane="history")
+            page: models.Statement = answer.body
             for entry in page["entries"]:
                 yield entry
             if (cursor := page.get("next")) is None:
@@ -141,7 +142,7 @@ class Calls:
         """
         wait_ms = int(min(wait_ms, 1000 * self._transport.timeout / 2))
         query = urlencode({"prefix": prefix, "cursor": cursor or "", "limit": limit, "wait_ms": wait_ms})
-        answer = await self._transport.send("GET", f"/v1/changes?{query}", _CHANGES, node_wait=wait_ms / 1000)
+        answer = await self._transport.send("GET", f"/v1/changes?{query}", _CHANGES, lane="history", node_wait=wait_ms / 1000)
         return cast(models.Changes, answer.body)
 
     async def follow(
@@ -179,9 +180,9 @@ class Calls:
     async def _call(self, method: str, path: str, form: Form, body: Mapping[str, object] | None = None) -> Any:
         return (await self._transport.send(method, path, form, None if body is None else encode(body))).body
 
-    async def _find(self, path: str, form: Form, missing: models.Code) -> Any:
+    async def _find(self, path: str, form: Form, missing: models.Code, lane: Lane = "others") -> Any:
         try:
-            return await self._call("GET", path, form)
+            return (await self._transport.send("GET", path, form, lane=lane)).body
         except Refused as refusal:
             if refusal.code == missing:
                 return None

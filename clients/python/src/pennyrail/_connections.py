@@ -95,20 +95,19 @@ class Connections:
     async def request(self, node: str, request: Request, timeout: float) -> Response:
         """Returns the whole answer, or raises one of `ERRORS`."""
         deadline, url, pool = time.monotonic() + timeout, urlsplit(node), self._pools[node]
-        async with self._runtime.request_slot:
-            connection = None
-            try:
-                connection = await pool.take(deadline)
-                return await connection.exchange(url.netloc.rpartition("@")[2], url.path + request.path, request, deadline)
-            except OSError as error:
-                if connection is None:
-                    raise ConnectError(error) from error
-                raise
-            finally:
-                if connection and not connection.prepare_for_next():
-                    connection.stream.close()
-                    connection = None
-                pool.give_back(connection)
+        connection = None
+        try:
+            connection = await pool.take(deadline)
+            return await connection.exchange(url.netloc.rpartition("@")[2], url.path + request.path, request, deadline)
+        except OSError as error:
+            if connection is None:
+                raise ConnectError(error) from error
+            raise
+        finally:
+            if connection and not connection.prepare_for_next():
+                connection.stream.close()
+                connection = None
+            pool.give_back(connection)
 
     def close(self) -> None:
         for pool in self._pools.values():

@@ -68,7 +68,9 @@ class Gatherer:
                 raise copy.copy(result)
         self._count(1)
         try:
-            return await self.transport.send("POST", "/v1/transfers", TRANSFER, payment.alone(), payment.key, began=began)
+            return await self.transport.send(
+                "POST", "/v1/transfers", TRANSFER, payment.alone(), payment.key, lane="transfers", began=began
+            )
         finally:
             self._count(-1)
 
@@ -126,7 +128,7 @@ class Gatherer:
         while batch.open:
             self._count(1)
             try:
-                await self.transport.retry(attempt, batch.began, chosen=self._spread.choose())
+                await self.transport.retry(attempt, batch.began, lane="transfers", chosen=self._spread.choose())
             except NoAnswer as silence:
                 batch.end(silence)
             except Refused as refusal:

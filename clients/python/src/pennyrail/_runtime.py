@@ -12,7 +12,6 @@ import threading
 import time
 from collections.abc import Awaitable, Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractAsyncContextManager, nullcontext
 from queue import Empty, SimpleQueue
 from typing import Any, Protocol, TypeVar, cast
 
@@ -41,8 +40,8 @@ class Stream(Protocol):
 
 
 class Runtime(Protocol):
-    # Held for the length of each request.
-    request_slot: AbstractAsyncContextManager[object, None]
+    # How many calls of each lane may be under way, if there is a limit.
+    max_calls: int | None
 
     async def connect(self, host: str, port: int, tls: ssl.SSLContext | None, deadline: float) -> Stream: ...
 
@@ -95,7 +94,7 @@ class _BlockingStream:
 
 class Threads:
     def __init__(self) -> None:
-        self.request_slot: AbstractAsyncContextManager[object, None] = nullcontext()
+        self.max_calls: int | None = None
         self._dialler = Dialler()
 
     async def connect(self, host: str, port: int, tls: ssl.SSLContext | None, deadline: float) -> Stream:
@@ -161,7 +160,7 @@ class _AsyncioStream:
 
 class Asyncio:
     def __init__(self) -> None:
-        self.request_slot: AbstractAsyncContextManager[object, None] = asyncio.Semaphore(_MAX_ASYNCIO_REQUESTS)
+        self.max_calls: int | None = _MAX_ASYNCIO_REQUESTS
         self._dialler = Dialler()
         # In the loop's own executor, dialling a silent node would hold up the rest of the program.
         self._dialling = ThreadPoolExecutor(_MAX_ASYNCIO_REQUESTS)

@@ -11,10 +11,12 @@ import random
 import re
 import ssl
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from contextlib import asynccontextmanager
 from dataclasses import dataclass
-from typing import Any, TypeAlias, TypeGuard
+from typing import Any, Literal, TypeAlias, TypeGuard, get_args
 
+from ._admission import Admission
 from ._connections import ERRORS, ConnectError, Connections, Request, Response
 from ._runtime import Runtime
 from .errors import NoAnswer, Refused
@@ -32,6 +34,9 @@ _MAX_ATTEMPT = 86_400.0
 
 # The fields that a call's success has, or None if it has no body.
 Form: TypeAlias = set[str] | None
+
+# A call waits for admission only behind those of its own lane. A read of history may wait long, for the archive or an event.
+Lane: TypeAlias = Literal["transfers", "history", "others"]
 
 # It writes a NaN or an infinity as such, which a node refuses.
 encode = json.JSONEncoder(separators=(",", ":")).encode
@@ -81,6 +86,7 @@ class Transport:
         token = token.removeprefix("\ufeff").strip()
         self.headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         self.runtime = runtime
+        self._lanes = {lane: Admission(runtime) for lane in get_args(Lane)}
         self.connections = Connections(runtime, self.nodes, tls)
 
     async def send(
@@ -92,6 +98,7 @@ class Transport:
         key: str | None = None,
         *,
         is_named: bool = True,
+        lane: Lane = "others",
         node_wait: float = 0,
         may_end_token: bool = False,
         began: float | None = None,
@@ -106,7 +113,7 @@ class Transport:
             except (*ERRORS, ValueError) as error:
                 return Failure.of(error)
 
-        return await self.retry(attempt, began or time.monotonic(), node_wait=node_wait, may_end_token=may_end_token)
+        return await self.retry(attempt, began or time.monotonic(), lane=lane, node_wait=node_wait, may_end_token=may_end_token)
 
     async def retry(
         self,
@@ -114,6 +121,7 @@ class Transport:
         began: float,
         *,
         chosen: str | None = None,
+        lane: Lane = "others",
         node_wait: float = 0,
         may_end_token: bool = False,
     ) -> Answer:
@@ -131,30 +139,31 @@ class Transport:
         excuse: str | None = None
         while True:
             retry_after, unauthorized, is_unsure = 0.0, None, False
-            first, *others = self.nodes if chosen is None else [chosen, *self._others(chosen)]
-            for node in [*others, first] if passes_first and chosen is None else [first, *others]:
-                left = deadline - time.monotonic()
-                if left <= 0:
-                    self._suspects_first |= is_brief
-                    raise NoAnswer(f"no answer in {self.timeout} s; {_with_excuse(reason, excuse)}")
-                result = await attempt(node, min(attempt_timeout, left, _MAX_ATTEMPT))
-                if isinstance(result, Failure):
-                    if not result.is_from_node and node != self.nodes[0]:
-                        self.nodes = [*self._others(node), node]
-                    reason = f"{node}: {result.reason}"
-                    excuse = reason if result.is_from_node else excuse
-                    retry_after = max(retry_after, result.retry_after)
-                    is_unsure |= result.may_have_arrived
-                    is_retry |= is_unsure
-                elif isinstance(result, Refused) and result.code == "unauthorized":
-                    # A node that is cut off may not have heard of a new token.
-                    unauthorized, reason = result, f"{node}: {result}"
-                else:
-                    if node != chosen:
-                        self.nodes, self._suspects_first = [node, *self._others(node)], False
-                    if isinstance(result, Refused):
-                        raise RefusedRetry(result.problem, result.replayed) if is_retry else result
-                    return result
+            async with self._admitted(lane, deadline, _with_excuse(reason, excuse)):
+                first, *others = self.nodes if chosen is None else [chosen, *self._others(chosen)]
+                for node in [*others, first] if passes_first and chosen is None else [first, *others]:
+                    left = deadline - time.monotonic()
+                    if left <= 0:
+                        self._suspects_first |= is_brief
+                        raise NoAnswer(f"no answer in {self.timeout} s; {_with_excuse(reason, excuse)}")
+                    result = await attempt(node, min(attempt_timeout, left, _MAX_ATTEMPT))
+                    if isinstance(result, Failure):
+                        if not result.is_from_node and node != self.nodes[0]:
+                            self.nodes = [*self._others(node), node]
+                        reason = f"{node}: {result.reason}"
+                        excuse = reason if result.is_from_node else excuse
+                        retry_after = max(retry_after, result.retry_after)
+                        is_unsure |= result.may_have_arrived
+                        is_retry |= is_unsure
+                    elif isinstance(result, Refused) and result.code == "unauthorized":
+                        # A node that is cut off may not have heard of a new token.
+                        unauthorized, reason = result, f"{node}: {result}"
+                    else:
+                        if node != chosen:
+                            self.nodes, self._suspects_first = [node, *self._others(node)], False
+                        if isinstance(result, Refused):
+                            raise RefusedRetry(result.problem, result.replayed) if is_retry else result
+                        return result
             if unauthorized is not None and not is_unsure:
                 if is_retry and may_end_token:
                     raise NoAnswer(f"an attempt may have taken effect; {_with_excuse(str(unauthorized), excuse)}")
@@ -164,6 +173,18 @@ class Transport:
             backoff = min(2 * backoff, _MAX_BACKOFF)
             # If every node was too slow, the request itself may need longer.
             attempt_timeout = min(2 * attempt_timeout, self.timeout)
+
+    @asynccontextmanager
+    async def _admitted(self, lane: Lane, deadline: float, reason: str) -> AsyncIterator[None]:
+        """A call keeps its place for a whole round, so it does not queue again behind those that wait for a silent node."""
+        try:
+            await self._lanes[lane].enter(deadline)
+        except TimeoutError:
+            raise NoAnswer(f"no answer in {self.timeout} s, behind this client's other calls; {reason}") from None
+        try:
+            yield
+        finally:
+            self._lanes[lane].leave()
 
     def _others(self, node: str) -> list[str]:
         return [other for other in self.nodes if other != node]

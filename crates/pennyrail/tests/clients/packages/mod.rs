@@ -66,6 +66,7 @@ macro_rules! in_each_language {
     )*};
 }
 
+mod backlogs;
 mod contents;
 mod gathering;
 mod rules;

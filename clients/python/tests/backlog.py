@@ -1,0 +1,44 @@
+"""Fails unless an `AsyncClient` keeps its own queue apart from a node's silence. Its server is its own."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, closing, suppress
+
+from pennyrail import AsyncClient
+
+
+@asynccontextmanager
+async def slow_node(seconds: float, requests: list[bytes]) -> AsyncIterator[str]:
+    async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with closing(writer), suppress(OSError, EOFError, asyncio.CancelledError):
+            while True:
+                requests.append(await reader.readuntil(b"\r\n\r\n"))
+                await asyncio.sleep(seconds)
+                writer.write(b"HTTP/1.1 204 No Content\r\n\r\n")
+
+    with closing(await asyncio.start_server(serve, "127.0.0.1", 0)) as server:
+        yield f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+
+
+async def time_in_the_queue_is_not_a_nodes() -> None:
+    first, second = list[bytes](), list[bytes]()
+    async with slow_node(0.5, first) as one, slow_node(0.5, second) as other:
+        async with AsyncClient([one, other], "token", timeout=60, attempt_timeout=4) as client:
+            await asyncio.gather(*(client.release_hold("1", "key") for _ in range(3000)))
+    assert (len(first), len(second)) == (3000, 0), (len(first), len(second))
+
+
+async def a_new_call_is_answered_behind_a_backlog_that_cannot_be() -> None:
+    async with slow_node(1, []) as url, AsyncClient([url], "token", timeout=8, attempt_timeout=8) as client:
+        backlog = list[asyncio.Task[None]]()
+        for _ in range(6):
+            backlog += [asyncio.create_task(client.release_hold("1", "key")) for _ in range(1000)]
+            await asyncio.sleep(1)
+        await client.release_hold("1", "key")
+        assert not all(call.done() for call in backlog[4000:5000])
+        await asyncio.gather(*backlog, return_exceptions=True)
+
+
+if __name__ == "__main__":
+    asyncio.run(time_in_the_queue_is_not_a_nodes())
+    asyncio.run(a_new_call_is_answered_behind_a_backlog_that_cannot_be())
