@@ -294,6 +294,7 @@ impl<T: Clone> Session<T> {
     pub fn new(entropy: u64, seeds: Vec<Addr>) -> Self {
         let mut calls = Calls::new(entropy);
         calls.set_seeds(seeds);
+        calls.keep_routes_fresh();
         Session {
             routes: Routes::default(),
             calls,

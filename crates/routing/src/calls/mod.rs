@@ -16,6 +16,7 @@ mod frames;
 mod gateway;
 mod gathering;
 mod outage;
+mod refresh;
 mod retry;
 mod send;
 mod spell;
@@ -41,6 +42,7 @@ use self::{
     frames::Frames,
     gathering::Gathering,
     outage::{Outage, OutageId},
+    refresh::Refresh,
     spill::Spill,
     suspicion::Suspicion,
 };
@@ -85,6 +87,7 @@ pub struct Calls<T> {
     /// The leader that the last early inquiry was about.
     slow_leader: Option<Addr>,
     next_route_fetch: Duration,
+    refresh: Option<Refresh>,
     throttles: BTreeMap<(Addr, Queue), Throttle>,
     /// Chosen at random. The leader that owns it is the gateway.
     gateway_key: Key,
@@ -119,6 +122,7 @@ impl<T> Calls<T> {
             next_early_inquiry: Duration::ZERO,
             slow_leader: None,
             next_route_fetch: Duration::ZERO,
+            refresh: None,
             throttles: BTreeMap::new(),
             seeds: Vec::new(),
             outgoing: Vec::new(),
@@ -147,6 +151,7 @@ impl<T> Calls<T> {
         tag: T,
     ) -> u64 {
         let work = work.into();
+        self.refresh_route(now, &work.op);
         if work.op.is_routine() {
             self.review_gathering(now, routes);
             self.dial_ahead(now, routes, &work.op);

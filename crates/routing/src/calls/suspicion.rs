@@ -147,10 +147,15 @@ impl<T> Calls<T> {
     pub(super) fn fetch_route(&mut self, now: Duration, routes: &Routes, node: &Addr, call: &Call<T>) {
         let Some(key) = call.key.filter(|&key| call.route.is_none() && routes.get(key).is_none()) else { return };
         if now >= self.next_route_fetch {
-            (self.next_route_fetch, self.last_id) = (now + SILENCE, self.last_id + 1);
-            let op = Op::Data(DataOp::WhoLeads { key, known: RouteVersion::NONE });
-            self.route_fetch = Some((node.clone(), Request::new(self.last_id, false, op)));
+            self.next_route_fetch = now + SILENCE;
+            self.ask_for_route(node.clone(), key);
         }
+    }
+
+    pub(super) fn ask_for_route(&mut self, node: Addr, key: Key) {
+        self.last_id += 1;
+        let op = Op::Data(DataOp::WhoLeads { key, known: RouteVersion::NONE });
+        self.route_fetch = Some((node, Request::new(self.last_id, false, op)));
     }
 
     /// Asks the next informant, if a round is due and that node owes no answer. While calls avoid the leader, it is

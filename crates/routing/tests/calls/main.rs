@@ -3,6 +3,7 @@
 mod crowd;
 mod dialling;
 mod frames;
+mod refresh;
 mod storm;
 mod world;
 
