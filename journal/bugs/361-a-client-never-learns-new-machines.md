@@ -6,12 +6,11 @@
 
 **Cause.** An answer has no route, so a client whose leader or carrier kept answering heard none.
 
-**It is open.** Commit `3a47a2fe` has the fix below, and is not applied. With it, `old_copies_that_have_gone_their_own_way_are_outdated_by_an_idle_mark` finds no account where one was confirmed. That was not traced, and may be a bug of its own.
-
 **Fix.** Beside a call, a session asks a connected node for that call's route: after 2 s and 32 calls, or else after 30 s.
 
-**Test.** `refresh.rs`, in that commit.
+**Test.** `crates/routing/tests/calls/refresh.rs`.
 
 **Cost.** One small request at those times, and no new connection.
 
 **What was tried.** A route's version in each answer would need no question, but changes the clients' protocol, and was not built. A client that is idle throughout still needs a seed that stays.
+The fix was first held back as `3a47a2fe`, since a script of the simulator failed with it. It had only changed who won an election, which uncovered [bug 470](470-a-route-from-before-a-rollback.md).

@@ -1906,3 +1906,10 @@ No second reader has checked these yet.
 - `a_leader_whose_peers_cannot_lend_a_lease_hands_its_shard_over` drops the requests for a lease, where it used format 3 to the same end.
 - `a_backup_of_format_3_replaces_only_a_cluster_that_is_declared_stopped` uses the sample. It and one other restore give `--without-fence` (bug 301).
 - `a_node_that_restarts_still_names_the_newcomer_that_had_its_tokens` gives its node a lease (bug 300). The tests of rotation take one more step (bug 330).
+
+## Clients' waits and refusals
+
+No second reader has checked these yet.
+
+- `a_call_that_was_given_up_in_the_queue_is_never_sent` fills its client with calls that are told `TooFast`. It used `ArchiveBehind`, and that such calls fill a client is bug 367.
+- The pretend nodes in `crates/routing/tests/calls` say `StillLeads` only of the route that they know, as real ones do (bug 470).

@@ -151,7 +151,7 @@ async fn a_call_that_was_given_up_in_the_queue_is_never_sent() {
         if op == Op::Data(DataOp::Pay(stale)) {
             sent.send(()).unwrap();
         }
-        if is_open.load(Relaxed) { committed(1, None) } else { Some(Answer::Retry(Unavailable::ArchiveBehind)) }
+        if is_open.load(Relaxed) { committed(1, None) } else { Some(Answer::Retry(Unavailable::TooFast)) }
     });
     let patient = Client::new(vec![node.await], Credentials::default()).with_timeout(Duration::MAX);
     let transfers: Vec<_> = (1..=60_000).map(transfer).collect();

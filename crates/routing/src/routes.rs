@@ -1,6 +1,6 @@
 //! The routing map.
 //!
-//! Invariant: the spans are disjoint and in key order, and each key has the latest route ever learned for it.
+//! Invariant: the spans are disjoint and in key order, and each key has the latest route ever learned for it, unless a client has forgotten that.
 //! So the map depends on what was heard, not on the order of hearing.
 
 use std::sync::Arc;
@@ -43,6 +43,11 @@ impl Routes {
         }
         self.spans.splice(start..end, tiles);
         true
+    }
+
+    /// Leaves the keys that had this route with none.
+    pub(crate) fn forget(&mut self, route: &Route) {
+        self.spans.retain(|(_, known)| (known.marker, known.version()) != (route.marker, route.version()));
     }
 
     pub fn get(&self, key: Key) -> Option<&Arc<Route>> {

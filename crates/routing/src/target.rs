@@ -38,19 +38,27 @@ impl<'a> Contacts<'a> {
         }
     }
 
-    /// On every other lap it is the one that spoke last, since the caller may reach few others. On the laps between it
+    /// On every other lap it is the connected one that spoke last, since the caller may reach few others. On the laps between it
     /// is some other, since the one that spoke last may be cut off from the rest, and have said only that it knows nothing.
+    /// The first of those and every second is a seed, since seeds are the nodes that stay on.
     fn outsider(&self, route: Option<&Arc<Route>>, salt: usize, lap: usize) -> Option<&'a Addr> {
         let is_outsider = |node: &&Addr| !voters(route).any(|voter| voter == *node);
-        let latest = self.health.last_heard(is_outsider);
-        let pick = match latest {
+        let latest = self.health.last_heard(|node| is_outsider(node) && self.health.of(node).is_connected);
+        let turn = match latest {
             Some(node) if lap.is_multiple_of(2) => return Some(node),
-            Some(_) => salt + lap / 2,
-            None => salt + lap,
+            Some(_) => lap / 2,
+            None => lap,
         };
-        let others = || self.seeds.iter().chain(voters(self.routes.pick(pick))).filter(is_outsider);
-        let mut from_pick = others().skip(pick.checked_rem(others().count())?).chain(others());
-        from_pick.find(|&node| Some(node) != latest).or(latest)
+        let has_seed = self.seeds.iter().filter(is_outsider).any(|seed| Some(seed) != latest);
+        let pick = salt + if has_seed { turn / 2 } else { turn };
+        let known = self.routes.pick(pick).filter(|_| !(has_seed && turn.is_multiple_of(2)));
+        let others = || self.seeds.iter().chain(voters(known)).filter(is_outsider);
+        // Two turns share a pick, so the second begins halfway round.
+        let count = others().count();
+        let first = pick + if has_seed { turn % 2 * count / 2 } else { 0 };
+        let mut from_pick = others().skip(first.checked_rem(count).unwrap_or(0)).chain(others());
+        // With nobody else to ask, one that has hung up may be back.
+        from_pick.find(|&node| Some(node) != latest).or_else(|| self.health.last_heard(is_outsider))
     }
 }
 

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use rand::{Rng, rngs::SmallRng, seq::IteratorRandom};
 use types::Key;
-use wire::{Addr, DataOp, Op, Relay, Request, Route, RouteVersion};
+use wire::{Addr, Op, Relay, Route};
 
 use super::{Call, Calls};
 use crate::{Routes, target::voters};
@@ -118,9 +118,8 @@ impl<T> Calls<T> {
 
     fn dial(&mut self, now: Duration, node: Addr, key: Key) {
         if self.health.dial(now, &node) {
-            self.last_id += 1;
-            let op = Op::Data(DataOp::WhoLeads { key, known: RouteVersion::NONE });
-            self.outgoing.push((node, Request::new(self.last_id, false, op)));
+            let question = self.route_question(key);
+            self.outgoing.push((node, question));
         }
     }
 }

@@ -80,6 +80,8 @@ pub struct Calls<T> {
     outages_reviewed: Duration,
     /// The calls that their own shard has refused for another's sake.
     deferred: Share,
+    /// The calls that wait for the archive.
+    archival: Share,
     fails_fast: bool,
     dialling: Dialling,
     dials_ahead: DialsAhead,
@@ -87,6 +89,7 @@ pub struct Calls<T> {
     /// The leader that the last early inquiry was about.
     slow_leader: Option<Addr>,
     next_route_fetch: Duration,
+    /// None for a node, which hears gossip.
     refresh: Option<Refresh>,
     throttles: BTreeMap<(Addr, Queue), Throttle>,
     /// Chosen at random. The leader that owns it is the gateway.
@@ -116,6 +119,7 @@ impl<T> Calls<T> {
             outages: BTreeMap::new(),
             outages_reviewed: Duration::ZERO,
             deferred: Share::default(),
+            archival: Share::default(),
             fails_fast: false,
             dialling: Dialling::default(),
             dials_ahead: DialsAhead::default(),
@@ -234,9 +238,11 @@ impl<T> Calls<T> {
     ) -> Option<(T, Answer)> {
         if let Answer::Redirect(route) = &response.answer {
             // The outages that this ends are then reviewed at the next tick, which is due at once.
-            if routes.learn(route.clone()) {
+            let is_news = routes.learn(route.clone());
+            if is_news {
                 self.outages_reviewed = Duration::ZERO;
             }
+            self.weigh_route(now, routes, from, route, is_news);
         }
         let Some(call) = self.open.remove(response.id) else {
             if let Answer::Routes(fetched) = &response.answer {
@@ -334,6 +340,7 @@ impl<T> Calls<T> {
         let mut expired = Vec::new();
         while let Some(call) = self.open.pop_due(now) {
             if call.deadline <= now {
+                self.note_expiry(now, routes, &call);
                 expired.push((call.tag, call.reason));
             } else {
                 self.wake(now, routes, call);

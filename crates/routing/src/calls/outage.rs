@@ -10,7 +10,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use types::{Key, Prefix};
-use wire::{Addr, DataOp, Op, PeerOp, Request, RouteVersion, Share, Unavailable};
+use wire::{Addr, DataOp, Op, PeerOp, RouteVersion, Share, Unavailable};
 
 use super::{Call, Calls, timeouts::SILENCE};
 use crate::Routes;
@@ -92,14 +92,18 @@ impl<T> Calls<T> {
         self.fails_fast = true;
     }
 
-    /// How many of the open calls wait for a shard in trouble. No limit on open calls should count them.
+    /// How many of the open calls wait for a shard in trouble, or for the archive. No limit on open calls should count them.
     pub fn stalled(&self) -> usize {
+        self.stalled_for_shards() + self.archival.held()
+    }
+
+    fn stalled_for_shards(&self) -> usize {
         let for_owners: usize = self.outages.values().map(|outage| outage.stalled.held()).sum();
         (for_owners + self.deferred.held()).min(MAX_STALLED)
     }
 
     fn has_room_beside(&self, stalled: &Share) -> bool {
-        stalled.held() <= MAX_STALLED - self.stalled()
+        stalled.held() <= MAX_STALLED - self.stalled_for_shards()
     }
 
     /// The call's shard was silent, hung up, or had no leader to offer. `refuser` is the node that said so.
@@ -120,8 +124,8 @@ impl<T> Calls<T> {
         if let Some(node) = refuser.filter(|_| route.is_none() && now >= outage.began + DOWN_AFTER / 2)
             && now >= self.next_route_fetch
         {
-            (self.next_route_fetch, self.last_id) = (now + DOWN_AFTER / 4, self.last_id + 1);
-            self.route_fetch = Some((node.clone(), Request::new(self.last_id, false, Op::Data(DataOp::Routes))));
+            self.next_route_fetch = now + DOWN_AFTER / 4;
+            self.route_fetch = Some((node.clone(), self.question(DataOp::Routes)));
         }
     }
 
@@ -131,7 +135,17 @@ impl<T> Calls<T> {
         call.stall = None;
         let has_room = self.has_room_beside(&self.deferred);
         call.stall = has_room.then(|| self.deferred.claim(1));
-        !self.fails_fast || has_room && !(reason == Unavailable::Unreachable && is_prompt)
+        match reason {
+            Unavailable::Unreachable => has_room && !(self.fails_fast && is_prompt),
+            _ => has_room || !self.fails_fast,
+        }
+    }
+
+    /// The call waits for the archive. A caller that fails fast bounds its memory by its open calls, so there it counts as one.
+    pub(super) fn await_archive(&mut self, call: &mut Call<T>) {
+        if !self.fails_fast {
+            call.stall = Some(self.archival.claim(1));
+        }
     }
 
     /// Whether a new call is to be refused at once.
@@ -143,7 +157,7 @@ impl<T> Calls<T> {
             call.deadline = call.deadline.min(now + TRIAL_TIMEOUT);
             return outage.trial.is_some_and(|trial| self.open.get(trial).is_some());
         }
-        self.fails_fast && !self.has_room_beside(&outage.stalled)
+        (self.fails_fast || outage.is_down()) && !self.has_room_beside(&outage.stalled)
     }
 
     /// Whether the call must wait unsent, because its shard is down and has a trial already. If so, it is queued.
@@ -207,7 +221,12 @@ impl<T> Calls<T> {
         self.send_held(now, routes, trials);
     }
 
-    fn end_outages(&mut self, now: Duration, routes: &Routes, has_ended: impl Fn(OutageId, &Outage) -> bool) {
+    pub(super) fn end_outages(
+        &mut self,
+        now: Duration,
+        routes: &Routes,
+        has_ended: impl Fn(OutageId, &Outage) -> bool,
+    ) {
         let ended = self.outages.extract_if(.., |&which, outage| has_ended(which, outage));
         let held = Vec::from_iter(ended.flat_map(|(_, outage)| outage.held));
         self.send_held(now, routes, held);

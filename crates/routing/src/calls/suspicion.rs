@@ -14,7 +14,13 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use types::Key;
 use wire::{Addr, Answer, DataOp, Denial, Op, Request, Response, Route, RouteVersion, TokenId, Unavailable};
 
-use super::{Call, Calls, call::RouteId, throttled::is_paced, timeouts::SILENCE};
+use super::{
+    Call, Calls,
+    call::{Attempt, RouteId},
+    refresh::{DISBELIEVE_AFTER, MAX_DISBELIEF_INTERVAL},
+    throttled::is_paced,
+    timeouts::SILENCE,
+};
 use crate::{
     Routes,
     target::{Contacts, voters},
@@ -40,8 +46,8 @@ const FORGET_AFTER: Duration = Duration::from_secs(30);
 pub(super) struct Suspicion {
     /// Of every inquiry, so that a late answer counts too.
     id: u64,
-    key: Key,
-    route: Arc<Route>,
+    pub key: Key,
+    pub route: Arc<Route>,
     pub began: Duration,
     pub path: Path,
     /// Since when some call has had no word from the end of that path.
@@ -55,6 +61,8 @@ pub(super) struct Suspicion {
     rounds: usize,
     last_round: Duration,
     pub next_round: Duration,
+    /// When an informant is next asked for its own route, which may be no later than this one.
+    next_comparison: Duration,
 }
 
 /// How calls reach the leader meanwhile.
@@ -67,7 +75,7 @@ pub(super) enum Path {
 }
 
 impl Suspicion {
-    fn leader(&self) -> &Addr {
+    pub fn leader(&self) -> &Addr {
         &self.route.leader().expect("only a route with a leader is suspected").addr
     }
 
@@ -136,6 +144,7 @@ impl<T> Calls<T> {
                 rounds: 0,
                 last_round: now,
                 next_round: now,
+                next_comparison: now + DISBELIEVE_AFTER,
             }
         });
         self.inquire(now, routes, which);
@@ -148,14 +157,33 @@ impl<T> Calls<T> {
         let Some(key) = call.key.filter(|&key| call.route.is_none() && routes.get(key).is_none()) else { return };
         if now >= self.next_route_fetch {
             self.next_route_fetch = now + SILENCE;
-            self.ask_for_route(node.clone(), key);
+            self.route_fetch = Some((node.clone(), self.route_question(key)));
         }
     }
 
-    pub(super) fn ask_for_route(&mut self, node: Addr, key: Key) {
+    pub(super) fn route_question(&mut self, key: Key) -> Request {
+        self.question(DataOp::WhoLeads { key, known: RouteVersion::NONE })
+    }
+
+    /// A request for which no call waits.
+    pub(super) fn question(&mut self, op: DataOp) -> Request {
         self.last_id += 1;
-        let op = Op::Data(DataOp::WhoLeads { key, known: RouteVersion::NONE });
-        self.route_fetch = Some((node, Request::new(self.last_id, false, op)));
+        Request::new(self.last_id, false, Op::Data(op))
+    }
+
+    /// A call whose time was too short for a whole [`SILENCE`] reports what it has seen of one as it ends. Otherwise a caller
+    /// with only such calls would never leave a silent node.
+    pub(super) fn note_expiry(&mut self, now: Duration, routes: &Routes, call: &Call<T>) {
+        let Some(Attempt { node, sent, .. }) = call.attempt.as_ref().filter(|_| self.refresh.is_some()) else { return };
+        let heard = self.health.of(node).heard;
+        if heard > *sent || call.deadline > *sent + SILENCE || self.patience(now) > SILENCE {
+            return;
+        }
+        if call.is_with_gateway() {
+            self.leave_gateway(now, routes, node);
+        } else if let Some(suspicion) = self.suspect(now, routes, call).filter(|it| it.next_hop() == node) {
+            suspicion.note_quiet(*sent, heard);
+        }
     }
 
     /// Asks the next informant, if a round is due and that node owes no answer. While calls avoid the leader, it is
@@ -210,6 +238,15 @@ impl<T> Calls<T> {
                 (answer, self.suspicions.get_mut(&which))
             {
                 suspicion.note_witness(from, now);
+            }
+            if self.refresh.is_some()
+                && let Some(suspicion) =
+                    self.suspicions.get_mut(&which).filter(|it| it.is_seconded && it.next_comparison <= now)
+            {
+                suspicion.next_comparison = now + (now - suspicion.began).min(MAX_DISBELIEF_INTERVAL);
+                let key = suspicion.key;
+                let question = self.route_question(key);
+                self.outgoing.push((from.clone(), question));
             }
         }
         // No node will testify to a caller that it turns away, so the calls that wait unsent must go and hear that.

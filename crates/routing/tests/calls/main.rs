@@ -3,6 +3,7 @@
 mod crowd;
 mod dialling;
 mod frames;
+mod isolation;
 mod refresh;
 mod storm;
 mod world;

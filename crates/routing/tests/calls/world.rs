@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use routing::{Calls, Routes, Target};
-use types::{Epoch, GroupId, Marker, Prefix};
+use types::{Epoch, GroupId, Key, Marker, Prefix};
 use wire::{
     Addr, Answer, Boot, DataOp, DiskId, Member, Op, Relay, ReplicaId, Request, Response, Roster, Route, RouteVersion,
     Unavailable,
@@ -34,6 +34,8 @@ pub struct World {
     pub calls: Calls<u64>,
     pub routes: Routes,
     pub truth: Arc<Route>,
+    /// How often the shard has been split all over. Every part has the same nodes.
+    pub depth: u8,
     pub moods: [Mood; 5],
     /// Every request, and the node that it went to.
     pub sent: Vec<(usize, Request)>,
@@ -44,7 +46,7 @@ pub struct World {
     pub losses: u32,
     relays: Vec<(usize, u64)>,
     /// Each with its node, the route that it asks about, and when the node gives up on it.
-    inquiries: Vec<(usize, u64, RouteVersion, u64)>,
+    inquiries: Vec<(usize, u64, Key, RouteVersion, u64)>,
     /// None stands for a refused connection.
     arriving: BTreeMap<u64, Vec<(usize, Option<Response>)>>,
 }
@@ -79,6 +81,7 @@ impl World {
             calls: Calls::new(entropy),
             routes: Routes::default(),
             truth: route(1, [0, 1, 2]),
+            depth: 0,
             moods: std::array::from_fn(|_| Mood::Well),
             sent: Vec::new(),
             latencies: Vec::new(),
@@ -159,16 +162,23 @@ impl World {
         matches!(self.moods[self.leader()], Mood::Well | Mood::CutOffFromCaller)
     }
 
+    fn route_to(&self, key: Key) -> Arc<Route> {
+        let Marker { prefix, epoch, group } = self.truth.marker;
+        let prefix = if self.depth == 0 { prefix } else { Prefix::of(key, self.depth) };
+        let marker = Marker { prefix, epoch: Epoch(epoch.0 + u64::from(self.depth)), group };
+        Arc::new(Route { marker, ..(*self.truth).clone() })
+    }
+
     fn answer_inquiries(&mut self) {
-        for (node, id, known, until) in std::mem::take(&mut self.inquiries) {
-            if self.truth.version() > known {
-                self.answer(node, id, Answer::Redirect(self.truth.clone()));
-            } else if self.is_leader_alive() {
+        for (node, id, key, known, until) in std::mem::take(&mut self.inquiries) {
+            if self.route_to(key).version() > known {
+                self.answer(node, id, Answer::Redirect(self.route_to(key)));
+            } else if self.route_to(key).version() == known && self.is_leader_alive() {
                 self.answer(node, id, Answer::StillLeads { queueing_ms: self.queueing, jitter_ms: 0 });
             } else if self.now >= until {
                 self.answer(node, id, Answer::Retry(Unavailable::NoOwner));
             } else {
-                self.inquiries.push((node, id, known, until));
+                self.inquiries.push((node, id, key, known, until));
             }
         }
     }
@@ -180,13 +190,19 @@ impl World {
             return;
         }
         match self.moods[node].clone() {
-            Mood::Well | Mood::MuteToNodes if let Op::Data(DataOp::WhoLeads { known, .. }) = request.op => {
-                self.inquiries.push((node, request.id, known, self.now + 100))
+            Mood::Well | Mood::MuteToNodes if let Op::Data(DataOp::WhoLeads { key, known }) = request.op => {
+                self.inquiries.push((node, request.id, key, known, self.now + 100))
+            }
+            Mood::Well if request.op == Op::Data(DataOp::Routes) => {
+                let routes = (0..1u64 << self.depth).map(|shard| self.route_to(Key(shard.reverse_bits())));
+                self.answer(node, request.id, Answer::Routes(routes.collect()))
             }
             Mood::Well if node == self.leader() => self.answer(node, request.id, Answer::Done),
             Mood::Well if request.relay != Relay::No => self.relays.push((node, request.id)),
             Mood::MuteToNodes if request.relay != Relay::No => {}
-            Mood::Well | Mood::MuteToNodes => self.answer(node, request.id, Answer::Redirect(self.truth.clone())),
+            Mood::Well | Mood::MuteToNodes => {
+                self.answer(node, request.id, Answer::Redirect(self.route_to(request.op.key().unwrap_or(Key(0)))))
+            }
             Mood::Says(answer) => self.answer(node, request.id, answer),
             Mood::Killed => self.arriving.entry(self.now + self.round_trip).or_default().push((node, None)),
             Mood::Paused | Mood::CutOffFromCaller => {}
