@@ -9,6 +9,6 @@ These commits are in the history, and their changes are not in the tree. None ha
 
 | commits | hold | lack |
 | --- | --- | --- |
-| `d373b34d..91bb8b85` | false `--stopped` declarations, 381, 382, 86, 127, a copied archive; expected failures for 400 and 401 | Their last edits were never compiled. They have no documents. |
+| `91bb8b85` | false `--stopped` declarations, 381, 382, 86, 127, a copied archive; expected failures for 400 and 401 | Their last edits were never compiled. They have no documents. |
 | `a8e213e9` | 336, with a command of format 5, and parts of 337 | new samples, and a run of the simulator |
 | `3a47a2fe` | 361 | the cause of a test that fails with it |

@@ -1913,3 +1913,9 @@ No second reader has checked these yet.
 
 - `a_call_that_was_given_up_in_the_queue_is_never_sent` fills its client with calls that are told `TooFast`. It used `ArchiveBehind`, and that such calls fill a client is bug 367.
 - The pretend nodes in `crates/routing/tests/calls` say `StillLeads` only of the route that they know, as real ones do (bug 470).
+## The salvage seed that rebuilds fees
+
+No second reader has checked this yet.
+
+`a_salvage_replays_the_archive_and_rebuilds_debits` wanted one of the seeds 24 to 599 to rebuild a payment with fees. Five of the next 1,800 do, so about one change of the code in five left none in that range.
+It still judges all 576, and then judges further hundreds until one has such a payment.

@@ -28,5 +28,8 @@ fn a_salvage_names_all_that_it_loses_though_the_clocks_ran_ahead() {
 fn a_salvage_replays_the_archive_and_rebuilds_debits() {
     let reports = reports(Faults::Salvage, 24..600);
     assert!(reports.iter().any(|it| it.exposed.len() > 1 && it.replayed > 0 && it.credited > 0));
-    assert!(reports.iter().any(|it| it.rebuilt.iter().any(|payment| !payment.terms.fees.is_empty())));
+
+    // About one seed in 360 rebuilds a payment with fees, and which ones do changes with the code.
+    let later = (6..60).flat_map(|hundred| self::reports(Faults::Salvage, hundred * 100..(hundred + 1) * 100));
+    assert!(reports.into_iter().chain(later).flat_map(|it| it.rebuilt).any(|payment| !payment.terms.fees.is_empty()));
 }
