@@ -4,7 +4,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use access::{Credentials, TokenState};
 use tokio::time::Instant;
-use types::{Account, AccountId, Amount, Closing, Currency, Instruction, SetFrozen};
+use types::{Account, AccountId, Amount, ClearCap, Closing, Currency, Instruction, SetFrozen};
 use wire::{Addr, Denial, Scope, TokenId};
 
 use crate::{Ask, Closed, Commit, Error, Opened, PayError, Reply, Unknown, Wait, driver, link, new_transfer_id};
@@ -237,6 +237,16 @@ impl Client {
         // The low half of an id is random.
         let nonce = u128::from(new_transfer_id()) as u64;
         self.make_change(SetFrozen { account, frozen, version, nonce }).await
+    }
+
+    /// Forgets all that an account has paid under a cap's name. It takes an admin's token, and may be repeated.
+    /// If the account has the cap and is at another sequence number, [`Error::OtherVersion`] has that number.
+    pub async fn clear_cap(&self, order: ClearCap) -> Result<(), Error> {
+        // A program of format 4 would drop the connection on which it was asked.
+        if self.status(None).await?.format < wire::Format::V5 {
+            return Err(Error::Conflict(ClearCap::NEEDS_UPGRADE.into()));
+        }
+        ask!(self, Ask::ClearCap(order.into()), Reply::Done)
     }
 
     /// Like [`Client::set_frozen`], for a caller that repeats the change itself, with the same nonce.

@@ -64,9 +64,9 @@ pub use session::{Ask, Session, Wait};
 pub use tokens::Spread;
 pub use trust::{Revival, Trusted};
 pub use types::{
-    Account, AccountId, Amount, Bookmark, Cap, CapName, Closing, Currency, Entry, EventId, Fact, Fee, Handoff, Hold,
-    HoldEnd, HoldTerm, Instruction, Invalid, Key, Lifetime, Page, Period, Prefix, Query, ReceiptId, Record, Reference,
-    Rejection, Rules, Ruling, SetFrozen, Terms, Timestamp, Total, Transfer, TransferId,
+    Account, AccountId, Amount, Bookmark, Cap, CapName, ClearCap, Closing, Currency, Entry, EventId, Fact, Fee,
+    Handoff, Hold, HoldEnd, HoldTerm, Instruction, Invalid, Key, Lifetime, Page, Period, Prefix, Query, ReceiptId,
+    Record, Reference, Rejection, Rules, Ruling, SetFrozen, Terms, Timestamp, Total, Transfer, TransferId,
 };
 pub use wire::{
     Addr, BackupName, BackupProgress, Basis, Denial, Format, Formats, Grant, Intent, NodeRecord, NodeStatus, Policy,

@@ -126,6 +126,8 @@ pub enum Ask {
     TokenAt(Addr, u64),
     /// Ends in [`Reply::TokenPut`], which no other node can give in that one's place.
     PutTokenAt(Addr, Arc<Token>, NodesDigest),
+    /// Ends in [`Reply::Done`], whose [`Error::OtherVersion`] has the account's sequence number.
+    ClearCap(Box<crate::ClearCap>),
 }
 
 impl Ask {
@@ -161,7 +163,7 @@ impl Ask {
             Ask::Routes(_) => Kind::Routes,
             Ask::Status(_) | Ask::StatusThrough(..) => Kind::Status,
             Ask::Census(_) => Kind::Whole,
-            Ask::PolicyVersion | Ask::NodeVersion(_) => Kind::Done,
+            Ask::PolicyVersion | Ask::NodeVersion(_) | Ask::ClearCap(_) => Kind::Done,
             Ask::EditPolicy(_) | Ask::Upgrade(_) | Ask::Assign(..) => Kind::Done,
             Ask::NodeRecords | Ask::NodeRecordsAt(_) => Kind::NodeRecords,
             Ask::ReplacePolicy(_)
@@ -190,6 +192,7 @@ impl Ask {
             Ask::Read(account) => (Op::Data(DataOp::Read(account)), None),
             Ask::SetFrozen(change) => (Op::Data(DataOp::ProbeFrozen(change.probe())), None),
             Ask::Hold(hold) => (Op::pay(hold.into()), None),
+            Ask::ClearCap(order) => (Op::Data(DataOp::ClearCap(order)), None),
             Ask::ReleaseHold(account, id) => (Op::Data(DataOp::ReadHold { account, id }), None),
             Ask::Search(query) => (Op::Data(DataOp::Search(query)), None),
             Ask::Feed(query) => (Op::Data(DataOp::Feed(query)), None),

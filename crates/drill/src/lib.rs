@@ -150,7 +150,7 @@ fn run_with(program: &Path, source: &Source, options: &SiteOptions, view: &mut d
     let site = start_site(program, &scenario, options)?;
     // The clients share the nodes' machine. Real ones would not be held up by the nodes' disk.
     server::avoid_disk_interrupts(&site.dir);
-    let report = operator::find_nodes(&site.urls(), site.credentials()).and_then(|nodes| {
+    let report = operator::find_nodes(&site.urls(), &site.nodes_secret()?).and_then(|nodes| {
         ensure!(nodes.len() == usize::from(scenario.cluster.nodes), "a node stopped before the drill began");
         let operator = &Operator::new(nodes.keys().cloned().collect(), site.credentials().clone())?;
         let opened_per_s = Some(operator.prepare(&scenario, &nodes)?);

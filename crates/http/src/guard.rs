@@ -29,7 +29,7 @@ use utoipa::openapi::{
     Content, OpenApi, Ref, ResponseBuilder,
     security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme},
 };
-use wire::{Denial, Fingerprint, Op, Scope, Secret};
+use wire::{Denial, Fingerprint, Op, Scope, Secret, TokenId};
 
 use crate::{
     Arrival, Problem,
@@ -86,7 +86,7 @@ fn need(method: &str, path: &str) -> Need {
 
 /// Whether a token may use the path at a node that could have missed its revocation, as for [`Op::is_for_recovery`].
 fn is_for_recovery(path: &str) -> bool {
-    matches!(path, "/v1/status" | "/v1/nodes" | "/v1/shards" | "/metrics") || path.starts_with("/drill/")
+    matches!(path, "/v1/status" | "/v1/nodes" | "/v1/shards" | "/metrics")
 }
 
 /// How many requests it counts as, against its token's rate.
@@ -135,6 +135,24 @@ impl utoipa::Modify for Description {
 /// Every request must come with its connection's [`ConnectionAuth`], in an `Arc`, and its [`Arrival`] as extensions.
 pub fn guarded(routes: Router) -> Router {
     routes.layer(middleware::from_fn(guard))
+}
+
+/// For routes that act on this node alone, which may have missed a revocation. Each request first has a majority asked about its
+/// token, as status does. So at a node that is cut off, only the nodes' secret passes. They must be [`guarded`] too.
+pub fn with_checked_tokens(routes: Router, client: Client) -> Router {
+    routes.layer(middleware::from_fn_with_state(client, check_token))
+}
+
+async fn check_token(
+    CallersClient(client): CallersClient,
+    caller: Caller,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    if caller.id != TokenId::NONE {
+        client.status(client.seeds().first().cloned()).await?;
+    }
+    Ok(next.run(request).await)
 }
 
 async fn guard(mut request: Request, next: Next) -> Response {

@@ -64,6 +64,8 @@ pub enum Command {
     BeginEra(u16),
     /// Takes this portion of a backup's copy, if it is the next. Since format 4.
     Load(Box<Portion>),
+    /// It does nothing if the account has no such cap. Since format 5.
+    ClearCap(Box<crate::ClearCap>),
 }
 
 /// What a leader has found out about the time of one hold.

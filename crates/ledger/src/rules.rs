@@ -5,7 +5,7 @@
 //! credit, so no receipt is ever refused.
 
 use crate::{
-    Amount, Applied, Fact, Findings, Outcome, Refusal, Rejection, Rules, Ruling, Terms, Transfer, TransferId,
+    Amount, Applied, ClearCap, Fact, Findings, Outcome, Refusal, Rejection, Rules, Ruling, Terms, Transfer, TransferId,
     books::Books,
     spending::{judge_spending, spendable},
     store::{Caps, Found, Restrictions, StoredRecord},
@@ -91,6 +91,20 @@ impl Books<'_> {
         if terms.rules().closes {
             self.close_account(payer);
         }
+    }
+
+    pub(crate) fn clear_cap(&mut self, order: &ClearCap) -> Result<Applied, Refusal> {
+        self.check_owner(order.account.key())?;
+        let Some(found) = self.store.find(order.account) else { return Ok(Applied::Done) };
+        let mut restrictions = self.store.restrictions(&found).clone();
+        if restrictions.caps.has(&order.name) {
+            if found.account.sequence != order.sequence {
+                return Err(Refusal::OtherVersion(found.account.sequence));
+            }
+            restrictions.caps.remove(&order.name);
+            self.store.edit(found.key).restrict(&found, restrictions);
+        }
+        Ok(Applied::Done)
     }
 
     /// It does nothing to an account that is closed already. One that never pays again needs no caps.

@@ -33,7 +33,7 @@ pub use period::{Day, Period};
 pub use query::{Bookmark, FileId, Page, Place, Query, QueryResult, Stamp};
 pub use receipt::{Delivery, Receipt, ReceiptId, Stream, Watermark};
 pub use record::{Entry, Fact, HoldEnd, Record};
-pub use rules::{Cap, CapName, Closing, Ruled, Rules, Ruling};
+pub use rules::{Cap, CapName, ClearCap, Closing, Ruled, Rules, Ruling};
 pub use terms::{Fee, Instruction, Reference, Terms};
 pub use terms_codec::LastTerm;
 pub use totals::{Sums, Tally, Total, Unacknowledged};

@@ -31,6 +31,19 @@ pub struct Cap {
     pub max: Amount,
 }
 
+/// An admin's order to forget all that an account has paid under a cap's name, which frees that name. Since format 5.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ClearCap {
+    pub account: AccountId,
+    pub name: CapName,
+    /// The account must be at this sequence number, so a late copy of the order forgets no later payment.
+    pub sequence: u64,
+}
+
+impl ClearCap {
+    pub const NEEDS_UPGRADE: &str = "a cap can be cleared only after `pennyrail upgrade`";
+}
+
 /// Tells one of a payer's caps from the others.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String")]

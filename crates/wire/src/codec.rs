@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use types::{
-    AccountId, Amount, Currency, Cursors, Delivery, FeedQuery, Handoff, Instruction, Key, Opener, Parcel, Prefix,
-    Query, ReceiptId, SetFrozen, Stream, Transfer, TransferId,
+    AccountId, Amount, ClearCap, Currency, Cursors, Delivery, FeedQuery, Handoff, Instruction, Key, Opener, Parcel,
+    Prefix, Query, ReceiptId, SetFrozen, Stream, Transfer, TransferId,
 };
 
 use crate::{
@@ -143,6 +143,7 @@ table! {
         41 SetReplicasIf(edit: Box<PolicyEdit>, replicas: u8, version: u64) in AdminOp,
         42 Salvage(step: Box<crate::SalvageStep>) in AdminOp,
         43 Feed(query: Box<FeedQuery>) in DataOp,
+        44 ClearCap(order: Box<ClearCap>) in DataOp,
     }
     write {
         Op::Peer(op) => Flat::Peer(op),

@@ -67,6 +67,7 @@ impl Grant {
             DataOp::Search(Query::Outcome { payer, .. }) => self.has(Scope::Read) || self.may_pay_from(*payer),
             DataOp::Read(_) | DataOp::Search(Query::Statement { .. }) => self.has(Scope::Read),
             DataOp::Feed(_) => self.has(Scope::Feed),
+            DataOp::ClearCap(_) => self.has(Scope::Admin),
             DataOp::Issue { .. } | DataOp::ProbeIssue { .. } | DataOp::IssueAs { .. } => self.has(Scope::Admin),
             DataOp::Search(Query::RefundMark { .. }) => false,
         }

@@ -127,6 +127,11 @@ impl Site {
         &self.cluster.admin
     }
 
+    /// Only this works the controls of a node that is cut off.
+    pub fn nodes_secret(&self) -> Result<Credentials> {
+        Ok(access::Membership::read(&self.cluster.authority.node())?.credentials)
+    }
+
     pub fn urls(&self) -> Vec<String> {
         self.nodes.keys().map(|node| self.node(node).http.clone()).collect()
     }

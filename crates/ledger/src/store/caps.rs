@@ -1,7 +1,7 @@
 //! What one account has paid under each of its caps.
 //!
 //! **Invariant:** a period that has been dropped is lower than both that are kept. So any other period that is not kept has had
-//! no payment, and no count ever starts again from zero.
+//! no payment, and no count starts again from zero unless an admin clears it.
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -71,6 +71,11 @@ impl Caps {
             None => periods[0] = Count { period: cap.period, paid },
         }
         periods.sort();
+    }
+
+    pub fn remove(&mut self, name: &CapName) {
+        self.0.iter_mut().for_each(|all| all.retain(|counts| counts.name != *name));
+        self.0.take_if(|all| all.is_empty());
     }
 
     /// Whether a ledger could have made it.

@@ -188,6 +188,23 @@ fn an_account_has_few_names_of_caps_which_count_as_memory_until_it_is_closed() {
 }
 
 #[test]
+fn a_cleared_cap_starts_again_and_a_late_copy_of_the_order_clears_nothing() {
+    let shard = &mut shard();
+    let size = shard.size();
+    let clear = |shard: &mut Shard, sequence| {
+        let order = ClearCap { account: card(), name: "fares".parse().unwrap(), sequence };
+        shard.apply(Timestamp(0), Command::ClearCap(order.into()))
+    };
+    (0..2).for_each(|id| assert_eq!(pay(shard, fare(id, 1, capped("fares", 900 + id, 1))), Ok(1)));
+    assert_eq!(pay(shard, fare(2, 1, capped("fares", 1, 1))), Err(CapPeriodOver));
+    assert_eq!([clear(shard, 3), clear(shard, 3)], [Ok(Applied::Done), Ok(Applied::Done)]);
+    assert_eq!(shard.size(), size);
+    assert_eq!(pay(shard, fare(3, 1, capped("fares", 1, 1))), Ok(1));
+    assert_eq!(clear(shard, 3), Err(Refusal::OtherVersion(4)));
+    assert_eq!(pay(shard, fare(4, 1, capped("fares", 1, 1))), Err(CapExceeded));
+}
+
+#[test]
 fn partial_refunds_come_to_the_payment_at_most_and_do_not_mix_with_a_whole_one() {
     let shard = &mut rich_shard();
     for _ in ["first", "retry"] {

@@ -1,6 +1,7 @@
 //! Sends a request through the [check of its token](crate::tokens::checks), if it needs one, and on to admission.
 
-use wire::{AdminOp, DataOp, Op, TokenId};
+use ledger::Shard;
+use wire::{AdminOp, Answer, DataOp, Denial, Op, TokenId, Unavailable};
 
 use super::Node;
 use crate::context::network;
@@ -32,6 +33,20 @@ impl Node {
             Op::Admin(AdminOp::AssignIf(..) | AdminOp::EditPolicyIf(..) | AdminOp::Upgrade(_)) => true,
             Op::Admin(AdminOp::NodeVersion(_) | AdminOp::ProbeEdit(..) | AdminOp::SetReplicasIf(..)) => true,
             _ => op.key().is_none(),
+        }
+    }
+
+    /// The answer to a release or a capture of a hold that is above its token's largest amount, which only the shard can tell.
+    pub(super) fn refusal_to_close_hold(&self, token: TokenId, op: &Op, shard: &Shard) -> Option<Answer> {
+        let (account, id) = match *op {
+            _ if token == TokenId::NONE || !self.enrolment.has_credentials() => return None,
+            Op::Data(DataOp::ReleaseHold { account, id }) => (account, id),
+            _ => op.payment().and_then(|(transfer, terms)| Some((transfer.from, terms.captures_hold()?)))?,
+        };
+        let hold = shard.open_holds(account).iter().find(|hold| hold.id == id)?;
+        match self.tokens.max_amount(token) {
+            Some(most) => (hold.amount > most).then_some(Answer::Denied(Denial::Forbidden)),
+            None => Some(Answer::Retry(Unavailable::Crowded)),
         }
     }
 

@@ -18,6 +18,7 @@ use std::{
     time::Duration,
 };
 
+use ledger::Amount;
 use rand::Rng;
 use wire::{Addr, Answer, Fingerprint, Grant, PeerMessage, Response, Scope, Token, TokenId, TokensVersion};
 
@@ -52,6 +53,8 @@ pub struct Tokens {
     valid: BTreeMap<TokenId, u32>,
     /// The short ids of the admins' tokens that are revoked.
     revoked_admins: BTreeSet<TokenId>,
+    /// For each short id, the largest amount that any such token allows.
+    max_amounts: BTreeMap<TokenId, Amount>,
     versions: Versions,
     /// The hash that the version's digest is made with. An admin chooses fingerprints, and without a key could give two
     /// nodes different tokens under one version. A node without credentials has no key.
@@ -94,6 +97,11 @@ impl Tokens {
         self.valid.get(&id) == Some(&0) || self.revoked_admins.contains(&id)
     }
 
+    /// None if this node has not yet heard of the token.
+    pub(crate) fn max_amount(&self, id: TokenId) -> Option<Amount> {
+        self.max_amounts.get(&id).copied()
+    }
+
     pub(crate) fn get(&self, fingerprint: Fingerprint) -> Option<&Arc<Token>> {
         self.known.get(&fingerprint)
     }
@@ -121,6 +129,8 @@ impl Tokens {
         if token.revoked && token.grant.has(Scope::Admin) {
             self.revoked_admins.insert(token.fingerprint.into());
         }
+        let most = self.max_amounts.entry(token.fingerprint.into()).or_insert(Amount::MIN);
+        *most = token.grant.max_amount.unwrap_or(Amount::MAX).max(*most);
         self.known.insert(token.fingerprint, token.clone());
         true
     }

@@ -2,6 +2,7 @@
 
 pub mod audit;
 mod backup;
+mod caps;
 mod changes;
 mod closing;
 mod freezing;
@@ -54,6 +55,8 @@ pub enum Command {
     Freeze(Remote<freezing::SetFrozen<true>>),
     /// Let a frozen account pay again
     Thaw(Remote<freezing::SetFrozen<false>>),
+    /// Forget what an account has paid under a cap's name, which frees the name
+    ClearCap(Remote<caps::Clear>),
     /// Pay out an account's whole balance, and close it for good
     Close(Remote<closing::Close>),
     /// Show an account's entries, newest first
@@ -117,6 +120,7 @@ impl Command {
             Command::Cashiers(remote) => remote.run(),
             Command::Balance(remote) => remote.run(),
             Command::Freeze(remote) => remote.run(),
+            Command::ClearCap(remote) => remote.run(),
             Command::Thaw(remote) => remote.run(),
             Command::Close(remote) => remote.run(),
             Command::Statement(remote) => remote.run(),

@@ -279,7 +279,8 @@ fn two_parts_drive_a_secured_cluster_and_are_judged_together() {
     let urls: Vec<_> = cluster.nodes.iter().map(|node| node.http.as_str()).collect();
     let scenario = format!("short.toml --nodes {}", urls.join(","));
 
-    let (token, ca) = (cluster.admin.secret().reveal(), cluster.authority.ca());
+    let secret = std::fs::read_to_string(cluster.authority.node().join("secret")).unwrap();
+    let (token, ca) = (secret.trim(), cluster.authority.ca());
     let drill = |dir, arguments: &str| {
         let mut command = drill(dir, arguments);
         command.env("PENNYRAIL_TOKEN", token).env("PENNYRAIL_CA", &ca);

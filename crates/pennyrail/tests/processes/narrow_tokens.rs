@@ -147,16 +147,53 @@ fn a_gate_looks_up_only_what_it_could_have_paid() {
             assert_eq!(status, if is_shown { 200 } else { 403 }, "{body}");
         }
     }
+}
 
-    // Another gate's larger hold is released all the same, and repeating that takes a look-up.
+#[test]
+fn a_gate_closes_no_hold_above_its_largest_amount() {
+    let bench = start();
+    let (gate, _) = bench.token(Grant { max_amount: MAX_FARE.try_into().ok(), ..grant(&["pay"], None) });
     let (id, amount) = (new_transfer_id(), (MAX_FARE + 1).try_into().unwrap());
     bench
         .runtime
         .block_on(bench.client.hold(Hold { id, account: wallet(), amount, expires_in: Lifetime::MAX }))
         .unwrap();
-    for _ in 0..2 {
-        assert_eq!(bench.runtime.block_on(bench.client_with(&gate).release_hold(wallet(), id)), Ok(true));
+    let release = |token| bench.runtime.block_on(bench.client_with(token).release_hold(wallet(), id));
+    assert_eq!(release(&gate), Err(Error::Denied(Denial::Forbidden)));
+    assert_eq!(bench.http(0, &gate, &format!("DELETE /v1/accounts/1001/holds/{id}"), "").0, 403);
+    let capture = json!({ "from": "1001", "to": OPERATOR.to_string(), "amount": 1, "hold": id.to_string() });
+    assert_eq!(bench.http(0, &gate, "POST /v1/transfers", &capture.to_string()).0, 403);
+
+    // Repeating a release takes a look-up.
+    assert_eq!([release(&bench.cluster.admin), release(&gate)], [Ok(true), Ok(true)]);
+}
+
+#[test]
+fn only_an_admin_undoes_what_a_stolen_token_did_to_an_accounts_caps() {
+    let bench = start();
+    let (gate, _) = bench.token(grant(&["pay", "read", "freeze"], None));
+    let pay = |name: &str, period: u64| {
+        let cap = json!({ "name": name, "period": period, "max": 9 });
+        let body = json!({ "from": "1001", "to": OPERATOR.to_string(), "amount": 1, "cap": cap });
+        bench.http(0, &gate, "POST /v1/transfers", &body.to_string()).0 == 201
+    };
+    assert!(pay("fares", 900) && pay("fares", 901) && (1..Cap::MAX_NAMES).all(|it| pay(&format!(" \0{it}"), 1)));
+    for (wanted, cleared) in [("parking", r#"" \u00001""#), ("fares", "fares ")] {
+        assert!(!bench.run_as(gate.secret().reveal(), ["clear-cap", "1001", cleared]).status.success());
+        assert!(!pay(wanted, 1));
+        let output = bench.run(["clear-cap", "1001", cleared]);
+        assert!(output.status.success() && pay(wanted, 1), "{output:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "was shown the balance")]
+fn known_bug_337_a_token_without_read_learns_no_balance_by_paying() {
+    let bench = start();
+    let (gate, _) = bench.token(grant(&["pay"], None));
+    let (status, paid) = bench.http(0, &gate, "POST /v1/transfers", &as_json(&fare(OPERATOR, 1)).to_string());
+    assert_eq!(status, 201);
+    assert!(paid["balance"].is_null(), "the gate was shown the balance");
 }
 
 #[test]

@@ -393,6 +393,9 @@ fn assert_only_the_secret_sees_status(bench: &Bench, node: usize, stolen: &Crede
     let secret = &bench.nodes_secret();
     eventually(|| bench.cluster.nodes[node].remote().status().ok());
     thread::scope(|scope| {
+        for (control, body) in [("GET /drill/status", ""), ("PUT /drill/holds", "[]")] {
+            scope.spawn(move || assert_ne!(bench.http(node, stolen, control, body).0, 200, "{control}"));
+        }
         for op in [
             Op::Admin(AdminOp::Status),
             Op::Admin(AdminOp::NodeRecords),

@@ -57,9 +57,11 @@ impl Router {
 impl Lane {
     fn spawn(name: &str, node: &Addr, credentials: &Credentials, controls: axum::Router) -> io::Result<Lane> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
-        let api =
-            runtime.block_on(async { http::router(Client::failing_fast(vec![node.clone()], credentials.clone())) });
-        let lane = Lane { runtime: runtime.handle().clone(), routes: http::guarded(api.merge(controls)) };
+        let api = runtime.block_on(async {
+            let client = Client::failing_fast(vec![node.clone()], credentials.clone());
+            http::with_checked_tokens(controls, client.clone()).merge(http::router(client))
+        });
+        let lane = Lane { runtime: runtime.handle().clone(), routes: http::guarded(api) };
         thread::Builder::new().name(name.into()).spawn(move || runtime.block_on(std::future::pending::<()>()))?;
         Ok(lane)
     }

@@ -151,7 +151,7 @@ impl ControlLink {
             self.requests.send_request(request).await
         };
         let response = timeout(within, response).await.context("the node did not answer")?;
-        const ADVICE: &str = "check PENNYRAIL_TOKEN and PENNYRAIL_CA";
+        const ADVICE: &str = "check PENNYRAIL_CA, and that PENNYRAIL_TOKEN is the nodes' secret";
         let response = response.with_context(|| format!("the node did not answer in HTTP; {ADVICE}"))?;
         ensure!(response.status() == StatusCode::OK, "the node answered {}; {ADVICE}", response.status());
         Ok(Body::new(response.into_body()))

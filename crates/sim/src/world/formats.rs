@@ -25,6 +25,7 @@ fn since(message: &PeerMessage) -> Format {
         postcard::from_bytes::<(Timestamp, Vec<Command>)>(&entry.data).expect("a log entry could not be decoded").1
     });
     let since = |command| match command {
+        Command::ClearCap(_) => Format::V5,
         Command::TimeHolds(timings) if timings.iter().any(|it| matches!(it.2, Timing::Left(_) | Timing::Due(_))) => {
             Format::V4
         }

@@ -1,8 +1,8 @@
 //! The operations of an application.
 
 use types::{
-    AccountId, Amount, Currency, FeedQuery, FreezeProbe, Instruction, Key, Opener, Query, ReceiptId, SetFrozen, Terms,
-    Transfer, TransferId,
+    AccountId, Amount, ClearCap, Currency, FeedQuery, FreezeProbe, Instruction, Key, Opener, Query, ReceiptId,
+    SetFrozen, Terms, Transfer, TransferId,
 };
 
 use crate::RouteVersion;
@@ -47,6 +47,8 @@ pub enum DataOp {
     /// `Released`. Send it only for a hold that is known to have been opened, or a late copy could close one that is
     /// opened after the answer. A hold is opened, and captured, by `PayWith`.
     ReleaseHold { account: AccountId, id: TransferId },
+    /// `Done`, or `OtherVersion` with the account's sequence number. Since format 5.
+    ClearCap(Box<ClearCap>),
 
     /// `Routes`: this node's hints.
     Routes,
@@ -92,6 +94,7 @@ impl DataOp {
             | DataOp::SetFrozen(SetFrozen { account, .. })
             | DataOp::ReadHold { account, .. }
             | DataOp::ReleaseHold { account, .. } => Some(account.key()),
+            DataOp::ClearCap(order) => Some(order.account.key()),
             DataOp::PayWith(instruction) => Some(instruction.transfer.from.key()),
             DataOp::Feed(query) => Some(query.stretch.keys.first),
             DataOp::Search(query) => Some(query.account().key()),

@@ -57,6 +57,7 @@ impl Leader {
                 probe(AccountId::reserve(currency), Command::Issue { currency, supply }, shard)
             }
             DataOp::IssueAs { currency, supply, opener } => Ok(Command::IssueAs { currency, supply, opener }),
+            DataOp::ClearCap(ref order) => Ok(Command::ClearCap(order.clone())),
             DataOp::ReleaseHold { account, id } => Ok(Command::ReleaseHold { account, id }),
             DataOp::SetFrozen(_)
                 if shard.served_unarchived() / MAX_BUDGETS_FOR_FREEZES >= cx.env.config.limits.unarchived_records =>

@@ -52,7 +52,7 @@ fn need_of_data(op: &DataOp) -> Need {
         Pay(_) | PayWith(_) | AwaitCredit { .. } | Read(_) | Search(_) | Feed(_) => Need::Lease,
         Open { .. } | ProbeOpen { .. } | OpenAs { .. } => Need::Lease,
         Issue { .. } | ProbeIssue { .. } | IssueAs { .. } => Need::Lease,
-        SetFrozen(_) | ProbeFrozen(_) | ReadHold { .. } | ReleaseHold { .. } => Need::Lease,
+        SetFrozen(_) | ProbeFrozen(_) | ReadHold { .. } | ReleaseHold { .. } | ClearCap(_) => Need::Lease,
     }
 }
 

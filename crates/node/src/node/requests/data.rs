@@ -1,7 +1,7 @@
 //! Admits and dispatches what applications ask: payments, reads, openings, holds and freezes.
 
-use ledger::{AccountId, Currency, Query, Shard, Transfer, TransferId};
-use wire::{Answer, DataOp, Denial, Op};
+use ledger::{AccountId, ClearCap, Currency, Query, Shard, Transfer, TransferId};
+use wire::{Answer, DataOp, Denial, Format, Op};
 
 use super::{admission::Sender, dispatch::local_owner};
 use crate::{
@@ -16,6 +16,7 @@ impl Node {
             _ if self.tokens.is_revoked(sender.token) => Answer::Denied(Denial::Revoked),
             DataOp::Routes => return self.cx.read_in_turn(sender.token, LongRead::View(sender.caller, View::Routes)),
             DataOp::Cluster => Answer::Cluster(self.cluster()),
+            DataOp::ClearCap(_) if self.cx.env.format < Format::V5 => Answer::Conflict(ClearCap::NEEDS_UPGRADE.into()),
             DataOp::WhoLeads { key, known } => {
                 return self.with_inquiries(|it, evidence, env| it.take(sender.caller, key, known, evidence, env));
             }
@@ -30,6 +31,9 @@ impl Node {
             Ok(group) => group,
             Err(diversion) => return self.divert(request, diversion),
         };
+        if let Some(refusal) = self.refusal_to_close_hold(request.token, &request.op, &group.shard) {
+            return self.cx.env.output.answer(request.caller, refusal);
+        }
         // A retry that the archive answers needs neither its payee nor the log, so a flood of them costs little.
         if let Some((Transfer { from: payer, id, .. }, _)) = request.op.payment()
             && is_late(&self.cx)(id)
