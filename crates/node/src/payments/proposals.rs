@@ -5,16 +5,18 @@
 //! Under load an entry is always about to be proposed, so a read costs no message of its own.
 
 mod unapplied;
+mod waiter;
 
 use std::{
     collections::{BTreeSet, VecDeque},
     time::Duration,
 };
 
-use ledger::{Absence, AccountId, Collected, Command, Receipt, Shard, Terms, Timestamp, Transfer};
-use wire::{Answer, Op, PeerOp, Unavailable};
+use ledger::{Absence, AccountId, Collected, Command, Shard, Timestamp};
+use wire::{Answer, Unavailable};
 
 use self::unapplied::{Sums, Unapplied};
+pub(crate) use self::waiter::Waiter;
 use super::bundle::{Bundle, Read, Write};
 use crate::{
     context::PendingRequest,
@@ -36,50 +38,6 @@ const MAX_CALLS_OF_LARGE_FRAME: usize = 1024;
 
 /// The changes that one payment adds to those that a handoff must copy. A credit adds about half as many.
 const CHANGES_PER_COMMAND: u64 = 6;
-
-/// Who is told the result of a command.
-pub(crate) enum Waiter {
-    Caller(PendingRequest),
-    /// The callers of several commands in a row.
-    Writers(Bundle<Write>),
-    /// This leader's own step of a handoff or of a load. The result is read from the shard's state.
-    Step,
-    /// `Archiving` counts these two kinds, to limit how many are outstanding.
-    Archived,
-    Forget,
-    /// The file that waits for this mark may be written.
-    Mark,
-    /// The verdict on a shard that seemed older than its archive.
-    Compare,
-    /// `Expiry` has one command outstanding at most.
-    Expiry,
-    /// So has `Timers`.
-    Timers,
-    Nobody,
-}
-
-impl Waiter {
-    /// How many commands it waits for.
-    pub fn commands(&self) -> usize {
-        if let Waiter::Writers(writes) = self { writes.calls.len() } else { 1 }
-    }
-
-    fn payments(&self) -> impl Iterator<Item = (Transfer, &Terms)> {
-        let (single, bundled) = match self {
-            Waiter::Caller(request) => (request.op.payment(), &[][..]),
-            Waiter::Writers(writes) => (None, &writes.calls[..]),
-            _ => (None, &[][..]),
-        };
-        single.into_iter().chain(bundled.iter().filter_map(|call| Some((call.ask.transfer()?, Terms::NONE))))
-    }
-
-    fn receipts(&self) -> &[Receipt] {
-        match self {
-            Waiter::Caller(PendingRequest { op: Op::Peer(PeerOp::Deliver(delivery)), .. }) => &delivery.receipts,
-            _ => &[],
-        }
-    }
-}
 
 /// The reads that are attached to one entry.
 #[derive(Default)]

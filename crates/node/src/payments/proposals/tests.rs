@@ -1,6 +1,6 @@
 //! What a simulated cluster cannot be made to show: shards whose feed has not begun, exact dates, and the work of a long queue.
 
-use ledger::{Currency, Hold, HoldTerm, Instruction, Payee, TransferId};
+use ledger::{Currency, Hold, HoldTerm, Instruction, Payee, Terms, Transfer, TransferId};
 use wire::{ClusterConfig, DataOp, Packet, PeerMessage, Policy};
 
 use super::*;
@@ -86,7 +86,7 @@ fn a_first_entry_in_a_tie_of_the_clocks_begins_the_feed() {
 }
 
 fn push_payment(instruction: Instruction, proposals: &mut Proposals) {
-    let op = Op::Data(DataOp::PayWith(instruction.clone().into()));
+    let op = wire::Op::Data(DataOp::PayWith(instruction.clone().into()));
     let request = PendingRequest::new(
         Caller::Node("n2".into(), 0),
         wire::TokenId::NONE,
