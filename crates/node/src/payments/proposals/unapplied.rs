@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use ledger::AccountId;
 
-use super::Waiter;
+use super::waiter::Waiter;
 
 /// What those commands do to one account, if they all succeed.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
