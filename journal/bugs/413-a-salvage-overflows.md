@@ -4,8 +4,10 @@
 
 **How it showed.** With a supply of 2^53 - 1, it failed after the halt, and so did its rerun. It was run once, and passed its control.
 
-**Cause.** By reading: it credits before it rebuilds debits, so a sum overflows.
+**Cause.** As first read: it credits before it rebuilds debits, so a sum overflows.
 
-**Fix.** It is open. No fix has been tried.
+**Fix.** A credit that cannot be stored waits for its account's rebuilt debits. Debiting first everywhere would have the loss account advance money that is on its way. It costs nothing.
 
-**Test.** `overflow.py` in [scripts/salvage](scripts/salvage), as `python3 SCRIPT BINARY [--control]`. CI has no test of it yet.
+**What is left,** by reading: a salvage that must raise a supply which is the largest already. That takes an empty reserve and empty cashiers, with 2^53 in wallets.
+
+**Test.** `a_salvage_of_the_largest_supply_finishes`. The first script is `overflow.py` in [scripts/salvage](scripts/salvage).

@@ -58,14 +58,11 @@ impl<'a> Group<'a> {
         self.0.iter().any(|(_, it, _)| it.replica == voter && counts(it))
     }
 
-    /// An unvouched disk may be an old copy, so it counts only if every voter is there. No log of a group that has
+    /// An unvouched disk does not count, since it may be an old copy, and so may all of a group's. No log of a group that has
     /// forked holds all that was committed.
     fn has_majority(&self) -> bool {
         self.0.iter().all(|(_, it, _)| !it.outdated)
-            && self.rosters().all(|roster| {
-                roster.is_quorum(|voter| self.has(voter, |it| it.vouched))
-                    || roster.voters.iter().all(|voter| self.has(voter.replica, |_| true))
-            })
+            && self.rosters().all(|roster| roster.is_quorum(|voter| self.has(voter, |it| it.vouched)))
     }
 
     /// Whether it can serve again, with `trust` if need be. A leader is elected under the applied roster, and then commits each later one.
@@ -115,6 +112,16 @@ impl Survivors {
             served.extend(sealed.filter(|it| groups.contains_key(&it.receiving_group())).map(|it| it.moving()));
         }
         Prefix::ROOT.without(&served)
+    }
+
+    /// Whether each key has a state on some node, however old.
+    pub fn hold_every_key(&self) -> bool {
+        let mut held = Vec::new();
+        for (_, ReplicaStatus { marker, handoff, .. }, _) in self.groups().values().map(Group::latest) {
+            held.extend(marker.map(|marker| marker.prefix));
+            held.extend(handoff.filter(|(_, stage)| *stage == Stage::Sealed).map(|(it, _)| it.moving()));
+        }
+        Prefix::ROOT.without(&held).is_empty()
     }
 
     /// Whether a restore is under way, which explains keys that nobody serves, and every group that is known can go on.

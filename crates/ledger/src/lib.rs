@@ -41,7 +41,8 @@ pub use loading::{LoadPlace, LoadPlan, Loading, Portion};
 pub use outbox::Outbox;
 pub use refund::{Mark, Original};
 pub use salvage::{
-    Ending, Evidence, Exposure, Provenance, Remnant, RemnantReader, SalvageReport, Salvaged, WholeFile, salvage,
+    Ending, Evidence, Exposure, NO_STATE, Provenance, Remnant, RemnantReader, SalvageReport, Salvaged, WholeFile,
+    salvage,
 };
 pub use secret::HashSecret;
 pub use shard::Shard;

@@ -155,7 +155,8 @@ async fn prune(archive: &Archive, keep: u32) -> Result<()> {
         };
         // Only what is older than the backups that are kept is ever deleted: a bad one may be all that there is.
         if kept.iter().filter(|later| **later >= written).count() < keep as usize {
-            if state.is_ok() && is_intact(archive, name).await? {
+            // Another run of a salvage needs the backup before it.
+            if state.is_ok() && !archive.is_salvaged(name).await? && is_intact(archive, name).await? {
                 kept.push(written);
             }
         } else if state.is_ok() || name.0.max(written) < now.minus(ABANDONED_AFTER) {

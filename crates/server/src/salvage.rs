@@ -10,8 +10,8 @@ use archive::{Archive, Error, Fence, Location};
 use client::{Client, Survivors};
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use ledger::{
-    Ending, Evidence, Excerpt, FileId, GroupId, Key, Link, Prefix, Provenance, Remnant, SalvageReport, Salvaged, Shard,
-    Timestamp, Total, Wanted, WholeFile,
+    Ending, Evidence, Excerpt, FileId, GroupId, Key, Link, NO_STATE, Provenance, Remnant, SalvageReport, Salvaged,
+    Shard, Timestamp, Total, Wanted, WholeFile,
 };
 use tokio::{runtime::Handle, task::block_in_place};
 use wire::{BackupName, Format, Manifest, Origin, PartId, ShardCopy, StoredCopy};
@@ -58,7 +58,9 @@ impl Plan {
                 found => Some(found.context("the fence cannot be used; see `pennyrail fence`")?),
             };
             if let Some(config) = survivors.0.iter().find_map(|node| node.status.cluster_config) {
-                latest_backup(&archive, config.origin).await.context("the latest backup cannot be read")?;
+                let backup =
+                    latest_backup(&archive, config.origin).await.context("the latest backup cannot be read")?;
+                ensure!(backup.is_some() || config.origin == Origin::Empty || survivors.hold_every_key(), NO_STATE);
             }
             Ok((archive, location, fence))
         };
@@ -189,16 +191,12 @@ impl Evidence for Stored<'_> {
         Handle::current().block_on(async {
             let read =
                 |&(provenance, copy): &(_, StoredCopy)| read_copy(self.archive, copy, provenance, 0, depth, &drop);
-            let mut remnants: Vec<Remnant> =
-                stream::iter(&self.copies).map(read).buffered(crate::cores()).try_collect().await?;
-            let Some((place, manifest)) = &self.backup else { return Ok(remnants) };
-            let whole = remnants.iter().filter(|it| it.provenance == Provenance::Majority && !it.shard.is_outdated());
-            let others = Prefix::ROOT.without(&Vec::from_iter(whole.filter_map(|it| it.shard.served())));
-            let needed = manifest.shards.iter().filter(|it| others.iter().any(|keys| keys.overlaps(it.marker.prefix)));
-            let read = |shard| read_copy(place, manifest.copy(shard), Provenance::Past, manifest.cut, depth, &drop);
-            remnants.extend(stream::iter(needed).map(read).buffered(crate::cores()).try_collect::<Vec<_>>().await?);
-            Ok(remnants)
+            Ok(stream::iter(&self.copies).map(read).buffered(crate::cores()).try_collect().await?)
         })
+    }
+
+    fn began_empty(&self) -> bool {
+        self.cluster_config.origin == Origin::Empty
     }
 
     fn backed_up(&mut self, key: Key) -> Result<Option<Shard>> {

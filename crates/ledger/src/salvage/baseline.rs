@@ -6,13 +6,15 @@
 use super::{Evidence, legs::Leg};
 use crate::{Invalid, Key, Link, Record, Shard};
 
-/// With no backup it is the empty ledger.
+/// With no backup it is the ledger with which the cluster began.
 #[derive(Default)]
 pub(super) struct Baseline {
     /// Every shard of the backup has taken this cut.
     pub cut: u64,
     pub links: Vec<(Key, Link)>,
     pub unacknowledged: Vec<Leg>,
+    /// Whether that was a backup which is gone. Its payments then have records in ancestors' files, which only a look-up finds.
+    pub is_lost: bool,
     /// The few shards that had to be read again.
     consulted: Vec<Shard>,
 }
@@ -28,7 +30,8 @@ impl Baseline {
             baseline.links.extend(shard.links().filter(|(bucket, _)| served.contains(*bucket)));
             baseline.unacknowledged.extend(Leg::unacknowledged(&shard));
         }
-        Ok(Baseline { cut: cuts.into_iter().min().unwrap_or(0), ..baseline })
+        let is_lost = cuts.is_empty() && !evidence.began_empty();
+        Ok(Baseline { cut: cuts.into_iter().min().unwrap_or(0), is_lost, ..baseline })
     }
 
     /// Whether the entry was made before the cut.

@@ -12,6 +12,11 @@ pub(super) struct Leg {
 }
 
 impl Leg {
+    pub fn of_credit(credit: &Record) -> Option<Leg> {
+        let (transfer, terms) = (credit.transfer, credit.terms().clone());
+        Some(Leg { transfer, terms, currency: credit.entry()?.currency, receipt: None })
+    }
+
     pub fn unacknowledged(shard: &Shard) -> impl Iterator<Item = Leg> {
         shard.outboxes().flat_map(|(stream, outbox)| {
             outbox.after(0).map(move |&Receipt { number, transfer: id, from, to, amount, currency }| {

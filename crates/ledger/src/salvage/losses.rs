@@ -5,10 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use super::{Evidence, SalvageReport, Setback, pairing::Orphan, pieces::Pieces, refunds};
+use super::{Evidence, SalvageReport, Setback, legs::Leg, pairing::Orphan, pieces::Pieces, refunds};
 use crate::{
-    Account, AccountId, Amount, Currency, Entry, Fact, Instruction, Invalid, ReceiptId, Rules, Terms, Timestamp,
-    Transfer, TransferId,
+    Account, AccountId, Amount, Currency, Fact, Instruction, Invalid, ReceiptId, Rules, Terms, Timestamp, Transfer,
+    TransferId,
 };
 
 /// For each currency whose money will not add up once the orphans are debited: how much is missing.
@@ -23,6 +23,7 @@ pub(super) fn unexplained<'a>(
         cut.sums.balances.iter().for_each(|(&currency, &sum)| add(currency, -(sum as i128)));
     }
     orphans.into_iter().for_each(|it| add(it.currency, total(&it.instruction).into()));
+    pieces.postponed.iter().for_each(|it| add(it.currency, -i128::from(it.transfer.amount.get())));
     missing.retain(|_, amount| *amount != 0);
     missing
 }
@@ -165,17 +166,20 @@ impl Pieces {
         self.account(id).map_or(0, |account| account.available())
     }
 
-    pub(super) fn credit(
-        &mut self,
-        transfer: Transfer,
-        terms: &Terms,
-        currency: Currency,
-        at: Timestamp,
-    ) -> Result<Entry, Invalid> {
+    /// Credits come before the lost debits, so a balance may exceed the supply meanwhile. One that cannot be stored waits.
+    pub(super) fn credit_leg(&mut self, leg: Leg, at: Timestamp) -> Result<(), Invalid> {
+        if self.account(leg.transfer.to).is_some_and(|it| it.balance + leg.transfer.amount.get() > Amount::MAX.get()) {
+            self.postponed.push(leg);
+            return Ok(());
+        }
+        self.credit(leg.transfer, &leg.terms, leg.currency, at)
+    }
+
+    fn credit(&mut self, transfer: Transfer, terms: &Terms, currency: Currency, at: Timestamp) -> Result<(), Invalid> {
         let payee = self.open(transfer.to, currency, at)?;
         let balance = Amount::try_from(payee.account.balance + transfer.amount.get())?.get();
-        let sequence = self.books(payee.key, at).post(payee, balance, transfer, terms, Fact::Credited).sequence;
-        Ok(Entry { currency, sequence, balance })
+        self.books(payee.key, at).post(payee, balance, transfer, terms, Fact::Credited);
+        Ok(())
     }
 
     /// Only the payer's side. It must have been funded. A `rebuilt` one comes with the rules of its mark.
@@ -196,6 +200,7 @@ impl Pieces {
             .zip(rebuilt)
             .into_iter()
             .for_each(|(payment, mark)| books.mark_refunded(transfer, payment, mark));
-        Ok(())
+        let waiting = Vec::from_iter(self.postponed.extract_if(.., |leg| leg.transfer.to == transfer.from));
+        waiting.into_iter().try_for_each(|leg| self.credit_leg(leg, at))
     }
 }

@@ -28,6 +28,12 @@ use crate::{
     Invalid, Key, Link, Record, Restore, Restored, Shard, Timestamp, Wanted,
 };
 
+/// Why a restored cluster cannot be salvaged. Its ancestors' files do not show which of their records the backup had.
+pub const NO_STATE: Invalid = Invalid(
+    "some accounts have no replica left, the cluster has no intact backup, and the one that it was restored from is missing or \
+     damaged. Put a backup back, or start a lost node. If you cannot, restore another backup",
+);
+
 /// A copy of a shard that has survived.
 pub struct Remnant {
     /// It has applied only committed entries.
@@ -65,8 +71,11 @@ impl From<&Contents> for WholeFile {
 pub trait Evidence {
     type Error: From<Invalid>;
 
-    /// One for each group that has a surviving replica, and one for each shard of a backup that may be needed.
+    /// One for each group that has a surviving replica.
     fn remnants(&mut self) -> Result<Vec<Remnant>, Self::Error>;
+
+    /// False if the cluster was restored from a backup.
+    fn began_empty(&self) -> bool;
 
     /// The shard that serves this key in the latest backup, if there is a backup.
     fn backed_up(&mut self, key: Key) -> Result<Option<Shard>, Self::Error>;
@@ -163,7 +172,7 @@ fn attempt<E: Evidence>(
     ending @ Ending { now, .. }: Ending,
     baseline: &mut Baseline,
 ) -> Result<(Pieces, SalvageReport), Setback<E::Error>> {
-    let mut pieces = Pieces::choose(remnants, ending, baseline.cut)?;
+    let mut pieces = Pieces::choose(remnants, evidence, ending, baseline.cut)?;
     let archived = replay::gather(&pieces, evidence, baseline)?;
     pieces.allow_for_steps(archived.era, now);
     pairing::check_tails(&pieces, evidence)?;

@@ -13,7 +13,7 @@ use super::{
     order::Timed,
     pieces::{EntryName, PaymentKey, Pieces, Recorded},
 };
-use crate::{Currency, Fact, Fee, Instruction, Invalid, Prefix, Record, Shard, Stream, Terms, Timestamp, Transfer};
+use crate::{AccountId, Currency, Fact, Fee, Instruction, Prefix, Record, Shard, Stream, Terms, Timestamp, Transfer};
 
 /// A debit that was lost, as its credits show it.
 pub(super) struct Orphan {
@@ -36,7 +36,17 @@ struct Payment {
 
 /// The payments of which an exposed key may lack a part.
 #[derive(Default)]
-pub(super) struct Payments(BTreeMap<PaymentKey, Payment>);
+pub(super) struct Payments {
+    open: BTreeMap<PaymentKey, Payment>,
+    refunded: BTreeMap<PaymentKey, Refunded>,
+}
+
+/// What its refunds show of a payment.
+#[derive(Clone, Copy)]
+struct Refunded {
+    payee: AccountId,
+    least_amount: u64,
+}
 
 /// Whether a part of the record's payment was filed under an exposed key. A receipt is filed under its stream's.
 fn is_at_stake(pieces: &Pieces, record: &Record) -> bool {
@@ -78,8 +88,10 @@ pub(super) fn settle<E: Evidence>(
     shards().flat_map(Leg::unacknowledged).chain(baseline.unacknowledged.clone()).for_each(|it| payments.add_leg(it));
 
     let (mut orphans, mut numbers) = (Vec::new(), BTreeMap::<Stream, u64>::new());
-    for (key, Payment { debit, receipts, mut credits }) in payments.0 {
+    for (key, Payment { debit, receipts, credits }) in payments.open {
         let mut unpaired = Vec::from_iter(credits.iter().map(|credit| (credit.transfer, name(credit))));
+        let first_credited = credits.iter().map(|credit| credit.at).min().unwrap_or(now);
+        let mut paid = Vec::from_iter(credits.iter().filter_map(Leg::of_credit));
         let payers_source = pieces.of(key.0.key()).source;
         let tail = Some(payers_source).filter(|&source| pieces.unproven.contains_key(&(key, source)));
         for leg in debit.as_ref().map_or(receipts, legs) {
@@ -100,12 +112,14 @@ pub(super) fn settle<E: Evidence>(
                     payee.exposure.is_none()
                         || !replayed.contains(&name(debit))
                             && (payee.source == payers_source
-                                || baseline.has(debit, evidence).map_err(Setback::Failed)?)
+                                || baseline.has(debit, evidence).map_err(Setback::Failed)?
+                                || baseline.is_lost && pieces.may_have_credit(leg.transfer, debit.at, evidence)?)
                 }
                 (None, _) => false,
             };
             if !has_passed {
-                credits.push(credit(pieces, leg, now)?);
+                paid.push(leg.clone());
+                pieces.credit_leg(leg, now)?;
                 report.credited += 1;
             } else if let Some(source) = tail {
                 // Another leader has given the number to another receipt.
@@ -117,7 +131,7 @@ pub(super) fn settle<E: Evidence>(
         }
         if debit.is_none()
             && pieces.is_exposed(key.0.key())
-            && let Some(orphan) = orphan(credits)
+            && let Some(orphan) = orphan(paid, first_credited, payments.refunded.get(&key))
         {
             match pieces.look_up(key, evidence)? {
                 Recorded::Yes(_) => {}
@@ -152,7 +166,7 @@ impl Payments {
                 || payee.source == pieces.of(key.0.key()).source
         };
         if credits.len() > debit.terms().fees.len() && credits.iter().all(is_evident) {
-            self.0.remove(&key);
+            self.open.remove(&key);
         }
     }
 
@@ -162,7 +176,12 @@ impl Payments {
         if !(is_debit || matches!(record.fact, Fact::Credited(_))) || from == to || !is_at_stake(pieces, &record) {
             return None;
         }
-        let payment = self.0.entry((from, id)).or_default();
+        if let Some(payment) = record.terms().refund_of.filter(|_| pieces.is_exposed(to.key())) {
+            let (ruling, unknown) = (record.terms().rules().ruling, Refunded { payee: from, least_amount: 0 });
+            let least = &mut self.refunded.entry((to, payment)).or_insert(unknown).least_amount;
+            *least = (record.transfer.amount.get() + ruling.refundable.max(ruling.unpaid)).max(*least);
+        }
+        let payment = self.open.entry((from, id)).or_default();
         if is_debit {
             payment.debit.get_or_insert(record);
         } else if payment.credits.iter().all(|known| name(known) != name(&record)) {
@@ -173,26 +192,26 @@ impl Payments {
     }
 
     fn add_leg(&mut self, leg: Leg) {
-        let receipts = &mut self.0.entry((leg.transfer.from, leg.transfer.id)).or_default().receipts;
+        let receipts = &mut self.open.entry((leg.transfer.from, leg.transfer.id)).or_default().receipts;
         if receipts.iter().all(|known| known.receipt != leg.receipt) {
             receipts.push(leg);
         }
     }
 }
 
-fn credit(pieces: &mut Pieces, Leg { transfer, terms, currency, .. }: Leg, at: Timestamp) -> Result<Record, Invalid> {
-    let fact = Fact::Credited(pieces.credit(transfer, &terms, currency, at)?);
-    Ok(Record { at, transfer, fact, terms: terms.boxed() })
-}
-
-/// No credit says which leg it is, but for a refund's. So the largest is taken for the payment, and the others for its fees.
-fn orphan(mut credits: Vec<Record>) -> Option<Orphan> {
-    let at = credits.iter().map(|credit| credit.at).min()?;
-    credits.sort_by_key(|credit| (credit.terms().refund_of.is_some(), credit.transfer.amount));
-    let first = credits.pop()?;
-    let fees = credits.iter().map(|it| Fee { to: it.transfer.to, amount: it.transfer.amount }).collect();
-    let instruction = Instruction { transfer: first.transfer, terms: Terms { fees, ..first.terms().clone() } };
-    Some(Orphan { at, instruction, currency: first.entry()?.currency, is_doubtful: false })
+/// No credit says which leg it is, but for a refund's. Only the payment's own payee can have refunded it, so it is the least of that
+/// one's credits which covers the refunds. With no refund, the largest is taken for the payment. The others are its fees.
+fn orphan(mut legs: Vec<Leg>, at: Timestamp, refunded: Option<&Refunded>) -> Option<Orphan> {
+    legs.sort_by_key(|leg| (leg.terms.refund_of.is_some(), leg.transfer.amount));
+    let is_refunded = |Leg { transfer, .. }: &Leg| {
+        refunded.is_some_and(|it| transfer.to == it.payee && transfer.amount.get() >= it.least_amount)
+    };
+    let guess = legs.len().checked_sub(1)?;
+    let own = legs.iter().position(is_refunded).filter(|_| legs[guess].terms.refund_of.is_none());
+    let Leg { transfer, terms, currency, .. } = legs.remove(own.unwrap_or(guess));
+    let fees = legs.iter().map(|it| Fee { to: it.transfer.to, amount: it.transfer.amount }).collect();
+    let instruction = Instruction { transfer, terms: Terms { fees, ..terms } };
+    Some(Orphan { at, instruction, currency, is_doubtful: false })
 }
 
 fn raise(numbers: &mut BTreeMap<Stream, u64>, stream: Stream, number: u64) {

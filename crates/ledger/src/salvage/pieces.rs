@@ -9,10 +9,10 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use super::{Ending, Evidence, Exposure, Provenance, Remnant, Setback, window::Dates};
+use super::{Ending, Evidence, Exposure, NO_STATE, Provenance, Remnant, Setback, legs::Leg, window::Dates};
 use crate::{
     Absence, AccountId, Applied, Command, Currency, Cursors, Epoch, FileId, GroupId, HashSecret, Invalid, Key, Marker,
-    Outcome, Prefix, Progress, Query, QueryResult, Record, Shard, Timestamp, TransferId,
+    Outcome, Period, Prefix, Progress, Query, QueryResult, Record, Shard, Timestamp, Transfer, TransferId,
     books::Books,
     cut::Cuts,
     store::{Copier, Found},
@@ -50,6 +50,8 @@ pub(super) struct Pieces {
     pub overheld: BTreeSet<AccountId>,
     /// The currencies whose reserves it has opened again.
     pub reopened_reserves: BTreeSet<Currency>,
+    /// The credits that would take a balance beyond the largest amount, until its lost debits have been made again.
+    pub postponed: Vec<Leg>,
     /// The files that look-ups have passed over.
     pub unreadable: RefCell<BTreeSet<FileId>>,
 }
@@ -82,28 +84,29 @@ struct Offer {
 }
 
 impl Pieces {
-    pub fn choose<E>(
+    pub fn choose<E: Evidence>(
         mut remnants: Vec<Remnant>,
+        evidence: &mut E,
         Ending { cluster, max_depth, .. }: Ending,
         baseline_cut: u64,
-    ) -> Result<Pieces, Setback<E>> {
-        // Every key was once in the empty first shard.
-        let secret = remnants.first().map_or(HashSecret::new(0), |it| it.shard.store.secret());
-        let shard = Shard::root(GroupId(0), max_depth, secret);
-        remnants.push(Remnant { shard, tail: Vec::new(), provenance: Provenance::Past });
-
-        let dates = Vec::from_iter(remnants.iter().map(|it| Dates::of(&it.shard)));
+    ) -> Result<Pieces, Setback<E::Error>> {
+        let mut dates = Vec::from_iter(remnants.iter().map(|it| Dates::of(&it.shard)));
         let mut pieces = Pieces::default();
         let committed = remnants.iter_mut().enumerate().map(|(source, it)| pieces.apply_tail(source, it, baseline_cut));
-        let committed = committed.collect::<Result<Vec<_>, _>>()?;
+        let mut committed = committed.collect::<Result<Vec<_>, _>>()?;
+        for shard in past_states(&remnants, evidence, max_depth).map_err(Setback::Failed)? {
+            dates.push(Dates::of(&shard));
+            committed.push(shard.cursors.clone());
+            remnants.push(Remnant { shard, tail: Vec::new(), provenance: Provenance::Past });
+        }
         let (mut taken, mut won) = (Vec::new(), vec![Vec::new(); remnants.len()]);
         for offer in offers(&remnants).into_iter().rev() {
             let free = offer.prefix.without(&taken);
             won[offer.source.0].extend(free.iter().map(|&prefix| Offer { prefix, ..offer }));
             taken.extend(free);
         }
-        if won.last().is_some_and(|it| !it.is_empty()) && remnants.iter().any(|it| it.shard.loading().is_some()) {
-            return Err(Invalid("a shard had not been loaded from its backup; restore that backup again").into());
+        if !Prefix::ROOT.without(&taken).is_empty() {
+            return Err(NO_STATE.into());
         }
         for (source, (remnant, won)) in remnants.into_iter().zip(won).enumerate() {
             let Some((last, others)) = won.split_last() else { continue };
@@ -234,6 +237,26 @@ impl Pieces {
         })
     }
 
+    /// Whether the payee's history has this credit at this date, or may have it in a file that cannot be read.
+    pub fn may_have_credit<E: Evidence>(
+        &self,
+        leg: Transfer,
+        at: Timestamp,
+        evidence: &mut E,
+    ) -> Result<bool, Setback<E::Error>> {
+        let (period, mut from) = (Period { since: at, until: Timestamp(at.0 + 1) }, None);
+        loop {
+            match self.search(Query::Statement { account: leg.to, period, limit: Query::MAX_LIMIT, from }, evidence)? {
+                Some(Progress::Found(QueryResult::Statement(Some(page)))) => match page.next {
+                    _ if page.entries.iter().any(|entry| entry.transfer == leg) => return Ok(true),
+                    None => return Ok(false),
+                    next => from = next,
+                },
+                other => return Ok(other.is_none()),
+            }
+        }
+    }
+
     /// Takes a look-up to its end. None if only a file that cannot be read could tell.
     pub fn search<E: Evidence>(&self, query: Query, evidence: &mut E) -> Result<Option<Progress>, Setback<E::Error>> {
         let begun = self.of(query.account().key()).shard.search(query, Absence::NONE);
@@ -244,6 +267,9 @@ impl Pieces {
                 Err(file) => {
                     has_read_all = false;
                     self.unreadable.borrow_mut().insert(file);
+                    if let Query::Statement { .. } = query {
+                        return Ok(None);
+                    }
                     search.pass_over(file)?
                 }
             };
@@ -254,6 +280,23 @@ impl Pieces {
     pub fn into_shards(self, cut: u64) -> Vec<Shard> {
         self.all.into_iter().map(|piece| Shard { cuts: Cuts::after(cut), ..piece.shard }).collect()
     }
+}
+
+/// The backup's shards for the keys that no remnant is current for. With no backup, it is the empty ledger, if the cluster began so.
+fn past_states<E: Evidence>(remnants: &[Remnant], evidence: &mut E, max_depth: u8) -> Result<Vec<Shard>, E::Error> {
+    let mut covered = Vec::from_iter(offers(remnants).iter().filter(|it| it.is_current).map(|it| it.prefix));
+    let mut shards = Vec::new();
+    while let Some(key) = Prefix::ROOT.without(&covered).first().map(|keys| keys.first())
+        && let Some(shard) = evidence.backed_up(key)?
+    {
+        covered.push(shard.served().filter(|it| it.contains(key)).ok_or(Invalid("the backup lacks a shard"))?);
+        shards.push(shard);
+    }
+    if shards.is_empty() && evidence.began_empty() {
+        let secret = remnants.first().map_or(HashSecret::new(0), |it| it.shard.store.secret());
+        shards.push(Shard::root(GroupId(0), max_depth, secret));
+    }
+    Ok(shards)
 }
 
 fn offers(remnants: &[Remnant]) -> BTreeSet<Offer> {

@@ -41,7 +41,9 @@ pub(super) fn gather<E: Evidence>(
             let (piece, time) = (pieces.of(record.account().key()), FeedTime::new(era, record.at));
             let is_lacking = record.sequence() > Some(pieces.sequence(record.account()));
             match piece.exposure {
-                None if is_lacking => demoted = Some(Setback::Demoted(piece.source, Provenance::Minority)),
+                None if is_lacking || era > 0 && time > piece.shard.present() => {
+                    demoted = Some(Setback::Demoted(piece.source, Provenance::Minority))
+                }
                 Some(exposure) if is_lacking || !exposure.has_passed(time) => late.push((mark, (time, record))),
                 _ => payments.add_committed(pieces, record),
             }

@@ -22,6 +22,8 @@ struct Cluster {
     now: Timestamp,
     groups: Vec<Group>,
     files: BTreeMap<FileId, Contents>,
+    /// The files that lie in an ancestor's archive.
+    inherited: Vec<FileId>,
     /// Every payment that was sent, with its answer and the time of that.
     sent: Vec<(Instruction, Option<(Outcome, Timestamp)>)>,
     /// For each remnant: its group, how much of the log it has applied, and its tail.
@@ -44,7 +46,15 @@ impl Cluster {
     fn new(seed: u64, supply: u64) -> Cluster {
         let (rng, groups) =
             (SmallRng::seed_from_u64(seed), vec![Group { birth: None, log: vec![], shard: newborn(None) }]);
-        let mut cluster = Cluster { rng, now: NOW, groups, files: BTreeMap::new(), sent: vec![], remnants: vec![] };
+        let mut cluster = Cluster {
+            rng,
+            now: NOW,
+            groups,
+            files: BTreeMap::new(),
+            inherited: vec![],
+            sent: vec![],
+            remnants: vec![],
+        };
         cluster.commit(0, Command::Issue { currency: pny(), supply: supply.try_into().unwrap() }).unwrap();
         for account in (1..=ACCOUNTS).map(AccountId::from) {
             cluster.commit(0, Command::Open { account, currency: pny() }).unwrap();
@@ -211,24 +221,43 @@ impl Cluster {
     }
 }
 
+impl Cluster {
+    fn copies(&self) -> impl DoubleEndedIterator<Item = Remnant> {
+        self.remnants.iter().cloned().map(|(group, applied, tail, provenance)| {
+            let mut shard = newborn(self.groups[group].birth);
+            self.groups[group].log[..applied].iter().for_each(|(at, command)| _ = shard.apply(*at, command.clone()));
+            Remnant { shard, tail: tail.into_iter().map(|(at, command)| (at, vec![command])).collect(), provenance }
+        })
+    }
+
+    /// The group's present state will survive.
+    fn keep(&mut self, group: usize, provenance: Provenance) {
+        self.remnants.insert(0, (group, self.groups[group].log.len(), vec![], provenance));
+    }
+
+    fn salvage(&mut self) -> Result<Salvaged, Invalid> {
+        let ending = Ending { cluster: 1, max_depth: DEPTH, now: self.now };
+        salvage(self, ending, || GroupId(1))
+    }
+}
+
 impl Evidence for Cluster {
     type Error = Invalid;
 
     fn remnants(&mut self) -> Result<Vec<Remnant>, Invalid> {
-        let remnants = self.remnants.iter().cloned().map(|(group, applied, tail, provenance)| {
-            let mut shard = newborn(self.groups[group].birth);
-            self.groups[group].log[..applied].iter().for_each(|(at, command)| _ = shard.apply(*at, command.clone()));
-            Remnant { shard, tail: tail.into_iter().map(|(at, command)| (at, vec![command])).collect(), provenance }
-        });
-        Ok(remnants.collect())
+        Ok(self.copies().filter(|it| it.provenance != Provenance::Past).collect())
+    }
+
+    fn began_empty(&self) -> bool {
+        false
     }
 
     fn backed_up(&mut self, _: Key) -> Result<Option<Shard>, Invalid> {
-        Ok(self.remnants()?.pop().map(|backup| backup.shard))
+        Ok(self.copies().rfind(|it| it.provenance == Provenance::Past).map(|backup| backup.shard))
     }
 
     fn scan(&mut self, _: &[(Key, Link)], each: &mut dyn FnMut(WholeFile)) -> Result<Vec<FileId>, Invalid> {
-        self.files.values().for_each(|file| each(file.into()));
+        self.files.iter().filter(|(id, _)| !self.inherited.contains(id)).for_each(|(_, file)| each(file.into()));
         Ok(Vec::new())
     }
 
@@ -427,6 +456,11 @@ fn a_hold_that_is_released_in_the_same_millisecond_and_the_next_file_stays_close
 fn from_the_card(id: u64, amount: u64, is_refund: bool, rules: Rules) -> Command {
     let sale = transfer(1, under("1", 0), under("0", 0), 10);
     let terms = Terms { refund_of: is_refund.then_some(sale.id), ..Terms::default() }.with(rules);
+    after_sale(sale, id, amount, terms)
+}
+
+/// A payment back to the sale's payer.
+fn after_sale(sale: Transfer, id: u64, amount: u64, terms: Terms) -> Command {
     Command::PayWith {
         instruction: Instruction { transfer: transfer(id, sale.to, sale.from, amount), terms }.into(),
         payee: Payee::Holds(pny()),
@@ -639,4 +673,129 @@ fn known_bug_321_a_card_whose_freeze_was_lost_pays_nothing_new() {
     let mut shard = with_rebuilt(vec![], vec![freeze]);
     _ = shard.run(from_the_card(2, 5, false, Rules::default()));
     assert_eq!(shard.balance(card), 20, "a frozen card paid");
+}
+
+/// One shard in era 1, with a card under `0`, and a shop and a bank under `1`. Each has 10.
+fn card_shop_and_bank(supply: u64) -> (Cluster, [AccountId; 3]) {
+    let (mut cluster, accounts) = (Cluster::new(0, supply), [under("0", 20), under("1", 20), under("1", 21)]);
+    cluster.commit(0, Command::BeginEra(1)).unwrap();
+    for (account, id) in accounts.into_iter().zip(50..) {
+        cluster.commit(0, Command::Open { account, currency: pny() }).unwrap();
+        cluster.pay(0, transfer(id, AccountId::reserve(pny()), account, 10).into());
+    }
+    (cluster, accounts)
+}
+
+/// The card pays the shop 2, with fees of 3 for the shop and 4 for the bank, and that debit is lost. Returns what a refund
+/// by the shop, and by the bank, finds after the salvage.
+fn originals_of_a_rebuilt_sale(is_refunded: bool) -> [Original; 2] {
+    let (mut cluster, [card, shop, bank]) = card_shop_and_bank(SUPPLY);
+    cluster.split();
+    cluster.keep(0, Provenance::Minority);
+    let sale = transfer(100, card, shop, 2);
+    let fees = [(shop, 3), (bank, 4)].map(|(to, amount)| Fee { to, amount: amount.try_into().unwrap() }).into();
+    cluster.pay(0, Instruction { transfer: sale, terms: Terms { fees, ..Terms::default() } });
+    cluster.deliver(0, 1);
+    if is_refunded {
+        let terms = Terms { refund_of: Some(sale.id), ..Terms::default() };
+        cluster.commit(1, after_sale(sale, 101, 1, terms)).unwrap();
+    }
+    cluster.keep(1, Provenance::Majority);
+    let ledger = cluster.salvage().unwrap().ledger;
+    let debit = cluster.look_up(&ledger, sale);
+    [shop, bank].map(|refunder| Original::of(transfer(102, refunder, card, 1), debit.as_ref()))
+}
+
+#[test]
+fn the_payee_of_a_fee_cannot_refund_a_rebuilt_payment_a_second_time() {
+    assert_eq!(originals_of_a_rebuilt_sale(true), [Original::Paid(2.try_into().unwrap()), Original::Missing]);
+}
+
+#[test]
+#[should_panic(expected = "the shop cannot refund")]
+fn known_bug_419_the_payee_of_a_rebuilt_payment_can_refund_it_though_a_fee_was_larger() {
+    assert!(originals_of_a_rebuilt_sale(false)[0] != Original::Missing, "the shop cannot refund");
+}
+
+fn salvaged_with_no_backup_and_half_of_the_replicas() -> Result<Salvaged, Invalid> {
+    let (mut cluster, _) = card_shop_and_bank(SUPPLY);
+    cluster.split();
+    cluster.remnants.clear();
+    cluster.keep(1, Provenance::Majority);
+    cluster.salvage()
+}
+
+#[test]
+fn a_restored_cluster_whose_backup_is_gone_is_not_taken_for_an_empty_one() {
+    assert_eq!(salvaged_with_no_backup_and_half_of_the_replicas().err(), Some(NO_STATE));
+}
+
+#[test]
+#[should_panic(expected = "the healthy shard is not saved")]
+fn known_bug_420_a_restored_cluster_is_salvaged_though_its_backup_is_gone() {
+    assert!(salvaged_with_no_backup_and_half_of_the_replicas().is_ok(), "the healthy shard is not saved");
+}
+
+#[test]
+fn without_its_backup_a_restored_cluster_credits_no_inherited_payment_again() {
+    let (mut cluster, [card, shop, _]) = card_shop_and_bank(SUPPLY);
+    cluster.pay(0, transfer(100, card, shop, 7).into());
+    cluster.split();
+    while cluster.groups[1].shard.unarchived() > 0 {
+        cluster.archive(1);
+    }
+    cluster.inherited = cluster.files.keys().copied().collect();
+    cluster.remnants.clear();
+    (0..2).for_each(|group| cluster.keep(group, Provenance::Minority));
+    let Salvaged { ledger, report, .. } = cluster.salvage().unwrap();
+    assert_eq!((ledger.shards()[1].balance(shop), report.credited), (17, 0));
+}
+
+#[test]
+fn the_backup_takes_the_place_of_a_majority_that_is_older_than_it() {
+    let mut cluster = Cluster::new(0, SUPPLY);
+    cluster.remnants = vec![(0, 2, vec![], Provenance::Majority)];
+    cluster.keep(0, Provenance::Past);
+    let Salvaged { ledger, report, .. } = cluster.salvage().unwrap();
+    assert_eq!((ledger.shards()[0].balance(1.into()), report.exposed.len()), (10, 1));
+}
+
+#[test]
+fn the_backup_has_the_keys_that_a_majoritys_tail_gives_to_a_lost_shard() {
+    let mut cluster = Cluster::new(0, SUPPLY);
+    cluster.keep(0, Provenance::Majority);
+    cluster.split();
+    cluster.remnants[0].2 = cluster.groups[0].log[cluster.remnants[0].1..].to_vec();
+    assert_eq!(cluster.salvage().unwrap().ledger.shards().iter().map(Shard::accounts).sum::<u64>(), 9);
+}
+
+#[test]
+fn an_archived_freeze_or_hold_shows_that_a_majority_is_an_old_copy() {
+    for (command, expected) in [(set_frozen(true), (true, 0)), (hold(0, 6), (false, 6))] {
+        let (mut cluster, _) = card_shop_and_bank(SUPPLY);
+        cluster.keep(0, Provenance::Majority);
+        cluster.commit(0, command).unwrap();
+        while cluster.groups[0].shard.unarchived() > 0 {
+            cluster.archive(0);
+        }
+        let Salvaged { ledger, report, .. } = cluster.salvage().unwrap();
+        let account = ledger.shards()[0].account(1.into()).unwrap().unwrap();
+        assert_eq!(((account.frozen, account.held), report.exposed.len()), (expected, 1));
+    }
+}
+
+#[test]
+fn a_salvage_of_the_largest_supply_finishes() {
+    let (mut cluster, [card, shop, _]) = card_shop_and_bank(Amount::MAX.get());
+    cluster.split();
+    let reserve = AccountId::reserve(pny());
+    let (lost, healthy, rider) =
+        if cluster.groups[0].shard.serves(reserve.key()) { (0, 1, shop) } else { (1, 0, card) };
+    cluster.keep(lost, Provenance::Minority);
+    cluster.pay(lost, transfer(100, reserve, rider, 500).into());
+    cluster.deliver(lost, healthy);
+    cluster.pay(healthy, transfer(101, rider, reserve, 200).into());
+    cluster.keep(healthy, Provenance::Majority);
+    let Salvaged { ledger, report, .. } = cluster.salvage().unwrap();
+    assert_eq!((ledger.shards()[lost].balance(reserve), report.losses), (Amount::MAX.get() - 410, vec![]));
 }

@@ -96,10 +96,8 @@ struct Stored<'a> {
     copies: Vec<(Provenance, StoredCopy, u64)>,
 }
 
-impl Evidence for Stored<'_> {
-    type Error = Invalid;
-
-    fn remnants(&mut self) -> Result<Vec<Remnant>, Invalid> {
+impl Stored<'_> {
+    fn read_copies(&self, of_backup: bool) -> Result<Vec<Remnant>, Invalid> {
         let read = |&(provenance, copy, cut): &(_, StoredCopy, _)| {
             let mut reader = RemnantReader::new(provenance, cut, self.world.shape.max_depth, HashSecret::new(0));
             copy.parts()
@@ -107,12 +105,23 @@ impl Evidence for Stored<'_> {
                 .try_for_each(|slice| reader.absorb(slice))?;
             reader.finish()
         };
-        self.copies.iter().map(read).collect()
+        self.copies.iter().filter(|it| (it.0 == Provenance::Past) == of_backup).map(read).collect()
+    }
+}
+
+impl Evidence for Stored<'_> {
+    type Error = Invalid;
+
+    fn remnants(&mut self) -> Result<Vec<Remnant>, Invalid> {
+        self.read_copies(false)
+    }
+
+    fn began_empty(&self) -> bool {
+        true
     }
 
     fn backed_up(&mut self, key: Key) -> Result<Option<Shard>, Invalid> {
-        let backup = self.remnants()?.into_iter().filter(|it| it.provenance == Provenance::Past);
-        Ok(backup.map(|it| it.shard).find(|shard| shard.serves(key)))
+        Ok(self.read_copies(true)?.into_iter().map(|it| it.shard).find(|shard| shard.serves(key)))
     }
 
     fn scan(&mut self, known: &[(Key, Link)], each: &mut dyn FnMut(WholeFile)) -> Result<Vec<FileId>, Invalid> {
@@ -156,6 +165,14 @@ mod tests {
         let copy = |name| world.take_step(&latest.node, SalvageStep::Copy(BackupName(Timestamp(name)), latest.replica));
         let [first, _, again] = [1, 2, 1].map(copy).map(Result::unwrap);
         assert_eq!(first, again);
+    }
+
+    #[test]
+    fn disks_that_may_be_old_copies_are_no_majority() {
+        let mut survivors = settled().survivors(false).unwrap();
+        assert!(survivors.latest_replicas()[0].has_majority);
+        survivors.0.iter_mut().flat_map(|node| &mut node.status.replicas).for_each(|it| it.vouched = false);
+        assert!(!survivors.latest_replicas()[0].has_majority);
     }
 
     /// One old voter and the new one survive. They are a majority only of a roster that they cannot commit.
