@@ -168,6 +168,9 @@ impl Client {
         if replicas.is_some() || version.is_some() {
             let present = self.policy_version().await?;
             versions::check(version.unwrap_or(present), present)?;
+            if let Some(replicas) = replicas {
+                self.check_machines(replicas, None).await?;
+            }
             self.send_checked(match replicas {
                 Some(replicas) => Ask::SetReplicasIf(Box::new(edit), replicas, present),
                 None => Ask::EditPolicyIf(Box::new(edit), present),

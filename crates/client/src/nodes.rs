@@ -168,7 +168,7 @@ impl Client {
         if (node.record.intent, intent) == (Intent::Serve, Intent::Drain)
             && let Some(cluster) = node.status.as_ref().and_then(|status| status.cluster_config)
         {
-            self.check_machines_without(&node.record, cluster.replicas).await?;
+            self.check_machines(cluster.replicas, Some(&node.record)).await?;
         }
         if (node.record.intent, intent) == (Intent::Released, Intent::Released) {
             node.status = self.release_again(&node.record.addr, version).await?;
@@ -188,12 +188,14 @@ impl Client {
         }
     }
 
-    /// The leader that makes a drain counts records, and cannot tell which nodes are gone. So the drain is refused here if it
-    /// relies on one that is silent, and that no shard counts on.
-    async fn check_machines_without(&self, drained: &NodeRecord, replicas: u8) -> Result<(), Error> {
+    /// The leader that makes an order counts records, and cannot tell which nodes are gone. So a drain, or a higher number of
+    /// replicas, is refused here if it relies on one that is silent, and that no shard counts on.
+    pub(crate) async fn check_machines(&self, replicas: u8, drained: Option<&NodeRecord>) -> Result<(), Error> {
         let mut others = self.node_records().await?;
-        let spread = wire::Zones::from_iter(&others).spread_without(drained, replicas);
-        others.retain(|it| it.intent == Intent::Serve && it.addr != drained.addr);
+        let zones = wire::Zones::from_iter(&others);
+        let spread = drained.map_or(zones.spread(replicas), |node| zones.spread_without(node, replicas));
+        let without = drained.map_or(String::new(), |node| format!(" without {}", node.name));
+        others.retain(|it| it.intent == Intent::Serve && drained.is_none_or(|node| it.addr != node.addr));
         let routes = self.known_shards(STATUS_TIMEOUT.min(self.timeout)).await?;
         let members = BTreeSet::from_iter(routes.spans().flat_map(|(_, it)| it.roster.members()).map(|it| &it.addr));
         let (mut present, idle): (Vec<_>, Vec<_>) = others.iter().partition(|it| members.contains(&it.addr));
@@ -206,8 +208,7 @@ impl Client {
         present.extend(answering);
         match (silent.first(), machines(&present)) {
             (Some(NodeRecord { name: silent, .. }), left) if left < spread.replicas => Err(Error::Conflict(format!(
-                "each shard needs {spread}, and without {} there are {left}, since {silent} does not answer; start it, or add one first",
-                drained.name
+                "each shard needs {spread}, and{without} there are {left}, since {silent} does not answer; start it, or add one first"
             ))),
             _ => Ok(()),
         }

@@ -16,6 +16,8 @@ use crate::{
 /// What one repair has seen of the zone in which it needs a place.
 #[derive(Default)]
 pub struct ZoneReturn {
+    /// Whether it has reviewed a survey.
+    pub has_looked: bool,
     was_out: bool,
     /// The nodes that held replicas, and were silent while there was no place.
     absent: BTreeSet<Addr>,
@@ -33,6 +35,7 @@ impl ZoneReturn {
         silent: &[&Addr],
         view: &View,
     ) -> Option<NodeCapacity> {
+        self.has_looked = true;
         let Some(best) = best else {
             (self.was_out, self.has_place_since) = (self.was_out || !silent.is_empty(), None);
             let held = view.replicas_by_node();
@@ -47,7 +50,6 @@ impl ZoneReturn {
         let starting = in_zone.clone().filter(is_starting).count();
         let answered = in_zone.count() - starting;
         let silent = starting + silent.iter().filter(|node| view.zone_of(node) == Some(zone)).count();
-        self.was_out |= silent > answered;
         let timeout = view.limits.replace_after * ZONE_RETURN_REPLACE_AFTERS;
         let has_waited = view.now >= *self.has_place_since.get_or_insert(view.now) + timeout;
         // A node that stands in for the only one in use in its zone gets no more than that had.

@@ -203,6 +203,14 @@ impl Hints {
                 founded.replicas,
                 founded.min_replicas()
             )),
+            _ if replicas > 2
+                && self.zones.count() >= wire::Spread::MIN_ZONES
+                && 2 * spread.max_per_zone >= spread.replicas =>
+            {
+                Some(format!(
+                    "one zone would hold half of {replicas} replicas, and its loss would stop the shards; choose an odd number"
+                ))
+            }
             machines if machines < spread.replicas && replicas > env.replicas() => {
                 Some(format!("each shard would need {spread}, and there are {machines}; add or start more first"))
             }

@@ -13,7 +13,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use ledger::{Giving, Handoff, Parcel, Receiver, Step};
 use rand::seq::IteratorRandom;
 use routing::{Routes, Target};
-use wire::{Addr, Answer, Birth, Create, Intent, Note, Op, PeerOp, ReplicaId, Roster, Stage};
+use wire::{Addr, Answer, Birth, Create, Intent, Member, Note, Op, PeerOp, ReplicaId, Roster, Stage};
 
 use super::{
     lightening::Lightening,
@@ -66,7 +66,9 @@ pub(crate) struct Giver {
     stage: Stage,
     receiver: ReceiverState,
     /// The nodes that a split has chosen. A merge has none.
-    first_members: Vec<Addr>,
+    first_members: Vec<Member>,
+    /// Whether it has decided to abort because the receiver took nothing, and the planner is yet to hear of that.
+    has_stalled: bool,
     /// The latest roster that a split's new group has told of. It tells only once it has been repaired.
     pub present_roster: Option<Roster>,
     /// Whether an audit keeps it from sealing just now.
@@ -135,7 +137,8 @@ impl Giver {
             handoff,
             stage,
             receiver,
-            first_members: voters.into_iter().map(|member| member.addr).collect(),
+            first_members: voters,
+            has_stalled: false,
             present_roster: None,
             is_in_lull: false,
             lightening: Lightening::new(handoff, &group.shard, &net.env.config.limits),
@@ -280,7 +283,7 @@ impl Giver {
         match giving.handoff().receiver {
             Receiver::New(_) => match &self.present_roster {
                 Some(roster) => roster.voters.iter().map(|voter| voter.addr.clone()).collect(),
-                None => self.first_members.as_slice().into(),
+                None => self.first_members.iter().map(|member| member.addr.clone()).collect(),
             },
             Receiver::Sibling(marker) => {
                 let Some(route) = routes.get(marker.prefix.first()) else { return Arc::default() };
@@ -343,6 +346,7 @@ impl Giver {
         if let Some(reason) = self.reason_to_abort(giving, net) {
             net.decided(group.id, format!("abort the handoff of {:?}: {reason}", handoff.moving()));
             net.env.metrics.explain(handoff, &reason, net.env.now);
+            self.has_stalled = self.is_unheard(net.env);
             return Some(Step::Abort(handoff));
         }
         let ready = match self.receiver {
@@ -433,20 +437,34 @@ impl Giver {
         giving.parcels().front().map_or(giving.next_parcel(), |parcel| parcel.number).max(self.imported)
     }
 
+    /// The nodes on which a split has made replicas. A placeholder is none.
+    fn chosen_nodes(&self) -> impl Iterator<Item = &Addr> {
+        let is_made = |it: &&Member| !matches!(self.handoff.receiver, Receiver::New(id) if it.is_placeholder_in(id));
+        self.first_members.iter().filter(is_made).map(|member| &member.addr)
+    }
+
+    /// Returns the new group's nodes once, if one of them has failed the split.
+    pub fn take_suspects(&mut self) -> Option<Vec<Addr>> {
+        (std::mem::take(&mut self.has_stalled) && self.handoff.is_split())
+            .then(|| self.chosen_nodes().cloned().collect())
+    }
+
+    fn is_unheard(&self, env: &Env) -> bool {
+        env.now - self.heard_at > env.config.limits.abort_after
+    }
+
     /// Why the handoff should be aborted, if it should. A sealed handoff never is, however long it takes.
     fn reason_to_abort(&self, giving: &Giving, net: &Network) -> Option<String> {
         let (env, is_leaving) = (&*net.env, |node| net.hints.intent(node) != Intent::Serve);
         match &self.receiver {
             _ if giving.is_sealed() => None,
             ReceiverState::Refused(reason) => Some(reason.clone()),
-            _ if env.now - self.heard_at > env.config.limits.abort_after => {
-                Some("the receiver does not answer, or has no room".into())
-            }
+            _ if self.is_unheard(env) => Some("the receiver does not answer, or has no room".into()),
             _ if giving.unpacked_changes() as u64 >= Bounds::uncopied(&env.config.limits).hard() => {
                 Some("the copy is too far behind".into())
             }
             // Its operator may have been told that it is empty.
-            _ if self.first_members.iter().any(is_leaving) => {
+            _ if self.chosen_nodes().any(is_leaving) => {
                 Some("a node of the new shard has been drained, released or removed".into())
             }
             _ => self.withdrawn.map(String::from),

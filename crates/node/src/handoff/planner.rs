@@ -3,7 +3,11 @@
 
 use bytes::Bytes;
 use ledger::{GroupId, Handoff, Marker, Receiver, Refusal, Step};
-use placement::{Constraints, NewGroup, Reshard, ReshardPlan, params::HOME_TIMEOUT, targets::new_member};
+use placement::{
+    Constraints, NewGroup, Reshard, ReshardPlan,
+    params::HOME_TIMEOUT,
+    targets::{Suspects, new_member},
+};
 use rand::Rng;
 use wire::{AdminOp, Answer, Member, NodeCapacity, Op, Roster, Unavailable};
 
@@ -19,6 +23,7 @@ pub(crate) struct Planner {
     plan: Option<Plan>,
     /// Operators' requests. They are answered once both groups have taken up the handoff, or it has failed.
     operators: Vec<PendingRequest>,
+    pub suspects: Suspects,
 }
 
 struct Plan {
@@ -161,6 +166,9 @@ impl Planner {
         group: &Group,
         cx: &mut Placing,
     ) -> Option<Step> {
+        if group.shard.giving().is_some_and(|giving| giving.is_sealed()) {
+            self.suspects = Suspects::default();
+        }
         let plan = self.plan.as_mut()?;
         let outcome = match &mut plan.state {
             &mut State::Placing { reshard, constraints, ref mut new_group, ref mut survey } => {
@@ -176,12 +184,13 @@ impl Planner {
                     |receivers: &[NodeCapacity]| constraints.check(reshard, accounts, givers.clone(), receivers);
                 let choice = match new_group {
                     Some(new_group) => {
-                        let silent =
-                            group.consensus.roster().voters.iter().filter(|it| !group.is_responsive(it, cx.net.env));
+                        let is_going =
+                            |it: &&Member| !group.is_responsive(it, cx.net.env) || cx.net.hints.has_notice(&it.addr);
+                        let silent = group.consensus.roster().voters.iter().filter(is_going);
                         new_group.set_silent(
                             silent.map(|it| Member { domain: cx.net.hints.domain_of(it).clone(), ..it.clone() }),
                         );
-                        new_group.choose(accounts / 2, answers, |nodes| check(nodes).is_ok())
+                        new_group.choose(accounts / 2, &self.suspects.mark(answers), |nodes| check(nodes).is_ok())
                     }
                     None => Ok(answers.iter().filter(|node| !is_member(node, group)).cloned().collect()),
                 };
@@ -192,6 +201,9 @@ impl Planner {
                     return None;
                 }
                 let receivers = survey.conclude(choice)?;
+                // A suspicion only ranks the nodes. The split is judged by their own word.
+                let as_answered = |it: &NodeCapacity| answers.iter().find(|node| node.addr == it.addr).cloned();
+                let receivers = receivers.map(|nodes| Vec::from_iter(nodes.iter().filter_map(as_answered)));
                 let checked = receivers.and_then(|nodes| check(&nodes).map(|()| nodes).map_err(String::from));
                 match checked {
                     Ok(receivers) => {

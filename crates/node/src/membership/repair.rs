@@ -10,6 +10,7 @@
 //!
 //! A voter whose node has had a termination notice is replaced as urgently as a lost one: at once, in any handoff, and whoever else
 //! is silent, since the group is about to do without it anyway. It votes until then. Only a repair that has a place goes first.
+//! So is a voter that answers, but whose copies keep failing, as they do when its disk has no room for them.
 //!
 //! A split's new group is repaired too, since its giver may be away for any time after the seal. It is never moved.
 //!
@@ -39,7 +40,7 @@ use wire::{Addr, Birth, Create, Intent, Member, NodeCapacity, PeerMessage, Repli
 use super::{
     leadership::abdicate,
     survey::Survey,
-    timeouts::{MAX_LEARNER_LAG, REPAIR_RETRY_INTERVAL, ZONE_RETRY_INTERVAL, ZONES_JOIN_TIMEOUT},
+    timeouts::{MAX_LEARNER_LAG, REPAIR_RETRY_INTERVAL, ZONE_PROBE_DELAY, ZONE_RETRY_INTERVAL, ZONES_JOIN_TIMEOUT},
 };
 use crate::{cluster::gossip::Hints, context::Placing, env::Env, flow::budget::Priority, group::Group};
 
@@ -93,6 +94,8 @@ pub(crate) struct Repair {
     round: Option<Round>,
     /// The learner whose copy has failed.
     failed: Option<ReplicaId>,
+    /// For each voter, how many copies have failed since its log last grew, and where that log ends.
+    failed_copies: BTreeMap<ReplicaId, (u32, u64)>,
     /// The learner that was last sent a copy, and how many it has been sent.
     copies: Option<(ReplicaId, u32)>,
     /// The learner whose copy is under way, and how many times over the shard has outgrown it.
@@ -110,7 +113,7 @@ pub(crate) struct Repair {
     next_survey: Duration,
     /// The surveys that have found no place since the last promotion. Each is for the next of the voters that need one.
     failed_surveys: usize,
-    /// Whether some voter's node has had a termination notice.
+    /// Whether some voter is [departing](Repair::departing).
     has_deadline: bool,
     /// While the group grows from its founder: how many nodes there are, and when the last of them joined.
     joined: (usize, Duration),
@@ -149,7 +152,7 @@ impl Repair {
             && group.consensus.can_change_roster()
             && group.shard.marker().is_some()
             && all_answer(group, env)
-            && departing(group, cx.net.hints, env).is_empty()
+            && self.departing(group, cx.net.hints, env).is_empty()
     }
 
     /// Gives up the move. Its learner will be removed, unless it has already been promoted.
@@ -174,6 +177,8 @@ impl Repair {
     pub fn copy_failed(&mut self, member: ReplicaId, group: &Group) {
         if group.consensus.roster().learners.iter().any(|learner| learner.replica == member) {
             self.failed = Some(member);
+        } else if group.consensus.roster().member(member).is_some() {
+            self.failed_copies.entry(member).or_insert((0, group.consensus.progress(member).matched)).0 += 1;
         }
     }
 
@@ -192,6 +197,9 @@ impl Repair {
 
     pub fn tick(&mut self, group: &mut Group, cx: &mut Placing) {
         self.refusals.retain(|&member, _| group.consensus.roster().member(member).is_some());
+        self.failed_copies.retain(|&voter, &mut (_, matched)| {
+            group.consensus.roster().member(voter).is_some() && group.consensus.progress(voter).matched == matched
+        });
         // A learner is invited at once: until it exists, its node tells others that it has room.
         let version = group.consensus.roster().version;
         let may_retry =
@@ -311,7 +319,10 @@ impl Repair {
         let is_formed = voters.len() >= env.min_voters().into();
         // A group is mended before it grows, by the rule for its present size.
         let must_mend = is_formed && voters.iter().any(|it| self.is_lost(it, group, env) || hints.has_notice(&it.addr));
-        let replicas = if must_mend { env.replicas().min(voters.len() as u8) } else { env.replicas() };
+        // So is one that is to shrink, while it lacks the sound voters that it would keep.
+        let sound = voters.iter().filter(|it| !self.is_lost(it, group, env)).map(|it| hints.domain_of(it));
+        let keeps_size = must_mend && hints.zones.spread(env.replicas()).places(sound) < env.replicas().into();
+        let replicas = if keeps_size { voters.len() as u8 } else { env.replicas() };
         if self.joined.0 != hints.node_records().len() {
             self.joined = (hints.node_records().len(), env.now);
         }
@@ -357,7 +368,7 @@ impl Repair {
             ));
         }
         let hints = cx.net.hints;
-        let departing = departing(group, hints, cx.net.env);
+        let departing = self.departing(group, hints, cx.net.env);
         self.has_deadline = !departing.is_empty();
         self.moving.take_if(|_| self.has_deadline);
         let beside = |moved: ReplicaId| Vec::from_iter(roster.voters.iter().filter(|voter| voter.replica != moved));
@@ -430,7 +441,18 @@ impl Repair {
             let reason = format!("demote the voter on {}: the policy asks for {wanted} replicas", surplus.name);
             return Some((Roster { learners: vec![surplus.clone()], ..without(roster, surplus) }, reason));
         }
-        let needs = Vec::from_iter(is_short.then_some(None).into_iter().chain(departing.into_iter().map(Some)));
+        let mut needs = Vec::from_iter(is_short.then_some(None).into_iter().chain(departing.into_iter().map(Some)));
+        // By the time that a voter counts as lost, part of its zone may be back. Only an earlier survey shows that all of it was out.
+        let is_away = |it: &&Member| {
+            hints.domain_of(it).zone().is_some() && consensus.absence(it.replica, cx.net.env) > ZONE_PROBE_DELAY
+        };
+        let away =
+            roster.voters.iter().find(|it| needs.is_empty() && !group.is_responsive(it, cx.net.env) && is_away(it));
+        if away.is_some() && self.zone_return.has_looked {
+            self.survey = None;
+            return None;
+        }
+        needs.extend(away.map(|voter| Some(voter.replica)));
         let Some(relieved) = self.failed_surveys.checked_rem(needs.len()).map(|turn| needs[turn]) else {
             (self.survey, self.zone_return, self.failed_surveys) = Default::default();
             return None;
@@ -439,25 +461,44 @@ impl Repair {
             self.survey_spares(&relieved.map_or(kept, beside), group, cx);
         }
         let (survey, need) = self.survey.as_ref()?;
-        let chosen = self.shunned.choose(&spares(survey, group, cx.net.env)?, |spares| need.choose(spares).cloned());
+        let mut spares = spares(survey, group, cx.net.env)?;
+        spares.retain(|node| relieved.and_then(|it| roster.member(it)).is_none_or(|voter| voter.addr != node.addr));
+        let chosen = self.shunned.choose(&spares, |spares| need.choose(spares).cloned());
         let chosen = survey.conclude(chosen.ok_or(()))?.ok();
         let (answers, view) = (survey.answers(cx.net.env)?, cx.view().0);
         let chosen = match relieved {
-            Some(_) => chosen,
-            None => self.zone_return.review(chosen, need, answers, &survey.silent(), &view),
+            Some(_) if away.is_none() => chosen,
+            _ => self.zone_return.review(chosen, need, answers, &survey.silent(), &view),
         };
-        self.failed_surveys += usize::from(chosen.is_none());
         self.survey = None;
+        if away.is_some() {
+            return None;
+        }
+        self.failed_surveys += usize::from(chosen.is_none());
         if self.zone_return.is_out() && spread.max_per_zone < wanted && roster.voters.len() >= wanted {
             self.next_survey = cx.net.env.now + ZONE_RETRY_INTERVAL;
         }
         let learner = new_member(chosen?, &mut cx.net.env.rng);
         let why = match relieved.and_then(|voter| roster.member(voter)) {
-            Some(voter) => format!("{} has had a termination notice", voter.name),
+            Some(voter) if cx.net.hints.has_notice(&voter.addr) => {
+                format!("{} has had a termination notice", voter.name)
+            }
+            Some(voter) => format!("{} cannot take a copy", voter.name),
             None => self.shortfall(group, cx.net.env),
         };
         let reason = format!("add a learner on {}: {why}", learner.name);
         Some((Roster { learners: vec![learner], ..roster.clone() }, reason))
+    }
+
+    /// The voters whose nodes have had a termination notice or cannot take a copy, in the order in which to replace them: any that
+    /// has gone already, and the leader last.
+    fn departing(&self, group: &Group, hints: &Hints, env: &Env) -> Vec<ReplicaId> {
+        let is_stranded =
+            |it: &Member| self.failed_copies.get(&it.replica).is_some_and(|&(count, _)| count >= MAX_COPIES);
+        let must_go = |it: &&Member| hints.has_notice(&it.addr) || is_stranded(it);
+        let mut voters = Vec::from_iter(group.consensus.roster().voters.iter().filter(must_go));
+        voters.sort_by_key(|voter| (group.is_responsive(voter, env), voter.replica == group.consensus.id()));
+        voters.into_iter().map(|voter| voter.replica).collect()
     }
 
     /// Why the group is short of sound voters.
@@ -485,14 +526,6 @@ fn voters_to_keep<'a>(mut sound: Vec<&'a Member>, spread: Spread, group: &Group,
     });
     let picked = spread.pick(sound.into_iter().map(|voter| (voter, hints.domain_of(voter))), |(_, domain)| domain);
     picked.into_iter().map(|(voter, _)| voter).collect()
-}
-
-/// The voters whose nodes have had a termination notice, in the order in which to replace them: any that has gone already, and the
-/// leader last.
-fn departing(group: &Group, hints: &Hints, env: &Env) -> Vec<ReplicaId> {
-    let mut voters = Vec::from_iter(group.consensus.roster().voters.iter().filter(|it| hints.has_notice(&it.addr)));
-    voters.sort_by_key(|voter| (group.is_responsive(voter, env), voter.replica == group.consensus.id()));
-    voters.into_iter().map(|voter| voter.replica).collect()
 }
 
 /// Until a split's new group has imported a parcel, the split cannot be sealed, and is aborted if it lacks a member.

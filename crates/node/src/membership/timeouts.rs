@@ -8,6 +8,8 @@ use placement::params::SURVEY_TIMEOUT;
 pub(super) const REPAIR_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// The pause between surveys of a zone in which there has been no place. While a zone is out, every group makes them.
 pub(super) const ZONE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// Once a voter has been silent for this long, its leader looks whether the rest of that zone is too. By then a failover is over.
+pub(super) const ZONE_PROBE_DELAY: Duration = Duration::from_secs(1);
 /// A founder that names a zone expects three, until no node has joined for this long.
 pub(super) const ZONES_JOIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// A learner may be promoted once it has needed no longer than this for all that was committed. A count of entries would

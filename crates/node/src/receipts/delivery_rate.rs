@@ -7,13 +7,13 @@
 //! Letters are further apart still, since nobody waits for them: a stream writes about as many in a second among a hundred
 //! shards as among twenty, and each holds as many receipts. That does not apply while callers wait for most of a queue's receipts.
 //!
-//! A shard that cannot keep up refuses deliveries. Its senders then limit their size, as TCP does its congestion window,
-//! so that what they offer it stays near what it can take while their backlogs grow.
+//! A shard that cannot keep up refuses deliveries, and a link that cannot makes them time out. Senders then limit their size,
+//! as TCP does its congestion window, so that what they offer stays near what can be taken while their backlogs grow.
 
 use std::time::Duration;
 
 use ledger::AccountId;
-use wire::{Answer, Unavailable};
+use wire::Answer;
 
 use super::timeouts::MAX_LETTER_INTERVAL;
 use crate::config::Limits;
@@ -50,7 +50,7 @@ pub(crate) struct DeliveryRate {
     largest: Option<(AccountId, u8)>,
     /// Whether a receipt for any other payee waits.
     has_others: bool,
-    /// The most receipts in a delivery. None if none has been refused.
+    /// The most receipts in a delivery. None if none has failed.
     window: Option<usize>,
 }
 
@@ -99,7 +99,7 @@ impl DeliveryRate {
     /// Takes the answer to a delivery of so many receipts.
     pub fn answered(&mut self, receipts: usize, answer: &Answer) {
         match answer {
-            Answer::Retry(Unavailable::Crowded) => self.window = Some(MIN_RECEIPTS.max(receipts / 2)),
+            Answer::Retry(_) => self.window = Some(MIN_RECEIPTS.max(receipts / 2)),
             Answer::Delivered(_) => self.window = self.window.map(|window| window.max(receipts + receipts / 4)),
             _ => {}
         }

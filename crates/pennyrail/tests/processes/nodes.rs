@@ -142,6 +142,15 @@ fn a_drain_that_would_rely_on_a_machine_that_is_gone_is_refused() {
 }
 
 #[test]
+fn more_replicas_that_would_rely_on_a_machine_that_is_gone_are_refused() {
+    let (mut bench, spare, [_, asked]) = with_one_spare();
+    let seed = bench.cluster.nodes[asked].addr.clone();
+    eventually(|| bench.runtime.block_on(bench.client.node_records()).ok().filter(|records| records.len() == 4));
+    bench.cluster.nodes[spare].kill();
+    assert_fails(&bench.run(["policy", "--replicas", "4", "--node", seed.as_str()]), "does not answer; start it");
+}
+
+#[test]
 fn status_names_the_drain_that_keeps_a_shard_short() {
     let (mut bench, spare, [voter, asked]) = with_one_spare();
     let (name, seed) = (bench.cluster.nodes[spare].name.clone(), bench.cluster.nodes[asked].addr.clone());

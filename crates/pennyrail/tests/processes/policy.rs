@@ -89,3 +89,13 @@ fn the_repeat_of_a_change_is_not_confirmed_on_one_disk() {
     let hasty = bench.client.with_timeout(Duration::from_secs(2));
     assert!(bench.runtime.block_on(change().apply(&hasty)).is_err());
 }
+
+#[test]
+fn the_policy_is_shown_without_a_majority() {
+    let mut bench = Bench::start(3);
+    bench.pay(1);
+    (1..3).for_each(|node| bench.cluster.nodes[node].kill());
+    let (secret, node) = (bench.nodes_secret(), bench.cluster.nodes[0].addr.as_str());
+    let output = bench.run_as(secret.secret().reveal(), ["policy", "--node", node]);
+    assert!(String::from_utf8_lossy(&output.stdout).contains("replicas     3"), "{output:?}");
+}

@@ -20,13 +20,13 @@ impl Cluster {
         self.world.calls()[call].reply.clone().unwrap().1
     }
 
-    fn set_replicas(&mut self, count: u8) -> Reply {
+    pub fn set_replicas(&mut self, count: u8) -> Reply {
         let Reply::Done(Err(Error::OtherVersion(version))) = self.answer(Ask::PolicyVersion) else { panic!() };
         self.world.expect_replicas(3, 5);
         self.answer(Ask::SetReplicasIf(Box::default(), count, version))
     }
 
-    fn settle_at(&mut self, count: u8) {
+    pub fn settle_at(&mut self, count: u8) {
         self.flood_until(200, 2 * SECOND, |_| false);
         self.world.settle().unwrap();
         self.world.expect_replicas(count, count);
@@ -100,5 +100,29 @@ fn too_few_replicas_and_more_than_there_are_machines_are_refused() {
     let mut cluster = Cluster::of(shape(4), 1, 1).with_accounts();
     for count in [1, 2, 5] {
         assert!(matches!(cluster.set_replicas(count), Reply::Done(Err(Error::Conflict(_)))));
+    }
+}
+
+#[test]
+fn a_number_of_which_one_of_three_zones_would_hold_half_is_refused() {
+    for (zones, is_refused) in [(3, true), (4, false), (1, false)] {
+        let mut cluster = Cluster::of(Shape { zones, ..shape(8) }, 1, 1).with_accounts();
+        assert_eq!(matches!(cluster.set_replicas(4), Reply::Done(Err(Error::Conflict(_)))), is_refused);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a zone's loss has stopped the shard")]
+fn known_bug_264_a_shard_outlasts_any_zone_while_it_grows_to_five_replicas() {
+    for zone in 0..3 {
+        let mut cluster = Cluster::of(Shape { zones: 3, ..shape(6) }, 1, 1).with_accounts();
+        let Reply::Done(Err(Error::OtherVersion(version))) = cluster.answer(Ask::PolicyVersion) else { panic!() };
+        cluster.world.expect_replicas(3, 5);
+        cluster.world.ask(0, Ask::SetReplicasIf(Box::default(), 5, version)).unwrap();
+        let has_grown = |it: &Cluster| it.world.replicas(0).iter().any(|it| it.roster.voters.len() > 3);
+        cluster.flood_until(1000, 10 * SECOND, has_grown);
+        cluster.strike_zone(zone, |node| Fault::Crash { node, loses_power: false, damage: None });
+        cluster.flood_until(10, 5 * SECOND, |_| false);
+        assert!(cluster.world.open_calls() < 5, "a zone's loss has stopped the shard");
     }
 }

@@ -28,7 +28,7 @@ fn wipe(node: usize) -> Fault {
 }
 
 impl Cluster {
-    fn strike_zone(&mut self, zone: usize, fault: impl Fn(usize) -> Fault) -> Vec<FaultId> {
+    pub fn strike_zone(&mut self, zone: usize, fault: impl Fn(usize) -> Fault) -> Vec<FaultId> {
         self.world.nodes_in(zone).into_iter().map(|node| self.world.inject(fault(node)).unwrap()).collect()
     }
 
@@ -42,11 +42,11 @@ impl Cluster {
         faults.iter().for_each(|&fault| self.world.heal(fault).unwrap());
     }
 
-    fn held(&self, node: usize) -> usize {
+    pub fn held(&self, node: usize) -> usize {
         self.world.replicas(node).len()
     }
 
-    fn split_all(&mut self) {
+    pub fn split_all(&mut self) {
         let before = self.shards();
         before.iter().for_each(|&prefix| _ = self.world.ask(0, Ask::Split(prefix)).unwrap());
         self.flood_until(100, 5 * SECOND, |it| it.shards().len() == 2 * before.len());
