@@ -106,6 +106,9 @@ impl PolicyChange {
             min_nodes: self.min_nodes,
             backup_every: self.backup_every_s.map(|every| every.map(Duration::from_secs_f64)),
         };
+        if edit == wire::PolicyEdit::default() && self.replicas.is_none() && version.is_none() {
+            return known_policy(client).await;
+        }
         let ordered = client.order_policy(self.replicas, edit, version).await.map_err(Problem::of_order)?;
         Ok(Policy::new(ordered.policy, ordered.replicas))
     }
@@ -120,10 +123,15 @@ impl PolicyChange {
     )
 )]
 pub(crate) async fn get_policy(CallersClient(client): CallersClient) -> Result<Json<Policy>, Problem> {
+    known_policy(&client).await.map(Json)
+}
+
+/// What one node knows, which takes no majority.
+async fn known_policy(client: &Client) -> Result<Policy, Problem> {
     let status = client.status(None).await?;
     let cluster =
         status.cluster_config.ok_or_else(|| Problem::unavailable("this node has not joined a cluster yet"))?;
-    Ok(Json(Policy::new(status.policy, cluster.replicas)))
+    Ok(Policy::new(status.policy, cluster.replicas))
 }
 
 /// Read the version that a change of policy names
