@@ -1,7 +1,5 @@
 //! Credits that have waited through an outage settle though their links are narrow (promises 9 and 12).
 
-use std::time::Duration;
-
 use sim::{Capacity, Fault, Shape};
 
 use crate::fixtures::crowd::{cluster, offer, shards};
