@@ -6,7 +6,7 @@
 
 **Cause.** A request makes a call for each stretch or shard, and nothing counted those. They filled the one thread and the one client that probes, freezes and revocations use.
 
-**Fix.** The feed has its own thread and client. Each request takes places in its token's share, by its calls and its `limit`. A cursor has 256 stretches at most.
+**Fix.** The feed has its own thread and client. Each request takes places in its token's share, by its calls and its `limit`. A limit of 256 stretches came with this, and went with [490](490-a-node-refuses-its-own-cursor.md).
 
 **Cost.** One more thread, and one more connection to each node that the feed calls. A token that is alone can have about 1,300 requests open at a node with one shard, 125 with 256 shards, and 140 with the largest `limit`. More get 503.
 

@@ -1919,3 +1919,9 @@ No second reader has checked this yet.
 
 `a_salvage_replays_the_archive_and_rebuilds_debits` wanted one of the seeds 24 to 599 to rebuild a payment with fees. Five of the next 1,800 do, so about one change of the code in five left none in that range.
 It still judges all 576, and then judges further hundreds until one has such a payment.
+
+## A long cursor is no longer refused
+
+No second reader has checked this yet.
+
+`a_cursor_that_the_ledger_cannot_have_made_gets_a_400` wanted a 400 for 4,096 stretches, which is bug 490. That row became two tests: such a cursor is read on, and twenty of them use up their token's share and leave another's.

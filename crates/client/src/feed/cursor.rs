@@ -8,9 +8,6 @@ use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use serde::{Deserialize, Serialize};
 use types::{FeedTime, Head, Invalid, Key, KeyRange, Prefix, Stretch, Timestamp};
 
-/// A reader leaves about 64 at most. Each costs a call, so a cursor with many more is not taken.
-const MAX_STRETCHES: usize = 256;
-
 pub(super) const ALTERED: Invalid = Invalid("give that of an earlier page, unchanged, or `now`");
 
 /// Where a consumer of the change feed goes on. It works at any node, for ever. Store it as text.
@@ -21,6 +18,7 @@ pub struct FeedCursor {
     /// The latest era that any shard has shown.
     pub(super) era: u16,
     /// They cover the prefix in key order. Each is what is left to read of the last window.
+    /// A stored cursor may have one for each shard, so any number is taken. A server charges for each.
     pub(super) stretches: Vec<Stretch>,
 }
 
@@ -79,7 +77,8 @@ impl FeedCursor {
 
     /// Where the last window ended for this key. Its shard's present had reached that, and never goes back.
     pub(super) fn window_end(&self, key: Key) -> Option<FeedTime> {
-        self.stretches.iter().find(|stretch| stretch.keys.contains(key)).map(|stretch| stretch.until)
+        let place = self.stretches.partition_point(|stretch| stretch.keys.last < key);
+        self.stretches.get(place).map(|stretch| stretch.until)
     }
 
     fn unpack(bytes: &[u8]) -> Option<FeedCursor> {
@@ -97,8 +96,7 @@ impl FeedCursor {
             let head = it.head.map(|(time, passed)| Head { time: FeedTime(time ^ since), passed });
             stretches.push(Stretch { keys, since: FeedTime(since), until: FeedTime(it.until ^ since), head });
         }
-        let is_possible =
-            (1..=MAX_STRETCHES).contains(&stretches.len()) && stretches.iter().all(|stretch| stretch.is_possible());
+        let is_possible = !stretches.is_empty() && stretches.iter().all(|stretch| stretch.is_possible());
         is_possible.then_some(FeedCursor { prefix, source, era, stretches })
     }
 }

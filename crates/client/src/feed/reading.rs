@@ -14,7 +14,7 @@ use types::{FeedAnswer, FeedQuery, FeedTime, Key, Present, Record, Stretch, Want
 use super::cursor::{ALTERED, FeedCursor, Source};
 use crate::{Ask, Error, Reply, Unknown};
 
-/// The shards that are read at once. Each may leave two stretches in the cursor.
+/// The shards that are read at once. Each may leave two stretches in the cursor, and the quiet shards before it a third.
 const MAX_PARALLEL_READS: usize = 16;
 /// The separate ranges of keys that a window may leave out because they do not answer. Each leaves two stretches too.
 const MAX_GAPS: usize = 16;
@@ -181,7 +181,7 @@ impl Reading {
                 (Vec::from_iter(furthest_behind), Want::Window)
             }
             Stage::Reading => {
-                let asked = Vec::from_iter(places(has_events).take(MAX_PARALLEL_READS.min(room)));
+                let asked = Vec::from_iter(self.frontier().filter(|&place| has_events(&self.parts[place])).take(room));
                 let limit = (room / asked.len().max(1)) as u32;
                 (asked, Want::Events { limit })
             }
@@ -232,6 +232,14 @@ impl Reading {
             return Err(self.trouble.unwrap_or(Unknown::Silence.into()).into());
         }
         Ok(Changes { events: self.events, cursor: FeedCursor { stretches, ..self.cursor }, caught_up })
+    }
+
+    /// The first unread parts, of which each run of quiet ones counts with the unread part after it, or else as one. Such a run stays in
+    /// the cursor until all before it is read, so reading must not get far ahead of a busy shard.
+    fn frontier(&self) -> impl Iterator<Item = usize> {
+        let is_unread = |place: usize| self.parts.get(place).is_some_and(Part::is_unread);
+        let counts = move |&place: &usize| is_unread(place) && !(self.parts[place].is_quiet() && is_unread(place + 1));
+        (0..self.parts.len()).filter(counts).take(MAX_PARALLEL_READS)
     }
 
     /// Cuts the parts where the routes say that shards end.
@@ -297,7 +305,7 @@ impl Reading {
     /// With too many gaps already, a part that fails in the middle of a window is asked again.
     fn leave_out(&mut self, place: usize, error: Error) {
         (self.trouble, self.wants_routes) = (Some(error), true);
-        if self.stage == Stage::Probing || self.stretches().len() < 2 * (MAX_GAPS + MAX_PARALLEL_READS) {
+        if self.stage == Stage::Probing || self.stretches().len() < 2 * MAX_GAPS + 3 * MAX_PARALLEL_READS {
             self.parts[place].is_left_out = true;
             self.parts[place].end_window_at(FeedTime::START);
         }

@@ -48,26 +48,51 @@ fn a_cursor_that_the_ledger_cannot_have_made_gets_a_400() {
     let bench = Bench::start(1);
     let (reader, _) = bench.token(grant(&["feed"], None));
     let cursor = present_cursor(&bench, &reader);
-    let many = (1..4096_u64).map(|place| ((place << 52).reverse_bits(), 0, 0, None));
     for (cursor, expected) in [
         (altered(&cursor, |_| {}), 200),
         (altered(&cursor, |stretches| stretches[0].2 = 1 << 47), 400),
         (altered(&cursor, |stretches| stretches[0].1 += 1 << 47), 400),
-        (altered(&cursor, |stretches| stretches.extend(many)), 400),
     ] {
         let (status, answer) = bench.http(0, &reader, &format!("GET /v1/changes?cursor={cursor}"), "");
         assert_eq!(status, expected, "{answer}");
     }
 }
 
+/// Version `158f405f` could give a stretch for each shard.
+fn lengthened(cursor: &str) -> String {
+    altered(cursor, |stretches| stretches.extend((1..4096_u64).map(|place| ((place << 52).reverse_bits(), 0, 0, None))))
+}
+
+#[test]
+fn a_stored_cursor_of_thousands_of_stretches_is_read_on_and_becomes_short() {
+    let bench = Bench::start(1);
+    let (reader, _) = bench.token(grant(&["feed"], None));
+    let request = format!("GET /v1/changes?wait_ms=9000&cursor={}", lengthened(&present_cursor(&bench, &reader)));
+    bench.pay(1);
+    let (status, page) = eventually(|| Some(bench.http(0, &reader, &request, "")).filter(|(status, _)| *status != 503));
+    assert_eq!((status, page["events"].as_array().map(Vec::len)), (200, Some(2)), "{page}");
+    assert!(page["cursor"].as_str().unwrap().len() < 100);
+}
+
 #[test]
 #[ignore = "long"]
 fn one_tokens_waiting_consumers_leave_room_for_anothers() {
+    crowd_the_feed(200, str::to_owned);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_few_long_cursors_use_up_their_tokens_share() {
+    crowd_the_feed(20, lengthened);
+}
+
+fn crowd_the_feed(consumers: usize, alter: fn(&str) -> String) {
     let bench = Bench::start(1);
     let [greedy, other] = [(); 2].map(|()| bench.token(Grant { rate: None, ..grant(&["feed"], None) }).0);
-    let request = format!("GET /v1/changes?limit=10000&cursor={}", present_cursor(&bench, &other));
-    let waiting = head(&format!("{request}&wait_ms=15000"), &greedy, 0);
-    let sockets = Vec::from_iter((0..200).map(|_| send(&bench, &waiting)));
+    let cursor = present_cursor(&bench, &other);
+    let [waiting, request] = [alter(&cursor), cursor].map(|it| format!("GET /v1/changes?limit=10000&cursor={it}"));
+    let waiting = head(&format!("{waiting}&wait_ms=15000"), &greedy, 0);
+    let sockets = Vec::from_iter((0..consumers).map(|_| send(&bench, &waiting)));
     sockets.iter().for_each(|socket| socket.set_nonblocking(true).unwrap());
     assert_eq!(eventually(|| sockets.iter().find_map(status)), 503);
     assert_eq!(bench.http(0, &other, &request, "").0, 200);

@@ -259,3 +259,20 @@ fn a_restored_ledger_takes_only_the_cursors_from_before_its_cut() {
     events.extend(ledger.catch_up(&mut cursor, 1000));
     assert!(by_account(events) == ledger.truth());
 }
+
+#[test]
+fn a_cursor_stays_small_behind_a_busy_shard_while_every_other_one_is_quiet() {
+    let mut ledger = Ledger::new(11, true);
+    (0..9).for_each(|_| ledger.split_all());
+    let mut cursor = FeedCursor::beginning(Prefix::ROOT);
+    let mut events = ledger.catch_up(&mut cursor, 1000);
+    let payers = BTreeMap::from_iter((1..ACCOUNTS).map(AccountId::from).map(|it| (ledger.owner(it.key()), it)));
+    for (place, payer) in payers.into_values().enumerate().step_by(2) {
+        (0..if place == 0 { 2000 } else { 1 }).for_each(|_| ledger.pay(payer, 0.into(), 1));
+    }
+    let mut page = ledger.page(&cursor, 1000).unwrap();
+    events.extend(page.events);
+    assert!(page.cursor.to_string().len() <= 2000, "{}", page.cursor);
+    events.extend(ledger.catch_up(&mut page.cursor, 1000));
+    assert!(by_account(events) == ledger.truth());
+}
