@@ -79,6 +79,7 @@ Older entries also use these words:
 - [slow-nodes.md](decisions/slow-nodes.md): finding a slow node by signals that leading does not cause.
 - [counting-time.md](decisions/counting-time.md): holds that count elapsed time, with no poll.
 - [fence-lease.md](decisions/fence-lease.md): why a replaced cluster cannot spend, and what that costs.
+- [checking-declarations.md](decisions/checking-declarations.md): how a false `--stopped` is found, and when it cannot be.
 - [lost-disks.md](decisions/lost-disks.md): `trust` names the disks that it gives up.
 - [marks-layout.md](decisions/marks-layout.md): marks that a versioned bucket does not slow.
 - [old-formats.md](decisions/old-formats.md): old data opens, and old programs are unsupported.

@@ -24,7 +24,10 @@ In the first cases, none of 96 payments was now missing, and the old folders ser
 **Cost.** A store that answers with redirects, as one does that hands downloads to a cache, can no longer hold an archive. A restore refuses a list of `ancestors` in which somebody has written a relative path.
 Opening a bucket builds the S3 client twice, since credentials come from services that do not speak S3.
 
-**What no check can see.** A gateway that itself answers a write with an empty 200 and an `ETag`, or a listing with S3's own document, is a store that lies.
+**A gateway that answers a write with an empty 200 and an `ETag`** still lost history. The last KiB of each new object is now read back before the write counts: `a_write_that_only_a_gateway_has_acknowledged_is_not_stored`.
+That costs a read for each write, and a listing too for an empty object, such as a mark.
+
+**What no check can see.** A gateway that gives back what it has not stored, or answers a listing with S3's own document, is a store that lies.
 
 **What was tried to break it.** Under redirects, pages and a mix of seven kinds of answer, another tester missed none of 373 payments, and old folders served in none of 38 starts. Three S3 servers still worked, as did
 TLS, a proxy, and imitations of the services that give credentials. That tester found these, which are mended. Each has a test that fails without its mend, and the scripts for the first two now pass.

@@ -38,4 +38,7 @@ Rival restores during unmounts left one cluster unfenced, and the two faults abo
 
 On real processes, two rehearsals were refused while their successor's folder was away, and a node that started without its archive's folder took a backup once that was back. The link that is pointed elsewhere was checked only by reading.
 
-**What is left.** A copy of the same cluster's archive that lies beneath the mount point, with its `cluster`, cannot be told from the archive. Files that an earlier release hid there must be moved by hand.
+**A copy beneath the mount point** has the cluster's `cluster`, and was still taken for the archive. The file `original` now holds the number of its own inode. A folder in which it does not fit takes no history, backup or revocation, and gives no marks,
+until `fence --move-to` adopts it, which also syncs it. The test is `a_copy_at_the_archives_path_takes_no_history_until_the_operator_has_moved_the_fence`. It costs one small read for each write, and one command after a move.
+
+**What is left.** A clone of the whole volume keeps its inodes, and a copy from before `original` was written has none. Neither can be told from the archive. Files that an earlier release hid there must be moved by hand.

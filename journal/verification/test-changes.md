@@ -1925,3 +1925,9 @@ It still judges all 576, and then judges further hundreds until one has such a p
 No second reader has checked this yet.
 
 `a_cursor_that_the_ledger_cannot_have_made_gets_a_400` wanted a 400 for 4,096 stretches, which is bug 490. That row became two tests: such a cursor is read on, and twenty of them use up their token's share and leave another's.
+## The roll call, and writes that are read back
+
+No second reader has checked these yet.
+
+- In `processes/backups.rs`, three restores declared a running cluster stopped, to see it stop by itself. That is now refused (bug 400), so they declare nothing, and one gives `fence --stopped` once the node has died. A fourth kills its node first. Their assertions are unchanged.
+- In `stores/marks.rs`, two counts of requests include the read-back (bug 127). They are still exact, and allow no deletion.

@@ -24,6 +24,8 @@ const MAX_BACKOFF: Duration = Duration::from_secs(3);
 const PROMPT_RETRY_TIMEOUT: Duration = Duration::from_secs(2);
 /// So many names in order show that the store lists in order. A directory bucket does not.
 const FIRST_PAGE_NAMES: usize = 24;
+/// So much of a new object's end is read back. That covers its footer or its checksum, and fits in a packet.
+const READ_BACK_BYTES: usize = 1 << 10;
 
 #[derive(Clone)]
 pub(crate) struct Bucket {
@@ -87,6 +89,17 @@ impl Bucket {
             }
             result => Ok(result.map(|_| true)?),
         }
+    }
+
+    /// Fails unless the object ends as `contents` do. A gateway can acknowledge a write by itself, but cannot give it back.
+    pub async fn read_back(&self, path: &Path, contents: &Bytes) -> Result<(), Error> {
+        let start = contents.len().saturating_sub(READ_BACK_BYTES);
+        let end = match start {
+            0 => self.get(path).await?,
+            _ => self.get_range(path, start as u64..contents.len() as u64).await?,
+        };
+        let is_stored = end.is_some_and(|end| end == contents[start..]);
+        is_stored.then_some(()).ok_or_else(|| Error::Unreachable(format!("`{path}` was acknowledged, and not stored")))
     }
 
     pub async fn replace(&self, path: &Path, contents: Bytes) -> Result<(), Error> {

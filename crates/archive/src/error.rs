@@ -61,6 +61,16 @@ pub enum Error {
     LinkNotCopied(Box<Error>),
     #[error("this cluster does not wait for {0:016x}")]
     NotAwaited(u64),
+    #[error(
+        "a node of cluster {0:016x} still runs, and has just answered at its fence; stop every one, or do not declare it stopped"
+    )]
+    StillRuns(u64),
+    #[error("{0} {1}; keep the fence in the archive itself, or in an empty folder or prefix outside it")]
+    UnfitPlace(Location, &'static str),
+    #[error(
+        "`fence` in the archive at {0} is a folder, and a restore needs that name; if the fence is there, move it with `pennyrail fence --move-to`, and then delete the folder"
+    )]
+    FenceIsFolder(Location),
 }
 
 impl Error {
@@ -87,7 +97,10 @@ impl Error {
             | Error::FenceChanged(_)
             | Error::DamagedLink(..)
             | Error::LinkNotCopied(_)
-            | Error::NotAwaited(_) => "the fence cannot be used",
+            | Error::NotAwaited(_)
+            | Error::StillRuns(_)
+            | Error::UnfitPlace(..)
+            | Error::FenceIsFolder(_) => "the fence cannot be used",
             Error::Folder(_) => "the archive's folder cannot be made",
         }
     }

@@ -175,6 +175,10 @@ impl Fence {
         &self.state
     }
 
+    pub(crate) fn place(&self) -> &Archive {
+        &self.place
+    }
+
     /// If it succeeds, the [state](Fence::state) was the last link at some moment during the call.
     pub async fn refresh(&mut self) -> Result<(), Error> {
         while self.state.successor.is_none() {
@@ -221,7 +225,7 @@ impl Fence {
         self.check_open()?;
         let mut next = self.state.clone().changed(change)?;
         if let Some(location) = &change.place {
-            next.place = self.archive.as_ref().unwrap_or(&self.place).claim_other(location).await?.describe().await?;
+            next.place = self.archive.as_ref().unwrap_or(&self.place).prepare_move(location).await?.describe().await?;
         }
         self.append(next).await
     }
@@ -236,8 +240,13 @@ impl Fence {
     /// can reach the place any more, and that the cluster was not replaced there.
     pub async fn recreate(archive: &Archive, change: &FenceChange) -> Result<Fence, Error> {
         archive.verify().await?;
-        let place = archive.claim_other(change.place.as_ref().unwrap_or(&archive.location)).await?;
+        let place = archive.prepare_move(change.place.as_ref().unwrap_or(&archive.location)).await?;
         let described = place.describe().await?;
+        if archive.latest_link().await.is_ok_and(|last| last.is_some_and(|last| last.place == described))
+            && let Ok(mut fence) = Fence::find_original(archive).await
+        {
+            return fence.change(change).await.map(|()| fence);
+        }
         let copies = [place.presumed_link().await?, archive.presumed_link().await?];
         let unknown = || FenceState { number: 0, longest: *wire::LEASES.end(), ..FenceState::late(described.clone()) };
         let last = copies.into_iter().flatten().max_by_key(|link| link.number).unwrap_or_else(unknown);
@@ -354,8 +363,15 @@ impl Archive {
     }
 
     async fn claim_other(&self, location: &Location) -> Result<Archive, Error> {
-        let place = Archive::with_variables(location.clone(), self.cluster, self.variables.clone())?;
+        let place = self.vacant_place(location).await?;
         place.claim().await.map(|()| place)
+    }
+
+    /// A move of the fence is also how an operator says that the archive has moved, to here or to the new place.
+    async fn prepare_move(&self, location: &Location) -> Result<Archive, Error> {
+        let place = self.claim_other(location).await?;
+        self.adopt_copy().await?;
+        place.adopt_copy().await.map(|()| place)
     }
 
     async fn describe(&self) -> Result<Place, Error> {

@@ -3,11 +3,14 @@
 //! **Invariant:** each request opens the folder once, reads there whose archive it is, and does all else relative to that
 //! descriptor. So what was checked is what is used, though a shared folder may be unmounted or mounted at any moment, and
 //! its path then leads to an empty folder on this machine's own disk.
+//!
+//! It may also lead to a copy of the archive. The file [`ORIGINAL`] gives that away, and a copy takes nothing from a node.
 
 use std::{
     fs::{self, File},
     io::{self, ErrorKind, Read, Seek, SeekFrom, Write},
     ops::Range,
+    os::unix::fs::MetadataExt,
     path::{self, Path, PathBuf},
     sync::Arc,
 };
@@ -16,7 +19,8 @@ use bytes::Bytes;
 use ledger::Timestamp;
 use rustix::{
     fs::{
-        Advice, AtFlags, FileType, Mode, OFlags, RawDir, fadvise, linkat, mkdirat, openat, renameat, statat, unlinkat,
+        Advice, AtFlags, FileType, Mode, OFlags, RawDir, fadvise, linkat, mkdirat, openat, renameat, statat, syncfs,
+        unlinkat,
     },
     io::Errno,
 };
@@ -28,6 +32,13 @@ use crate::{Error, HISTORY, Location, OWNER, compute, object::Object, owner_in};
 const PIECE_BYTES: usize = 128 << 10;
 /// A listing is read in pieces of this size, each of about a thousand names.
 const LISTING_BYTES: usize = 64 << 10;
+/// A file that holds the number of its own inode, which a copy of it does not have. On a file system that does not keep
+/// those numbers an operator empties it, and it then fits any.
+pub(crate) const ORIGINAL: &str = "original";
+/// An old copy's marks would hide that a shard has been rolled back, so they are not even read.
+const MARKS: &str = "marks";
+/// What would be lost if a copy took it. The rest is written by commands that may be meant for a copy, such as a restore.
+const WRITTEN_BY_NODES: [&str; 5] = [HISTORY, MARKS, "backups/", "revoked/", "probes/"];
 
 /// Makes a folder and any missing ancestors, and returns its canonical path. Syncing what is inside a folder does not
 /// make its own name durable, so without this a power cut could take the folder and all that is in it.
@@ -71,12 +82,30 @@ impl Folder {
         compute(move || Ok(folder.open()?.map(|(_, owner)| owner))).await
     }
 
-    /// This alone writes in a folder that has no owner.
+    /// This alone leaves anything in a folder that has no owner.
     pub async fn claim(&self, owner: Bytes) -> Result<bool, Error> {
         let folder = self.clone();
         compute(move || {
-            let claim = || OpenFolder(File::open(&folder.path)?).create(OWNER, &owner, Pace::AtOnce);
+            let claim = || {
+                let root = OpenFolder(File::open(&folder.path)?);
+                root.mark_as_original()?;
+                root.create(OWNER, &owner, Pace::AtOnce)
+            };
             claim().map_err(|error| folder.failure(OWNER, error))
+        })
+        .await
+    }
+
+    /// Writes a file and deletes it again, and gives the names that are there.
+    pub async fn try_unclaimed(&self) -> Result<Vec<String>, Error> {
+        let folder = self.clone();
+        compute(move || {
+            let attempt = || {
+                let root = OpenFolder(File::open(&folder.path)?);
+                root.delete(&root.stage(OWNER, b"trial", Pace::AtOnce)?)?;
+                root.names(".")
+            };
+            attempt().map_err(|error| folder.failure("", error))
         })
         .await
     }
@@ -96,7 +125,10 @@ impl Folder {
                 (Some((_, owner)), Some(cluster)) if owner_in(&owner) != Some(cluster) => {
                     Err(Error::Foreign(location()))
                 }
-                (Some((root, _)), _) => request(&root, &path).map_err(|error| folder.failure(&path, error)),
+                (Some((root, _)), _) => {
+                    let checked = if path.starts_with(MARKS) { root.refuse_copy().map(drop) } else { Ok(()) };
+                    checked.and_then(|()| request(&root, &path)).map_err(|error| folder.failure(&path, error))
+                }
             }
         })
         .await
@@ -138,6 +170,50 @@ impl OpenFolder {
     pub fn size(&self, path: &str) -> io::Result<Option<u64>> {
         // A network file system checks what it has cached only when a file is opened.
         found(self.open(path, OFlags::RDONLY))?.map(|file| Ok(file.metadata()?.len())).transpose()
+    }
+
+    /// Fails if a file at `path` would be lost in a copy. An archive of an earlier version is marked at its first write.
+    pub fn admit_write(&self, path: &str) -> io::Result<()> {
+        if WRITTEN_BY_NODES.iter().any(|area| path.starts_with(area)) && !self.refuse_copy()? {
+            // A node may have the right to write only in the subfolders.
+            _ = self.mark_as_original();
+        }
+        Ok(())
+    }
+
+    /// Whoever has made a copy may not have synced it.
+    pub fn adopt_copy(&self) -> io::Result<()> {
+        if self.is_original()? != Some(true) {
+            syncfs(&self.0)?;
+            self.mark_as_original()?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the folder is marked.
+    fn refuse_copy(&self) -> io::Result<bool> {
+        let advice = "this folder is only a copy of the archive. Mount the original, or if the archive has been moved here, run \
+                      `pennyrail fence --move-to` with the fence's place";
+        match self.is_original()? {
+            Some(false) => Err(io::Error::other(advice)),
+            is_original => Ok(is_original.is_some()),
+        }
+    }
+
+    fn is_original(&self) -> io::Result<Option<bool>> {
+        let Some(mut file) = found(self.open(ORIGINAL, OFlags::RDONLY))? else { return Ok(None) };
+        let mut named = Vec::new();
+        file.read_to_end(&mut named)?;
+        Ok(Some(named.trim_ascii().is_empty() || named == file.metadata()?.ino().to_string().as_bytes()))
+    }
+
+    fn mark_as_original(&self) -> io::Result<()> {
+        let staged = self.stage(ORIGINAL, &[], Pace::AtOnce)?;
+        let mut file = self.open(&staged, OFlags::WRONLY)?;
+        file.write_all(file.metadata()?.ino().to_string().as_bytes())?;
+        file.sync_all()?;
+        renameat(&self.0, staged, &self.0, ORIGINAL)?;
+        self.0.sync_all()
     }
 
     /// The file appears whole or not at all. Returns whether it now has these contents: one that exists is never replaced.

@@ -24,11 +24,13 @@ mod object;
 mod pages;
 mod reader;
 mod revocations;
+mod roll_call;
 mod rules;
 mod scan;
 mod sealed;
 mod store;
 mod timeouts;
+mod vacancy;
 
 use std::{
     ffi::OsString,
@@ -135,6 +137,11 @@ impl Archive {
         }
         let is_ours = self.store.claim(self.owner.clone()).await?;
         is_ours.then_some(()).ok_or_else(|| Error::Foreign(self.location.clone()))
+    }
+
+    /// Makes a copy of the archive's folder durable, and lets nodes use it as the archive from now on.
+    pub async fn adopt_copy(&self) -> Result<(), Error> {
+        self.store.adopt_copy().await
     }
 
     /// Some servers ignore the condition of a write. On those a file, a claim or a fence could replace another.

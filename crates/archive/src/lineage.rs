@@ -123,7 +123,14 @@ impl Archive {
 
     /// The archive of the cluster that has replaced this one's, if any has.
     pub(crate) async fn successor(&self) -> Result<Option<Archive>, Error> {
-        let Some(fence) = read_text(&self.store, FENCE).await? else { return Ok(None) };
+        let fence = read_text(&self.store, FENCE).await;
+        if fence.is_err()
+            && matches!(self.location, Location::Folder(_))
+            && !self.store.names(&FENCE.into()).await?.is_empty()
+        {
+            return Err(Error::FenceIsFolder(self.location.clone()));
+        }
+        let Some(fence) = fence? else { return Ok(None) };
         self.store.sync(&FENCE.into()).await?;
         let unreadable = || Error::BadLineage(self.location.clone(), FENCE);
         let (id, location) = fence.trim_end().split_once('\n').ok_or_else(unreadable)?;

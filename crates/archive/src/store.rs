@@ -93,6 +93,22 @@ impl Store {
         }
     }
 
+    /// The names at the top of a place that has no owner. It fails for a folder that cannot be written.
+    pub async fn try_unclaimed(&self) -> Result<Vec<String>, Error> {
+        match &self.place {
+            Place::Folder(folder) => folder.try_unclaimed().await,
+            Place::Bucket(_) => self.names(&Path::default()).await,
+        }
+    }
+
+    /// It takes as long as the copy's disk needs.
+    pub async fn adopt_copy(&self) -> Result<(), Error> {
+        match &self.place {
+            Place::Folder(folder) => folder.with("", |root, _| root.adopt_copy()).await,
+            Place::Bucket(_) => Ok(()),
+        }
+    }
+
     pub async fn get(&self, path: &Path) -> Result<Option<Bytes>, Error> {
         self.send(Limit::Learnt("get"), path, OpenFolder::read, async |bucket, path| bucket.get(&path).await).await
     }
@@ -135,8 +151,19 @@ impl Store {
 
     async fn create_within(&self, limit: Limit, pace: Pace, path: &Path, contents: Bytes) -> Result<bool, Error> {
         let copy = contents.clone();
-        let of_bucket = |bucket: Bucket, path| async move { bucket.create(&path, copy).await };
-        self.send(limit, path, move |root, path| root.create(path, &contents, pace), of_bucket).await
+        let of_bucket = |bucket: Bucket, path| async move {
+            let is_ours = bucket.create(&path, copy.clone()).await?;
+            // Nothing depends on what a probe writes.
+            if is_ours && matches!(limit, Limit::Write) {
+                bucket.read_back(&path, &copy).await?;
+            }
+            Ok(is_ours)
+        };
+        let of_folder = move |root: &OpenFolder, path: &str| {
+            root.admit_write(path)?;
+            root.create(path, &contents, pace)
+        };
+        self.send(limit, path, of_folder, of_bucket).await
     }
 
     pub async fn replace(&self, path: &Path, contents: Bytes) -> Result<(), Error> {

@@ -22,7 +22,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use wire::{Boot, DiskId};
 
 use crate::{
-    Error, Fault, Folder, Log, Sizes, Snapshots,
+    Error, Fault, File, Folder, Log, Sizes, Snapshots,
     format::Name,
     replay::replay,
     run::Run,
@@ -32,6 +32,7 @@ use crate::{
 };
 
 const REJECTED: &str = "rejected-";
+const TRIAL: &str = "trial-write";
 
 pub struct Disk<F: Folder> {
     pub folder: F,
@@ -131,6 +132,14 @@ impl<F: Folder> Disk<F> {
     pub fn check_unused(&self) -> Result<(), Error> {
         let is_used = self.folder.list()?.iter().any(|name| Name::parse(name).is_some() || name.starts_with(REJECTED));
         if is_used { Err(Error::Used) } else { Ok(()) }
+    }
+
+    /// The same, and it also tries a write of the size that founding needs. It is for a caller that has more to lose.
+    pub fn check_foundable(&self) -> Result<(), Error> {
+        self.check_unused()?;
+        let file = self.folder.create(TRIAL)?;
+        let written = file.write(0, &vec![1; 4 * self.sizes.first_segment_bytes as usize]).and_then(|()| file.sync());
+        Ok(written.and(self.folder.remove(TRIAL))?)
     }
 
     /// Begins a run. If the files are rejected, a second reader is made and is given nothing.

@@ -24,7 +24,7 @@ pub struct Args {
     #[arg(long, value_name = "TIME", value_parser = lease)]
     lease: Option<Duration>,
     /// Keep the fence here: the archive, or an empty folder or prefix that every node reaches
-    #[arg(long, value_name = "PLACE", value_parser = typed::archive)]
+    #[arg(long, value_name = "PLACE", value_parser = place)]
     move_to: Option<Location>,
     // This lets a cluster serve again whose fence has been lost. It is off because nothing can check the operator's word, and
     // a wrong one can leave two live ledgers. Give it only after a move of the archive, or the loss of the fence's place. See
@@ -49,6 +49,11 @@ impl Args {
     async fn change(&self, archive: &Archive) -> Result<Fence> {
         let stopped = self.stopped.iter().map(|cluster| cluster.0).collect();
         let change = FenceChange { lease: self.lease, place: self.move_to.clone(), stopped };
+        if !change.stopped.is_empty()
+            && let Ok(Some(parent)) = archive.parent().await
+        {
+            parent.check_stopped(change.stopped.clone()).await?;
+        }
         let mut fence = match Fence::find_original(archive).await {
             Err(error @ Error::Fenced(_)) => return Err(error.into()),
             // The operator's word is taken only if the place cannot speak for itself.
@@ -75,6 +80,17 @@ fn describe(cluster: u64, fence: &Fence) -> String {
     lines
         .extend(state.awaited.keys().map(|old| format!("It gives none until those of cluster {old:016x} have ended.")));
     lines.join("\n")
+}
+
+/// A bucket whose `s3://` has been forgotten must not become a folder on the operator's machine.
+fn place(text: &str) -> Result<Location> {
+    let place = typed::archive(text)?;
+    let is_doubtful = matches!(&place, Location::Folder(folder) if folder.is_relative() && !folder.exists());
+    ensure!(
+        !is_doubtful,
+        "there is no such folder here; give a new one by its full path, or a bucket as s3://BUCKET/PREFIX"
+    );
+    Ok(place)
 }
 
 pub fn lease(text: &str) -> Result<Duration> {

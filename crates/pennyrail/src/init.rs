@@ -38,8 +38,8 @@ pub struct Args {
     /// Make the restored cluster the live ledger, and fence this one for good. The new one serves once the old one's leases have ended
     #[arg(long, value_name = "CLUSTER_ID", requires = "restore", value_parser = cluster_id)]
     replace: Option<ClusterId>,
-    // This saves the wait for the old nodes' leases, which is 16.5 minutes by default. It is off because nothing can check it,
-    // and an old node that does run can spend until its lease ends. Give it once you have stopped every one yourself. See
+    // This saves the wait for the old nodes' leases, which is 16.5 minutes by default. It is off because no roll call finds
+    // a node that is paused or cut off, which can spend until its lease ends. Give it once you have stopped every one yourself. See
     // journal/decisions/fence-lease.md.
     /// Declare that no node of these clusters runs, or will, so that the new one need not wait for their leases
     #[arg(long, value_name = "CLUSTER_ID", requires = "replace", value_delimiter = ',', value_parser = cluster_id)]

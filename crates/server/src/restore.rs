@@ -150,7 +150,7 @@ impl Successor<'_> {
     pub async fn found(&self, source: &Archive, backup: AuditedBackup) -> Result<Duration> {
         let AuditedBackup { mut manifest, outlines, .. } = backup;
         let disk = self.folder.disk(&self.config.addr);
-        disk.check_unused().with_context(|| self.folder.unusable())?;
+        disk.check_foundable().with_context(|| self.folder.unusable())?;
         ensure!(source.cluster() != self.cluster.0, "a restored cluster needs an id of its own");
         let mut replaced = match self.replaces {
             Some(cluster) => Some(self.replaceable(source, &manifest, cluster).await?),
@@ -162,29 +162,42 @@ impl Successor<'_> {
         awaited.retain(|&cluster, _| !self.has_stopped(ClusterId(cluster)));
         let wait = wire::time_to_outlast(awaited.values().copied().max().unwrap_or_default());
         let mut revoked = source.revocations().await?;
+        let unreachable = replaced.as_ref().filter(|it| it.fence.is_none()).map(|it| it.archive.cluster());
+        let declared = BTreeSet::from_iter(self.stopped.iter().chain(self.destroyed).map(|cluster| cluster.0));
+        source.check_stopped(declared.into_iter().filter(|&cluster| Some(cluster) != unreachable)).await?;
 
-        let archive = self.archive.connect(self.cluster)?;
-        archive.claim().await?;
+        let archive = self.fence.claim(self.archive, self.cluster).await?;
         archive.descend_from(source).await?;
         Fence::found(&archive, self.fence.place.as_ref(), lease, awaited).await?;
-        let mut origin = Origin::Rehearsal(manifest.name);
-        if let Some(replaced) = &mut replaced {
-            if let Some(fence) = &mut replaced.fence {
-                fence.close(&archive).await?;
+        let take_over = async {
+            let mut origin = Origin::Rehearsal(manifest.name);
+            if let Some(replaced) = &mut replaced {
+                if let Some(fence) = &mut replaced.fence {
+                    fence.close(&archive).await?;
+                }
+                replaced.archive.fence(&archive).await?;
+                // The new cluster reads its backup and its history there, and it may have been copied a moment ago.
+                source.adopt_copy().await?;
+                origin = Origin::Replacement(manifest.name);
+                // They are read again after the fence, from which on the replaced cluster adds nothing.
+                revoked.extend(source.revocations().await?);
             }
-            replaced.archive.fence(&archive).await?;
-            origin = Origin::Replacement(manifest.name);
-            // They are read again after the fence, from which on the replaced cluster adds nothing.
-            revoked.extend(source.revocations().await?);
-        }
-        revoke(&mut manifest.tokens, revoked);
-        // A rehearsal has nothing that is worth a schedule of backups.
-        manifest.policy.backup_every.take_if(|_| replaced.is_none());
+            revoke(&mut manifest.tokens, revoked);
+            // A rehearsal has nothing that is worth a schedule of backups.
+            manifest.policy.backup_every.take_if(|_| replaced.is_none());
 
-        let replicas = self.replicas.unwrap_or(manifest.cluster_config.replicas);
-        let cluster_config = ClusterConfig { cluster: self.cluster, replicas, origin, ..manifest.cluster_config };
-        startup::found_restored(disk, self.config, cluster_config, &manifest, &outlines, self.nodes)
-            .with_context(|| self.folder.unusable())?;
+            let replicas = self.replicas.unwrap_or(manifest.cluster_config.replicas);
+            let cluster_config = ClusterConfig { cluster: self.cluster, replicas, origin, ..manifest.cluster_config };
+            startup::found_restored(disk, self.config, cluster_config, &manifest, &outlines, self.nodes)
+                .with_context(|| self.folder.unusable())
+        };
+        take_over.await.map_err(|error| match self.replaces {
+            Some(ClusterId(old)) => error.context(format!(
+                "the restore has failed half way, and cluster {old:016x} may be fenced already. Run it again with an empty \
+                 folder and another empty archive, as \"If a restore fails half way\" in docs/guides/backup.md says"
+            )),
+            None => error,
+        })?;
         Ok(wait)
     }
 

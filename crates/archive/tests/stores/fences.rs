@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fs, path::PathBuf, time::Duration};
 
 use archive::{Archive, Error, Fence, FenceChange, Location};
 
-use crate::{CLUSTER, in_folder, on_s3, s3};
+use crate::{CLUSTER, file, in_folder, oddities, on_s3, s3};
 
 const LEASE: Duration = Duration::from_secs(10);
 
@@ -196,4 +196,43 @@ async fn a_change_with_a_wrong_place_changes_nothing() {
     let (before, place) = (apart.fence.state().clone(), Some(Location::Folder(apart.path("taken"))));
     assert!(apart.fence.change(&FenceChange { lease: Some(2 * LEASE), place, stopped: vec![9] }).await.is_err());
     assert_eq!(*Fence::find(&apart.archive).await.unwrap().state(), before);
+}
+
+#[tokio::test]
+async fn a_fence_is_not_moved_into_an_archive_or_among_other_files() {
+    let mut apart = Apart::awaiting(&[]).await;
+    fs::create_dir_all(apart.path("data/log")).unwrap();
+    std::os::unix::fs::symlink(apart.path("archive"), apart.path("alias")).unwrap();
+    for name in ["archive/fence", "alias/fence", "third/fence", "data", ""] {
+        let moved = apart.fence.change(&moving(Location::Folder(apart.path(name)))).await;
+        assert!(matches!(moved, Err(Error::UnfitPlace(..))), "{name}: {moved:?}");
+    }
+    assert!(!apart.path("archive/fence").exists());
+    for name in ["archive/../beside", "alias"] {
+        apart.fence.change(&moving(Location::Folder(apart.path(name)))).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_fence_that_is_sound_where_it_is_to_be_made_anew_stays_as_it_is() {
+    let dir = tempfile::tempdir().unwrap();
+    let archive = in_folder(dir.path(), CLUSTER);
+    let fence = found(&archive).await;
+    assert_eq!(Fence::recreate(&archive, &FenceChange::default()).await.unwrap().state(), fence.state());
+}
+
+#[tokio::test]
+async fn a_copy_at_the_archives_path_takes_no_history_until_the_operator_has_moved_the_fence() {
+    let mut apart = Apart::awaiting(&[]).await;
+    let [path, detached] = ["archive", "detached"].map(|name| apart.path(name));
+    fs::rename(&path, &detached).unwrap();
+    assert!(std::process::Command::new("cp").arg("-a").args([&detached, &path]).status().unwrap().success());
+    for node in [&apart.archive, &in_folder(&path, CLUSTER)] {
+        assert!(node.write(file(1), oddities()).await.is_err_and(|why| why.to_string().contains("only a copy")));
+        assert!(node.marks(ledger::MarkQuery::ALL).await.is_err() && node.probe(1).await.is_err());
+    }
+    apart.fence.change(&moving(Location::Folder(apart.path("third")))).await.unwrap();
+    apart.archive.write(file(1), oddities()).await.unwrap();
+    fs::write(path.join("original"), "\n").unwrap();
+    apart.archive.write(file(2), oddities()).await.unwrap();
 }

@@ -182,3 +182,17 @@ async fn known_bug_113_a_bare_404_takes_one_page_at_a_store_that_ignores_where_t
     restored.claim().await.unwrap();
     assert!(restored.descend_from(&parent).await.is_ok(), "a bare 404 took more than a page");
 }
+
+#[tokio::test]
+async fn a_write_that_only_a_gateway_has_acknowledged_is_not_stored() {
+    for blank in [(200, ""), (404, "<Error><Code>NoSuchKey</Code></Error>")] {
+        let archive = after_the_check("ETag: \"1\"", move |line| match line {
+            _ if line.starts_with("PUT") => (200, ""),
+            _ if line.contains("list-type") => (200, "<ListBucketResult></ListBucketResult>"),
+            _ if line.contains("/history/") || line.contains("/revoked/") => blank,
+            _ => (404, "<Error><Code>NoSuchKey</Code></Error>"),
+        });
+        assert!(archive.write(crate::file(1), crate::oddities()).await.is_err());
+        assert!(archive.write_revocations(&[wire::Fingerprint([1; 32])]).await.is_err());
+    }
+}

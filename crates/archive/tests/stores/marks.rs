@@ -94,7 +94,9 @@ async fn reading_a_shards_marks_costs_the_same_however_many_there_have_been_and_
         for &prefix in marking {
             let marks = (count / 2 + 1..=count).map(|count| archive.put_mark(mark(prefix, 5, count), Format::V4));
             let requests = memory.requests_of(async { try_join_all(marks).await.unwrap() }).await;
-            assert!(requests.iter().all(|method| ["GET", "PUT"].contains(&method.as_str())), "{requests:?}");
+            // An empty object is read back by a listing that starts at its name.
+            let sent = |method| requests.iter().filter(|it| *it == method).count();
+            assert_eq!((sent("LIST"), sent("GET") + 2 * sent("PUT")), (sent("PUT"), requests.len()), "{requests:?}");
         }
         let reading = async { assert_eq!(read(&archive, shards[0]).await, [mark(shards[0], 5, count)]) };
         // The owner, the series of the prefix and of the four that are wider, and the series below it.
@@ -136,7 +138,7 @@ async fn all_the_idle_shards_that_a_node_leads_share_one_write() {
         try_join_all(marks).await.unwrap()
     };
     round(1).await;
-    assert_eq!(memory.requests_of(round(2)).await, ["GET", "PUT"]);
+    assert_eq!(memory.requests_of(round(2)).await, ["GET", "PUT", "GET"]);
     assert!(read(&memory.archive(), shards[3]).await.contains(&mark(shards[3], 5, 2)));
 
     let damage = |(key, sheet): (&String, &mut Vec<u8>)| _ = key.contains("/sheets/").then(|| sheet[3] ^= 1);

@@ -19,7 +19,7 @@ use crate::{
 
 const LEASE: Duration = Duration::from_secs(3);
 
-fn fence(archive: &Path, args: &[&str]) -> Output {
+pub fn fence(archive: &Path, args: &[&str]) -> Output {
     run(["fence", "--archive", archive.to_str().unwrap()].iter().chain(args))
 }
 
@@ -55,15 +55,19 @@ fn switch(bench: &mut Bench, command: Vec<String>) -> Vec<String> {
     previous
 }
 
+fn cut_off_from_the_archive(bench: &mut Bench) {
+    let mut cut_off = bench.cluster.nodes[0].command.clone();
+    let at = cut_off.iter().position(|word| word == "--archive").unwrap();
+    cut_off[at + 1] += "-unmounted";
+    switch(bench, cut_off);
+}
+
 #[test]
 #[ignore = "long"]
 fn a_replaced_cluster_that_cannot_reach_its_fence_has_stopped_paying_when_its_replacement_begins() {
     let mut bench = Bench::start_founded_with(1, "--lease=3s");
     let (name, id, new) = (back_up(&bench), cluster_of(&archive(&bench)), tempdir().unwrap());
-    let mut cut_off = bench.cluster.nodes[0].command.clone();
-    let at = cut_off.iter().position(|word| word == "--archive").unwrap();
-    cut_off[at + 1] += "-unmounted";
-    switch(&mut bench, cut_off);
+    cut_off_from_the_archive(&mut bench);
 
     let (output, command) = replace_from(&archive(&bench), &bench, &name, &id, &new, &[]);
     assert!(said(output).contains("3s 300ms"));
@@ -226,6 +230,20 @@ fn a_local_cluster_serves_from_a_copy_of_its_whole_folder() {
 }
 
 #[test]
+fn a_local_cluster_that_starts_again_keeps_its_fence_as_it_was() {
+    let dir = tempdir().unwrap();
+    let plan = Plan::new(PROGRAM, dir.path().into(), 1);
+    let cluster = Cluster::start(&plan).unwrap();
+    let describe = || said(fence(&dir.path().join("archive"), &[]));
+    let before = describe();
+    drop(cluster);
+    // A process that another test is just starting may hold the folder's lock for a moment.
+    let again = eventually(|| Cluster::start(&plan).ok());
+    assert_eq!(describe(), before);
+    again.destroy().unwrap();
+}
+
+#[test]
 fn restores_from_a_copy_and_from_an_original_that_was_away_leave_one_ledger() {
     let mut old = Bench::start(1);
     let (name, original, away) = (back_up(&old), archive(&old), old.dir.path().join("away"));
@@ -272,4 +290,63 @@ fn a_link_is_not_believed_until_its_reader_has_synced_it() {
     };
     assert_fails(&read(Disk::LosingNames), "Input/output error");
     said(read(Disk::Sound));
+}
+
+#[test]
+#[ignore = "long"]
+fn a_cluster_whose_node_runs_cannot_be_declared_stopped() {
+    let old = Bench::start(1);
+    let (name, id, new) = (back_up(&old), cluster_of(&archive(&old)), tempdir().unwrap());
+    for word in ["--stopped", "--destroyed"] {
+        assert_fails(&replace_from(&archive(&old), &old, &name, &id, &new, &[word, &id]).0, "still runs");
+    }
+    assert!(!said(fence(&archive(&old), &[])).contains("closed"));
+}
+
+#[test]
+fn a_restore_that_cannot_write_its_folder_leaves_the_fence_open() {
+    let old = Bench::start(1);
+    let (name, id, new) = (back_up(&old), cluster_of(&archive(&old)), tempdir().unwrap());
+    let data = new.path().join("data");
+    fs::create_dir(&data).unwrap();
+    Disk::Full.put_at(&data);
+    let prefix = faulty_disk::prefix(&faulty_disk::compile(new.path()), &data);
+    let mut init = Command::new(&prefix[0]);
+    init.current_dir(&new).args(&prefix[1..]).args([PROGRAM, "init", "--data=data", "--witness-dir=."]);
+    init.args(["--restore", &name, "--replace", &id, "--from"]).arg(archive(&old));
+    assert_fails(&init.output().unwrap(), "No space left");
+    assert!(!said(fence(&archive(&old), &[])).contains("closed"));
+}
+
+#[test]
+fn a_wrong_place_for_the_fence_is_refused_before_anything_is_claimed() {
+    let dir = tempdir().unwrap();
+    fs::write(dir.path().join("file"), "").unwrap();
+    let run =
+        |words: &[&str]| Command::new(PROGRAM).current_dir(&dir).args(words).arg("--archive=archive").output().unwrap();
+    let init = |place| run(&["init", "--data=data", "--witness-dir=.", "--fence", place]);
+    assert_fails(&init("file/fence"), "Not a directory");
+    assert_fails(&init("archive/fence"), "inside an archive");
+    said(init("fence"));
+    assert!(!run(&["fence", "--move-to", "far-bucket/fence"]).status.success());
+    assert!(!dir.path().join("far-bucket").exists());
+}
+
+/// A salvage cannot rebuild a shard that has no replica left without a backup.
+#[test]
+#[should_panic(expected = "no backups")]
+fn known_bug_401_a_new_cluster_takes_backups() {
+    assert!(wire::Policy::default().backup_every.is_some(), "no backups are taken by default");
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "both serve")]
+fn known_bug_400_a_node_that_is_cut_off_from_its_fence_and_declared_stopped_does_not_pay() {
+    let mut bench = Bench::start(1);
+    let (name, id, new) = (back_up(&bench), cluster_of(&archive(&bench)), tempdir().unwrap());
+    cut_off_from_the_archive(&mut bench);
+    said(replace_from(&archive(&bench), &bench, &name, &id, &new, &["--stopped", &id]).0);
+    let waits = said(fence(&new.path().join("archive"), &[])).contains("gives none");
+    assert!(waits || bench.pay_within(1, Duration::from_secs(30))[0].is_err(), "both serve");
 }

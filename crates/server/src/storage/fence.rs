@@ -45,6 +45,17 @@ pub struct FencePlan {
     pub lease: Option<Duration>,
 }
 
+impl FencePlan {
+    /// Claims a new cluster's archive, unless its fence could not be founded. A claim is for good.
+    pub(crate) async fn claim(&self, archive: &ArchivePlace, cluster: ClusterId) -> Result<Archive, Error> {
+        let archive = archive.connect(cluster)?;
+        if let Some(place) = &self.place {
+            archive.vacant_place(place).await?;
+        }
+        archive.claim().await.map(|()| archive)
+    }
+}
+
 /// See [`node::ArchiveTask::LookAtFence`].
 pub struct Look {
     pub cluster: ClusterId,
@@ -64,6 +75,8 @@ struct Lookout {
     seen: (Option<FenceState>, Instant),
     /// Keeps that link in the archive. No look waits for it.
     copying: Option<JoinHandle<Result<(), Error>>>,
+    /// Answers roll calls at the place that the link names.
+    answering: Option<JoinHandle<()>>,
     /// With the id of the machine's boot.
     witness: Option<(LocalFile, u64)>,
     /// The last lease that a look has given.
@@ -94,6 +107,7 @@ pub fn spawn(
         timeout: FIRST_LOOK_TIMEOUT,
         seen,
         copying: None,
+        answering: None,
         witness,
         lease,
         last_warning: None,
@@ -189,6 +203,7 @@ impl Lookout {
         fence.check_open()?;
         if self.seen.0.as_ref() != Some(fence.state()) {
             self.seen = (Some(fence.state().clone()), Instant::now());
+            self.answering.replace(tokio::spawn(fence.answer_roll_calls())).inspect(JoinHandle::abort);
         }
         let wait = fence.state().wait().map(|wait| wait.saturating_sub(self.seen.1.elapsed()));
         let ended =
