@@ -5,7 +5,7 @@ use std::{fs, path::Path, process::Output};
 use server::local::{Cluster, Plan};
 
 use crate::{
-    backups::{archive, back_up, contents, forgetful, rehearse, said},
+    backups::{archive, back_up, backups, contents, forgetful, rehearse, said},
     harness::{PROGRAM, TEST_TIMEOUT, assert_fails, run},
     rollback::wait_until_archived,
 };
@@ -74,4 +74,23 @@ fn a_restore_refuses_a_backup_that_lacks_history_unless_it_is_told_to_skip_the_c
         (tempfile::tempdir().unwrap(), Some((name.parse().unwrap(), archive::Location::Folder(archive))));
     let plan = Plan { restore, skips_history_check: true, ..Plan::new(PROGRAM, new.path().into(), 1) };
     Cluster::start(&plan).unwrap().wait_until_serving(TEST_TIMEOUT).unwrap();
+}
+
+#[test]
+fn a_backup_that_lacks_history_displaces_only_those_that_lack_it_too() {
+    let bench = forgetful(1);
+    wait_until_archived(&bench);
+    let (sound, archive) = (back_up(&bench), archive(&bench));
+    let needed = contents(&archive.join("history"));
+    bench.pay(1);
+    wait_until_archived(&bench);
+    let [older, newer] = [(); 2].map(|()| back_up(&bench));
+    for (path, mut bytes) in contents(&archive.join("history")).into_iter().filter(|file| !needed.contains(file)) {
+        bytes.iter_mut().skip(10).take(1).for_each(|byte| *byte ^= 1);
+        fs::write(path, bytes).unwrap();
+    }
+    let pruned = said(backups(&archive, &["prune", "--keep", "1"]));
+    said(check(&sound, &archive));
+    assert!(pruned.contains(&format!("deleted {older}")) && pruned.contains("is damaged"), "{pruned}");
+    assert_fails(&check(&newer, &archive), "lacks history");
 }

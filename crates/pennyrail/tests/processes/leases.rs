@@ -30,13 +30,13 @@ pub fn move_fence_to_a_third_place(bench: &mut Bench) {
     bench.cluster.nodes.iter_mut().for_each(|node| node.command.extend(["--fence".into(), place.clone()]));
 }
 
-fn copy(folder: &Path) -> PathBuf {
+pub fn copy(folder: &Path) -> PathBuf {
     let copy = folder.with_extension("copy");
     assert!(Command::new("cp").arg("-a").args([folder, &copy]).status().unwrap().success());
     copy
 }
 
-fn await_finding(bench: &Bench, code: &str) {
+pub fn await_finding(bench: &Bench, code: &str) {
     eventually(|| {
         String::from_utf8(bench.run_as_nodes(["status", "--json"]).stdout).ok().filter(|it| it.contains(code))
     });
@@ -47,7 +47,7 @@ fn pays(bench: &Bench) -> bool {
 }
 
 /// Runs this command in the place of the first node's, and returns the one that it had.
-fn switch(bench: &mut Bench, command: Vec<String>) -> Vec<String> {
+pub fn switch(bench: &mut Bench, command: Vec<String>) -> Vec<String> {
     bench.cluster.nodes[0].kill();
     let previous = std::mem::replace(&mut bench.cluster.nodes[0].command, command);
     bench.cluster.nodes[0].start().unwrap();
@@ -330,13 +330,6 @@ fn a_wrong_place_for_the_fence_is_refused_before_anything_is_claimed() {
     said(init("fence"));
     assert!(!run(&["fence", "--move-to", "far-bucket/fence"]).status.success());
     assert!(!dir.path().join("far-bucket").exists());
-}
-
-/// A salvage cannot rebuild a shard that has no replica left without a backup.
-#[test]
-#[should_panic(expected = "no backups")]
-fn known_bug_401_a_new_cluster_takes_backups() {
-    assert!(wire::Policy::default().backup_every.is_some(), "no backups are taken by default");
 }
 
 #[test]

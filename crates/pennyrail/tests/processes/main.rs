@@ -42,6 +42,7 @@ mod schema;
 mod signals;
 mod slow_archive;
 mod sockets;
+mod stale_copies;
 mod starved;
 mod status;
 mod tokens;

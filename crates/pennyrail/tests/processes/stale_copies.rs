@@ -1,0 +1,104 @@
+//! Copies of an archive that lack what the cluster has written since.
+
+use std::{fs, path::Path, process::Command};
+
+use tempfile::tempdir;
+
+use crate::{
+    backups::{archive, back_up, cluster_of, contents, forgetful, replace_from, said},
+    harness::{Bench, assert_fails, eventually},
+    leases::{await_finding, fence, move_fence_to_a_third_place, switch},
+    rollback::wait_until_archived,
+    tokens::grant,
+};
+
+/// A running node's staged files may vanish under `cp`.
+fn copy_live(from: &Path, to: &Path) {
+    eventually(|| Command::new("cp").arg("-aT").args([from, to]).output().unwrap().status.success().then_some(()));
+}
+
+/// No look-up needs the file. A replica of a bucket may take the original's address under nodes that run, or that have stopped.
+#[test]
+#[ignore = "long"]
+fn status_is_critical_while_the_archive_lacks_the_latest_history() {
+    for restarts in [false, true] {
+        let mut bench = forgetful(1);
+        let history = archive(&bench).join("history");
+        wait_until_archived(&bench);
+        let copied = contents(&history);
+        bench.pay(1);
+        wait_until_archived(&bench);
+        if restarts {
+            bench.cluster.nodes[0].kill();
+        }
+        let later = Vec::from_iter(contents(&history).into_iter().filter(|file| !copied.contains(file)));
+        later.iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
+        if restarts {
+            bench.cluster.nodes[0].start().unwrap();
+        }
+        await_finding(&bench, "archive_file_lost");
+        later.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+        eventually(|| bench.cluster.statuses()[0].lost_files.is_empty().then_some(()));
+    }
+}
+
+#[test]
+#[ignore = "long"]
+fn a_restore_from_a_copy_revives_no_token_that_was_revoked_after_the_copy() {
+    for loses_original in [false, true] {
+        let (mut bench, new) = (Bench::start(1), tempdir().unwrap());
+        if loses_original {
+            move_fence_to_a_third_place(&mut bench);
+        }
+        let (stolen, token) = bench.token(grant(&["admin"], None));
+        let (name, id, copy) = (back_up(&bench), cluster_of(&archive(&bench)), bench.dir.path().join("copy"));
+        copy_live(&archive(&bench), &copy);
+        said(bench.run(["token", "revoke", &format!("{token:016x}")]));
+        let revoked = bench.dir.path().join(if loses_original { "fence/revoked" } else { "archive/revoked" });
+        eventually(|| fs::read_dir(&revoked).ok()?.flatten().find(|file| file.file_name().len() == 64));
+        bench.cluster.nodes[0].kill();
+        if loses_original {
+            fs::remove_dir_all(archive(&bench)).unwrap();
+        }
+        let (output, command) = replace_from(&copy, &bench, &name, &id, &new, &["--stopped", &id]);
+        said(output);
+        switch(&mut bench, command);
+        bench.pay(1);
+        assert_eq!(bench.http(0, &stolen, "GET /v1/tokens", "").0, 401);
+    }
+}
+
+/// The old place is only out of the operator's reach. A restore would close the new one alone.
+#[test]
+#[ignore = "long"]
+fn a_node_that_still_reaches_a_place_that_was_declared_gone_follows_the_new_fence() {
+    let mut bench = Bench::start_founded_with(1, "--lease=3s");
+    move_fence_to_a_third_place(&mut bench);
+    let (name, id, new) = (back_up(&bench), cluster_of(&archive(&bench)), tempdir().unwrap());
+    let [old_place, away, new_place, copy] = ["fence", "away", "new", "copy"].map(|it| bench.dir.path().join(it));
+    bench.cluster.nodes[0].kill();
+    fs::rename(&old_place, &away).unwrap();
+    said(fence(&archive(&bench), &["--move-to", new_place.to_str().unwrap(), "--old-place-gone"]));
+    fs::rename(&away, &old_place).unwrap();
+    bench.cluster.nodes[0].start().unwrap();
+    bench.pay(1);
+    copy_live(&archive(&bench), &copy);
+    said(replace_from(&copy, &bench, &name, &id, &new, &[]).0);
+    assert!(eventually(|| bench.cluster.nodes[0].died()).contains("a restore has replaced this cluster"));
+}
+
+#[test]
+fn a_fence_that_an_editor_has_saved_still_leads_to_the_successor() {
+    let old = Bench::start(1);
+    let (name, id, [second, third]) = (back_up(&old), cluster_of(&archive(&old)), [(); 2].map(|()| tempdir().unwrap()));
+    let restore = |new| replace_from(&archive(&old), &old, &name, &id, new, &[]).0;
+    said(restore(&second));
+    let (object, successor) = (archive(&old).join("fence"), cluster_of(&second.path().join("archive")));
+    let text = fs::read_to_string(&object).unwrap();
+    for edited in [text.replace('\n', "\r\n"), format!("\u{feff}{}", text.replace('\n', " \n\n"))] {
+        fs::write(&object, edited).unwrap();
+        assert_fails(&restore(&third), &format!("give --replace {successor}"));
+    }
+    fs::write(&object, text.replace(&successor, "0123456789abcdef")).unwrap();
+    assert_fails(&restore(&third), "the object `fence`");
+}
