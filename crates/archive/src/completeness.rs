@@ -42,6 +42,22 @@ impl Archive {
         Ok(walk(links, visit, progress).await.map_err(|error| blame(backup, error))?.len() as u64)
     }
 
+    /// Reads all the history that a backup needs, and that the `earlier` links of another do not lead to.
+    pub async fn check_history_since(
+        &self,
+        backup: BackupName,
+        links: &[(Key, Link)],
+        earlier: &[(Key, Link)],
+    ) -> Result<(), Error> {
+        let target = |&(bucket, link): &(Key, Link)| (bucket, link.level, link.file);
+        let shared: HashSet<_> = earlier.iter().map(target).collect();
+        let unshared = |links: &[_]| Vec::from_iter(links.iter().copied().filter(|it| !shared.contains(&target(it))));
+        let visit = |file, is_new: bool, buckets| async move {
+            Ok(unshared(&self.visit(file, is_new.then_some(Scrutiny::Contents), buckets).await?))
+        };
+        walk(unshared(links), visit, drop).await.map(drop).map_err(|error| blame(backup, error))
+    }
+
     /// The files that these links lead to. It reads only forks, and passes over those that are lost.
     pub(crate) async fn files_under(
         &self,

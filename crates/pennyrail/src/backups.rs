@@ -141,40 +141,61 @@ async fn list(archive: &Archive) -> Result<()> {
     Ok(())
 }
 
-/// A backup is deleted only if `keep` intact ones have later cuts, and were not written before it. Its name may come from a
-/// wrong clock, and is no reason to delete it. Cuts alone would do, but for a cluster that has gone on from old folders.
+/// A backup is deleted only if `keep` intact ones have later cuts, were not written before it, and lack no history that it does
+/// not lack too. Its name may come from a wrong clock, and is no reason to delete it. Cuts alone would do, but for a cluster that
+/// has gone on from old folders.
 async fn prune(archive: &Archive, keep: u32) -> Result<()> {
     let now = Timestamp(SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64);
-    // When each of the complete backups that are kept was written.
-    let mut kept: Vec<Timestamp> = Vec::new();
+    // When each of the kept backups was written that can stand in for the next.
+    let mut substitutes: Vec<Timestamp> = Vec::new();
+    let (mut kept, mut later) = (0, None);
     // One that is dated in the future shows that some clock is wrong, and is left for the operator to judge.
     for (name, state) in inspect_all(archive).await?.into_iter().rev().filter(|(name, _)| name.0 <= now) {
         let written = match archive.first_written(name).await {
             Err(Error::NoBackup(..)) => continue,
             written => written?,
         };
+        let intact = if state.is_ok() { read_if_intact(archive, name).await? } else { None };
+        if let Some((later, this)) = later.as_ref().zip(intact.as_ref())
+            && !has_history_since(archive, later, this).await?
+        {
+            substitutes.clear();
+        }
         // Only what is older than the backups that are kept is ever deleted: a bad one may be all that there is.
-        if kept.iter().filter(|later| **later >= written).count() < keep as usize {
+        if substitutes.iter().filter(|later| **later >= written).count() < keep as usize {
             // Another run of a salvage needs the backup before it.
-            if state.is_ok() && !archive.is_salvaged(name).await? && is_intact(archive, name).await? {
-                kept.push(written);
+            if intact.is_some() && !archive.is_salvaged(name).await? {
+                substitutes.push(written);
+                kept += 1;
             }
         } else if state.is_ok() || name.0.max(written) < now.minus(ABANDONED_AFTER) {
             archive.delete_backup(name).await?;
             writeln!(stdout(), "deleted {name}")?;
         }
+        later = intact.or(later);
     }
-    Ok(writeln!(stdout(), "Complete backups kept: {}.", kept.len())?)
+    Ok(writeln!(stdout(), "Complete backups kept: {kept}.")?)
 }
 
-/// Whether every part of a backup passes its checksum. If not, it says what is wrong.
-async fn is_intact(archive: &Archive, name: BackupName) -> Result<bool> {
-    match archive.check_parts(name).await {
-        Ok(()) => Ok(true),
-        Err(Error::BadBackup(_, problem)) => Ok(writeln!(stdout(), "not counted: {name} {problem}").map(|()| false)?),
+/// If a backup fails a checksum or its audit, this says what is wrong.
+async fn read_if_intact(archive: &Archive, name: BackupName) -> Result<Option<AuditedBackup>> {
+    match AuditedBackup::read(archive, name, &|_, _, _| {}).await {
+        Ok(backup) => Ok(Some(backup)),
+        Err(Error::BadBackup(_, problem)) => Ok(writeln!(stdout(), "not counted: {name} {problem}").map(|()| None)?),
         // Another `prune` has deleted it.
-        Err(Error::NoBackup(..)) => Ok(false),
+        Err(Error::NoBackup(..)) => Ok(None),
         Err(error) => Err(error.into()),
+    }
+}
+
+/// Whether the history between two backups is whole. If not, it says what is wrong.
+async fn has_history_since(archive: &Archive, later: &AuditedBackup, earlier: &AuditedBackup) -> Result<bool> {
+    match archive.check_history_since(later.manifest.name, &later.links, &earlier.links).await {
+        Err(error @ Error::LacksHistory(..)) => {
+            writeln!(stdout(), "counting afresh from {}, since {error}", earlier.manifest.name)?;
+            Ok(false)
+        }
+        checked => Ok(checked.map(|()| true)?),
     }
 }
 
