@@ -1,11 +1,15 @@
-# 412. A restore from a copy of the archive revives a revoked token
+# 412. A restore from a copy of the archive revived a revoked token
 
 **Found by** independent testing of the operator's tools, on `158f405f`.
 
-**How it showed.** The token paid, though the restore had reached the original, which has its revocation. It was run once, with no control.
+**How it showed.** The token paid, though the restore had reached the original, which has its revocation.
 
-**Cause.** By reading: a restore reads no revocations at the fence's place.
+**Cause.** A restore read no revocations at the fence's place, and a third place had none.
 
-**Fix.** It is open. No fix has been tried.
+**Fix.** Nodes, and a move of the fence, keep the revocations at the fence's place too. A replacement takes them into its source before and after it closes the fence. A rehearsal reads them there if it can within 10 s.
 
-**Test.** `copy_revives.py` in [scripts/salvage](scripts/salvage), as `python3 SCRIPT BINARY [--control]`. CI has no test of it yet.
+**Test.** `a_restore_from_a_copy_revives_no_token_that_was_revoked_after_the_copy`, which fails without the fix, and `copy_revives.py` in [scripts/salvage](scripts/salvage).
+
+**Cost.** A few more requests at each revocation, and at each start of a node.
+
+**What is left.** A revocation that was only in places that are lost, as with `--without-fence`, cannot be known.

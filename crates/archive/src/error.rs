@@ -27,6 +27,10 @@ pub enum Error {
     NoArchive(Location),
     #[error("the object `{1}` in the archive at {0} cannot be read")]
     BadLineage(Location, &'static str),
+    #[error(
+        "the object `fence` in the archive at {0} names one cluster on its first line, and another's archive on its second"
+    )]
+    WrongSuccessor(Location),
     #[error("there is no backup {0} in the archive at {1}; see `pennyrail backups list`")]
     NoBackup(BackupName, Location),
     #[error("backup {0} {1}")]
@@ -99,6 +103,7 @@ impl Error {
             | Error::LinkNotCopied(_)
             | Error::NotAwaited(_)
             | Error::StillRuns(_)
+            | Error::WrongSuccessor(_)
             | Error::UnfitPlace(..)
             | Error::FenceIsFolder(_) => "the fence cannot be used",
             Error::Folder(_) => "the archive's folder cannot be made",

@@ -175,7 +175,7 @@ impl Fence {
         &self.state
     }
 
-    pub(crate) fn place(&self) -> &Archive {
+    pub fn place(&self) -> &Archive {
         &self.place
     }
 
@@ -225,7 +225,9 @@ impl Fence {
         self.check_open()?;
         let mut next = self.state.clone().changed(change)?;
         if let Some(location) = &change.place {
-            next.place = self.archive.as_ref().unwrap_or(&self.place).prepare_move(location).await?.describe().await?;
+            let place = self.archive.as_ref().unwrap_or(&self.place).prepare_move(location).await?;
+            place.take_revocations(&self.place).await?;
+            next.place = place.describe().await?;
         }
         self.append(next).await
     }
@@ -315,6 +317,16 @@ impl Archive {
         Ok(Some(FenceState { number, longest, awaited, ..FenceState::late(self.describe().await?) }))
     }
 
+    /// Keeps a node's link here. If this archive has a later link or another, it gives the fence that this leads to: one that was
+    /// [made anew](Fence::recreate) is not named at the old place, which the node may still reach.
+    pub async fn reconcile(&self, held: &FenceState) -> Result<Option<Fence>, Error> {
+        match self.keep_link(held).await {
+            Ok(()) if self.link(held.number + 1).await?.is_none() => Ok(None),
+            Ok(()) | Err(Error::FenceChanged(_)) => Fence::find(self).await.map(Some),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Makes sure that a sound and durable copy of a link is here. It fails if another link has its number.
     pub async fn keep_link(&self, link: &FenceState) -> Result<(), Error> {
         match self.link(link.number).await {
@@ -357,7 +369,7 @@ impl Archive {
     }
 
     /// Another place of the same cluster. It creates nothing.
-    async fn other(&self, location: Location) -> Result<Archive, Error> {
+    pub(crate) async fn other(&self, location: Location) -> Result<Archive, Error> {
         let (cluster, variables) = (self.cluster, self.variables.clone());
         compute(move || Archive::connect(location, cluster, variables)).await
     }
@@ -371,6 +383,7 @@ impl Archive {
     async fn prepare_move(&self, location: &Location) -> Result<Archive, Error> {
         let place = self.claim_other(location).await?;
         self.adopt_copy().await?;
+        place.take_revocations(self).await?;
         place.adopt_copy().await.map(|()| place)
     }
 

@@ -24,6 +24,7 @@ use crate::{Archive, Error, Location, OWNER, environment, owner_in, path, store:
 const ANCESTORS: &str = "ancestors";
 const INHERITED_DAYS: &str = "inherited-days";
 const FENCE: &str = "fence";
+const TRIAL: &str = "trial-write";
 /// Follows the owner's id in a fenced archive, so that the one read by which a node checks its archive shows the fence.
 pub(crate) const REPLACED_BY: &str = "replaced by ";
 
@@ -136,9 +137,17 @@ impl Archive {
         let (id, location) = fence.trim_end().split_once('\n').ok_or_else(unreadable)?;
         let next = Archive::open_with(location.parse().map_err(|_| unreadable())?, &self.variables).await?;
         if id != format!("{:016x}", next.cluster) {
-            return Err(Error::Foreign(next.location));
+            return Err(Error::WrongSuccessor(self.location.clone()));
         }
         Ok(Some(next))
+    }
+
+    /// Tries a write beside the object `fence`, since a copy of an archive is often read-only.
+    pub async fn check_fenceable(&self) -> Result<(), Error> {
+        self.store.replace(&TRIAL.into(), self.owner.clone()).await?;
+        // A restore needs no right to delete.
+        _ = self.store.delete(&TRIAL.into()).await;
+        Ok(())
     }
 
     /// Tells this archive's cluster to stop for good. It fails if any other has replaced that cluster.
@@ -222,6 +231,10 @@ fn is_day(folder: &str) -> bool {
     folder.starts_with("date=")
 }
 
+/// Operators edit these objects, so it drops a byte order mark, blank lines, and the space around each line.
 async fn read_text(store: &Store, name: &str) -> Result<Option<String>, Error> {
-    Ok(store.get(&name.into()).await?.map(|text| String::from_utf8_lossy(&text).into()))
+    let Some(bytes) = store.get(&name.into()).await? else { return Ok(None) };
+    let text = String::from_utf8_lossy(&bytes);
+    let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim).filter(|line| !line.is_empty());
+    Ok(Some(lines.flat_map(|line| [line, "\n"]).collect()))
 }

@@ -3,14 +3,16 @@
 //!
 //! **Invariant:** an archive never loses its way to a revocation. Readers follow every link, to ancestors and along fences, and
 //! a fence is changed only once its own archive holds all the revocations that it led to. No link leads to a rehearsal.
+//! A copy of the archive lacks the later ones. So they are kept at the fence's place too, where every replacement goes.
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use hex::FromHex;
+use object_store::path::Path;
 use wire::Fingerprint;
 
-use crate::{Archive, Error, Location, lineage::Ancestors};
+use crate::{Archive, Error, Fence, Location, lineage::Ancestors};
 
 const FOLDER: &str = "revoked";
 
@@ -18,14 +20,40 @@ impl Archive {
     /// Stores those that the archive does not have yet, and returns those that it had.
     pub async fn write_revocations(&self, revoked: &[Fingerprint]) -> Result<BTreeSet<Fingerprint>, Error> {
         self.verify().await?;
-        self.store_revocations(revoked).await
+        self.add_revocations(revoked, async |path| self.store.create(&path, Bytes::new()).await.map(drop)).await
     }
 
-    /// A restore does this in archives that are fenced.
+    /// Gives the fence's place this archive's revocations.
+    pub async fn mirror_revocations(&self) -> Result<(), Error> {
+        Fence::find(self).await?.place().take_revocations(self).await
+    }
+
+    /// Adds those at the place that this archive last knew its fence to be. It writes nothing.
+    pub async fn gather_at_fence(&self, revoked: &mut BTreeSet<Fingerprint>) -> Result<(), Error> {
+        if let Some(place) = self.latest_link().await?.and_then(|link| link.address().parse().ok()) {
+            revoked.extend(self.other(place).await?.own_revocations().await?);
+        }
+        Ok(())
+    }
+
+    /// Stores here all that another place of this cluster has.
+    pub async fn take_revocations(&self, other: &Archive) -> Result<(), Error> {
+        self.store_revocations(&Vec::from_iter(other.own_revocations().await?)).await.map(drop)
+    }
+
+    /// A restore does this in archives that are fenced, and in copies, which refuse a node's way of writing.
     pub(crate) async fn store_revocations(&self, revoked: &[Fingerprint]) -> Result<BTreeSet<Fingerprint>, Error> {
+        self.add_revocations(revoked, async |path| self.store.replace(&path, Bytes::new()).await).await
+    }
+
+    async fn add_revocations<F: Future<Output = Result<(), Error>>>(
+        &self,
+        revoked: &[Fingerprint],
+        write: impl Fn(Path) -> F,
+    ) -> Result<BTreeSet<Fingerprint>, Error> {
         let stored = self.own_revocations().await?;
         for fingerprint in revoked.iter().filter(|fingerprint| !stored.contains(fingerprint)) {
-            self.store.create(&format!("{FOLDER}/{}", hex::encode(fingerprint.0)).into(), Bytes::new()).await?;
+            write(format!("{FOLDER}/{}", hex::encode(fingerprint.0)).into()).await?;
         }
         if revoked.iter().any(|fingerprint| stored.contains(fingerprint)) {
             self.store.sync(&FOLDER.into()).await?;

@@ -27,6 +27,8 @@ use crate::{ArchivePlace, DataFolder, FencePlan};
 const READ_AHEAD: usize = 4;
 /// The fence's place may be in a region that answers nothing.
 const FENCE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A rehearsal only reads revocations there, and can do without.
+const REHEARSAL_FENCE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A backup that has been read into memory, and whose money adds up.
 pub struct Backup {
@@ -162,6 +164,11 @@ impl Successor<'_> {
         awaited.retain(|&cluster, _| !self.has_stopped(ClusterId(cluster)));
         let wait = wire::time_to_outlast(awaited.values().copied().max().unwrap_or_default());
         let mut revoked = source.revocations().await?;
+        match &replaced {
+            Some(replaced) => replaced.archive.check_fenceable().await?,
+            // A rehearsal must work from a copy alone.
+            None => _ = timeout(REHEARSAL_FENCE_TIMEOUT, source.gather_at_fence(&mut revoked)).await,
+        }
         let unreachable = replaced.as_ref().filter(|it| it.fence.is_none()).map(|it| it.archive.cluster());
         let declared = BTreeSet::from_iter(self.stopped.iter().chain(self.destroyed).map(|cluster| cluster.0));
         source.check_stopped(declared.into_iter().filter(|&cluster| Some(cluster) != unreachable)).await?;
@@ -174,6 +181,7 @@ impl Successor<'_> {
             if let Some(replaced) = &mut replaced {
                 if let Some(fence) = &mut replaced.fence {
                     fence.close(&archive).await?;
+                    replaced.archive.take_revocations(fence.place()).await?;
                 }
                 replaced.archive.fence(&archive).await?;
                 // The new cluster reads its backup and its history there, and it may have been copied a moment ago.
@@ -258,6 +266,9 @@ async fn holder(source: &Archive) -> Result<(Archive, Result<Fence, Error>)> {
         let archive = source.current().await?;
         let fence = timeout(FENCE_TIMEOUT, Fence::find_original(&archive)).await;
         let fence = fence.unwrap_or(Err(Error::TimedOut(FENCE_TIMEOUT)));
+        if let Ok(fence) = &fence {
+            archive.take_revocations(fence.place()).await?;
+        }
         // A restore from another copy of the archive, or one that failed half way, has closed only the fence.
         match fence.as_ref().ok().and_then(|fence| fence.state().successor.as_ref()) {
             Some((successor, address)) => _ = archive.point_to(*successor, address).await?,

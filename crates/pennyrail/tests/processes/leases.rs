@@ -303,19 +303,30 @@ fn a_cluster_whose_node_runs_cannot_be_declared_stopped() {
     assert!(!said(fence(&archive(&old), &[])).contains("closed"));
 }
 
-#[test]
-fn a_restore_that_cannot_write_its_folder_leaves_the_fence_open() {
+/// `faulty` is the folder that lies on this disk: the new node's `data`, or the `copy` of the archive.
+fn assert_a_failed_restore_leaves_the_fence_open(faulty: &str, disk: Disk, cause: &str) {
     let old = Bench::start(1);
     let (name, id, new) = (back_up(&old), cluster_of(&archive(&old)), tempdir().unwrap());
-    let data = new.path().join("data");
-    fs::create_dir(&data).unwrap();
-    Disk::Full.put_at(&data);
-    let prefix = faulty_disk::prefix(&faulty_disk::compile(new.path()), &data);
+    fs::create_dir(new.path().join("data")).unwrap();
+    crate::stale_copies::copy_live(&archive(&old), &new.path().join("copy"));
+    let faulty = new.path().join(faulty);
+    disk.put_at(&faulty);
+    let prefix = faulty_disk::prefix(&faulty_disk::compile(new.path()), &faulty);
     let mut init = Command::new(&prefix[0]);
     init.current_dir(&new).args(&prefix[1..]).args([PROGRAM, "init", "--data=data", "--witness-dir=."]);
-    init.args(["--restore", &name, "--replace", &id, "--from"]).arg(archive(&old));
-    assert_fails(&init.output().unwrap(), "No space left");
+    init.args(["--restore", &name, "--replace", &id, "--from=copy"]);
+    assert_fails(&init.output().unwrap(), cause);
     assert!(!said(fence(&archive(&old), &[])).contains("closed"));
+}
+
+#[test]
+fn a_restore_that_cannot_write_its_folder_leaves_the_fence_open() {
+    assert_a_failed_restore_leaves_the_fence_open("data", Disk::Full, "No space left");
+}
+
+#[test]
+fn a_restore_that_cannot_write_in_its_source_leaves_the_fence_open() {
+    assert_a_failed_restore_leaves_the_fence_open("copy", Disk::LosingNames, "Input/output error");
 }
 
 #[test]

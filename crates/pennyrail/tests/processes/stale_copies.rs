@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// A running node's staged files may vanish under `cp`.
-fn copy_live(from: &Path, to: &Path) {
+pub fn copy_live(from: &Path, to: &Path) {
     eventually(|| Command::new("cp").arg("-aT").args([from, to]).output().unwrap().status.success().then_some(()));
 }
 

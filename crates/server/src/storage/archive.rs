@@ -18,6 +18,7 @@ use ledger::{Excerpt, FeedAnswer, FileId, Query, Replay, Wanted};
 use node::{ArchiveResult, ArchiveTask, Event};
 use tokio::{
     runtime::{Builder, Runtime},
+    sync::Notify,
     time::{sleep, timeout},
 };
 use wire::{BackupName, ClusterId};
@@ -111,6 +112,8 @@ struct Store {
     /// From this time a check must also write, since the last write or listing has failed or is overdue. None once a write
     /// succeeds.
     probe_from: Mutex<Option<Instant>>,
+    /// Signalled when the archive has revocations that the fence's place may lack.
+    has_revocations: Notify,
     /// The files that a look-up found missing or damaged, each with the read that showed it.
     lost: Mutex<BTreeMap<FileId, Wanted>>,
 }
@@ -133,6 +136,7 @@ impl Archiver {
             self.watching.call_once(|| {
                 self.writing.runtime.spawn(self.writing.store.clone().watch(cluster));
                 self.writing.runtime.spawn(self.writing.store.clone().gather_revocations(cluster));
+                self.writing.runtime.spawn(self.writing.store.clone().mirror_revocations(cluster));
                 self.writing.runtime.spawn(self.writing.store.clone().tidy_history(cluster));
                 self.searching.runtime.spawn(self.searching.store.clone().watch_lost_files(cluster));
             });
@@ -163,6 +167,7 @@ impl WorkerPool {
             to_loop,
             last_warning: Mutex::default(),
             probe_from: Mutex::default(),
+            has_revocations: Notify::new(),
             lost: Mutex::default(),
         });
         WorkerPool { runtime, store }
@@ -204,6 +209,16 @@ impl Store {
             }
             sleep(pause).await;
             pause = MAX_LINEAGE_PAUSE.min(2 * pause);
+        }
+    }
+
+    /// No revocation waits for this, since the fence may be away while the archive is not.
+    async fn mirror_revocations(self: Arc<Store>, cluster: ClusterId) {
+        loop {
+            self.has_revocations.notified().await;
+            while async { self.archive(cluster)?.mirror_revocations().await }.await.is_err() {
+                sleep(WATCH_INTERVAL).await;
+            }
         }
     }
 
@@ -313,7 +328,11 @@ impl Store {
             }
             ArchiveTask::WriteRevocations(revoked) => {
                 let write = async { self.archive(cluster)?.write_revocations(&revoked).await };
-                ArchiveResult::RevocationsWritten(self.report(write.await))
+                let stored = self.report(write.await);
+                if stored.as_ref().is_ok_and(|stored| !stored.is_empty() || !revoked.is_empty()) {
+                    self.has_revocations.notify_one();
+                }
+                ArchiveResult::RevocationsWritten(stored)
             }
             ArchiveTask::FindBackup(until) => {
                 let find = async { self.archive(cluster)?.newest_backup(until).await };

@@ -73,8 +73,8 @@ struct Lookout {
     timeout: Duration,
     /// The fence's last link, and when this run first saw it. A fence that is made anew may use a number again.
     seen: (Option<FenceState>, Instant),
-    /// Keeps that link in the archive. No look waits for it.
-    copying: Option<JoinHandle<Result<(), Error>>>,
+    /// Keeps that link in the archive, and gives the fence that was made anew there, if one was. No look waits for it.
+    copying: Option<JoinHandle<Result<Option<Fence>, Error>>>,
     /// Answers roll calls at the place that the link names.
     answering: Option<JoinHandle<()>>,
     /// With the id of the machine's boot.
@@ -177,11 +177,11 @@ impl Lookout {
     /// If it fails, the next look tries again.
     fn copy_link(&mut self, cluster: ClusterId) {
         if let Some(fence) = &self.fence
-            && self.copying.as_ref().is_none_or(JoinHandle::is_finished)
+            && self.copying.is_none()
         {
             let (place, archive, link) = (self.archive.clone(), self.connected.clone(), fence.state().clone());
             self.copying = Some(tokio::spawn(async move {
-                archive.get_or_try_init(|| connect(place, cluster)).await?.keep_link(&link).await
+                archive.get_or_try_init(|| connect(place, cluster)).await?.reconcile(&link).await
             }));
         }
     }
@@ -216,6 +216,12 @@ impl Lookout {
 
     /// Finds the fence's last link: from the one that it knows, or else from the hint, or else from the archive.
     async fn follow(&mut self, look: &Look) -> Result<(), Error> {
+        if let Some(copying) = self.copying.take_if(|it| it.is_finished())
+            && let Ok(Ok(Some(new))) = copying.await
+            && self.fence.as_ref().is_some_and(|old| old.check_open().is_ok() && !old.state().is_halted)
+        {
+            self.fence = Some(new);
+        }
         let mut failure = None;
         if let Some(fence) = &mut self.fence {
             match within(&mut self.timeout, fence.refresh()).await {
