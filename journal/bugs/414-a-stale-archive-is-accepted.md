@@ -1,11 +1,15 @@
-# 414. Nodes accept a stale copy of the archive
+# 414. Nodes accepted a stale copy of the archive in silence
 
 **Found by** independent testing of the operator's tools, on `158f405f`.
 
-**How it showed.** Status found nothing, and a backup was confirmed that fails `check`. It was run once, with no control.
+**How it showed.** Status found nothing, and a backup was confirmed that fails `check`. An operator would have deleted the original.
 
-**Cause.** By reading: nothing notices an archive that is behind its shards.
+**Cause.** Shards were compared with the archive only in the other direction, and a file was missed only when a caller needed it.
 
-**Fix.** It is open. No fix has been tried.
+**Fix.** A copy of a folder takes nothing until it is adopted ([86](86-an-unmount-swallows-history.md)). For a bucket or an adopted folder, each new leader has its newest files looked for, and each node the last that it wrote. One that is missing makes status critical. Two designs lost on paper. Marks cannot show it, since one may be committed and never stored. And to stop archiving or backups until the file is back would let one file that is lost for good stop payments, or leave the balances with no backup.
 
-**Test.** `moved.py` in [scripts/salvage](scripts/salvage), as `python3 SCRIPT BINARY [--control]`. CI has no test of it yet.
+**Test.** `status_is_critical_while_the_archive_lacks_the_latest_history`, which fails without the fix, and `moved.py` in [scripts/salvage](scripts/salvage).
+
+**Cost.** One request every 3 s at each node that has written a file, one for each write, and up to 8 and a pass over the buckets at each election.
+
+**What is left.** The finding is kept in memory, and a later leader looks only for newer files: `known_bug_414_*`. A slow pass over all of history would end that, and has not been tried.

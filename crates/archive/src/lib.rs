@@ -211,6 +211,11 @@ impl Archive {
         self.reader.read(id, wanted).await
     }
 
+    /// Fails unless the file is here or in an ancestor. It asks the store, whatever is cached.
+    pub async fn find(&self, id: FileId) -> Result<(), Error> {
+        self.reader.size(id).await.map(drop)
+    }
+
     /// Reads several parts at once, and gives them in the same order. It fails if any of them does.
     pub async fn read_all(&self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Excerpt>, Error> {
         self.reader.read_all(parts).await

@@ -191,9 +191,13 @@ impl Reader {
         self.cached((file, extent.span.start), memory, fetch).await
     }
 
+    pub async fn size(&self, file: FileId) -> Result<u64, Error> {
+        self.request(file, |store| async move { store.size(&path(file)).await }).await
+    }
+
     async fn fetch_index(&self, file: FileId) -> Result<Index, Error> {
         // Not every server can give "the last n bytes" of a shorter object, so ask for its size.
-        let size = self.request(file, |store| async move { store.size(&path(file)).await }).await?;
+        let size = self.size(file).await?;
         let mut length = TAIL_BYTES;
         loop {
             let tail = self.read_range(file, size.saturating_sub(length)..size).await?;

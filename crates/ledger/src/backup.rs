@@ -151,6 +151,16 @@ impl Shard {
         self.store.keyed_buckets().flat_map(|(key, bucket)| bucket.catalogue.iter().map(move |&link| (key, link)))
     }
 
+    /// The last file of each of the `count` buckets that have the latest archived records. An old copy of the archive lacks these first.
+    pub fn newest_files(&self, count: usize) -> Vec<crate::FileId> {
+        let last_links = self.store.keyed_buckets().filter_map(|(_, bucket)| bucket.catalogue.last());
+        let mut links = Vec::from_iter(last_links.map(|link| (link.times.map(|(_, latest)| latest), link.file)));
+        if links.len() > count {
+            links.select_nth_unstable_by(count, |a, b| b.cmp(a));
+        }
+        links.into_iter().take(count).map(|(_, file)| file).collect()
+    }
+
     pub(crate) fn keep_only(&mut self, marker: Marker) {
         let ancestors = std::iter::successors(Some(marker.prefix), |prefix| prefix.parent());
         ancestors.filter_map(Prefix::sibling).for_each(|other| self.store.clear(other));

@@ -151,8 +151,9 @@ pub enum ArchiveTask {
         format: Format,
         term: u64,
     },
-    /// The marks that this group's leader must compare its shard with.
-    ReadMarks(GroupId, MarkQuery),
+    /// The marks that this group's leader must compare its shard with. The driver also looks for the shard's newest files, and
+    /// later reports any that is [lost](ArchiveResult::Lost).
+    ReadMarks(GroupId, MarkQuery, Vec<FileId>),
     /// Slices of a shard's copy for a backup.
     WritePart(PartId, Vec<Bytes>),
     /// Reads a part from the archive that this cluster was restored from.

@@ -24,6 +24,9 @@ use crate::{
     payments::proposals::{Proposals, Waiter},
 };
 
+/// The archive may be the one that is behind. One missing file shows that, and a few allow for dates that have stepped back.
+const MAX_SOUGHT_FILES: usize = 8;
+
 #[derive(Default)]
 pub(crate) struct RollbackCheck {
     state: State,
@@ -68,7 +71,11 @@ impl RollbackCheck {
             State::Reading(_) | State::Suspect | State::Overtaken => false,
         };
         if is_due {
-            env.use_archive(ArchiveTask::ReadMarks(group.id, group.shard.mark_query()));
+            env.use_archive(ArchiveTask::ReadMarks(
+                group.id,
+                group.shard.mark_query(),
+                group.shard.newest_files(MAX_SOUGHT_FILES),
+            ));
             self.state = State::Reading(marker);
         }
     }

@@ -44,6 +44,23 @@ fn status_is_critical_while_the_archive_lacks_the_latest_history() {
 
 #[test]
 #[ignore = "long"]
+#[should_panic(expected = "has been forgotten")]
+fn known_bug_414_a_missing_file_is_still_reported_after_later_files_and_a_restart() {
+    let mut bench = forgetful(1);
+    wait_until_archived(&bench);
+    let early = contents(&archive(&bench).join("history"));
+    bench.pay(1);
+    wait_until_archived(&bench);
+    bench.cluster.nodes[0].kill();
+    early.iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
+    bench.cluster.nodes[0].start().unwrap();
+    bench.pay(1);
+    std::thread::sleep(std::time::Duration::from_secs(7));
+    assert!(!bench.cluster.statuses()[0].lost_files.is_empty(), "the loss has been forgotten");
+}
+
+#[test]
+#[ignore = "long"]
 fn a_restore_from_a_copy_revives_no_token_that_was_revoked_after_the_copy() {
     for loses_original in [false, true] {
         let (mut bench, new) = (Bench::start(1), tempdir().unwrap());

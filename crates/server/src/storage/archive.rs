@@ -6,7 +6,7 @@
 //! would wait for any that a crowded machine starved.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     io,
     path::PathBuf,
     sync::{Arc, Mutex, MutexGuard, Once, OnceLock},
@@ -23,6 +23,7 @@ use tokio::{
 };
 use wire::{BackupName, ClusterId};
 
+use super::lost_files::LostFiles;
 use crate::inbox::{InboxSender, Message};
 
 /// A write that has taken this long is overdue, and checks then write too.
@@ -34,8 +35,6 @@ const MAX_LINEAGE_PAUSE: Duration = Duration::from_secs(60);
 /// The archive limits the time of most requests. This ends a task whose others hang, and leaves a slow store time for dozens.
 const TASK_TIMEOUT: Duration = Duration::from_secs(300);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
-/// More would not tell an operator more, and each is read again at every check.
-const MAX_LOST_FILES: usize = 16;
 /// For compression and local files.
 const BLOCKING_THREADS: usize = 8;
 /// Those threads take tasks in turn. With a longer wait, a quiet node's few tasks would keep them all alive.
@@ -114,8 +113,8 @@ struct Store {
     probe_from: Mutex<Option<Instant>>,
     /// Signalled when the archive has revocations that the fence's place may lack.
     has_revocations: Notify,
-    /// The files that a look-up found missing or damaged, each with the read that showed it.
-    lost: Mutex<BTreeMap<FileId, Wanted>>,
+    /// All the pools share it.
+    lost: Arc<LostFiles>,
 }
 
 impl Archiver {
@@ -125,8 +124,9 @@ impl Archiver {
         writing.thread_name("archive").worker_threads(1);
         searching.thread_name("search").worker_threads(searchers);
         let (writing, searching) = (spawn(writing)?, spawn(searching)?);
-        let [writing, searching, replaying] =
-            [writing, searching, searching].map(|runtime| WorkerPool::new(runtime, place.clone(), to_loop.clone()));
+        let lost = Arc::<LostFiles>::default();
+        let [writing, searching, replaying] = [writing, searching, searching]
+            .map(|runtime| WorkerPool::new(runtime, place.clone(), lost.clone(), to_loop.clone()));
         Ok(Archiver { writing, searching, replaying, watching: Once::new() })
     }
 
@@ -157,7 +157,7 @@ fn spawn(mut threads: Builder) -> io::Result<&'static Runtime> {
 }
 
 impl WorkerPool {
-    fn new(runtime: &'static Runtime, place: ArchivePlace, to_loop: InboxSender) -> WorkerPool {
+    fn new(runtime: &'static Runtime, place: ArchivePlace, lost: Arc<LostFiles>, to_loop: InboxSender) -> WorkerPool {
         let store = Arc::new(Store {
             place,
             archive: OnceLock::new(),
@@ -168,7 +168,7 @@ impl WorkerPool {
             last_warning: Mutex::default(),
             probe_from: Mutex::default(),
             has_revocations: Notify::new(),
-            lost: Mutex::default(),
+            lost,
         });
         WorkerPool { runtime, store }
     }
@@ -236,14 +236,9 @@ impl Store {
     async fn watch_lost_files(self: Arc<Store>, cluster: ClusterId) {
         loop {
             sleep(WATCH_INTERVAL).await;
-            let lost = self.lost().clone();
-            for (&file, &wanted) in &lost {
-                if async { self.archive(cluster)?.read_all(vec![(file, wanted)]).await }.await.is_ok() {
-                    self.lost().remove(&file);
-                }
-            }
-            if !lost.is_empty() {
-                let files = self.lost().keys().copied().collect();
+            if let Ok(archive) = self.archive(cluster)
+                && let Some(files) = self.lost.review(archive).await
+            {
                 self.to_loop.post(Message::Event(Event::Archive(ArchiveResult::Lost(files))));
             }
         }
@@ -260,10 +255,7 @@ impl Store {
         if let Err(archive::Error::Missing(file) | archive::Error::Damaged(file, _)) = &result
             && matches!(query, Query::Outcome { .. } | Query::RefundMark { .. })
         {
-            let mut lost = self.lost();
-            if lost.len() < MAX_LOST_FILES {
-                lost.extend(parts.into_iter().find(|(part, _)| part == file));
-            }
+            self.lost.note_lost(*file, parts.iter().find(|(part, _)| part == file).map(|&(_, wanted)| wanted));
         }
         result
     }
@@ -276,10 +268,6 @@ impl Store {
                 return Ok(answer);
             }
         }
-    }
-
-    fn lost(&self) -> MutexGuard<'_, BTreeMap<FileId, Wanted>> {
-        self.lost.lock().expect("a thread panicked while it held this lock")
     }
 
     async fn run(&self, cluster: ClusterId, task: ArchiveTask) -> ArchiveResult {
@@ -296,7 +284,7 @@ impl Store {
                 let write = async {
                     let archive = self.archive(cluster)?;
                     archive.put_mark(mark, format).await?;
-                    archive.write_all(files).await
+                    archive.write_all(files).await.map(|()| self.lost.note_written(file))
                 };
                 ArchiveResult::Written(file, self.note_write(self.within(TASK_TIMEOUT, write).await))
             }
@@ -305,7 +293,8 @@ impl Store {
                 let write = async { self.archive(cluster)?.put_idle_mark(mark, format, term).await };
                 ArchiveResult::MarkWritten(mark, self.note_write(self.report(write.await)))
             }
-            ArchiveTask::ReadMarks(group, query) => {
+            ArchiveTask::ReadMarks(group, query, newest_files) => {
+                self.lost.expect(newest_files);
                 let marks = async { self.archive(cluster)?.marks(query).await };
                 ArchiveResult::Marks(group, self.probe_if_failed(self.report(marks.await)))
             }

@@ -166,7 +166,9 @@ impl World {
                 }
                 ArchiveResult::MarkWritten(mark, result)
             }
-            ArchiveTask::ReadMarks(group, query) => ArchiveResult::Marks(group, result.map(|()| self.marks_for(query))),
+            ArchiveTask::ReadMarks(group, query, _) => {
+                ArchiveResult::Marks(group, result.map(|()| self.marks_for(query)))
+            }
             ArchiveTask::WritePart(part, slices) => {
                 if result.is_ok() || self.rng.random() {
                     assert!(self.backups.parts.insert(part, slices).is_none(), "{part:?} was written twice");
