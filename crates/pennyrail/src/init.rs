@@ -13,6 +13,8 @@ use crate::{
 };
 
 pub const REPLICAS: u8 = 3;
+/// A salvage replays history from any backup, so rare ones are enough for it, and they take little room until they are pruned.
+const BACKUP_INTERVAL: Duration = Duration::from_hours(24);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -27,6 +29,12 @@ pub struct Args {
     /// Split and merge only when told to
     #[arg(long)]
     no_autoscale: bool,
+    // This saves the room of a backup each day, and the seconds for which one slows payments. It is off because a shard that loses
+    // every replica can be salvaged only from a backup. Give it for a cluster that holds no real money. See
+    // journal/bugs/401-backups-are-off-by-default.md.
+    /// Take backups only when told to, and not once a day
+    #[arg(long, env = "PENNYRAIL_NO_BACKUPS", hide_env = true)]
+    no_backups: bool,
     #[command(flatten)]
     source: Source,
     /// Load the backup once this many nodes have joined, so that each loads only its share [default: once none has joined for 3 s]
@@ -86,7 +94,8 @@ impl Args {
             };
             tokio::runtime::Runtime::new()?.block_on(self.restore(successor, name, from))?;
         } else {
-            let policy = Policy { autoscale: !self.no_autoscale, ..Policy::default() };
+            let backup_every = (!self.no_backups).then_some(BACKUP_INTERVAL);
+            let policy = Policy { autoscale: !self.no_autoscale, backup_every, ..Policy::default() };
             server::found(folder, &config, archive, fence, cluster, replicas.unwrap_or(REPLICAS), policy)?;
         }
         println!("Founded cluster {:016x}.", cluster.0);
@@ -105,6 +114,7 @@ impl Args {
         }
         println!("{}", restore::summary(&backup));
         backup.manifest.policy.autoscale &= !self.no_autoscale;
+        backup.manifest.policy.backup_every.take_if(|_| self.no_backups);
         let replicas = self.replicas.unwrap_or(backup.manifest.cluster_config.replicas);
         println!("Copies of each shard: {replicas}. The cluster serves once it has nodes on that many machines.");
         self.nodes.inspect(|nodes| println!("No shard is loaded until {nodes} nodes have joined."));

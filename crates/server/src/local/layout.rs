@@ -144,6 +144,8 @@ impl Layout {
             .args(["--archive", &self.archive(dir)])
             .args(["--cluster", &format!("{:016x}", self.cluster), "--data"])
             .arg(&first.data)
+            // An earlier version of the program would refuse the flag.
+            .env("PENNYRAIL_NO_BACKUPS", "true")
             // A rehearsal may be started in the live ledger's environment.
             .env_remove("PENNYRAIL_FENCE");
         if let Some((backup, from)) = &plan.restore {

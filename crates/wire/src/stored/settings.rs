@@ -174,10 +174,9 @@ impl Default for Policy {
             // not been measured. It is off because it keeps machines on all night. Raise it on slow machines, or before
             // a rush that you can foresee. See journal/measurements/small-machines.md.
             min_nodes: 0,
-            // Backups are the only remedy for a shard that has lost most of its disks, and the interval bounds what a
-            // restore loses. They are off because they take room until they are pruned, and slow payments: at the rush
-            // one wrote 2.2 GiB in 17 s, and changed the commit p99 by -1% to 11% in two runs and by 25% to 68% in a
-            // third. Set an interval wherever there is real money. See journal/decisions/backups.md and
+            // `pennyrail init` asks for one a day, so this is only for local clusters and simulations. Backups take room until
+            // they are pruned, and slow payments: at the rush one wrote 2.2 GiB in 17 s, and changed the commit p99 by -1% to
+            // 11% in two runs and by 25% to 68% in a third. See journal/decisions/backups.md and
             // journal/decisions/backup-cost.md.
             backup_every: None,
             basis: Basis::default(),
