@@ -1931,3 +1931,4 @@ No second reader has checked these yet.
 
 - In `processes/backups.rs`, three restores declared a running cluster stopped, to see it stop by itself. That is now refused (bug 400), so they declare nothing, and one gives `fence --stopped` once the node has died. A fourth kills its node first. Their assertions are unchanged.
 - In `stores/marks.rs`, two counts of requests include the read-back (bug 127). They are still exact, and allow no deletion.
+- Nothing writes marks of format 3 any more. The tests of marks plant such objects by name, and still read them. The simulator's check that a mark's format never falls is gone, with the plant `mark-outruns-the-upgrade`, since a mark no longer has one.

@@ -8,9 +8,7 @@ use ledger::{
 };
 use placement::{HealthSample, MachineLoad};
 use serde::{Deserialize, Serialize};
-use wire::{
-    Addr, BackupName, ClusterId, Failpoint, Fingerprint, Format, Manifest, Note, Packet, PartId, Request, Response,
-};
+use wire::{Addr, BackupName, ClusterId, Failpoint, Fingerprint, Manifest, Note, Packet, PartId, Request, Response};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Now {
@@ -138,17 +136,14 @@ pub enum ArchiveTask {
     LookAtFence {
         since: Now,
     },
-    /// Stores the mark, and only then the files, of which there is at least one. The cluster's format decides which programs
-    /// must be able to read the mark.
+    /// Stores the mark, and only then the files, of which there is at least one.
     Write {
         files: Vec<(FileId, Contents)>,
         mark: ArchiveMark,
-        format: Format,
     },
     /// Stores an idle shard's mark, for the leader of this Raft term.
     WriteMark {
         mark: ArchiveMark,
-        format: Format,
         term: u64,
     },
     /// The marks that this group's leader must compare its shard with. The driver also looks for the shard's newest files, and

@@ -1,5 +1,5 @@
-//! Marks as formats 1 to 3 keep them: empty objects directly under `marks/`, each deleted by its successor. A versioned bucket
-//! remembers every deletion, so their listing gets slower for as long as a cluster stays in format 3.
+//! Marks as formats 1 to 3 keep them: empty objects directly under `marks/`, each deleted by its successor.
+//! They are read until a shard has a mark in the tree, and only that first one is written here too.
 
 use bytes::Bytes;
 use ledger::{ArchiveMark, Prefix};

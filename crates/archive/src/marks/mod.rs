@@ -22,7 +22,6 @@ use std::{
 use futures_util::future::{OptionFuture, try_join_all};
 use ledger::{ArchiveMark, MarkQuery, Prefix};
 use tokio::time::Instant;
-use wire::Format;
 
 use self::{
     sheets::Sheet,
@@ -69,16 +68,12 @@ impl Archive {
     }
 
     /// Stores the mark that comes before a file.
-    pub async fn put_mark(&self, mark: ArchiveMark, format: Format) -> Result<(), Error> {
-        self.file_mark(Filed { mark, sequel: if format >= Format::V4 { Sequel::Tree } else { Sequel::Flat } }, None)
-            .await
+    pub async fn put_mark(&self, mark: ArchiveMark) -> Result<(), Error> {
+        self.file_mark(Filed { mark, sequel: Sequel::Tree }, None).await
     }
 
     /// Stores a mark that has no file, for the leader of this Raft term. Only the first of a run of them costs a request of its own.
-    pub async fn put_idle_mark(&self, mark: ArchiveMark, format: Format, term: u64) -> Result<(), Error> {
-        if format < Format::V4 {
-            return self.put_mark(mark, format).await;
-        }
+    pub async fn put_idle_mark(&self, mark: ArchiveMark, term: u64) -> Result<(), Error> {
         loop {
             let (sheet, known) = (lock(&self.marks.sheet).clone(), self.known(mark));
             let sequel = Sequel::Sheet(sheet.id);
@@ -99,12 +94,12 @@ impl Archive {
     /// A shard's first mark in format 4 is a flat one too. That outdates the folders from before the upgrade, even if they come back
     /// with a program that reads no others.
     async fn file_mark(&self, filed: Filed, idle_term: Option<u64>) -> Result<(), Error> {
-        let (mark, known, stays_flat) = (filed.mark, self.known(filed.mark), filed.sequel == Sequel::Flat);
+        let (mark, known) = (filed.mark, self.known(filed.mark));
         // A write that fails may take effect, and then hides the mark that leads to a sheet.
         lock(&self.marks.shards).entry(mark.prefix).or_default().idle_term = None;
         self.verify().await?;
-        if stays_flat || known.flat.is_some() {
-            flat::put(&self.store, mark, &known.flat.unwrap_or_default()).await?;
+        if let Some(earlier) = &known.flat {
+            flat::put(&self.store, mark, earlier).await?;
         }
         let announced = known.newest.and(known.announced).filter(|at| at.elapsed() < ANNOUNCEMENT_INTERVAL);
         if announced.is_none() {
@@ -112,7 +107,7 @@ impl Archive {
         }
         tree::put(&self.store, filed).await?;
         let announced = announced.or(Some(Instant::now()));
-        let known = Known { newest: Some(filed), idle_term, announced, flat: stays_flat.then(|| vec![mark]) };
+        let known = Known { newest: Some(filed), idle_term, announced, flat: None };
         lock(&self.marks.shards).insert(mark.prefix, known);
         Ok(())
     }

@@ -6,7 +6,6 @@ use archive::Archive;
 use futures_util::future::try_join_all;
 use ledger::{ArchiveMark, Key, MarkQuery, Prefix};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
-use wire::Format;
 
 use crate::{CLUSTER, in_folder, memory::Memory};
 
@@ -36,8 +35,7 @@ struct Shard {
     leader: Option<usize>,
 }
 
-/// Shards split, merge and change their leaders among three nodes, through an upgrade. Before it, the first node writes only flat
-/// marks, and for a while after it the second has not heard of it.
+/// Shards split, merge and change their leaders among three nodes, through an upgrade. Before it, they write only flat marks.
 #[tokio::test(start_paused = true)]
 #[ignore = "long"]
 async fn the_marks_that_are_read_say_as_much_of_each_key_as_all_that_were_stored() {
@@ -65,14 +63,13 @@ async fn the_marks_that_are_read_say_as_much_of_each_key_as_all_that_were_stored
                     }
                     shard.count += shard.term;
                     let (leader, mark) = (shard.leader.unwrap(), mark(prefix, shard.epoch, shard.count));
-                    let format = if step < [40, 60, 40][leader] { Format::V3 } else { Format::V4 };
-                    if (leader, format) == (0, Format::V3) {
+                    if step < 40 {
                         std::fs::create_dir_all(folder.path().join("marks")).unwrap();
                         std::fs::write(folder.path().join(format!("marks/keys{prefix}-{}", mark.number)), "").unwrap();
                     } else if choice < 4 {
-                        nodes[leader].put_mark(mark, format).await.unwrap();
+                        nodes[leader].put_mark(mark).await.unwrap();
                     } else {
-                        nodes[leader].put_idle_mark(mark, format, shard.term).await.unwrap();
+                        nodes[leader].put_idle_mark(mark, shard.term).await.unwrap();
                     }
                     live.insert(prefix, shard);
                     stored.push(mark);
@@ -92,7 +89,7 @@ async fn reading_a_shards_marks_costs_the_same_however_many_there_have_been_and_
     let (archive, shards) = (memory.archive(), shards(4));
     for (count, marking) in [(1, &shards[..1]), (2, &shards[..]), (100, &shards[..1])] {
         for &prefix in marking {
-            let marks = (count / 2 + 1..=count).map(|count| archive.put_mark(mark(prefix, 5, count), Format::V4));
+            let marks = (count / 2 + 1..=count).map(|count| archive.put_mark(mark(prefix, 5, count)));
             let requests = memory.requests_of(async { try_join_all(marks).await.unwrap() }).await;
             // An empty object is read back by a listing that starts at its name.
             let sent = |method| requests.iter().filter(|it| *it == method).count();
@@ -106,7 +103,7 @@ async fn reading_a_shards_marks_costs_the_same_however_many_there_have_been_and_
     let old_copy = MarkQuery { keys: Prefix::ROOT, decisive: 2 << 40 };
     let reading = async { assert_eq!(archive.marks(old_copy).await.unwrap().len(), 1) };
     assert_eq!(memory.requests_of(reading).await.len(), 3);
-    archive.put_mark(mark(Prefix::ROOT, 9, 1), Format::V4).await.unwrap();
+    archive.put_mark(mark(Prefix::ROOT, 9, 1)).await.unwrap();
     assert_eq!(memory.requests_of(read(&archive, Prefix::ROOT)).await.len(), 3);
 }
 
@@ -118,7 +115,7 @@ async fn a_wider_shards_old_copy_finds_later_marks_though_the_first_have_been_de
     leader.claim().await.unwrap();
     let mark_after_deleting_the_first = async |count| {
         _ = std::fs::remove_dir_all(folder.path().join("marks/tree/below"));
-        leader.put_mark(mark(keys, 2, count), Format::V4).await.unwrap();
+        leader.put_mark(mark(keys, 2, count)).await.unwrap();
         assert!(read(&old_copy, Prefix::ROOT).await.contains(&mark(keys, 2, count)), "mark {count} is hidden");
     };
     mark_after_deleting_the_first(1).await;
@@ -134,7 +131,7 @@ async fn all_the_idle_shards_that_a_node_leads_share_one_write() {
     let memory = Memory::start().await;
     let (archive, shards) = (memory.archive(), shards(4));
     let round = async |count| {
-        let marks = shards.iter().map(|&prefix| archive.put_idle_mark(mark(prefix, 5, count), Format::V4, 1));
+        let marks = shards.iter().map(|&prefix| archive.put_idle_mark(mark(prefix, 5, count), 1));
         try_join_all(marks).await.unwrap()
     };
     round(1).await;
@@ -153,7 +150,7 @@ async fn a_sheet_does_not_reuse_the_name_of_a_write_that_may_yet_land() {
     for count in 1..=5 {
         memory.state().attempts.clear();
         memory.state().failures = if count == 3 { vec![400] } else { Vec::new() };
-        assert_eq!(archive.put_idle_mark(mark(Prefix::ROOT, 1, count), Format::V4, 1).await.is_ok(), count != 3);
+        assert_eq!(archive.put_idle_mark(mark(Prefix::ROOT, 1, count), 1).await.is_ok(), count != 3);
     }
     let name = |key: &String| Some(key.split_once("/sheets/")?.1.split_once('/')?.1.to_owned());
     assert_eq!(Vec::from_iter(memory.state().objects.keys().filter_map(name)), ["fb", "fc", "fe"]);
@@ -168,7 +165,7 @@ async fn an_idle_shards_marks_are_found_after_a_sheet_is_full_and_after_another_
     reader.claim().await.unwrap();
     for (leader, term, counts) in [(&first, 1, 1..260), (&second, 2, 260..262), (&first, 3, 262..264)] {
         for mark in counts.map(|count| mark(Prefix::ROOT, 1, count)) {
-            leader.put_idle_mark(mark, Format::V4, term).await.unwrap();
+            leader.put_idle_mark(mark, term).await.unwrap();
             assert!(read(&reader, Prefix::ROOT).await.contains(&mark), "{mark:?} is hidden");
         }
     }
@@ -181,19 +178,22 @@ async fn late_duplicates_of_earlier_writes_hide_no_idle_mark() {
     let archive = memory.archive();
     for mark in (1..=4).map(|count| mark(Prefix::ROOT, 1, count)) {
         let duplicates = memory.state().objects.clone();
-        archive.put_idle_mark(mark, Format::V4, 1).await.unwrap();
+        archive.put_idle_mark(mark, 1).await.unwrap();
         memory.state().objects.extend(duplicates);
         assert!(read(&memory.archive(), Prefix::ROOT).await.contains(&mark), "{mark:?} is hidden");
     }
 }
 
 #[tokio::test]
-async fn programs_of_format_3_see_every_mark_of_that_format_and_the_first_of_the_next() {
+async fn the_marks_of_format_3_are_read_and_its_programs_see_the_first_of_the_next() {
     let memory = Memory::start().await;
     let archive = memory.archive();
-    for (count, format, seen) in [(1, Format::V3, 1), (2, Format::V3, 2), (3, Format::V4, 3), (4, Format::V4, 3)] {
-        read(&archive, Prefix::ROOT).await;
-        archive.put_mark(mark(Prefix::ROOT, 0, count), format).await.unwrap();
+    // One node filed its marks of that format in the tree too, and the next leader did not.
+    let old = ["ledger/marks/tree/of/fff/fffffff/fff/ffe-keys-flat", "ledger/marks/keys-2"];
+    memory.state().objects.extend(old.map(|name| (name.to_owned(), Vec::new())));
+    for (count, seen) in [(3, 3), (4, 3)] {
+        assert!(read(&archive, Prefix::ROOT).await.contains(&mark(Prefix::ROOT, 0, count - 1)));
+        archive.put_mark(mark(Prefix::ROOT, 0, count)).await.unwrap();
         let flat = Vec::from_iter(memory.state().objects.keys().filter(|key| key.contains("marks/keys")).cloned());
         assert_eq!(flat, [format!("ledger/marks/keys-{seen}")]);
     }
@@ -205,7 +205,7 @@ async fn the_newest_mark_is_found_in_a_bucket_that_lists_in_no_order() {
     let archive = memory.archive();
     memory.state().is_unordered = true;
     for mark in (1..60).map(|count| mark(Prefix::ROOT, 1, count * 1000)) {
-        archive.put_mark(mark, Format::V4).await.unwrap();
+        archive.put_mark(mark).await.unwrap();
         assert_eq!(read(&archive, Prefix::ROOT).await, [mark]);
     }
 }

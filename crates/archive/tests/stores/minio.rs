@@ -7,7 +7,6 @@ use std::{
 
 use archive::Archive;
 use futures_util::future::try_join_all;
-use wire::Format;
 
 use crate::{
     CLUSTER, disasters, gives_back_exactly_what_was_written,
@@ -93,21 +92,20 @@ async fn a_versioned_bucket_keeps_files_and_survives_a_disaster() {
 
 #[tokio::test]
 #[ignore = "needs `minio` and `curl` on PATH"]
-async fn marks_leave_no_delete_marker_in_a_versioned_bucket_after_the_upgrade_to_format_4() {
+async fn marks_leave_no_delete_marker_in_a_versioned_bucket() {
     let minio = Minio::start();
     let (archive, reader, shards) = (minio.archive("eu", CLUSTER), minio.archive("eu", CLUSTER), shards(2));
     archive.claim().await.unwrap();
     for round in 1..=40 {
-        let format = if round <= 5 { Format::V3 } else { Format::V4 };
         let marks = Vec::from_iter(shards.iter().map(|&prefix| mark(prefix, 3, 1000 * round)));
-        archive.put_mark(marks[0], format).await.unwrap();
-        try_join_all(marks[1..].iter().map(|&mark| archive.put_idle_mark(mark, format, 1000))).await.unwrap();
+        archive.put_mark(marks[0]).await.unwrap();
+        try_join_all(marks[1..].iter().map(|&mark| archive.put_idle_mark(mark, 1000))).await.unwrap();
         for mark in marks {
             assert_eq!(read(&reader, mark.prefix).await.into_iter().max(), Some(mark));
         }
     }
-    assert_eq!(minio.versions("eu/marks/keys")[1], 5 * shards.len());
+    assert_eq!(minio.versions("eu/marks/keys")[1], 0);
     assert_eq!(minio.versions("eu/marks/tree/")[1], 0);
-    // The idle shards' first round in format 4 is in the tree, and each later one is one object of one sheet.
-    assert_eq!(minio.versions("eu/marks/sheets/"), [34, 0]);
+    // The idle shards' first round is in the tree, and each later one is one object of one sheet.
+    assert_eq!(minio.versions("eu/marks/sheets/"), [39, 0]);
 }

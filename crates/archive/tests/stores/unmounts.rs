@@ -13,7 +13,7 @@ use bytes::Bytes;
 use ledger::{ArchiveMark, Prefix, Timestamp};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use tokio::task::spawn_blocking;
-use wire::{BackupName, Fingerprint, Format, PartId};
+use wire::{BackupName, Fingerprint, PartId};
 
 use crate::{ODD_FORK, file, in_folder, oddities};
 
@@ -103,24 +103,20 @@ fn a_file_never_takes_the_name_of_one_in_an_ancestor_that_is_away() {
 
 #[test]
 fn a_mark_that_was_stored_is_on_the_share() {
-    for format in [Format::V3, Format::V4] {
-        under_every_unmount(
-            async |_, _| {},
-            async |archive, _| archive.put_mark(MARK, format).await,
-            async |archive, _, ()| assert_eq!(archive.marks(ledger::MarkQuery::ALL).await.unwrap(), [MARK]),
-        );
-    }
+    under_every_unmount(
+        async |_, _| {},
+        async |archive, _| archive.put_mark(MARK).await,
+        async |archive, _, ()| assert_eq!(archive.marks(ledger::MarkQuery::ALL).await.unwrap(), [MARK]),
+    );
 }
 
 #[test]
 fn a_list_of_marks_is_the_shares() {
-    for format in [Format::V3, Format::V4] {
-        under_every_unmount(
-            async |archive, _| archive.put_mark(MARK, format).await.unwrap(),
-            async |archive, _| archive.marks(ledger::MarkQuery::ALL).await,
-            async |_, _, marks| assert_eq!(marks, [MARK]),
-        );
-    }
+    under_every_unmount(
+        async |archive, _| archive.put_mark(MARK).await.unwrap(),
+        async |archive, _| archive.marks(ledger::MarkQuery::ALL).await,
+        async |_, _, marks| assert_eq!(marks, [MARK]),
+    );
 }
 
 #[test]

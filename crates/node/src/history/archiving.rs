@@ -11,7 +11,6 @@ use std::{collections::VecDeque, time::Duration};
 
 use ledger::{ArchiveMark, Collected, Collecting, Command, Contents, FileId, Forgetting, GroupId, Prefix, Shard};
 use rand::Rng;
-use wire::Format;
 
 use super::{rollback::RollbackCheck, rounds::Rounds};
 use crate::{
@@ -65,9 +64,6 @@ pub(crate) struct ArchivingContext<'a> {
 
 pub(crate) struct Archiving {
     state: State,
-    /// The format when the latest mark was proposed. Every replica that holds the mark has logged that format, so no later leader
-    /// stores a mark in an earlier one, where readers would not look.
-    mark_format: Format,
     /// The file whose records are being collected, or the next one if none is.
     collecting: Collecting,
     /// How many files the next write may have. It doubles with each write that succeeds, as in TCP's slow start.
@@ -135,7 +131,6 @@ impl Archiving {
     pub fn new(shard: &Shard, env: &Env) -> Archiving {
         Archiving {
             state: State::Resting,
-            mark_format: env.format,
             collecting: Collecting::default(),
             allowed_files: 1,
             forgetting: None,
@@ -201,11 +196,11 @@ impl Archiving {
             State::AwaitingMark(mark, mut write) if shard.has_committed(mark) => {
                 let files = std::mem::take(&mut write.files);
                 self.state = State::Writing(files[0].0, write, env.now);
-                env.use_archive(ArchiveTask::Write { files, mark, format: self.mark_format });
+                env.use_archive(ArchiveTask::Write { files, mark });
                 self.rounds.note_mark(true);
             }
             State::AwaitingBareMark { mark, term } if shard.has_committed(mark) => {
-                env.use_archive(ArchiveTask::WriteMark { mark, format: self.mark_format, term });
+                env.use_archive(ArchiveTask::WriteMark { mark, term });
                 self.state = State::WritingBareMark(mark);
                 self.rounds.note_mark(false);
             }
@@ -256,7 +251,7 @@ impl Archiving {
                 let Some(mark) = is_due.then(|| shard.next_mark(group.consensus.term())).flatten() else {
                     return false;
                 };
-                self.propose_mark(mark, proposals, cx.env);
+                proposals.push(Command::Mark(mark), Waiter::Mark);
                 self.state = State::AwaitingBareMark { mark, term: group.consensus.term() };
             }
             State::Resting => {
@@ -326,7 +321,7 @@ impl Archiving {
             }
             let mark = group.shard.next_mark(group.consensus.term()).filter(|_| !write.files.is_empty());
             let Some(mark) = mark else { return State::Resting };
-            self.propose_mark(mark, proposals, cx.env);
+            proposals.push(Command::Mark(mark), Waiter::Mark);
             return State::AwaitingMark(mark, write);
         }
         State::Collecting(write)
@@ -340,11 +335,6 @@ impl Archiving {
             write.steps.extend(steps.into_iter().map(|step| (file, step)));
             write.rows += rows;
         }
-    }
-
-    fn propose_mark(&mut self, mark: ArchiveMark, proposals: &mut Proposals, env: &Env) {
-        proposals.push(Command::Mark(mark), Waiter::Mark);
-        self.mark_format = env.format;
     }
 
     fn forget(&mut self, pace: Pace, proposals: &mut Proposals, group: &Group, cx: &mut ArchivingContext) -> bool {

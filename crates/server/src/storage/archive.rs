@@ -278,19 +278,19 @@ impl Store {
                 let find = async { self.welcoming(cluster)?.owner().await };
                 ArchiveResult::Owner(self.report(find.await).ok().map(ClusterId))
             }
-            ArchiveTask::Write { files, mark, format } => {
+            ArchiveTask::Write { files, mark } => {
                 let file = files[0].0;
                 self.probe_from().get_or_insert(Instant::now() + OVERDUE_AFTER);
                 let write = async {
                     let archive = self.archive(cluster)?;
-                    archive.put_mark(mark, format).await?;
+                    archive.put_mark(mark).await?;
                     archive.write_all(files).await.map(|()| self.lost.note_written(file))
                 };
                 ArchiveResult::Written(file, self.note_write(self.within(TASK_TIMEOUT, write).await))
             }
-            ArchiveTask::WriteMark { mark, format, term } => {
+            ArchiveTask::WriteMark { mark, term } => {
                 self.probe_from().get_or_insert(Instant::now() + OVERDUE_AFTER);
-                let write = async { self.archive(cluster)?.put_idle_mark(mark, format, term).await };
+                let write = async { self.archive(cluster)?.put_idle_mark(mark, term).await };
                 ArchiveResult::MarkWritten(mark, self.note_write(self.report(write.await)))
             }
             ArchiveTask::ReadMarks(group, query, newest_files) => {

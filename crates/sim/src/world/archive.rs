@@ -12,7 +12,7 @@ use ledger::{
 };
 use node::{ArchiveResult, ArchiveTask, Event};
 use rand::{Rng, rngs::SmallRng};
-use wire::{BackupName, Format, Manifest, PartId};
+use wire::{BackupName, Manifest, PartId};
 
 use super::{Fault, Party, World, network::up_to};
 use crate::Path;
@@ -143,7 +143,7 @@ impl World {
                 ArchiveResult::Lease(result.map(|()| self.grant_lease(node, since)))
             }
             ArchiveTask::FindOwner => ArchiveResult::Owner(result.is_ok().then_some(self.cluster)),
-            ArchiveTask::Write { files, mark, format } => {
+            ArchiveTask::Write { files, mark } => {
                 self.coverage.count(if result.is_ok() { Path::FileWritten } else { Path::FileNotWritten });
                 let (file, stored_before) = (files[0].0, self.archive.len());
                 for (file, contents) in files {
@@ -156,13 +156,13 @@ impl World {
                 }
                 // The mark is stored first, so it may be there without its files.
                 if self.archive.len() > stored_before || self.rng.random() {
-                    self.store_mark(mark, format);
+                    self.store_mark(mark);
                 }
                 ArchiveResult::Written(file, result)
             }
-            ArchiveTask::WriteMark { mark, format, .. } => {
+            ArchiveTask::WriteMark { mark, .. } => {
                 if result.is_ok() || self.rng.random() {
-                    self.store_mark(mark, format);
+                    self.store_mark(mark);
                 }
                 ArchiveResult::MarkWritten(mark, result)
             }
@@ -223,18 +223,14 @@ impl World {
         self.hosts[node].tell(self.now, Event::Archive(result));
     }
 
-    fn store_mark(&mut self, mark: ArchiveMark, format: Format) {
-        // A leader that finds a mark of format 4 does not look where a program of format 3 stores its own.
-        let mut earlier =
-            self.marks.iter().filter(|(old, _)| old.prefix.overlaps(mark.prefix) && old.number < mark.number);
-        assert!(earlier.all(|(_, &old)| old <= format), "{mark:?} of format {format} follows one of a later format");
-        self.marks.retain(|old, _| !mark.prefix.covers(old.prefix) || old.number > mark.number);
-        self.marks.insert(mark, format);
+    fn store_mark(&mut self, mark: ArchiveMark) {
+        self.marks.retain(|old| !mark.prefix.covers(old.prefix) || old.number > mark.number);
+        self.marks.insert(mark);
     }
 
     /// As few as the archive may give.
     fn marks_for(&self, MarkQuery { keys, decisive }: MarkQuery) -> Vec<ArchiveMark> {
-        let marks = self.marks.keys().copied().filter(|mark| mark.prefix.overlaps(keys));
+        let marks = self.marks.iter().copied().filter(|mark| mark.prefix.overlaps(keys));
         marks.clone().find(|mark| mark.number >= decisive).map_or_else(|| marks.collect(), |mark| vec![mark])
     }
 

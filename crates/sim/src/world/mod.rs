@@ -129,7 +129,7 @@ pub struct World {
     /// The one that the archive belongs to.
     cluster: ClusterId,
     archive: archive::Files,
-    marks: BTreeMap<ArchiveMark, wire::Format>,
+    marks: BTreeSet<ArchiveMark>,
     backups: archive::Backups,
     /// None unless it was restored from another world's backup.
     inheritance: Option<restore::Inheritance>,
@@ -203,7 +203,7 @@ impl World {
             addrs,
             cluster: ClusterId(seed),
             archive: archive::Files::new(),
-            marks: BTreeMap::new(),
+            marks: BTreeSet::new(),
             backups: archive::Backups::default(),
             inheritance: None,
             fence: None,
