@@ -24,8 +24,8 @@ In the first cases, none of 96 payments was now missing, and the old folders ser
 **Cost.** A store that answers with redirects, as one does that hands downloads to a cache, can no longer hold an archive. A restore refuses a list of `ancestors` in which somebody has written a relative path.
 Opening a bucket builds the S3 client twice, since credentials come from services that do not speak S3.
 
-**A gateway that answers a write with an empty 200 and an `ETag`** still lost history. The last KiB of each new object is now read back before the write counts: `a_write_that_only_a_gateway_has_acknowledged_is_not_stored`.
-That costs a read for each write, and a listing too for an empty object, such as a mark.
+**A gateway that answers a write with an empty 200 and an `ETag`** still lost history. The store must now give each new object's size before the write counts: `a_write_that_only_a_gateway_has_acknowledged_is_not_stored`.
+That costs a `HEAD` for each write, or a listing for an empty object, such as a mark. The first attempt read back the last KiB, which cost more and stopped all archiving on the test's store that has no ranges.
 
 **What no check can see.** A gateway that gives back what it has not stored, or answers a listing with S3's own document, is a store that lies.
 

@@ -24,8 +24,6 @@ const MAX_BACKOFF: Duration = Duration::from_secs(3);
 const PROMPT_RETRY_TIMEOUT: Duration = Duration::from_secs(2);
 /// So many names in order show that the store lists in order. A directory bucket does not.
 const FIRST_PAGE_NAMES: usize = 24;
-/// So much of a new object's end is read back. That covers its footer or its checksum, and fits in a packet.
-const READ_BACK_BYTES: usize = 1 << 10;
 
 #[derive(Clone)]
 pub(crate) struct Bucket {
@@ -59,13 +57,15 @@ impl Bucket {
     /// A blank page has nothing that shows whose it is, so it counts only if a listing agrees.
     pub async fn get(&self, path: &Path) -> Result<Option<Bytes>, Error> {
         let contents = self.found(path, async { self.objects.get(path).await?.bytes().await }.await).await?;
-        if contents.as_ref().is_some_and(Bytes::is_empty) {
-            let listed = self.listed_from(path).try_filter(|it| ready(it.location == *path)).try_next().await?;
-            if listed.is_none_or(|it| it.size > 0) {
-                return Err(Error::Unreachable(format!("a blank page came in place of `{path}`")));
-            }
+        if contents.as_ref().is_some_and(Bytes::is_empty) && !self.is_listed_as_empty(path).await? {
+            return Err(Error::Unreachable(format!("a blank page came in place of `{path}`")));
         }
         Ok(contents)
+    }
+
+    async fn is_listed_as_empty(&self, path: &Path) -> Result<bool, Error> {
+        let listed = self.listed_from(path).try_filter(|it| ready(it.location == *path)).try_next().await?;
+        Ok(listed.is_some_and(|it| it.size == 0))
     }
 
     pub async fn get_range(&self, path: &Path, range: Range<u64>) -> Result<Option<Bytes>, Error> {
@@ -91,14 +91,10 @@ impl Bucket {
         }
     }
 
-    /// Fails unless the object ends as `contents` do. A gateway can acknowledge a write by itself, but cannot give it back.
-    pub async fn read_back(&self, path: &Path, contents: &Bytes) -> Result<(), Error> {
-        let start = contents.len().saturating_sub(READ_BACK_BYTES);
-        let end = match start {
-            0 => self.get(path).await?,
-            _ => self.get_range(path, start as u64..contents.len() as u64).await?,
-        };
-        let is_stored = end.is_some_and(|end| end == contents[start..]);
+    /// Fails unless the object is there, with this size. A gateway can acknowledge a write by itself, but cannot describe it later.
+    pub async fn confirm(&self, path: &Path, size: u64) -> Result<(), Error> {
+        let is_stored =
+            if size == 0 { self.is_listed_as_empty(path).await? } else { self.size(path).await? == Some(size) };
         is_stored.then_some(()).ok_or_else(|| Error::Unreachable(format!("`{path}` was acknowledged, and not stored")))
     }
 

@@ -155,7 +155,7 @@ impl Store {
             let is_ours = bucket.create(&path, copy.clone()).await?;
             // Nothing depends on what a probe writes.
             if is_ours && matches!(limit, Limit::Write) {
-                bucket.read_back(&path, &copy).await?;
+                bucket.confirm(&path, copy.len() as u64).await?;
             }
             Ok(is_ours)
         };

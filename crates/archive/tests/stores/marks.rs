@@ -135,7 +135,7 @@ async fn all_the_idle_shards_that_a_node_leads_share_one_write() {
         try_join_all(marks).await.unwrap()
     };
     round(1).await;
-    assert_eq!(memory.requests_of(round(2)).await, ["GET", "PUT", "GET"]);
+    assert_eq!(memory.requests_of(round(2)).await, ["GET", "PUT", "HEAD"]);
     assert!(read(&memory.archive(), shards[3]).await.contains(&mark(shards[3], 5, 2)));
 
     let damage = |(key, sheet): (&String, &mut Vec<u8>)| _ = key.contains("/sheets/").then(|| sheet[3] ^= 1);
