@@ -59,8 +59,11 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         return Vec::from_iter(finding(Severity::Critical, "not_joined", summary, advice));
     };
     let with_moves = |it: Finding| Finding { advice: it.advice + &if_receivers_have_moved(status, survey), ..it };
+    let unformed = restoring(survey, spread).or_else(|| forming(status, spread));
+    // Until then the schedule waits, and does not even ask the archive for its newest backup.
+    let could_back_up = unformed.is_none() && survey.replicas().any(|replica| survey.is_led(replica.group));
     let findings = [
-        restoring(survey, spread).or_else(|| forming(status, spread)),
+        unformed,
         outdated(status),
         disks_lost(status).map(with_moves),
         no_majority(status, survey).map(with_moves),
@@ -83,7 +86,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         stuck_handoffs(status),
         archive(status),
         lost_files(survey),
-        backup_overdue(survey),
+        backup_overdue(survey).filter(|_| could_back_up),
         receipts(status),
         clocks(status),
         slow(status),
