@@ -148,8 +148,8 @@ impl Archive {
     async fn check_conditional_writes(&self) -> Result<(), Error> {
         if let Location::Bucket { .. } = self.location {
             let path = probe_path(self.cluster);
-            self.store.create(&path, self.owner.clone()).await?;
-            if self.store.create(&path, "a second write".into()).await? {
+            self.store.probe(&path, self.owner.clone()).await?;
+            if self.store.probe(&path, "a second write".into()).await? {
                 return Err(Error::Overwrites(self.location.clone()));
             }
         }
