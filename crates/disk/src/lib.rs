@@ -31,7 +31,7 @@ pub use folder::{File, Folder, Stamp};
 pub use format::VERSION;
 pub use log::{Chore, Log};
 pub use memory::{Memory, MemoryFile};
-pub use open::{Disk, Opened, Reader, Standing};
+pub use open::{Disk, Opened, Reader, Standing, is_own_file};
 pub use segments::Sizes;
 pub use snapshots::Snapshots;
 pub use witness::KeptLease;

@@ -34,6 +34,11 @@ use crate::{
 const REJECTED: &str = "rejected-";
 const TRIAL: &str = "trial-write";
 
+/// Whether a file of this name shows that a node has used the folder.
+pub fn is_own_file(name: &str) -> bool {
+    Name::parse(name).is_some() || name.starts_with(REJECTED)
+}
+
 pub struct Disk<F: Folder> {
     pub folder: F,
     /// A file outside the folder that outlives the process but not the machine's power. Empty if there was none.
@@ -130,7 +135,7 @@ impl<F: Folder> Disk<F> {
 
     /// Fails if a cluster could not be founded in the folder.
     pub fn check_unused(&self) -> Result<(), Error> {
-        let is_used = self.folder.list()?.iter().any(|name| Name::parse(name).is_some() || name.starts_with(REJECTED));
+        let is_used = self.folder.list()?.iter().any(|name| is_own_file(name));
         if is_used { Err(Error::Used) } else { Ok(()) }
     }
 

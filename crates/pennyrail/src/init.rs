@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use archive::{Archive, Location};
-use server::{FencePlan, restore::Successor};
+use server::{DataFolder, FencePlan, restore::Successor};
 use wire::{BackupName, ClusterId, Policy};
 
 use crate::{
@@ -68,20 +68,28 @@ pub struct Args {
     #[arg(long, value_name = "TIME", value_parser = crate::fence::lease)]
     lease: Option<Duration>,
     /// For a parent that must know the id beforehand. No two clusters may share one
-    #[arg(long, hide = true, value_parser = cluster_id)]
+    #[arg(long, hide = true, conflicts_with = "replace", value_parser = cluster_id)]
     cluster: Option<ClusterId>,
 }
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let config = self.node.config()?;
-        let cluster = self.cluster.unwrap_or_else(|| ClusterId(rand::random()));
-        let (folder, archive, replicas) = (&self.node.lock()?, &self.node.archive(), self.replicas);
+        let (config, folder) = (self.node.config()?, self.node.lock()?);
+        let places = (self.node.archive(), &self.node.fence, self.lease);
+        let wishes = format!("{:?}", (places, self.source.get(), self.replace, &self.stopped, &self.destroyed));
+        match self.cluster {
+            Some(cluster) => self.found(&folder, &config, cluster),
+            None => folder.found_with(&config.addr, &wishes, |cluster| self.found(&folder, &config, cluster)),
+        }
+    }
+
+    fn found(&self, folder: &DataFolder, config: &node::Config, cluster: ClusterId) -> Result<()> {
+        let (archive, replicas) = (&self.node.archive(), self.replicas);
         let fence = &FencePlan { place: self.node.fence.clone(), lease: self.lease };
         if let Some((name, from)) = self.source.get() {
             let successor = Successor {
                 folder,
-                config: &config,
+                config,
                 archive,
                 fence,
                 cluster,
@@ -96,7 +104,7 @@ impl Args {
         } else {
             let backup_every = (!self.no_backups).then_some(BACKUP_INTERVAL);
             let policy = Policy { autoscale: !self.no_autoscale, backup_every, ..Policy::default() };
-            server::found(folder, &config, archive, fence, cluster, replicas.unwrap_or(REPLICAS), policy)?;
+            server::found(folder, config, archive, fence, cluster, replicas.unwrap_or(REPLICAS), policy)?;
         }
         println!("Founded cluster {:016x}.", cluster.0);
         println!(

@@ -154,59 +154,74 @@ impl Successor<'_> {
         let disk = self.folder.disk(&self.config.addr);
         disk.check_foundable().with_context(|| self.folder.unusable())?;
         ensure!(source.cluster() != self.cluster.0, "a restored cluster needs an id of its own");
-        let mut replaced = match self.replaces {
-            Some(cluster) => Some(self.replaceable(source, &manifest, cluster).await?),
-            None => None,
-        };
-        let state = replaced.as_ref().and_then(|it| Some((it.state.as_ref()?, it.archive.cluster())));
-        let lease = self.fence.lease.or(state.map(|(state, _)| state.lease)).unwrap_or(wire::DEFAULT_LEASE);
-        let mut awaited = state.map_or_else(BTreeMap::new, |(state, cluster)| state.leases(cluster));
-        awaited.retain(|&cluster, _| !self.has_stopped(ClusterId(cluster)));
-        let wait = wire::time_to_outlast(awaited.values().copied().max().unwrap_or_default());
         let mut revoked = source.revocations().await?;
-        match &replaced {
-            Some(replaced) => replaced.archive.check_fenceable().await?,
-            // A rehearsal must work from a copy alone.
-            None => _ = timeout(REHEARSAL_FENCE_TIMEOUT, source.gather_at_fence(&mut revoked)).await,
-        }
-        let unreachable = replaced.as_ref().filter(|it| it.fence.is_none()).map(|it| it.archive.cluster());
-        let declared = BTreeSet::from_iter(self.stopped.iter().chain(self.destroyed).map(|cluster| cluster.0));
-        source.check_stopped(declared.into_iter().filter(|&cluster| Some(cluster) != unreachable)).await?;
-
-        let archive = self.fence.claim(self.archive, self.cluster).await?;
-        archive.descend_from(source).await?;
-        Fence::found(&archive, self.fence.place.as_ref(), lease, awaited).await?;
-        let take_over = async {
-            let mut origin = Origin::Rehearsal(manifest.name);
-            if let Some(replaced) = &mut replaced {
-                if let Some(fence) = &mut replaced.fence {
-                    fence.close(&archive).await?;
-                    replaced.archive.take_revocations(fence.place()).await?;
-                }
-                replaced.archive.fence(&archive).await?;
+        let (origin, wait) = match self.replaces {
+            Some(cluster) => (Origin::Replacement(manifest.name), self.replace(source, &manifest, cluster).await?),
+            None => {
+                // A rehearsal must work from a copy alone, and has nothing that is worth a schedule of backups.
+                _ = timeout(REHEARSAL_FENCE_TIMEOUT, source.gather_at_fence(&mut revoked)).await;
+                manifest.policy.backup_every = None;
+                self.found_archive(source, None, BTreeMap::new()).await?;
+                (Origin::Rehearsal(manifest.name), Duration::ZERO)
+            }
+        };
+        let found_folder = async {
+            if self.replaces.is_some() {
                 // The new cluster reads its backup and its history there, and it may have been copied a moment ago.
                 source.adopt_copy().await?;
-                origin = Origin::Replacement(manifest.name);
                 // They are read again after the fence, from which on the replaced cluster adds nothing.
                 revoked.extend(source.revocations().await?);
             }
             revoke(&mut manifest.tokens, revoked);
-            // A rehearsal has nothing that is worth a schedule of backups.
-            manifest.policy.backup_every.take_if(|_| replaced.is_none());
-
             let replicas = self.replicas.unwrap_or(manifest.cluster_config.replicas);
             let cluster_config = ClusterConfig { cluster: self.cluster, replicas, origin, ..manifest.cluster_config };
             startup::found_restored(disk, self.config, cluster_config, &manifest, &outlines, self.nodes)
                 .with_context(|| self.folder.unusable())
         };
-        take_over.await.map_err(|error| match self.replaces {
-            Some(ClusterId(old)) => error.context(format!(
-                "the restore has failed half way, and cluster {old:016x} may be fenced already. Run it again with an empty \
-                 folder and another empty archive, as \"If a restore fails half way\" in docs/guides/backup.md says"
-            )),
-            None => error,
-        })?;
-        Ok(wait)
+        found_folder.await.with_context(|| self.half_done()).map(|()| wait)
+    }
+
+    /// Founds the new archive, and fences `cluster`. Returns the wait for its leases.
+    async fn replace(&self, source: &Archive, manifest: &Manifest, cluster: ClusterId) -> Result<Duration> {
+        let holder = holder(source).await?;
+        if holder.0.cluster() == self.cluster.0 {
+            // An earlier attempt of this restore has got that far.
+            return Ok(holder.1?.state().wait().unwrap_or_default());
+        }
+        let Replaced { archive: old, fence, state } = self.replaceable(source, holder, manifest, cluster).await?;
+        let mut awaited = state.as_ref().map_or_else(BTreeMap::new, |state| state.leases(cluster.0));
+        awaited.retain(|&cluster, _| !self.has_stopped(ClusterId(cluster)));
+        let wait = wire::time_to_outlast(awaited.values().copied().max().unwrap_or_default());
+        old.check_fenceable().await?;
+        let declared = BTreeSet::from_iter(self.stopped.iter().chain(self.destroyed).map(|cluster| cluster.0));
+        source.check_stopped(declared.into_iter().filter(|&it| fence.is_some() || it != cluster.0)).await?;
+
+        let archive = self.found_archive(source, state.map(|state| state.lease), awaited).await?;
+        let take_over = async {
+            if let Some(mut fence) = fence {
+                fence.close(&archive).await?;
+                old.take_revocations(fence.place()).await?;
+            }
+            old.fence(&archive).await
+        };
+        take_over.await.with_context(|| self.half_done()).map(|()| wait)
+    }
+
+    async fn found_archive(
+        &self,
+        source: &Archive,
+        old_lease: Option<Duration>,
+        awaited: BTreeMap<u64, Duration>,
+    ) -> Result<Archive, Error> {
+        let archive = self.fence.claim(self.archive, self.cluster).await?;
+        archive.descend_from(source).await?;
+        let lease = self.fence.lease.or(old_lease).unwrap_or(wire::DEFAULT_LEASE);
+        Fence::found(&archive, self.fence.place.as_ref(), lease, awaited).await.map(|()| archive)
+    }
+
+    fn half_done(&self) -> String {
+        let fenced = self.replaces.map(|ClusterId(old)| format!(", and cluster {old:016x} may be fenced already"));
+        format!("the restore has failed half way{}. Mend the cause, and run it again", fenced.unwrap_or_default())
     }
 
     fn has_stopped(&self, cluster: ClusterId) -> bool {
@@ -214,13 +229,18 @@ impl Successor<'_> {
     }
 
     /// Fails unless `cluster` is the one that holds the backup's ledger now, and something will keep it from spending.
-    async fn replaceable(&self, source: &Archive, manifest: &Manifest, cluster: ClusterId) -> Result<Replaced> {
+    async fn replaceable(
+        &self,
+        source: &Archive,
+        (archive, fence): (Archive, Result<Fence, Error>),
+        manifest: &Manifest,
+        cluster: ClusterId,
+    ) -> Result<Replaced> {
         let (name, id) = (manifest.name, format!("{:016x}", cluster.0));
         ensure!(
             !matches!(manifest.cluster_config.origin, Origin::Rehearsal(_)),
             "backup {name} is of a rehearsal, whose money is only a copy; restore one of the live ledger's"
         );
-        let (archive, fence) = holder(source).await?;
         ensure!(
             archive.cluster() == cluster.0,
             "this ledger is held by cluster {0:016x}, not {id}. To stop that one for good, give --replace {0:016x}",

@@ -27,7 +27,15 @@ static int fail(int error) {
     return -1;
 }
 
+// Whether this sync is the one that $FAULTY_SYNC counts to. The file $FAULTY_ORDERS is then deleted, to show that it was reached.
+static int is_doomed(void) {
+    static _Atomic int syncs;
+    const char *doomed = getenv("FAULTY_SYNC");
+    return doomed && ++syncs == atoi(doomed) && unlink(getenv("FAULTY_ORDERS")) == 0;
+}
+
 int fdatasync(int fd) {
+    if (is_doomed()) return fail(EIO);
     while (order_for(fd) == 'h') usleep(1000);
     char order = order_for(fd);
     if (order == 's') usleep(150000);
@@ -35,7 +43,7 @@ int fdatasync(int fd) {
 }
 
 int fsync(int fd) {
-    return order_for(fd) == 'n' ? fail(EIO) : syscall(SYS_fsync, fd);
+    return is_doomed() || order_for(fd) == 'n' ? fail(EIO) : syscall(SYS_fsync, fd);
 }
 
 ssize_t pwrite64(int fd, const void *bytes, size_t count, off64_t offset) {

@@ -10,6 +10,7 @@ mod controls;
 mod dashboard;
 mod disks;
 mod edge;
+mod failed_commands;
 mod fairness;
 mod faulty_disk;
 mod feed;

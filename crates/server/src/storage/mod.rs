@@ -3,6 +3,7 @@
 pub mod archive;
 pub mod data_folder;
 pub mod fence;
+mod founding;
 mod lost_files;
 pub mod notice;
 pub mod space;

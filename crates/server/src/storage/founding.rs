@@ -1,0 +1,55 @@
+//! Lets a founding that has failed be finished by the same command. A cluster's claims on its archive and its fence are for good,
+//! so the second attempt needs the first one's id.
+//!
+//! **Invariant:** an id is used again only for the same wishes, and in the same folder, while that holds no node.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    path::PathBuf,
+};
+
+use anyhow::{Context, Result};
+use wire::{Addr, ClusterId};
+
+use crate::DataFolder;
+
+const NAME: &str = "founding";
+
+impl DataFolder {
+    /// Gives `found` the new cluster's id. `wishes` must differ for any two commands that would found different clusters.
+    pub fn found_with<T>(&self, node: &Addr, wishes: &str, found: impl FnOnce(ClusterId) -> Result<T>) -> Result<T> {
+        self.disk(node).check_unused().with_context(|| self.unusable())?;
+        let cluster = self.intend(wishes).with_context(|| self.unusable())?;
+        let founded = found(cluster);
+        let litter = match founded {
+            Ok(_) => vec![self.path().join(NAME)],
+            Err(_) => self.files().unwrap_or_default(),
+        };
+        // Whatever stays only makes the folder count as used.
+        litter.iter().for_each(|file| _ = fs::remove_file(file));
+        founded
+    }
+
+    fn intend(&self, wishes: &str) -> io::Result<ClusterId> {
+        let path = self.path().join(NAME);
+        let noted = fs::read_to_string(&path).unwrap_or_default();
+        let noted = noted.split_once('\n').filter(|(_, noted)| *noted == wishes);
+        let cluster = match noted.and_then(|(id, _)| u64::from_str_radix(id, 16).ok()) {
+            Some(cluster) => cluster,
+            None => {
+                let cluster = rand::random();
+                write!(File::create(&path)?, "{cluster:016x}\n{wishes}").map(|()| cluster)?
+            }
+        };
+        File::open(&path)?.sync_all()?;
+        File::open(self.path())?.sync_all().map(|()| ClusterId(cluster))
+    }
+
+    /// Only those of a node's disk, since an operator may keep others in the folder.
+    fn files(&self) -> io::Result<Vec<PathBuf>> {
+        let mut entries = fs::read_dir(self.path())?.collect::<io::Result<Vec<_>>>()?;
+        entries.retain(|entry| entry.file_name().to_str().is_some_and(disk::is_own_file));
+        Ok(entries.iter().map(fs::DirEntry::path).collect())
+    }
+}
