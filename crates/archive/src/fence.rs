@@ -146,7 +146,10 @@ impl Fence {
 
     /// Follows the chain from the latest link in `start`.
     pub async fn find(start: &Archive) -> Result<Fence, Error> {
-        let state = start.latest_link().await?.ok_or_else(|| Error::NoFence(start.location.clone()))?;
+        let state = match start.latest_link().await {
+            Err(damaged @ Error::DamagedLink(_, number)) => start.original_of(number).await.ok_or(damaged)?,
+            latest => latest?.ok_or_else(|| Error::NoFence(start.location.clone()))?,
+        };
         let follow_at = async |location: Location| {
             let mut fence = Fence { state: state.clone(), place: start.other(location).await?, archive: None };
             fence.refresh().await.map(|()| fence)
@@ -340,6 +343,17 @@ impl Archive {
             Err(Error::DamagedLink(..)) => self.store.replace(&path(link.number), self.encode(link).into()).await,
             Err(error) => Err(error),
         }
+    }
+
+    /// The sound link at the place that a damaged copy of it still names. An earlier link would not do, since it may lead to a
+    /// place that was declared gone.
+    async fn original_of(&self, number: u64) -> Option<FenceState> {
+        let damaged = self.store.get(&path(number)).await.ok()??;
+        let damaged = String::from_utf8_lossy(&damaged);
+        let mut rest = serde_json::Deserializer::from_str(damaged.split_once(r#""address":"#)?.1);
+        let address = String::deserialize(&mut rest).ok()?;
+        let link = self.other(address.parse().ok()?).await.ok()?.link(number).await.ok()?;
+        link.filter(|link| link.address() == address)
     }
 
     async fn link_numbers(&self) -> Result<BTreeSet<u64>, Error> {

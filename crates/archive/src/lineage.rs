@@ -142,6 +142,12 @@ impl Archive {
         Ok(Some(next))
     }
 
+    /// Makes this copy lead where another place of its cluster does. Returns whether that one leads anywhere.
+    pub async fn point_like(&self, other: Location) -> Result<bool, Error> {
+        let Some(next) = self.other(other).await?.successor().await? else { return Ok(false) };
+        self.point_to(next.cluster, &next.location.to_string()).await.map(|_| true)
+    }
+
     /// Tries a write beside the object `fence`, since a copy of an archive is often read-only.
     pub async fn check_fenceable(&self) -> Result<(), Error> {
         self.store.replace(&TRIAL.into(), self.owner.clone()).await?;

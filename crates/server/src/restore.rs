@@ -286,8 +286,11 @@ async fn holder(source: &Archive) -> Result<(Archive, Result<Fence, Error>)> {
         let archive = source.current().await?;
         let fence = timeout(FENCE_TIMEOUT, Fence::find_original(&archive)).await;
         let fence = fence.unwrap_or(Err(Error::TimedOut(FENCE_TIMEOUT)));
-        if let Ok(fence) = &fence {
-            archive.take_revocations(fence.place()).await?;
+        match &fence {
+            Ok(fence) => archive.take_revocations(fence.place()).await?,
+            // A restore without the fence has written no link, but has named itself at the original.
+            Err(Error::Fenced(place)) if archive.point_like(place.clone()).await? => continue,
+            Err(_) => {}
         }
         // A restore from another copy of the archive, or one that failed half way, has closed only the fence.
         match fence.as_ref().ok().and_then(|fence| fence.state().successor.as_ref()) {

@@ -119,3 +119,29 @@ fn a_fence_that_an_editor_has_saved_still_leads_to_the_successor() {
     fs::write(&object, text.replace(&successor, "0123456789abcdef")).unwrap();
     assert_fails(&restore(&third), "the object `fence`");
 }
+
+#[test]
+fn a_damaged_spare_link_still_leads_to_a_sound_fence() {
+    let (mut old, new) = (Bench::start(1), tempdir().unwrap());
+    move_fence_to_a_third_place(&mut old);
+    let (name, id, spare) = (back_up(&old), cluster_of(&archive(&old)), archive(&old).join("leases/2"));
+    old.cluster.nodes[0].kill();
+    fs::write(&spare, fs::read_to_string(&spare).unwrap().replacen('{', "z", 1)).unwrap();
+    assert!(said(replace_from(&archive(&old), &old, &name, &id, &new, &[]).0).contains("16m 30s"));
+}
+
+/// The guide's last resort, for a successor whose archive has been deleted, leaves a fence that no link closes.
+#[test]
+fn a_restore_from_a_copy_finds_a_successor_that_was_founded_without_the_fence() {
+    let (mut old, [deleted, second, third]) = (Bench::start(1), [(); 3].map(|()| tempdir().unwrap()));
+    let (name, original, copy) = (back_up(&old), archive(&old), old.dir.path().join("copy"));
+    old.cluster.nodes[0].kill();
+    copy_live(&original, &copy);
+    let id = cluster_of(&original);
+    said(replace_from(&original, &old, &name, &id, &deleted, &[]).0);
+    drop(deleted);
+    ["fence", "leases/2"].iter().for_each(|object| fs::remove_file(original.join(object)).unwrap());
+    let restore = |from, new| replace_from(from, &old, &name, &id, new, &["--destroyed", &id, "--without-fence"]).0;
+    said(restore(&original, &second));
+    assert_fails(&restore(&copy, &third), "this ledger is held by");
+}
