@@ -103,7 +103,7 @@ async def rotation_under_load(stage: Stage) -> None:
     nodes = await stage.found(5)
     rotation = Rotation(stage)
     async with commuting(stage), stage.repeating(lambda: pay_with_retries(stage), 20):
-        for step, following in (("prepare", "switch"), ("switch", "retire"), ("retire", "finish")):
+        for step, following in (("prepare", "switch"), ("switch", "distrust"), ("distrust", "retire"), ("retire", "finish")):
             await rotation.claim_refused(following, "before its turn")
             await rotation.step(step)
             order = stage.rng.sample(nodes, 5)
@@ -126,7 +126,7 @@ async def rotation_without_a_node(stage: Stage) -> None:
     async with commuting(stage):
         await stage.kill(absent)
         await claim_ready(stage, others[0])
-        for step in ("prepare", "switch", "retire"):
+        for step in ("prepare", "switch", "distrust", "retire"):
             await rotation.step(step, "--without", absent.name)
             await rotation.restart(*others)
         await rotation.claim_refused("finish", "while a node cannot be checked")
