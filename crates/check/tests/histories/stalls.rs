@@ -25,6 +25,11 @@ fn outage(prefix: &str, millis: Range<u64>, total: bool) -> Outage {
 
 /// Each half pays the other ten times a second, but half 1 answers nothing during `stall`.
 fn judge(stall: Range<u64>, outages: &[Outage]) -> Verdict {
+    judge_answers(|start| if stall.contains(&start) { stall.end } else { start + 5 }, outages)
+}
+
+/// `end` gives the time at which half 1 answers a payment.
+fn judge_answers(end: impl Fn(u64) -> u64, outages: &[Outage]) -> Verdict {
     let opening = |id| Some(Account::new(id, model::currency(0.into()), 0, 0));
     let outcome = Outcome::Rejected(Rejection::InsufficientFunds { sequence: 0, balance: 0 });
     let mut history = History::default();
@@ -33,7 +38,7 @@ fn judge(stall: Range<u64>, outages: &[Outage]) -> Verdict {
             let id = TransferId::new(Timestamp(start), 0);
             let transfer =
                 Transfer { id, from: account_in(from, 0), to: account_in(to, 1), amount: 1.try_into().unwrap() };
-            let at = ms(if from == "1" && stall.contains(&start) { stall.end } else { start + 5 });
+            let at = ms(if from == "1" { end(start) } else { start + 5 });
             let answer = Some(Paid { at, outcome, replayed: false });
             history.payments.push(Payment {
                 transfer,
@@ -54,6 +59,13 @@ fn judge(stall: Range<u64>, outages: &[Outage]) -> Verdict {
 fn stalled(verdict: Verdict) -> bool {
     assert!(verdict.broken.keys().all(|promise| *promise == Promise::Progress), "{verdict:?}");
     !verdict.holds()
+}
+
+#[test]
+#[should_panic(expected = "a wait of 8 s passed")]
+fn known_bug_397_one_payment_may_not_wait_long_though_the_others_are_answered() {
+    let verdict = judge_answers(|start| start + if start == 15_000 { 8000 } else { 5 }, &[]);
+    assert!(!verdict.holds(), "a wait of 8 s passed");
 }
 
 #[test]
