@@ -15,7 +15,7 @@ use object_store::{
     prefix::PrefixStore,
 };
 
-use crate::{Error, gateway, object::Object, timeouts::BACKGROUND_TIMEOUT};
+use crate::{Error, clock::Dates, gateway, object::Object, timeouts::BACKGROUND_TIMEOUT};
 
 /// How long a patient caller's request is retried. That outlasts a burst of S3's `SlowDown`, or one attempt that hangs.
 const PATIENT_RETRY_TIMEOUT: Duration = Duration::from_secs(45);
@@ -31,6 +31,7 @@ pub(crate) struct Bucket {
     /// The whole bucket, in which the archive lies under `root`. Only this interface can ask for a short page.
     pub pages: Arc<dyn PaginatedListStore>,
     pub root: Path,
+    pub dates: Dates,
 }
 
 impl Bucket {
@@ -40,11 +41,13 @@ impl Bucket {
         let retry = RetryConfig { max_retries: 2, retry_timeout: PROMPT_RETRY_TIMEOUT, ..Default::default() };
         let s3 = s3.with_retry(retry);
         let credentials = s3.clone().build()?.credentials().clone();
-        let s3 = s3.with_credentials(credentials).with_http_connector(gateway::Connector::default());
+        let connector = gateway::Connector::default();
+        let dates = connector.dates.clone();
+        let s3 = s3.with_credentials(credentials).with_http_connector(connector);
         let build = |s3: AmazonS3Builder| {
             let s3 = s3.build()?;
             let objects = Arc::new(PrefixStore::new(s3.clone(), root));
-            Ok::<_, Error>(Bucket { objects, pages: Arc::new(s3), root: root.into() })
+            Ok::<_, Error>(Bucket { objects, pages: Arc::new(s3), root: root.into(), dates: dates.clone() })
         };
         let timeout = format!("{}s", BACKGROUND_TIMEOUT.as_secs());
         let backoff = BackoffConfig { max_backoff: MAX_BACKOFF, ..Default::default() };

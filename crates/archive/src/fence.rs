@@ -21,7 +21,7 @@ use std::{
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
-use crate::{Archive, Error, Location, OWNER, compute};
+use crate::{clock::Shown, Archive, Error, Location, OWNER, compute};
 
 const FOLDER: &str = "leases";
 
@@ -182,8 +182,15 @@ impl Fence {
         &self.place
     }
 
+    /// Bounds on what the clock of the fence's store has shown at some moment since the last [refresh](Fence::refresh) began.
+    /// A bucket tells its time even as it refuses a request, as it does if the caller's clock is far off.
+    pub fn read_clock(&self) -> impl Future<Output = Option<Shown>> + use<> {
+        self.place.store.clone().read_clock()
+    }
+
     /// If it succeeds, the [state](Fence::state) was the last link at some moment during the call.
     pub async fn refresh(&mut self) -> Result<(), Error> {
+        self.place.store.forget_clock();
         while self.state.successor.is_none() {
             let number = self.state.number;
             let held = path(number);

@@ -25,7 +25,7 @@ use rustix::{
     io::Errno,
 };
 
-use crate::{Error, HISTORY, Location, OWNER, compute, object::Object, owner_in};
+use crate::{Error, HISTORY, Location, OWNER, clock, compute, object::Object, owner_in};
 
 /// The most that is written between two syncs. A node's log may be on the same disk, and its syncs wait behind these.
 /// Every shard writes its part of a backup at the same time, so this is smaller than what a snapshot allows itself.
@@ -152,6 +152,10 @@ impl Folder {
 pub(crate) struct OpenFolder(File);
 
 impl OpenFolder {
+    pub fn read_clock(&self) -> io::Result<Option<clock::Shown>> {
+        clock::of_folder(&self.0)
+    }
+
     pub fn read(&self, path: &str) -> io::Result<Option<Bytes>> {
         let Some(mut file) = found(self.open(path, OFlags::RDONLY))? else { return Ok(None) };
         let mut contents = Vec::new();

@@ -18,21 +18,24 @@ use object_store::{
 use tower_http::follow_redirect::RequestUri;
 use url::Url;
 
+use crate::clock::Dates;
+
 /// Makes clients for which a gateway's answer is a failure.
 #[derive(Debug, Default)]
 pub(crate) struct Connector {
     /// Whether any of its clients has had an answer.
     is_answered: Arc<AtomicBool>,
+    pub dates: Dates,
 }
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Checked(ReqwestConnector::default().connect(options)?, self.is_answered.clone())))
+        Ok(HttpClient::new(Checked(ReqwestConnector::default().connect(options)?, self.is_answered.clone(), self.dates.clone())))
     }
 }
 
 #[derive(Debug)]
-struct Checked(HttpClient, Arc<AtomicBool>);
+struct Checked(HttpClient, Arc<AtomicBool>, Dates);
 
 impl Checked {
     /// Tells the S3 client which failures to retry.
@@ -58,6 +61,7 @@ impl HttpService for Checked {
         if answerer.is_none_or(|it| Url::parse(&it.0.to_string()) != Url::parse(&asked.to_string())) {
             return Err(refusal("the request was redirected"));
         }
+        self.2.note(&response);
         if !response.status().is_success() {
             return Ok(response);
         }
@@ -119,7 +123,7 @@ mod tests {
         let ask = async |body| {
             let mut request = HttpRequest::new(HttpRequestBody::empty());
             *request.uri_mut() = "https://ledger.example/?session".parse().unwrap();
-            Checked(HttpClient::new(Says(body)), Arc::default()).call(request).await
+            Checked(HttpClient::new(Says(body)), Arc::default(), Dates::default()).call(request).await
         };
         ask("<CreateSessionResult><Credentials></Credentials></CreateSessionResult>").await.unwrap();
         assert!(ask("Back soon").await.is_err());

@@ -7,6 +7,7 @@
 mod activity;
 mod backups;
 mod bucket;
+mod clock;
 mod columns;
 mod completeness;
 mod error;

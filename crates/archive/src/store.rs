@@ -16,6 +16,7 @@ use tokio::time::timeout;
 use crate::{
     Error, Location, OWNER,
     bucket::Bucket,
+    clock::Shown,
     folder::{Folder, OpenFolder, Pace},
     object::Object,
     timeouts::Timeouts,
@@ -73,6 +74,20 @@ impl Store {
     /// This store, which is at `location`, made as prompt or as patient as the one that led to it.
     pub fn like(self, other: &Store, location: &Location) -> Store {
         Store { timeouts: other.timeouts.as_ref().map(|timeouts| timeouts.of_another(location.to_string())), ..self }
+    }
+
+    /// A bucket's is the latest in its answers since [`Store::forget_clock`], which costs no request.
+    pub async fn read_clock(self) -> Option<Shown> {
+        match self.place {
+            Place::Folder(folder) => folder.with("", |root, _| root.read_clock()).await.ok()?,
+            Place::Bucket(clients) => clients[0].dates.latest(),
+        }
+    }
+
+    pub fn forget_clock(&self) {
+        if let Place::Bucket(clients) = &self.place {
+            clients[0].dates.forget();
+        }
     }
 
     /// The object that says whose archive this is. It can be read in anybody's.

@@ -179,6 +179,12 @@ pub enum ArchiveResult {
     /// Another result of a check: this node has been given the archive of another cluster.
     Foreign(String),
     Lease(Result<Lease, String>),
+    /// It comes before any other result of the look at the fence that began at `since`. At some moment of that look, the
+    /// store's own clock was within `shown`. None if it could not be read.
+    StoreTime {
+        since: Now,
+        shown: Option<std::ops::RangeInclusive<Timestamp>>,
+    },
     /// Another result of a look at the fence: a restore has replaced this cluster.
     FenceClosed,
     /// Another: a salvage has ended it.

@@ -52,3 +52,8 @@ pub fn join(node: &mut Node, seed: &str) {
     node.handle(Now::default(), Event::Archive(ArchiveResult::Owner(Some(CLUSTER.cluster))));
     node.handle(Now::default(), Event::Packet(seed.into(), packet(vec![PeerMessage::Welcome(CLUSTER)])));
 }
+
+/// The store's clock agrees with the node's.
+pub fn store_shows(now: Now) -> crate::Event {
+    crate::Event::Archive(crate::ArchiveResult::StoreTime { since: now, shown: Some(now.wall..=now.wall) })
+}

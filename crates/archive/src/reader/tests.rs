@@ -49,7 +49,7 @@ impl PaginatedListStore for Unlisted {
 }
 
 fn prompt(objects: Arc<dyn object_store::ObjectStore>) -> Store {
-    let client = Bucket { objects, pages: Arc::new(Unlisted), root: "".into() };
+    let client = Bucket { objects, pages: Arc::new(Unlisted), root: "".into(), dates: Default::default() };
     Store::with_clients([client.clone(), client]).prompt()
 }
 

@@ -39,6 +39,7 @@ pub(crate) struct Leaseholder {
     kept: Option<Lease>,
     look_began: Option<Duration>,
     leads_at_look: Leads,
+    look_ended: Duration,
     next_look: Duration,
     /// Why the last look gave no lease.
     trouble: Option<String>,
@@ -135,11 +136,16 @@ impl Leaseholder {
         asked.into_iter().for_each(|node| env.output.send(node, PeerMessage::WhatLease(question)));
     }
 
+    /// Has the next look begin within this pause after the last.
+    pub fn look_after(&mut self, pause: Duration) {
+        self.next_look = self.next_look.min(self.look_ended + pause);
+    }
+
     pub fn looked(&mut self, result: Result<Lease, String>, hints: &mut Hints) {
         let pause = result.as_ref().map_or(LEASE_RETRY_INTERVAL, |&lease| {
             wire::renewal_interval(lease.length).saturating_sub(self.age(lease))
         });
-        (self.look_began, self.next_look) = (None, self.now.elapsed + pause);
+        (self.look_began, self.look_ended, self.next_look) = (None, self.now.elapsed, self.now.elapsed + pause);
         let leads = std::mem::take(&mut self.leads_at_look);
         self.trouble = result.map(|lease| self.take(lease, &leads, hints)).err();
     }

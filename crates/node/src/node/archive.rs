@@ -11,6 +11,7 @@ impl Node {
             }
             ArchiveResult::Halted => self.halt(self.cx.env.format),
             ArchiveResult::Lease(result) => self.cx.lease.looked(result, &mut self.cx.hints),
+            ArchiveResult::StoreTime { since, shown } => self.cx.clock.hear_store(since, shown),
             ArchiveResult::KeptLease(lease) => self.cx.lease.recall(lease),
             ArchiveResult::Foreign(reason) => self.cx.archive.found_foreign(reason, &self.cx.env),
             ArchiveResult::Owner(owner) => {

@@ -146,6 +146,11 @@ impl Check {
         (among > size + 1 && count >= self.panel.len() / 2).then_some(Witnesses { nodes, among })
     }
 
+    /// The least that any wall clock in reach shows.
+    pub fn earliest(&self, own: Timestamp) -> Timestamp {
+        self.answers.values().map(|answer| answer.at(own).wall.low).fold(own, Timestamp::min)
+    }
+
     pub fn unanswered(&self) -> impl Iterator<Item = &Addr> {
         self.asked.keys().filter(|node| !self.answers.contains_key(*node))
     }

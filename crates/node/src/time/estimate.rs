@@ -1,8 +1,8 @@
 //! What a node concludes from a [check](super::check) of the clocks.
 //!
 //! **Invariant:** the *kept time* runs on only while the node sees time pass, by the slower of its two clocks. It crosses a
-//! gap or a step forward in three ways alone. Another node has kept the time meanwhile, and so *vouches* for it. Or no node has,
-//! because all have just started, and most clocks agree. Or the step has lasted, and then it is added to the [`Jumps`],
+//! gap or a step forward in three ways alone. Another node has kept the time meanwhile, and so *vouches* for it. Or the wall
+//! clocks and the [store's](super::store) agree that the gap or outage has passed. Or the step has lasted, and then it is added to the [`Jumps`],
 //! which go wherever the kept time does, so that no hold from before the step expires by it.
 
 use std::time::Duration;
@@ -14,7 +14,7 @@ use super::{
     check::{Majority, Reading},
     limits::{MAX_JITTER, MAX_OUTAGE, MAX_SKEW, MIN_STEP_TIMEOUT, ROUNDING, STEP_TIMEOUT},
     origin::{Bounds, Running, lead},
-    ties::{Known, without_losers},
+    ties::{Known, by_their_counts, without_losers},
 };
 use crate::env::Env;
 
@@ -45,6 +45,8 @@ pub(super) struct Estimate {
     pub keeps_time: bool,
     /// The sum of the gaps that the kept time has not been carried over.
     pub missed: Duration,
+    /// The part of that which the store's clock has neither borne out nor refuted.
+    unwitnessed: Duration,
     /// The earliest that the wall clocks allow.
     pub earliest: Running,
     /// The time that dates entries. It is the node's own wall clock, unless an answer refutes that.
@@ -72,6 +74,7 @@ impl Estimate {
             kept: logged.map(|time| Running { origin: time.minus(now), own }),
             keeps_time: false,
             missed: Duration::from_millis(u64::MAX / 2),
+            unwitnessed: Duration::from_millis(u64::MAX / 2),
             earliest: wall,
             date: wall,
             slack: Duration::ZERO,
@@ -94,6 +97,35 @@ impl Estimate {
     /// What the kept time would be if every gap that it has left out was a pause.
     pub fn kept_with_gaps(&self, own: Timestamp) -> Option<Timestamp> {
         self.kept.map(|kept| kept.at(own).high.plus(self.missed))
+    }
+
+    /// Notes a gap that the kept time has left out.
+    pub fn miss(&mut self, gap: Duration) {
+        self.missed += gap;
+        self.unwitnessed += gap;
+    }
+
+    /// Carries the kept time over as much of its gaps as has passed both by the store's clock, and by the nodes' `walls`.
+    pub fn count_gaps(&mut self, store: Bounds, walls: Timestamp, own: Timestamp) {
+        let Some(kept) = self.kept(own).filter(|_| !self.unwitnessed.is_zero()) else { return };
+        let origin = kept.plus(self.unwitnessed.min(lead(store.low.min(walls), kept)));
+        self.keep(origin, own);
+        // A node that keeps no time yet cannot tell whether the store's clock is behind.
+        if self.keeps_time || Bounds::exactly(walls).is_near(store, MAX_SKEW) {
+            self.unwitnessed = self.unwitnessed.min(lead(store.high, origin));
+        }
+    }
+
+    fn keep(&mut self, origin: Timestamp, own: Timestamp) {
+        self.unwitnessed = self.unwitnessed.saturating_sub(lead(origin, self.kept(own).unwrap_or(origin)));
+        self.kept = Some(Running { origin, own });
+    }
+
+    /// The node's own outage is accounted for.
+    fn begin_to_keep_time(&mut self) {
+        if !std::mem::replace(&mut self.keeps_time, true) {
+            self.unwitnessed = Duration::ZERO;
+        }
     }
 
     /// Goes by a majority that agrees. `counted` is the node's count of time.
@@ -129,11 +161,14 @@ impl Estimate {
         });
         if disputed.is_none() {
             (self.standing, self.step, self.missed) = (Standing::Confirmed, None, Duration::ZERO);
+            self.unwitnessed = Duration::ZERO;
         }
-        self.keeps_time |= disputed.is_none() || inherited.is_some();
+        if disputed.is_none() || inherited.is_some() {
+            self.begin_to_keep_time();
+        }
         let counts = readings.iter().filter_map(|it| it.kept).map(|it| it.low).filter(|&it| it <= date);
         let origin = disputed.unwrap_or_else(|| counts.fold(low, Timestamp::max));
-        self.kept = Some(Running { origin, own });
+        self.keep(origin, own);
         self.date_by(date.max(disputed.unwrap_or_default()), high, own);
         self.leeway = if self.keeps_time { Duration::ZERO } else { MAX_OUTAGE };
         (self.is_tied, self.passed) = (false, Some(origin.min(low).plus(env.now)));
@@ -157,11 +192,12 @@ impl Estimate {
     }
 
     /// Goes by the clocks in reach, which may all be wrong, unless they are tied. `asked` is when the check began.
-    pub fn make_do(&mut self, readings: &[Reading], own: Timestamp, asked: Duration) {
+    pub fn make_do(&mut self, readings: &[Reading], store: Option<Bounds>, own: Timestamp, asked: Duration) {
+        let readings = &store.map_or_else(|| readings.to_vec(), |store| by_their_counts(readings, store));
         let expected = (self.keeps_time && !self.is_tied).then(|| self.expected(own));
         let (passed, with_gaps) =
             (self.passed.unwrap_or_default().minus(asked), self.kept_with_gaps(own).filter(|_| self.keeps_time));
-        let winners = without_losers(readings, Known { passed, expected, with_gaps });
+        let winners = without_losers(readings, Known { passed, expected, with_gaps, store });
         match &winners {
             Some(winners) => self.go_by(winners, own),
             None => self.date_by(readings.iter().fold(own, |it, other| it.max(other.wall.high)), own, own),
@@ -183,9 +219,9 @@ impl Estimate {
             // One peer may be wrong, so it carries the kept time no further than this node's wall clock has gone too.
             let reached = self.kept(own).map_or(own, |kept| kept.max(own)).min(time);
             let origin = self.kept(own).filter(|_| self.keeps_time).map_or(reached, |kept| kept.max(reached));
-            self.kept = Some(Running { origin, own });
+            self.keep(origin, own);
             if time <= origin.plus(MAX_JITTER) {
-                (self.keeps_time, self.missed) = (true, Duration::ZERO);
+                (self.keeps_time, self.missed, self.unwitnessed) = (true, Duration::ZERO, Duration::ZERO);
             }
         }
         let kept = self.kept(own).unwrap_or_default();

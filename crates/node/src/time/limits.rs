@@ -12,8 +12,8 @@ pub(crate) const MAX_SKEW: Duration = Duration::from_secs(1);
 pub(super) const MAX_GAP: Duration = Duration::from_millis(250);
 /// The slower of a machine's two clocks runs at most this many times too fast. A time daemon can speed them up by a tenth.
 pub(super) const MAX_RATE: u32 = 4;
-/// Clocks that are behind the log after a restart are wrong, and nothing says for how long the nodes were off. They take keys
-/// as if it had been for this long, so that a reboot which resets every clock stops no payment.
+/// Clocks that are behind the log after a restart are wrong, and nothing says for how long the nodes were off. Unless the store's
+/// clock tells, a key that is up to this far ahead of the log may be right, so it waits and is not called early.
 pub(super) const MAX_OUTAGE: Duration = Duration::from_mins(15);
 
 /// The most clocks that one check compares, with the node's own.
@@ -30,6 +30,10 @@ pub(super) const BUSY_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) const IDLE_INTERVAL: Duration = Duration::from_secs(3);
 /// A clock that is known to be ahead is remembered for this long, so that its next packet calls for no check.
 pub(super) const OUTLIER_TIMEOUT: Duration = Duration::from_secs(60);
+/// A reading of the store's clock counts for this long, which outlasts the pause between two renewals of the lease.
+pub(super) const READING_TTL: Duration = Duration::from_secs(60);
+/// Most clocks end an outage only if they are no further ahead of what the store has shown. It may tell only whole seconds.
+pub(super) const MAX_UNWITNESSED: Duration = Duration::from_secs(3);
 
 /// The kept time follows a step of most clocks once that has lasted so long. A bad time server is often mended sooner.
 pub(super) const STEP_TIMEOUT: Duration = Duration::from_secs(600);

@@ -5,15 +5,18 @@
 //!
 //! The node [checks](check) its clocks against a bounded number of others: every few seconds, and at once if one of its own has
 //! jumped or a packet shows a later time than it knew of. One check serves all of its shards, and no hold waits for one.
+//! Unless most clocks agree on a time that some node has counted up to, the check also needs the [store's clock](store).
 
 mod check;
 mod estimate;
 mod limits;
 mod origin;
+mod store;
 mod ties;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
     time::Duration,
 };
 
@@ -30,10 +33,11 @@ use self::{
     check::{Answer, Check, Witnesses, narrow_size, quorum},
     estimate::{Estimate, is_contested, is_vouched},
     limits::{
-        BUSY_INTERVAL, CHECK_TIMEOUT, IDLE_INTERVAL, MAX_GAP, MAX_ROUND_TRIP, OUTLIER_TIMEOUT, RECORD_INTERVAL,
+        BUSY_INTERVAL, CHECK_TIMEOUT, IDLE_INTERVAL, MAX_GAP, MAX_ROUND_TRIP, MAX_UNWITNESSED, OUTLIER_TIMEOUT, RECORD_INTERVAL,
         ROUNDING, URGENT_INTERVAL,
     },
     origin::{Bounds, Running},
+    store::StoreClock,
 };
 use crate::{
     Now,
@@ -50,8 +54,10 @@ pub(crate) struct Clock {
     /// The count of time. Nothing ever corrects it, so only its differences mean anything.
     count: Running,
     estimate: Estimate,
+    store: StoreClock,
     /// These wait for the next turn. By an earlier reading of the node's clocks, a pause would make their senders look ahead.
     arrived: Vec<Arrival>,
+    has_heard_store: bool,
     peers: BTreeMap<Addr, Peer>,
     check: Option<Check>,
     /// Whether that replaces one which was dropped for a slow answer. It then takes slower ones, since a link may always be slow.
@@ -98,7 +104,9 @@ impl Clock {
             // Gaps lower an origin, so this one leaves room below it.
             count: Running { origin: Timestamp(1 << 48), own },
             estimate: Estimate::new(own, now.elapsed, logged, jumps),
+            store: StoreClock::default(),
             arrived: Vec::new(),
+            has_heard_store: false,
             peers: BTreeMap::new(),
             check: None,
             is_asking_again: false,
@@ -117,28 +125,30 @@ impl Clock {
     #[inline]
     pub fn read(&mut self, now: Now) {
         let (own, span) = (now.wall.minus(now.elapsed), now.elapsed.saturating_sub(self.read_at));
+        self.read_at = now.elapsed;
         // The monotonic clock stands still while the machine is suspended. The wall clock seems to step, or stood still too.
         if now.uptime > self.uptime + span + MAX_GAP {
-            self.estimate.missed += lead(own, self.own);
+            self.estimate.miss(lead(own, self.own));
             self.begin_afresh();
         }
         if own != self.own || span > MAX_GAP {
             self.follow_own_clocks(own, span);
         }
-        (self.own, self.read_at, self.uptime) = (own, now.elapsed, now.uptime);
+        (self.own, self.uptime) = (own, now.uptime);
     }
 
     fn follow_own_clocks(&mut self, own: Timestamp, span: Duration) {
         let has_moved = |from| !Bounds::exactly(from).is_near(Bounds::exactly(own), MAX_JITTER);
-        let Estimate { kept, earliest, date, missed, .. } = &mut self.estimate;
+        let Estimate { kept, earliest, date, .. } = &mut self.estimate;
         if has_moved(self.own) {
             let times = [&mut self.count, earliest, date].into_iter().chain(kept.as_mut());
             times.for_each(|time| time.skip_step(self.own, own));
         }
         if span > MAX_GAP {
             [&mut self.count].into_iter().chain(kept).for_each(|time| time.origin = time.origin.minus(span));
-            *missed += span;
-            self.resumed_at = self.read_at + span;
+            self.estimate.miss(span);
+            self.store.forget(self.read_at);
+            self.resumed_at = self.read_at;
             self.check.iter_mut().for_each(|check| check.answers.clear());
         }
         if span > MAX_GAP || has_moved(self.count.own) {
@@ -153,6 +163,29 @@ impl Clock {
     fn begin_afresh(&mut self) {
         (self.estimate.standing, self.check, self.interval) = (Standing::Unknown, None, Duration::ZERO);
         (self.is_asking_again, self.is_steady) = (false, false);
+        self.store.forget(self.read_at);
+    }
+
+    /// Takes what the store's clock has shown to a look at the fence, which began at `since`.
+    pub fn hear_store(&mut self, since: Now, shown: Option<RangeInclusive<Timestamp>>) {
+        let verdict = |clock: &Clock| {
+            let time = clock.store.time(clock.own, clock.read_at)?;
+            Some(time.is_near(clock.estimate.expected(clock.own), MAX_SKEW))
+        };
+        let before = verdict(self);
+        self.store.hear(since, shown, self.own, self.read_at);
+        self.has_heard_store = true;
+        if self.standing() != Standing::Confirmed && verdict(self) != before {
+            self.interval = Duration::ZERO;
+            if verdict(self) == Some(false) {
+                self.estimate.standing = Standing::Unknown;
+            }
+        }
+    }
+
+    /// How soon after the last look at the fence it wants the next. None if it needs none.
+    pub fn wanted_look(&self) -> Option<Duration> {
+        self.store.wanted_pause()
     }
 
     /// Takes the times in a packet from a node of this cluster.
@@ -183,7 +216,8 @@ impl Clock {
 
     /// Runs early in each turn, once the node has joined a cluster.
     pub fn advance(&mut self, members: &Members, env: &mut Env) {
-        let (has_answers, was_tied) = (self.take_arrivals(env), self.is_tied());
+        let has_answers = self.take_arrivals(env) | std::mem::take(&mut self.has_heard_store);
+        let was_tied = self.is_tied();
         if self.check.as_ref().is_some_and(|check| has_answers || env.now >= check.began + CHECK_TIMEOUT) {
             self.conclude(members, env);
         }
@@ -265,8 +299,12 @@ impl Clock {
             }
             return;
         }
-        let readings = check.readings(self.estimate.own_reading(own), members, env);
         let majority = check.majority(own, env).filter(|it| it.spread <= MAX_SKEW);
+        let store = self.store.time(own, env.now);
+        if let Some(store) = store {
+            self.estimate.count_gaps(store, majority.map_or_else(|| check.earliest(own), |it| it.time.low), own);
+        }
+        let readings = check.readings(self.estimate.own_reading(own), members, env);
         let majority = majority.filter(|it| !check.is_sample(members) || !is_contested(it.time, &readings));
         let is_over = is_late || check.unanswered().next().is_none();
         let is_confirmed = majority.is_some_and(|it| {
@@ -280,12 +318,23 @@ impl Clock {
             }
             return;
         }
+        let needs_store = !majority.is_some_and(|it| is_vouched(it.time, &readings));
+        if needs_store && (is_over || self.estimate.standing != Standing::Confirmed) && self.store.want(env.now) && !is_late {
+            return;
+        }
+        let have_all_started = readings.iter().all(|it| it.kept.is_none());
+        let is_close = majority.is_some_and(|it| it.spread <= MAX_JITTER);
+        let majority = majority.filter(|it| match store {
+            _ if !needs_store => true,
+            Some(store) => it.time.is_near(store, MAX_SKEW) && it.time.low <= store.low.plus(MAX_UNWITNESSED),
+            None => !have_all_started,
+        });
         if is_confirmed || is_over {
             let counted = self.counted();
             match majority {
                 Some(majority) => self.estimate.follow(majority, &readings, own, counted, env),
                 None => {
-                    self.estimate.make_do(&readings, own, check.began);
+                    self.estimate.make_do(&readings, store, own, check.began);
                     self.interval = self.interval.min(BUSY_INTERVAL);
                 }
             }
@@ -304,10 +353,8 @@ impl Clock {
             // Entries wait neither for the nodes that the last check waited for in vain, nor after a power cut for one that keeps time.
             let is_down =
                 |node| self.silent.contains(node) && self.peers.get(node).is_none_or(|it| it.heard < self.checked_at);
-            let have_all_started = readings.iter().all(|it| it.kept.is_none());
-            if check.unanswered().all(is_down) || have_all_started && majority.is_some_and(|it| it.spread <= MAX_JITTER)
-            {
-                self.estimate.make_do(&readings, own, check.began);
+            if check.unanswered().all(is_down) || have_all_started && is_close {
+                self.estimate.make_do(&readings, store, own, check.began);
             }
         }
     }
@@ -457,6 +504,7 @@ mod tests {
     fn a_node_that_is_sent_its_own_packet_does_not_count_its_clock_twice() {
         let joined = Recovery { cluster_config: Some(testing::CLUSTER), ..Recovery::default() };
         let (mut node, now) = (testing::start(testing::config("n1"), joined).unwrap(), Now::default());
+        node.handle(now, testing::store_shows(now));
         node.turn(now).for_each(drop);
         node.handle(now, Event::Packet("n2".into(), testing::packet(Vec::new())));
         let sent = |effect| if let Effect::Send(_, packet) = effect { packet.messages } else { Vec::new() };

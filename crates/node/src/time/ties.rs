@@ -8,6 +8,8 @@
 //!
 //! Nor does a clock win just because the others have lost. One that contradicts every count in reach is no witness, unless a
 //! pause explains that with every clock right.
+//!
+//! The [store's clock](super::store) has a vote like any other, and no clock that it contradicts can win.
 
 use ledger::Timestamp;
 
@@ -26,10 +28,24 @@ pub(super) struct Known {
     pub expected: Option<Bounds>,
     /// What its count would be if every gap that it has left out was a pause. None unless it keeps time.
     pub with_gaps: Option<Timestamp>,
+    pub store: Option<Bounds>,
+}
+
+/// Puts a node's count in place of its wall clock, if the store's clock agrees only with the count. A node that keeps no time
+/// gets the count of another whose wall clock has the same error.
+pub(super) fn by_their_counts(readings: &[Reading], store: Bounds) -> Vec<Reading> {
+    let better = |it: &Reading| it.kept.filter(|&kept| agree(kept, store) && !agree(it.wall, store));
+    let alike = |it: &Reading| {
+        let others = readings.iter().filter(|other| it.kept.is_none() && agree(other.wall, it.wall));
+        others.filter(|_| !agree(it.wall, store)).find_map(better)
+    };
+    readings.iter().map(|it| Reading { wall: better(it).or_else(|| alike(it)).unwrap_or(it.wall), ..*it }).collect()
 }
 
 /// Gives the readings without the clocks that have lost, or None in a tie. The first reading is the node's own.
 pub(super) fn without_losers(readings: &[Reading], known: Known) -> Option<Vec<Reading>> {
+    let of_nodes = readings;
+    let readings = &Vec::from_iter(readings.iter().copied().chain(known.store.map(|wall| Reading { wall, kept: None })));
     let is_behind = |it: &Reading| {
         let has_outrun_it = |count: Bounds| {
             !agree(count, it.wall) && lead(count.low, known.passed) / MAX_RATE > lead(it.wall.high, known.passed)
@@ -51,7 +67,13 @@ pub(super) fn without_losers(readings: &[Reading], known: Known) -> Option<Vec<R
     let credible = Vec::from_iter(credible.map(|(_, it)| it.wall));
     let votes = |wall: Bounds| credible.iter().filter(|&&other| agree(wall, other)).count();
     // If every clock is known to be wrong, the node goes by the kept time.
-    let Some(&winner) = credible.iter().max_by_key(|&&wall| votes(wall)) else { return Some(readings.to_vec()) };
+    // The store's bounds are wide, and may agree with two clocks that differ. So it stands only if no other clock is left.
+    let has_store = readings.get(of_nodes.len()).is_some_and(|it| !is_behind(it));
+    let candidates = &credible[..credible.len() - usize::from(has_store && credible.len() > 1)];
+    let Some(&winner) = candidates.iter().max_by_key(|&&wall| votes(wall)) else { return Some(of_nodes.to_vec()) };
+    if has_store && known.store.is_some_and(|store| !agree(store, winner)) {
+        return None;
+    }
 
     // Clocks that nobody has counted up to cannot outvote one that somebody has, nor can earlier ones this node's own count.
     let is_counted = |wall| readings.iter().filter_map(|it| it.kept).any(|kept| agree(kept, wall));
@@ -62,8 +84,8 @@ pub(super) fn without_losers(readings: &[Reading], known: Known) -> Option<Vec<R
         return None;
     }
     let has_sound_count = readings.iter().filter_map(|it| it.kept).any(|it| it.high.plus(MAX_SKEW) >= known.passed);
-    let may_follow_a_pause =
-        votes(winner) == readings.len() && known.with_gaps.is_none_or(|latest| winner.low <= latest.plus(MAX_SKEW));
+    let may_follow_a_pause = votes(winner) == of_nodes.len() + usize::from(has_store)
+        && (has_store || known.with_gaps.is_none_or(|latest| winner.low <= latest.plus(MAX_SKEW)));
     if has_sound_count && !is_counted(winner) && !may_follow_a_pause {
         return None;
     }
@@ -72,7 +94,8 @@ pub(super) fn without_losers(readings: &[Reading], known: Known) -> Option<Vec<R
         true => Some(*it),
         false => it.kept.is_some_and(|kept| agree(kept, winner)).then_some(Reading { wall: winner, ..*it }),
     };
-    Some(readings.iter().filter_map(mended).collect())
+    let winners = Vec::from_iter(of_nodes.iter().filter_map(mended));
+    Some(if winners.is_empty() { vec![Reading { wall: winner, kept: None }] } else { winners })
 }
 
 fn agree(one: Bounds, other: Bounds) -> bool {

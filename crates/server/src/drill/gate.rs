@@ -62,6 +62,7 @@ impl Gate {
                     ArchiveResult::Lease(_) | ArchiveResult::FenceClosed | ArchiveResult::Halted => {
                         ArchiveResult::Lease(cut.map(|()| Default::default()))
                     }
+                    ArchiveResult::StoreTime { since, .. } => ArchiveResult::StoreTime { since, shown: None },
                     kept @ ArchiveResult::KeptLease(_) => kept,
                     ArchiveResult::Owner(_) => ArchiveResult::Owner(None),
                     ArchiveResult::Written(file, _) => ArchiveResult::Written(file, cut),

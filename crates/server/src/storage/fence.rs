@@ -3,6 +3,7 @@
 
 use std::{
     fs, io,
+    ops::RangeInclusive,
     sync::{
         Arc,
         mpsc::{Sender, channel},
@@ -13,6 +14,7 @@ use std::{
 
 use archive::{Archive, Error, Fence, FenceState, Location};
 use disk::{KeptLease, LocalFile};
+use ledger::Timestamp;
 use node::{ArchiveResult, Event, Lease, Now};
 use tokio::{
     runtime::Builder,
@@ -33,6 +35,10 @@ use crate::{
 /// it passes, so that a slow store gives a lease too.
 const FIRST_LOOK_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_LOOK_TIMEOUT: Duration = Duration::from_secs(160);
+/// A folder's clock is read by a write, which may hang while reads do not. The lease waits no longer for it.
+const CLOCK_TIMEOUT: Duration = Duration::from_millis(400);
+/// The store's clock and this machine's agree if they differ by no more.
+const MAX_SKEW: Duration = Duration::from_secs(1);
 /// Between warnings in the log while looks fail.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -77,6 +83,10 @@ struct Lookout {
     copying: Option<JoinHandle<Result<Option<Fence>, Error>>>,
     /// Answers roll calls at the place that the link names.
     answering: Option<JoinHandle<()>>,
+    /// Reads the store's clock. One that hangs is not joined by another.
+    reading: Option<JoinHandle<Option<RangeInclusive<Timestamp>>>>,
+    /// Whether that clock differed from this machine's when it was last read.
+    do_clocks_differ: bool,
     /// With the id of the machine's boot.
     witness: Option<(LocalFile, u64)>,
     /// The last lease that a look has given.
@@ -108,6 +118,8 @@ pub fn spawn(
         seen,
         copying: None,
         answering: None,
+        reading: None,
+        do_clocks_differ: false,
         witness,
         lease,
         last_warning: None,
@@ -115,7 +127,12 @@ pub fn spawn(
     let (sender, looks) = channel();
     let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("fence").enable_all().build()?;
     thread::Builder::new().name("fence".into()).spawn(move || {
-        looks.into_iter().for_each(|look| tell(runtime.block_on(lookout.look(look))));
+        for look in looks {
+            let Look { since, .. } = look;
+            let result = runtime.block_on(lookout.look(look));
+            tell(ArchiveResult::StoreTime { since, shown: runtime.block_on(lookout.read_clock(since)) });
+            tell(result);
+        }
     })?;
     Ok(sender)
 }
@@ -172,6 +189,27 @@ impl Lookout {
             }
         };
         ArchiveResult::Lease(Err(trouble))
+    }
+
+    /// What the store's clock has shown during the look that began at `since`.
+    async fn read_clock(&mut self, since: Now) -> Option<RangeInclusive<Timestamp>> {
+        if self.reading.as_ref().is_some_and(|it| !it.is_finished()) {
+            return None;
+        }
+        let reading = self.reading.insert(tokio::spawn(self.fence.as_ref()?.read_clock()));
+        let shown = timeout(CLOCK_TIMEOUT, reading).await.ok()?.ok()??;
+        let took = crate::clock::now(Duration::ZERO, 0).uptime.saturating_sub(since.uptime);
+        let differ = shown.end().plus(MAX_SKEW) < since.wall || *shown.start() > since.wall.plus(took + MAX_SKEW);
+        if !std::mem::replace(&mut self.do_clocks_differ, differ) && differ {
+            let lead_ms = shown.start().0.wrapping_sub(since.wall.0) as i64;
+            tracing::warn!(
+                event = "store_clock_differs",
+                lead_ms,
+                "the clock of the fence's store differs from this machine's; set the wrong one, or new transfers may wait \
+                 after a restart of all nodes"
+            );
+        }
+        Some(shown)
     }
 
     /// If it fails, the next look tries again.

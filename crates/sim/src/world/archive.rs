@@ -133,6 +133,10 @@ impl World {
         if result.is_ok() && matches!(&task, ArchiveTask::Read { parts, .. } if part + 1 < parts.len()) {
             return self.start_archive_request(node, ArchiveRequest { task, part: part + 1, times_out });
         }
+        if let ArchiveTask::LookAtFence { since } = task {
+            let shown = result.is_ok().then(|| self.read_store_clock());
+            self.hosts[node].tell(self.now, Event::Archive(ArchiveResult::StoreTime { since, shown }));
+        }
         if let Some(refusal) = refusal(&task).filter(|_| result.is_ok() && self.fence.is_some()) {
             return self.hosts[node].tell(self.now, Event::Archive(refusal));
         }

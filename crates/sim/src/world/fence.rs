@@ -4,14 +4,15 @@
 //! disk has been harmed. That holds whether or not it can reach the archive. And once the replacement may serve, the cluster
 //! answers no new call about money.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, ops::RangeInclusive, time::Duration};
 
 use disk::KeptLease;
+use ledger::Timestamp;
 use node::{ArchiveResult, ArchiveTask, Effect, Event, Lease, Now};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use wire::{Packet, PeerMessage};
 
-use super::{Party, World};
+use super::{Fault, Party, World};
 use crate::Failure;
 
 pub struct Fence {
@@ -29,13 +30,15 @@ pub struct Leases {
     pub is_apart: bool,
     /// Whether a salvage has ended the cluster.
     pub is_halted: bool,
+    /// Whether the store's clock tells only whole seconds, as a bucket's does. That of every other seed does.
+    pub is_coarse: bool,
     /// Looks draw from a stream of their own, as the network does, so that they leave the course of other faults alone.
     pub rng: SmallRng,
 }
 
 impl Leases {
     pub fn new(seed: u64) -> Leases {
-        Leases { length: wire::DEFAULT_LEASE, is_apart: true, is_halted: false, rng: SmallRng::seed_from_u64(!seed) }
+        Leases { length: wire::DEFAULT_LEASE, is_apart: true, is_halted: false, is_coarse: seed % 2 == 1, rng: SmallRng::seed_from_u64(!seed) }
     }
 }
 
@@ -77,6 +80,16 @@ impl World {
             (Lease::new(since, self.leases.length), self.hosts[node].memory.open_or_create("witness"));
         KeptLease::new(self.cluster, 0).write(&witness, lease).expect("a write to memory has failed");
         lease
+    }
+
+    pub(super) fn read_store_clock(&self) -> RangeInclusive<Timestamp> {
+        let skews = self.faults().filter_map(|fault| match fault {
+            Fault::StoreClock { skew_ms } | Fault::TimeServer { skew_ms, store: true, .. } => Some(skew_ms),
+            _ => None,
+        });
+        let time = self.date().0.saturating_add_signed(skews.last().unwrap_or(0));
+        let unit = if self.leases.is_coarse { 1000 } else { 1 };
+        Timestamp(time - time % unit)..=Timestamp(time - time % unit + unit)
     }
 
     /// Tells a node that has just started of the lease in its witness.

@@ -293,7 +293,7 @@ impl World {
     /// The latest [`Fault::TimeServer`] that is in force.
     fn time_server(&self) -> Option<(i64, bool)> {
         let servers = self.faults().filter_map(|fault| match fault {
-            Fault::TimeServer { skew_ms, callers } => Some((skew_ms, callers)),
+            Fault::TimeServer { skew_ms, callers, .. } => Some((skew_ms, callers)),
             _ => None,
         });
         servers.last()

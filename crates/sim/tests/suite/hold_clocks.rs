@@ -184,7 +184,7 @@ fn a_bad_time_server_does_not_expire_a_hold_in_a_minute() {
     let mut world = cluster(0, 3);
     let hold = tap_in(&mut world);
     world.run_for(120 * SECOND).unwrap();
-    let fault = world.inject(Fault::TimeServer { skew_ms: 3 * HOUR_MS, callers: false }).unwrap();
+    let fault = world.inject(Fault::TimeServer { skew_ms: 3 * HOUR_MS, callers: false, store: true }).unwrap();
     world.run_for(60 * SECOND).unwrap();
     let date = world.date();
     let capture = send(&mut world, date, Some(HoldTerm::Capture(hold)));
@@ -635,7 +635,7 @@ fn holds_expire_though_both_clocks_of_their_leader_are_wrong() {
 #[test]
 fn a_wrong_time_in_one_log_gives_way_to_the_time_that_most_nodes_trust() {
     let mut world = cluster(0, 3);
-    let fault = world.inject(Fault::TimeServer { skew_ms: HOUR_MS, callers: false }).unwrap();
+    let fault = world.inject(Fault::TimeServer { skew_ms: HOUR_MS, callers: false, store: true }).unwrap();
     world.run_for(620 * SECOND).unwrap();
     let outage = world.inject(kill(0)).unwrap();
     world.heal(fault).and_then(|()| world.run_for(620 * SECOND)).and_then(|()| world.heal(outage)).unwrap();

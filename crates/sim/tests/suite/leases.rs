@@ -58,7 +58,7 @@ fn a_cluster_that_cannot_reach_its_fence_warns_then_stops_and_serves_again_once_
 fn a_restart_keeps_a_lease_and_does_not_lengthen_it_though_the_clocks_go_back() {
     let mut world = cluster_of(1, Formats::OF_THIS_BUILD);
     world.inject(cut(Parties::NODES)).and_then(|_| world.run_for(5 * SECOND)).unwrap();
-    world.inject(Fault::TimeServer { skew_ms: -8_000, callers: true }).unwrap();
+    world.inject(Fault::TimeServer { skew_ms: -8_000, callers: true, store: true }).unwrap();
     let crash = world.inject(Fault::Crash { node: 0, loses_power: false, damage: None }).unwrap();
     world.heal(crash).unwrap();
     assert!(pays_within(6 * SECOND, &mut world));

@@ -168,7 +168,7 @@ impl Leader {
             Unavailable::FutureId
         } else if cx.clock.is_tied() {
             Unavailable::Crowded
-        } else if latest.is_none() && Some(date) > cx.clock.kept() {
+        } else if Some(date) > cx.clock.latest().or_else(|| cx.clock.kept()) {
             // Only this key must wait. `NoOwner` would make its caller take the whole shard for down.
             Unavailable::Crowded
         } else if awaits_expiry(transfer, terms, &mut self.proposals, shard, &cx.clock) {

@@ -25,6 +25,8 @@ fn leader_beside_a_clock(lead: Duration) -> Node {
         recovery.replay(&encode(&record)).unwrap();
     }
     let (mut node, now) = (testing::start(config, recovery).unwrap(), Now { wall: LOGGED, ..Now::default() });
+    let no_clock = crate::ArchiveResult::StoreTime { since: now, shown: None };
+    node.handle(now, if lead.is_zero() { testing::store_shows(now) } else { Event::Archive(no_clock) });
     let sent = |effect| if let Effect::Send(_, packet) = effect { packet.messages } else { Vec::new() };
     let answer =
         |it| if let PeerMessage::WhatTime(question) = it { Some(PeerMessage::ThisTime(question)) } else { None };

@@ -72,6 +72,7 @@ fn lose_a_majority(
 ) -> Result<BTreeSet<usize>, Failure> {
     let ahead = is_misdated.then(|| Fault::TimeServer {
         skew_ms: span(rng, 60_000, 320_000_000_000).as_millis() as i64,
+        store: true,
         callers: rng.random_ratio(1, 3),
     });
     let mut ahead = ahead.map(|fault| world.inject(fault)).transpose()?;

@@ -116,7 +116,7 @@ fn the_feed_goes_on_after_all_clocks_have_been_a_year_ahead_though_only_one_shar
     let sleepers = Vec::from_iter(world.nodes().filter(|&node| world.replicas(node)[0].anchor != Key(0)));
     let crash = |node| Fault::Crash { node, loses_power: false, damage: None };
     sleepers[..2].iter().for_each(|&node| _ = world.inject(crash(node)).unwrap());
-    let wrong = world.inject(Fault::TimeServer { skew_ms: 365 * 86_400_000, callers: false }).unwrap();
+    let wrong = world.inject(Fault::TimeServer { skew_ms: 365 * 86_400_000, callers: false, store: true }).unwrap();
     pay(&mut world, "0");
     follow(&mut world, 3 * SECOND);
     world.heal(wrong).and_then(|()| world.run_for(5 * SECOND)).unwrap();

@@ -259,8 +259,8 @@ pub enum Command {
     SlowArchive(String, Duration),
     /// These nodes' wall clocks are so far ahead, or `behind`.
     Clock(String, Duration, #[arg(key = "behind", optional)] bool),
-    /// So are those of all nodes and all callers.
-    TimeServer(Duration, #[arg(key = "behind", optional)] bool),
+    /// So are those of all nodes and all callers, and that of the fence's store unless it is `spared`.
+    TimeServer(Duration, #[arg(key = "behind", optional)] bool, #[arg(key = "spared", optional)] bool),
     /// Changes every parcel on its way, or else before its checksum is made.
     Garble(#[arg(key = "in_memory", optional)] bool),
     Pause(String),

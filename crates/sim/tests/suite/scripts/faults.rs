@@ -32,8 +32,8 @@ pub fn of(command: &Command, cast: &Cast) -> Result<(&'static str, Vec<Fault>)> 
         Command::Clock(name, by, behind) => {
             ("clock", each(name, &|node| Fault::Clock { node, skew_ms: skew_ms(**by, *behind), rate: 100 })?)
         }
-        Command::TimeServer(by, behind) => {
-            ("time_server", vec![Fault::TimeServer { skew_ms: skew_ms(**by, *behind), callers: true }])
+        Command::TimeServer(by, behind, spared) => {
+            ("time_server", vec![Fault::TimeServer { skew_ms: skew_ms(**by, *behind), callers: true, store: !spared }])
         }
         Command::SlowArchive(name, delay) => {
             ("slow_archive", vec![Fault::Archive { nodes: cast.parties(name)?, delay: **delay, failing: 0.0 }])
