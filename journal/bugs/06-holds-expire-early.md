@@ -88,3 +88,5 @@ Timers came whole through handoffs, and through a backup, which now has a test. 
 With enough links, those 30 holds a second added a sixth to the CPU of the 80 nodes, and took 49 ms at the median. After the fixes no hold of the stories was short, or closed before its date.
 
 **Since [holds count time](../decisions/counting-time.md).** Polls are gone. A hold goes without a timer only if its caller's key bears its date out, and the next check of the clocks can still give it one. Early dates under clocks that are all wrong alike are outside the fault model.
+
+**Those early dates** are now refuted by [the store's clock](../decisions/the-stores-clock.md). What is left is bug 178 and [bug 446](446-the-store-shares-an-error.md).

@@ -68,3 +68,10 @@ A count that is behind the wall clock in its own answer is now allowed no delay.
 It dates early by the freeze until its next check ends, and checks are 3 s apart at most. Only a question before every entry could tell, at a round trip for each payment.
 
 **The tests** are the last three in `slow_answers.rs`. While every clock is right, the seeds allow a date 2 ms after its answer, where they allowed 4 s. Without the fix, 4 of 200 seeds of `--faults clocks` fail that.
+
+## Fast clocks, and the store
+
+A leader dates nothing once its two clocks have parted by 200 ms since its last check, or its date is a second beyond every packet. A check puts a date 750 ms ahead of another clock at most, and waits out the rest.
+The seeds now allow 1 s beside a fast clock, for 4. With only the second rule, 4 of 1,000 seeds of `clocks` failed that, and with all three none did.
+
+[The store's clock](../decisions/the-stores-clock.md) ends the early dates of a frozen shard at its next check, and those of a frozen cluster at its next look at the fence. **The time until then is open**: `known_bug_178_*`.

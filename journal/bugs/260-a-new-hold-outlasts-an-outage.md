@@ -1,6 +1,6 @@
 # 260. A hold from just before an outage keeps its payer waiting afterwards
 
-**Open.** It costs a wait, and no answer is wrong.
+**Fixed**, as the end of this file says. It cost a wait, and no answer was wrong.
 
 **Found by** seed 9101421, on a commit that was never on `main`. The seed has since taken another course.
 
@@ -20,8 +20,11 @@ It was first taken for a lost delivery, and then for a slow failover. The electi
 After an outage nobody can tell a date that was early from time that has passed, so the timer counts the whole lifetime. Until then the hold is overdue, and a payment that needs its money gets "try again".
 The simulator's judge of waits knows nothing of holds, so it fails such a seed. It was left as it is.
 
-**Why it is open.** To close the hold by its date could cut it short, and to reject the payment would let an overdue hold decide an outcome. Promise 25 forbids both.
+**Why it stayed open.** To close the hold by its date could cut it short, and to reject the payment would let an overdue hold decide an outcome. Promise 25 forbids both.
 To confirm the date before answering would make every opening wait for a check of the clocks.
 
 **Test.** `known_bug_260_a_hold_from_just_before_an_outage_keeps_no_payment_waiting`, which also shows that a release ends the wait. With a hold that is two seconds old the same story passes.
 [Bug 261](261-a-new-hold-is-overdue-after-a-restore.md) and [bug 262](262-a-new-hold-is-overdue-after-a-wrong-start.md) come from the same timer.
+
+**Fix.** An opening waits for a check of the clocks that began after it came, and its hold then needs no timer. That costs a round trip, and six questions for each batch of openings.
+[The decision](../decisions/the-stores-clock.md) has the other options. The test is no longer expected to fail. If no majority answers, [bug 445](445-a-hold-from-a-minority-outlasts-an-outage.md) is left.

@@ -11,3 +11,5 @@
 **Cost.** Such a minority takes no new transfers until its clocks are set or most nodes are back. A minority that *restarts* with wrong clocks is still believed (`known_bug_54_*`).
 
 **Tests.** Two in `hold_clocks/minorities.rs`, of which one has the seed's faults. Their first form failed without the fix. It also asked that a tie be reported exactly when a payment waits, which is not so in the moment before the leader's next check, so they now judge the records' dates.
+
+**After a restart.** Independent testing of the fix showed it again where both nodes had restarted, and so had no count (`scripts/316-after-a-restart`). [The store's clock](../decisions/the-stores-clock.md) now refutes the fast one. The test is `two_wrong_clocks_date_nothing_though_their_nodes_have_restarted`.

@@ -32,3 +32,5 @@ The test is `known_bug_33_...` in `crates/sim/tests/hold_clocks.rs`.
   Now it gives way to a time that most nodes trust: `a_wrong_time_in_one_log_gives_way_to_the_time_that_most_nodes_trust`.
 
 **Since [holds count time](../decisions/counting-time.md).** The allowance for an outage is 15 minutes. The refusal that is left is not final, and is outside the fault model.
+
+**Fixed by [the store's clock](../decisions/the-stores-clock.md).** The proof above forgot that there is a clock outside the cluster. A right key now waits in a tie, or is paid by the store's time if the nodes' clocks are behind their logs. The test is `clocks_that_go_wrong_while_their_nodes_are_down_*`.

@@ -11,3 +11,5 @@
 **Cost.** A quorum that was frozen together can now mistake an awake peer for a wrong clock, if that peer has not counted the time either. Any peer used to stop it.
 
 **Tests.** `one_clock_that_steps_past_the_end_of_the_lease_stops_nothing_while_the_fence_is_away` fails without the fix. `two_nodes_that_were_frozen_together_*` guards the cost.
+
+That cost was a double spend: see [bug 447](447-frozen-nodes-outvote-a-paused-one.md).

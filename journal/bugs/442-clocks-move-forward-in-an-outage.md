@@ -6,6 +6,6 @@
 
 **Cause.** The change passes for a longer outage.
 
-**Open.** No fix has been tried. The sketch is to confirm a date in the round trip that commits it, and to take the fence's store as a witness.
+**Fix.** An outage counts only if [the store's clock](../decisions/the-stores-clock.md) bears it out. If it differs, the clocks are tied, and if it is silent the outage is not counted.
 
-**Test.** `known_bug_442_*` is expected to fail.
+**Test.** `clocks_that_go_wrong_while_their_nodes_are_down_*`, in place of the expected failure.

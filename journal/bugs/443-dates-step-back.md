@@ -6,6 +6,6 @@
 
 **Cause.** Entries are dated by most clocks, even when those are wrong.
 
-**Open.** No fix has been tried. The sketch is to confirm a date in the round trip that commits it, and to take the fence's store as a witness.
+**Fix.** If [the store's clock](../decisions/the-stores-clock.md) agrees with the nodes' count, that dates entries, and no step does. An error that the store shares is [bug 446](446-the-store-shares-an-error.md).
 
-**Test.** `known_bug_443_*` is expected to fail.
+**Test.** `no_entry_is_dated_before_a_time_that_the_feed_has_passed`, in place of the expected failure.

@@ -6,6 +6,6 @@
 
 **Cause.** Its timer has lost the outage, as in bug 260.
 
-**Open.** No fix has been tried. The sketch is to confirm a date in the round trip that commits it, and to take the fence's store as a witness.
+**Fix.** That of [bug 260](260-a-new-hold-outlasts-an-outage.md). A hold that still has a timer is open, and is counted.
 
-**Test.** `known_bug_444_*` is expected to fail.
+**Test.** `a_hold_that_fell_due_in_an_outage_does_not_lower_what_is_available`, in place of the expected failure.

@@ -51,3 +51,5 @@ The seeds checked only that no date was early. They also check that none is late
 **The price.** One dead node and one clock that came up wrong stop new transfers in a cluster of three, until either is mended. In a cluster of two nodes the clock alone does.
 
 **Found on the way.** Two of 1,000 seeds dated an entry 0.3 s early. A wall clock had just stepped back by that much, and fitted an answer that was as slow. A clock that has left the last date now counts only if that date fits too.
+
+**A minority that restarts with its clocks ahead** is now refuted by [the store's clock](../decisions/the-stores-clock.md). That also breaks the tie of one dead node and one wrong clock, if the other node has kept running. The tests are in `hold_clocks/witnessed.rs`.

@@ -28,3 +28,5 @@ For the same reason a hold with a timer does not count an outage. In format 2 a 
 A timer is slow if its leader's monotonic clock is. And if the clocks that are left are ahead, a hold closes before its `expires_at` by as much as its key was early. To the nodes that is just like a right key and right clocks. It has its own `known_bug_55_...`.
 
 **Since [holds count time](../decisions/counting-time.md).** Such a late hold is not captured, and gets no payment rejected: see [bug 144](144-an-overdue-hold-decides-payments.md). The lateness itself is outside the fault model.
+
+**Fixed by [the store's clock](../decisions/the-stores-clock.md).** A pause or an outage counts as far as that and the nodes' clocks both show it. The tests are `a_hold_from_before_a_restart_expires_on_time_though_most_nodes_are_gone` and `a_hold_is_on_time_after_a_pause_of_every_node`.

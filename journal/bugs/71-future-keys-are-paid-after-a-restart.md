@@ -21,3 +21,5 @@ It costs this: if the clocks are behind the log after an outage of over a day, r
 the logs, the clocks and the request are the same in both. One must be refused and the other paid, so any bound only trades this bug for bug 33. The test is `known_bug_71_...`.
 
 **Since [holds count time](../decisions/counting-time.md).** The allowance is 15 minutes in place of a day, so `a_key_an_hour_early_is_refused_...` passes. With none, a reboot that resets every clock would stop all payments, which `clocks/long-power-cut-with-clocks-reset` forbids.
+
+**Fixed.** [The store's clock](../decisions/the-stores-clock.md) tells the outage's length. If it cannot, a key within the 15 minutes waits. So one machine with no clock battery takes no payment until its clock is set. The test is `no_early_key_is_paid_though_the_stores_clock_is_behind_the_log_too`.

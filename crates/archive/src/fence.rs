@@ -21,7 +21,7 @@ use std::{
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
-use crate::{clock::Shown, Archive, Error, Location, OWNER, compute};
+use crate::{Archive, Error, Location, OWNER, clock::Shown, compute};
 
 const FOLDER: &str = "leases";
 

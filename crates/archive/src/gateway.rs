@@ -30,7 +30,11 @@ pub(crate) struct Connector {
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Checked(ReqwestConnector::default().connect(options)?, self.is_answered.clone(), self.dates.clone())))
+        Ok(HttpClient::new(Checked(
+            ReqwestConnector::default().connect(options)?,
+            self.is_answered.clone(),
+            self.dates.clone(),
+        )))
     }
 }
 

@@ -516,8 +516,8 @@ fn tied_clocks(survey: &Survey) -> Option<Finding> {
     let summary = format!(
         "The clocks in reach of {tied} differ, and nothing tells which is right, so no shard that is led there takes new transfers."
     );
-    let advice =
-        "Set the wrong clock, or start another node. Balances can still be read, and known keys get their outcomes.";
+    let advice = "Set the wrong clock, which may be that of the fence's store, or start another node. Balances can still \
+                  be read, and known keys get their outcomes.";
     finding(Severity::Critical, "clocks_tied", summary, advice)
 }
 
@@ -526,9 +526,9 @@ fn clocks(status: &Status) -> Option<Finding> {
     let worst = status.nodes.iter().map(|node| node.clock_error_ms).max_by_key(|error| error.unsigned_abs())?;
     let (seconds, direction) = (worst.unsigned_abs() / 1000, if worst > 0 { "ahead of" } else { "behind" });
     let summary = format!("The clock on {wrong} is up to {seconds} s {direction} the time that the cluster has kept.");
-    let advice = "Check NTP there. No money is at risk, but while most clocks are wrong, entries get wrong times and \
-                  keys may be refused as dated in the future. If you have just corrected the clocks, this clears in \
-                  ten minutes.";
+    let advice = "Check NTP there. No money is at risk, but if most clocks and that of the fence's store are wrong, \
+                  entries get wrong times and keys may be refused as dated in the future. If you have just \
+                  corrected the clocks, this clears in ten minutes.";
     finding(Severity::Warning, "clock_wrong", summary, advice)
 }
 

@@ -44,8 +44,8 @@ pub fn log(note: &Note) {
         ),
         Note::ClocksTied(true) => warn!(
             event = "clocks_tied",
-            "the clocks in reach differ, and nothing tells which is right; new transfers wait until the wrong one is set \
-             or another node is up"
+            "the clocks in reach differ, counting that of the fence's store, and nothing tells which is right; new transfers \
+             wait until the wrong one is set or another node is up"
         ),
         Note::ClocksTied(false) => info!(event = "clocks_untied", "the time is known again, and transfers go on"),
         Note::BackedUp { name, trouble: None } => info!(event = "backed_up", %name, "the backup is complete"),

@@ -51,6 +51,7 @@ impl World {
             }
             if self.now() >= operator_due {
                 operator_due += OPERATOR_WAITS;
+                self.set_tied_clocks()?;
                 trusts.extend(self.step_in()?);
             }
             self.run_for(POLL)?;

@@ -42,7 +42,7 @@ impl World {
                 prefix: consumer.habits.prefix,
                 starts_now: consumer.starts_now,
                 has_old_history: self.began_without_feed,
-                dates_may_step_back: self.have_most_clocks_been_wrong() || self.is_restored(),
+                dates_may_step_back: self.may_be_misdated() || self.is_restored(),
                 ends_after_finals: true,
             };
             let pages = || consumer.pages.iter().map(|(page, _)| page.clone());

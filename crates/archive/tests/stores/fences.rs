@@ -236,3 +236,33 @@ async fn a_copy_at_the_archives_path_takes_no_history_until_the_operator_has_mov
     fs::write(path.join("original"), "\n").unwrap();
     apart.archive.write(file(2), oddities()).await.unwrap();
 }
+
+async fn assert_tells_the_time(archive: &Archive) {
+    let now = || ledger::Timestamp(std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);
+    let mut fence = found(archive).await;
+    for pause in [0, 0, 3100] {
+        tokio::time::sleep(Duration::from_millis(pause)).await;
+        let before = now();
+        fence.refresh().await.unwrap();
+        let shown = fence.read_clock().await.unwrap();
+        // A server may keep a `Date` for a second, and nodes allow for that.
+        assert!(
+            *shown.start() <= now() && before <= shown.end().plus(Duration::from_secs(1)),
+            "{shown:?} at {before:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_folder_tells_the_time() {
+    let dir = tempfile::tempdir().unwrap();
+    assert_tells_the_time(&in_folder(dir.path(), CLUSTER)).await;
+}
+
+#[tokio::test]
+#[ignore = "builds an S3 server"]
+async fn a_bucket_tells_the_time() {
+    let (root, port) = (tempfile::tempdir().unwrap(), s3::Port::reserve());
+    let server = s3::Server::start(root.path(), &port);
+    assert_tells_the_time(&on_s3(&server, "ledger", CLUSTER)).await;
+}

@@ -73,6 +73,11 @@ impl Leaseholder {
         !self.left().is_zero()
     }
 
+    /// Whether the lease has ended by the machine's uptime, which no step of a wall clock moves.
+    pub fn has_run_out(&self) -> bool {
+        self.now.uptime >= self.lease.uptime_end
+    }
+
     pub fn status(&self) -> LeaseStatus {
         LeaseStatus { left: self.left(), length: self.lease.length, trouble: self.trouble.clone() }
     }

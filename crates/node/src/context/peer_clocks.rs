@@ -6,6 +6,9 @@
 //! **Invariant:** a peer's lead is taken for an *error* of its clock only on proof that so much of the lease has not passed.
 //! Either the peer had it before the lease began. Or its own node has not counted that time, and a quorum of some shard has
 //! since shown clocks that lack it too: the lease assumes that some clock of each quorum has run on.
+//!
+//! A node whose lease has ended by its uptime vouches for no time, and then its lead is never excused. So a node that was
+//! paused or down cannot pass for one whose wall clock has stepped.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -29,6 +32,8 @@ pub(super) struct PeerClocks {
     own: Timestamp,
     /// The peers that have shown a later time than that.
     ahead: BTreeMap<Addr, Peer>,
+    /// By how much some peers' wall clocks have been behind their own counts: the most during this lease, and lately.
+    lags: BTreeMap<Addr, (Duration, Duration)>,
     poll: Option<Poll>,
 }
 
@@ -38,7 +43,7 @@ struct Peer {
     shown: Timestamp,
     counted: Timestamp,
     error: Duration,
-    /// Whether it has seen time pass that this node has not. It stays so though most nodes, frozen too, talk it out of that.
+    /// Whether it may have seen time pass that this node has not. It stays so though most nodes, frozen too, talk it out of that.
     has_counted_more: bool,
 }
 
@@ -62,6 +67,7 @@ impl Peer {
 
 impl PeerClocks {
     pub fn hear(&mut self, from: &Addr, wall: Timestamp, kept: Option<Timestamp>) {
+        let wall = wall.plus(self.lag_of(from, lead(kept.unwrap_or_default(), wall)));
         let peer = match self.ahead.get_mut(from) {
             Some(peer) => peer,
             None if wall > self.own => self.ahead.entry(from.clone()).or_default(),
@@ -72,7 +78,19 @@ impl PeerClocks {
             (peer.shown, peer.counted, peer.error) = (peer.time(), peer.counted.minus(peer.error), Duration::ZERO);
         }
         peer.shown = peer.shown.max(wall);
-        peer.counted = peer.counted.max(wall.min(kept.unwrap_or_default()));
+        peer.counted = peer.counted.max(wall.min(kept.unwrap_or(wall)));
+    }
+
+    /// A clock that is behind still shows how much time has passed, once this is added.
+    fn lag_of(&mut self, node: &Addr, lag: Duration) -> Duration {
+        if let Some((most, last)) = self.lags.get_mut(node) {
+            (*most, *last) = (lag.max(*most), lag);
+            *most
+        } else if lag > MAX_SKEW {
+            self.lags.entry(node.clone()).or_insert((lag, lag)).0
+        } else {
+            Duration::ZERO
+        }
     }
 
     /// Takes the node's own wall clock, and gives the latest time that any clock proves or shows.
@@ -92,6 +110,10 @@ impl PeerClocks {
     /// Goes by a new lease, which is counted from the moment of these leads.
     pub fn begin_lease(&mut self, leads: &Leads) {
         self.poll = None;
+        self.lags.retain(|_, (most, last)| {
+            *most = *last;
+            *last > MAX_SKEW
+        });
         for (node, peer) in &mut self.ahead {
             (peer.error, peer.has_counted_more) = (leads.0.get(node).copied().unwrap_or_default(), false);
         }

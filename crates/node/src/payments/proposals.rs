@@ -233,7 +233,7 @@ impl Proposals {
         }
         // In a tie, `withdraw_dated` has left only commands whose records can do with the date of the shard's last entry.
         let at = if clock.is_tied() { Some(Timestamp(0)) } else { clock.date(env.now) };
-        let (Some(due), Some(at)) = (self.due, at) else { return };
+        let (Some(due), Some(at)) = (self.due, at.filter(|&at| !clock.may_be_fast(at, env))) else { return };
         let datable = self.count_datable(clock.wait(), env);
         let limit = if datable == 0 { 0 } else { limit };
         let is_held_back = limit == 0 && self.steps.is_empty() && self.reads.len == 0;

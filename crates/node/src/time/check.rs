@@ -151,6 +151,12 @@ impl Check {
         self.answers.values().map(|answer| answer.at(own).wall.low).fold(own, Timestamp::min)
     }
 
+    /// By how much this origin is ahead of every time in the answers.
+    pub fn lead_of(&self, origin: Timestamp, own: Timestamp) -> Duration {
+        let times = self.answers.values().flat_map(|answer| answer.kept.into_iter().chain([answer.wall]));
+        times.map(|time| lead(origin, time.at(own).low)).min().unwrap_or_default()
+    }
+
     pub fn unanswered(&self) -> impl Iterator<Item = &Addr> {
         self.asked.keys().filter(|node| !self.answers.contains_key(*node))
     }

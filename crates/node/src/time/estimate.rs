@@ -12,8 +12,9 @@ use wire::Jumps;
 
 use super::{
     check::{Majority, Reading},
-    limits::{MAX_JITTER, MAX_OUTAGE, MAX_SKEW, MIN_STEP_TIMEOUT, ROUNDING, STEP_TIMEOUT},
+    limits::{MAX_JITTER, MAX_LEAD, MAX_OUTAGE, MAX_SKEW, MIN_STEP_TIMEOUT, ROUNDING, STEP_TIMEOUT},
     origin::{Bounds, Running, lead},
+    store::StoreTime,
     ties::{Known, by_their_counts, without_losers},
 };
 use crate::env::Env;
@@ -132,7 +133,7 @@ impl Estimate {
     pub fn follow(&mut self, most: Majority, readings: &[Reading], own: Timestamp, counted: Duration, env: &Env) {
         let Bounds { low, high } = most.time;
         let likely = if most.spread <= MAX_JITTER { closest(most.time, own) } else { self.guess(readings, own).low };
-        let date = likely.clamp(low.minus(ROUNDING), high.clamp(low, low.plus(MAX_SKEW)).plus(ROUNDING));
+        let date = likely.clamp(low.minus(ROUNDING), high.clamp(low, low.plus(MAX_LEAD)).plus(ROUNDING));
         self.earliest = Running { origin: low, own };
 
         // A node whose two times are both ahead of most clocks has witnessed no step. Its clocks are fast.
@@ -192,8 +193,10 @@ impl Estimate {
     }
 
     /// Goes by the clocks in reach, which may all be wrong, unless they are tied. `asked` is when the check began.
-    pub fn make_do(&mut self, readings: &[Reading], store: Option<Bounds>, own: Timestamp, asked: Duration) {
-        let readings = &store.map_or_else(|| readings.to_vec(), |store| by_their_counts(readings, store));
+    pub fn make_do(&mut self, readings: &[Reading], store: Option<StoreTime>, own: Timestamp, asked: Duration) {
+        let readings = &store
+            .filter(|it| it.is_fresh)
+            .map_or_else(|| readings.to_vec(), |store| by_their_counts(readings, store.time));
         let expected = (self.keeps_time && !self.is_tied).then(|| self.expected(own));
         let (passed, with_gaps) =
             (self.passed.unwrap_or_default().minus(asked), self.kept_with_gaps(own).filter(|_| self.keeps_time));
@@ -246,7 +249,10 @@ impl Estimate {
         best.sort_by_key(|wall| wall.low);
         let Some(&median) = best.get(middle) else { return Bounds::exactly(kept.high) };
         let walls = readings.iter().map(|it| it.wall).filter(|wall| wall.is_near(median, MAX_SKEW));
-        walls.fold(median, |it, wall| Bounds { low: it.low.max(closest(wall, own)), high: it.high.max(wall.high) })
+        let earliest = walls.clone().fold(median.low, |it, wall| it.min(wall.low));
+        let latest =
+            walls.fold(median, |it, wall| Bounds { low: it.low.max(closest(wall, own)), high: it.high.max(wall.high) });
+        Bounds { low: latest.low.min(earliest.plus(MAX_LEAD)), ..latest }
     }
 }
 

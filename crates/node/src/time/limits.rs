@@ -8,6 +8,10 @@ pub(super) const ROUNDING: Duration = Duration::from_millis(2);
 pub(crate) const MAX_JITTER: Duration = Duration::from_millis(50);
 /// Clocks that differ by no more than this *agree*.
 pub(crate) const MAX_SKEW: Duration = Duration::from_secs(1);
+/// A date may gain this much between two checks, if a clock of its node runs fast. Then entries wait for the next.
+pub(super) const MAX_DRIFT: Duration = Duration::from_millis(200);
+/// A check puts a date no further ahead of a clock that may be right, so that with its drift it still agrees with that.
+pub(super) const MAX_LEAD: Duration = MAX_SKEW.saturating_sub(MAX_DRIFT).saturating_sub(MAX_JITTER);
 /// A node has a turn at every tick. A longer span between two is a *gap*: either a pause, or a leap of its clocks.
 pub(super) const MAX_GAP: Duration = Duration::from_millis(250);
 /// The slower of a machine's two clocks runs at most this many times too fast. A time daemon can speed them up by a tenth.
@@ -22,7 +26,10 @@ pub(super) const MAX_PANEL: usize = 31;
 pub(super) const CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 /// A check that gets a slower answer begins again, once. Such an answer would match a count that has lost a whole gap.
 pub(super) const MAX_ROUND_TRIP: Duration = MAX_GAP.saturating_sub(MAX_JITTER);
-/// The least time between two checks, and between two questions to one node.
+/// Once a quorum has answered, a new hold waits for the rest of a check for so many of its usual round trips, or else this long.
+pub(super) const PATIENT_ROUND_TRIPS: u32 = 4;
+pub(super) const MIN_PATIENCE: Duration = Duration::from_millis(5);
+/// The least time between two checks for which no new hold waits, and between two questions of one check to one node.
 pub(super) const URGENT_INTERVAL: Duration = Duration::from_millis(100);
 /// The time between the checks of a node whose leaders are opening or closing holds, or that finds no majority.
 pub(super) const BUSY_INTERVAL: Duration = Duration::from_secs(1);
@@ -30,8 +37,8 @@ pub(super) const BUSY_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) const IDLE_INTERVAL: Duration = Duration::from_secs(3);
 /// A clock that is known to be ahead is remembered for this long, so that its next packet calls for no check.
 pub(super) const OUTLIER_TIMEOUT: Duration = Duration::from_secs(60);
-/// A reading of the store's clock counts for this long, which outlasts the pause between two renewals of the lease.
-pub(super) const READING_TTL: Duration = Duration::from_secs(60);
+/// A reading of the store's clock has a vote for this long. An older one says more about the clocks that have carried it on.
+pub(super) const VOTE_TTL: Duration = Duration::from_secs(2);
 /// Most clocks end an outage only if they are no further ahead of what the store has shown. It may tell only whole seconds.
 pub(super) const MAX_UNWITNESSED: Duration = Duration::from_secs(3);
 

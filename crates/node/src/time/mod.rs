@@ -4,7 +4,7 @@
 //! and the time that it [keeps](estimate) follows that count. Holds expire by those two. Entries are dated by the wall clocks.
 //!
 //! The node [checks](check) its clocks against a bounded number of others: every few seconds, and at once if one of its own has
-//! jumped or a packet shows a later time than it knew of. One check serves all of its shards, and no hold waits for one.
+//! jumped or a packet shows a later time than it knew of. One check serves all of its shards.
 //! Unless most clocks agree on a time that some node has counted up to, the check also needs the [store's clock](store).
 
 mod check;
@@ -33,8 +33,8 @@ use self::{
     check::{Answer, Check, Witnesses, narrow_size, quorum},
     estimate::{Estimate, is_contested, is_vouched},
     limits::{
-        BUSY_INTERVAL, CHECK_TIMEOUT, IDLE_INTERVAL, MAX_GAP, MAX_ROUND_TRIP, MAX_UNWITNESSED, OUTLIER_TIMEOUT, RECORD_INTERVAL,
-        ROUNDING, URGENT_INTERVAL,
+        BUSY_INTERVAL, CHECK_TIMEOUT, IDLE_INTERVAL, MAX_DRIFT, MAX_GAP, MAX_ROUND_TRIP, MAX_UNWITNESSED, MIN_PATIENCE,
+        OUTLIER_TIMEOUT, PATIENT_ROUND_TRIPS, RECORD_INTERVAL, ROUNDING, URGENT_INTERVAL,
     },
     origin::{Bounds, Running},
     store::StoreClock,
@@ -60,7 +60,15 @@ pub(crate) struct Clock {
     has_heard_store: bool,
     peers: BTreeMap<Addr, Peer>,
     check: Option<Check>,
-    /// Whether that replaces one which was dropped for a slow answer. It then takes slower ones, since a link may always be slow.
+    /// How many checks have begun, and the number of the last that confirmed the time.
+    checks: u64,
+    confirmed: u64,
+    /// The slowest answer to the last few of those that did.
+    round_trip: Duration,
+    /// The latest time up to the date that any packet has shown, and how far the last check put the date ahead of its answers.
+    shown: Timestamp,
+    checked_lead: Duration,
+    /// Whether the open check replaces one which was dropped for a slow answer. It then takes slower ones, since a link may always be slow.
     is_asking_again: bool,
     /// Whether quick answers have borne out the node's wall clock, and nothing has spoken against it since.
     is_steady: bool,
@@ -109,6 +117,11 @@ impl Clock {
             has_heard_store: false,
             peers: BTreeMap::new(),
             check: None,
+            checks: 0,
+            confirmed: 0,
+            round_trip: Duration::ZERO,
+            shown: Timestamp(0),
+            checked_lead: Duration::ZERO,
             is_asking_again: false,
             is_steady: false,
             own_at_check: own,
@@ -129,6 +142,7 @@ impl Clock {
         // The monotonic clock stands still while the machine is suspended. The wall clock seems to step, or stood still too.
         if now.uptime > self.uptime + span + MAX_GAP {
             self.estimate.miss(lead(own, self.own));
+            self.store.forget(now.elapsed);
             self.begin_afresh();
         }
         if own != self.own || span > MAX_GAP {
@@ -141,7 +155,7 @@ impl Clock {
         let has_moved = |from| !Bounds::exactly(from).is_near(Bounds::exactly(own), MAX_JITTER);
         let Estimate { kept, earliest, date, .. } = &mut self.estimate;
         if has_moved(self.own) {
-            let times = [&mut self.count, earliest, date].into_iter().chain(kept.as_mut());
+            let times = [&mut self.count, earliest, date].into_iter().chain(kept.as_mut()).chain(self.store.times());
             times.for_each(|time| time.skip_step(self.own, own));
         }
         if span > MAX_GAP {
@@ -163,19 +177,21 @@ impl Clock {
     fn begin_afresh(&mut self) {
         (self.estimate.standing, self.check, self.interval) = (Standing::Unknown, None, Duration::ZERO);
         (self.is_asking_again, self.is_steady) = (false, false);
-        self.store.forget(self.read_at);
+        self.store.doubt(self.read_at);
     }
 
     /// Takes what the store's clock has shown to a look at the fence, which began at `since`.
     pub fn hear_store(&mut self, since: Now, shown: Option<RangeInclusive<Timestamp>>) {
         let verdict = |clock: &Clock| {
-            let time = clock.store.time(clock.own, clock.read_at)?;
+            let time = clock.store.time(clock.own, clock.read_at)?.time;
             Some(time.is_near(clock.estimate.expected(clock.own), MAX_SKEW))
         };
         let before = verdict(self);
         self.store.hear(since, shown, self.own, self.read_at);
         self.has_heard_store = true;
-        if self.standing() != Standing::Confirmed && verdict(self) != before {
+        let time = self.estimate.expected(self.own).high.max(self.own);
+        let has_jumped = self.store.time(self.own, self.read_at).is_some_and(|it| self.store.compare(it.time, time));
+        if has_jumped || self.standing() != Standing::Confirmed && verdict(self) != before {
             self.interval = Duration::ZERO;
             if verdict(self) == Some(false) {
                 self.estimate.standing = Standing::Unknown;
@@ -238,9 +254,11 @@ impl Clock {
     fn take_arrivals(&mut self, env: &mut Env) -> bool {
         let (own, now, date) = (self.own, env.now, self.estimate.date.at(self.own).high);
         let (mut has_answers, mut surprise) = (false, Duration::ZERO);
+        let has_packets = !self.arrived.is_empty();
         for Arrival { from, wall, kept, question } in self.arrived.drain(..) {
             let peer = self.peers.entry(from.clone()).or_default();
             (peer.heard, peer.shown) = (now, wall.max(kept.unwrap_or_default()));
+            self.shown = self.shown.max(peer.shown).min(date.plus(now));
             let round_trip = question.and_then(|question| self.check.as_ref()?.round_trip(question, env));
             // A slow answer proves little. That it came suggests that a stall is over.
             if round_trip > Some(if self.is_asking_again { MAX_SKEW } else { MAX_ROUND_TRIP }) {
@@ -268,7 +286,7 @@ impl Clock {
         // Either that peer's clock has jumped, or this machine has been frozen with both of its own.
         if surprise > MAX_GAP {
             self.begin_afresh();
-        } else if surprise > MAX_JITTER {
+        } else if surprise > MAX_JITTER || has_packets && self.may_be_fast(date.plus(now), env) {
             self.want_urgent_check();
         }
         has_answers
@@ -281,7 +299,7 @@ impl Clock {
             env.now < peer.heard + if peer.known > date.plus(MAX_JITTER) { OUTLIER_TIMEOUT } else { IDLE_INTERVAL }
         });
         self.interval = if self.estimate.kept.is_some() { IDLE_INTERVAL } else { URGENT_INTERVAL };
-        self.own_at_check = self.own;
+        (self.own_at_check, self.checks) = (self.own, self.checks + 1);
         let witnesses = self.witnesses.as_ref().filter(|_| self.estimate.standing == Standing::Confirmed);
         let narrow = witnesses.and_then(|witnesses| Check::narrow(witnesses, members, env));
         self.check = Some(narrow.unwrap_or_else(|| Check::wide(members, env)));
@@ -302,7 +320,7 @@ impl Clock {
         let majority = check.majority(own, env).filter(|it| it.spread <= MAX_SKEW);
         let store = self.store.time(own, env.now);
         if let Some(store) = store {
-            self.estimate.count_gaps(store, majority.map_or_else(|| check.earliest(own), |it| it.time.low), own);
+            self.estimate.count_gaps(store.time, majority.map_or_else(|| check.earliest(own), |it| it.time.low), own);
         }
         let readings = check.readings(self.estimate.own_reading(own), members, env);
         let majority = majority.filter(|it| !check.is_sample(members) || !is_contested(it.time, &readings));
@@ -318,15 +336,15 @@ impl Clock {
             }
             return;
         }
-        let needs_store = !majority.is_some_and(|it| is_vouched(it.time, &readings));
-        if needs_store && (is_over || self.estimate.standing != Standing::Confirmed) && self.store.want(env.now) && !is_late {
+        let needs_store = self.store.has_jumped() || !majority.is_some_and(|it| is_vouched(it.time, &readings));
+        if needs_store && (is_over || self.estimate.standing != Standing::Confirmed) && self.store.want(env.now) {
             return;
         }
         let have_all_started = readings.iter().all(|it| it.kept.is_none());
         let is_close = majority.is_some_and(|it| it.spread <= MAX_JITTER);
         let majority = majority.filter(|it| match store {
             _ if !needs_store => true,
-            Some(store) => it.time.is_near(store, MAX_SKEW) && it.time.low <= store.low.plus(MAX_UNWITNESSED),
+            Some(store) => it.time.is_near(store.time, MAX_SKEW) && it.time.low <= store.time.low.plus(MAX_UNWITNESSED),
             None => !have_all_started,
         });
         if is_confirmed || is_over {
@@ -338,6 +356,12 @@ impl Clock {
                     self.interval = self.interval.min(BUSY_INTERVAL);
                 }
             }
+            if self.standing() == Standing::Confirmed {
+                let slowest =
+                    check.answers.values().map(|it| it.round_trip).fold(self.round_trip * 7 / 8, Duration::max);
+                (self.confirmed, self.round_trip) = (self.checks, slowest);
+            }
+            self.checked_lead = check.lead_of(self.estimate.date.origin, own);
             self.is_steady = self.estimate.date.origin == own && (self.is_steady || self.estimate.slack <= MAX_JITTER);
             if !self.wait().is_zero() {
                 self.interval = self.interval.min(URGENT_INTERVAL);
@@ -355,6 +379,35 @@ impl Clock {
                 |node| self.silent.contains(node) && self.peers.get(node).is_none_or(|it| it.heard < self.checked_at);
             if check.unanswered().all(is_down) || have_all_started && is_close {
                 self.estimate.make_do(&readings, store, own, check.began);
+                self.checked_lead = check.lead_of(self.estimate.date.origin, own);
+            }
+        }
+    }
+
+    /// Whether the node's clocks have parted since the last check, or have both left the peers' behind.
+    pub fn may_be_fast(&self, date: Timestamp, env: &Env) -> bool {
+        let Bounds { low, high } = self.estimate.date.at(self.own);
+        let latest = self.shown.plus(MAX_SKEW.max(self.checked_lead + MAX_DRIFT));
+        !self.is_tied() && (lead(high, low) > MAX_DRIFT || date > latest && quorum(env) > 1)
+    }
+
+    pub fn next_check(&self) -> u64 {
+        self.checks + 1
+    }
+
+    /// Whether the check with this number, or a later one, has confirmed the time. None while that is worth waiting for.
+    pub fn confirm(&mut self, number: u64, env: &mut Env) -> Option<bool> {
+        match (self.standing(), &self.check) {
+            (Standing::Confirmed, _) if self.confirmed >= number => Some(true),
+            (Standing::Unconfirmed | Standing::SteppedForward | Standing::SteppedBack, _) => Some(false),
+            (_, Some(check)) => {
+                let patience = MIN_PATIENCE.max(self.round_trip * PATIENT_ROUND_TRIPS);
+                (1 + check.answers.len() >= quorum(env) && env.is_due(check.began + patience)).then_some(false)
+            }
+            (_, None) => {
+                self.interval = Duration::ZERO;
+                env.wake_by(env.now);
+                None
             }
         }
     }
@@ -399,7 +452,7 @@ impl Clock {
         self.interval = self.interval.min(URGENT_INTERVAL);
     }
 
-    /// Has the next check come soon for a new hold, which a power cut or a new leader makes late until its date is confirmed.
+    /// Has the next check come soon for a new hold with a timer, which a power cut or a new leader makes late until its date is confirmed.
     /// The nodes of a small cluster write to each other all the time, so more questions cost them next to nothing.
     pub fn want_confirmation(&mut self, nodes: usize, env: &Env) {
         self.interval = self.interval.min(if nodes <= narrow_size(env) { URGENT_INTERVAL } else { BUSY_INTERVAL });
@@ -436,7 +489,7 @@ impl Clock {
 
     /// The kept time, if this node can vouch for it to others.
     pub fn vouched(&self) -> Option<Timestamp> {
-        self.kept().filter(|_| self.estimate.keeps_time)
+        self.kept().filter(|_| self.estimate.keeps_time && !self.store.has_jumped())
     }
 
     /// The best guess, for what does no harm if it is early or late.
@@ -444,9 +497,10 @@ impl Clock {
         self.estimate.earliest.at(self.own).high.plus(elapsed)
     }
 
-    /// The last date on which the clocks agreed, or else the earliest that they show.
+    /// The last date on which the clocks agreed, or else the earliest that they show, the store's too.
     pub fn passed(&self) -> Timestamp {
-        self.estimate.passed.unwrap_or_else(|| self.time(self.read_at))
+        let store = self.store.time(self.own, self.read_at).map(|it| it.time.low.plus(self.read_at));
+        self.estimate.passed.unwrap_or_else(|| store.into_iter().fold(self.time(self.read_at), Timestamp::min))
     }
 
     /// The date for an entry. None while the node waits for a check, and in a tie.

@@ -1,15 +1,15 @@
 //! The clock of the fence's store, which is the one witness outside the cluster. Each look at the fence reads it.
 //!
-//! **Invariant:** a reading counts only if its look began after the node's last gap or step. The node's own clocks carry it
-//! forward, so an older one would only repeat what they say of that gap.
+//! **Invariant:** a reading counts only if its look began after the node's last gap. The node's own clocks carry it forward, so
+//! an older one would only repeat what they say of that gap. One that is not *fresh* can make entries wait, but dates none.
 
 use std::{ops::RangeInclusive, time::Duration};
 
 use ledger::Timestamp;
 
 use super::{
-    limits::{BUSY_INTERVAL, CHECK_TIMEOUT, READING_TTL},
-    origin::{Bounds, Running},
+    limits::{BUSY_INTERVAL, CHECK_TIMEOUT, MAX_SKEW, VOTE_TTL},
+    origin::{Bounds, Running, lead},
 };
 use crate::Now;
 
@@ -22,18 +22,38 @@ pub(super) struct StoreClock {
     wanted_at: Option<Duration>,
     /// Whether the last look gave no time.
     is_silent: bool,
+    /// The most by which the store's clock was ahead of the node's time, before any jump.
+    lead: Option<Duration>,
+    has_jumped: bool,
 }
 
 #[derive(Clone, Copy)]
 struct Reading {
     earliest: Running,
     latest: Running,
-    taken: Duration,
+    fresh_until: Duration,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct StoreTime {
+    pub time: Bounds,
+    pub is_fresh: bool,
 }
 
 impl StoreClock {
     pub fn forget(&mut self, now: Duration) {
-        (self.reading, self.doubted_at) = (None, now);
+        (self.reading, self.doubted_at, self.wanted_at) = (None, now, None);
+    }
+
+    /// Some clock has jumped, so the reading is fresh no more.
+    pub fn doubt(&mut self, now: Duration) {
+        self.doubted_at = now;
+        self.reading.iter_mut().for_each(|reading| reading.fresh_until = now);
+    }
+
+    /// Those that must not follow a step of the wall clock.
+    pub fn times(&mut self) -> impl Iterator<Item = &mut Running> {
+        self.reading.iter_mut().flat_map(|reading| [&mut reading.earliest, &mut reading.latest])
     }
 
     /// The store's clock showed this at some moment between `since` and `now`.
@@ -42,22 +62,38 @@ impl StoreClock {
         if let Some(shown) = shown.filter(|_| since.elapsed >= self.doubted_at) {
             let earliest = Running { origin: shown.start().minus(now), own };
             let latest = Running { origin: shown.end().minus(since.elapsed), own: since.wall.minus(since.elapsed) };
-            (self.reading, self.wanted_at) = (Some(Reading { earliest, latest, taken: now }), None);
+            (self.reading, self.wanted_at) = (Some(Reading { earliest, latest, fresh_until: now + VOTE_TTL }), None);
         }
     }
 
-    pub fn time(&self, own: Timestamp, now: Duration) -> Option<Bounds> {
-        let reading = self.reading.filter(|it| now < it.taken + READING_TTL)?;
-        Some(Bounds { low: reading.earliest.at(own).low, high: reading.latest.at(own).high })
+    pub fn time(&self, own: Timestamp, now: Duration) -> Option<StoreTime> {
+        let Reading { earliest, latest, fresh_until } = self.reading?;
+        let time = Bounds { low: earliest.at(own).low, high: latest.at(own).high };
+        Some(StoreTime { time, is_fresh: now < fresh_until })
+    }
+
+    /// Compares a new reading with the node's time. Says whether the store's clock has just jumped ahead of that.
+    pub fn compare(&mut self, store: Bounds, time: Timestamp) -> bool {
+        let had_jumped = self.has_jumped;
+        self.has_jumped = self.lead.is_some_and(|before| lead(store.low, time) > before + MAX_SKEW);
+        if !self.has_jumped {
+            self.lead = Some(lead(store.high, time));
+        }
+        self.has_jumped && !had_jumped
+    }
+
+    /// Either the store's clock is wrong, or the node has been frozen with all of its own, and perhaps every other node too.
+    pub fn has_jumped(&self) -> bool {
+        self.has_jumped
     }
 
     /// Asks for a look, unless there has just been one. Says whether a check should wait for that.
     pub fn want(&mut self, now: Duration) -> bool {
-        if self.reading.is_some_and(|it| now < it.taken + BUSY_INTERVAL) {
+        if self.reading.is_some_and(|it| now + VOTE_TTL / 2 < it.fresh_until) {
             return false;
         }
         let since = *self.wanted_at.get_or_insert(now);
-        self.reading.is_none() && !self.is_silent && now < since + CHECK_TIMEOUT
+        self.reading.is_none_or(|it| now >= it.fresh_until) && !self.is_silent && now < since + CHECK_TIMEOUT
     }
 
     /// The least pause between two looks, while one is wanted.

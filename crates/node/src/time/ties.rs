@@ -9,7 +9,8 @@
 //! Nor does a clock win just because the others have lost. One that contradicts every count in reach is no witness, unless a
 //! pause explains that with every clock right.
 //!
-//! The [store's clock](super::store) has a vote like any other, and no clock that it contradicts can win.
+//! The [store's clock](super::store) lets no clock win that it contradicts. But it votes only for one that some node has counted
+//! up to, since the store may be on the machine of a node that has restarted with a wrong clock.
 
 use ledger::Timestamp;
 
@@ -17,6 +18,7 @@ use super::{
     check::Reading,
     limits::{MAX_JITTER, MAX_RATE, MAX_SKEW},
     origin::{Bounds, lead},
+    store::StoreTime,
 };
 
 /// What a node knew of the time before a check. These are [origins](super::origin).
@@ -28,7 +30,7 @@ pub(super) struct Known {
     pub expected: Option<Bounds>,
     /// What its count would be if every gap that it has left out was a pause. None unless it keeps time.
     pub with_gaps: Option<Timestamp>,
-    pub store: Option<Bounds>,
+    pub store: Option<StoreTime>,
 }
 
 /// Puts a node's count in place of its wall clock, if the store's clock agrees only with the count. A node that keeps no time
@@ -44,8 +46,6 @@ pub(super) fn by_their_counts(readings: &[Reading], store: Bounds) -> Vec<Readin
 
 /// Gives the readings without the clocks that have lost, or None in a tie. The first reading is the node's own.
 pub(super) fn without_losers(readings: &[Reading], known: Known) -> Option<Vec<Reading>> {
-    let of_nodes = readings;
-    let readings = &Vec::from_iter(readings.iter().copied().chain(known.store.map(|wall| Reading { wall, kept: None })));
     let is_behind = |it: &Reading| {
         let has_outrun_it = |count: Bounds| {
             !agree(count, it.wall) && lead(count.low, known.passed) / MAX_RATE > lead(it.wall.high, known.passed)
@@ -66,12 +66,13 @@ pub(super) fn without_losers(readings: &[Reading], known: Known) -> Option<Vec<R
     let credible = readings.iter().enumerate().filter(|&(place, it)| !is_refuted(place, it));
     let credible = Vec::from_iter(credible.map(|(_, it)| it.wall));
     let votes = |wall: Bounds| credible.iter().filter(|&&other| agree(wall, other)).count();
-    // If every clock is known to be wrong, the node goes by the kept time.
-    // The store's bounds are wide, and may agree with two clocks that differ. So it stands only if no other clock is left.
-    let has_store = readings.get(of_nodes.len()).is_some_and(|it| !is_behind(it));
-    let candidates = &credible[..credible.len() - usize::from(has_store && credible.len() > 1)];
-    let Some(&winner) = candidates.iter().max_by_key(|&&wall| votes(wall)) else { return Some(of_nodes.to_vec()) };
-    if has_store && known.store.is_some_and(|store| !agree(store, winner)) {
+    let is_witnessed = |wall| known.store.is_some_and(|store| agree(store.time, wall));
+    let store = known.store.map(|store| Reading { wall: store.time, kept: None });
+    let Some(&winner) = credible.iter().max_by_key(|&&wall| (votes(wall), is_witnessed(wall))) else {
+        // Every node's clock is known to be wrong. If the store's is too, the node goes by the kept time.
+        return Some(store.filter(|it| !is_behind(it)).map_or_else(|| readings.to_vec(), |store| vec![store]));
+    };
+    if store.is_some_and(|store| !is_behind(&store) || votes(winner) < readings.len()) && !is_witnessed(winner) {
         return None;
     }
 
@@ -80,12 +81,17 @@ pub(super) fn without_losers(readings: &[Reading], known: Known) -> Option<Vec<R
     let is_own_count = |wall| readings[0].kept.is_some_and(|kept| kept.is_near(wall, MAX_JITTER));
     let holds_out =
         |wall: Bounds| is_counted(wall) && !is_counted(winner) || is_own_count(wall) && wall.low > winner.high;
-    if 2 * votes(winner) <= credible.len() || credible.iter().any(|&wall| !agree(wall, winner) && holds_out(wall)) {
+    let has_stores_vote = known.store.is_some_and(|store| store.is_fresh)
+        && is_counted(winner)
+        && credible.iter().all(|&wall| agree(wall, winner) == is_witnessed(wall));
+    if 2 * votes(winner) + usize::from(has_stores_vote) <= credible.len()
+        || credible.iter().any(|&wall| !agree(wall, winner) && holds_out(wall))
+    {
         return None;
     }
     let has_sound_count = readings.iter().filter_map(|it| it.kept).any(|it| it.high.plus(MAX_SKEW) >= known.passed);
-    let may_follow_a_pause = votes(winner) == of_nodes.len() + usize::from(has_store)
-        && (has_store || known.with_gaps.is_none_or(|latest| winner.low <= latest.plus(MAX_SKEW)));
+    let may_follow_a_pause = votes(winner) == readings.len()
+        && (is_witnessed(winner) || known.with_gaps.is_none_or(|latest| winner.low <= latest.plus(MAX_SKEW)));
     if has_sound_count && !is_counted(winner) && !may_follow_a_pause {
         return None;
     }
@@ -94,8 +100,7 @@ pub(super) fn without_losers(readings: &[Reading], known: Known) -> Option<Vec<R
         true => Some(*it),
         false => it.kept.is_some_and(|kept| agree(kept, winner)).then_some(Reading { wall: winner, ..*it }),
     };
-    let winners = Vec::from_iter(of_nodes.iter().filter_map(mended));
-    Some(if winners.is_empty() { vec![Reading { wall: winner, kept: None }] } else { winners })
+    Some(readings.iter().filter_map(mended).collect())
 }
 
 fn agree(one: Bounds, other: Bounds) -> bool {

@@ -4,10 +4,7 @@
 //! judged by that. The second cluster is sent each of the first's payments again, and its history must continue the
 //! backup's without a gap or a repeat.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use check::{Outage, Time};
 use client::{Ask, Reply, Wait};
@@ -78,15 +75,6 @@ pub fn simulate(faults: Faults, rng: &mut SmallRng, verbosity: u8) -> Result<Rep
         retries.act(&mut new)?;
         new.settle()?;
     }
-    // The date is about to jump. A hold that is open then is overdue for the rest of its lifetime, and its payer must wait.
-    let holds = old.calls().iter().chain(new.calls()).filter_map(|call| match call.ask {
-        Ask::Hold(hold) => Some((hold.account, hold.id)),
-        _ => None,
-    });
-    for (account, id) in BTreeSet::from_iter(holds) {
-        new.ask(0, Ask::ReleaseHold(account, id))?;
-    }
-    new.settle()?;
     new.retry_early_keys()?;
     new.ask(0, Ask::Audit)?;
     new.settle()?;

@@ -89,10 +89,6 @@ impl World {
         self.inheritance.is_some()
     }
 
-    pub(crate) fn have_most_clocks_been_wrong(&self) -> bool {
-        2 * self.wrong_clocks.len() >= self.hosts.len()
-    }
-
     pub fn consumers(&self) -> &[Consumer] {
         &self.consumers
     }

@@ -38,7 +38,13 @@ pub struct Leases {
 
 impl Leases {
     pub fn new(seed: u64) -> Leases {
-        Leases { length: wire::DEFAULT_LEASE, is_apart: true, is_halted: false, is_coarse: seed % 2 == 1, rng: SmallRng::seed_from_u64(!seed) }
+        Leases {
+            length: wire::DEFAULT_LEASE,
+            is_apart: true,
+            is_halted: false,
+            is_coarse: seed % 2 == 1,
+            rng: SmallRng::seed_from_u64(!seed),
+        }
     }
 }
 

@@ -144,8 +144,10 @@ pub struct World {
     faults_injected: u64,
     /// The nodes whose clocks have ever been wrong.
     wrong_clocks: BTreeSet<usize>,
-    /// Whether any clock has run fast.
-    has_fast_clock: bool,
+    /// Whether the clock of the fence's store has been wrong.
+    has_wrong_store: bool,
+    /// When time was first skipped.
+    first_skip: Duration,
     /// Whether a zone may hold too many voters, until the world next settles.
     excuses_zones: bool,
     /// While an operator changes the number of replicas: the least that is asked for. The shape has the most.
@@ -216,7 +218,8 @@ impl World {
             faults: Vec::new(),
             faults_injected: 0,
             wrong_clocks: BTreeSet::new(),
-            has_fast_clock: false,
+            has_wrong_store: false,
+            first_skip: Duration::MAX,
             excuses_zones: false,
             fewest_replicas: None,
             harm: Harm::default(),
@@ -284,9 +287,11 @@ impl World {
         Timestamp(self.date().0.saturating_add_signed(skew_ms))
     }
 
-    /// Makes this the true date, unless it has passed. Only wall clocks show the time that was skipped.
+    /// Makes this the true date, unless it has passed. To the nodes it is as if all had been paused until then.
     pub fn skip_to(&mut self, date: Timestamp) -> Result<(), Failure> {
-        self.skipped += Duration::from_millis(date.0.saturating_sub(self.date().0));
+        let span = Duration::from_millis(date.0.saturating_sub(self.date().0));
+        (self.skipped, self.first_skip) = (self.skipped + span, self.first_skip.min(self.now));
+        self.pass(span);
         self.obey_faults()
     }
 

@@ -10,7 +10,7 @@ mod slow_answers;
 mod steps_back;
 mod ties;
 mod unaffordable;
-mod unwitnessed;
+mod witnessed;
 
 use std::{ops::RangeInclusive, time::Duration};
 
@@ -211,11 +211,12 @@ fn a_third_of_the_clocks_cannot_expire_a_hold_by_lasting_or_after_a_restart() {
 }
 
 /// Stops every node for two minutes. Those that `returns` chooses start again, with clocks that are a minute behind.
-/// Gives the faults that keep the others down.
+/// So is the store's. Gives the faults that keep the others down.
 fn restart_a_minute_behind(world: &mut World, returns: impl Fn(usize) -> bool) -> Vec<FaultId> {
     let mut kills =
         Vec::from_iter(Vec::from_iter(world.nodes()).into_iter().map(|it| (it, world.inject(kill(it)).unwrap())));
     world.run_for(120 * SECOND).unwrap();
+    set_stores_clock(world, -60_000);
     for (node, fault) in kills.extract_if(.., |(node, _)| returns(*node)) {
         world.inject(Fault::Clock { node, skew_ms: -60_000, rate: 100 }).and_then(|_| world.heal(fault)).unwrap();
     }
@@ -402,7 +403,24 @@ fn restart_all(world: &mut World, meanwhile: impl FnOnce(&mut World)) {
     kills.into_iter().for_each(|fault| world.heal(fault).unwrap());
 }
 
+/// If those are all the nodes, the cause is their time server, and the fence's store has the same one.
 fn set_clocks(world: &mut World, nodes: &[usize], skew_ms: i64) {
+    set_clocks_of_nodes(world, nodes, skew_ms);
+    if nodes.len() == world.shape().nodes {
+        set_stores_clock(world, skew_ms);
+    }
+}
+
+fn cut_off_the_store(world: &mut World) -> FaultId {
+    world.keep_fence_in_the_archive();
+    world.inject(Fault::Archive { nodes: Parties::NODES, delay: MS, failing: 1.0 }).unwrap()
+}
+
+fn set_stores_clock(world: &mut World, skew_ms: i64) {
+    world.inject(Fault::StoreClock { skew_ms }).unwrap();
+}
+
+fn set_clocks_of_nodes(world: &mut World, nodes: &[usize], skew_ms: i64) {
     nodes.iter().for_each(|&node| _ = world.inject(Fault::Clock { node, skew_ms, rate: 100 }).unwrap());
 }
 
@@ -462,12 +480,13 @@ fn machines_whose_clocks_stood_still_date_holds_by_those_that_ran_on() {
     }
 }
 
-/// Nothing tells them that any time has passed. Gives the cut.
+/// Nothing tells them that any time has passed, since the store's clock has stood still too. Gives the cut.
 fn freeze_and_cut_off_the_holders(world: &mut World) -> FaultId {
     let holders = holders(world);
     let others = holders.iter().fold(Parties::NODES, |others, &node| others.without(Parties::node(node)));
     let cut = world.inject(Fault::Cut { from: others, to: Parties::NODES, both_ways: true }).unwrap();
     freeze_the_holders(world);
+    set_stores_clock(world, -60_000);
     cut
 }
 
@@ -653,7 +672,7 @@ fn a_node_that_held_nothing_also_knows_that_the_clocks_are_behind() {
     let mut world = cluster(0, 7);
     world.run_for(10 * SECOND).unwrap();
     let (holders, all) = (holders(&world), Vec::from_iter(world.nodes()));
-    restart_all(&mut world, |world| set_clocks(world, &all, -HOUR_MS));
+    restart_all(&mut world, |world| set_clocks_of_nodes(world, &all, -HOUR_MS));
     world.run_for(5 * SECOND).unwrap();
     for &node in &holders {
         world.ask(0, Ask::Assign(world.status(node).unwrap().addr, Intent::Drain)).unwrap();
@@ -690,6 +709,7 @@ fn but_not_before_their_dates_if_the_clocks_that_are_left_are_ahead() {
     let mut world = cluster(0, 7);
     destroy_most_nodes(&mut world);
     let holders = holders(&world);
+    cut_off_the_store(&mut world);
     restart_all(&mut world, |world| set_clocks(world, &holders, 60_000));
     assert_lasted(time_a_hold(&mut world, Duration::ZERO, |_| ()), 120..=125);
 }
@@ -748,10 +768,9 @@ fn a_hold_expires_though_no_node_that_is_left_has_a_time_in_its_log() {
     assert_lasted(time_a_hold(&mut world, Duration::ZERO, story), 60..=135);
 }
 
-/// To those three this looks just like a moment's outage, after which their clocks are ahead and the right ones cut off.
+/// Only the store's clock tells this from a moment's outage, after which their clocks are ahead and the right ones cut off.
 #[test]
-#[should_panic(expected = "the hold is long")]
-fn outside_the_fault_model_a_hold_from_before_a_restart_expires_on_time_though_most_nodes_are_gone() {
+fn a_hold_from_before_a_restart_expires_on_time_though_most_nodes_are_gone() {
     let mut world = cluster(0, 7);
     let story = |world: &mut World| {
         destroy_most_nodes(world);
@@ -813,12 +832,20 @@ fn questions(world: &World) -> u64 {
 }
 
 #[test]
-fn a_leader_asks_six_nodes_a_second_however_many_holds_it_opens_and_nodes_there_are() {
+fn a_leader_asks_six_nodes_for_each_batch_of_holds_however_many_nodes_there_are() {
     for nodes in [12, 80] {
         let mut world = cluster(0, nodes);
         world.count_traffic();
         assert_holds_are_exact(&mut world, 3, 0);
-        assert!(questions(&world) <= 4 * 6, "it asked {} times among {nodes} nodes", questions(&world));
+        let before = questions(&world);
+        assert!(before <= 30 * 6, "it asked {before} times for 30 holds among {nodes} nodes");
+        for serial in 100..130 {
+            let (id, amount) = (TransferId::new(world.date(), serial), 1.try_into().unwrap());
+            let hold = Hold { id, account: RIDER.into(), amount, expires_in: 60.try_into().unwrap() };
+            world.ask(0, Ask::Hold(hold)).unwrap();
+        }
+        await_answers(&mut world);
+        assert!(questions(&world) - before <= 2 * 6, "it asked {} times for one batch", questions(&world) - before);
     }
 }
 
@@ -1101,6 +1128,7 @@ fn outside_the_fault_model_a_hold_keeps_its_date_though_its_key_and_the_clocks_t
     destroy_most_nodes(&mut world);
     let holders = holders(&world);
     restart_all(&mut world, |world| set_clocks(world, &holders, 8000));
+    set_stores_clock(&mut world, 8000);
     let (id, amount) = (TransferId::new(world.date().plus(8 * SECOND), 1), 1.try_into().unwrap());
     let hold = Hold { id, account: RIDER.into(), amount, expires_in: 10.try_into().unwrap() };
     let Outcome::Held { expires } = outcome(&mut world, Ask::Hold(hold)) else { panic!("no hold was opened") };

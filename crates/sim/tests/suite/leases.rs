@@ -172,3 +172,50 @@ fn two_nodes_that_were_frozen_together_do_not_outvote_the_one_that_saw_the_lease
         assert!(!reads_within(5 * SECOND, &mut world), "{frozen:?} have revived the cluster");
     }
 }
+
+#[test]
+fn nor_do_they_outvote_one_that_was_paused_or_down_meanwhile() {
+    let crash = |node| Fault::Crash { node, loses_power: false, damage: None };
+    for (node, fault) in (0..3).flat_map(|node| [(node, Fault::Pause { node, suspended: false }), (node, crash(node))])
+    {
+        let (mut world, frozen) = (cluster(), [1, 2].map(|place| (node + place) % 3));
+        let absence = world.inject(cut(Parties::NODES)).and_then(|_| world.inject(fault)).unwrap();
+        world.freeze_all(&frozen, 2 * LEASE).and_then(|()| world.heal(absence)).unwrap();
+        world.run_for(SECOND).unwrap();
+        assert!(!reads_within(5 * SECOND, &mut world), "{frozen:?} have revived the cluster after {fault:?}");
+    }
+}
+
+#[test]
+fn a_clock_that_is_behind_hides_no_freeze_of_another_node() {
+    for (frozen, is_paused) in [(1, false), (2, false), (1, true), (2, true)] {
+        let (mut world, node) = (cluster(), 3 - frozen);
+        world.inject(Fault::Clock { node, skew_ms: -60_000, rate: 100 }).unwrap();
+        world.run_for(5 * SECOND).and_then(|()| world.inject(cut(Parties::NODES))).unwrap();
+        world.inject(Fault::Crash { node: 0, loses_power: false, damage: None }).unwrap();
+        let pause = is_paused.then(|| world.inject(Fault::Pause { node, suspended: false }).unwrap());
+        world.freeze(frozen, 2 * LEASE).unwrap();
+        pause.into_iter().for_each(|pause| world.heal(pause).unwrap());
+        assert!(!reads_within(5 * SECOND, &mut world), "n{frozen} has revived the cluster");
+    }
+}
+
+/// To the other two, that is just like a freeze of their own while the third was down.
+#[test]
+#[should_panic(expected = "one clock has stopped the cluster")]
+fn known_bug_460_a_node_that_starts_with_its_clock_ahead_stops_nothing_while_the_fence_is_away() {
+    let mut world = cluster();
+    world.inject(cut(Parties::NODES)).unwrap();
+    let outage = world.inject(Fault::Crash { node: 2, loses_power: false, damage: None }).unwrap();
+    world.inject(Fault::Clock { node: 2, skew_ms: 3_600_000, rate: 100 }).unwrap();
+    world.heal(outage).and_then(|()| world.run_for(SECOND)).unwrap();
+    assert!(pays_within(2 * SECOND, &mut world), "one clock has stopped the cluster");
+}
+
+#[test]
+#[should_panic(expected = "the cluster has outlived its lease")]
+fn known_bug_461_a_quorum_that_was_frozen_with_all_its_clocks_serves_no_more() {
+    let mut world = cluster();
+    world.inject(cut(Parties::NODES)).and_then(|_| world.freeze_all(&[0, 1, 2], 2 * LEASE)).unwrap();
+    assert!(!reads_within(5 * SECOND, &mut world), "the cluster has outlived its lease");
+}

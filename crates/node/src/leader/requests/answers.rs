@@ -52,7 +52,9 @@ impl Leader {
                 {
                     self.placement.load.count_transfer(transfer.from.key(), request.arrival());
                 }
-                if let Ok(Applied::Paid { outcome: Outcome::Held { .. }, replayed: false }) = result {
+                if let Ok(Applied::Paid { outcome: Outcome::Held { .. }, replayed: false }) = result
+                    && group.shard.timed_holds(None).next().is_some()
+                {
                     self.timers.opened(&request, cx.hints.nodes().len(), &mut cx.clock, &cx.env);
                 }
                 match request.op {

@@ -29,6 +29,9 @@ impl Leader {
         }
         let command = match *op {
             DataOp::Pay(transfer) => self.pay(transfer, Terms::NONE, &request, group, cx),
+            DataOp::PayWith(ref it) if it.terms.opens_hold().is_some() => {
+                return self.openings.push(request, &cx.clock, &mut cx.env);
+            }
             DataOp::PayWith(ref it) => self.pay(it.transfer, &it.terms, &request, group, cx),
             DataOp::AwaitCredit { payee, receipt } if shard.is_credited(payee, receipt) => Err(Answer::Done),
             DataOp::AwaitCredit { payee, receipt } => {
@@ -75,6 +78,20 @@ impl Leader {
             }
         };
         self.propose_or_answer(command, request, &mut cx.env);
+    }
+
+    /// Queues the new holds that have waited for a check of the clocks.
+    pub(in crate::leader) fn open_holds(&mut self, group: &Group, cx: &mut Context) {
+        while let Some((request, is_confirmed)) = self.openings.pop(&mut cx.clock, &mut cx.env) {
+            let (transfer, terms) = request.op.payment().expect("an opening is not a payment");
+            let command = self.pay(transfer, terms, &request, group, cx).map(|command| match command {
+                Command::PayWith { instruction, absence, .. } if !is_confirmed => {
+                    Command::OpenTimedHold { instruction, absence }
+                }
+                command => command,
+            });
+            self.propose_or_answer(command, request, &mut cx.env);
+        }
     }
 
     /// A new account adds a record, so it waits for the archive as a transfer does.
@@ -146,9 +163,6 @@ impl Leader {
             return Ok(Command::Pay { transfer, payee, absence });
         };
         let instruction = instruction.clone();
-        if terms.opens_hold().is_some() {
-            return Ok(Command::OpenTimedHold { instruction, absence });
-        }
         Ok(Command::PayWith { instruction, payee, absence, findings: request.findings.clone().unwrap_or_default() })
     }
 

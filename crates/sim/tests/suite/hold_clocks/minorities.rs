@@ -62,3 +62,23 @@ fn a_minority_with_right_clocks_goes_on_after_a_pause_that_none_has_counted() {
         }
     }
 }
+
+#[test]
+fn two_wrong_clocks_date_nothing_though_their_nodes_have_restarted() {
+    for (fast, is_store_away) in [(0, false), (1, false), (0, true), (1, true)] {
+        let mut world = cluster(0, 5);
+        let left = holders(&world)[..2].to_vec();
+        (0..5).filter(|node| !left.contains(node)).for_each(|node| _ = world.inject(kill(node)).unwrap());
+        restart_all(&mut world, |_| ());
+        world.run_for(20 * SECOND).unwrap();
+        if is_store_away {
+            cut_off_the_store(&mut world);
+        }
+        set_clocks(&mut world, &[left[1 - fast]], -YEAR_MS);
+        set_clocks(&mut world, &[left[fast]], YEAR_MS);
+        let date = world.date().plus(3600 * SECOND);
+        let early = send(&mut world, date, None);
+        world.run_for(5 * SECOND).unwrap();
+        assert!(!is_paid(&world, early), "the early key was paid");
+    }
+}

@@ -2,7 +2,7 @@
 
 use super::*;
 
-fn cut_off(world: &mut World, nodes: &[usize]) -> Vec<FaultId> {
+pub fn cut_off(world: &mut World, nodes: &[usize]) -> Vec<FaultId> {
     let from = nodes.iter().fold(Parties::NODES, |others, &node| others.without(Parties::node(node)));
     vec![world.inject(Fault::Cut { from, to: Parties::NODES.without(from), both_ways: true }).unwrap()]
 }
@@ -71,6 +71,7 @@ fn assert_whole_after_a_freeze_of(nodes: usize, count: usize, first: usize, stri
     let pauses = Vec::from_iter(frozen.iter().map(pause));
     world.run_for(8 * SECOND).unwrap();
     set_clocks(&mut world, &frozen, -8000);
+    set_stores_clock(&mut world, -8000);
     pauses.into_iter().for_each(|fault| world.heal(fault).unwrap());
     world.run_for(5 * SECOND).unwrap();
     assert_lasted(time_a_hold(&mut world, Duration::ZERO, |world| put_right(world, cut)), 60..=65);

@@ -1,4 +1,4 @@
-//! Calls that wait for a hold whose date has passed while it still has the timer of its opening.
+//! No call waits for a hold that was opened just before an outage or a backup, and whose date has since passed.
 
 use rand::{SeedableRng, rngs::SmallRng};
 
@@ -26,11 +26,13 @@ fn assert_paid_within(world: &mut World, hold: TransferId, limit: Duration) {
 
 /// Each story has its fault once the hold is of this age.
 fn outage(age: Duration) {
-    let mut world = cluster(0, 3);
-    let hold = hold_all(&mut world, 30);
-    world.run_for(age).unwrap();
-    restart_all(&mut world, |_| {});
-    assert_paid_within(&mut world, hold, 5 * SECOND);
+    for nodes in [3, 5, 12] {
+        let mut world = cluster(0, nodes);
+        let hold = hold_all(&mut world, 30);
+        world.run_for(age).unwrap();
+        restart_all(&mut world, |_| {});
+        assert_paid_within(&mut world, hold, 5 * SECOND);
+    }
 }
 
 fn backup(age: Duration) {
@@ -52,10 +54,15 @@ fn restart_with_clocks_ahead(age: Duration) {
     let mut world = cluster(0, 3);
     let hold = hold_all(&mut world, 3600);
     world.run_for(age).unwrap();
-    restart_all(&mut world, |world| set_clocks(world, &[0, 1, 2], 3 * HOUR_MS));
+    restart_all(&mut world, |world| set_clocks_of_nodes(world, &[0, 1, 2], 3 * HOUR_MS));
     world.run_for(3 * SECOND).unwrap();
     set_clocks(&mut world, &[0, 1, 2], 0);
-    assert_paid_within(&mut world, hold, 30 * SECOND);
+    let date = world.date();
+    let call = send(&mut world, date, None);
+    world.run_for(SECOND).unwrap();
+    let outcome = world.calls()[call].paid().expect("the payment waited for an overdue hold").outcome;
+    assert!(matches!(outcome, Outcome::Rejected(Rejection::FundsHeld { .. })), "the hold is short");
+    assert!(matches!(tap_out(&mut world, hold), Outcome::Committed { .. }));
 }
 
 #[test]
@@ -66,14 +73,12 @@ fn a_hold_that_was_two_seconds_old_at_an_outage_or_a_backup_keeps_no_payment_wai
 }
 
 #[test]
-#[should_panic(expected = "the payment waited for an overdue hold")]
-fn known_bug_260_a_hold_from_just_before_an_outage_keeps_no_payment_waiting() {
+fn a_hold_from_just_before_an_outage_keeps_no_payment_waiting() {
     outage(Duration::ZERO);
 }
 
 #[test]
-#[should_panic(expected = "the payment waited for an overdue hold")]
-fn known_bug_261_a_hold_from_just_before_a_backup_keeps_no_payment_waiting_after_a_restore() {
+fn a_hold_from_just_before_a_backup_keeps_no_payment_waiting_after_a_restore() {
     // Each hold is opened just before the backup's cut. At some lags no pass over the timers comes between the two.
     for lag in 0..10 {
         let mut world = cluster(0, 3);
@@ -85,7 +90,16 @@ fn known_bug_261_a_hold_from_just_before_a_backup_keeps_no_payment_waiting_after
 }
 
 #[test]
-#[should_panic(expected = "the payment waited for an overdue hold")]
-fn known_bug_262_a_hold_from_just_before_a_restart_with_clocks_ahead_keeps_no_payment_waiting() {
+fn a_hold_from_just_before_a_restart_with_clocks_ahead_keeps_no_payment_waiting() {
     restart_with_clocks_ahead(Duration::ZERO);
+}
+
+#[test]
+#[should_panic(expected = "the payment waited for an overdue hold")]
+fn known_bug_445_a_hold_that_was_opened_without_most_nodes_keeps_no_payment_waiting_after_an_outage() {
+    let mut world = cluster(0, 7);
+    destroy_most_nodes(&mut world);
+    let hold = hold_all(&mut world, 30);
+    restart_all(&mut world, |_| {});
+    assert_paid_within(&mut world, hold, 5 * SECOND);
 }

@@ -52,7 +52,7 @@ fn an_overdue_hold_rejects_no_payment_that_is_just_behind_a_credit() {
             }
             (0..3).for_each(|node| _ = world.inject(Fault::Distant { node, delay: 2 * MS }).unwrap());
             tap_in(&mut world);
-            leap_all(&mut world, 3 * HOUR_MS);
+            set_clocks(&mut world, &[0, 1, 2], 3 * HOUR_MS);
             world.run_for(2 * SECOND).unwrap();
 
             world.ask(0, payment(&world, friend.into(), RIDER, 500)).and_then(|_| world.run_for(lag * 3 * MS)).unwrap();
