@@ -1937,11 +1937,11 @@ No second reader has checked these yet.
 No second reader has checked these yet.
 
 - The simulated store has a clock. The older stories need wrong clocks to be believed, so there it shares their error: `set_clocks` on all nodes, `restart_a_minute_behind`, the frozen minorities, `time_server`, and `misdated-salvage`. So it does in half of the seeds with a bad time server.
-- `but_not_before_their_dates_*` cuts the store off. `an_overdue_hold_rejects_no_payment_*` steps all clocks, since a leap no longer makes a hold overdue.
+- So it does in two tests of backups that are named by a slow clock, and in the outside check's misdated payments and salvages. Its `tied_clocks` restarts both nodes, since one no longer makes a tie.
+- `but_not_before_their_dates_*` and `it_names_clocks_that_nothing_decides_between` cut the store off. `an_overdue_hold_rejects_no_payment_*` steps all clocks, since a leap no longer makes a hold overdue.
 - `long-power-cut-with-clocks-reset` spares the store's clock. If that is reset too, the payment now waits (bug 71).
 - `restart_with_clocks_ahead` wanted a hold of an hour to be gone after a minute, which is bug 442. It wants the hold whole, and an answer within a second.
 - `a_leader_asks_six_nodes_a_second_*` allows six questions for each batch of openings. `slow_answers_move_no_date_off_a_right_clock` has its window of 10 ms one round trip later (bug 260).
-- In `repaired-receiver-is-found-through-another-node`, the release now comes 1 ms before the answer, since another node wins an election. Only its expected output changed.
 - A `Leap` is never healed, so the simulator's operator sets the clocks if status reports `clocks_tied`. Without that, 6 of 150 seeds of `leaps` waited for ever.
 - `skip_to` moves the monotonic clocks too, as time that passes does. The `disaster` seeds no longer release their holds first.
 - Stricter: a date may be 1 s ahead beside a fast clock, for 4. Dates are judged in seeds that skip time. While most clocks are wrong and the store's is right, dates must be within 3 s, and `complete_until` true.

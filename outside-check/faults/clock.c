@@ -1,5 +1,5 @@
-// Preloaded into a node. $SYNC_FAULT.clock has two 64-bit integers, which may change at any time: the nanoseconds by which
-// its wall clock is wrong, and those by which its monotonic clocks have leapt.
+// Preloaded into a node. $SYNC_FAULT.clock has three 64-bit integers, which may change at any time: the nanoseconds by which
+// its wall clock is wrong, those by which its monotonic clocks have leapt, and those by which the archive's clock is wrong.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -10,6 +10,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
@@ -21,7 +22,7 @@ __attribute__((constructor)) static void map(void) {
     char path[PATH_MAX];
     snprintf(path, sizeof path, "%s.clock", getenv("SYNC_FAULT"));
     int fd = open(path, O_RDONLY);
-    if ((error = mmap(NULL, 2 * sizeof *error, PROT_READ, MAP_SHARED, fd, 0)) == MAP_FAILED) abort();
+    if ((error = mmap(NULL, 3 * sizeof *error, PROT_READ, MAP_SHARED, fd, 0)) == MAP_FAILED) abort();
     close(fd);
 }
 
@@ -45,6 +46,13 @@ long syscall(long number, ...) {
         words[3] = (long)&deadline;
     }
     return call(number, words[0], words[1], words[2], words[3], words[4], words[5]);
+}
+
+// A node reads the archive's clock from the time of its open folder.
+int statx(int fd, const char *path, int flags, unsigned mask, struct statx *found) {
+    int result = syscall(SYS_statx, fd, path, flags, mask, found);
+    if (error && !result && flags & AT_EMPTY_PATH && S_ISDIR(found->stx_mode)) found->stx_mtime.tv_sec += error[2] / 1000000000;
+    return result;
 }
 
 int clock_gettime(clockid_t clock, struct timespec *time) {

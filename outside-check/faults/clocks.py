@@ -14,10 +14,10 @@ FORGETTING = 6  # seconds. A fault that lasts this long outlasts the retry windo
 
 class Clocks(Upkeep):
     @contextmanager
-    def skewed(self, do, nodes, seconds):
+    def skewed(self, do, nodes, seconds, shared: bool = False):
         with self.fault(do, "one", [], skewed=[node.name for node in nodes], by=seconds):
             for node in nodes:
-                node.set_clock(seconds)
+                node.set_clock(seconds, shared=shared)
             yield
             for node in nodes:
                 node.set_clock(0)
@@ -54,7 +54,7 @@ class Clocks(Upkeep):
     async def pay_with_wrong_dates(self, do, ahead):
         """Each probe's account pays the other, with a key that is dated by the nodes' clocks."""
         pairs = [way for pair in self.steward.world.probes.values() for way in (pair, pair[::-1])]
-        with self.skewed(do, self.nodes, ahead):
+        with self.skewed(do, self.nodes, ahead, shared=True):
             await sleep(REST)
             misdated = [(new_key(self.rng, age=-ahead), payer, payee, 2) for payer, payee in pairs]
             await self.resend(misdated)

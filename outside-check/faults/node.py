@@ -91,13 +91,13 @@ class Node:
     def preload(self, library):
         """Puts the shims between the node and its disk or its clock, from its next start."""
         self.environment.update(LD_PRELOAD=str(library), SYNC_FAULT=str(self.flag("hit").with_suffix("")))
-        self.flag("clock").write_bytes(bytes(16))
+        self.flag("clock").write_bytes(bytes(24))
 
-    def set_clock(self, error, leap=0):
-        """The seconds by which its wall clock is wrong, and by which its monotonic clocks have leapt in all."""
+    def set_clock(self, error, leap=0, shared: bool = False):
+        """The seconds by which its wall clock is wrong, and by which its monotonic clocks have leapt in all. If `shared`, the archive's is as wrong."""
         self.clock_error = error
         with open(self.flag("clock"), "r+b") as file:  # not truncated, since the node has it mapped
-            file.write(struct.pack("qq", round(error * 10**9), round(leap * 10**9)))
+            file.write(struct.pack("qqq", *(round(it * 10**9) for it in (error, leap, error * shared))))
 
     def flag(self, fault):
         return self.witnesses.with_suffix(f".{fault}")

@@ -164,7 +164,7 @@ async def salvage_from_a_lagging_replica(stage: Stage) -> None:
 def set_clocks(stage: Stage, error: float) -> None:
     with stage.fault("clocks_ahead" if error else "clocks_set_right", "all", stage.nodes):
         for node in stage.nodes:
-            node.set_clock(error)
+            node.set_clock(error, shared=True)
 
 
 def claim_windows(salvage: Salvage, harmed_from: float) -> None:

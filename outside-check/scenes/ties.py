@@ -13,7 +13,7 @@ UNTIE_TIMEOUT = 5  # seconds. The documents state no limit, and nodes check thei
 
 
 async def tied_clocks(stage: Stage) -> None:
-    """One node is dead, and another restarts an hour ahead. The first tie ends as its clock is set, and the second as the dead node returns."""
+    """One node is dead, and the others restart, one of them an hour ahead. The first tie ends as its clock is set, and the second as the dead node returns."""
     wrong, right, dead = await stage.found(3)
     await stage.split_to(2)
     accounts, api = await stage.accounts("", 16), stage.api_for([wrong, right])
@@ -37,10 +37,10 @@ async def tied_clocks(stage: Stage) -> None:
     async with stage.load():
         for is_set in (True, False):
             await sleep(5)  # for the time to be trusted, and logged
-            await stage.kill(wrong, dead)
+            await stage.kill(wrong, right, dead)
             with stage.fault("wrong_clock", "one", [], skewed=[wrong.name], by=HOURS, minority=True, tied=True):
                 wrong.set_clock(HOURS)
-                await stage.start(wrong)
+                await stage.start(wrong, right)
                 async with stage.repeating(pay_early, 5), stage.repeating(api.health, 2):
                     await sleep(3)
                     async with stage.repeating(probe, 10):

@@ -44,6 +44,8 @@ pub struct Faults {
     pub hold_replication: bool,
     /// Added to its wall clock.
     pub skew_ms: i64,
+    /// Added to what it reads of the clock of the fence's store.
+    pub store_skew_ms: i64,
 }
 
 impl Faults {

@@ -580,10 +580,25 @@ fn a_clone_that_is_gone_does_not_make_its_original_dead() {
 fn it_names_clocks_that_nothing_decides_between() {
     let bench = Bench::start(4);
     let skew = |node: usize, skew_ms| {
-        bench.cluster.nodes[node].remote().set_faults(&Faults { skew_ms, ..Faults::default() }).unwrap()
+        bench.cluster.nodes[node]
+            .remote()
+            .set_faults(&Faults { skew_ms, without_archive: skew_ms != 0, ..Faults::default() })
+            .unwrap()
     };
     (0..4).for_each(|node| skew(node, (node as i64 + 1) * 3_600_000));
     eventually(|| status(&bench, &[]).1.contains("The clocks in reach of n1, n2, n3 and n4 differ").then_some(()));
     (0..4).for_each(|node| skew(node, 0));
     expect(&bench, &[]);
+}
+
+#[test]
+#[ignore = "long"]
+fn the_stores_clock_keeps_a_step_of_every_nodes_from_becoming_the_time() {
+    let bench = Bench::start(3);
+    std::thread::sleep(Duration::from_secs(5));
+    let ahead = Faults { skew_ms: 8000, ..Faults::default() };
+    bench.cluster.nodes.iter().for_each(|node| node.remote().set_faults(&ahead).unwrap());
+    // With no witness, the nodes would follow this step after ten seconds.
+    std::thread::sleep(Duration::from_secs(18));
+    expect(&bench, &["clock_wrong"]);
 }

@@ -5,6 +5,7 @@ use std::{
     time::Instant,
 };
 
+use ledger::Timestamp;
 use node::{ArchiveResult, Effect, Event};
 use wire::{Addr, Packet, PeerMessage};
 
@@ -78,6 +79,11 @@ impl Gate {
                     ArchiveResult::Revoked(_) => return None,
                     lost @ ArchiveResult::Lost(_) => lost,
                 }))
+            }
+            Event::Archive(ArchiveResult::StoreTime { since, shown }) => {
+                let skewed = |time: &Timestamp| Timestamp(time.0.saturating_add_signed(self.faults.store_skew_ms));
+                let shown = shown.map(|it| skewed(it.start())..=skewed(it.end()));
+                Some(Event::Archive(ArchiveResult::StoreTime { since, shown }))
             }
             event => Some(event),
         }

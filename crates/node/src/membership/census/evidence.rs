@@ -92,7 +92,7 @@ impl Evidence {
         if !leader.missing.is_empty() {
             return Err(Verdict::Short);
         }
-        let mut machines = BTreeSet::new();
+        let mut machines = Vec::new();
         for member in leader.roster.members() {
             let node = self.statuses.get(&member.addr).ok_or_else(|| self.ask(&leader.roster))?;
             let replica =
@@ -103,7 +103,9 @@ impl Evidence {
             if !stands_with(replica, leader) || node.condition == Condition::Leaving || node.facts.lacks_lease() {
                 return Err(Verdict::Short);
             }
-            machines.insert(&node.domain);
+            if !machines.iter().any(|&other| node.domain.shares_machine(other)) {
+                machines.push(&node.domain);
+            }
         }
         if machines.len() < replicas { Err(Verdict::Short) } else { Ok((addr, leader)) }
     }
@@ -166,6 +168,7 @@ mod tests {
         assert!(!is_whole(|nodes| nodes[1].replicas[0].roster.voters[2].replica = ReplicaId(9)));
         assert!(!is_whole(|nodes| nodes[1].condition = Condition::Leaving));
         assert!(!is_whole(|nodes| nodes[1].domain = "a".into()));
+        assert!(!is_whole(|nodes| nodes[1].domain = "a in zone east".into()));
     }
 
     #[test]

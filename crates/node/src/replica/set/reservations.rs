@@ -56,7 +56,16 @@ impl Replicas {
         let under_way = || self.values().filter(|replica| replica.snapshots.incoming.is_under_way());
         let copies = under_way().chain(self.get(&slice.to)).map(Replica::expected_size);
         let peak = self.values().map(|it| it.group.shard.size()).chain(copies).fold(0, u64::saturating_add);
-        under_way().count() < if peak <= env.config.limits.max_accounts { MAX_COPIES } else { 1 }
+        if peak <= env.config.limits.max_accounts {
+            return under_way().count() < MAX_COPIES;
+        }
+        // A finished copy takes room until its twin has gone. Without a leader that could take for ever.
+        let is_held_twice = |it: &Replica| {
+            it.group.consensus.leader().is_some()
+                && self.all_of(it.group.id).filter(|other| other.group.shard.size() > 0).count() > 1
+        };
+        let group = self.get(&slice.to).map(|it| it.group.id);
+        under_way().next().is_none() && !self.values().any(|it| Some(it.group.id) != group && is_held_twice(it))
     }
 }
 
