@@ -6,10 +6,10 @@
 
 **Cause.** A client starts no call while 50,000 are open beyond those that are stalled. Those that waited for the archive never counted as stalled. Those for a dead shard counted only up to 100,000, and only a client that fails fast refused more.
 
-**Fix.** Calls that wait for the archive are stalled. Every client refuses further calls for a shard that is down and has its share. The packages' part was mended by the lanes of bug 360.
+**Fix.** Calls that wait for the archive are stalled. Only a client that fails fast has a limit on stalled calls. The packages' part was mended by the lanes of bug 360.
 
 **Test.** `crates/routing/tests/calls/isolation.rs`.
 
-**Cost.** Beyond about 50,000 calls for one dead shard, new ones end as unknown at once. Only their timeout bounds the calls that wait for the archive.
+**Cost.** Only their timeout bounds the stalled calls of the library, which take about 300 bytes each.
 
-**What was tried.** To refuse those beyond a bound too was not built: a large batch of old keys with a long timeout succeeds today. A node's own client for HTTP keeps counting them, since that count bounds the node's memory.
+**What was tried.** In `a56dfc1d` every client refused a dead shard's calls beyond a bound. The simulator's `payments_within_a_healthy_shard_do_not_wait_for_one_that_has_lost_all_of_its_nodes` failed, and rightly: a caller with a long timeout has asked to wait. A node's own client for HTTP keeps counting them, since that count bounds the node's memory.

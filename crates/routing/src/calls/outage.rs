@@ -1,7 +1,7 @@
 //! What a caller does about a shard that keeps failing its calls, so that the shard's trouble stays its own.
 //!
 //! **Invariant:** a shard that is down is sent one call at a time, and the calls that wait for a shard are counted apart
-//! from all others, within a bound. Any sign of life ends an outage, and so does the lack of fresh failures.
+//! from all others. Any sign of life ends an outage, and so does the lack of fresh failures.
 //!
 //! This is a circuit breaker. An *outage* begins with a call's first failure, and after [`DOWN_AFTER`] the shard is *down*.
 //! One call, the *trial*, then goes on as usual, with all of its inquiries. The others are held unsent until the outage
@@ -25,7 +25,7 @@ const FORGET_AFTER: Duration = Duration::from_secs(2);
 /// A caller that fails fast gives a trial no longer.
 const TRIAL_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The most calls that are counted as stalled, which take about 30 MB. No shard gets more than is left free, so a single
+/// The most stalled calls of a caller that fails fast: about 30 MB. No shard gets more than is left free, so a single
 /// one gets half. Beyond that its new calls are refused.
 const MAX_STALLED: usize = 100_000;
 
@@ -94,16 +94,20 @@ impl<T> Calls<T> {
 
     /// How many of the open calls wait for a shard in trouble, or for the archive. No limit on open calls should count them.
     pub fn stalled(&self) -> usize {
-        self.stalled_for_shards() + self.archival.held()
+        if self.fails_fast {
+            self.stalled_for_shards().min(MAX_STALLED)
+        } else {
+            self.stalled_for_shards() + self.archival.held()
+        }
     }
 
     fn stalled_for_shards(&self) -> usize {
         let for_owners: usize = self.outages.values().map(|outage| outage.stalled.held()).sum();
-        (for_owners + self.deferred.held()).min(MAX_STALLED)
+        for_owners + self.deferred.held()
     }
 
     fn has_room_beside(&self, stalled: &Share) -> bool {
-        stalled.held() <= MAX_STALLED - self.stalled_for_shards()
+        stalled.held() <= MAX_STALLED.saturating_sub(self.stalled_for_shards())
     }
 
     /// The call's shard was silent, hung up, or had no leader to offer. `refuser` is the node that said so.
@@ -133,12 +137,9 @@ impl<T> Calls<T> {
     pub(super) fn defer(&mut self, now: Duration, reason: Unavailable, call: &mut Call<T>) -> bool {
         let is_prompt = call.attempt.as_ref().is_some_and(|attempt| now < attempt.sent + TRIAL_TIMEOUT);
         call.stall = None;
-        let has_room = self.has_room_beside(&self.deferred);
+        let has_room = self.has_room_beside(&self.deferred) || !self.fails_fast && reason == Unavailable::Unreachable;
         call.stall = has_room.then(|| self.deferred.claim(1));
-        match reason {
-            Unavailable::Unreachable => has_room && !(self.fails_fast && is_prompt),
-            _ => has_room || !self.fails_fast,
-        }
+        !self.fails_fast || has_room && !(reason == Unavailable::Unreachable && is_prompt)
     }
 
     /// The call waits for the archive. A caller that fails fast bounds its memory by its open calls, so there it counts as one.
@@ -157,7 +158,7 @@ impl<T> Calls<T> {
             call.deadline = call.deadline.min(now + TRIAL_TIMEOUT);
             return outage.trial.is_some_and(|trial| self.open.get(trial).is_some());
         }
-        (self.fails_fast || outage.is_down()) && !self.has_room_beside(&outage.stalled)
+        self.fails_fast && !self.has_room_beside(&outage.stalled)
     }
 
     /// Whether the call must wait unsent, because its shard is down and has a trial already. If so, it is queued.

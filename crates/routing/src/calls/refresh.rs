@@ -13,7 +13,10 @@ use std::{sync::Arc, time::Duration};
 
 use wire::{Addr, DataOp, Op, Route};
 
-use super::{Calls, suspicion::Path};
+use super::{
+    Calls,
+    suspicion::{DISBELIEVE_AFTER, Path},
+};
 use crate::Routes;
 
 /// A busy caller asks this often, which is less than it takes to replace a shard's machines.
@@ -22,11 +25,6 @@ const MIN_INTERVAL: Duration = Duration::from_secs(2);
 const CALLS_PER_REFRESH: u32 = 32;
 /// A caller with fewer calls asks with the first one after this long.
 const MAX_INTERVAL: Duration = Duration::from_secs(30);
-
-/// No failover or handoff leaves a route in suspicion for so long.
-pub(super) const DISBELIEVE_AFTER: Duration = Duration::from_secs(2);
-/// The questions about such a route grow rarer, until they are this far apart.
-pub(super) const MAX_DISBELIEF_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Refresh {

@@ -17,7 +17,6 @@ use wire::{Addr, Answer, DataOp, Denial, Op, Request, Response, Route, RouteVers
 use super::{
     Call, Calls,
     call::{Attempt, RouteId},
-    refresh::{DISBELIEVE_AFTER, MAX_DISBELIEF_INTERVAL},
     throttled::is_paced,
     timeouts::SILENCE,
 };
@@ -42,6 +41,11 @@ const WITNESS_REST: Duration = Duration::from_secs(9);
 
 /// A suspicion that no call has needed for this long is dropped.
 const FORGET_AFTER: Duration = Duration::from_secs(30);
+
+/// No failover or handoff leaves a route in suspicion for so long.
+pub(super) const DISBELIEVE_AFTER: Duration = Duration::from_secs(2);
+/// The questions about such a route grow rarer, until they are this far apart.
+const MAX_DISBELIEF_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(super) struct Suspicion {
     /// Of every inquiry, so that a late answer counts too.

@@ -25,7 +25,7 @@ fn calls_for_a_shard_that_is_down_take_no_room_however_many_they_are() {
         (0..160_000).for_each(|_| world.call(Target::Owner));
         world.run(10);
         assert!(world.calls.len() - world.calls.stalled() < 100, "{reason:?}");
-        assert!(world.calls.len() <= 100_000, "{reason:?}");
+        assert!(world.expired.is_empty(), "{reason:?}");
     }
 }
 
