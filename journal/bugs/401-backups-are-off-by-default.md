@@ -10,4 +10,4 @@
 
 **Test.** `a_cluster_that_is_founded_with_the_defaults_takes_a_backup`, which fails without the fix.
 
-**Cost.** At the rush a backup took 2.2 GiB, and [slowed payments](../decisions/backup-cost.md) for 17 s. Nothing prunes by itself. Status warns until the first one is complete, but not while the cluster forms or has no leader, which two tests of status caught.
+**Cost.** At the rush a backup took 2.2 GiB, and [slowed payments](../decisions/backup-cost.md) for 17 s. Nothing prunes by itself. A script that takes the first backup in the list now gets the one from the founding, as one of bug 300's did. Status warns until the first one is complete, but not while the cluster forms or has no leader, which two tests of status caught.
