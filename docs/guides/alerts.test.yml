@@ -61,6 +61,10 @@ tests:
       - { series: 'pennyrail_shard_receipts{instance="n1", shard="*"}', values: 3001x10 }
       - { series: 'pennyrail_shard_operations_per_second{instance="n1", shard="*"}', values: 2000x10 }
       - { series: 'pennyrail_busy_ratio{instance="n1"}', values: 0.9x10 }
+      - { series: 'pennyrail_archive_lost_files{instance="n1"}', values: 1x10 }
+      - { series: 'pennyrail_out_of_memory{instance="n1"}', values: 1x10 }
+      - { series: 'pennyrail_unreached_shards{instance="n1"}', values: 1x10 }
+      - { series: 'up{job="pennyrail", instance="n1"}', values: 1x10 }
       - { series: 'up{job="pennyrail", instance="n2"}', values: 1 1 0x8 }
       - { series: 'pennyrail_replicas{instance="n2"}', values: 1 1 stale }
     promql_expr_test:
@@ -81,3 +85,45 @@ tests:
           - { labels: '{alertname="HandoffGapLong"}', value: 1 }
           - { labels: '{alertname="ReceiptsPilingUp"}', value: 1 }
           - { labels: '{alertname="NodeSaturated"}', value: 1 }
+          - { labels: '{alertname="ArchiveFileLost"}', value: 1 }
+          - { labels: '{alertname="OutOfMemory"}', value: 1 }
+          - { labels: '{alertname="ShardsUnreached"}', value: 1 }
+
+  - name: with one sample in a minute, lasting refusals fire and a burst does not
+    interval: 61s
+    input_series:
+      - { series: 'pennyrail_refusals_total{instance="n1", reason="archive_behind"}', values: 0+6000x10 }
+      - { series: 'pennyrail_refusals_total{instance="n1", reason="overloaded"}', values: 0x6 60000x3 }
+    promql_expr_test:
+      - expr: count by (reason) (ALERTS{alertname="PaymentsRefused", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{ labels: '{reason="archive_behind"}', value: 1 }]
+
+  - name: n2 dies, and n3 is drained and stopped between two scrapes
+    interval: 1m
+    input_series:
+      - { series: 'up{job="pennyrail", instance="n1"}', values: 1x90 }
+      - { series: 'up{job="pennyrail", instance="n2"}', values: 1 1 0x88 }
+      - { series: 'up{job="pennyrail", instance="n3"}', values: 1 1 0x88 }
+      - { series: 'pennyrail_replicas{instance="n2"}', values: 1 1 stale }
+      - { series: 'pennyrail_replicas{instance="n3"}', values: 1 1 stale }
+      - { series: 'pennyrail_node_address{instance="n2", address="a2"}', values: 1 1 stale }
+      - { series: 'pennyrail_node_address{instance="n3", address="a3"}', values: 1 1 stale }
+      - { series: 'pennyrail_expected_node{instance="n1", address="a2"}', values: 1x90 }
+      - { series: 'pennyrail_expected_node{instance="n1", address="a3"}', values: 1 1 stale }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="NodeDead", alertstate="firing"})
+        eval_time: 90m
+        exp_samples: [{ labels: '{instance="n2"}', value: 1 }]
+
+  - name: after a power cut no node can check the token
+    interval: 1m
+    input_series:
+      - { series: 'up{job="pennyrail", instance="n1"}', values: 1 1 0x8 }
+      - { series: 'pennyrail_replicas{instance="n1"}', values: 1 1 stale }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="KeysNotServed"}', value: 1 }
+          - { labels: '{alertname="DisksAwaitTrust"}', value: 1 }

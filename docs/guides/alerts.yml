@@ -9,17 +9,20 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: Only {{ $value | humanizePercentage }} of accounts can pay. A shard has no majority, or a handoff is stuck.
+          summary: Only {{ $value | humanizePercentage }} of accounts can pay. A shard has no majority or no lease, its clocks are tied, or a handoff is stuck.
 
       - alert: PaymentsRefused
-        expr: sum by (reason) (rate(pennyrail_refusals_total{reason=~"overloaded|crowded|archive_behind"}[1m])) > 10
+        # With a scrape each minute, which is Prometheus's default, a minute has too few samples for a rate.
+        expr: >
+          sum by (reason) (rate(pennyrail_refusals_total[1m]) or irate(pennyrail_refusals_total[5m])) > 10
+          and on (reason) pennyrail_refusals_total{reason=~"overloaded|too_few_nodes|unreachable|future_id|archive_behind|archive_unreadable|crowded|searches_full|out_of_memory|outdated"}
         for: 2m
         labels: { severity: page }
         annotations:
           summary: Clients are told to try again ({{ $labels.reason }}) {{ $value | humanize }} times a second.
 
       - alert: PaymentsSlow
-        expr: histogram_quantile(0.99, sum by (le) (rate(pennyrail_transfer_wait_seconds_bucket[2m]))) > 0.1
+        expr: histogram_quantile(0.99, sum by (le) (rate(pennyrail_transfer_wait_seconds_bucket[3m]))) > 0.1
         for: 5m
         labels: { severity: page }
         annotations:
@@ -37,6 +40,26 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} cannot use the archive. Its log says why."
+
+      - alert: ArchiveFileLost
+        expr: pennyrail_archive_lost_files > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} refuses old keys and statements that need a missing or damaged file of the archive."
+
+      - alert: OutOfMemory
+        expr: pennyrail_out_of_memory > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The shards on {{ $labels.instance }} refuse new accounts, holds and caps. Add machines.
+
+      - alert: ShardsUnreached
+        expr: pennyrail_unreached_shards > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} gets no answer from some payees' shards. They are down, or the network is cut."
 
       - alert: LeaseEnding
         expr: pennyrail_lease_left_seconds <= 0.75 * pennyrail_lease_seconds
@@ -56,8 +79,14 @@ groups:
           summary: "The disk of {{ $labels.instance }} is filling, and the node stops when it is full."
 
       - alert: NodeDead
-        # A node that held nothing when it was last seen may have been switched off on purpose.
-        expr: up{job="pennyrail"} == 0 and on (instance) last_over_time(pennyrail_replicas[1h]) > 0
+        # A node that held nothing when it was last seen may have been switched off on purpose, and so has one that the
+        # cluster no longer expects. While no node can be scraped, nothing tells which of them run.
+        expr: >
+          up{job="pennyrail"} == 0 and on (instance) last_over_time(pennyrail_replicas[1d]) > 0
+          and on () max(up{job="pennyrail"}) == 1
+          unless on (instance) (
+            last_over_time(pennyrail_node_address[1d]) and on () pennyrail_expected_node unless on (address) pennyrail_expected_node
+          )
         for: 1m
         labels: { severity: ticket }
         annotations:
@@ -71,11 +100,14 @@ groups:
           summary: Shard {{ $labels.shard }} has lost a copy that has not been replaced. It may need another machine.
 
       - alert: DisksAwaitTrust
-        expr: pennyrail_unvouched_replicas > 0
+        # While every shard waits, no node can check Prometheus's token, and every scrape fails.
+        expr: pennyrail_unvouched_replicas > 0 or max(up{job="pennyrail"}) == 0
         for: 2m
         labels: { severity: ticket }
         annotations:
-          summary: After a power cut, replicas on {{ $labels.instance }} wait for another node, or for `pennyrail trust`.
+          summary: >-
+            {{ if $labels.instance }}After a power cut, replicas on {{ $labels.instance }} wait for another node, or for `pennyrail trust`.
+            {{ else }}No node can be scraped, as when every shard waits after a power cut. Run `pennyrail status` with the nodes' secret.{{ end }}
 
       - alert: HandoffStuck
         expr: pennyrail_shard_handoff_age_seconds > 120

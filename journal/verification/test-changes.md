@@ -1946,3 +1946,9 @@ No second reader has checked these yet.
 - A `Leap` is never healed, so the simulator's operator sets the clocks if status reports `clocks_tied`. Without that, 6 of 150 seeds of `leaps` waited for ever.
 - `skip_to` moves the monotonic clocks too, as time that passes does. The `disaster` seeds no longer release their holds first.
 - Stricter: a date may be 1 s ahead beside a fast clock, for 4. Dates are judged in seeds that skip time. While most clocks are wrong and the store's is right, dates must be within 3 s, and `complete_until` true.
+
+## A node that is out of memory is critical
+
+No second reader has checked this yet.
+
+`a_shard_with_a_node_that_is_out_of_memory_opens_no_more_accounts_and_still_pays` wanted the finding as a warning, and now wants it as critical (bug 392).

@@ -109,6 +109,11 @@ impl Client {
         ask!(self, Ask::NodeRecords, Reply::NodeRecords)
     }
 
+    /// The same, of this node.
+    pub async fn node_records_at(&self, node: Addr) -> Result<Vec<NodeRecord>, Error> {
+        ask!(self, Ask::NodeRecordsAt(node), Reply::NodeRecords)
+    }
+
     /// The nodes that are meant to be running.
     pub(crate) async fn addresses(&self) -> Result<Vec<Addr>, Error> {
         Ok(self

@@ -15,7 +15,6 @@ use crate::{
     Answer, Load, Problem,
     framing::Head,
     limits::{MAX_BATCH_BYTES, MAX_TRANSFER_BYTES},
-    load::OVERLOADED,
     money::Payment,
     output::{Calls, LINES},
     parse,
@@ -88,14 +87,19 @@ pub(crate) struct Prepayment {
 }
 
 impl Prepayment {
-    /// None if the node is too busy to parse the batch.
-    pub fn make(caller: &TokenState, body: &Result<&[u8], Problem>, load: &mut Load) -> Result<Option<Self>, Problem> {
+    /// The inner error is for a node that is too busy to parse the batch.
+    pub fn make(
+        caller: &TokenState,
+        body: &Result<&[u8], Problem>,
+        load: &mut Load,
+    ) -> Result<Result<Self, Unknown>, Problem> {
         let bytes = body.as_ref().map_or(MAX_BATCH_BYTES, |body| body.len());
         let calls = bytes.div_ceil(MAX_TRANSFER_BYTES).max(1);
         caller.spend(calls as u32)?;
         let has_room = caller.unanswered_transfers.is_within(load.free_for_batches());
         // A caller should not be told to repeat a batch that can never succeed. But in a flood, parsing would add to the overload.
-        Ok((has_room || load.afford_validation(bytes)).then_some(Prepayment { calls, has_room }))
+        let is_parsed = has_room || load.afford_validation(bytes);
+        Ok(if is_parsed { Ok(Prepayment { calls, has_room }) } else { Err(load.refuse(calls)) })
     }
 
     /// Pays for the rest of so many calls, and says whether the node has room for them.
@@ -126,13 +130,13 @@ pub(crate) fn post_batch(
     load: &mut Load,
     mut call: impl Calls,
 ) -> Result<Batch, Problem> {
-    let prepayment = Prepayment::make(caller, &body, load)?.ok_or(PayError::Unknown(OVERLOADED))?;
+    let prepayment = Prepayment::make(caller, &body, load)?.map_err(PayError::Unknown)?;
     let (transfers, wait) = parse::batch(body?)?;
     let payees: usize = transfers.iter().map(|transfer| 1 + transfer.terms.fees.len()).sum();
     let has_room = prepayment.settle(caller, payees);
     transfers.iter().try_for_each(|transfer| caller.permit(&Op::pay(transfer.clone())))?;
     if !has_room {
-        return Err(PayError::Unknown(OVERLOADED).into());
+        return Err(PayError::Unknown(load.refuse(transfers.len())).into());
     }
     let (open, _claim) = (transfers.len(), caller.unanswered_transfers.claim(transfers.len()));
     let payments = transfers.into_iter().zip(0..).map(|(it, place)| Payment::start(place, it, wait, &mut call));

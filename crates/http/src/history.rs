@@ -72,7 +72,7 @@ impl Listing {
         caller: Arc<TokenState>,
         account: AccountId,
         query: PageQuery,
-        load: &Load,
+        load: &mut Load,
         mut call: impl Calls,
     ) -> Result<Listing, Problem> {
         load.check_room_for_one().map_err(Error::Unknown)?;

@@ -41,7 +41,7 @@ pub(crate) fn post_hold(
     caller: &TokenState,
     body: &[u8],
     key: TransferId,
-    load: &Load,
+    load: &mut Load,
     mut call: impl Calls,
 ) -> Result<Holding, Problem> {
     let hold = parse::keyed_hold(key, body)?;
@@ -103,7 +103,7 @@ impl Releasing {
     pub fn start(
         caller: &TokenState,
         release: Release,
-        load: &Load,
+        load: &mut Load,
         mut call: impl Calls,
     ) -> Result<Releasing, Problem> {
         caller.permit(&Op::Data(DataOp::ReleaseHold { account: release.account, id: release.id }))?;

@@ -33,15 +33,27 @@ pub struct Load {
     pub waited: Duration,
     renewed: Instant,
     bytes_left: usize,
+    refusals: u64,
 }
 
 impl Load {
     pub fn new(now: Instant) -> Load {
-        Load { now, unanswered: 0, waited: Duration::ZERO, renewed: now, bytes_left: VALIDATION_BUDGET }
+        Load { now, unanswered: 0, waited: Duration::ZERO, renewed: now, bytes_left: VALIDATION_BUDGET, refusals: 0 }
     }
 
-    pub(crate) fn check_room_for_one(&self) -> Result<(), Unknown> {
-        if self.unanswered < MAX_CALLS { Ok(()) } else { Err(OVERLOADED) }
+    /// The calls that this thread has refused for want of room. The node never sees those.
+    pub fn refusals(&self) -> u64 {
+        self.refusals
+    }
+
+    /// Counts so many calls as refused, and gives their error.
+    pub(crate) fn refuse(&mut self, calls: usize) -> Unknown {
+        self.refusals += calls as u64;
+        OVERLOADED
+    }
+
+    pub(crate) fn check_room_for_one(&mut self) -> Result<(), Unknown> {
+        if self.unanswered < MAX_CALLS { Ok(()) } else { Err(self.refuse(1)) }
     }
 
     pub(crate) fn free_for_batches(&self) -> usize {

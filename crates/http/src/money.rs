@@ -87,7 +87,7 @@ impl Opening {
         })
     }
 
-    pub fn start(self, load: &Load, mut call: impl Calls) -> Result<Opening, Problem> {
+    pub fn start(self, load: &mut Load, mut call: impl Calls) -> Result<Opening, Problem> {
         load.check_room_for_one().map_err(Error::Unknown)?;
         call(0, Ask::Open(self.account, self.currency));
         Ok(self)
@@ -161,7 +161,7 @@ pub(crate) struct Reading {
 }
 
 impl Reading {
-    pub fn start(id: AccountId, load: &Load, mut call: impl Calls) -> Result<Reading, Problem> {
+    pub fn start(id: AccountId, load: &mut Load, mut call: impl Calls) -> Result<Reading, Problem> {
         load.check_room_for_one().map_err(Error::Unknown)?;
         call(0, Ask::Read(id));
         Ok(Reading { id, found: None })
@@ -194,7 +194,7 @@ pub(crate) fn post_transfer(
     caller: &TokenState,
     body: &[u8],
     key: TransferId,
-    load: &Load,
+    load: &mut Load,
     call: impl Calls,
 ) -> Result<Payment, Problem> {
     let (transfer, wait) = parse::keyed_transfer(key, body)?;

@@ -8,9 +8,7 @@ use types::AccountId;
 use utoipa::ToSchema;
 use wire::{Claim, DataOp, Op};
 
-use crate::{
-    Answer, Load, Problem, batch::Prepayment, load::OVERLOADED, output::Calls, parse, problem::MEDIA_TYPE, schema, view,
-};
+use crate::{Answer, Load, Problem, batch::Prepayment, output::Calls, parse, problem::MEDIA_TYPE, schema, view};
 
 #[derive(Serialize, ToSchema)]
 pub(crate) struct OpenedAccounts {
@@ -47,12 +45,12 @@ pub(crate) fn post_accounts(
     load: &mut Load,
     mut call: impl Calls,
 ) -> Result<Openings, Problem> {
-    let prepayment = Prepayment::make(caller, &body, load)?.ok_or(Error::Unknown(OVERLOADED))?;
+    let prepayment = Prepayment::make(caller, &body, load)?.map_err(Error::Unknown)?;
     let (ids, currency) = parse::accounts(body?)?;
     let has_room = prepayment.settle(caller, ids.len());
     ids.iter().try_for_each(|&account| caller.permit(&Op::Data(DataOp::Open { account, currency })))?;
     if !has_room {
-        return Err(Error::Unknown(OVERLOADED).into());
+        return Err(Error::Unknown(load.refuse(ids.len())).into());
     }
     ids.iter().zip(0..).for_each(|(&id, place)| call(place, Ask::EnsureOpen(id, currency)));
     Ok(Openings {

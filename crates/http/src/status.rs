@@ -143,7 +143,11 @@ async fn pass(probe: &Probe, client: &Client, connection: &ConnectionAuth) -> Re
         (status = "default", description = "An error", body = Problem, content_type = MEDIA_TYPE),
     )
 )]
-pub async fn metrics(CallersClient(client): CallersClient) -> Result<Response, Problem> {
+pub async fn metrics(State(own): State<Client>, CallersClient(client): CallersClient) -> Result<Response, Problem> {
     let node = client.status(client.seeds().first().cloned()).await?;
-    Ok(([(CONTENT_TYPE, METRICS_MEDIA_TYPE)], monitor::metrics(node)).into_response())
+    let nodes = match own.seeds().first().filter(|_| monitor::lists_nodes(&node)) {
+        Some(itself) => own.node_records_at(itself.clone()).await?,
+        None => Vec::new(),
+    };
+    Ok(([(CONTENT_TYPE, METRICS_MEDIA_TYPE)], monitor::metrics(node, nodes)).into_response())
 }

@@ -12,7 +12,7 @@ use utoipa::ToSchema;
 use wire::{Addr, Intent, LeaseStatus, Member, NodeStatus, Spread, Stage};
 
 use crate::{
-    Node, NodeState, Shard, ShardState, Status, Survey,
+    Node, NodeState, Shard, ShardState, Status, Survey, refusals,
     wording::{finding, list, nodes, shards},
     zones,
 };
@@ -84,7 +84,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         shared_machines(status, survey),
         zones::crowded(status, survey),
         stuck_handoffs(status),
-        archive(status),
+        archive(status, survey),
         lost_files(survey),
         backup_overdue(survey).filter(|_| could_back_up),
         receipts(status),
@@ -103,6 +103,9 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         off(status, survey),
     ];
     let mut findings: Vec<_> = findings.into_iter().flatten().collect();
+    if findings.iter().all(|finding| finding.severity < Severity::Critical) {
+        findings.extend(refusals::refused(&survey.refusal_rates));
+    }
     findings.sort_by_key(|finding| Reverse(finding.severity));
     findings
 }
@@ -429,9 +432,12 @@ fn stuck_handoffs(status: &Status) -> Option<Finding> {
     finding(severity, "handoff_stuck", summary, advice)
 }
 
-fn archive(status: &Status) -> Option<Finding> {
-    let fullest = status.shards.iter().max_by_key(|shard| shard.unarchived)?;
-    let (held, budget) = (fullest.unarchived, status.archive_budget);
+fn archive(status: &Status, survey: &Survey) -> Option<Finding> {
+    let budgets = HashMap::<_, _>::from_iter(survey.up().map(|node| (Some(&*node.name), node.archive_budget)));
+    let budget_of = |shard: &Shard| *budgets.get(&shard.leader.as_deref()).unwrap_or(&status.archive_budget);
+    let spent = |shard: &Shard| shard.unarchived as f64 / budget_of(shard).max(1) as f64;
+    let fullest = status.shards.iter().max_by(|one, other| spent(one).total_cmp(&spent(other)))?;
+    let (held, budget) = (fullest.unarchived, budget_of(fullest));
     let mut summary = format!("Shard {}* holds {held} unarchived records, of a budget of {budget}.", fullest.prefix);
     let troubled = nodes(status, |node| node.archive_trouble.is_some());
     let (code, cure) = match troubled.zip(status.nodes.iter().find_map(|node| node.archive_trouble.as_ref())) {
@@ -442,7 +448,9 @@ fn archive(status: &Status) -> Option<Finding> {
         None if held > budget / 2 => ("archive_behind", "The archive is slower than the payments: check its store."),
         None => return None,
     };
-    let advice = format!("{cure} At the budget a shard refuses new transfers; --archive-budget buys time with memory.");
+    let advice = format!(
+        "{cure} At the budget a shard refuses new transfers. It is the least that --archive-budget and --memory allow."
+    );
     finding(if held >= budget { Severity::Critical } else { Severity::Warning }, code, summary, advice)
 }
 
@@ -542,9 +550,9 @@ fn slow(status: &Status) -> Option<Finding> {
 fn out_of_memory(status: &Status) -> Option<Finding> {
     let full = nodes(status, |node| node.out_of_memory)?;
     let summary = format!(
-        "No memory for more accounts or holds on {full}. Shards with a replica there open none, and still pay."
+        "No memory for more accounts or holds on {full}. Shards with a replica there open none, and refuse a payer's first payment under a cap."
     );
-    finding(Severity::Warning, "out_of_memory", summary, "Add machines, or restart those nodes with more --memory.")
+    finding(Severity::Critical, "out_of_memory", summary, "Add machines, or restart those nodes with more --memory.")
 }
 
 fn http_saturated(status: &Status) -> Option<Finding> {

@@ -11,25 +11,32 @@ use prometheus_client::{
     registry::Registry,
 };
 use strum::VariantArray;
-use wire::{Histogram, HttpStatus, NodeStatus, ReplicaStatus, Role, Stage, Unavailable};
+use wire::{Condition, Histogram, HttpStatus, Intent, NodeRecord, NodeStatus, ReplicaStatus, Role, Stage, Unavailable};
 
 pub const METRICS_MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-pub fn metrics(node: NodeStatus) -> String {
+/// Whether this is the one node whose metrics list the others: that which leads the lowest keys.
+pub fn lists_nodes(node: &NodeStatus) -> bool {
+    node.replicas.iter().any(|it| it.role == Role::Leader && it.anchor == types::Key(0))
+}
+
+/// `nodes` must be empty unless it [`lists_nodes`].
+pub fn metrics(node: NodeStatus, nodes: Vec<NodeRecord>) -> String {
     let (mut registry, mut page) = (Registry::with_prefix("pennyrail"), String::new());
-    registry.register_collector(Box::new(Metrics(node)));
+    registry.register_collector(Box::new(Metrics(node, nodes)));
     text::encode(&mut page, &registry).expect("metrics could not be encoded");
     page
 }
 
 #[derive(Debug)]
-struct Metrics(NodeStatus);
+struct Metrics(NodeStatus, Vec<NodeRecord>);
 
 impl Collector for Metrics {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let mut page = Page(encoder);
         self.work(&mut page)?;
         self.node(&mut page)?;
+        self.addresses(&mut page)?;
         self.http(&mut page)?;
         self.shards(&mut page)
     }
@@ -62,6 +69,7 @@ impl Metrics {
 
     fn node(&self, page: &mut Page) -> fmt::Result {
         let node = &self.0;
+        let is_full = node.condition == Condition::OutOfMemory;
         let (lease, space) = (node.facts.lease.clone().unwrap_or_default(), node.facts.disk_space);
         let count = |is_such: fn(&&ReplicaStatus) -> bool| node.replicas.iter().filter(is_such).count() as f64;
         let served = self.led().filter(|leader| self.serves(leader)).filter_map(|leader| leader.marker);
@@ -79,6 +87,8 @@ impl Metrics {
             ("unvouched_replicas", "Replicas whose disk nothing vouches for yet.", count(|replica| !replica.vouched)),
             ("served_keys_ratio", "The share of all keys that it serves. A cluster's sum should be 1.", served),
             ("archive_up", "1 unless it fails to use the archive.", u8::from(node.archive_trouble.is_none()).into()),
+            ("out_of_memory", "1 if it has no memory for more accounts.", u8::from(is_full).into()),
+            ("unreached_shards", "Shards to which its calls have lately timed out.", node.facts.unreached.len() as f64),
             ("lease_left_seconds", "Until it stops serving, unless it renews its lease.", lease.left.as_secs_f64()),
             ("lease_seconds", "The whole length of that lease on the fence.", lease.length.as_secs_f64()),
             ("disk_free_bytes", "The room on the disk of its data folder.", space.free_bytes as f64),
@@ -88,6 +98,14 @@ impl Metrics {
         ]
         .into_iter()
         .try_for_each(|(name, help, value): (_, _, f64)| page.one(name, help, ConstGauge::new(value)))
+    }
+
+    /// A node that is gone cannot say that it was drained first, so an alert must learn that from another.
+    fn addresses(&self, page: &mut Page) -> fmt::Result {
+        let series = |addr: &wire::Addr| (addr.to_string(), ConstGauge::new(1_i64));
+        page.many("node_address", "Its advertised address.", "address", [series(&self.0.addr)])?;
+        let expected = self.1.iter().filter(|record| record.intent == Intent::Serve).map(|it| series(&it.addr));
+        page.many("expected_node", "Each node that is not drained, released or removed.", "address", expected)
     }
 
     fn http(&self, page: &mut Page) -> fmt::Result {
@@ -129,7 +147,8 @@ impl Metrics {
 
     fn serves(&self, leader: &ReplicaStatus) -> bool {
         let is_formed = self.0.is_formed(&leader.roster);
-        is_formed && leader.vouched && !leader.outdated && !is_sealed_whole(leader)
+        let is_stopped = self.0.facts.lacks_lease() || self.0.facts.are_clocks_tied;
+        is_formed && !is_stopped && leader.vouched && !leader.outdated && !is_sealed_whole(leader)
     }
 }
 

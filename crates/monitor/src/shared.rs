@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use client::{Client, Error};
 use tokio::{sync::Mutex, time::Instant};
 
-use crate::{Status, Survey, trend::Trend};
+use crate::{Status, Survey, refusals::Refusals, trend::Trend};
 
 const NODES_A_SECOND: u32 = 100;
 /// A little under a second, so that a viewer who asks each second is never given the same survey twice.
@@ -25,6 +25,7 @@ struct Latest {
     stale_at: Instant,
     trend: Trend,
     trend_began: Instant,
+    refusals: Refusals,
 }
 
 impl Monitor {
@@ -42,6 +43,11 @@ impl Monitor {
 async fn refresh(latest: &mut Option<Latest>, client: &Client) -> Result<Arc<Status>, Error> {
     let began = Instant::now();
     let survey = Survey::take(client).await?.probe_links(client).await;
+    // A viewer who keeps looking need not wait for a second reading.
+    let survey = match latest.as_ref().filter(|last| began < last.stale_at + 2 * SHORTEST_REST) {
+        Some(last) => Survey { refusal_rates: survey.refusals.rates_since(&last.refusals), ..survey },
+        None => survey.measure_refusals(client).await,
+    };
     let recent = latest.take().filter(|latest| began < latest.stale_at + ABSENCE);
     let (mut trend, trend_began) = recent.map_or((Trend::default(), began), |last| (last.trend, last.trend_began));
 
@@ -49,7 +55,7 @@ async fn refresh(latest: &mut Option<Latest>, client: &Client) -> Result<Arc<Sta
     trend.add(&survey, status.receipts, began - trend_began);
     status.trend = trend.points.iter().cloned().collect();
     let (status, stale_at) = (Arc::new(status), began + rest(survey.asked()));
-    *latest = Some(Latest { status: status.clone(), stale_at, trend, trend_began });
+    *latest = Some(Latest { status: status.clone(), stale_at, trend, trend_began, refusals: survey.refusals });
     Ok(status)
 }
 

@@ -7,12 +7,17 @@ use std::{
 };
 
 use client::{Client, Contact, Error, Routes, Unknown};
-use tokio::task::JoinSet;
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep_until},
+};
 use types::{GroupId, Handoff, Marker};
 use wire::{
     Addr, BackupName, ClusterConfig, Member, NodeRecord, NodeStatus, ReplicaId, ReplicaStatus, Role, Roster, Route,
-    Stage,
+    Stage, Unavailable,
 };
+
+use crate::refusals::Refusals;
 
 /// A node that takes longer than this to speak of itself is asked through others, and is taken to be dead if they get no answer either.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -45,6 +50,9 @@ pub struct Survey {
     pub parted: Vec<[Vec<Addr>; 2]>,
     /// The links between working shards that it has not tried, or of which it was told nothing.
     pub untried_links: usize,
+    pub(crate) refusals: Refusals,
+    /// Refusals a second. It takes two readings, as [`Survey::measure_refusals`] makes.
+    pub(crate) refusal_rates: BTreeMap<Unavailable, f64>,
 }
 
 impl Survey {
@@ -53,7 +61,7 @@ impl Survey {
         let (node_records, routes) = tokio::try_join!(client.node_records(), client.routes(None))?;
         let on = node_records.iter().filter(|node_record| node_record.intent.is_on()).map(|it| it.addr.clone());
         let (mut statuses, mut other_versions, mut withheld) = (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
-        let mut silent = Vec::new();
+        let (mut silent, asked_at) = (Vec::new(), Instant::now());
         let ask = |client: Client, addr| async move { client.status(Some(addr)).await };
         for (addr, answer) in ask_each(client, on.collect(), ask).await {
             match answer {
@@ -78,6 +86,8 @@ impl Survey {
         statuses.extend(relayed);
         let (forgotten, receivers, cut_off, parted, untried_links) = Default::default();
         let survey = Survey {
+            refusals: Refusals::of(statuses.values(), asked_at),
+            refusal_rates: BTreeMap::new(),
             node_records,
             statuses,
             other_versions,
@@ -93,6 +103,19 @@ impl Survey {
         };
         let survey = Survey { receivers: survey.find_receivers(client).await, ..survey };
         Ok(Survey { forgotten: survey.find_forgotten(client).await, ..survey })
+    }
+
+    /// Reads the counters again, a second after the survey, on the nodes that have ever refused a call.
+    pub async fn measure_refusals(self, client: &Client) -> Survey {
+        let nodes = self.refusals.nodes();
+        if nodes.is_empty() {
+            return self;
+        }
+        sleep_until(self.refusals.at + Refusals::INTERVAL).await;
+        let at = Instant::now();
+        let answers = ask_each(client, nodes, |client, node| async move { client.status(Some(node)).await }).await;
+        let later = Refusals::of(answers.iter().flat_map(|(_, status)| status), at);
+        Survey { refusal_rates: later.rates_since(&self.refusals), ..self }
     }
 
     /// A replica that such a group has replaced stays until the split has ended. So those that answer may all be former members,

@@ -93,6 +93,8 @@ pub(crate) struct MemoryQuotas {
     reviews: u64,
     /// This node's own [even part](MemoryQuota::even_part), when it last weighed its replicas.
     own_part: u64,
+    /// The unarchived records of all its replicas, at that time.
+    own_unarchived: u64,
     /// Of the nodes that are short of memory, this one included.
     restraints: BTreeMap<Addr, Restraint>,
 }
@@ -106,6 +108,7 @@ impl MemoryQuotas {
             told: BTreeMap::new(),
             reviews: 0,
             own_part: u64::MAX,
+            own_unarchived: 0,
             restraints: BTreeMap::new(),
         }
     }
@@ -120,6 +123,20 @@ impl MemoryQuotas {
     pub fn least_part(&self, roster: &Roster) -> u64 {
         let heard = roster.voters.iter().filter_map(|voter| self.heard.get(&voter.addr));
         heard.fold(self.own_part, |least, quota| least.min(quota.even_part))
+    }
+
+    /// The unarchived records at which its voters' memory will stop a shard that has `unarchived` now, if all their shards grow
+    /// in proportion. It is only for showing.
+    pub fn foreseen_limit(&self, roster: &Roster, unarchived: u64, env: &Env) -> u64 {
+        let others = roster.voters.iter().filter_map(|voter| {
+            let (held, quota) = self.shared.get(&voter.addr).zip(self.heard.get(&voter.addr))?;
+            Some((held.unarchived, quota.unarchived, quota.even_part))
+        });
+        let own = (self.own_unarchived, env.config.limits.max_unarchived, self.own_part);
+        others.chain([own]).fold(u64::MAX, |least, (held, quota, even_part)| {
+            let share = unarchived.max(1) as f64 / held.max(unarchived).max(1) as f64;
+            least.min(even_part.max((quota as f64 * share) as u64))
+        })
     }
 
     /// Whether that node, which is this one or another voter, has no room for more accounts.
@@ -144,6 +161,7 @@ impl MemoryQuotas {
     /// Compares what this node holds, in `all` and with each other voter, with the quota that there is for it.
     pub fn weigh(&mut self, all: Held, shared: &BTreeMap<&Addr, Held>, env: &Env) {
         self.own_part = all.quota(all, env).even_part;
+        self.own_unarchived = all.unarchived;
         for (&voter, &held) in shared {
             let Some(before) = self.shared.get_mut(voter) else {
                 self.shared.insert(voter.clone(), held);

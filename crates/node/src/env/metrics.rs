@@ -5,7 +5,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use ledger::{Handoff, Outcome};
-use wire::{Answer, Counters, HandoffReport, Note, Stage};
+use wire::{Answer, Counters, HandoffReport, Note, Stage, Unavailable};
 
 use crate::Effect;
 
@@ -56,6 +56,13 @@ impl Metrics {
                 Effect::Note(Note::Roster { .. }) => self.counters.roster_changes += 1,
                 _ => {}
             }
+        }
+    }
+
+    /// Counts calls that the HTTP server has refused by itself.
+    pub fn refused_at_the_edge(&mut self, calls: u64) {
+        if calls > 0 {
+            *self.counters.refusals.entry(Unavailable::Overloaded).or_default() += calls;
         }
     }
 

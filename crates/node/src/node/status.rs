@@ -68,7 +68,7 @@ impl Node {
             pressure: cx.load.pressure(&cx.hints.policy()),
             clock_error_ms: cx.clock.error_ms(),
             archive_trouble: cx.archive.trouble(),
-            archive_budget: cx.env.config.limits.unarchived_records,
+            archive_budget: self.archive_budget(),
             lost_files: cx.archive.lost_files.clone(),
             backups: self.backups.status(cx.clock.time(cx.env.now)),
             known_nodes: cx.hints.current_node_records().count() as u32,
@@ -86,6 +86,18 @@ impl Node {
                 min_voters: self.cluster().map(|_| cx.env.min_voters()),
             },
         }
+    }
+
+    /// See [`NodeStatus::archive_budget`].
+    fn archive_budget(&self) -> u64 {
+        let led = || self.replicas.values().map(|replica| &replica.group).filter(|group| group.consensus.leads());
+        let held = |group: &Group| group.shard.served_unarchived().max(1);
+        let fullest = led().map(held).max().unwrap_or(1);
+        let limits = led().map(|group| {
+            let limit = self.cx.quotas.foreseen_limit(group.consensus.roster(), held(group), &self.cx.env);
+            (limit as f64 * (fullest as f64 / held(group) as f64)) as u64
+        });
+        limits.fold(self.cx.env.config.limits.unarchived_records, u64::min)
     }
 
     /// A provisional replica may be on an old folder. So it shows as unvouched, until this node has the archive's revocations.

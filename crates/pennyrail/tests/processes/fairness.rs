@@ -604,8 +604,8 @@ fn a_shard_with_a_node_that_is_out_of_memory_opens_no_more_accounts_and_still_pa
     assert!(asked.elapsed() < Duration::from_secs(4), "the node retried until its timeout");
     eventually(|| {
         let (_, status) = bench.http(0, &bench.cluster.admin, "GET /v1/status", "");
-        let is_warning = |it: &serde_json::Value| it["code"] == "out_of_memory" && it["severity"] == "warning";
-        status["findings"].as_array()?.iter().any(is_warning).then_some(())
+        let is_critical = |it: &serde_json::Value| it["code"] == "out_of_memory" && it["severity"] == "critical";
+        status["findings"].as_array()?.iter().any(is_critical).then_some(())
     });
     assert!(!open(2000).unwrap().created);
     bench.pay(10);

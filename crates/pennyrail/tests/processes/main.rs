@@ -1,5 +1,6 @@
 //! Real processes, sockets and files: what an operator or a bad client can do to them.
 
+mod alerts;
 mod archives;
 mod authentication;
 mod backup_history;

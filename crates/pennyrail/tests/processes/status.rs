@@ -17,7 +17,7 @@ use wire::{Failpoint, Stage};
 
 use crate::harness::{Bench, PROGRAM, Running, TEST_TIMEOUT, currency, eventually, run, top_up};
 
-const ALERTS: &str = include_str!("../../../../docs/guides/alerts.yml");
+pub const ALERTS: &str = include_str!("../../../../docs/guides/alerts.yml");
 
 /// The last node is the one that these tests keep up. In most of them no majority is left that could check a token.
 fn status(bench: &Bench, flags: &[&str]) -> (bool, String) {
@@ -48,7 +48,7 @@ fn get(bench: &Bench, node: usize, path: &str) -> String {
 }
 
 /// The sum, over the whole cluster, of the series that start so.
-fn total(bench: &Bench, series: &str) -> f64 {
+pub fn total(bench: &Bench, series: &str) -> f64 {
     let pages: String = (0..bench.cluster.nodes.len()).map(|node| get(bench, node, "/metrics")).collect();
     let lines = pages.lines().filter(|line| line.starts_with(&format!("pennyrail_{series}")));
     lines.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()

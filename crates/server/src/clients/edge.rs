@@ -129,6 +129,7 @@ pub struct Meter {
     pub unread_since: Option<Instant>,
     pub responses: [u64; HttpStatus::CLASSES.len()],
     pub latency: Histogram,
+    pub refusals: u64,
 }
 
 impl Post {

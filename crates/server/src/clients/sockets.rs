@@ -281,6 +281,7 @@ impl ClientSockets {
         for meter in self.edge.posts.iter().map(Post::meter) {
             status.responses.iter_mut().zip(meter.responses).for_each(|(sum, count)| *sum += count);
             status.latency.add_growth(&Histogram::default(), &meter.latency);
+            status.refusals += meter.refusals;
         }
         self.edge.to_loop.post(Message::Event(Event::HttpStatus(Box::new(status))));
     }

@@ -145,6 +145,10 @@ fn without_the_archive_all_of_a_nodes_shards_together_stop_at_its_limit() {
     }
     let held: u64 = world.replicas(0).iter().map(|replica| replica.unarchived).sum();
     assert!((LIMIT..LIMIT + LIMIT / 10).contains(&held), "a node holds {held} unarchived records");
+    let shows_it = |node: wire::NodeStatus| {
+        node.replicas.iter().any(|it| it.role == wire::Role::Leader && it.unarchived >= node.archive_budget)
+    };
+    assert!((0..3).filter_map(|node| world.status(node)).any(shows_it), "every status says that there is room");
     let quiet = transfer(&mut world, payers[7], payers[0], 1);
     world.run_for(200 * MS).unwrap();
     assert!(world.calls()[quiet].paid().is_some(), "a shard that holds little was stopped too");

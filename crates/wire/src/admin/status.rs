@@ -33,7 +33,8 @@ pub struct NodeStatus {
     pub clock_error_ms: i64,
     /// Why it cannot use the archive, if it cannot.
     pub archive_trouble: Option<String>,
-    /// The unarchived records at which a shard that it leads refuses new transfers.
+    /// The unarchived records at which a shard that it leads refuses new transfers. If some voter's memory will stop one
+    /// sooner, this is what the fullest will hold by then.
     pub archive_budget: u64,
     /// Some of the archive's files that it has needed and found missing or damaged, and that still are.
     pub lost_files: Vec<FileId>,
@@ -100,6 +101,9 @@ pub struct HttpStatus {
     pub responses: [u64; HttpStatus::CLASSES.len()],
     /// From reading a request's head to having its response.
     pub latency: Histogram,
+    /// The calls that it has refused by itself, as overloaded. They travel as a part of [`Counters::refusals`].
+    #[serde(skip)]
+    pub refusals: u64,
 }
 
 impl HttpStatus {
