@@ -114,7 +114,8 @@ async function setDrain(method, name) {
 async function act(success, answer) {
   const notice = await answer.then(
     () => success,
-    (error) => `Not done: ${error.message}`,
+    // Only a 4xx is a refusal. After any other error, or silence, the order may still take effect.
+    (error) => `${error.status < 500 ? "Not done" : "It may yet be done"}: ${error.message}`,
   );
   update({ notice });
   await pause(NOTICE_MS);

@@ -398,3 +398,18 @@ async fn a_node_that_withholds_its_status_is_not_called_dead() {
     assert_eq!(status.nodes[1].state, NodeState::Withheld);
     assert!(status.findings.iter().map(|finding| finding.code).eq(["no_majority", "status_withheld"]));
 }
+
+#[tokio::test]
+async fn the_fleet_starts_machines_for_nodes_that_are_short_of_memory_under_no_load() {
+    use wire::Condition::{Fit, OutOfMemory, Strained};
+    let (_, mut survey) = survey_of_shards_on(threes(3), false).await;
+    survey.node_records.sort_by(|a, b| a.addr.cmp(&b.addr));
+    for record in &mut survey.node_records[6..] {
+        record.intent = Intent::Released;
+        survey.statuses.remove(&record.addr);
+    }
+    for (condition, started) in [(Fit, 0), (Strained, 3), (OutOfMemory, 3)] {
+        survey.statuses.values_mut().take(2).for_each(|node| node.condition = condition);
+        assert_eq!(monitor::Fleet::of(&survey).start.len(), started, "{condition:?}");
+    }
+}

@@ -75,3 +75,16 @@ fn has_anchor(document: &Path, anchor: &str) -> bool {
         words.chars().filter(|c| c.is_alphanumeric() || matches!(c, '-' | '_')).eq(anchor.chars())
     })
 }
+
+#[test]
+fn the_reference_has_every_flag_of_the_commands_that_run_nodes() {
+    let reference = include_str!("../../../docs/reference/configuration.md");
+    for command in ["init", "node", "up"] {
+        let (of_nodes, of_up) = reference.split_once("## `pennyrail up`").unwrap();
+        let help = std::process::Command::new(env!("CARGO_BIN_EXE_pennyrail")).args([command, "-h"]).output().unwrap();
+        let words = str::from_utf8(&help.stdout).unwrap().lines().filter_map(|line| line.split_whitespace().next());
+        for flag in words.filter(|word| word.starts_with("--")) {
+            assert!(if command == "up" { of_up } else { of_nodes }.contains(flag), "it lacks {command} {flag}");
+        }
+    }
+}

@@ -5,7 +5,7 @@
 //!
 //! Shards split in halves, so a node whose load is over its limit calls for two nodes, and then for four. Nodes are
 //! added in whole copysets, and are started in address order, which is how empty nodes form copysets. Each zone gets
-//! equally many.
+//! equally many. A node that is strained, as for want of memory, calls for one more to take some of its replicas.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -44,9 +44,10 @@ impl<'a> FleetPlan<'a> {
         let copyset = usize::from(cluster.replicas);
         // A node in use that is dead or drained is not on, so it counts as lacking.
         let least = least_for_repairs(&records, &in_use, cluster.replicas).max(policy.min_nodes as usize);
+        let strained = statuses.values().filter(|node| policy.autoscale && node.condition.is_strained()).count();
         let wanted_at = |growth| {
             let leaders: u32 = statuses.values().map(|node| wanted(node, growth)).sum();
-            let more = (leaders as usize).saturating_sub(in_use.len()).next_multiple_of(copyset);
+            let more = (leaders as usize).saturating_sub(in_use.len()).max(strained).next_multiple_of(copyset);
             least.max(in_use.len() + more)
         };
         let (wanted, wanted_soon) = (wanted_at(1.0), wanted_at(growth(statuses.values())));

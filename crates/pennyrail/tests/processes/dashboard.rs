@@ -239,3 +239,18 @@ fn a_look_up_shows_a_closed_account_and_a_transfers_rules() {
     browser.wait_for(".found", &["Amount\n5", "Up to\n9", "<b>: 5 in period 7"]);
     assert!(browser.errors().is_empty());
 }
+
+#[test]
+#[ignore = "needs Chromium and ChromeDriver"]
+fn an_order_that_gets_no_answer_is_not_said_to_have_failed() {
+    let bench = Bench::start(1);
+    let browser = open(&bench);
+    browser.click(".shard");
+    browser.wait_for("[data-do=split]", &["Split"]);
+    let lose_answers = "window.fetch = ((real) => async (path, options) => { const answer = await real(path, options); \
+                        if (options.method == 'POST') throw new Error('lost'); return answer })(fetch), 0";
+    browser.each("body", &format!("({lose_answers})"));
+    ask(&browser, "split", "");
+    browser.wait_for("output", &["It may yet be done: lost"]);
+    wait_for_bar(&browser, &["0", "1"]);
+}

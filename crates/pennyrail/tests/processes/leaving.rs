@@ -1,5 +1,7 @@
 //! `pennyrail leave`.
 
+use std::{fs::File, os::unix::fs::OpenOptionsExt};
+
 use wire::Condition;
 
 use crate::harness::{Bench, assert_fails, eventually, run};
@@ -40,4 +42,26 @@ fn leave_fails_while_there_is_no_room_and_its_notice_stands_until_it_is_undone()
 fn leave_refuses_a_folder_that_does_not_exist() {
     let dir = tempfile::tempdir().unwrap();
     assert_fails(&run(["leave", "--data", dir.path().join("n1").to_str().unwrap()]), "cannot use the data folder");
+}
+
+#[test]
+fn undoing_a_notice_can_be_repeated_in_a_nodes_folder_and_fails_in_any_other() {
+    let bench = Bench::start(1);
+    assert_fails(&run(["leave", "--undo", "--data", bench.dir.path().to_str().unwrap()]), "no node has run on it");
+    assert!(bench.cluster.nodes[0].leave_command().arg("--undo").status().unwrap().success());
+}
+
+/// So it is after root has run `leave` with a strict umask.
+#[test]
+fn a_node_starts_with_a_notice_that_it_may_not_read() {
+    let mut bench = Bench::start(1);
+    let node = &mut bench.cluster.nodes[0];
+    node.kill();
+    let data = node.command.iter().skip_while(|word| *word != "--data").nth(1).unwrap();
+    File::options().write(true).create_new(true).mode(0o000).open(format!("{data}/leaving")).unwrap();
+    if rustix::process::geteuid().is_root() {
+        node.command.splice(..0, ["setpriv", "--bounding-set=-dac_override,-dac_read_search"].map(String::from));
+    }
+    node.start().unwrap();
+    assert_eq!(eventually(|| node.remote().status().ok()).condition, Condition::Leaving);
 }

@@ -12,6 +12,7 @@ use std::{
     time::Duration,
 };
 
+use disk::{Directory, Disk, Sizes};
 use node::{Departure, Event};
 
 use super::data_folder::if_there;
@@ -41,7 +42,12 @@ impl Notice {
         File::open(&self.0)?.sync_all()
     }
 
+    /// It fails in a folder that has neither a notice nor a node's files, since the node that was meant would go on leaving.
     pub fn take_back(&self) -> io::Result<()> {
+        let folder = Directory::from(File::open(&self.0)?);
+        if !self.is_given()? && (Disk { folder, witness: None, sizes: Sizes::default() }).check_unused().is_ok() {
+            return Err(io::Error::other("no node has run on it; give the node's own --data"));
+        }
         [NOTICE, PROGRESS].iter().try_for_each(|name| if_there(fs::remove_file(self.0.join(name))))?;
         File::open(&self.0)?.sync_all()
     }
@@ -57,9 +63,10 @@ impl Notice {
         self.0.join(NOTICE).try_exists()
     }
 
-    /// Whether the node has said, under this notice, that its disk may be destroyed.
+    /// Whether the node has said, under this notice, that its disk may be destroyed. It goes by the length, since the notice belongs
+    /// to whoever ran `leave`, and the node may have no right to read it.
     pub(crate) fn is_met(&self) -> io::Result<bool> {
-        Ok(fs::read(self.0.join(NOTICE))? == LEFT)
+        Ok(self.0.join(NOTICE).metadata()?.len() == LEFT.len() as u64)
     }
 
     /// Keeps later runs of the node from taking a replica. It fails if the notice has been taken back.

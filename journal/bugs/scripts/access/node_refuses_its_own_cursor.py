@@ -1,11 +1,15 @@
 """320 shards. Between two pages, a merchant in the first shard is paid 2,000 times, and every other shard has one payment.
 The next page's cursor is refused as altered. In the control the merchant is not paid."""
-from harness import *
+import os
+import random
+import sys
+import time
+from harness import CONTROL, Cluster, mix, new_key, until, verdict
 from concurrent.futures import ThreadPoolExecutor
 SHARDS, RANDOM = int(os.environ.get("SHARDS", 320)), "--random" in sys.argv
 LIMIT = int(os.environ.get("LIMIT", 1000))
 c = Cluster().found(6000)
-def grow():
+def grow() -> bool:
     have = sorted(c.shards(), key=lambda p: (len(p), p))
     todo = [p for p in have if len(p) == len(have[0])][:max(0, min(24, SHARDS - len(have)))]
     list(ThreadPoolExecutor(8).map(lambda p: c.call(0, "POST", "shards/split", {"prefix": p}), todo))
