@@ -9,7 +9,7 @@ use crate::archive_access::{cut, leader, open_account, pay};
 
 const SECOND: Duration = Duration::from_secs(1);
 
-fn isolate(world: &mut World, node: usize) -> FaultId {
+pub fn isolate(world: &mut World, node: usize) -> FaultId {
     let from = Parties::node(node);
     world.inject(Fault::Cut { from, to: Parties::NODES.without(from), both_ways: true }).unwrap()
 }
@@ -18,7 +18,7 @@ fn restart(world: &mut World, node: usize, damage: Option<Damage>) {
     world.inject(Fault::Crash { node, loses_power: false, damage }).and_then(|crash| world.heal(crash)).unwrap();
 }
 
-fn pays_within(limit: Duration, world: &mut World) -> bool {
+pub fn pays_within(limit: Duration, world: &mut World) -> bool {
     let deadline = world.now() + limit;
     pay(world);
     while world.calls().last().unwrap().is_open() && world.step(deadline).unwrap() {}

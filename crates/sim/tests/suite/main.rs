@@ -43,6 +43,7 @@ mod repairs;
 mod replica_counts;
 mod reservations;
 mod restores;
+mod reverted_machines;
 mod rollback;
 mod salvage;
 mod scripts;
