@@ -141,10 +141,11 @@ pub enum ArchiveTask {
         files: Vec<(FileId, Contents)>,
         mark: ArchiveMark,
     },
-    /// Stores an idle shard's mark, for the leader of this Raft term.
+    /// Stores a mark that has no file.
     WriteMark {
         mark: ArchiveMark,
-        term: u64,
+        /// The leader's Raft term, if its shard is idle, so that the mark may wait for others.
+        idle_term: Option<u64>,
     },
     /// The marks that this group's leader must compare its shard with. The driver also looks for the shard's newest files, and
     /// later reports any that is [lost](ArchiveResult::Lost).

@@ -72,6 +72,12 @@ impl Archive {
         self.file_mark(Filed { mark, sequel: Sequel::Tree }, None).await
     }
 
+    /// Stores a mark that answers wait for. It may overtake an idle one, so it leads readers to the sheet too.
+    pub async fn put_urgent_mark(&self, mark: ArchiveMark) -> Result<(), Error> {
+        let sequel = Sequel::Sheet(lock(&self.marks.sheet).id);
+        self.file_mark(Filed { mark, sequel }, None).await
+    }
+
     /// Stores a mark that has no file, for the leader of this Raft term. Only the first of a run of them costs a request of its own.
     pub async fn put_idle_mark(&self, mark: ArchiveMark, term: u64) -> Result<(), Error> {
         loop {

@@ -6,7 +6,7 @@
 //!
 //! The rejection is a heartbeat response with `reject` set. Raft itself never sends one, so it needs no new format.
 
-use raft::eraftpb::{Message, MessageType};
+use raft::eraftpb::{Entry, Message, MessageType};
 use wire::{Addr, Format, PeerMessage};
 
 use super::{Consensus, Fork, Position, codec};
@@ -43,7 +43,8 @@ impl Consensus {
     pub(super) fn watch_for_fork(&mut self, from: &Addr, message: &Message, env: &mut Env) -> bool {
         use MessageType::{MsgAppend, MsgHeartbeat, MsgHeartbeatResponse};
         let difference = if message.msg_type == MsgAppend { self.first_difference(message) } else { None };
-        let is_news = difference.is_some_and(|index| index <= message.commit) && !self.is_contradicted();
+        let has_forked = difference.is_some_and(|index| index <= message.commit) || self.is_rewritten_by(message);
+        let is_news = has_forked && !self.is_contradicted();
         if is_news {
             self.contradict(false);
             // The commit index is the evidence, and it is otherwise logged only with the next entry.
@@ -64,6 +65,16 @@ impl Consensus {
         }
         // A deposed leader may differ in entries that it has not committed. Any other is contradicted once it has committed them.
         difference.is_none() || message.term < self.term()
+    }
+
+    /// Whether a leader has written two entries at one index in one term, and may get both committed. One that has been deposed
+    /// retracts the second, unless it has committed it.
+    fn is_rewritten_by(&self, append: &Message) -> bool {
+        let rewrites = |theirs: &Entry| {
+            let own = self.raw.store().get(theirs.index);
+            own.is_some_and(|own| own.term == theirs.term && (&own.data, &own.context) != (&theirs.data, &theirs.context))
+        };
+        append.entries.iter().filter(|entry| append.term >= self.term() || entry.index <= append.commit).any(rewrites)
     }
 
     /// The first entry that is committed here, and of which this append shows that its sender has another.

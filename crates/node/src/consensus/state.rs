@@ -1,9 +1,11 @@
 //! What a replica remembers beside Raft's own state. The rules for each part are in the file that imports it.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use raft::eraftpb::Message;
-use wire::{Addr, LatestBoot, PeerMessage, ReplicaId};
+use wire::{Addr, LatestBoot, PeerMessage, RaftEntry, ReplicaId};
+
+use super::Position;
 
 /// What a replica knows of its own boots and the other voters'.
 #[derive(Clone, Default)]
@@ -80,4 +82,16 @@ pub(super) struct Unsynced {
     pub write: u64,
     pub ready: u64,
     pub messages: Vec<(ReplicaId, PeerMessage)>,
+}
+
+#[derive(Default)]
+pub(super) struct Withheld {
+    /// The committed entries that have not been given out to be applied, each with the time of its commit.
+    pub entries: VecDeque<(RaftEntry, Duration)>,
+    /// In this term, the leader does not wait for a voter that lacks this index.
+    pub excused_below: Position,
+    /// The term whose victory is withheld.
+    pub victory: Option<u64>,
+    /// Where the log ended when it was found to lack a committed entry.
+    pub short_log: Option<Position>,
 }

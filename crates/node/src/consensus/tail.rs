@@ -47,12 +47,17 @@ impl Tail {
 
     /// Appends an entry, first truncating any entries at or after its index.
     pub fn push(&mut self, entry: Entry) {
-        while let Some(overwritten) = self.entries.pop_back_if(|last| last.index >= entry.index) {
-            self.bytes -= size(&overwritten);
-        }
+        self.truncate(entry.index);
         assert_eq!(entry.index, self.last() + 1, "an appended entry would leave a gap in the log");
         self.bytes += size(&entry);
         self.entries.push_back(Box::new(entry));
+    }
+
+    /// Drops the entry at this index, and all that follow it.
+    pub fn truncate(&mut self, index: u64) {
+        while let Some(dropped) = self.entries.pop_back_if(|last| last.index >= index) {
+            self.bytes -= size(&dropped);
+        }
     }
 
     /// Drops applied entries from the front: those that every member has, and then any that exceed its share of the budget.
@@ -77,6 +82,10 @@ impl Tail {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    pub fn get(&self, index: u64) -> Option<&Entry> {
+        self.entries.get(index.checked_sub(self.trimmed.index + 1)? as usize).map(Box::as_ref)
     }
 
     pub fn after(&self, index: u64) -> impl Iterator<Item = &Entry> {

@@ -1,6 +1,8 @@
 //! Writes a shard's history to the archive, and notices a shard that is older than its archive.
 
+pub(crate) mod accession;
 pub(crate) mod archiving;
 pub(crate) mod rollback;
 pub(crate) mod rounds;
+pub(crate) mod stand_in;
 mod timeouts;

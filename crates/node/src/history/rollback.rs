@@ -83,7 +83,8 @@ impl RollbackCheck {
     /// Makes the shard outdated if one of its members has committed entries that it lacks. They stand for a mark that it never reaches.
     pub fn condemn_if_forked(&mut self, proposals: &mut Proposals, group: &Group) {
         let unreachable = ArchiveMark { prefix: Prefix::ROOT, number: u64::MAX };
-        if group.consensus.has_forked() && group.shard.is_behind(unreachable) && !matches!(self.state, State::Suspect) {
+        let is_judged = group.shard.is_outdated() || matches!(self.state, State::Suspect);
+        if group.consensus.has_forked() && group.shard.is_behind(unreachable) && !is_judged {
             proposals.push(Command::Compare(unreachable), Waiter::Compare);
             self.state = State::Suspect;
         }
@@ -105,6 +106,31 @@ impl RollbackCheck {
             (Some(marks), _) if marks.iter().any(|&mark| shard.is_overtaken(mark)) => State::Overtaken,
             (Some(_), Some(marker)) => State::Passed(marker),
         };
+    }
+
+    /// Takes the marks that a [winner](super::accession) has asked for. Unless the shard plainly passes, its leader reads them again.
+    pub fn read_before_leading(&mut self, marks: Option<&[ArchiveMark]>, shard: &Shard, env: &Env) {
+        let State::Reading(Some(marker)) = self.state else { return };
+        self.has_failed = marks.is_none();
+        self.state = match marks {
+            None => State::Due(env.now + MARKS_RETRY_INTERVAL),
+            Some(marks) if marks.iter().any(|&mark| shard.is_behind(mark) || shard.is_overtaken(mark)) => {
+                State::default()
+            }
+            Some(_) => State::Passed(marker),
+        };
+    }
+
+    /// Has the marks read again, though the shard has passed.
+    pub fn repeat(&mut self) {
+        if let State::Passed(_) = self.state {
+            self.state = State::default();
+        }
+    }
+
+    /// Whether the log may have forked, so that nothing that it applies may be told to anybody.
+    pub fn suspects_fork(&self, group: &Group) -> bool {
+        matches!(self.state, State::Suspect) || group.consensus.has_forked() || group.shard.is_outdated()
     }
 
     /// The `Compare` has been applied. Unless the shard is now outdated, the keys in question have left it.

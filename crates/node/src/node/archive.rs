@@ -28,13 +28,14 @@ impl Node {
                 }
             }
             ArchiveResult::MarkWritten(mark, result) => {
-                let leaders = self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut());
-                leaders.for_each(|leader| leader.mark_written(mark, result.is_ok(), &self.cx.env));
+                for Replica { leader, group, .. } in self.replicas.values_mut() {
+                    leader.iter_mut().for_each(|it| it.mark_written(mark, result.is_ok(), group, &self.cx.env));
+                }
                 result.unwrap_or_else(|reason| self.cx.archive.write_failed(reason, &self.cx.env));
             }
             ArchiveResult::Marks(group, marks) => {
-                if let Some(Replica { leader: Some(leader), group, .. }) = self.replicas.leader_mut(group) {
-                    leader.marks_read(marks.as_deref().ok(), group, &self.cx.env);
+                for replica in self.replicas.values_mut().filter(|replica| replica.group.id == group) {
+                    replica.marks_read(marks.as_deref().ok(), &self.cx.env);
                 }
                 // No file can be written until the marks have been read.
                 if let Err(reason) = marks {

@@ -162,7 +162,7 @@ impl Replica {
             role: consensus.role(),
             missing: voters.filter(|&voter| consensus.misses(voter, env) || bars_trust(voter)).collect(),
             vouched: consensus.is_vouched() && !(consensus.leads() && awaits_archive),
-            outdated: shard.is_outdated() || consensus.has_forked(),
+            outdated: shard.is_outdated() || consensus.has_forked() || consensus.has_short_log(),
             term: consensus.term(),
             applied: applied.index,
             commands: *commands,

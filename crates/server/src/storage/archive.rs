@@ -288,9 +288,14 @@ impl Store {
                 };
                 ArchiveResult::Written(file, self.note_write(self.within(TASK_TIMEOUT, write).await))
             }
-            ArchiveTask::WriteMark { mark, term } => {
+            ArchiveTask::WriteMark { mark, idle_term } => {
                 self.probe_from().get_or_insert(Instant::now() + OVERDUE_AFTER);
-                let write = async { self.archive(cluster)?.put_idle_mark(mark, term).await };
+                let write = async {
+                    match idle_term {
+                        Some(term) => self.archive(cluster)?.put_idle_mark(mark, term).await,
+                        None => self.archive(cluster)?.put_urgent_mark(mark).await,
+                    }
+                };
                 ArchiveResult::MarkWritten(mark, self.note_write(self.report(write.await)))
             }
             ArchiveTask::ReadMarks(group, query, newest_files) => {

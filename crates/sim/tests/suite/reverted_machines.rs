@@ -113,7 +113,8 @@ fn a_reverted_leader_that_takes_a_payment_before_it_hears_of_its_successor_does_
         world.run_for(SECOND)?;
         world.revert_machine(leader, cluster(seed).0)?;
         pay(&mut world);
-        world.run_for(20 * MS).and_then(|()| world.heal(restore)).and_then(|()| world.run_for(SECOND))?;
+        world.ask(0, client::Ask::Open(2.into(), "PNY".parse().unwrap()))?;
+        world.run_for(seed as u32 * 20 * MS).and_then(|()| world.heal(restore)).and_then(|()| world.run_for(SECOND))?;
         assert!(pays(&mut world)?, "the shard does not serve again");
         Ok(world)
     });

@@ -32,9 +32,15 @@ impl Leader {
         let proposal = self.proposals.applied(group.applied.index, &mut cx.batch_timer, &mut cx.env);
         assert_eq!(proposal.waiters.iter().map(Waiter::commands).sum::<usize>(), results.len());
         let mut results = results.into_iter();
+        let is_suspect = self.rollback.suspects_fork(group);
         for waiter in proposal.waiters {
             if let Waiter::Writers(writes) = waiter {
-                self.answer_writes(writes, &mut results, group, cx);
+                if is_suspect {
+                    results.by_ref().take(writes.calls.len()).for_each(drop);
+                    cx.returned.extend(writes.into_requests());
+                } else {
+                    self.answer_writes(writes, &mut results, group, cx);
+                }
                 continue;
             }
             let result = results.next().expect("a command has no result");
@@ -58,6 +64,7 @@ impl Leader {
                     self.timers.opened(&request, cx.hints.nodes().len(), &mut cx.clock, &cx.env);
                 }
                 match request.op {
+                    _ if is_suspect => cx.returned.push(request),
                     Op::Peer(PeerOp::Copy { key, backup, cut })
                         if let (Ok(_), Some(serves)) =
                             (&result, group.shard.served().filter(|it| it.contains(key))) =>
@@ -68,6 +75,9 @@ impl Leader {
                     _ => answer(request, result, group, cx),
                 }
             }
+        }
+        if is_suspect {
+            return cx.returned.extend(proposal.reads.into_requests());
         }
         proposal.reads.bundles.into_iter().for_each(|reads| answer_reads(reads, group, cx));
         proposal.reads.singles.into_iter().for_each(|(account, request)| answer_read(account, request, group, cx));
