@@ -65,9 +65,3 @@ pub use replica::{
     replay::{CaughtUp, Damaged, Replay},
 };
 pub use tokens::store::{KeyedHash, Tokens};
-
-/// Chooses among the designs that are being compared.
-pub(crate) fn ex(name: &str) -> bool {
-    static DESIGN: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("DESIGN").unwrap_or_default());
-    DESIGN.contains(name)
-}

@@ -68,13 +68,14 @@ impl Consensus {
     }
 
     /// Whether a leader has written two entries at one index in one term, and may get both committed. One that has been deposed
-    /// retracts the second, unless it has committed it.
+    /// retracts the second, unless it has committed it. An unvouched replica acknowledges neither.
     fn is_rewritten_by(&self, append: &Message) -> bool {
         let rewrites = |theirs: &Entry| {
             let own = self.raw.store().get(theirs.index);
             own.is_some_and(|own| own.term == theirs.term && (&own.data, &own.context) != (&theirs.data, &theirs.context))
         };
-        append.entries.iter().filter(|entry| append.term >= self.term() || entry.index <= append.commit).any(rewrites)
+        let mut lasting = append.entries.iter().filter(|it| append.term >= self.term() || it.index <= append.commit);
+        self.is_vouched() && lasting.any(rewrites)
     }
 
     /// The first entry that is committed here, and of which this append shows that its sender has another.

@@ -34,9 +34,6 @@ impl Consensus {
     pub(super) fn retract_uncommitted(&mut self) {
         let leads_in = self.leads().then_some(self.term());
         let Some(led) = std::mem::replace(&mut self.led, leads_in).filter(|_| leads_in.is_none()) else { return };
-        if crate::ex("keep") {
-            return;
-        }
         let log = &mut self.raw.raft.raft_log;
         let Some(first) = (log.committed + 1..=log.last_index()).find(|&index| log.match_term(index, led)) else {
             return;

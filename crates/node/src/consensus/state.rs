@@ -86,8 +86,10 @@ pub(super) struct Unsynced {
 
 #[derive(Default)]
 pub(super) struct Withheld {
-    /// The committed entries that have not been given out to be applied, each with the time of its commit.
-    pub entries: VecDeque<(RaftEntry, Duration)>,
+    /// The committed entries that have not been given out to be applied.
+    pub entries: VecDeque<RaftEntry>,
+    /// The term whose commands are withheld.
+    pub commands: Option<u64>,
     /// In this term, the leader does not wait for a voter that lacks this index.
     pub excused_below: Position,
     /// The term whose victory is withheld.

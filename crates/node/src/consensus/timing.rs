@@ -139,7 +139,7 @@ impl Consensus {
     /// for votes wait for that sync, but a sole voter wins without sending any.
     pub(super) fn would_lead_unsynced(&self) -> bool {
         let (raft, log) = (&self.raw.raft, &self.raw.raft.raft_log);
-        !self.leads() && raft.prs().is_singleton() && log.persisted < log.last_index()
+        !self.leads() && raft.prs().is_singleton() && (log.persisted < log.last_index() || self.retracted_to.is_some())
     }
 
     /// Breaks a tie. Two replicas that start campaigning at once would each grant the other's pre-vote, and then split

@@ -3,64 +3,54 @@
 //!
 //! **Invariant:** to withhold changes only when an entry is sent or applied, never what is committed.
 
-use std::time::Duration;
-
 use raft::eraftpb::{Message, MessageType};
-use wire::RaftEntry;
+use wire::{Member, RaftEntry};
 
 use super::{Consensus, Position};
 use crate::env::Env;
 
 impl Consensus {
-    /// For the rest of its term, this leader applies a command only when every voter has it, except those that lack this index.
+    /// While this is set, this leader applies a command only when every awaited voter has it.
+    pub fn withhold_commands(&mut self, is_withheld: bool) {
+        self.withheld.commands = is_withheld.then_some(self.term());
+    }
+
+    /// For the rest of its term, this leader awaits no voter while it lacks this index.
     pub fn excuse_voters_below(&mut self, index: u64) {
         self.withheld.excused_below = Position { index, term: self.term() };
     }
 
-    /// The last entry that every voter has, unless it is excused.
-    pub(super) fn last_shared(&self) -> u64 {
-        let (raft, excused_below) = (&self.raw.raft, self.withheld.excused_below);
-        if !self.leads() || excused_below.term != raft.term {
-            return u64::MAX;
-        }
-        if crate::ex("always") {
-            return excused_below.index;
-        }
-        let matched = self.matched_by_other_voters();
-        if crate::ex("batch") {
-            return matched.min().unwrap_or(u64::MAX).max(excused_below.index);
-        }
-        matched.filter(|&matched| matched >= excused_below.index).min().unwrap_or(u64::MAX)
-    }
-
-    fn matched_by_other_voters(&self) -> impl Iterator<Item = u64> {
+    /// The other voters that are not excused, each with the last index that it has acknowledged to this leader.
+    pub fn awaited_voters(&self) -> impl Iterator<Item = (&Member, u64)> {
+        let Position { index, term } = self.withheld.excused_below;
         let others = self.roster.voters.iter().filter(|voter| voter.replica != self.id());
-        others.map(|voter| self.raw.raft.prs().get(voter.replica.0).map_or(0, |progress| progress.matched))
+        let others = others.filter_map(|voter| Some((voter, self.raw.raft.prs().get(voter.replica.0)?.matched)));
+        others.filter(move |&(_, matched)| term != self.term() || matched >= index)
     }
 
-    /// Since when a committed command has waited for a voter.
-    pub fn withheld_since(&self) -> Option<Duration> {
-        self.withheld.entries.front().filter(|(entry, _)| self.must_withhold(entry)).map(|&(_, since)| since)
+    /// The last entry that every awaited voter has.
+    pub fn last_shared(&self) -> u64 {
+        self.awaited_voters().map(|(_, matched)| matched).min().unwrap_or(u64::MAX)
     }
 
-    /// Whether a command waits for a voter that has acknowledged something to this leader, and so has fallen behind since.
-    pub fn has_lost_a_voter(&self) -> bool {
-        self.matched_by_other_voters().any(|matched| (1..self.raw.raft.raft_log.committed).contains(&matched))
+    /// No command beyond this index may be applied yet.
+    pub(super) fn last_releasable(&self) -> u64 {
+        if self.leads() && self.withheld.commands == Some(self.term()) { self.last_shared() } else { u64::MAX }
     }
 
     fn must_withhold(&self, entry: &RaftEntry) -> bool {
-        !entry.changes_roster && !entry.data.is_empty() && entry.index > self.last_shared()
+        !entry.changes_roster && !entry.data.is_empty() && entry.index > self.last_releasable()
     }
 
     pub(super) fn has_entry_to_release(&self) -> bool {
-        self.withheld.entries.front().is_some_and(|(entry, _)| !self.must_withhold(entry))
+        self.withheld.entries.front().is_some_and(|entry| !self.must_withhold(entry))
     }
 
     /// Takes the entries that have just been committed, and gives those that may be applied.
-    pub(super) fn release(&mut self, committed: Vec<RaftEntry>, env: &Env) -> Vec<RaftEntry> {
-        self.withheld.entries.extend(committed.into_iter().map(|entry| (entry, env.now)));
-        let count = self.withheld.entries.iter().take_while(|(entry, _)| !self.must_withhold(entry)).count();
-        self.withheld.entries.drain(..count).map(|(entry, _)| entry).collect()
+    pub(super) fn release(&mut self, committed: Vec<RaftEntry>) -> Vec<RaftEntry> {
+        self.withheld.entries.extend(committed);
+        let count = self.withheld.entries.iter().take_while(|entry| !self.must_withhold(entry)).count();
+        self.withheld.entries.drain(..count).collect()
     }
 
     /// While this is set, the winner of the present term writes and sends nothing, so its victory can still go without a trace.

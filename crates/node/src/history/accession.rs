@@ -34,7 +34,7 @@ impl Accession {
             group.consensus.review_victory();
             // Old folders that a power cut or an operator has let vote are judged through their log.
             let is_judged_later = group.consensus.is_in_doubt() || group.consensus.is_overruled();
-            if group.shard.served().is_some() && !group.shard.is_outdated() && !is_judged_later && !crate::ex("off") {
+            if group.shard.served().is_some() && !group.shard.is_outdated() && !is_judged_later {
                 self.rollback.tick(group, env);
                 group.consensus.withhold_victory(true, env);
             }

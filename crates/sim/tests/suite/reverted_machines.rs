@@ -19,7 +19,7 @@ const SECOND: Duration = Duration::from_secs(1);
 fn cluster(seed: u64) -> (World, [usize; 3]) {
     let Formats { oldest, newest } = Formats::OF_THIS_BUILD;
     let formats = Formats { oldest, newest: if seed.is_multiple_of(2) { newest } else { oldest } };
-    let world = open_account(World::of_build(formats, Shape::plain(3), seed, 0).unwrap());
+    let world = open_account(World::of_build(formats, Shape::plain(3), seed, if seed == 4 && std::env::var("TR").is_ok() { 2 } else { 0 }).unwrap());
     let leader = leader(&world);
     (world, [0, 1, 2].map(|place| (leader + place) % 3))
 }
