@@ -37,7 +37,7 @@ pub struct Identity {
 /// Sizes and timeouts. The simulator shrinks them, so that small runs reach the cases that only large ones would.
 #[derive(Clone, Debug)]
 pub struct Limits {
-    /// Raft's unit of time. A heartbeat goes every 5 ticks, and an election starts after 11 to 25 ticks of silence.
+    /// Raft's unit of time. A heartbeat goes every 5 ticks, and an election starts after 12 to 25 ticks of silence.
     pub tick: Duration,
     /// The admission limit: how many requests one node holds unanswered before it says "try again". It is about 100 ms
     /// of work. Callers who waited longer would resend their requests, and add to the load.

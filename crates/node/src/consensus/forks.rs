@@ -72,7 +72,9 @@ impl Consensus {
     fn is_rewritten_by(&self, append: &Message) -> bool {
         let rewrites = |theirs: &Entry| {
             let own = self.raw.store().get(theirs.index);
-            own.is_some_and(|own| own.term == theirs.term && (&own.data, &own.context) != (&theirs.data, &theirs.context))
+            own.is_some_and(|own| {
+                own.term == theirs.term && (&own.data, &own.context) != (&theirs.data, &theirs.context)
+            })
         };
         let mut lasting = append.entries.iter().filter(|it| append.term >= self.term() || it.index <= append.commit);
         self.is_vouched() && lasting.any(rewrites)

@@ -17,8 +17,9 @@ pub(super) const MAX_ELECTION_TICKS: usize = ELECTION_TICKS.end * MAX_BACKOFF;
 /// trip at which a group works.
 pub(super) const CHECK_QUORUM_TICKS: u32 = 45;
 
-/// The least silence that counts as a failure. Sound virtual machines often stall for up to 100 ms.
-pub(super) const MIN_SILENCE_TICKS: usize = 11;
+/// The least silence that counts as a failure. Sound virtual machines often stall for up to 100 ms, and the first tick
+/// may fall just after a message.
+pub(super) const MIN_SILENCE_TICKS: usize = 12;
 /// The longest gap decays exponentially with this time constant, which halves it in about 350 ticks.
 pub(super) const GAP_DECAY_TICKS: u32 = 512;
 

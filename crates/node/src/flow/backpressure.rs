@@ -57,12 +57,15 @@ pub(crate) struct Backpressure {
     credit: u64,
     drained_at: Option<Duration>,
     observed: u64,
+    /// The most that the backlog may come to, once all that has been admitted is applied.
+    expected: u64,
 }
 
 impl Backpressure {
     pub fn drained(&mut self, amount: u64, now: Duration) {
         if amount > 0 {
             self.credit += amount;
+            self.expected = self.expected.saturating_sub(amount);
             self.drained_at = Some(now);
         }
     }
@@ -98,8 +101,15 @@ impl Backpressure {
         let has_room = self.room(backlog, bounds, now) != Some(0);
         if has_room {
             self.spend(amount);
+            self.expected += amount;
         }
         has_room
+    }
+
+    /// The most that it has admitted beyond the backlog, given that only so many commands are yet to be applied.
+    pub fn in_flight(&mut self, backlog: u64, unapplied: u64) -> u64 {
+        self.expected = self.expected.clamp(backlog, backlog + unapplied);
+        self.expected - backlog
     }
 }
 

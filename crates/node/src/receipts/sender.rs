@@ -146,7 +146,7 @@ impl ReceiptSender {
     }
 
     /// Counts a new transfer's receipt for this key, unless it may not be added to an outbox that holds `in_outbox`.
-    pub fn admit(&mut self, payee: Key, in_outbox: u64, env: &Env) -> Result<(), Unavailable> {
+    pub fn admit(&mut self, payee: Key, in_outbox: u64, unapplied: u64, env: &Env) -> Result<(), Unavailable> {
         let bounds = Bounds::receipts(in_outbox, &env.config.limits);
         // No queue can be near a limit. The margin leaves each a turn below its own, in which its credit is reset.
         if in_outbox < bounds.soft() / 2 {
@@ -158,7 +158,9 @@ impl ReceiptSender {
         let queues = self.streams.values().filter_map(|queues| queues.by_prefix.get(&prefix));
         let backlog = queues.map(|queue| queue.len() as u64).sum();
         let backpressure = self.backpressure.entry(prefix).or_default();
-        match backpressure.admits(1, backlog, bounds, env.now) {
+        let in_flight = backpressure.in_flight(backlog, unapplied);
+        let fits = backlog + in_flight < Bounds::receipts(in_outbox + in_flight, &env.config.limits).hard();
+        match fits && backpressure.admits(1, backlog, bounds, env.now) {
             true => Ok(()),
             false if backpressure.is_silent(bounds, env.now) => Err(Unavailable::Unreachable),
             false => Err(Unavailable::Crowded),

@@ -19,7 +19,7 @@ const SECOND: Duration = Duration::from_secs(1);
 fn cluster(seed: u64) -> (World, [usize; 3]) {
     let Formats { oldest, newest } = Formats::OF_THIS_BUILD;
     let formats = Formats { oldest, newest: if seed.is_multiple_of(2) { newest } else { oldest } };
-    let world = open_account(World::of_build(formats, Shape::plain(3), seed, if seed == 4 && std::env::var("TR").is_ok() { 2 } else { 0 }).unwrap());
+    let world = open_account(World::of_build(formats, Shape::plain(3), seed, 0).unwrap());
     let leader = leader(&world);
     (world, [0, 1, 2].map(|place| (leader + place) % 3))
 }
@@ -113,7 +113,6 @@ fn a_reverted_leader_that_takes_a_payment_before_it_hears_of_its_successor_does_
         world.run_for(SECOND)?;
         world.revert_machine(leader, cluster(seed).0)?;
         pay(&mut world);
-        world.ask(0, client::Ask::Open(2.into(), "PNY".parse().unwrap()))?;
         world.run_for(seed as u32 * 20 * MS).and_then(|()| world.heal(restore)).and_then(|()| world.run_for(SECOND))?;
         assert!(pays(&mut world)?, "the shard does not serve again");
         Ok(world)

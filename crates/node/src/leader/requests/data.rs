@@ -189,7 +189,9 @@ impl Leader {
             Unavailable::Crowded
         } else if takes_memory(transfer.from, terms, shard) && !has_memory(group, cx) {
             Unavailable::OutOfMemory
-        } else if let Some(reason) = others.find_map(|payee| self.receipts.admit(payee, shard.receipts(), env).err()) {
+        } else if let Some(reason) = others
+            .find_map(|payee| self.receipts.admit(payee, shard.receipts(), self.proposals.len() as u64, env).err())
+        {
             reason
         } else if !self.archiving.admits(max_records_of(terms), group, &cx.quotas, env) {
             Unavailable::ArchiveBehind
