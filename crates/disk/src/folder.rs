@@ -2,6 +2,9 @@
 
 use std::io;
 
+/// Linux's error for a sector that cannot be read.
+pub(crate) const EIO: i32 = 5;
+
 /// Tells a file from its copies. It survives writes, renames and restarts of the process, and changes when the file's
 /// volume is attached anew.
 pub type Stamp = [u64; 4];

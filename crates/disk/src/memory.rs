@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::{
     File, Folder, Stamp, filler,
+    folder::EIO,
     format::{self, Name, Record},
     segments::{Head, Segment},
 };
@@ -44,6 +45,8 @@ struct Contents {
     /// but no later sync writes it: Linux marks such pages clean.
     cached: Vec<(usize, Vec<u8>)>,
     unsynced: Vec<(usize, Vec<u8>)>,
+    /// The offsets of the blocks that give an error until they are written again.
+    unreadable: Vec<usize>,
 }
 
 impl Contents {
@@ -99,7 +102,7 @@ impl Memory {
             names.extend(came);
         }
         for inode in names.values() {
-            let Contents { synced, cached, unsynced } = &mut *lock(inode);
+            let Contents { synced, cached, unsynced, .. } = &mut *lock(inode);
             cached.clear();
             for (offset, bytes) in unsynced.drain(..) {
                 for (n, piece) in bytes.chunks(PIECE_BYTES).enumerate().filter(|_| rng.random_bool(kept)) {
@@ -113,13 +116,22 @@ impl Memory {
     /// A power cut on a disk that destroys every block that it was writing, whatever that block held before.
     pub fn lose_power_and_blocks(&self) {
         for inode in lock(&self.0).names.values() {
-            let Contents { synced, cached, unsynced } = &mut *lock(inode);
+            let Contents { synced, cached, unsynced, .. } = &mut *lock(inode);
             for (offset, bytes) in cached.drain(..).chain(unsynced.drain(..)) {
                 let (start, end) = (offset - offset % MemoryFile::BLOCK_BYTES, offset + bytes.len());
                 overwrite(synced, start, &vec![0; end.next_multiple_of(MemoryFile::BLOCK_BYTES) - start]);
             }
         }
         self.lose_power(0);
+    }
+
+    /// The same, on a disk that checks each block, and gives an error for one that was torn.
+    pub fn lose_power_and_fail_blocks(&self) {
+        for inode in lock(&self.0).names.values() {
+            let Contents { cached, unsynced, unreadable, .. } = &mut *lock(inode);
+            unreadable.extend(cached.iter().chain(&*unsynced).map(|(at, _)| at - at % MemoryFile::BLOCK_BYTES));
+        }
+        self.lose_power_and_blocks();
     }
 
     /// Says which attachment of the volume to a machine this is. The stamp of every file follows it.
@@ -279,6 +291,9 @@ impl File for MemoryFile {
         }
         buffer.fill(0);
         let contents = lock(&self.inode);
+        if contents.unreadable.iter().any(|&at| at < end && start < at + Self::BLOCK_BYTES) {
+            return Err(io::Error::from_raw_os_error(EIO));
+        }
         for (at, bytes) in contents.layers() {
             let (from, to) = (start.max(at), end.min(at + bytes.len()));
             if from < to {
@@ -290,7 +305,8 @@ impl File for MemoryFile {
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         drop(self.folder.change()?);
-        let (offset, unsynced) = (offset as usize, &mut lock(&self.inode).unsynced);
+        let (offset, Contents { unsynced, unreadable, .. }) = (offset as usize, &mut *lock(&self.inode));
+        unreadable.retain(|at| !(offset..offset + bytes.len()).contains(at));
         // The witness is rewritten for ever and never synced.
         unsynced.pop_if(|(at, earlier)| *at == offset && earlier.len() == bytes.len());
         unsynced.push((offset, bytes.to_vec()));

@@ -9,8 +9,11 @@
 //! that a power cut tore then looks just like one that was acknowledged and damaged afterwards, but both differ from a log
 //! that ends cleanly, and [`Tail::is_broken`] says which this is.
 
+use std::io;
+
 use crate::{
     Fault, File, Folder,
+    folder::EIO,
     format::{Kind, LABEL_BYTES, Record},
     run::Run,
     segments::{Head, Segment},
@@ -42,7 +45,7 @@ pub fn replay<F: Folder>(
     let mut tail_bytes = Vec::new();
     for number in head.segments() {
         let segment = Segment::open(folder, head.disk, number)?;
-        let bytes = segment.file.read_up_to(0, segment.size)?;
+        let bytes = read_around_torn_blocks(&segment.file)?;
         let mut end = None;
         for (offset, record) in
             Record::scan(segment.salt, &bytes).filter(|(_, record)| record.number >= head.start.record)
@@ -73,4 +76,22 @@ pub fn replay<F: Folder>(
         }
     }
     Ok((tail.ok_or_else(|| damaged(next))?, tail_bytes))
+}
+
+/// Some disks give an error for a sector that a power cut has torn. Such a block reads as zeros here, which never pass for filler.
+/// It must fail twice, around a good read of the file's label, so that a disk which is away for a moment loses no record.
+fn read_around_torn_blocks<F: File>(file: &F) -> io::Result<Vec<u8>> {
+    let is_unreadable = |offset: usize, buffer: &mut [u8]| match file.read(offset as u64, buffer) {
+        Err(error) if error.raw_os_error() == Some(EIO) => Ok(true),
+        result => result.map(|()| false),
+    };
+    let mut bytes = vec![0; file.size()? as usize];
+    if is_unreadable(0, &mut bytes)? {
+        for (block, offset) in bytes.chunks_mut(F::BLOCK_BYTES).zip((0..).step_by(F::BLOCK_BYTES)) {
+            if is_unreadable(offset, block)? && file.read(0, &mut [0]).and(is_unreadable(offset, block))? {
+                block.fill(0);
+            }
+        }
+    }
+    Ok(bytes)
 }

@@ -163,13 +163,22 @@ fn the_drills_power_cut_loses_just_what_was_not_synced() {
 
 #[test]
 fn a_power_cut_that_destroys_the_block_being_written_loses_nothing_that_was_synced() {
+    assert_keeps_what_was_synced(disk::Memory::lose_power_and_blocks);
+}
+
+#[test]
+fn nor_does_one_that_leaves_that_block_unreadable() {
+    assert_keeps_what_was_synced(disk::Memory::lose_power_and_fail_blocks);
+}
+
+fn assert_keeps_what_was_synced(lose_power: fn(&disk::Memory)) {
     for last in 1..40 {
         let mut machine = Machine::default();
         machine.found().unwrap();
         let mut run = machine.start();
         commit(&mut run, 1..=last);
         write(&mut run, last + 1).unwrap();
-        machine.folder.lose_power_and_blocks();
+        lose_power(&machine.folder);
         machine.lose_power(0);
         assert_eq!(machine.start().node.writes.last(), Some(&last));
     }

@@ -9,7 +9,7 @@
 use raft::eraftpb::{Entry, Message, MessageType};
 use wire::{Addr, Format, PeerMessage};
 
-use super::{Consensus, Fork, Position, codec};
+use super::{Consensus, Fork, Position, assurance::Assurance, codec};
 use crate::env::{Env, wal::Record};
 
 impl Consensus {
@@ -40,11 +40,24 @@ impl Consensus {
     }
 
     /// Returns whether Raft may see the message.
-    pub(super) fn watch_for_fork(&mut self, from: &Addr, message: &Message, env: &mut Env) -> bool {
+    pub(super) fn watch_for_fork(
+        &mut self,
+        from: &Addr,
+        message: &Message,
+        assurance: Assurance,
+        env: &mut Env,
+    ) -> bool {
         use MessageType::{MsgAppend, MsgHeartbeat, MsgHeartbeatResponse};
         let difference = if message.msg_type == MsgAppend { self.first_difference(message) } else { None };
-        let has_forked = difference.is_some_and(|index| index <= message.commit) || self.is_rewritten_by(message);
-        let is_news = has_forked && !self.is_contradicted();
+        let is_rewritten = self.is_rewritten_by(message);
+        if is_rewritten && !self.is_vouched() {
+            // In another run it refuses the winner that it voted for, which then replaces it.
+            self.vouching.revoke(env);
+            return true;
+        }
+        // A leader in doubt has confirmed nothing, and what an overruled one confirms may be lost. Either may be an old copy.
+        let has_forked = difference.is_some_and(|index| index <= message.commit) || is_rewritten;
+        let is_news = has_forked && assurance == Assurance::PLAIN && !self.is_contradicted();
         if is_news {
             self.contradict(false);
             // The commit index is the evidence, and it is otherwise logged only with the next entry.
@@ -63,12 +76,28 @@ impl Consensus {
         if message.msg_type == MsgHeartbeatResponse && message.reject {
             self.fork = Fork::Reported;
         }
+        if message.msg_type == MsgAppend && message.reject {
+            return false;
+        }
         // A deposed leader may differ in entries that it has not committed. Any other is contradicted once it has committed them.
-        difference.is_none() || message.term < self.term()
+        difference.is_none() && !is_rewritten || message.term < self.term()
+    }
+
+    /// Old copies that have run on their own may have had a leader in the same term as the latest folders. So just before its first
+    /// append to a voter, a unanimous winner repeats the entry that this follows, whose contents the voter then compares. It sets `reject`,
+    /// so that a voter which lacks the entry does not take it uncompared. To the version before, it is an ordinary append.
+    pub(super) fn repetition_before(&self, append: &Message) -> Option<Message> {
+        if append.msg_type != MessageType::MsgAppend || !self.won_unanimously() {
+            return None;
+        }
+        self.raw.raft.prs().get(append.to).filter(|progress| progress.matched == 0)?;
+        let entries = vec![self.raw.store().get(append.index)?.clone()].into();
+        let index = append.index - 1;
+        Some(Message { index, log_term: self.term_at(index)?, entries, reject: true, ..append.clone() })
     }
 
     /// Whether a leader has written two entries at one index in one term, and may get both committed. One that has been deposed
-    /// retracts the second, unless it has committed it. An unvouched replica acknowledges neither.
+    /// retracts the second, unless it has committed it.
     fn is_rewritten_by(&self, append: &Message) -> bool {
         let rewrites = |theirs: &Entry| {
             let own = self.raw.store().get(theirs.index);
@@ -77,7 +106,7 @@ impl Consensus {
             })
         };
         let mut lasting = append.entries.iter().filter(|it| append.term >= self.term() || it.index <= append.commit);
-        self.is_vouched() && lasting.any(rewrites)
+        lasting.any(rewrites)
     }
 
     /// The first entry that is committed here, and of which this append shows that its sender has another.

@@ -310,7 +310,7 @@ fn a_range_is_sealed_for_two_seconds_at_most_though_its_machines_become_a_thousa
 #[test]
 #[should_panic(expected = "still sealed")]
 fn known_bug_43_a_range_is_sealed_for_two_seconds_at_most_though_its_machines_are_starved() {
-    assert_seal_is_short(4000);
+    [4000, 8000].into_iter().for_each(assert_seal_is_short);
 }
 
 /// At the seal, every machine becomes so many times slower than a sound one.

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use client::Reply;
 use rayon::prelude::*;
-use sim::{Failure, Parties, Shape, World};
+use sim::{Damage, Failure, Fault, FaultId, Parties, Shape, World};
 use wire::Formats;
 
 use crate::{
@@ -117,4 +117,65 @@ fn a_reverted_leader_that_takes_a_payment_before_it_hears_of_its_successor_does_
         assert!(pays(&mut world)?, "the shard does not serve again");
         Ok(world)
     });
+}
+
+/// The follower is reverted to the moment after `prepare`.
+fn assert_spends_once_after(prepare: impl Fn(&mut World, usize) -> Result<Option<FaultId>, Failure> + Sync) {
+    assert_spends_once(|seed| {
+        let ((mut world, [leader, follower, laggard]), mut snapshot) = (cluster(seed), cluster(seed).0);
+        world.allow_forks();
+        prepare(&mut snapshot, laggard)?;
+        prepare(&mut world, laggard)?.into_iter().try_for_each(|fault| world.heal(fault))?;
+        swap_holder_for_laggard(&mut world, snapshot, [follower, leader, laggard]).map(|()| world)
+    });
+}
+
+#[test]
+fn a_laggard_that_has_been_away_before_and_caught_up_is_awaited_again() {
+    assert_spends_once_after(|world, laggard| {
+        let lag = isolate(world, laggard);
+        pays(world).and_then(|_| world.heal(lag)).and_then(|()| world.run_for(200 * MS)).map(|()| None)
+    });
+}
+
+#[test]
+#[should_panic(expected = "a balance was spent twice")]
+fn known_bug_17_a_machine_may_be_reverted_while_the_archive_is_away() {
+    assert_spends_once_after(|world, _| world.inject(cut(Parties::NODES)).map(|_| None));
+}
+
+#[test]
+#[should_panic(expected = "a balance was spent twice")]
+fn known_bug_17_a_machine_may_be_reverted_to_a_snapshot_that_has_the_latest_mark() {
+    assert_spends_once_after(|world, laggard| {
+        let lag = isolate(world, laggard);
+        pays(world).map(|_| Some(lag))
+    });
+}
+
+#[test]
+#[should_panic(expected = "a balance was spent twice")]
+fn known_bug_5_every_folder_may_go_back_to_a_copy_that_has_the_latest_mark() {
+    assert_spends_once(|seed| {
+        let (mut world, nodes) = cluster(seed);
+        world.allow_forks();
+        nodes.into_iter().for_each(|node| world.back_up(node));
+        assert!(pays(&mut world)?);
+        let cuts =
+            nodes.map(|node| world.inject(Fault::Crash { node, loses_power: true, damage: Some(Damage::Rollback) }));
+        cuts.into_iter().try_for_each(|cut| world.heal(cut?))?;
+        pays(&mut world).map(|_| world)
+    });
+}
+
+#[test]
+#[should_panic(expected = "the shard does not serve again")]
+fn known_bug_k1_a_shard_that_has_lost_two_disks_serves_again_without_a_salvage() {
+    let (mut world, [_, lost @ ..]) = cluster(0);
+    for node in lost {
+        let wipe = Fault::Crash { node, loses_power: true, damage: Some(Damage::Wipe) };
+        world.inject(wipe).and_then(|wipe| world.heal(wipe)).unwrap();
+    }
+    world.run_for(60 * SECOND).unwrap();
+    assert!(pays(&mut world).unwrap(), "the shard does not serve again");
 }

@@ -285,3 +285,55 @@ fn old_copies_that_have_gone_their_own_way_are_outdated_by_an_idle_mark() {
     exchange_folders(&mut world, false);
     assert_eq!(balance(&mut world, newcomer), Some(0));
 }
+
+/// Bug 502. The old copies have committed an election and a comparison, but they have confirmed nothing.
+#[test]
+fn the_latest_folders_are_not_contradicted_by_outdated_copies_that_still_run() {
+    let (mut world, [lower, _]) = two_shards(3, 0);
+    back_up(&mut world);
+    pay(&mut world, lower);
+    archive(&mut world);
+    exchange_folders(&mut world, true);
+    assert_eq!(balance(&mut world, lower[0]), None);
+    for node in 0..3 {
+        exchange_folders_of(&mut world, &[node], true);
+        world.run_for(3 * SECOND).unwrap();
+    }
+    assert_eq!(balance(&mut world, lower[0]), Some(0));
+}
+
+/// Bug 503. Both sets of folders have elected a leader in the same term, so their logs seem to match.
+#[test]
+fn an_old_copy_that_has_answered_reads_is_replaced_when_it_meets_the_latest_folders() {
+    let mut has_matched = false;
+    for seed in 0..6 {
+        let (mut world, [lower, _]) = two_shards(3, seed);
+        back_up(&mut world);
+        let restart = |world: &mut World, nodes: &[usize]| {
+            let stop = |node| world.inject(Fault::Crash { node, loses_power: true, damage: None }).unwrap();
+            let stops = [0, 1, 2].map(stop);
+            world.exchange_folders(nodes);
+            stops.into_iter().try_for_each(|stop| world.heal(stop)).and_then(|()| world.run_for(3 * SECOND)).unwrap();
+            Vec::from_iter(world.replicas(0).iter().map(|it| it.term))
+        };
+        let hang = Fault::Archive { nodes: Parties::NODES, delay: 100_000 * SECOND, failing: 1.0 };
+        let terms = [true, false].map(|is_latest| {
+            let terms = restart(&mut world, if is_latest { &[] } else { &[0, 1, 2] });
+            let outage = world.inject(hang).unwrap();
+            if is_latest {
+                pay(&mut world, lower);
+            }
+            assert!(balance(&mut world, lower[0]).is_some());
+            world.heal(outage).map(|()| terms).unwrap()
+        });
+        if terms[0] != terms[1] {
+            continue;
+        }
+        has_matched = true;
+        restart(&mut world, &[0, 1]);
+        assert_eq!(balance(&mut world, lower[0]), Some(0));
+        let commands = |node| world.replicas(node).iter().map(|it| it.commands).sum::<u64>();
+        assert_eq!(commands(2), commands(0), "with seed {seed} the third replica has skipped a payment");
+    }
+    assert!(has_matched, "the terms differ under every seed");
+}
