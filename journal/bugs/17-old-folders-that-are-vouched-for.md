@@ -90,6 +90,11 @@ The replica then [keeps its state, and stops the shard](../../docs/internals/vou
 (`known_bug_17_a_contradicted_replica_is_kept_*`). Both need the leader to know the first index of each past term, which no snapshot holds.
 A restored *leader* that goes on in its own term forks the log with equal terms, which only a hash chain would show.
 
+### The second payment is prevented
+
+"What no rule can see" was wrong to say that the archive would have to be written before every answer. It is needed only when a voter goes. [Stand-ins](../decisions/stand-ins.md) has the design, its cost, and the three cases that stay open.
+The tests are in `crates/sim/tests/suite/reverted_machines.rs`, and the script is now `disks/machine-restored-with-its-memory`.
+
 ## A torn sector
 
 **How it showed.** The log wrote its last block again with each sync until it was full, and a segment's first records shared a block with its label. A disk that destroys the sector that it is writing when the power goes

@@ -1952,3 +1952,12 @@ No second reader has checked these yet.
 No second reader has checked this yet.
 
 `a_shard_with_a_node_that_is_out_of_memory_opens_no_more_accounts_and_still_pays` wanted the finding as a warning, and now wants it as critical (bug 392).
+## Stand-ins
+
+No second reader has checked these yet.
+
+- `machine-restored-with-its-memory` had to fork. It is now among the scripts of `disks`, and must reject the second payment.
+- `leaving-voter-is-needed` cuts its leader from the archive. Its second payment must be answered while nothing more can be committed, and a leader with an archive now waits 300 ms for a mark.
+- `dead-shard-refuses-only-its-own` lets its first receipt leave the outbox before the kill. The two raced, which decided between 159 and 160. The limit is still 160.
+- `known_bug_43_a_range_is_sealed_*` passed by chance at 4,000 times slower, so it tries 8,000 too.
+- A folder that the simulator puts back has no synced name or byte, as after `cp` (bug 303).
