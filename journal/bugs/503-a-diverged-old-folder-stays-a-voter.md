@@ -6,9 +6,10 @@
 
 **Cause.** Both sets of folders had elected a leader in the same term, so the logs seemed to match.
 
-**Fix.** A unanimous winner repeats the entry that its first append to a voter follows. An unvouched voter with other contents there refuses it, and is replaced.
+**Fix.** A unanimous winner repeats the entry that its first append to a voter follows. A voter with other contents there refuses it, and is replaced.
 
 **What failed.** To put that entry into the append itself stalled 20 tests, since Raft then took each rejection for a stale one. To send it as an ordinary append let a voter that lacked just that entry take it uncompared.
+The next version passed in the simulator and not on real processes, where the third node had kept its witness, and so was vouched for.
 
 **Test.** `an_old_copy_that_has_answered_reads_is_replaced_when_it_meets_the_latest_folders` failed without it.
 

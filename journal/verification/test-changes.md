@@ -1961,3 +1961,4 @@ No second reader has checked these yet.
 - `dead-shard-refuses-only-its-own` lets its first receipt leave the outbox before the kill. The two raced, which decided between 159 and 160. The limit is still 160.
 - `known_bug_43_a_range_is_sealed_*` passed by chance at 4,000 times slower, so it tries 8,000 too.
 - A folder that the simulator puts back has no synced name or byte, as after `cp` (bug 303).
+- `a_drain_aborts_a_split` took the drain's answer before or after the split's refusal. It now takes it before the abort too, which waits for the last voter.

@@ -94,7 +94,7 @@ impl Consensus {
 
     /// It starts another run even if it was unvouched, so that no election in which it has voted under its last number can
     /// vouch for it under the next.
-    fn admit_to_being_old(&mut self, env: &mut Env) {
+    pub(super) fn admit_to_being_old(&mut self, env: &mut Env) {
         self.boots.flaw = Flaw::OldCopy;
         env.wal.append(&Record::OldCopy(self.id()));
         self.vouching.revoke(env);

@@ -50,6 +50,10 @@ impl Consensus {
         use MessageType::{MsgAppend, MsgHeartbeat, MsgHeartbeatResponse};
         let difference = if message.msg_type == MsgAppend { self.first_difference(message) } else { None };
         let is_rewritten = self.is_rewritten_by(message);
+        let is_repetition = message.msg_type == MsgAppend && message.reject;
+        if is_rewritten && is_repetition && assurance != Assurance::PLAIN && self.is_vouched_outright() {
+            self.admit_to_being_old(env);
+        }
         if is_rewritten && !self.is_vouched() {
             // In another run it refuses the winner that it voted for, which then replaces it.
             self.vouching.revoke(env);
@@ -76,7 +80,7 @@ impl Consensus {
         if message.msg_type == MsgHeartbeatResponse && message.reject {
             self.fork = Fork::Reported;
         }
-        if message.msg_type == MsgAppend && message.reject {
+        if is_repetition {
             return false;
         }
         // A deposed leader may differ in entries that it has not committed. Any other is contradicted once it has committed them.

@@ -310,7 +310,10 @@ fn an_old_copy_that_has_answered_reads_is_replaced_when_it_meets_the_latest_fold
         let (mut world, [lower, _]) = two_shards(3, seed);
         back_up(&mut world);
         let restart = |world: &mut World, nodes: &[usize]| {
-            let stop = |node| world.inject(Fault::Crash { node, loses_power: true, damage: None }).unwrap();
+            // Under odd seeds, a witness vouches for the folder that stays.
+            let loses_power = |node| nodes.contains(&node) || nodes.is_empty() || seed % 2 == 0;
+            let stop =
+                |node| world.inject(Fault::Crash { node, loses_power: loses_power(node), damage: None }).unwrap();
             let stops = [0, 1, 2].map(stop);
             world.exchange_folders(nodes);
             stops.into_iter().try_for_each(|stop| world.heal(stop)).and_then(|()| world.run_for(3 * SECOND)).unwrap();

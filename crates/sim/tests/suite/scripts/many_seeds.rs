@@ -289,8 +289,12 @@ fn play_either_way(seeds: u64, script: &str, written: &str, other: &str) {
 #[test]
 fn a_drain_aborts_a_split() {
     let script = include_str!("../../../scripts/many-seeds/drain-aborts-a-split");
-    let refusal = "split root: refused: the shard became busy, or the receiver did not answer\n";
-    play_either_way(20, script, &format!("{refusal}drained: done\n"), &format!("drained: done\n{refusal}"));
+    // The drain is confirmed beside the log, so its answer may come at any point of the abort.
+    let others = |text: &str| text.split_once("drained: done\n").map(|(before, after)| format!("{before}{after}"));
+    (0..20).into_par_iter().for_each(|seed| {
+        let output = goldenscript::generate(&mut Runner::new(seed), script).unwrap();
+        assert_eq!(others(&output), others(script), "with seed {seed}");
+    });
 }
 
 /// Whether the giver's leader also leads the new group is chance.
