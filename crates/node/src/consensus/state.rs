@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use raft::eraftpb::Message;
 use wire::{Addr, LatestBoot, PeerMessage, RaftEntry, ReplicaId};
 
-use super::Position;
+use super::tail::Position;
 
 /// What a replica knows of its own boots and the other voters'.
 #[derive(Clone, Default)]
