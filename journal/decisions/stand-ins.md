@@ -7,14 +7,14 @@ a reverted follower and a laggard, a reverted leader and a laggard, a reverted l
 ## What was built
 
 A mark was already a record, outside the shard, of how far its log had come. It only came too late, and was read too late. So each design makes a leader apply a command when every voter has it, or else when a mark is stored.
-The first three are in `HASH1`, behind a switch. The suite is the simulator's 539 short tests, which took 57 s.
+The first three are in the commit "Try the archive's marks as the acknowledgement of an absent voter, in three designs", behind a switch. The suite is the simulator's 539 short tests, which took 57 s.
 
 | design | what it would close | the suite |
 | --- | --- | --- |
 | A mark before every answer | bug 5 too | 32 failed. Each payment waits for the store, and each batch leaves an object that is never deleted. |
 | A mark before every answer while a voter is away | a snapshot of any age | 15 of the first 295 failed, and it was stopped after 200 s on busy cores. It has the same costs throughout a zone's outage. |
 | One mark each time that a voter is 30 ms late | a snapshot older than the latest mark | 15 failed. Beside a node that stalls for 80 ms of every 100, 1,766 payments of 12,000 took over 3 ms, where none had. Beside a lossy one 1,178 did. A slow zone more than doubled the p99. |
-| The same at 12 ms, but no wait for voters that keep being late (`HASH2`) | the same, unless they do | 5 failed, one because bug 17 no longer showed. **Chosen.** |
+| The same at 12 ms, but no wait for voters that keep being late | the same, unless they do | 5 failed, one because bug 17 no longer showed. **Chosen.** |
 
 The last two pass all four stories. The first two were not judged by them.
 

@@ -35,7 +35,7 @@ impl Accession {
             // Old folders that a power cut or an operator has let vote are judged through their log.
             let is_judged_later = group.consensus.is_in_doubt() || group.consensus.is_overruled();
             if group.shard.served().is_some() && !group.shard.is_outdated() && !is_judged_later {
-                self.rollback.tick(group, env);
+                self.rollback.begin_before_leading(group, env);
                 group.consensus.withhold_victory(true, env);
             }
         }

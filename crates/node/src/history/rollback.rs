@@ -13,7 +13,7 @@
 
 use std::time::Duration;
 
-use ledger::{ArchiveMark, Command, Marker, Prefix, Shard};
+use ledger::{ArchiveMark, Command, FileId, Marker, Prefix, Shard};
 use wire::Unavailable;
 
 use super::timeouts::MARKS_RETRY_INTERVAL;
@@ -32,6 +32,8 @@ pub(crate) struct RollbackCheck {
     state: State,
     /// Whether the latest read of the marks failed.
     has_failed: bool,
+    /// The newest files as its winner knew them, before it had applied its whole log.
+    early_files: Option<Vec<FileId>>,
 }
 
 enum State {
@@ -66,7 +68,10 @@ impl RollbackCheck {
         }
         let is_due = match self.state {
             State::Due(at) => env.now >= at,
-            State::Passed(passed) => Some(passed) != marker,
+            State::Passed(passed) => {
+                self.early_files.take().is_some_and(|early| early != group.shard.newest_files(MAX_SOUGHT_FILES))
+                    || Some(passed) != marker
+            }
             State::Early { .. } => marker.is_some(),
             State::Reading(_) | State::Suspect | State::Overtaken => false,
         };
@@ -106,6 +111,11 @@ impl RollbackCheck {
             (Some(marks), _) if marks.iter().any(|&mark| shard.is_overtaken(mark)) => State::Overtaken,
             (Some(_), Some(marker)) => State::Passed(marker),
         };
+    }
+
+    pub fn begin_before_leading(&mut self, group: &Group, env: &mut Env) {
+        self.tick(group, env);
+        self.early_files = Some(group.shard.newest_files(MAX_SOUGHT_FILES));
     }
 
     /// Takes the marks that a [winner](super::accession) has asked for. Unless the shard plainly passes, its leader reads them again.
