@@ -9,9 +9,9 @@ Bugs 260 to 262 and 444 came from the timer that every new hold had. The rule is
 | --- | --- |
 | It dates everything. | Lost on paper. A bucket tells whole seconds, and one wrong clock would date entries. |
 | Wait whenever it differs. | Lost on paper. A file server that drifts would stop a sound cluster, and so would a step of all nodes that their counts refute. |
-| It has a vote like any clock. | Built first, and lost. A leader whose clocks ran twice too fast carried an old reading along, so the store seemed to side with it, and a key 25 s early was paid. A store on one node's machine would also give that clock two votes. |
+| It has a vote like any clock. | Built first, in `1c0b53f1`, and lost. A leader whose clocks ran twice too fast carried an old reading along, so the store seemed to side with it, and a key 25 s early was paid. A store on one node's machine would also give that clock two votes. |
 | It is needed where no count bears out a majority. It vetoes any winner, and votes only while fresh, and for a clock that some node has counted up to. | Chosen. |
-| The same, and it is ignored while a count bears out the majority. | Built, and lost: a cluster that was frozen whole misdated for ever. Now a jump ahead of the store's clock ties the clocks, and drift does not. |
+| The same, and it is ignored while a count bears out the majority. | In the same commit, and lost: a cluster that was frozen whole misdated for ever. Now a jump ahead of the store's clock ties the clocks, and drift does not. |
 
 The reading comes with each look at the fence, so no message or format changes. A bucket's costs no request, and a folder's one `futimens`.
 

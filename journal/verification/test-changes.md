@@ -1945,6 +1945,7 @@ No second reader has checked these yet.
 - `a_leader_asks_six_nodes_a_second_*` allows six questions for each batch of openings. `slow_answers_move_no_date_off_a_right_clock` has its window of 10 ms one round trip later (bug 260).
 - A `Leap` is never healed, so the simulator's operator sets the clocks if status reports `clocks_tied`. Without that, 6 of 150 seeds of `leaps` waited for ever.
 - `skip_to` moves the monotonic clocks too, as time that passes does. The `disaster` seeds no longer release their holds first.
+- Two outside scenes are unchanged, and still want service by wrong clocks. `holds_through_leaps_of_callers_too` sends keys that are now early, and did not end within 200 s. `clocks_behind_by_less_than_the_outage` should now meet a tie, and was not run.
 - Stricter: a date may be 1 s ahead beside a fast clock, for 4. Dates are judged in seeds that skip time. While most clocks are wrong and the store's is right, dates must be within 3 s, and `complete_until` true.
 
 ## A node that is out of memory is critical
