@@ -7,7 +7,7 @@ a reverted follower and a laggard, a reverted leader and a laggard, a reverted l
 ## What was built
 
 A mark was already a record, outside the shard, of how far its log had come. It only came too late, and was read too late. So each design makes a leader apply a command when every voter has it, or else when a mark is stored.
-The first three are in the commit "Try the archive's marks as the acknowledgement of an absent voter, in three designs", behind a switch. The suite is the simulator's 539 short tests, which took 57 s.
+The first three are in `1054e0e6`, behind a switch. The suite is the simulator's 539 short tests, which took 57 s.
 
 | design | what it would close | the suite |
 | --- | --- | --- |
