@@ -21,3 +21,8 @@ All 10 of the first cases now get the right answer, also from nodes of the last 
 **What no check can see.** A proxy that gives the very answer that a node would is believed: a 204 to a release, or one of the ledger's codes with its status. The last release marks its answers in no other way.
 
 **What was tried to break it.** Another tester reran the first cases, and 10 of 10 passed. In 43 calls in each language, with two tokens and on both releases, no real answer was taken for a proxy's.
+
+## A proxy's own 204
+
+A node's 204 to a release now names the hold in `Idempotency-Key`, and both packages demand that. The request has no such header that a proxy could echo. `a_proxys_own_204_is_no_release` fails in each language without the fix.
+A 200 with a body would have broken programs that expect a 204. The cost is that the new packages get no answer to a release from older nodes, or through a proxy that drops the header. A proxy that uses one of the ledger's codes with its status is still believed.

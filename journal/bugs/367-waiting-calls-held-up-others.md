@@ -13,3 +13,5 @@
 **Cost.** Only their timeout bounds the stalled calls of the library, which take about 300 bytes each.
 
 **What was tried.** In `a56dfc1d` every client refused a dead shard's calls beyond a bound. The simulator's `payments_within_a_healthy_shard_do_not_wait_for_one_that_has_lost_all_of_its_nodes` failed, and rightly: a caller with a long timeout has asked to wait. A node's own client for HTTP keeps counting them, since that count bounds the node's memory.
+
+**What is left.** In an `AsyncClient`, 256 reads that wait for the archive still hold up fresh look-ups and the feed: see `known_bug_367_an_async_clients_reads_of_the_archive_hold_up_no_fresh_look_up`. Its limit guards the process's open files, so the fix of bug 475 does not suit it.

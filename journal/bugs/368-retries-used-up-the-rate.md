@@ -13,3 +13,9 @@
 **Cost.** A shard that comes back overloaded gets the held calls only with its first answer, or after 2 s.
 
 **What was tried.** The library's case, on a fake clock.
+
+## Over HTTP
+
+The packages send a dead shard's transfers to every node in every round, and each node charged them in full. A payment, hold or read that finds its shard out now gets its charge back, and counts among the token's refusals, while those have room.
+The test is `transfers_that_are_refused_for_a_dead_shard_leave_the_tokens_rate_to_others`. So in an outage a token of any rate may have 100,000 such transfers refused in a second.
+Fewer retries in the packages were not built: by arithmetic, even one node a round would have used the whole rate in the script's case.

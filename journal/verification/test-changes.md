@@ -1913,6 +1913,7 @@ No second reader has checked these yet.
 
 - `a_call_that_was_given_up_in_the_queue_is_never_sent` fills its client with calls that are told `TooFast`. It used `ArchiveBehind`, and that such calls fill a client is bug 367.
 - `calls_for_a_shard_that_is_down_take_no_room_however_many_they_are` demands that no call ends early. Its first version demanded a bound, of a design that lost (bug 367).
+- `every_call_reaches_the_ledger` allows `no_answer` for `unknown_currency` if the call was slow enough to have been retried (bug 471). The pretend nodes of `backlog.py` and `connections.mjs` name the hold in their 204 (bug 131).
 - The pretend nodes in `crates/routing/tests/calls` say `StillLeads` only of the route that they know, as real ones do (bug 470).
 ## The salvage seed that rebuilds fees
 

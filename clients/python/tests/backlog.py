@@ -1,6 +1,7 @@
 """Fails unless an `AsyncClient` keeps its own queue apart from a node's silence. Its server is its own."""
 
 import asyncio
+import sys
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, closing, suppress
 
@@ -14,7 +15,7 @@ async def slow_node(seconds: float, requests: list[bytes]) -> AsyncIterator[str]
             while True:
                 requests.append(await reader.readuntil(b"\r\n\r\n"))
                 await asyncio.sleep(seconds)
-                writer.write(b"HTTP/1.1 204 No Content\r\n\r\n")
+                writer.write(b"HTTP/1.1 204 No Content\r\nIdempotency-Key: key\r\n\r\n")
 
     with closing(await asyncio.start_server(serve, "127.0.0.1", 0)) as server:
         yield f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
@@ -39,6 +40,16 @@ async def a_new_call_is_answered_behind_a_backlog_that_cannot_be() -> None:
         await asyncio.gather(*backlog, return_exceptions=True)
 
 
-if __name__ == "__main__":
+async def a_look_up_is_sent_while_others_wait_for_the_archive() -> None:
+    requests = list[bytes]()
+    async with slow_node(60, requests) as url, AsyncClient([url], "token", attempt_timeout=10) as client:
+        calls = [asyncio.create_task(client.look_up("1", key)) for key in ["old"] * 300 + ["fresh"]]
+        await asyncio.wait(calls, timeout=3)
+        assert any(b"fresh" in request for request in requests)
+
+
+if __name__ == "__main__" and "--archive" in sys.argv:
+    asyncio.run(a_look_up_is_sent_while_others_wait_for_the_archive())
+elif __name__ == "__main__":
     asyncio.run(time_in_the_queue_is_not_a_nodes())
     asyncio.run(a_new_call_is_answered_behind_a_backlog_that_cannot_be())

@@ -8,6 +8,9 @@
 /** A process works off so many answers in a small part of the time that a node is given. */
 const MAX_CALLS = 256;
 
+/** A call that has been under way while the process was idle for this long waits for its node, and is no part of a backlog. */
+const PATIENCE_MS = 100;
+
 /** A link of a ring, which can be left from any place. */
 class Waiter {
   earlier: Waiter = this;
@@ -33,7 +36,7 @@ export class Admission {
   /** It stands between the newest waiter and the oldest, and takes a place that nobody waits for. */
   readonly #ends = new Waiter(Infinity, () => this.#free++);
 
-  /** Returns whether the call was admitted in time. If so, `leave` must follow. */
+  /** Returns whether the call was admitted in time. If so, `occupy` must follow. */
   enter(withinMs: number): boolean | Promise<boolean> {
     if (this.#free > 0) {
       this.#free--;
@@ -51,7 +54,21 @@ export class Admission {
     });
   }
 
-  leave(): void {
+  /** Returns what gives an admitted call's place back. A call that `mayWait`, as for the archive, loses it once it does. */
+  occupy(mayWait: boolean): () => void {
+    if (!mayWait) return () => this.#leave();
+    const until = performance.nodeTiming.idleTime + PATIENCE_MS;
+    let hasLeft = false;
+    const leave = (): void => {
+      clearInterval(timer);
+      if (!hasLeft) this.#leave();
+      hasLeft = true;
+    };
+    const timer = setInterval(() => performance.nodeTiming.idleTime >= until && leave(), PATIENCE_MS / 2);
+    return leave;
+  }
+
+  #leave(): void {
     const { later: oldest, earlier: newest } = this.#ends;
     (oldest.halfTime <= performance.now() ? newest : oldest).wake();
   }

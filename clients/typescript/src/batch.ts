@@ -47,6 +47,16 @@ export class Batch {
     return true;
   }
 
+  /** Hands back the transfers that a refusal of the last attempt has named. Returns whether there were any. */
+  sendAlone(places: unknown): boolean {
+    const named = [...this.open].filter((_, place) => Array.isArray(places) && places.includes(place));
+    for (const [key, { resolve }] of named) {
+      this.open.delete(key);
+      resolve(null);
+    }
+    return named.length > 0;
+  }
+
   takeHalf(): Batch {
     const half = new Batch(this.wait, this.began);
     for (const [key, item] of [...this.open].slice(0, this.open.size / 2)) {

@@ -1,5 +1,6 @@
 /** The calls that a wallet makes. */
 
+import { TOKEN_FIELDS, withOwnFields } from "./encoding.js";
 import { NoAnswer, Refused } from "./errors.js";
 import { Gatherer } from "./gathering.js";
 import type { Answer, Form } from "./judging.js";
@@ -13,6 +14,9 @@ const TOKEN_WAIT_MS = 4_000;
 
 /** How long each request of a follower waits for an event. */
 const FOLLOWER_WAIT_MS = 2_000;
+
+/** The refusals that follow from a request and its token's grant, neither of which changes between attempts. */
+const LASTING: models.Code[] = ["invalid_request", "body_too_large", "forbidden"];
 
 // The fields by which each success is told from a proxy's own JSON.
 const ACCOUNT = ["id", "currency", "key"];
@@ -64,21 +68,17 @@ export class Client {
 
   /** Reserves money, at most once for this account and key. A transfer whose `hold` is this key captures it. */
   hold(key: string, hold: models.NewHold): Promise<Outcome<models.Hold>> {
-    return this.#once(this.#transport.send("POST", "/v1/holds", HOLD, hold, key));
+    return this.#once(this.#transport.send("POST", "/v1/holds", HOLD, hold, key, { about: key }));
   }
 
   /** Pays out the whole balance and closes the account, at most once for this key. A new key sweeps again. */
   closeAccount(key: string, id: string, sweepTo: string): Promise<Outcome<models.Sweep>> {
-    return this.#once(this.#transport.send("POST", path("accounts", id, "close"), SWEEP, { sweep_to: sweepTo }, key));
+    return this.#once(this.#transport.send("POST", path("accounts", id, "close"), SWEEP, { sweep_to: sweepTo }, key, { about: key }));
   }
 
   /** Frees what the hold reserves, if it is still open. After `hold_not_found` this call will free nothing. */
   async releaseHold(account: string, key: string): Promise<void> {
-    try {
-      await this.#call("DELETE", path("accounts", account, "holds", key), null);
-    } catch (error) {
-      throw error instanceof RefusedRetry && error.problem.status === 404 ? unanswered(error) : error;
-    }
+    await change(this.#transport.send("DELETE", path("accounts", account, "holds", key), null, undefined, undefined, { about: key }));
   }
 
   /** What became of a key. Null is not final: an attempt may still be on its way. */
@@ -93,27 +93,30 @@ export class Client {
 
   /** Opens an empty account, unless it exists with this currency. */
   openAccount(id: string, currency: string): Promise<models.Account> {
-    return this.#call("PUT", path("accounts", id), ACCOUNT, { currency });
+    return this.#create(path("accounts", id), ACCOUNT, { currency });
   }
 
   /** Freezes or thaws an account that has this version. After `version_mismatch` this call changes nothing. */
   async setFrozen(id: string, frozen: boolean, version: number): Promise<models.Account> {
     try {
-      const [target, change] = [path("accounts", id), { frozen, version }];
-      return (await this.#transport.send<models.Account>("PATCH", target, ACCOUNT, change, newKey(), { isNamed: false })).body;
+      return (await this.#transport.send<models.Account>("PATCH", path("accounts", id), ACCOUNT, { frozen, version }, newKey())).body;
     } catch (error) {
-      if (!(error instanceof RefusedRetry && [404, 409].includes(error.problem.status))) throw error;
+      if (!(error instanceof RefusedRetry) || LASTING.includes(error.code)) throw error;
       // Only the opposite change, from that very version, shows that no attempt has taken effect or ever will.
       const account = await this.account(id).catch((cause) => (cause instanceof Refused ? null : Promise.reject(cause)));
-      throw account?.frozen === !frozen && account.version === version + 1 ? error : unanswered(error);
+      throw account?.frozen === !frozen && account.version === version + 1 ? error : error.unanswered();
     }
   }
 
   /** An account's entries, newest first. It reads pages as needed. */
-  async *entries(account: string, { since, until, pageSize = 100 }: EntriesOptions = {}): AsyncGenerator<models.Entry> {
+  entries(account: string, { since, until, pageSize = 100 }: EntriesOptions = {}): AsyncGenerator<models.Entry> {
     const query = new URLSearchParams({ limit: String(pageSize) });
     if (since) query.set("since", since.toISOString());
     if (until) query.set("until", until.toISOString());
+    return this.#entries(account, query);
+  }
+
+  async *#entries(account: string, query: URLSearchParams): AsyncGenerator<models.Entry> {
     for (;;) {
       const page = await this.#read<models.Statement>(`${path("accounts", account, "entries")}?${query}`, STATEMENT, "history");
       yield* page.entries;
@@ -130,7 +133,12 @@ export class Client {
   }
 
   /** Every page of the change feed from there on, through any outage. After 2 s with no event, a page is empty. */
-  async *follow(options: FeedOptions = {}): AsyncGenerator<models.Changes> {
+  follow({ prefix, cursor, limit }: FeedOptions = {}): AsyncGenerator<models.Changes> {
+    // A generator would read the caller's object only at its first page.
+    return this.#follow({ prefix, cursor, limit });
+  }
+
+  async *#follow(options: FeedOptions): AsyncGenerator<models.Changes> {
     for (;;) {
       // A retry from `now` starts later than the first attempt did, so that one must not wait.
       const asked = this.changes({ ...options, waitMs: options.cursor === "now" ? 0 : FOLLOWER_WAIT_MS });
@@ -143,12 +151,12 @@ export class Client {
 
   /** Creates a currency, unless it exists with this supply. */
   createCurrency(code: string, supply: number): Promise<models.Currency> {
-    return this.#call("PUT", path("currencies", code), CURRENCY, { supply });
+    return this.#create(path("currencies", code), CURRENCY, { supply });
   }
 
   /** Makes a token. If an answer is lost, the retry makes a second, and nobody has the secret of the first. */
   createToken(token: models.NewToken): Promise<models.TokenChange> {
-    return this.#changeToken("POST", "/v1/tokens", token);
+    return this.#changeToken("POST", "/v1/tokens", withOwnFields(token, TOKEN_FIELDS));
   }
 
   /** Revokes the token with this id, for good. After `NoAnswer` some nodes may still take it. */
@@ -156,13 +164,13 @@ export class Client {
     return this.#changeToken("DELETE", path("tokens", id));
   }
 
-  async #changeToken(method: string, path: string, body?: object): Promise<models.TokenChange> {
-    const expected = { nodeWaitMs: TOKEN_WAIT_MS, mayEndToken: method === "DELETE" };
-    return (await this.#transport.send<models.TokenChange>(method, path, TOKEN_CHANGE, body, undefined, expected)).body;
+  #changeToken(method: string, path: string, body?: object): Promise<models.TokenChange> {
+    return change(this.#transport.send(method, path, TOKEN_CHANGE, body, undefined, { nodeWaitMs: TOKEN_WAIT_MS }));
   }
 
-  async #call<T>(method: string, path: string, form: Form, body?: object): Promise<T> {
-    return (await this.#transport.send<T>(method, path, form, body)).body;
+  #create<T>(path: string, form: Form, body: object): Promise<T> {
+    // What exists with other contents does so for good.
+    return change(this.#transport.send<T>("PUT", path, form, body), "conflict");
   }
 
   async #read<T>(path: string, form: Form, lane?: Lane, nodeWaitMs?: number): Promise<T> {
@@ -194,8 +202,13 @@ export class Client {
   }
 }
 
-function unanswered(refusal: Refused): NoAnswer {
-  return new NoAnswer(`one attempt had no answer, and may take effect; a later one got ${refusal.message}`);
+/** The answer to a change that has no key. A retry's refusal stands only if every attempt must get it. */
+async function change<T>(sending: Promise<Answer<T>>, ...lasting: models.Code[]): Promise<T> {
+  try {
+    return (await sending).body;
+  } catch (error) {
+    throw error instanceof RefusedRetry && ![...LASTING, ...lasting].includes(error.code) ? error.unanswered() : error;
+  }
 }
 
 function path(...segments: string[]): string {

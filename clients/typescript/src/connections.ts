@@ -94,19 +94,23 @@ const pools = new Map<string, Pool>();
 /** Gives the whole answer, or throws. It follows no redirect. */
 export function exchange(address: string, { method, headers, body, onLine }: HttpRequest, limits: Limits): Promise<HttpResponse> {
   return new Promise((resolve, reject) => {
-    const url = new URL(address);
+    const [url, began] = [new URL(address), performance.now()];
     const pool = pools.get(url.origin) ?? new Pool();
     pools.set(url.origin, pool);
     let request: http.ClientRequest | undefined;
-    const fail = (error: unknown): void => {
+    const lose = (error: unknown): void => {
+      if (request) pool.closeIdleSince(began);
       reject(error);
+    };
+    const fail = (error: unknown): void => {
+      lose(error);
       clearTimeout(timer);
       pool.forget(waiter);
       request?.destroy();
     };
     const timer = setTimeout(() => fail(new Error(`no whole answer in ${limits.timeoutMs} ms`)), limits.timeoutMs);
     // A request can close with neither an answer nor an error.
-    const onEarlyClose = (): void => reject(new Error("the connection closed without an answer"));
+    const onEarlyClose = (): void => lose(new Error("the connection closed without an answer"));
     const use = (connection: Connection): void => {
       try {
         request = (url.protocol === "https:" ? https : http).request(url, { method, headers, agent: connection });
@@ -114,7 +118,7 @@ export function exchange(address: string, { method, headers, body, onLine }: Htt
         connection.socket.destroy();
         return fail(error);
       }
-      request.on("error", reject).on("close", onEarlyClose);
+      request.on("error", lose).on("close", onEarlyClose);
       request.on("close", () => {
         clearTimeout(timer);
         // The agent takes its socket back only after this event.

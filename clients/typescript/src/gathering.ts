@@ -9,7 +9,7 @@ import { setImmediate as nextTurn, setTimeout as sleep } from "node:timers/promi
 
 import { Batch, type Ending, TRANSFER } from "./batch.js";
 import type { Limits } from "./connections.js";
-import { encode } from "./encoding.js";
+import { encode, TRANSFER_FIELDS, withOwnFields } from "./encoding.js";
 import { NoAnswer, Refused } from "./errors.js";
 import type { Answer, Result } from "./judging.js";
 import type { NewTransfer, Transfer } from "./models.js";
@@ -43,6 +43,7 @@ export class Gatherer {
   /** Returns a success, or throws `Refused` or `NoAnswer`. */
   async send(key: string, transfer: NewTransfer): Promise<Answer<Transfer>> {
     const began = performance.now();
+    transfer = withOwnFields(transfer, TRANSFER_FIELDS);
     const { wait = "settled" } = transfer;
     const leaves = this.#lastLeft + this.#requests * SPACING_MS;
     const isPlain = !("id" in transfer || "toJSON" in transfer);
@@ -55,7 +56,7 @@ export class Gatherer {
       // The caller may have changed its object since the call.
       transfer = { ...JSON.parse(json), id: undefined, wait };
     }
-    return this.#counted(this.#transport.send("POST", "/v1/transfers", TRANSFER, transfer, key, { lane: "transfers", began }));
+    return this.#counted(this.#transport.send("POST", "/v1/transfers", TRANSFER, transfer, key, { about: key, lane: "transfers", began }));
   }
 
   #join(wait: string, key: string, json: string, leaves: number): Promise<Ending> {
@@ -84,6 +85,7 @@ export class Gatherer {
   }
 
   async #deliver(batch: Batch): Promise<void> {
+    if (batch.open.size === 0) return;
     const attempt = async (node: string, limits: Limits): Promise<Result<unknown>> => {
       const before = batch.open.size;
       const result = await batch.attempt(node, this.#transport.headers, limits);
@@ -97,7 +99,8 @@ export class Gatherer {
       if (!(error instanceof Refused)) batch.end(error instanceof NoAnswer ? error : new NoAnswer(String(error)));
       else if (error.code === "unauthorized") batch.end(error);
       else if (batch.open.size === 1) batch.end(null);
-      // One transfer that is malformed or forbidden gets all refused. Halving finds it.
+      else if (batch.sendAlone(error.problem.places)) await this.#deliver(batch);
+      // One transfer may have got all refused. Halving finds it.
       else await Promise.all([batch.takeHalf(), batch].map((half) => this.#deliver(half)));
     }
   }

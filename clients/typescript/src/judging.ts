@@ -18,7 +18,7 @@ export interface Answer<T> {
   replayed: boolean;
 }
 
-/** The fields that a call's success has, or null if it has no body. */
+/** The fields that a call's success has, or null if it has no body, and names its key in a header. */
 export type Form = readonly string[] | null;
 
 export interface Failure {
@@ -41,8 +41,10 @@ export function failureOf(error: unknown): Failure {
 export function judge<T>({ status, headers, text }: HttpResponse, form: Form, key?: string): Result<T> {
   const body: unknown = status === 204 ? {} : JSON.parse(text);
   const replayed = headers["idempotent-replayed"] === "true";
-  if (isObject(body) && isSuccess(body, status, form) && isAbout(key, body.id)) return { body: body as T, replayed };
-  // Only a rejection names its key.
+  if (isObject(body) && isSuccess(body, status, form) && isAbout(key, form ? body.id : headers["idempotency-key"])) {
+    return { body: body as T, replayed };
+  }
+  // Of the problems, only a rejection names its key.
   if (!isAbout(key, headers["idempotency-key"] ?? key)) return { reason: `a ${status} that is about another key`, retryAfterMs: 0 };
   return judgeProblem(body, status, replayed, 1_000 * (Number(headers["retry-after"]) || 0));
 }

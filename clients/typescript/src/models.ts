@@ -270,6 +270,8 @@ export interface components {
             detail: string;
             /** @description With `unknown_account`: which of the transfer's accounts does not exist. */
             field?: "from" | "to" | "fees";
+            /** @description If a batch of transfers is malformed or forbidden for the sake of some of them: their places in it, from 0. */
+            places?: number[];
             /** @description With `balance`: the payer's sequence number at that balance. */
             sequence?: number;
             status: number;

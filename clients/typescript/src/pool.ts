@@ -23,6 +23,9 @@ const REQUESTS_PER_DIAL = 4;
 const MAX_DIALS = 32;
 
 export class Connection extends Agent {
+  /** By `performance.now`. */
+  idleSince = 0;
+
   constructor(readonly socket: Socket, readonly protocol: string, readonly defaultPort: number) {
     super({ keepAlive: true, maxSockets: 1, timeout: KEEP_ALIVE_MS });
   }
@@ -59,8 +62,14 @@ export class Pool {
   giveBack(connection: Connection): void {
     if (!connection.socket.writable || !connection.socket.readable) return;
     const waiter = this.#nextWaiter();
+    connection.idleSince = performance.now();
     if (waiter) waiter.use(connection);
     else this.#idle.push(connection);
+  }
+
+  /** A request that began then has lost its connection. Those that have carried no answer since may be as dead. */
+  closeIdleSince(began: number): void {
+    for (const { socket, idleSince } of this.#idle) if (idleSince <= began) socket.destroy();
   }
 
   #nextWaiter(): Waiter | undefined {

@@ -37,12 +37,10 @@ export type Lane = "transfers" | "history" | "others";
 
 interface Expectations {
   lane?: Lane;
-  /** Whether a success must have the key as its id. */
-  isNamed?: boolean;
+  /** The key that a success must name. */
+  about?: string;
   /** How long a sound node may itself wait. */
   nodeWaitMs?: number;
-  /** Whether an earlier attempt may be the reason why the token is refused, which is then no answer. */
-  mayEndToken?: boolean;
   /** When the call began, by `performance.now`. */
   began?: number;
   /** A node that is asked first, and whose answer does not draw other calls to it. */
@@ -50,7 +48,18 @@ interface Expectations {
 }
 
 /** A refusal that came after an attempt which may have taken effect, or may yet. */
-export class RefusedRetry extends Refused {}
+export class RefusedRetry extends Refused {
+  readonly #excuse?: string;
+
+  constructor({ problem, replayed }: Refused, excuse?: string) {
+    super(problem, replayed);
+    this.#excuse = excuse;
+  }
+
+  unanswered(): NoAnswer {
+    return new NoAnswer(`an attempt may have taken effect, or may yet; a later one got ${withExcuse(this.message, this.#excuse)}`);
+  }
+}
 
 export class Transport {
   /**
@@ -87,18 +96,17 @@ export class Transport {
   async send<T>(method: string, path: string, form: Form, body?: object, key?: string, expected: Expectations = {}): Promise<Answer<T>> {
     const headers = key === undefined ? this.headers : { ...this.headers, "Idempotency-Key": key.trim() };
     const request = { method, headers, body: body && encode(body) };
-    const named = expected.isNamed === false ? undefined : key;
     for (const [name, value] of Object.entries(headers)) validateHeaderValue(name, value);
     const attempt = (node: string, limits: Limits): Promise<Result<T>> =>
       exchange(node + path, request, limits)
-        .then((response) => judge<T>(response, form, named))
+        .then((response) => judge<T>(response, form, expected.about))
         .catch(failureOf);
     return this.retry(attempt, expected);
   }
 
   /** Makes attempts until one is a success, or throws `Refused` or `NoAnswer`. */
   async retry<T>(attempt: (node: string, limits: Limits) => Promise<Result<T>>, expected: Expectations): Promise<Answer<T>> {
-    const { lane = "others", nodeWaitMs = 0, mayEndToken = false, began = performance.now(), chosen } = expected;
+    const { lane = "others", nodeWaitMs = 0, began = performance.now(), chosen } = expected;
     const deadline = began + this.timeoutMs;
     let attemptTimeoutMs = this.#attemptTimeoutMs + nodeWaitMs;
     let backoffMs = MIN_BACKOFF_MS;
@@ -117,6 +125,7 @@ export class Transport {
       if (!(await this.#lanes[lane].enter(Math.max(0, Math.min(deadline - performance.now(), MAX_TIMER_MS))))) {
         throw new NoAnswer(`no answer in ${this.timeoutMs} ms, behind this client's other calls; ${withExcuse(reason, excuse)}`);
       }
+      const leave = this.#lanes[lane].occupy(lane === "history");
       try {
         const order = chosen ? [chosen, ...this.#others(chosen)] : [...this.#nodes.slice(skipped), ...this.#nodes.slice(0, skipped)];
         for (const node of order) {
@@ -140,17 +149,14 @@ export class Transport {
             reason = `${node}: ${result.message}`;
           } else {
             if (node !== chosen) [this.#nodes, this.#suspectsFirst] = [[node, ...this.#others(node)], false];
-            if (result instanceof Refused) throw isRetry ? new RefusedRetry(result.problem, result.replayed) : result;
+            if (result instanceof Refused) throw isRetry ? new RefusedRetry(result, excuse) : result;
             return result;
           }
         }
       } finally {
-        this.#lanes[lane].leave();
+        leave();
       }
-      if (unauthorized && !isUnsure) {
-        if (!(isRetry && mayEndToken)) throw unauthorized;
-        throw new NoAnswer(`an attempt may have taken effect; ${withExcuse(unauthorized.message, excuse)}`);
-      }
+      if (unauthorized && !isUnsure) throw isRetry ? new RefusedRetry(unauthorized, excuse) : unauthorized;
       const pauseMs = retryAfterMs + Math.random() * backoffMs;
       await sleep(Math.max(0, Math.min(pauseMs, Math.ceil(deadline - performance.now()) + 1)));
       backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);

@@ -6,9 +6,10 @@ import dns from "node:dns/promises";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { syncBuiltinESMExports } from "node:module";
+import { json } from "node:stream/consumers";
 import { test } from "node:test";
 
-import { Client, NoAnswer, Refused } from "pennyrail";
+import { Client, newKey, NoAnswer, Refused } from "pennyrail";
 
 const CLOSED = "http://127.0.0.1:1";
 
@@ -19,7 +20,7 @@ async function serve(context, handler) {
   return `http://127.0.0.1:${server.address().port}`;
 }
 
-const released = (_, response) => response.writeHead(204).end();
+const released = (_, response) => response.writeHead(204, { "Idempotency-Key": "key" }).end();
 const notFound = (_, response) => response.writeHead(404).end('{"status": 404, "code": "hold_not_found", "detail": ""}');
 const releaseAt = (...nodes) => new Client(nodes, "token").releaseHold("1", "key");
 
@@ -52,7 +53,7 @@ test("a proxy that switches protocols is passed over", { timeout: 30_000 }, asyn
 });
 
 test("a firewall that demands a user agent lets the client through", async (context) => {
-  await releaseAt(await serve(context, (request, response) => response.writeHead(request.headers["user-agent"] ? 204 : 403).end()));
+  await releaseAt(await serve(context, (request, response) => (request.headers["user-agent"] ? released(request, response) : response.writeHead(403).end())));
 });
 
 test("a stall brings few dials, and no call waits for them", async (context) => {
@@ -112,4 +113,46 @@ test("a value that JSON would drop or make null is refused, and an absent one is
     await assert.rejects(create(value), { code: "invalid_request" });
   }
   for (const value of [undefined, null, 5]) await assert.rejects(create(value), { code: "hold_not_found" });
+});
+
+test("a field that is a getter or is inherited is sent like any other", async (context) => {
+  const bodies = [];
+  const refuse = async (request, response) => {
+    bodies.push(await json(request));
+    response.writeHead(401).end('{"status": 401, "code": "unauthorized", "detail": ""}');
+  };
+  const [client, cap] = [new Client([await serve(context, refuse)], "token"), { name: "fares", period: 1, max: 700 }];
+  class Fare {
+    amount = 1;
+    get cap() {
+      return cap;
+    }
+    get label() {
+      return "not the ledger's";
+    }
+  }
+  await Promise.all(Array.from({ length: 50 }, () => client.transfer(newKey(), new Fare())));
+  const sent = bodies.flatMap((body) => body.transfers ?? body).map(({ id: _id, ...fare }) => fare);
+  assert.deepEqual(sent, Array(50).fill({ amount: 1, cap }));
+  await assert.rejects(client.createToken(Object.assign(Object.create({ max_amount: 5 }), { name: "gate" })));
+  assert.deepEqual(bodies.find((body) => body.name), { name: "gate", max_amount: 5 });
+});
+
+test("an iterator's arguments are fixed when it is made", async (context) => {
+  const echo = ({ url }, response) => response.end(JSON.stringify({ entries: [url], events: [url], cursor: "", caught_up: true }));
+  const [client, options, since] = [new Client([await serve(context, echo)], "token"), { prefix: "0" }, new Date(0)];
+  const [pages, entries] = [client.follow(options), client.entries("1", { since })];
+  options.prefix = "1";
+  since.setFullYear(2000);
+  assert.match((await pages.next()).value.events[0], /prefix=0/);
+  assert.match((await entries.next()).value, /since=1970/);
+});
+
+test("reads that wait for the archive hold up no other", async (context) => {
+  const answerFresh = ({ url }, response) =>
+    url.endsWith("fresh") && response.writeHead(404).end('{"status": 404, "code": "transfer_not_found", "detail": ""}');
+  const client = new Client([await serve(context, answerFresh)], "token", { attemptTimeoutMs: 10_000 });
+  const old = Array.from({ length: 300 }, () => client.lookUp("1", "old").catch(() => "held up"));
+  assert.equal(await Promise.race([client.lookUp("1", "fresh"), ...old]), null);
+  await Promise.all(old);
 });

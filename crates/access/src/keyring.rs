@@ -179,6 +179,16 @@ impl TokenState {
         }
     }
 
+    /// Counts a request that has found its shard out among the refusals instead, if they have room. Such a request is sent
+    /// again and again, to every node, and would use up the rate that requests for other shards need.
+    pub fn refund(&self) {
+        if let Some(cost) = self.cost(1)
+            && self.refusals.try_charge(REFUSED_REQUEST_COST)
+        {
+            self.requests.refund(cost);
+        }
+    }
+
     /// Counts one HTTP request or frame, in which this many requests were refused.
     pub fn count_refusal(&self, requests: u32) {
         self.refusals.charge(REFUSED_MESSAGE_COST + REFUSED_REQUEST_COST * requests);

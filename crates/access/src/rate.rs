@@ -43,6 +43,10 @@ impl RateLimit {
         self.charge_within(Duration::MAX, cost);
     }
 
+    pub fn refund(&self, cost: Duration) {
+        _ = self.paid_until.fetch_update(SeqCst, SeqCst, |until| until.checked_sub(cost.as_nanos() as u64));
+    }
+
     fn charge_within(&self, max_ahead: Duration, cost: Duration) -> bool {
         let now = self.made.elapsed().as_nanos() as u64;
         let charge = |until: u64| {

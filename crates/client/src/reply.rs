@@ -212,7 +212,7 @@ pub enum Error {
     /// The account, node, policy or logbook is not at the version that was named, but at this one. Another change has been made since.
     #[error("the version is now {0}; read it again, and decide whether the change is still wanted")]
     OtherVersion(u64),
-    /// The token is not valid, or does not allow the request.
+    /// The token is not valid, or does not allow the request. After an attempt that may have made a change, it is [`Unknown::Denied`].
     #[error("{0}")]
     Denied(Denial),
     /// The account's currency has not been created.
@@ -242,7 +242,7 @@ pub enum Unknown {
     /// The last reason given before the deadline.
     #[error("{0}")]
     Unavailable(Unavailable),
-    /// This attempt at a transfer was not looked at, but an earlier one may have been.
+    /// This attempt at a transfer or another change was not looked at, but an earlier one may have been.
     #[error("{0}")]
     Denied(Denial),
     /// No node answered, and one that was asked speaks this other version of the wire format.

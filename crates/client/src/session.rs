@@ -292,6 +292,16 @@ struct Settling {
     left: Vec<(AccountId, ReceiptId)>,
 }
 
+impl<T> Pending<T> {
+    /// Whether its request makes a change that has no key. A probe before one does not, and tokens have a protocol of their own.
+    fn is_change(&self) -> bool {
+        match self.follow_up.as_deref() {
+            Some(follow_up) => matches!(follow_up, FollowUp::Changing(_) | FollowUp::Order(..)),
+            None => matches!(self.kind, Kind::Released | Kind::Opened | Kind::Begun | Kind::Done | Kind::Trusted),
+        }
+    }
+}
+
 impl<T: Clone> Session<T> {
     /// Starts with no routes, and learns them from redirects. `entropy` must differ from run to run.
     pub fn new(entropy: u64, seeds: Vec<Addr>) -> Self {
@@ -371,7 +381,15 @@ impl<T: Clone> Session<T> {
     /// Takes in responses that arrived together, which is cheaper than one by one.
     pub fn handle_all(&mut self, now: Duration, from: &Addr, responses: impl IntoIterator<Item = Response>) {
         let mut unfinished = Vec::new();
-        self.calls.handle_all(now, &mut self.routes, from, responses, |pending, answer| match pending {
+        self.calls.handle_all(now, &mut self.routes, from, responses, |pending, answer, is_retry| match pending {
+            // A grant never changes, but the token may have been taken for an earlier attempt.
+            _ if let Answer::Denied(denial) = answer
+                && is_retry
+                && denial != Denial::Forbidden
+                && pending.is_change() =>
+            {
+                self.replies.push((pending.tag, pending.kind.failed(Unknown::Denied(denial).into())))
+            }
             Pending { follow_up: Some(_), .. } | Pending { kind: Kind::Routes, .. } => {
                 unfinished.push((pending, answer))
             }

@@ -11,7 +11,7 @@ use std::{
 };
 
 use pennyrail_client::{
-    Bulk, BulkError, Client, Commit, ConnectError, Credentials, PayError, Refill, Unknown, Wait, new_transfer_id,
+    Bulk, BulkError, Client, Commit, ConnectError, Credentials, Error, PayError, Refill, Unknown, Wait, new_transfer_id,
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -21,7 +21,7 @@ use types::{
     Account, AccountId, Amount, Entry, Fact, Instruction, Key, Outcome, Page, Query, QueryResult, ReceiptId, Record,
     Rejection, SetFrozen, Stream, Timestamp, Transfer, TransferId,
 };
-use wire::{Addr, Answer, DataOp, Hello, Op, Request, Response, Unavailable};
+use wire::{Addr, Answer, DataOp, Denial, Hello, Op, Request, Response, Unavailable};
 
 /// Starts a node that answers by `script`, last request first. It hangs up when the script has no answer.
 async fn node(script: impl FnMut(Op) -> Option<Answer> + Send + 'static) -> Addr {
@@ -116,6 +116,40 @@ async fn nothing_but_an_outcome_is_taken_for_a_rejection() {
             .with_timeout(Duration::from_millis(500));
         assert_eq!(client.transfer(transfer(5), Wait::Committed).await, Err(PayError::Unknown(why)));
     }
+}
+
+#[tokio::test]
+async fn a_change_is_not_called_denied_after_an_attempt_that_may_have_made_it() {
+    for (losses, error) in [(0, Error::Denied(Denial::Revoked)), (1, Unknown::Denied(Denial::Revoked).into())] {
+        let client = async || {
+            let mut answers = vec![None; losses].into_iter();
+            let node = node(move |op| match op {
+                Op::Data(DataOp::ReadHold { .. }) => Some(Answer::HoldIsOpen),
+                Op::Data(DataOp::ProbeFrozen(_)) => Some(Answer::OtherVersion(0)),
+                Op::Data(DataOp::ProbeOpen { .. }) => Some(Answer::NotOpen { since: Some(Default::default()) }),
+                Op::Data(DataOp::WhoLeads { .. }) => Some(Answer::Done),
+                _ => answers.next().unwrap_or(Some(Answer::Denied(Denial::Revoked))),
+            });
+            Client::new(vec![node.await], Credentials::default())
+        };
+        assert_eq!(client().await.release_hold(1.into(), new_transfer_id()).await, Err(error.clone()));
+        assert_eq!(client().await.set_frozen(1.into(), true, 0).await, Err(error.clone()));
+        assert_eq!(client().await.open(1.into(), "PNY".parse().unwrap()).await, Err(error));
+    }
+}
+
+/// A node drops the connection at a request that it cannot read, as this one does at a read.
+#[tokio::test]
+#[should_panic(expected = "the payment was held up")]
+async fn known_bug_371_a_request_that_a_node_cannot_read_holds_up_no_other() {
+    let node = node(|op| committed(0, None).filter(|_| !matches!(op, Op::Data(DataOp::Read(_)))));
+    let client = Client::new(vec![node.await], Credentials::default()).with_timeout(Duration::from_secs(1));
+    let (patient, accounts) =
+        (client.with_timeout(Duration::from_secs(2)), Vec::from_iter((0..1000).map(AccountId::from)));
+    let reads = futures_util::future::join_all(accounts.iter().map(|&id| patient.account(id)));
+    let transfers = Vec::from_iter((1..=1000).map(transfer));
+    let (_, paid) = tokio::join!(reads, client.transfer_batch(&transfers, Wait::Committed));
+    assert!(paid.iter().all(Result::is_ok), "the payment was held up");
 }
 
 #[tokio::test]

@@ -22,10 +22,10 @@ use crate::{
     view,
 };
 
-/// Whether the caller has asked for [`LINES`], and can be sent chunks.
+/// Whether the caller has asked for [`LINES`].
 pub(crate) fn wants_lines(head: &Head) -> bool {
     let mut types = head.values("accept").flat_map(|list| list.split(|&byte| byte == b','));
-    !head.is_http_10 && types.any(|media_type| media_type.trim_ascii().eq_ignore_ascii_case(LINES.as_bytes()))
+    types.any(|media_type| media_type.trim_ascii().eq_ignore_ascii_case(LINES.as_bytes()))
 }
 
 #[derive(Serialize, ToSchema)]
@@ -134,7 +134,7 @@ pub(crate) fn post_batch(
     let (transfers, wait) = parse::batch(body?)?;
     let payees: usize = transfers.iter().map(|transfer| 1 + transfer.terms.fees.len()).sum();
     let has_room = prepayment.settle(caller, payees);
-    transfers.iter().try_for_each(|transfer| caller.permit(&Op::pay(transfer.clone())))?;
+    Problem::of_any(transfers.iter().map(|transfer| Ok(caller.permit(&Op::pay(transfer.clone()))?)))?;
     if !has_room {
         return Err(PayError::Unknown(load.refuse(transfers.len())).into());
     }

@@ -9,9 +9,9 @@
 use std::{sync::Arc, time::Duration};
 
 use access::TokenState;
-use client::{Release, Reply};
+use client::{Error, PayError, Release, Reply, Unknown};
 use types::{AccountId, TransferId, UsedKey};
-use wire::{Scope, TokenId};
+use wire::{Scope, TokenId, Unavailable};
 
 use crate::{
     BATCH, ConnectionAuth, HOLDS, Load, MAX_BODY_BYTES, OPENINGS, Problem, TRANSFERS,
@@ -146,7 +146,7 @@ impl Admitted {
                 Work::Statement(Listing::start(caller.clone(), account, query?, load, call)?)
             }
         };
-        Ok(Job { token: caller.id, may_read: caller.grant.has(Scope::Read), work })
+        Ok(Job { token: caller.id, may_read: caller.grant.has(Scope::Read), caller, work })
     }
 }
 
@@ -155,6 +155,7 @@ impl Admitted {
 pub struct Job {
     pub token: TokenId,
     may_read: bool,
+    caller: Arc<TokenState>,
     work: Work,
 }
 
@@ -173,6 +174,13 @@ impl Job {
     pub fn hear(&mut self, place: u16, mut reply: Reply, call: impl Calls) {
         if !self.may_read {
             reply.conceal_balance();
+        }
+        if let Reply::Paid(Err(PayError::Unknown(why)))
+        | Reply::Held(Err(PayError::Unknown(why)))
+        | Reply::Read(Err(Error::Unknown(why))) = reply
+            && matches!(why, Unknown::Unavailable(Unavailable::NoOwner | Unavailable::Unreachable))
+        {
+            self.caller.refund();
         }
         match (&mut self.work, reply) {
             (Work::Pay(payment), reply) => payment.hear(place, reply, call),

@@ -6,6 +6,7 @@ use access::TokenState;
 use axum::{
     extract::{Path, rejection::PathRejection},
     http::StatusCode,
+    response::IntoResponse,
 };
 use client::{Ask, Error, Held, PayError, Release, Reply, Unknown};
 use types::{AccountId, Hold, TransferId, UsedKey};
@@ -73,7 +74,8 @@ impl Holding {
     delete, path = "/v1/accounts/{id}/holds/{key}",
     params(("id" = schema::AccountId, Path), ("key" = schema::UsedKey, Path)),
     responses(
-        (status = 204, description = "It is not open, and never will be again"),
+        (status = 204, description = "It is not open, and never will be again",
+            headers(("Idempotency-Key" = String, description = "The hold's key, which a proxy's own 204 lacks"))),
         (status = 404, description = "The key has opened no hold so far", body = Problem, content_type = MEDIA_TYPE),
         (status = "default", description = "Any other error", body = Problem, content_type = MEDIA_TYPE),
     )
@@ -82,15 +84,16 @@ pub async fn delete_hold(
     CallersClient(client): CallersClient,
     caller: Caller,
     segments: Result<Path<(String, String)>, PathRejection>,
-) -> Result<StatusCode, Problem> {
+) -> Result<impl IntoResponse, Problem> {
     let Path((account, id)) = segments?;
     let (account, UsedKey(id)) = (parse::text("id", &account)?, parse::text("key", &id)?);
     caller.permit(&Op::Data(DataOp::ReleaseHold { account, id }))?;
-    status_of(account, id, client.release_hold(account, id).await)
+    confirm(account, id, client.release_hold(account, id).await)?;
+    Ok((StatusCode::NO_CONTENT, [("idempotency-key", id.to_string())]))
 }
 
-fn status_of(account: AccountId, id: TransferId, is_closed: Result<bool, Error>) -> Result<StatusCode, Problem> {
-    is_closed?.then_some(StatusCode::NO_CONTENT).ok_or_else(|| Problem::no_such_hold(account, id))
+fn confirm(account: AccountId, id: TransferId, is_closed: Result<bool, Error>) -> Result<(), Problem> {
+    is_closed?.then_some(()).ok_or_else(|| Problem::no_such_hold(account, id))
 }
 
 /// [`delete_hold`] on the fast path.
@@ -121,7 +124,7 @@ impl Releasing {
 
     pub fn answer(&self, json: &mut Vec<u8>) -> Answer {
         let outcome = self.outcome.clone().unwrap_or(Err(Unknown::Silence.into()));
-        status_of(self.release.account, self.release.id, outcome)
-            .map_or_else(|it| Answer::refusing(it, json), Answer::empty)
+        confirm(self.release.account, self.release.id, outcome)
+            .map_or_else(|it| Answer::refusing(it, json), |()| Answer::empty(self.release.id))
     }
 }

@@ -28,7 +28,7 @@ pub struct Answer {
     pub status: StatusCode,
     media_type: Option<&'static str>,
     is_replayed: bool,
-    /// A success has its key in its body. With this in a header, a caller can tell that a rejection is its own too.
+    /// A success has its key in its body. With this in a header, a caller can tell that a rejection or a 204 is its own too.
     key: Option<TransferId>,
 }
 
@@ -52,8 +52,9 @@ impl Answer {
         }
     }
 
-    pub(crate) fn empty(status: StatusCode) -> Answer {
-        Answer { status, media_type: None, is_replayed: false, key: None }
+    /// A 204 that is about this key.
+    pub(crate) fn empty(key: TransferId) -> Answer {
+        Answer { status: StatusCode::NO_CONTENT, media_type: None, is_replayed: false, key: Some(key) }
     }
 
     pub(crate) fn into_line(self, json: &mut Vec<u8>) -> Answer {
@@ -69,6 +70,10 @@ impl Answer {
     /// A node that `is_cut_off` asks for no pause, since another may well answer at once.
     pub fn write_headers(&self, response: &mut ResponseWriter, is_cut_off: bool) {
         self.media_type.into_iter().for_each(|media_type| response.header("content-type", media_type));
+        if self.media_type == Some(LINES) {
+            // Or nginx would keep every line until the last.
+            response.header("x-accel-buffering", "no");
+        }
         let elsewhere = (is_cut_off && self.status == StatusCode::SERVICE_UNAVAILABLE).then_some(("retry-after", "0"));
         for (name, value) in
             elsewhere.or(problem::advice(self.status)).into_iter().chain(self.is_replayed.then_some(REPLAYED))

@@ -299,7 +299,7 @@ fn batch_by_transfer(body: &[u8]) -> Result<(Vec<Instruction>, Wait), Problem> {
         fields.transfers.into_iter().enumerate().map(|(place, json)| {
             keyed(json).map_err(|problem: Problem| problem.of_batch(&format!("transfers[{place}]")))
         });
-    Ok((transfers.collect::<Result<_, _>>()?, wait(fields.wait).map_err(|problem| problem.of_batch("the body"))?))
+    Ok((Problem::of_any(transfers)?, wait(fields.wait).map_err(|problem| problem.of_batch("the body"))?))
 }
 
 /// The value of each of these names, where an empty one is the same as none. None if the query repeats a name, or has another.
@@ -343,10 +343,16 @@ fn time(name: &str, text: &str) -> Result<Timestamp, Problem> {
 }
 
 /// A time with any offset. One without an offset would depend on the machine that reads it.
+/// Generated clients leave out the offset's colon, or put spaces between the parts, which a query may spell as `+`.
 pub fn rfc_3339(text: &str) -> Result<DateTime<FixedOffset>, Invalid> {
-    DateTime::parse_from_rfc3339(text.trim()).map_err(|_| {
-        Invalid("a time is in RFC 3339, like 2027-01-05T06:00:00Z, and ends in Z or an offset like +01:00")
-    })
+    const LOOSE: [&str; 3] = ["%Y-%m-%dT%H:%M:%S%.f%z", "%Y-%m-%d %H:%M:%S%.f %z", "%Y-%m-%d+%H:%M:%S%.f+%z"];
+    let text = text.trim();
+    // These formats alone would take 05-01-27 for a day in the year 5.
+    let loosely = |format| DateTime::parse_from_str(text, format).ok().filter(|_| text.find('-') == Some(4));
+    DateTime::parse_from_rfc3339(text)
+        .ok()
+        .or_else(|| LOOSE.into_iter().find_map(loosely))
+        .ok_or(Invalid("a time is in RFC 3339, like 2027-01-05T06:00:00Z, and ends in Z or an offset like +01:00"))
 }
 
 /// A segment of the path, or any other text that has a `name`.
@@ -534,6 +540,9 @@ mod tests {
         for (time, milliseconds) in [
             ("1970-01-01T00:00:01Z", 1000),
             ("1970-01-01T01:00:01+01:00", 1000),
+            ("1970-01-01T01:00:01.000000%2B0100", 1000),
+            ("1970-01-01%2001:00:01%20%2B01:00", 1000),
+            ("1970-01-01+01%3A00%3A01+%2B01%3A00", 1000),
             ("1970-01-01T01%3A00%3A01%2B01%3A00", 1000),
             ("1969-12-31T23:00:00.002-01:00", 2),
             ("1970-01-01T00:00:00.002001Z", 3),

@@ -40,6 +40,10 @@ pub struct Problem {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false, inline)]
     field: Option<Field>,
+    /// If a batch of transfers is malformed or forbidden for the sake of some of them: their places in it, from 0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false, value_type = Option<Vec<u16>>)]
+    places: Option<Box<[u16]>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
@@ -54,7 +58,17 @@ impl Problem {
     fn new(code: Code, detail: impl ToString) -> Problem {
         let title = code.status().canonical_reason().unwrap_or_default();
         let (status, detail) = (code.status().as_u16(), detail.to_string());
-        Problem { r#type: "about:blank", title, status, code, detail, balance: None, sequence: None, field: None }
+        Problem {
+            r#type: "about:blank",
+            title,
+            status,
+            code,
+            detail,
+            balance: None,
+            sequence: None,
+            field: None,
+            places: None,
+        }
     }
 
     pub fn invalid(detail: impl ToString) -> Problem {
@@ -70,6 +84,18 @@ impl Problem {
     pub(crate) fn of_batch(self, place: &str) -> Problem {
         let advice = "this request paid nothing, but an earlier one may have; mend it, and send it with the same keys";
         Problem { code: Code::InvalidBatch, detail: format!("{advice}. In {place}: {}", self.detail), ..self }
+    }
+
+    /// What has come of each transfer of a batch, or else the first problem, with the places of all that have one.
+    pub(crate) fn of_any<T>(results: impl Iterator<Item = Result<T, Problem>>) -> Result<Vec<T>, Problem> {
+        let (mut results, mut sound) = (results.zip(0..), Vec::new());
+        while let Some((result, first)) = results.next() {
+            sound.push(result.map_err(|problem| {
+                let others = results.by_ref().filter_map(|(result, place)| result.is_err().then_some(place));
+                Problem { places: Some([first].into_iter().chain(others).collect()), ..problem }
+            })?);
+        }
+        Ok(sound)
     }
 
     pub fn no_such_account(id: AccountId) -> Problem {

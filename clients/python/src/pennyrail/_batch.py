@@ -42,6 +42,13 @@ class Batch:
         self.open[key] = (text, resolve)
         self._bytes += len(text)
 
+    def send_alone(self, places: object) -> bool:
+        """Hands back the transfers that a refusal of the last attempt has named. Returns whether there were any."""
+        named = [key for place, key in enumerate(self.open) if isinstance(places, list) and place in places]
+        for key in named:
+            self.open.pop(key)[1](None)
+        return bool(named)
+
     def take_half(self) -> "Batch":
         half = Batch(self.wait, self.began)
         half.open = dict(self.open.popitem() for _ in range(len(self.open) // 2))

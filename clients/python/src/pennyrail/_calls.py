@@ -23,6 +23,9 @@ _TOKEN_WAIT = 4.0
 # How many milliseconds each request of a follower waits for an event.
 _FOLLOWER_WAIT_MS = 2000
 
+# The refusals that follow from a request and its token's grant, neither of which changes between attempts.
+_LASTING: tuple[models.Code, ...] = ("invalid_request", "body_too_large", "forbidden")
+
 # The fields by which each success is told from a proxy's own JSON.
 _ACCOUNT = {"id", "currency", "key"}
 _CHANGES = {"events", "cursor", "caught_up"}
@@ -72,21 +75,16 @@ class Calls:
     def hold(self, key: str, hold: models.NewHold) -> Coroutine[Any, Any, Outcome[models.Hold]]:
         """Reserves money, at most once for this account and key. A transfer whose `hold` is this key captures it."""
         text = encode(hold)
-        return _outcome(lambda: self._transport.send("POST", "/v1/holds", _HOLD, text, key))
+        return _outcome(lambda: self._transport.send("POST", "/v1/holds", _HOLD, text, key, about=key))
 
     async def close_account(self, key: str, id: str, sweep_to: str) -> Outcome[models.Sweep]:
         """Pays out the whole balance and closes the account, at most once for this key. A new key sweeps again."""
         path, text = _path("accounts", id, "close"), encode({"sweep_to": sweep_to})
-        return await _outcome(lambda: self._transport.send("POST", path, _SWEEP, text, key))
+        return await _outcome(lambda: self._transport.send("POST", path, _SWEEP, text, key, about=key))
 
     async def release_hold(self, account: str, key: str) -> None:
         """Frees what the hold reserves, if it is still open. After `hold_not_found` this call will free nothing."""
-        try:
-            await self._call("DELETE", _path("accounts", account, "holds", key), form=None)
-        except RefusedRetry as refusal:
-            if refusal.problem["status"] == 404:
-                raise _unanswered(refusal) from refusal
-            raise
+        await _change(self._transport.send("DELETE", _path("accounts", account, "holds", key), form=None, about=key))
 
     async def look_up(self, payer: str, key: str) -> models.PastTransfer | None:
         """What became of a key. None is not final: an attempt may still be on its way."""
@@ -99,16 +97,16 @@ class Calls:
 
     async def open_account(self, id: str, currency: str) -> models.Account:
         """Opens an empty account, unless it exists with this currency."""
-        return cast(models.Account, await self._call("PUT", _path("accounts", id), _ACCOUNT, {"currency": currency}))
+        return cast(models.Account, await self._create(_path("accounts", id), _ACCOUNT, {"currency": currency}))
 
     async def set_frozen(self, id: str, frozen: bool, version: int) -> models.Account:
         """Freezes or thaws an account that has this version. After `version_mismatch` this call changes nothing."""
         path, change = _path("accounts", id), encode({"frozen": frozen, "version": version})
         try:
-            answer = await self._transport.send("PATCH", path, _ACCOUNT, change, new_key(), is_named=False)
+            answer = await self._transport.send("PATCH", path, _ACCOUNT, change, new_key())
             return cast(models.Account, answer.body)
         except RefusedRetry as refusal:
-            if refusal.problem["status"] not in (404, 409):
+            if refusal.code in _LASTING:
                 raise
             # Only the opposite change, from that very version, shows that no attempt has taken effect or ever will.
             account = None
@@ -116,7 +114,7 @@ class Calls:
                 account = await self.account(id)
             if account is not None and (account["frozen"], account["version"]) == (not frozen, version + 1):
                 raise
-            raise _unanswered(refusal) from refusal
+            raise refusal.unanswered() from refusal
 
     async def entries(
         self, account: str, *, since: datetime | None = None, until: datetime | None = None, page_size: int = 100
@@ -161,24 +159,23 @@ class Calls:
 
     async def create_currency(self, code: str, supply: int) -> models.Currency:
         """Creates a currency, unless it exists with this supply."""
-        return cast(models.Currency, await self._call("PUT", _path("currencies", code), _CURRENCY, {"supply": supply}))
+        return cast(models.Currency, await self._create(_path("currencies", code), _CURRENCY, {"supply": supply}))
 
     def create_token(self, token: models.NewToken) -> Coroutine[Any, Any, models.TokenChange]:
         """Makes a token. If an answer is lost, the retry makes a second, and nobody has the secret of the first."""
-        return self._create_token(encode(token))
+        return self._change_token("POST", "/v1/tokens", encode(token))
 
-    async def _create_token(self, text: str) -> models.TokenChange:
-        answer = await self._transport.send("POST", "/v1/tokens", _TOKEN_CHANGE, text, node_wait=_TOKEN_WAIT)
-        return cast(models.TokenChange, answer.body)
+    async def _change_token(self, method: str, path: str, text: str | None = None) -> models.TokenChange:
+        sending = self._transport.send(method, path, _TOKEN_CHANGE, text, node_wait=_TOKEN_WAIT)
+        return cast(models.TokenChange, await _change(sending))
 
     async def revoke_token(self, id: str) -> models.TokenChange:
         """Revokes the token with this id, for good. After `NoAnswer` some nodes may still take it."""
-        path = _path("tokens", id)
-        answer = await self._transport.send("DELETE", path, _TOKEN_CHANGE, node_wait=_TOKEN_WAIT, may_end_token=True)
-        return cast(models.TokenChange, answer.body)
+        return await self._change_token("DELETE", _path("tokens", id))
 
-    async def _call(self, method: str, path: str, form: Form, body: Mapping[str, object] | None = None) -> Any:
-        return (await self._transport.send(method, path, form, None if body is None else encode(body))).body
+    async def _create(self, path: str, form: Form, body: Mapping[str, object]) -> Any:
+        # What exists with other contents does so for good.
+        return await _change(self._transport.send("PUT", path, form, encode(body)), "conflict")
 
     async def _find(self, path: str, form: Form, missing: models.Code, lane: Lane = "others") -> Any:
         try:
@@ -204,8 +201,14 @@ async def _outcome(send: Callable[[], Awaitable[Answer]]) -> Outcome[Any]:
     return Committed(answer.body, answer.replayed)
 
 
-def _unanswered(refusal: Refused) -> NoAnswer:
-    return NoAnswer(f"one attempt had no answer, and may take effect; a later one got {refusal}")
+async def _change(sending: Awaitable[Answer], *lasting: models.Code) -> Any:
+    """The answer to a change that has no key. A retry's refusal stands only if every attempt must get it."""
+    try:
+        return (await sending).body
+    except RefusedRetry as refusal:
+        if refusal.code in (*_LASTING, *lasting):
+            raise
+        raise refusal.unanswered() from refusal
 
 
 def _path(*segments: str) -> str:

@@ -94,14 +94,15 @@ class Connections:
 
     async def request(self, node: str, request: Request, timeout: float) -> Response:
         """Returns the whole answer, or raises one of `ERRORS`."""
-        deadline, url, pool = time.monotonic() + timeout, urlsplit(node), self._pools[node]
-        connection = None
+        began, url, pool = time.monotonic(), urlsplit(node), self._pools[node]
+        deadline, connection = began + timeout, None
         try:
             connection = await pool.take(deadline)
             return await connection.exchange(url.netloc.rpartition("@")[2], url.path + request.path, request, deadline)
-        except OSError as error:
+        except ERRORS as error:
             if connection is None:
                 raise ConnectError(error) from error
+            pool.close_idle_since(began)
             raise
         finally:
             if connection and not connection.prepare_for_next():

@@ -69,7 +69,7 @@ class Gatherer:
         self._count(1)
         try:
             return await self.transport.send(
-                "POST", "/v1/transfers", TRANSFER, payment.alone(), payment.key, lane="transfers", began=began
+                "POST", "/v1/transfers", TRANSFER, payment.alone(), payment.key, about=payment.key, lane="transfers", began=began
             )
         finally:
             self._count(-1)
@@ -136,8 +136,8 @@ class Gatherer:
                     batch.end(refusal)
                 elif len(batch.open) == 1:
                     batch.end(None)
-                else:
-                    # One transfer that is malformed or forbidden gets all refused. Halving finds it.
+                elif not batch.send_alone(refusal.problem.get("places")):
+                    # One transfer may have got all refused. Halving finds it.
                     self._launch(batch.take_half(), 0)
             finally:
                 self._count(-1)

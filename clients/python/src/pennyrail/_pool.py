@@ -44,8 +44,8 @@ class Pool(Generic[C]):
         self._runtime = runtime
         self._connect = connect
         self._lock = threading.Lock()
-        # Each with the time until which it is kept. The most recently used is last.
-        self._idle = deque[tuple[C, float]]()
+        # Each with the time since which it has been idle, and that until which it is kept. The most recently used is last.
+        self._idle = deque[tuple[C, float, float]]()
         self._waiters = deque[_Waiter[C]]()
         # The requests that have a connection or want one.
         self._users = 0
@@ -72,6 +72,12 @@ class Pool(Generic[C]):
             self._users -= 1
             if connection:
                 self._offer(connection, _KEEP_ALIVE)
+
+    def close_idle_since(self, began: float) -> None:
+        """A request that began then has lost its connection. Those that have carried no answer since may be as dead."""
+        with self._lock:
+            while self._idle and self._idle[0][1] <= began:
+                self._idle.popleft()[0].stream.close()
 
     def close(self) -> None:
         with self._lock:
@@ -131,14 +137,14 @@ class Pool(Generic[C]):
         elif self._is_closed:
             result.stream.close()
         else:
-            self._idle.append((result, time.monotonic() + keep_alive))
+            self._idle.append((result, now := time.monotonic(), now + keep_alive))
 
     def _take_idle(self) -> C | None:
         now = time.monotonic()
-        while self._idle and self._idle[0][1] <= now:
+        while self._idle and self._idle[0][2] <= now:
             self._idle.popleft()[0].stream.close()
         while self._idle:
-            connection, until = self._idle.pop()
+            connection, _, until = self._idle.pop()
             if now < until and not connection.stream.has_ended():
                 return connection
             connection.stream.close()

@@ -32,7 +32,7 @@ _MAX_BACKOFF = 2.0
 # The most seconds that one attempt is given. A socket refuses a timeout that is too large.
 _MAX_ATTEMPT = 86_400.0
 
-# The fields that a call's success has, or None if it has no body.
+# The fields that a call's success has, or None if it has no body, and names its key in a header.
 Form: TypeAlias = set[str] | None
 
 # A call waits for admission only behind those of its own lane. A read of history may wait long, for the archive or an event.
@@ -67,6 +67,13 @@ Result: TypeAlias = Answer | Refused | Failure
 class RefusedRetry(Refused):
     """A refusal that came after an attempt which may have taken effect, or may yet."""
 
+    def __init__(self, problem: Problem, replayed: bool = False, excuse: str | None = None) -> None:
+        super().__init__(problem, replayed)
+        self._excuse = excuse
+
+    def unanswered(self) -> NoAnswer:
+        return NoAnswer(f"an attempt may have taken effect, or may yet; a later one got {_with_excuse(str(self), self._excuse)}")
+
 
 class Transport:
     def __init__(
@@ -97,23 +104,22 @@ class Transport:
         text: str | None = None,
         key: str | None = None,
         *,
-        is_named: bool = True,
+        about: str | None = None,
         lane: Lane = "others",
         node_wait: float = 0,
-        may_end_token: bool = False,
         began: float | None = None,
     ) -> Answer:
-        """Makes one call, as `retry` does. With `is_named`, a success must have the key as its id."""
+        """Makes one call, as `retry` does. A success must name the key that the call is `about`, if any."""
         headers = self.headers if key is None else self.headers | {"Idempotency-Key": key}
         request = Request(method, path, headers, None if text is None else text.encode())
 
         async def attempt(node: str, timeout: float) -> Result:
             try:
-                return judge(await self.connections.request(node, request, timeout), form, key if is_named else None)
+                return judge(await self.connections.request(node, request, timeout), form, about)
             except (*ERRORS, ValueError) as error:
                 return Failure.of(error)
 
-        return await self.retry(attempt, began or time.monotonic(), lane=lane, node_wait=node_wait, may_end_token=may_end_token)
+        return await self.retry(attempt, began or time.monotonic(), lane=lane, node_wait=node_wait)
 
     async def retry(
         self,
@@ -123,13 +129,11 @@ class Transport:
         chosen: str | None = None,
         lane: Lane = "others",
         node_wait: float = 0,
-        may_end_token: bool = False,
     ) -> Answer:
         """Calls `attempt` with a node and its seconds until there is a success, or raises `Refused` or `NoAnswer`.
 
         A `chosen` node is asked first, and its answer does not draw other calls to it. `node_wait` is how long a sound
-        node may itself wait. With `may_end_token`, an earlier attempt may be the reason why the token is refused, so
-        that is no answer.
+        node may itself wait.
         """
         deadline = began + self.timeout
         attempt_timeout, backoff = self._attempt_timeout + node_wait, _MIN_BACKOFF
@@ -162,12 +166,10 @@ class Transport:
                         if node != chosen:
                             self.nodes, self._suspects_first = [node, *self._others(node)], False
                         if isinstance(result, Refused):
-                            raise RefusedRetry(result.problem, result.replayed) if is_retry else result
+                            raise RefusedRetry(result.problem, result.replayed, excuse) if is_retry else result
                         return result
             if unauthorized is not None and not is_unsure:
-                if is_retry and may_end_token:
-                    raise NoAnswer(f"an attempt may have taken effect; {_with_excuse(str(unauthorized), excuse)}")
-                raise unauthorized
+                raise RefusedRetry(unauthorized.problem, excuse=excuse) if is_retry else unauthorized
             pause = retry_after + random.uniform(0, backoff)
             await self.runtime.sleep(max(0, min(pause, deadline - time.monotonic())))
             backoff = min(2 * backoff, _MAX_BACKOFF)
@@ -195,9 +197,9 @@ def judge(response: Response, form: Form, key: str | None) -> Result:
     status, fields = response.status, response.headers
     body = {} if status == 204 else json.loads(response.content)
     replayed = fields.get("idempotent-replayed") == "true"
-    if is_success(body, status, form) and _is_about(key, body.get("id")):
+    if is_success(body, status, form) and _is_about(key, fields.get("idempotency-key") if form is None else body.get("id")):
         return Answer(body, replayed)
-    # Only a rejection names its key.
+    # Of the problems, only a rejection names its key.
     if not _is_about(key, fields.get("idempotency-key", key)):
         return Failure(f"a {status} that is about another key")
     retry_after = fields.get("retry-after", "")

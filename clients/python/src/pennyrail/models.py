@@ -279,6 +279,10 @@ class Problem(TypedDict):
     """
     With `unknown_account`: which of the transfer's accounts does not exist.
     """
+    places: NotRequired[list[int]]
+    """
+    If a batch of transfers is malformed or forbidden for the sake of some of them: their places in it, from 0.
+    """
     sequence: NotRequired[int]
     """
     With `balance`: the payer's sequence number at that balance.

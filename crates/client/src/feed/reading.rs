@@ -20,6 +20,9 @@ const MAX_PARALLEL_READS: usize = 16;
 const MAX_GAPS: usize = 16;
 /// A longer window may reach into the archive, so a shard is asked where it should end.
 const MAX_UNMEASURED_WINDOW_MS: u64 = 30_000;
+/// A page with no event ends after this long, or after its wait, if its cursor has moved. A caller that gave up on it would
+/// begin again from the old cursor, for ever.
+const QUIET_PAGE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// One page of the change feed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -123,7 +126,11 @@ impl Reading {
 
     /// A page of up to `limit` events. With none to give it waits up to `wait` for one, and it is given up `timeout` after that.
     pub fn new(cursor: FeedCursor, limit: u32, wait: Duration, timeout: Duration) -> Reading {
-        let part = |&stretch: &Stretch| Part { stretch, present: None, is_left_out: false, horizon: None };
+        // A part that was left out in the middle of a bucket keeps a sliver of a window. It waits for the next one all the same.
+        let window_end = cursor.stretches.iter().map(|stretch| stretch.until).max();
+        let was_left_out = |it: Stretch| it.head.is_some() && it.until == it.reach() && Some(it.until) < window_end;
+        let part =
+            |&stretch: &Stretch| Part { stretch, present: None, is_left_out: was_left_out(stretch), horizon: None };
         let parts = Vec::from_iter(cursor.stretches.iter().map(part));
         Reading {
             stage: if parts.iter().any(Part::is_unread) { Stage::Reading } else { Stage::Resting },
@@ -220,15 +227,24 @@ impl Reading {
         }
         // After a wait, one more window brings the cursor up to date.
         let has_waited = elapsed >= self.wait && self.has_caught_up() && stage != Stage::Watching;
-        Ok(self.is_ready() || has_waited || elapsed >= self.wait.saturating_add(self.timeout))
+        let is_due =
+            elapsed >= self.wait.max(QUIET_PAGE_TIMEOUT) && matches!(self.stage, Stage::Resting | Stage::Reading);
+        Ok(self.is_ready()
+            || has_waited
+            || is_due && self.has_moved()
+            || elapsed >= self.wait.saturating_add(self.timeout))
+    }
+
+    fn has_moved(&self) -> bool {
+        let lowest = |all: &[Stretch]| all.iter().map(|it| (it.since, it.keys.first, it.head)).min();
+        self.cursor.source != Source::Now
+            && (!self.events.is_empty() || lowest(&self.stretches()) > lowest(&self.cursor.stretches))
     }
 
     /// The page as it stands. It fails if trouble has kept it from any event and from any progress.
     pub fn finish(self) -> Result<Changes, FeedError> {
         let (caught_up, stretches) = (self.has_caught_up(), self.stretches());
-        let lowest = |all: &[Stretch]| all.iter().map(|it| (it.since, it.keys.first, it.head)).min();
-        let has_moved = !self.events.is_empty() || lowest(&stretches) > lowest(&self.cursor.stretches);
-        if self.cursor.source == Source::Now || !caught_up && !has_moved {
+        if self.cursor.source == Source::Now || !caught_up && !self.has_moved() {
             return Err(self.trouble.unwrap_or(Unknown::Silence.into()).into());
         }
         Ok(Changes { events: self.events, cursor: FeedCursor { stretches, ..self.cursor }, caught_up })

@@ -23,3 +23,4 @@ mod rules;
 mod s3;
 mod terms;
 mod up;
+mod waiting;

@@ -2,9 +2,13 @@
 
 use std::{
     fs,
+    io::Read,
+    os::{fd::OwnedFd, unix::net::UnixStream},
     pin::pin,
     process::Output,
     task::{Context, Waker},
+    thread,
+    time::Duration,
 };
 
 use client::FeedCursor;
@@ -48,6 +52,23 @@ fn the_cursor_passes_no_event_that_is_left_in_a_pipe() {
     let output = shell(&bench, r#""$0" changes --cursor-file cursor | (dd bs=1 count=1; sleep 0.2)"#);
     assert_eq!(output.stdout, b"{");
     assert!(!bench.dir.path().join("cursor").exists());
+}
+
+/// That is what Node.js gives a child for a pipe.
+#[test]
+fn the_cursor_passes_no_event_that_is_left_in_a_socket() {
+    let (bench, cursor) = (with_history(), "cursor");
+    for reads_all in [false, true] {
+        let (parent, output) = UnixStream::pair().unwrap();
+        let mut changes = bench.command(PROGRAM, bench.cluster.admin.secret().reveal());
+        changes.args(["changes", "--cursor-file", cursor]).current_dir(bench.dir.path()).stdout(OwnedFd::from(output));
+        let mut child = changes.spawn().unwrap();
+        drop(changes);
+        (&parent).take(if reads_all { u64::MAX } else { 1 }).read_to_end(&mut Vec::new()).unwrap();
+        thread::sleep(Duration::from_millis(200));
+        drop(parent);
+        assert_eq!([child.wait().unwrap().success(), bench.dir.path().join(cursor).exists()], [reads_all; 2]);
+    }
 }
 
 #[test]

@@ -17,7 +17,7 @@ use server::{
     drill::{Faults, Nodes},
     local::Process,
 };
-use wire::{Failpoint, NodeStatus, ReplicaStatus, Role, Roster, Route, Stage};
+use wire::{Failpoint, Grant, NodeStatus, ReplicaStatus, Role, Roster, Route, Stage};
 
 use crate::harness::{Bench, TEST_TIMEOUT, assert_fails, currency, eventually, top_up};
 
@@ -106,6 +106,35 @@ fn calls_that_wait_for_a_dead_shard_take_none_of_a_clients_room_for_others() {
     pair.pay(pair.neighbour);
     // This is the count by which batches are refused over HTTP.
     eventually(|| (pair.bench.client.unanswered() == 0).then_some(()));
+}
+
+/// The token may make 200 requests a second, and offers 1,000.
+#[test]
+#[ignore = "long"]
+fn transfers_that_are_refused_for_a_dead_shard_leave_the_tokens_rate_to_others() {
+    let mut pair = Pair::start();
+    let (token, _) = pair.bench.token(Grant { rate: Some(200), ..Grant::unlimited("app") });
+    pair.kill(pair.doomed.clone());
+    let transfer = || serde_json::json!({ "id": top_up().id.to_string(), "from": pair.stranger.to_string(), "to": pair.neighbour.to_string(), "amount": 1 });
+    let batch = serde_json::json!({ "transfers": Vec::from_iter((0..100).map(|_| transfer())) }).to_string();
+    let send = || pair.bench.http(pair.healthy[0], &token, "POST /v1/transfers/batch", &batch).0;
+    eventually(|| {
+        thread::scope(|scope| {
+            let sent = [(); 10].map(|()| (thread::sleep(Duration::from_millis(100)), scope.spawn(send)).1);
+            (sent.map(|it| it.join().unwrap()) == [503; 10]).then_some(())
+        })
+    });
+}
+
+#[test]
+#[ignore = "long"]
+fn changes_prints_the_healthy_shards_events_before_it_fails() {
+    let mut pair = Pair::start();
+    let cursor = pair.get("/v1/changes?cursor=now").1["cursor"].clone();
+    pair.kill(pair.doomed.clone());
+    pair.pay(pair.neighbour);
+    let output = pair.run(&["changes", "--cursor", cursor.as_str().unwrap()]);
+    assert_eq!((output.status.success(), String::from_utf8_lossy(&output.stdout).lines().count()), (false, 2));
 }
 
 /// Each would otherwise hold its connection, and its place among the transfers of batches, for five seconds.

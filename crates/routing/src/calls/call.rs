@@ -23,7 +23,7 @@ pub(super) struct Call<T> {
     /// With no leader to ask: how many nodes have been tried in vain.
     pub turn: u16,
     pub may_relay: bool,
-    pub was_sent: bool,
+    pub attempts: u8,
     pub was_carried: bool,
     pub deadline: Duration,
     pub timer: Duration,
@@ -58,7 +58,7 @@ impl<T> Call<T> {
             token,
             tag,
             may_relay: true,
-            was_sent: false,
+            attempts: 0,
             was_carried: false,
             deadline,
             timer: deadline,

@@ -48,7 +48,7 @@ impl<T> Calls<T> {
 
     /// The gateway that this call should go through, if any.
     pub(super) fn gateway(&self, now: Duration, routes: &Routes, call: &Call<T>) -> Option<Addr> {
-        if call.was_sent || !call.may_gather() {
+        if call.attempts > 0 || !call.may_gather() {
             return None;
         }
         self.gateway_for(now, routes, call.route.as_deref())

@@ -198,18 +198,18 @@ impl<T> Calls<T> {
         response: Response,
     ) -> Option<(T, Answer)> {
         let mut ended = None;
-        self.handle_all(now, routes, from, [response], |tag, answer| ended = Some((tag, answer)));
+        self.handle_all(now, routes, from, [response], |tag, answer, _| ended = Some((tag, answer)));
         ended
     }
 
-    /// Like `handle`, for responses that came together. It gives `end` each call that they end.
+    /// Like `handle`, for responses that came together. It gives `end` each call that they end, and whether it had made other attempts.
     pub fn handle_all(
         &mut self,
         now: Duration,
         routes: &mut Routes,
         from: &Addr,
         responses: impl IntoIterator<Item = Response>,
-        mut end: impl FnMut(T, Answer),
+        mut end: impl FnMut(T, Answer, bool),
     ) {
         if self.health.hear(now, from) {
             self.gathering.begin_frame();
@@ -217,13 +217,13 @@ impl<T> Calls<T> {
         let mut answered = Answered::default();
         for response in responses {
             if let Some(tag) = self.end_first(now, routes, from, &response, &mut answered) {
-                end(tag, response.answer);
+                end(tag, response.answer, false);
                 continue;
             }
             self.note_answered(now, from, std::mem::take(&mut answered));
             self.single_out(response.id);
-            if let Some((tag, answer)) = self.handle_singly(now, routes, from, response) {
-                end(tag, answer);
+            if let Some((call, answer)) = self.handle_singly(now, routes, from, response) {
+                end(call.tag, answer, call.attempts > 1);
             }
         }
         self.note_answered(now, from, answered);
@@ -235,7 +235,7 @@ impl<T> Calls<T> {
         routes: &mut Routes,
         from: &Addr,
         response: Response,
-    ) -> Option<(T, Answer)> {
+    ) -> Option<(Box<Call<T>>, Answer)> {
         if let Answer::Redirect(route) = &response.answer {
             // The outages that this ends are then reviewed at the next tick, which is due at once.
             let is_news = routes.learn(route.clone());
@@ -296,7 +296,7 @@ impl<T> Calls<T> {
                 }
                 self.note_life(now, routes, &call);
                 self.fetch_route(now, routes, from, &call);
-                ended = Some((call.tag, answer));
+                ended = Some((call, answer));
             }
         }
         // Only now: this call may be queued itself, and would lose its place if its turn came while it was out.

@@ -90,7 +90,7 @@ impl<T> Calls<T> {
             return self.park(call.deadline, call);
         }
         // A leader that is suspected for a hiccup must not be sent a frame for each new call.
-        let is_first = !call.was_sent && call.may_gather() && matches!(call.target, Target::Owner);
+        let is_first = call.attempts == 0 && call.may_gather() && matches!(call.target, Target::Owner);
         if is_first && relay == Relay::No && !self.is_throttled(&node, &call) {
             self.frames.push(now, &node, call.request(relay), false);
         } else {
@@ -101,7 +101,7 @@ impl<T> Calls<T> {
 
     pub(super) fn wait_for(&mut self, now: Duration, node: Addr, relay: Relay, mut call: Box<Call<T>>) {
         call.attempt = Some(Attempt { node, sent: now, relay });
-        call.was_sent = true;
+        call.attempts = call.attempts.saturating_add(1);
         self.park(now + SILENCE, call);
     }
 }

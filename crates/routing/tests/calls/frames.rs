@@ -37,7 +37,7 @@ fn read_by(mut routes: Routes, interval: Duration, round_trip: Duration) -> (usi
     for now in (0..40_000).map(|step| step * STEP / 4) {
         let mut is_fed = calls.next_tick().is_some_and(|due| due <= now);
         while let Some((_, node, responses)) = arriving.pop_front_if(|(due, ..)| *due <= now) {
-            calls.handle_all(now, &mut routes, &node, responses, |_, _| ended += 1);
+            calls.handle_all(now, &mut routes, &node, responses, |_, _, _| ended += 1);
             (frames, is_fed) = (frames + 1, true);
         }
         if now.as_micros().is_multiple_of(interval.as_micros()) {

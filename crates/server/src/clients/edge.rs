@@ -175,6 +175,7 @@ impl Shutdown {
     /// No more connections are accepted, and each that is open gets one more response at most.
     pub fn close(&self) {
         self.0.stopping_since.get_or_init(Instant::now);
+        self.0.router.stop();
         self.0.posts.iter().for_each(Post::wake);
     }
 

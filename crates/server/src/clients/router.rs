@@ -9,27 +9,33 @@ use std::{
     io,
     sync::{Arc, Weak},
     thread,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use access::Credentials;
 use axum::{
     body::{Body, Bytes, HttpBody},
     http::{HeaderMap, Request, StatusCode, header::CONTENT_LENGTH, request::Parts},
+    response::IntoResponse,
 };
 use client::Client;
-use http::{Arrival, ConnectionAuth, framing::Head};
+use http::{Arrival, ConnectionAuth, Problem, framing::Head};
 use tokio::{
     runtime::{Builder, Handle},
+    sync::watch,
     task::AbortHandle,
 };
 use tokio_stream::StreamExt;
 use tower_service::Service;
 use wire::Addr;
 
+/// A node that is stopping gives a page of the feed this long. One that waits for no event takes far less.
+const LAST_PAGE_TIMEOUT: Duration = Duration::from_millis(500);
+
 pub struct Router {
     pub general: Lane,
     feed: Lane,
+    is_stopping: watch::Sender<bool>,
 }
 
 /// A thread, and handlers with a client of their own.
@@ -50,7 +56,16 @@ impl Router {
     /// `controls` is served beside the API. The threads run for as long as the process does.
     pub fn spawn(node: &Addr, credentials: &Credentials, controls: axum::Router) -> io::Result<Router> {
         let lane = |name, controls| Lane::spawn(name, node, credentials, controls);
-        Ok(Router { general: lane("http", controls)?, feed: lane("feed", axum::Router::new())? })
+        Ok(Router {
+            general: lane("http", controls)?,
+            feed: lane("feed", axum::Router::new())?,
+            is_stopping: Default::default(),
+        })
+    }
+
+    /// A request for the feed may wait for longer than a node takes to stop. From now on it is soon told to ask another.
+    pub fn stop(&self) {
+        self.is_stopping.send_replace(true);
     }
 }
 
@@ -79,7 +94,13 @@ pub fn request(head: &Head, auth: &Arc<ConnectionAuth>, arrived: Instant) -> Opt
 /// A request runs to its end even if its caller hangs up. Its calls to the cluster go on in any case, and must count against
 /// the token's share for as long as they do.
 pub fn serve(router: &Router, head: Parts, body: Option<&[u8]>, send: impl Fn(Piece) + Send + 'static) -> AbortHandle {
-    let Lane { runtime, routes } = if head.uri.path() == http::CHANGES { &router.feed } else { &router.general };
+    let (is_feed, mut is_stopping) = (head.uri.path() == http::CHANGES, router.is_stopping.subscribe());
+    let stopped = async move {
+        _ = is_stopping.wait_for(|&is_stopping| is_stopping).await;
+        tokio::time::sleep(LAST_PAGE_TIMEOUT).await;
+        Problem::unavailable("this node is stopping; ask another, with the same cursor").into_response()
+    };
+    let Lane { runtime, routes } = if is_feed { &router.feed } else { &router.general };
     let broken =
         || Body::from_stream(tokio_stream::once(Err::<Bytes, _>(io::Error::from(io::ErrorKind::UnexpectedEof))));
     let connection = head.extensions.get::<Arc<ConnectionAuth>>().map_or_else(Weak::new, Arc::downgrade);
@@ -88,7 +109,10 @@ pub fn serve(router: &Router, head: Parts, body: Option<&[u8]>, send: impl Fn(Pi
     let task = runtime.spawn(async move {
         let send = move |head, body, is_last| send(Piece { head, body, is_last });
         let Ok(()) = poll_fn(|context| Service::<Request<Body>>::poll_ready(&mut routes, context)).await;
-        let Ok(response) = routes.call(request).await;
+        let response = tokio::select! {
+            Ok(response) = routes.call(request) => response,
+            response = stopped, if is_feed => response,
+        };
         let (mut head, body) = response.into_parts();
         // The answer to `HEAD` states a length, and has no body.
         let stated = head.headers.remove(CONTENT_LENGTH).and_then(|length| length.to_str().ok()?.parse().ok());

@@ -6,7 +6,7 @@ mod output;
 use std::{io, path::PathBuf, time::Duration};
 
 use clap::Args;
-use client::{Client, FeedCursor, Reading};
+use client::{Client, Error, FeedCursor, FeedError, Reading};
 use http::{Problem, changes, parse};
 use ledger::Prefix;
 
@@ -44,8 +44,16 @@ impl Action for Changes {
         };
         let stops_when_caught_up = !self.follow && self.until.is_none();
         // Under a steady load no page may have caught up.
+        let (began, mut outage) = (client::new_transfer_id().date(), None);
         let until = match stops_when_caught_up {
-            true => client.changes(&FeedCursor::now(self.prefix), 1, Duration::ZERO).await?.cursor.complete_until(),
+            true => match client.changes(&FeedCursor::now(self.prefix), 1, Duration::ZERO).await {
+                // The present needs every shard. The others' events are printed all the same.
+                Err(error @ FeedError::Failed(Error::Unknown(_))) => {
+                    outage = Some(error);
+                    None
+                }
+                present => present?.cursor.complete_until(),
+            },
             false => Some(parse::period(None, self.until.as_deref())?.until),
         };
         let mut follower = client.follow(cursor.clone(), Reading::MAX_LIMIT);
@@ -63,6 +71,9 @@ impl Action for Changes {
             if stops_when_caught_up && page.caught_up || until.is_some() && cursor.complete_until() >= until {
                 eprintln!("later events: --cursor {cursor}");
                 return Ok(Report::new(String::new(), ()));
+            }
+            if let Some(error) = outage.take_if(|_| page.events.iter().any(|event| event.at > began)) {
+                return Err(error.into());
             }
         }
     }

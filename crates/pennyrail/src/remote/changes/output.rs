@@ -8,7 +8,10 @@ use std::{
     io::{self, BufWriter, ErrorKind, Seek, SeekFrom, Write},
     os::{
         fd::AsFd,
-        unix::fs::{FileExt, FileTypeExt},
+        unix::{
+            fs::{FileExt, FileTypeExt},
+            net::UnixStream,
+        },
     },
 };
 
@@ -16,6 +19,7 @@ use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     fs::{FlockOperation, fcntl_lock},
     io::ioctl_fionread,
+    ioctl::{Getter, Opcode, ioctl},
 };
 use serde::{Serialize, de::IgnoredAny};
 
@@ -39,6 +43,8 @@ enum Kind {
         reader: Option<File>,
     },
     Pipe,
+    /// Node.js gives a child one where it promises a pipe.
+    Socket(UnixStream),
     Other,
 }
 
@@ -54,6 +60,7 @@ impl Output {
                 Kind::File { reader: File::open(OWN_PATH).ok() }
             }
             kind if kind.is_fifo() => Kind::Pipe,
+            kind if kind.is_socket() => Kind::Socket(file.as_fd().try_clone_to_owned()?.into()),
             _ => Kind::Other,
         };
         Ok(Output { file, kind })
@@ -72,7 +79,12 @@ impl Output {
     pub fn deliver(&self) -> io::Result<()> {
         match self.kind {
             Kind::File { .. } => self.file.sync_data(),
-            Kind::Pipe => self.drain(),
+            Kind::Pipe => self.drain(|pipe| Ok(ioctl_fionread(pipe)? > 0)),
+            Kind::Socket(ref socket) => {
+                self.drain(has_unread_output)?;
+                // A reader that goes away empties the socket too, but leaves an error.
+                socket.take_error()?.map_or(Ok(()), Err)
+            }
             Kind::Other => Ok(()),
         }
     }
@@ -87,9 +99,9 @@ impl Output {
         out.flush()
     }
 
-    fn drain(&self) -> io::Result<()> {
+    fn drain(&self, has_unread: fn(&File) -> io::Result<bool>) -> io::Result<()> {
         let mut has_reader = true;
-        while ioctl_fionread(&self.file)? > 0 {
+        while has_unread(&self.file)? {
             if !has_reader {
                 return Err(ErrorKind::BrokenPipe.into());
             }
@@ -110,6 +122,13 @@ impl Output {
             (&self.file).write_all(b"\n")
         }
     }
+}
+
+#[expect(unsafe_code, reason = "SIOCOUTQ has no safe binding")]
+fn has_unread_output(socket: &File) -> io::Result<bool> {
+    const SIOCOUTQ: Opcode = libc::TIOCOUTQ as Opcode;
+    // SAFETY: this request only writes one int.
+    Ok(unsafe { ioctl(socket, Getter::<SIOCOUTQ, libc::c_int>::new()) }? > 0)
 }
 
 /// What follows the file's last line break, and where that starts.

@@ -19,3 +19,19 @@ fn a_burst_of_reads_is_answered(language: Language) {
 fn a_python_client_works_off_a_backlog() {
     assert!(driver::python("clients/python/tests/backlog.py").status().unwrap().success());
 }
+
+#[test]
+#[ignore = "needs Python and Node.js"]
+#[should_panic(expected = "it was held up")]
+fn known_bug_367_an_async_clients_reads_of_the_archive_hold_up_no_fresh_look_up() {
+    let status = driver::python("clients/python/tests/backlog.py").arg("--archive").status().unwrap();
+    assert!(status.success(), "it was held up");
+}
+
+#[test]
+#[ignore = "needs Python and Node.js"]
+#[should_panic(expected = "it was held up")]
+fn known_bug_475_a_typescript_clients_reads_of_a_dead_shard_hold_up_no_other() {
+    let code = include_str!("../../../../../clients/typescript/tests/dead_shard.mjs");
+    assert!(driver::node(code).status().unwrap().success(), "it was held up");
+}

@@ -16,6 +16,7 @@ use crate::{
 in_each_language![
     spoiled_answers_to_batches_are_never_taken_for_outcomes,
     each_gathered_transfer_has_the_outcome_that_it_would_have_alone,
+    bad_transfers_cost_the_others_no_search,
     batches_reach_every_node,
     a_slow_transfer_holds_up_no_other_of_its_batch,
 ];
@@ -121,6 +122,25 @@ fn each_gathered_transfer_has_the_outcome_that_it_would_have_alone(language: Lan
     assert_each_paid(&[before, after].concat(), outcomes);
     assert!(node.batches() > 0);
     eventually("each key has paid once", || (up.balance(9) == 1300).then_some(()));
+}
+
+/// A batch is refused once for all that are malformed, and once for all that are forbidden. Threads make only small batches.
+fn bad_transfers_cost_the_others_no_search(language: Language) {
+    let up = ledger(language);
+    let grant = json!({ "name": "till", "scopes": ["reserve", "pay"], "max_amount": 5 });
+    let token = up.send("POST", "/v1/tokens", grant).body["token"].clone();
+    let node = Counter::new(up.url(0), Reply::Faithful);
+    let mut package = Driver::start(language, &[&node.url], token.as_str().unwrap(), LONG);
+    let mut calls = top_ups(1000);
+    calls.iter_mut().step_by(10).zip([0, 6].repeat(50)).for_each(|(call, amount)| call[2]["amount"] = json!(amount));
+    for (call, outcome) in calls.iter().zip(at_once(&mut package, &calls)) {
+        match call[2]["amount"].as_u64() {
+            Some(0) => assert_eq!(outcome, unknown("invalid_request")),
+            Some(6) => assert_eq!(outcome, unknown("forbidden")),
+            _ => assert_eq!(committed(outcome)["id"], call[1]),
+        }
+    }
+    assert!(node.batches() < 100 || matches!(language, Language::Python), "{} batches", node.batches());
 }
 
 fn batches_reach_every_node(language: Language) {

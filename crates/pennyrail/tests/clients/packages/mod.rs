@@ -67,8 +67,10 @@ macro_rules! in_each_language {
 }
 
 mod backlogs;
+mod connections;
 mod contents;
 mod gathering;
+mod refusals;
 mod rules;
 
 in_each_language![
@@ -213,7 +215,8 @@ fn every_call_reaches_the_ledger(language: Language) {
         assert_eq!(package.call(json!(["account", id])), Value::Null);
         assert_eq!(package.call(json!(["open_account", id, "PNY"]))["balance"], 0);
     }
-    assert_eq!(package.call(json!(["open_account", "3", "EUR"])), json!({ "error": "unknown_currency" }));
+    let (first, may_be_retry) = first_call(|| package.call(json!(["open_account", "3", "EUR"])));
+    assert!(first["error"] == "unknown_currency" || may_be_retry && first["error"] == "no_answer", "{first}");
     assert_eq!(package.call(json!(["account", "1/entries"])), json!({ "error": "invalid_request" }));
 
     let too_early = new_key();

@@ -25,6 +25,8 @@ struct Ledger {
     now: Timestamp,
     rng: SmallRng,
     rows_read: usize,
+    /// The questions for shards that are down.
+    silences: usize,
 }
 
 impl Ledger {
@@ -32,7 +34,8 @@ impl Ledger {
         let (shards, currency) = ([(Key(0), Shard::root(GroupId(0), depth, SECRET))].into(), "PNY".parse().unwrap());
         let (now, rng) = (Timestamp(1_800_000_000_000), SmallRng::seed_from_u64(1));
         let (routes, down, files) = Default::default();
-        let mut ledger = Ledger { depth, cluster: 1 << 60, shards, routes, down, files, now, rng, rows_read: 0 };
+        let mut ledger =
+            Ledger { depth, cluster: 1 << 60, shards, routes, down, files, now, rng, rows_read: 0, silences: 0 };
         ledger.run(Key(0), Command::BeginEra(has_feed.into()));
         ledger.run(Key(0), Command::Issue { currency, supply: Amount::MAX });
         for account in (0..ACCOUNTS).map(AccountId::from) {
@@ -111,6 +114,7 @@ impl Ledger {
         assert!(query.stretch.is_possible(), "{query:?}");
         let owner = self.owner(query.stretch.keys.first);
         let Some(shard) = self.shards.get_mut(&owner).filter(|_| !self.down.contains(&owner)) else {
+            self.silences += 1;
             return Reply::Feed(Err(Unknown::Silence.into()));
         };
         shard.apply_all(self.now, Vec::new(), drop);
@@ -275,4 +279,53 @@ fn a_cursor_stays_small_behind_a_busy_shard_while_every_other_one_is_quiet() {
     assert!(page.cursor.to_string().len() <= 2000, "{}", page.cursor);
     events.extend(ledger.catch_up(&mut page.cursor, 1000));
     assert!(by_account(events) == ledger.truth());
+}
+
+#[test]
+fn a_shard_that_went_down_in_the_middle_of_a_bucket_is_not_asked_for_every_page() {
+    let mut ledger = Ledger::new(4, true);
+    ledger.split_all();
+    let mut cursor = FeedCursor::beginning(Prefix::ROOT);
+    let mut events = ledger.catch_up(&mut cursor, 1000);
+    let [lower, upper] = Prefix::ROOT
+        .halves()
+        .unwrap()
+        .map(|half| Vec::from_iter((0..ACCOUNTS).map(AccountId::from).filter(|id| half.contains(id.key()))));
+    (0..100).for_each(|_| ledger.pay(lower[0], lower[1], 1));
+    ledger.now.0 += 10;
+    for page in 0..50 {
+        let changes = ledger.page(&cursor, 10).unwrap();
+        events.extend(changes.events);
+        cursor = changes.cursor;
+        if page == 0 {
+            ledger.down.insert(Key(0));
+            (0..1000).for_each(|_| ledger.pay(upper[0], upper[1], 1));
+        }
+    }
+    assert!(ledger.silences <= 3, "{}", ledger.silences);
+    ledger.down.clear();
+    events.extend(ledger.catch_up(&mut cursor, 1000));
+    assert!(by_account(events) == ledger.truth());
+}
+
+/// A package gives a node 2 s beyond the wait, and then asks another with the same cursor.
+#[test]
+fn a_page_that_is_passing_quiet_history_ends_before_its_caller_gives_up() {
+    let mut ledger = Ledger::new(1, true);
+    let mut cursor = FeedCursor::beginning(Prefix::of(Key(0), 64));
+    ledger.catch_up(&mut cursor, 1000);
+    for _ in 0..600 {
+        ledger.now.0 += 60_000;
+        ledger.pay_some(10);
+        ledger.archive(true);
+    }
+    let wait = Duration::from_secs(2);
+    let mut reading = Reading::new(cursor.clone(), 1000, wait, Duration::from_secs(5));
+    let took = (1..).map(|round| round * Reading::ROUND_TIMEOUT / 4).find(|&elapsed| {
+        let replies = reading.asks(&ledger.routes, elapsed).into_iter().map(|ask| ledger.answer(ask)).collect();
+        reading.absorb(replies, elapsed).unwrap()
+    });
+    let page = reading.finish().unwrap();
+    assert!(took < Some(2 * wait) && !page.caught_up, "{took:?}");
+    assert!(page.cursor.complete_until() > cursor.complete_until());
 }
