@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use super::timeouts::OPENING_TIMEOUT;
+use super::{timeouts::OPENING_TIMEOUT, timers::jumps_since};
 use crate::{context::PendingRequest, env::Env, time::Clock};
 
 #[derive(Default)]
@@ -24,11 +24,14 @@ impl Openings {
         self.0.push_back(Opening { request, check: clock.next_check(), deadline: env.now + OPENING_TIMEOUT });
     }
 
-    /// Gives the next request that waits no longer, and whether the time has been confirmed for it.
+    /// Gives the next request that waits no longer, and whether its hold can do without a timer.
     pub fn pop(&mut self, clock: &mut Clock, env: &mut Env) -> Option<(PendingRequest, bool)> {
         let first = self.0.front()?;
         let is_confirmed = clock.confirm(first.check, env).or_else(|| env.is_due(first.deadline).then_some(false))?;
-        Some((self.0.pop_front()?.request, is_confirmed))
+        let request = self.0.pop_front()?.request;
+        // Only a timer shows that a hold is younger than a jump of the clocks, if its key is older.
+        let has_old_key = request.op.payment().is_some_and(|(transfer, _)| jumps_since(transfer.id, clock).is_some());
+        Some((request, is_confirmed && !has_old_key))
     }
 
     pub fn len(&self) -> usize {

@@ -1,3 +1,4 @@
+# ruff: noqa: E401, E701, E702, E731
 """PENNYRAIL=/path/to/pennyrail python3 show.py [both|one|none] [--control]. Exits 1 if the bug shows.
 Three nodes of five are down. Both of the others (or one, or none) restart with RIGHT clocks, and serve for 20 s.
 Then one clock steps a day back and the other a day ahead. --control leaves the first right."""

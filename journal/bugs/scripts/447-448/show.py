@@ -1,3 +1,4 @@
+# ruff: noqa: E401, E402, E701, E702, E731
 """PENNYRAIL=/path/to/pennyrail python3 show.py MODE. Exits 1 if one balance is spent in both clusters, 0 if not, 2 if the set-up failed. It needs cc.
 Three old nodes lose the archive, and are replaced; the replacement waits out their lease of 8 s. Meanwhile:
   paused    two machines are frozen with their clocks; the third is only paused (SIGSTOP), so its clocks run on and are right

@@ -274,3 +274,13 @@ fn a_hold_is_whole_though_most_of_the_nodes_that_its_leader_checks_were_frozen_w
         assert_whole_after_a_freeze_of(16, 7, first, 2);
     }
 }
+
+#[test]
+fn a_hold_whose_key_is_older_than_a_jump_of_every_clock_is_not_late_by_that() {
+    let mut world = cluster(0, 3);
+    step_all(&mut world, 20_000);
+    world.run_for(40 * SECOND).unwrap();
+    let (id, amount) = (TransferId::new(world.date().minus(60 * SECOND), 1), 900.try_into().unwrap());
+    outcome(&mut world, Ask::Hold(Hold { id, account: RIDER.into(), amount, expires_in: 1.try_into().unwrap() }));
+    assert_eq!(held(&mut world), 0, "the hold is long");
+}
