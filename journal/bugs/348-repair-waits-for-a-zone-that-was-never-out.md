@@ -6,7 +6,7 @@
 
 **Cause.** A repair first looks at a zone after 10 s, when part of it may be back. So it guessed that any zone with more silent nodes than live ones was returning.
 
-**Fix.** The guess is gone. A leader surveys the zone once when a voter has been silent for a second, and waits later only if some survey found no place.
+**Fix.** A leader surveys the zone once when a voter has been silent for a second, and makes that guess only if the survey found no place. The first form of this fix caused [521](521-a-zones-blip-makes-repair-wait.md).
 
 **Cost.** One survey for each shard that loses a voter in a zone. If a zone's first node is back within a second and the rest take over ten, it gets their replicas, as far as its memory allows.
 

@@ -36,21 +36,27 @@ pub fn first_home(shard: Prefix, view: &View) -> Vec<Addr> {
 /// The nodes of which one has failed a shard's latest splits. The giver cannot tell which, and a node that had no room for the copy
 /// says that it is fit again once that is deleted.
 #[derive(Default)]
-pub struct Suspects(Vec<Addr>);
+pub struct Suspects {
+    all: BTreeSet<Addr>,
+    /// Those that the next attempt does without, if it can.
+    avoided: Vec<Addr>,
+}
 
 impl Suspects {
-    /// Takes the nodes of a split that has just failed. It keeps those that were suspects already, or all if none was.
-    pub fn narrow_to(&mut self, nodes: Vec<Addr>) {
-        self.0.retain(|node| nodes.contains(node));
-        if self.0.is_empty() {
-            self.0 = nodes;
-        }
+    /// Takes the nodes of a split that has just failed. After the first failure all of them are avoided. After a later one a random
+    /// half of all suspects is, so that any sound group is found in the end, however many nodes are at fault.
+    pub fn add(&mut self, nodes: Vec<Addr>, rng: &mut impl Rng) {
+        let is_first = self.all.is_empty();
+        self.all.extend(nodes);
+        self.avoided = self.all.iter().filter(|_| is_first || rng.random()).cloned().collect();
     }
 
-    /// The answers, with each suspect as one that is chosen last.
+    /// The answers, with each avoided node as one that is chosen last.
     pub fn mark(&self, answers: &[NodeCapacity]) -> Vec<NodeCapacity> {
         let mut answers = answers.to_vec();
-        for node in answers.iter_mut().filter(|it| it.condition != Condition::Leaving && self.0.contains(&it.addr)) {
+        for node in
+            answers.iter_mut().filter(|it| it.condition != Condition::Leaving && self.avoided.contains(&it.addr))
+        {
             node.condition = Condition::ShortOfDisk;
         }
         answers
@@ -126,7 +132,7 @@ impl NewGroup {
         self.home.iter().all(|node| answers.iter().any(|answer| answer.addr == *node))
     }
 
-    /// Takes the giver's voters that do not answer or have had a termination notice, with their present domains.
+    /// Takes the giver's voters that do not answer or are leaving, with their present domains.
     pub fn set_silent(&mut self, voters: impl Iterator<Item = Member>) {
         self.silent = voters.filter(|voter| voter.domain.zone().is_some()).collect();
     }

@@ -16,8 +16,8 @@ use crate::{
 /// What one repair has seen of the zone in which it needs a place.
 #[derive(Default)]
 pub struct ZoneReturn {
-    /// Whether it has reviewed a survey.
-    pub has_looked: bool,
+    /// Whether there was a place just after the voter fell silent, if this leader looked then.
+    pub had_place_at_first: Option<bool>,
     was_out: bool,
     /// The nodes that held replicas, and were silent while there was no place.
     absent: BTreeSet<Addr>,
@@ -35,7 +35,6 @@ impl ZoneReturn {
         silent: &[&Addr],
         view: &View,
     ) -> Option<NodeCapacity> {
-        self.has_looked = true;
         let Some(best) = best else {
             (self.was_out, self.has_place_since) = (self.was_out || !silent.is_empty(), None);
             let held = view.replicas_by_node();
@@ -50,6 +49,7 @@ impl ZoneReturn {
         let starting = in_zone.clone().filter(is_starting).count();
         let answered = in_zone.count() - starting;
         let silent = starting + silent.iter().filter(|node| view.zone_of(node) == Some(zone)).count();
+        self.was_out |= self.had_place_at_first == Some(false) && silent > answered;
         let timeout = view.limits.replace_after * ZONE_RETURN_REPLACE_AFTERS;
         let has_waited = view.now >= *self.has_place_since.get_or_insert(view.now) + timeout;
         // A node that stands in for the only one in use in its zone gets no more than that had.

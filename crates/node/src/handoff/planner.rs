@@ -9,7 +9,7 @@ use placement::{
     targets::{Suspects, new_member},
 };
 use rand::Rng;
-use wire::{AdminOp, Answer, Member, NodeCapacity, Op, Roster, Unavailable};
+use wire::{AdminOp, Answer, Intent, Member, NodeCapacity, Op, Roster, Unavailable};
 
 use crate::{
     context::{PendingRequest, Placing},
@@ -184,8 +184,9 @@ impl Planner {
                     |receivers: &[NodeCapacity]| constraints.check(reshard, accounts, givers.clone(), receivers);
                 let choice = match new_group {
                     Some(new_group) => {
-                        let is_going =
-                            |it: &&Member| !group.is_responsive(it, cx.net.env) || cx.net.hints.has_notice(&it.addr);
+                        let is_going = |it: &&Member| {
+                            !group.is_responsive(it, cx.net.env) || cx.net.hints.intent(&it.addr) != Intent::Serve
+                        };
                         let silent = group.consensus.roster().voters.iter().filter(is_going);
                         new_group.set_silent(
                             silent.map(|it| Member { domain: cx.net.hints.domain_of(it).clone(), ..it.clone() }),

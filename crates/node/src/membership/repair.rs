@@ -448,7 +448,7 @@ impl Repair {
         };
         let away =
             roster.voters.iter().find(|it| needs.is_empty() && !group.is_responsive(it, cx.net.env) && is_away(it));
-        if away.is_some() && self.zone_return.has_looked {
+        if away.is_some() && self.zone_return.had_place_at_first.is_some() {
             self.survey = None;
             return None;
         }
@@ -467,11 +467,12 @@ impl Repair {
         let chosen = survey.conclude(chosen.ok_or(()))?.ok();
         let (answers, view) = (survey.answers(cx.net.env)?, cx.view().0);
         let chosen = match relieved {
-            Some(_) if away.is_none() => chosen,
-            _ => self.zone_return.review(chosen, need, answers, &survey.silent(), &view),
+            Some(_) => chosen,
+            None => self.zone_return.review(chosen, need, answers, &survey.silent(), &view),
         };
         self.survey = None;
         if away.is_some() {
+            self.zone_return.had_place_at_first = Some(chosen.is_some());
             return None;
         }
         self.failed_surveys += usize::from(chosen.is_none());

@@ -5,7 +5,8 @@ use std::time::Duration;
 use client::{Ask, Reply};
 use ledger::Prefix;
 use node::Limits;
-use sim::{Capacity, Fault, Shape};
+use sim::{Capacity, Fault, Party, Shape};
+use wire::Intent;
 
 use crate::placement::{Cluster, shape};
 
@@ -20,9 +21,9 @@ impl Cluster {
         self.world.nodes().filter(|&node| self.held(node) > 0).collect()
     }
 
-    fn run_with_a_full_disk(&mut self, node: usize, seconds: u32) {
+    fn run_with_full_disks(&mut self, nodes: &[usize], seconds: u32) {
         for _ in 0..seconds * 200 {
-            self.world.measure_disk(node, 0);
+            nodes.iter().for_each(|&node| _ = self.world.measure_disk(node, 0));
             self.flood_until(200, SECOND / 200, |_| false);
         }
     }
@@ -52,7 +53,7 @@ fn a_voter_that_has_no_room_for_its_snapshot_is_replaced() {
     let outage = cluster.world.inject(kill(full)).unwrap();
     cluster.flood_until(2000, 5 * SECOND, |_| false);
     cluster.world.heal(outage).unwrap();
-    cluster.run_with_a_full_disk(full, 15);
+    cluster.run_with_full_disks(&[full], 15);
     assert_eq!(cluster.world.replicas(full), []);
     assert_eq!(cluster.nodes_in_use().len(), 3);
 }
@@ -76,16 +77,19 @@ fn a_node_leaves_while_a_zone_is_out_and_the_policy_asks_for_fewer_replicas() {
 
 #[test]
 fn a_split_that_a_full_disk_has_failed_goes_elsewhere() {
-    for full in 3..7 {
+    for (nodes, full, attempts) in (3..7).map(|node| (7, vec![node], 2)).chain([(9, vec![3, 6], 12)]) {
         let limits = Limits { slice_records: 16, ..shape(7).limits };
-        let mut cluster = Cluster::of(Shape { limits, ..shape(7) }, 1, 1).with_accounts();
+        let mut cluster = Cluster::of(Shape { limits, ..shape(nodes) }, 1, 1).with_accounts();
         cluster.flood_until(2000, SECOND, |_| false);
-        assert_eq!(cluster.held(full), 0);
-        for _ in 0..2 {
+        assert!(full.iter().all(|&node| cluster.held(node) == 0));
+        for _ in 0..attempts {
+            if cluster.shards().len() > 1 {
+                break;
+            }
             cluster.world.ask(0, Ask::Split(Prefix::ROOT)).unwrap();
-            cluster.run_with_a_full_disk(full, 7);
+            cluster.run_with_full_disks(&full, 7);
         }
-        assert_eq!(cluster.shards().len(), 2, "n{full} is full");
+        assert_eq!(cluster.shards().len(), 2, "{full:?} are full");
     }
 }
 
@@ -95,4 +99,25 @@ fn a_repair_does_not_wait_for_the_return_of_a_zone_that_was_never_out() {
     [1, 4].into_iter().for_each(|node| _ = cluster.world.inject(kill(node)).unwrap());
     cluster.run(12 * SECOND);
     assert_eq!(cluster.held(7), 4);
+}
+
+#[test]
+fn a_repair_does_not_wait_once_most_of_a_zone_is_back_from_a_brief_outage() {
+    let mut cluster = Cluster::of(Shape { zones: 3, ..shape(9) }, 4, 1).with_accounts();
+    let outage = cluster.strike_zone(1, kill);
+    cluster.run(3 * SECOND);
+    outage[1..].iter().for_each(|&fault| cluster.world.heal(fault).unwrap());
+    cluster.run(9 * SECOND);
+    assert_eq!(cluster.held(4) + cluster.held(7), 4);
+}
+
+#[test]
+fn a_shard_splits_while_the_last_live_node_of_a_zone_drains() {
+    let mut cluster = Cluster::of(Shape { zones: 3, ..shape(6) }, 1, 1).with_accounts();
+    let [voter, spare] = if cluster.held(2) > 0 { [2, 5] } else { [5, 2] };
+    cluster.world.inject(kill(spare)).unwrap();
+    cluster.world.ask(0, Ask::Assign(Party::Node(voter).addr(), Intent::Drain)).unwrap();
+    cluster.run(3 * SECOND);
+    cluster.split_all();
+    cluster.world.finish(Vec::new()).unwrap();
 }
