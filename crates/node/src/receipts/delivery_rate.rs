@@ -33,6 +33,8 @@ const BURST: u32 = 3;
 const MAX_LEAD: u8 = 16;
 /// Refusals shrink deliveries to no fewer receipts than this. The overhead of smaller ones would outweigh their credits.
 const MIN_RECEIPTS: usize = 8;
+/// A sender knows nothing of its link at first, and may have inherited a backlog. Its first round of deliveries is about 100 kB.
+const FIRST_RECEIPTS: usize = 128;
 
 #[derive(Default)]
 pub(crate) struct DeliveryRate {
@@ -50,7 +52,7 @@ pub(crate) struct DeliveryRate {
     largest: Option<(AccountId, u8)>,
     /// Whether a receipt for any other payee waits.
     has_others: bool,
-    /// The most receipts in a delivery. None if none has failed.
+    /// The most receipts in a delivery. None until one has been answered.
     window: Option<usize>,
 }
 
@@ -93,14 +95,16 @@ impl DeliveryRate {
     }
 
     pub fn max_receipts(&self, limits: &Limits) -> usize {
-        limits.delivery_receipts.min(self.window.unwrap_or(usize::MAX))
+        limits.delivery_receipts.min(self.window.unwrap_or(FIRST_RECEIPTS))
     }
 
     /// Takes the answer to a delivery of so many receipts.
     pub fn answered(&mut self, receipts: usize, answer: &Answer) {
         match answer {
             Answer::Retry(_) => self.window = Some(MIN_RECEIPTS.max(receipts / 2)),
-            Answer::Delivered(_) => self.window = self.window.map(|window| window.max(receipts + receipts / 4)),
+            Answer::Delivered(_) => {
+                self.window = Some(self.window.unwrap_or(FIRST_RECEIPTS).max(receipts + receipts / 4))
+            }
             _ => {}
         }
     }

@@ -3,7 +3,11 @@
 //! Deliveries are pipelined, as in Go-Back-N: each continues from the last one that is in flight, the receiver refuses one
 //! that would leave a gap, and after any failure the queue is sent again from its front.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use ledger::{Delivery, Outbox, Prefix, Receipt, Stream};
 
@@ -28,10 +32,9 @@ pub(super) struct DeliveryQueue {
     pub appointment: Option<Duration>,
 }
 
-/// The range of numbers in one delivery.
-#[derive(PartialEq)]
 struct Sent {
-    after: u64,
+    /// Tells it from an earlier delivery of the same receipts, whose call may still be open.
+    delivery: Weak<Delivery>,
     through: u64,
     /// When it left, if it is a letter.
     posted: Option<Duration>,
@@ -105,7 +108,7 @@ impl DeliveryQueue {
         limit: usize,
         is_letter: bool,
         now: Duration,
-    ) -> Option<Delivery> {
+    ) -> Option<Arc<Delivery>> {
         if self.in_flight.len() == MAX_IN_FLIGHT {
             return None;
         }
@@ -116,8 +119,10 @@ impl DeliveryQueue {
         let mut receipts = Vec::with_capacity(unsent.len().min(limit));
         receipts.extend(outbox.pick(unsent.copied()).take(limit));
         let through = receipts.last().map(|receipt: &Receipt| receipt.number)?;
-        self.in_flight.push(Sent { after, through, posted: is_letter.then_some(now) });
-        Some(Delivery { stream, prefix, after, through, terms: outbox.terms_of(&receipts), receipts })
+        let delivery =
+            Arc::new(Delivery { stream, prefix, after, through, terms: outbox.terms_of(&receipts), receipts });
+        self.in_flight.push(Sent { delivery: Arc::downgrade(&delivery), through, posted: is_letter.then_some(now) });
+        Some(delivery)
     }
 
     /// Takes out the receipts up to a number that all of the shard's cursors have reached.
@@ -127,8 +132,8 @@ impl DeliveryQueue {
     }
 
     /// Takes the end of a call that has credited only these receipts, which are in ascending order.
-    pub fn failed(&mut self, delivery: &Delivery, credited: &[u64]) {
-        if self.in_flight.contains(&Sent { after: delivery.after, through: delivery.through, posted: None }) {
+    pub fn failed(&mut self, delivery: &Arc<Delivery>, credited: &[u64]) {
+        if self.in_flight.iter().any(|sent| sent.delivery.as_ptr() == Arc::as_ptr(delivery)) {
             self.in_flight.clear();
         }
         self.hurry(delivery.through);
@@ -136,5 +141,23 @@ impl DeliveryQueue {
         let uncredited =
             Vec::from_iter(self.numbers.drain(..carried).filter(|number| credited.binary_search(number).is_err()));
         uncredited.into_iter().rev().for_each(|number| self.numbers.push_front(number));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_failure_of_an_older_copy_does_not_end_the_delivery_that_replaced_it() {
+        let (stream, prefix) = (Stream(ledger::Key(0)), Prefix::ROOT);
+        let copy =
+            || Arc::new(Delivery { stream, prefix, after: 0, through: 8, terms: [].into(), receipts: Vec::new() });
+        let (older, newer, mut queue) = (copy(), copy(), DeliveryQueue::default());
+        queue.in_flight.push(Sent { delivery: Arc::downgrade(&newer), through: 8, posted: None });
+        queue.failed(&older, &[]);
+        assert_eq!(queue.in_flight.len(), 1);
+        queue.failed(&newer, &[]);
+        assert!(queue.in_flight.is_empty());
     }
 }

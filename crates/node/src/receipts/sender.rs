@@ -107,7 +107,6 @@ impl ReceiptSender {
                         break;
                     };
                     queue.rate.delivered(round, shards, net.env.now);
-                    let delivery = Arc::new(delivery);
                     if let Some(leader) = addressee {
                         self.posted.push_back((net.env.now, DeliveryId::of(&delivery)));
                         net.env.output.post(leader.addr.clone(), Letter::Deliver(delivery));
@@ -167,7 +166,7 @@ impl ReceiptSender {
         }
     }
 
-    pub fn answered(&mut self, delivery: &Delivery, answer: Answer, env: &Env) {
+    pub fn answered(&mut self, delivery: &Arc<Delivery>, answer: Answer, env: &Env) {
         self.change_queue(delivery.stream, delivery.prefix, env, |queue, credited| {
             queue.rate.answered(delivery.receipts.len(), &answer);
             match answer {
