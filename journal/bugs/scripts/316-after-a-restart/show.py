@@ -2,7 +2,21 @@
 """PENNYRAIL=/path/to/pennyrail python3 show.py [both|one|none] [--control]. Exits 1 if the bug shows.
 Three nodes of five are down. Both of the others (or one, or none) restart with RIGHT clocks, and serve for 20 s.
 Then one clock steps a day back and the other a day ahead. --control leaves the first right."""
-import atexit, datetime, http.client, json, os, random, shutil, socket, subprocess, sys, tempfile, time, traceback, uuid
+
+import atexit
+import datetime
+import http.client
+import json
+import os
+import random
+import shutil
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+import uuid
 
 BIN = os.path.abspath(os.environ["PENNYRAIL"])
 CONTROL = "--control" in sys.argv
@@ -65,10 +79,17 @@ class Cluster:
         for node in range(count):
             os.mkdir(self.witness(node))
 
-    def addr(self, node): return f"127.0.0.1:{self.ports[2 * node]}"
-    def http(self, node): return self.ports[2 * node + 1]
-    def data(self, node): return f"{self.dir}/n{node}"
-    def witness(self, node): return f"{self.dir}/witness{node}"
+    def addr(self, node):
+        return f"127.0.0.1:{self.ports[2 * node]}"
+
+    def http(self, node):
+        return self.ports[2 * node + 1]
+
+    def data(self, node):
+        return f"{self.dir}/n{node}"
+
+    def witness(self, node):
+        return f"{self.dir}/witness{node}"
 
     def api(self, node, method, path, body=None, headers={}, timeout=15):
         connection = http.client.HTTPConnection("127.0.0.1", self.http(node), timeout=timeout)
@@ -83,15 +104,41 @@ class Cluster:
             connection.close()
 
     def where(self, node):
-        return ["--data", self.data(node), "--name", f"n{node}", "--machine", f"m{node}", "--listen", self.addr(node),
-                "--archive", self.archive, "--witness-dir", self.witness(node), *(["--zone", self.zones[node]] if self.zones else [])]
+        return [
+            "--data",
+            self.data(node),
+            "--name",
+            f"n{node}",
+            "--machine",
+            f"m{node}",
+            "--listen",
+            self.addr(node),
+            "--archive",
+            self.archive,
+            "--witness-dir",
+            self.witness(node),
+            *(["--zone", self.zones[node]] if self.zones else []),
+        ]
 
     def start(self, *nodes):
         for node in nodes or range(self.count):
-            command = [BIN, "node", *self.where(node), "--http", f"127.0.0.1:{self.http(node)}", "--drill", "--memory", "1GiB", *getattr(self, "flags", []),
-                       "--join", ",".join(map(self.addr, range(self.count)))]
+            command = [
+                BIN,
+                "node",
+                *self.where(node),
+                "--http",
+                f"127.0.0.1:{self.http(node)}",
+                "--drill",
+                "--memory",
+                "1GiB",
+                *getattr(self, "flags", []),
+                "--join",
+                ",".join(map(self.addr, range(self.count))),
+            ]
             with open(f"{self.dir}/n{node}.log", "a") as log:
-                self.procs[node] = subprocess.Popen(command, stdout=log, stderr=log, stdin=subprocess.DEVNULL, env={**os.environ, **getattr(self, "envs", {}).get(node, {})})
+                self.procs[node] = subprocess.Popen(
+                    command, stdout=log, stderr=log, stdin=subprocess.DEVNULL, env={**os.environ, **getattr(self, "envs", {}).get(node, {})}
+                )
 
     def start_with_clocks(self, skew_ms):
         """Starts every node, and sets its wall clock before it hears any other."""
@@ -117,7 +164,10 @@ class Cluster:
     def up(self, *init):
         subprocess.run([BIN, "init", "--no-autoscale", *init, *self.where(0)], check=True, capture_output=True)
         self.start()
-        made = lambda: self.api(0, "PUT", "/v1/currencies/PNY", {"supply": 10**12})[1].get("reserve")
+
+        def made():
+            return self.api(0, "PUT", "/v1/currencies/PNY", {"supply": 10**12})[1].get("reserve")
+
         self.reserve = until(made, 60, "the cluster did not start")
         until(lambda: all(self.api(it, "GET", "/readyz")[0] == 200 for it in self.procs), 60, "a node is not ready")
         return self
@@ -156,9 +206,11 @@ class Cluster:
 
     def root(self, node=0):
         """The lone shard's leader and voters."""
+
         def look():
             shards = self.api(node, "GET", "/v1/shards")[1].get("shards")
             return shards and shards[0].get("leader") and shards[0]
+
         shard = until(look, 30, "no route")
         return int(shard["leader"][1:]), sorted(int(name[1:]) for name in shard["replicas"])
 
@@ -174,14 +226,21 @@ c = Cluster(5).up()
 rider, shop = c.open(1001, 1000), c.open(1002)
 time.sleep(4)
 up = c.root()[1][:2]
-c.kill(*[n for n in c.procs if n not in up]); time.sleep(1)
+c.kill(*[n for n in c.procs if n not in up])
+time.sleep(1)
 if restarted := [] if "none" in sys.argv else up[:1] if "one" in sys.argv else up:
-    c.kill(*restarted); time.sleep(1); c.start(*restarted)
+    c.kill(*restarted)
+    time.sleep(1)
+    c.start(*restarted)
 for _ in range(20):
-    need(c.outcome(10, up[0], rider, shop, 1)[0] == 201, "no payment"); time.sleep(1)
-if not CONTROL: c.faults(up[1], skew_ms=-86400_000)
-c.faults(up[0], skew_ms=86400_000); time.sleep(3)
+    need(c.outcome(10, up[0], rider, shop, 1)[0] == 201, "no payment")
+    time.sleep(1)
+if not CONTROL:
+    c.faults(up[1], skew_ms=-86400_000)
+c.faults(up[0], skew_ms=86400_000)
+time.sleep(3)
 status = c.pay(up[0], rider, shop, 1, key(3600))[0]
-[c.faults(n) for n in up]; time.sleep(2)
+[c.faults(n) for n in up]
+time.sleep(2)
 ahead = seconds_of(until(lambda: c.api(up[0], "GET", "/v1/accounts/1001/entries")[1].get("entries"), 20, "no statement")[0]["time"]) - time.time()
 verdict(ahead > 2, f"a key from an hour ahead got {status}, and the latest entry is dated {ahead:+.0f} s from now")

@@ -6,7 +6,21 @@ Three old nodes lose the archive, and are replaced; the replacement waits out th
   behind    only the leader is frozen; one follower runs throughout, with a clock that is a minute behind; the other is off
   right     control of that: the follower's clock is right
   440       as `right`, but the node that is off had been an hour ahead"""
-import atexit, datetime, http.client, json, os, random, shutil, socket, subprocess, sys, tempfile, time, traceback, uuid
+
+import atexit
+import datetime
+import http.client
+import json
+import os
+import random
+import shutil
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+import uuid
 
 BIN = os.path.abspath(os.environ["PENNYRAIL"])
 CONTROL = "--control" in sys.argv
@@ -69,10 +83,17 @@ class Cluster:
         for node in range(count):
             os.mkdir(self.witness(node))
 
-    def addr(self, node): return f"127.0.0.1:{self.ports[2 * node]}"
-    def http(self, node): return self.ports[2 * node + 1]
-    def data(self, node): return f"{self.dir}/n{node}"
-    def witness(self, node): return f"{self.dir}/witness{node}"
+    def addr(self, node):
+        return f"127.0.0.1:{self.ports[2 * node]}"
+
+    def http(self, node):
+        return self.ports[2 * node + 1]
+
+    def data(self, node):
+        return f"{self.dir}/n{node}"
+
+    def witness(self, node):
+        return f"{self.dir}/witness{node}"
 
     def api(self, node, method, path, body=None, headers={}, timeout=15):
         connection = http.client.HTTPConnection("127.0.0.1", self.http(node), timeout=timeout)
@@ -87,15 +108,41 @@ class Cluster:
             connection.close()
 
     def where(self, node):
-        return ["--data", self.data(node), "--name", f"n{node}", "--machine", f"m{node}", "--listen", self.addr(node),
-                "--archive", self.archive, "--witness-dir", self.witness(node), *(["--zone", self.zones[node]] if self.zones else [])]
+        return [
+            "--data",
+            self.data(node),
+            "--name",
+            f"n{node}",
+            "--machine",
+            f"m{node}",
+            "--listen",
+            self.addr(node),
+            "--archive",
+            self.archive,
+            "--witness-dir",
+            self.witness(node),
+            *(["--zone", self.zones[node]] if self.zones else []),
+        ]
 
     def start(self, *nodes):
         for node in nodes or range(self.count):
-            command = [BIN, "node", *self.where(node), "--http", f"127.0.0.1:{self.http(node)}", "--drill", "--memory", "1GiB", *getattr(self, "flags", []),
-                       "--join", ",".join(map(self.addr, range(self.count)))]
+            command = [
+                BIN,
+                "node",
+                *self.where(node),
+                "--http",
+                f"127.0.0.1:{self.http(node)}",
+                "--drill",
+                "--memory",
+                "1GiB",
+                *getattr(self, "flags", []),
+                "--join",
+                ",".join(map(self.addr, range(self.count))),
+            ]
             with open(f"{self.dir}/n{node}.log", "a") as log:
-                self.procs[node] = subprocess.Popen(command, stdout=log, stderr=log, stdin=subprocess.DEVNULL, env={**os.environ, **getattr(self, "envs", {}).get(node, {})})
+                self.procs[node] = subprocess.Popen(
+                    command, stdout=log, stderr=log, stdin=subprocess.DEVNULL, env={**os.environ, **getattr(self, "envs", {}).get(node, {})}
+                )
 
     def start_with_clocks(self, skew_ms):
         """Starts every node, and sets its wall clock before it hears any other."""
@@ -121,7 +168,10 @@ class Cluster:
     def up(self, *init):
         subprocess.run([BIN, "init", "--no-autoscale", *init, *self.where(0)], check=True, capture_output=True)
         self.start()
-        made = lambda: self.api(0, "PUT", "/v1/currencies/PNY", {"supply": 10**12})[1].get("reserve")
+
+        def made():
+            return self.api(0, "PUT", "/v1/currencies/PNY", {"supply": 10**12})[1].get("reserve")
+
         self.reserve = until(made, 60, "the cluster did not start")
         until(lambda: all(self.api(it, "GET", "/readyz")[0] == 200 for it in self.procs), 60, "a node is not ready")
         return self
@@ -160,9 +210,11 @@ class Cluster:
 
     def root(self, node=0):
         """The lone shard's leader and voters."""
+
         def look():
             shards = self.api(node, "GET", "/v1/shards")[1].get("shards")
             return shards and shards[0].get("leader") and shards[0]
+
         shard = until(look, 30, "no route")
         return int(shard["leader"][1:]), sorted(int(name[1:]) for name in shard["replicas"])
 
@@ -174,12 +226,21 @@ class Cluster:
             shutil.rmtree(self.dir, ignore_errors=True)
 
 
-import re, signal, struct
+import re
+import signal
+import struct
+
 MODE = sys.argv[1]
 old, new = Cluster(3), Cluster(3)
 subprocess.run(["cc", "-shared", "-fPIC", "-O2", "-o", old.dir + "/clock.so", os.path.dirname(os.path.abspath(__file__)) + "/clock.c", "-ldl"], check=True)
+
+
 def shift(node, seconds):
-    file = os.open(f"{old.dir}/c{node}.clock", os.O_WRONLY | os.O_CREAT); os.write(file, struct.pack("qq", *[int(seconds * 1e9)] * 2)); os.close(file)
+    file = os.open(f"{old.dir}/c{node}.clock", os.O_WRONLY | os.O_CREAT)
+    os.write(file, struct.pack("qq", *[int(seconds * 1e9)] * 2))
+    os.close(file)
+
+
 [shift(n, 0) for n in range(3)]
 old.envs = {n: {"LD_PRELOAD": old.dir + "/clock.so", "SYNC_FAULT": f"{old.dir}/c{n}"} for n in range(3)}
 old.up("--lease", "8s")
@@ -194,16 +255,23 @@ for n in voters:
 time.sleep(1.5)
 frozen = [leader, second] if MODE in ("paused", "awake") else [leader]
 stopped = frozen + [third] * (MODE == "paused")
-if len(frozen) == 1: old.kill(third)
-[old.procs[n].send_signal(signal.SIGSTOP) for n in stopped]; time.sleep(0.02); began = time.time()
+if len(frozen) == 1:
+    old.kill(third)
+[old.procs[n].send_signal(signal.SIGSTOP) for n in stopped]
+time.sleep(0.02)
+began = time.time()
 need(new.cli("init", *new.where(0), "--restore", backup, "--from", old.archive, "--replace", cluster)[0] == 0, "no restore")
 new.start()
 need(new.outcome(60, 0, rider, shop, 100)[0] == 201, "the replacement does not serve")
 say("the replacement has paid the rider's 100 to the shop")
 time.sleep(3)
 lost = time.time() - began
-[shift(n, -lost) for n in frozen]; [old.procs[n].send_signal(signal.SIGCONT) for n in reversed(stopped)]
+[shift(n, -lost) for n in frozen]
+[old.procs[n].send_signal(signal.SIGCONT) for n in reversed(stopped)]
 time.sleep(1.5)  # So every old node has heard the clock that ran on.
 read = old.account(leader, rider)
 status, answer = old.outcome(4, leader, rider, kiosk, 100, key(-lost))
-verdict(status == 201 or read, f"{lost:.0f} s after the freeze the replaced cluster answers a payment of the same 100 with {status} {answer.get('status')}, and a read with balance {read and read['balance']}")
+verdict(
+    status == 201 or read,
+    f"{lost:.0f} s after the freeze the replaced cluster answers a payment of the same 100 with {status} {answer.get('status')}, and a read with balance {read and read['balance']}",
+)

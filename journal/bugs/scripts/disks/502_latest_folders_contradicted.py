@@ -2,7 +2,21 @@
 All three nodes start on old copies by mistake, and confirm nothing (shard_outdated). The latest folders are then put back:
 by default one node at a time; with --forgotten with every node stopped, but one starts before its own is back; with --control all at once.
 In every case the guide's cure is then followed to the letter: all are stopped, and all start on their latest folders."""
-import atexit, datetime, http.client, json, os, random, shutil, socket, subprocess, sys, tempfile, time, traceback, uuid
+
+import atexit
+import datetime
+import http.client
+import json
+import os
+import random
+import shutil
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+import uuid
 
 BIN = os.path.abspath(os.environ["PENNYRAIL"])
 CONTROL = "--control" in sys.argv
@@ -65,10 +79,17 @@ class Cluster:
         for node in range(count):
             os.mkdir(self.witness(node))
 
-    def addr(self, node): return f"127.0.0.1:{self.ports[2 * node]}"
-    def http(self, node): return self.ports[2 * node + 1]
-    def data(self, node): return f"{self.dir}/n{node}"
-    def witness(self, node): return f"{self.dir}/witness{node}"
+    def addr(self, node):
+        return f"127.0.0.1:{self.ports[2 * node]}"
+
+    def http(self, node):
+        return self.ports[2 * node + 1]
+
+    def data(self, node):
+        return f"{self.dir}/n{node}"
+
+    def witness(self, node):
+        return f"{self.dir}/witness{node}"
 
     def api(self, node, method, path, body=None, headers={}, timeout=15):
         connection = http.client.HTTPConnection("127.0.0.1", self.http(node), timeout=timeout)
@@ -83,15 +104,41 @@ class Cluster:
             connection.close()
 
     def where(self, node):
-        return ["--data", self.data(node), "--name", f"n{node}", "--machine", f"m{node}", "--listen", self.addr(node),
-                "--archive", self.archive, "--witness-dir", self.witness(node), *(["--zone", self.zones[node]] if self.zones else [])]
+        return [
+            "--data",
+            self.data(node),
+            "--name",
+            f"n{node}",
+            "--machine",
+            f"m{node}",
+            "--listen",
+            self.addr(node),
+            "--archive",
+            self.archive,
+            "--witness-dir",
+            self.witness(node),
+            *(["--zone", self.zones[node]] if self.zones else []),
+        ]
 
     def start(self, *nodes):
         for node in nodes or range(self.count):
-            command = [BIN, "node", *self.where(node), "--http", f"127.0.0.1:{self.http(node)}", "--drill", "--memory", "1GiB", *getattr(self, "flags", []),
-                       "--join", ",".join(map(self.addr, range(self.count)))]
+            command = [
+                BIN,
+                "node",
+                *self.where(node),
+                "--http",
+                f"127.0.0.1:{self.http(node)}",
+                "--drill",
+                "--memory",
+                "1GiB",
+                *getattr(self, "flags", []),
+                "--join",
+                ",".join(map(self.addr, range(self.count))),
+            ]
             with open(f"{self.dir}/n{node}.log", "a") as log:
-                self.procs[node] = subprocess.Popen(command, stdout=log, stderr=log, stdin=subprocess.DEVNULL, env={**os.environ, **getattr(self, "envs", {}).get(node, {})})
+                self.procs[node] = subprocess.Popen(
+                    command, stdout=log, stderr=log, stdin=subprocess.DEVNULL, env={**os.environ, **getattr(self, "envs", {}).get(node, {})}
+                )
 
     def start_with_clocks(self, skew_ms):
         """Starts every node, and sets its wall clock before it hears any other."""
@@ -117,7 +164,10 @@ class Cluster:
     def up(self, *init):
         subprocess.run([BIN, "init", "--no-autoscale", *init, *self.where(0)], check=True, capture_output=True)
         self.start()
-        made = lambda: self.api(0, "PUT", "/v1/currencies/PNY", {"supply": 10**12})[1].get("reserve")
+
+        def made():
+            return self.api(0, "PUT", "/v1/currencies/PNY", {"supply": 10**12})[1].get("reserve")
+
         self.reserve = until(made, 60, "the cluster did not start")
         until(lambda: all(self.api(it, "GET", "/readyz")[0] == 200 for it in self.procs), 60, "a node is not ready")
         return self
@@ -156,9 +206,11 @@ class Cluster:
 
     def root(self, node=0):
         """The lone shard's leader and voters."""
+
         def look():
             shards = self.api(node, "GET", "/v1/shards")[1].get("shards")
             return shards and shards[0].get("leader") and shards[0]
+
         shard = until(look, 30, "no route")
         return int(shard["leader"][1:]), sorted(int(name[1:]) for name in shard["replicas"])
 
@@ -171,30 +223,55 @@ class Cluster:
 
 
 import signal
+
 c = Cluster(3).up()
 rider, shop = c.open(1001, 1000), c.open(1002)
 time.sleep(2)
-findings = lambda: [f["code"] for f in c.api(0, "GET", "/v1/status")[1].get("findings", [])]
+
+
+def findings():
+    return [f["code"] for f in c.api(0, "GET", "/v1/status")[1].get("findings", [])]
+
+
 [p.send_signal(signal.SIGSTOP) for p in c.procs.values()]  # Snapshots of running volumes.
 [p.wait() for p in [subprocess.Popen(["cp", "-a", c.data(n), c.data(n) + ".old"]) for n in range(3)]]
 [p.send_signal(signal.SIGCONT) for p in c.procs.values()]
 for _ in range(14):
-    need(c.outcome(10, 0, rider, shop, 10)[0] == 201, "no payment"); time.sleep(1)
+    need(c.outcome(10, 0, rider, shop, 10)[0] == 201, "no payment")
+    time.sleep(1)
 c.kill()
 for n in range(3):
-    shutil.rmtree(c.witness(n)); os.mkdir(c.witness(n))
-    os.rename(c.data(n), c.data(n) + ".latest"); os.rename(c.data(n) + ".old", c.data(n))
+    shutil.rmtree(c.witness(n))
+    os.mkdir(c.witness(n))
+    os.rename(c.data(n), c.data(n) + ".latest")
+    os.rename(c.data(n) + ".old", c.data(n))
 c.start()
 until(lambda: "shard_outdated" in findings(), 30, "the old copies were not found outdated")
+
+
 def back(n):
     if os.path.exists(c.data(n) + ".latest"):
-        os.rename(c.data(n), c.data(n) + ".old"); os.rename(c.data(n) + ".latest", c.data(n))
-if CONTROL: pass
+        os.rename(c.data(n), c.data(n) + ".old")
+        os.rename(c.data(n) + ".latest", c.data(n))
+
+
+if CONTROL:
+    pass
 elif "--forgotten" not in sys.argv:
-    for n in range(3): c.kill(n); back(n); c.start(n); time.sleep(3)
+    for n in range(3):
+        c.kill(n)
+        back(n)
+        c.start(n)
+        time.sleep(3)
 else:
-    c.kill(); back(0); back(1); c.start(); time.sleep(6)
+    c.kill()
+    back(0)
+    back(1)
+    c.start()
+    time.sleep(6)
     say("with two latest folders:", findings())
-c.kill(); [back(n) for n in range(3)]; c.start()
+c.kill()
+[back(n) for n in range(3)]
+c.start()
 account = until(lambda: c.account(0, rider), 20)
 verdict((account or {}).get("balance") != 860, f"on all three latest folders, a read gives {account}, and status finds {findings()}")

@@ -1,5 +1,19 @@
 """PENNYRAIL=/path/to/pennyrail python3 show.py [--control]. Exits 1 if the bug shows. --control kills only one node."""
-import atexit, datetime, http.client, json, os, random, shutil, socket, subprocess, sys, tempfile, time, traceback, uuid
+
+import atexit
+import datetime
+import http.client
+import json
+import os
+import random
+import shutil
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+import uuid
 
 BIN = os.path.abspath(os.environ["PENNYRAIL"])
 CONTROL = "--control" in sys.argv
@@ -62,10 +76,17 @@ class Cluster:
         for node in range(count):
             os.mkdir(self.witness(node))
 
-    def addr(self, node): return f"127.0.0.1:{self.ports[2 * node]}"
-    def http(self, node): return self.ports[2 * node + 1]
-    def data(self, node): return f"{self.dir}/n{node}"
-    def witness(self, node): return f"{self.dir}/witness{node}"
+    def addr(self, node):
+        return f"127.0.0.1:{self.ports[2 * node]}"
+
+    def http(self, node):
+        return self.ports[2 * node + 1]
+
+    def data(self, node):
+        return f"{self.dir}/n{node}"
+
+    def witness(self, node):
+        return f"{self.dir}/witness{node}"
 
     def api(self, node, method, path, body=None, headers={}, timeout=15):
         connection = http.client.HTTPConnection("127.0.0.1", self.http(node), timeout=timeout)
@@ -80,15 +101,41 @@ class Cluster:
             connection.close()
 
     def where(self, node):
-        return ["--data", self.data(node), "--name", f"n{node}", "--machine", f"m{node}", "--listen", self.addr(node),
-                "--archive", self.archive, "--witness-dir", self.witness(node), *(["--zone", self.zones[node]] if self.zones else [])]
+        return [
+            "--data",
+            self.data(node),
+            "--name",
+            f"n{node}",
+            "--machine",
+            f"m{node}",
+            "--listen",
+            self.addr(node),
+            "--archive",
+            self.archive,
+            "--witness-dir",
+            self.witness(node),
+            *(["--zone", self.zones[node]] if self.zones else []),
+        ]
 
     def start(self, *nodes):
         for node in nodes or range(self.count):
-            command = [BIN, "node", *self.where(node), "--http", f"127.0.0.1:{self.http(node)}", "--drill", "--memory", "1GiB", *getattr(self, "flags", []),
-                       "--join", ",".join(map(self.addr, range(self.count)))]
+            command = [
+                BIN,
+                "node",
+                *self.where(node),
+                "--http",
+                f"127.0.0.1:{self.http(node)}",
+                "--drill",
+                "--memory",
+                "1GiB",
+                *getattr(self, "flags", []),
+                "--join",
+                ",".join(map(self.addr, range(self.count))),
+            ]
             with open(f"{self.dir}/n{node}.log", "a") as log:
-                self.procs[node] = subprocess.Popen(command, stdout=log, stderr=log, stdin=subprocess.DEVNULL, env={**os.environ, **getattr(self, "envs", {}).get(node, {})})
+                self.procs[node] = subprocess.Popen(
+                    command, stdout=log, stderr=log, stdin=subprocess.DEVNULL, env={**os.environ, **getattr(self, "envs", {}).get(node, {})}
+                )
 
     def start_with_clocks(self, skew_ms):
         """Starts every node, and sets its wall clock before it hears any other."""
@@ -114,7 +161,10 @@ class Cluster:
     def up(self, *init):
         subprocess.run([BIN, "init", "--no-autoscale", *init, *self.where(0)], check=True, capture_output=True)
         self.start()
-        made = lambda: self.api(0, "PUT", "/v1/currencies/PNY", {"supply": 10**12})[1].get("reserve")
+
+        def made():
+            return self.api(0, "PUT", "/v1/currencies/PNY", {"supply": 10**12})[1].get("reserve")
+
         self.reserve = until(made, 60, "the cluster did not start")
         until(lambda: all(self.api(it, "GET", "/readyz")[0] == 200 for it in self.procs), 60, "a node is not ready")
         return self
@@ -153,9 +203,11 @@ class Cluster:
 
     def root(self, node=0):
         """The lone shard's leader and voters."""
+
         def look():
             shards = self.api(node, "GET", "/v1/shards")[1].get("shards")
             return shards and shards[0].get("leader") and shards[0]
+
         shard = until(look, 30, "no route")
         return int(shard["leader"][1:]), sorted(int(name[1:]) for name in shard["replicas"])
 
@@ -168,6 +220,7 @@ class Cluster:
 
 
 c = Cluster(3).up()
-c.kill(*([1] if CONTROL else [1, 2])); time.sleep(2)
+c.kill(*([1] if CONTROL else [1, 2]))
+time.sleep(2)
 code, text = c.cli("policy")
 verdict(code != 0, f"GET /v1/policy gives {c.api(0, 'GET', '/v1/policy')[0]}, and `pennyrail policy` exits with {code}: {text[:80]!r}")

@@ -1,5 +1,7 @@
 """A zone is away for 3 s, and one of its three machines never returns. --control: only that machine fails."""
-from harness import *
+
+from harness import CONTROL, Cluster, need, now, say, signal, sleep, until, verdict
+
 c = Cluster("a1 b1 c1 a2 b2 c2 a3 b3 c3", zones=True).up()
 c.split("", "0", "1")
 sleep(3)

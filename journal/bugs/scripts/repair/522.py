@@ -1,5 +1,7 @@
 """Two of six idle nodes have a full disk. The split's suspects flip between them for ever. --control: only one is full."""
-from harness import *
+
+from harness import CONTROL, Cluster, atexit, collections, need, os, say, sh, sleep, subprocess, until, verdict
+
 need(os.geteuid() == 0, "it needs root")
 c = Cluster("a1 a2 a3", flags=["--retry-window", "1s"]).up(accounts=1_500_000)
 full = ["a4"] if CONTROL else ["a4", "a7"]
@@ -11,8 +13,16 @@ c.start("a4", "a5", "a6", "a7", "a8", "a9")
 until(lambda: all(map(c.ready, c.names)), 30, "a node did not join")
 sleep(10)
 say("replicas:", c.layout(), "status:", c.cli("status")[1].splitlines()[-1])
-def aborts(): return [line for n in c.names for line in c.log(n).splitlines() if "abort the handoff" in line]
-def chosen(): return collections.Counter({n: c.log(n).count("a replica begins here") for n in c.names})
+
+
+def aborts():
+    return [line for n in c.names for line in c.log(n).splitlines() if "abort the handoff" in line]
+
+
+def chosen():
+    return collections.Counter({n: c.log(n).count("a replica begins here") for n in c.names})
+
+
 for attempt in range(1, 9):
     before = chosen()
     c.cli("split", "")

@@ -1,5 +1,7 @@
 """Zone c has two machines. One is being drained, and the other dies. --control: both die, which is the worse fault."""
-from harness import *
+
+from harness import CONTROL, Cluster, collections, need, now, say, sleep, verdict
+
 c = Cluster("a1 b1 c1 a2 b2 c2", zones=True).up()
 voter = next(n for n in c.layout()[""] if n[0] == "c")
 other = "c2" if voter == "c1" else "c1"

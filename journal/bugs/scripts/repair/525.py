@@ -6,8 +6,11 @@ carry the credits of that time in 5 s. The load goes on for 30 s more and then s
 Unlike in bug 340's script, the paying shards' leader is killed as the outage ends.
 With --control no node is paused. With --wide the nodes are paused, but the proxies limit nothing.
 """
-from harness import *
-import asyncio, multiprocessing, threading
+
+from harness import CONTROL, Cluster, accounts_under, free_port, key, need, random, say, signal, sys, time, until, verdict
+import asyncio
+import multiprocessing
+import threading
 
 LINK_BYTES = 10**12 if "--wide" in sys.argv else 1_250_000
 RATE, OUTAGE, LOAD_AFTER, PATIENCE = 3000, 20, 30, 15
@@ -51,8 +54,7 @@ class BehindProxies(Cluster):
                 return writer.close()
             await asyncio.gather(pump(reader, to_node), pump(from_node, writer))
 
-        servers = [await asyncio.start_server(lambda *ends, node=node: serve(node, *ends), "127.0.0.1", port)
-                   for node, port in enumerate(self.fronts)]
+        servers = [await asyncio.start_server(lambda *ends, node=node: serve(node, *ends), "127.0.0.1", port) for node, port in enumerate(self.fronts)]
         await asyncio.gather(*(server.serve_forever() for server in servers))
 
 
@@ -67,14 +69,20 @@ healthy = need([prefix for prefix, nodes in layout.items() if not nodes & set(pa
 merchant = cluster.open(next(accounts_under("11")))
 riders = [cluster.open(next(accounts_under(prefix)), 10**9) for prefix in healthy]
 door, paid, is_on = cluster.leader_of(healthy[0]), 0, True
-balance = lambda: cluster.api(survivor, "GET", f"/v1/accounts/{merchant}")[1].get("balance")
+
+
+def balance():
+    return cluster.api(survivor, "GET", f"/v1/accounts/{merchant}")[1].get("balance")
 
 
 def load():
     global paid
     due = time.time()
     while is_on:
-        fare = lambda: {"id": key(), "from": str(random.choice(riders)), "to": str(merchant), "amount": 1, "reference": key()}
+
+        def fare():
+            return {"id": key(), "from": str(random.choice(riders)), "to": str(merchant), "amount": 1, "reference": key()}
+
         _, answer = cluster.api(door, "POST", "/v1/transfers/batch", {"wait": "committed", "transfers": [fare() for _ in range(RATE // 20)]})
         paid += sum(outcome["status"] == 201 for outcome in answer.get("outcomes", []))
         due += 0.05
@@ -107,8 +115,10 @@ def watch(seconds):
         due, began, read = paid, time.time(), balance()
         credited, slowest, refused = read or credited, max(slowest, time.time() - began), refused + (read is None)
         behind.append(due - credited > 10000)
-        say(f"{max(0, due - credited)} credits are missing; the read took {time.time() - began:.1f} s{'' if read else ' and was refused'};",
-            f"the links have carried {(cluster.carried.value - before) // 10**6} MB since")
+        say(
+            f"{max(0, due - credited)} credits are missing; the read took {time.time() - began:.1f} s{'' if read else ' and was refused'};",
+            f"the links have carried {(cluster.carried.value - before) // 10**6} MB since",
+        )
 
 
 say("all nodes run")
@@ -117,5 +127,8 @@ is_on = False
 payer.join()
 say(f"the load has stopped, after {paid} payments")
 watch(PATIENCE)
-verdict(credited < paid or sum(behind) > 3, f"over 10,000 credits were missing for about {5 * sum(behind)} s; {max(0, paid - credited)} of {paid} credits are missing {LOAD_AFTER + PATIENCE} s after the outage and {PATIENCE} s"
-        f" after the last payment; the slowest read took {slowest:.1f} s, and {refused} were refused")
+verdict(
+    credited < paid or sum(behind) > 3,
+    f"over 10,000 credits were missing for about {5 * sum(behind)} s; {max(0, paid - credited)} of {paid} credits are missing {LOAD_AFTER + PATIENCE} s after the outage and {PATIENCE} s"
+    f" after the last payment; the slowest read took {slowest:.1f} s, and {refused} were refused",
+)
