@@ -3,6 +3,7 @@ All three nodes start on old copies by mistake, and confirm nothing (shard_outda
 by default one node at a time; with --forgotten with every node stopped, but one starts before its own is back; with --control all at once.
 In every case the guide's cure is then followed to the letter: all are stopped, and all start on their latest folders."""
 
+import signal
 import atexit
 import datetime
 import http.client
@@ -222,7 +223,6 @@ class Cluster:
             shutil.rmtree(self.dir, ignore_errors=True)
 
 
-import signal
 
 c = Cluster(3).up()
 rider, shop = c.open(1001, 1000), c.open(1002)
