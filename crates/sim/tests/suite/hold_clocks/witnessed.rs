@@ -142,6 +142,18 @@ fn a_hold_is_on_time_after_a_pause_of_every_node() {
 }
 
 #[test]
+#[should_panic(expected = "a hold is short")]
+fn known_bug_464_a_leap_of_every_clock_shortens_no_hold_though_the_store_shares_it() {
+    let mut world = cluster(0, 3);
+    tap_in(&mut world);
+    world.run_for(10 * SECOND).unwrap();
+    set_stores_clock(&mut world, 3 * HOUR_MS);
+    (0..3).for_each(|node| leap_ahead(&mut world, node, 3 * HOUR_MS));
+    world.run_for(20 * SECOND).unwrap();
+    assert_ne!(held(&mut world), 0, "a hold is short");
+}
+
+#[test]
 fn one_dead_node_and_one_that_restarts_with_a_wrong_clock_stop_no_transfer() {
     for (seed, wrong, skew_ms) in [(0, 0, HOUR_MS), (1, 1, HOUR_MS), (1, 0, 25_000), (0, 1, 25_000)] {
         let mut world = cluster(seed, 3);
