@@ -127,3 +127,10 @@ tests:
         exp_samples:
           - { labels: '{alertname="KeysNotServed"}', value: 1 }
           - { labels: '{alertname="DisksAwaitTrust"}', value: 1 }
+
+  - name: a node stops just after a burst of refusals
+    interval: 15s
+    input_series:
+      - { series: 'pennyrail_refusals_total{instance="n1", reason="overloaded"}', values: 0 0 0 900 stale }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="PaymentsRefused"}', eval_time: 4m, exp_samples: [] }

@@ -13,8 +13,9 @@ groups:
 
       - alert: PaymentsRefused
         # With a scrape each minute, which is Prometheus's default, a minute has too few samples for a rate.
+        # The last two then count, for as long as the node is still scraped.
         expr: >
-          sum by (reason) (rate(pennyrail_refusals_total[1m]) or irate(pennyrail_refusals_total[5m])) > 10
+          sum by (reason) (rate(pennyrail_refusals_total[1m]) or irate(pennyrail_refusals_total[5m]) and pennyrail_refusals_total) > 10
           and on (reason) pennyrail_refusals_total{reason=~"overloaded|too_few_nodes|unreachable|future_id|archive_behind|archive_unreadable|crowded|searches_full|out_of_memory|outdated"}
         for: 2m
         labels: { severity: page }
