@@ -89,6 +89,11 @@ fn is_for_recovery(path: &str) -> bool {
     matches!(path, "/v1/status" | "/v1/nodes" | "/v1/shards" | "/metrics")
 }
 
+/// Whether a request for this path can succeed only at a node that reaches a majority of some shard.
+pub fn needs_a_shard(path: &str) -> bool {
+    path.starts_with("/v1/") && path != "/v1/fleet" && !is_for_recovery(path)
+}
+
 /// How many requests it counts as, against its token's rate.
 fn weight(need: &Need, path: &str) -> u32 {
     match (need, path) {

@@ -15,6 +15,8 @@ pub struct Web {
     pub token: String,
     /// The last response said that it was the connection's last.
     pub is_ended: bool,
+    /// The seconds that the last response asked its caller to wait.
+    pub retry_after: Option<u32>,
 }
 
 impl Web {
@@ -25,6 +27,7 @@ impl Web {
             stream: BufReader::new(credentials.wrap(socket).unwrap()),
             token: credentials.secret().reveal().into(),
             is_ended: false,
+            retry_after: None,
         }
     }
 
@@ -40,6 +43,7 @@ impl Web {
         let lines = self.stream.by_ref().lines().map_while(Result::ok);
         let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
         self.is_ended = head.iter().any(|line| line == "connection: close");
+        self.retry_after = head.iter().find_map(|line| line.strip_prefix("retry-after: ")?.parse().ok());
         let status = head.first()?.split(' ').nth(1)?.parse().unwrap();
         let length = head.iter().find_map(|line| line.strip_prefix("content-length: "));
         let mut body = vec![0; if status == 204 { 0 } else { length?.parse().unwrap() }];

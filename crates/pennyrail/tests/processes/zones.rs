@@ -85,4 +85,22 @@ fn a_zone_that_is_cut_off_soon_sends_its_http_callers_away() {
     let cut = Instant::now();
     assert_eq!([0, 3].map(read), [503, 503]);
     assert!(cut.elapsed() < Duration::from_secs(2), "{:?}", cut.elapsed());
+
+    // A drill's faults do not cut the connections of the handlers below.
+    [1, 2, 4, 5].into_iter().for_each(|node| bench.cluster.nodes[node].pause().unwrap());
+    let look_up = format!("GET /v1/accounts/1/transfers/{}", client::new_transfer_id());
+    for (request, body) in [
+        ("PATCH /v1/accounts/1", r#"{"frozen": true, "version": 0}"#),
+        ("POST /v1/accounts/1/close", r#"{"sweep_to": "2"}"#),
+        (&look_up, ""),
+        ("GET /v1/changes?cursor=now", ""),
+        ("GET /v1/audit", ""),
+        ("GET /v1/tokens", ""),
+    ] {
+        let (mut web, began) = (bench.web(0, &bench.cluster.admin), Instant::now());
+        let (status, _) = web.send(request, body).unwrap();
+        assert!(began.elapsed() < Duration::from_secs(1), "{request} took {:?}", began.elapsed());
+        assert_eq!((status, web.retry_after, web.is_ended), (503, Some(0), true), "{request}");
+    }
+    assert_eq!(bench.http(0, &bench.cluster.admin, "GET /healthz", "").0, 200);
 }

@@ -7,6 +7,7 @@
 use std::{
     future::poll_fn,
     io,
+    pin::pin,
     sync::{Arc, Weak},
     thread,
     time::{Duration, Instant},
@@ -15,7 +16,11 @@ use std::{
 use access::Credentials;
 use axum::{
     body::{Body, Bytes, HttpBody},
-    http::{HeaderMap, Request, StatusCode, header::CONTENT_LENGTH, request::Parts},
+    http::{
+        HeaderMap, Request, StatusCode,
+        header::{CONTENT_LENGTH, RETRY_AFTER},
+        request::Parts,
+    },
     response::IntoResponse,
 };
 use client::Client;
@@ -32,10 +37,17 @@ use wire::Addr;
 /// A node that is stopping gives a page of the feed this long. One that waits for no event takes far less.
 const LAST_PAGE_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// While the node is cut off from the other zones, a handler has this long for an answer that needs no shard, such as a 400.
+const CUT_OFF_GRACE: Duration = Duration::from_millis(250);
+
+const CUT_OFF: &str = "this node hears no other zone, so the outcome is unknown; send the same request to another node";
+
 pub struct Router {
     pub general: Lane,
     feed: Lane,
     is_stopping: watch::Sender<bool>,
+    /// Whether the node hears no other zone.
+    pub is_cut_off: watch::Sender<bool>,
 }
 
 /// A thread, and handlers with a client of their own.
@@ -60,6 +72,7 @@ impl Router {
             general: lane("http", controls)?,
             feed: lane("feed", axum::Router::new())?,
             is_stopping: Default::default(),
+            is_cut_off: Default::default(),
         })
     }
 
@@ -91,7 +104,7 @@ pub fn request(head: &Head, auth: &Arc<ConnectionAuth>, arrived: Instant) -> Opt
 
 /// Gives each piece of the response to `send`. `body` is None if it did not arrive whole.
 ///
-/// A request runs to its end even if its caller hangs up. Its calls to the cluster go on in any case, and must count against
+/// A request runs to its end even if its caller hangs up or is sent away. Its calls to the cluster go on in any case, and must count against
 /// the token's share for as long as they do.
 pub fn serve(router: &Router, head: Parts, body: Option<&[u8]>, send: impl Fn(Piece) + Send + 'static) -> AbortHandle {
     let (is_feed, mut is_stopping) = (head.uri.path() == http::CHANGES, router.is_stopping.subscribe());
@@ -104,21 +117,36 @@ pub fn serve(router: &Router, head: Parts, body: Option<&[u8]>, send: impl Fn(Pi
     let broken =
         || Body::from_stream(tokio_stream::once(Err::<Bytes, _>(io::Error::from(io::ErrorKind::UnexpectedEof))));
     let connection = head.extensions.get::<Arc<ConnectionAuth>>().map_or_else(Weak::new, Arc::downgrade);
+    let (needs_a_shard, mut is_cut_off) = (http::needs_a_shard(head.uri.path()), router.is_cut_off.subscribe());
     let request = Request::from_parts(head, body.map_or_else(broken, |body| Bytes::copy_from_slice(body).into()));
     let mut routes = routes.clone();
     let task = runtime.spawn(async move {
         let send = move |head, body, is_last| send(Piece { head, body, is_last });
         let Ok(()) = poll_fn(|context| Service::<Request<Body>>::poll_ready(&mut routes, context)).await;
-        let response = tokio::select! {
-            Ok(response) = routes.call(request) => response,
-            response = stopped, if is_feed => response,
+        let mut handler = pin!(routes.call(request));
+        let cut_off = async {
+            tokio::time::sleep(CUT_OFF_GRACE).await;
+            is_cut_off.wait_for(|&it| it).await.is_ok()
+        };
+        let (response, unfinished) = tokio::select! {
+            biased;
+            Ok(response) = &mut handler => (response, None),
+            true = cut_off, if needs_a_shard => (Problem::unavailable(CUT_OFF).into_response(), Some(handler)),
+            response = stopped, if is_feed => (response, None),
         };
         let (mut head, body) = response.into_parts();
+        if head.status == StatusCode::SERVICE_UNAVAILABLE && *is_cut_off.borrow() {
+            head.headers.insert(RETRY_AFTER, 0.into());
+        }
         // The answer to `HEAD` states a length, and has no body.
         let stated = head.headers.remove(CONTENT_LENGTH).and_then(|length| length.to_str().ok()?.parse().ok());
         if body.size_hint().exact().is_some() {
             let body = axum::body::to_bytes(body, usize::MAX).await.unwrap_or_default();
-            return send(Some((head.status, stated.or(Some(body.len())), head.headers.into())), body, true);
+            send(Some((head.status, stated.or(Some(body.len())), head.headers.into())), body, true);
+            if let Some(handler) = unfinished {
+                _ = handler.await;
+            }
+            return;
         }
         send(Some((head.status, None, head.headers.into())), Bytes::new(), false);
         let mut chunks = body.into_data_stream();

@@ -302,6 +302,7 @@ impl ClientSockets {
     pub fn set_cut_off(&self, is_cut_off: bool) {
         if self.edge.is_cut_off.load(Relaxed) != is_cut_off {
             self.edge.is_cut_off.store(is_cut_off, Relaxed);
+            self.edge.router.is_cut_off.send_replace(is_cut_off);
         }
     }
 
