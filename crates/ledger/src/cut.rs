@@ -12,12 +12,21 @@ use std::{
     collections::{BTreeMap, VecDeque},
     ops::RangeInclusive,
     sync::Arc,
+    time::Duration,
 };
 
-use crate::{Currency, Cursors, Outbox, Shard, Stream, Sums, Unacknowledged};
+use crate::{Currency, Cursors, Outbox, Shard, Stream, Sums, Timestamp, Unacknowledged};
 
-/// How many cuts a shard keeps: enough for a few audits at once. An audit that finds its cut gone starts again.
-const KEPT_CUTS: usize = 4;
+/// How long a shard keeps a cut, however many follow it. An audit asks for it three times, and waits a second for each answer.
+/// One that finds its cut gone starts again.
+const CUT_LIFETIME: Duration = Duration::from_secs(3);
+/// Beyond this much memory, the oldest cuts go sooner.
+const MAX_KEPT_BYTES: usize = 32 << 20;
+/// So many are kept whatever their age and size, since entries' times can jump.
+const MIN_KEPT_CUTS: usize = 4;
+/// Roughly what a cut takes by itself, and for each cursor and currency.
+const CUT_BYTES: usize = 1024;
+const ITEM_BYTES: usize = 96;
 
 /// What one shard served. Frozen and staged records are left out, so a cut that catches a range between its seal and
 /// its activation lacks those keys, and another must be taken.
@@ -64,6 +73,11 @@ impl Cut {
         receipts.next().is_none()
     }
 
+    fn bytes(&self) -> usize {
+        let items = self.cursors.streams() + self.sums.balances.len();
+        CUT_BYTES + ITEM_BYTES * items + self.outboxes.iter().map(|(_, outbox)| outbox.unshared_bytes()).sum::<usize>()
+    }
+
     /// Those that come after this one.
     fn unacknowledged(&self, last: Option<(Stream, u64)>) -> impl Iterator<Item = Unacknowledged> + use<'_> {
         let outboxes = self.outboxes.iter().skip_while(move |(stream, _)| last.is_some_and(|last| last.0 != *stream));
@@ -91,13 +105,31 @@ pub struct InFlight {
 pub(crate) struct Cuts {
     /// The highest number applied. Only this is replicated: the cuts themselves may be lost.
     pub number: u64,
+    kept: VecDeque<Kept>,
+    kept_bytes: usize,
+}
+
+struct Kept {
     /// A shard that skips numbers takes one cut for them all.
-    kept: VecDeque<(RangeInclusive<u64>, Cut)>,
+    numbers: RangeInclusive<u64>,
+    at: Timestamp,
+    cut: Cut,
 }
 
 impl Cuts {
     pub fn after(number: u64) -> Cuts {
-        Cuts { number, kept: VecDeque::new() }
+        Cuts { number, ..Cuts::default() }
+    }
+
+    fn keep(&mut self, newest: Kept) {
+        let recent = newest.at.minus(CUT_LIFETIME)..=newest.at.plus(CUT_LIFETIME);
+        self.kept_bytes += newest.cut.bytes();
+        self.kept.push_back(newest);
+        while self.kept.len() > MIN_KEPT_CUTS
+            && let Some(old) = self.kept.pop_front_if(|it| self.kept_bytes > MAX_KEPT_BYTES || !recent.contains(&it.at))
+        {
+            self.kept_bytes -= old.cut.bytes();
+        }
     }
 }
 
@@ -109,18 +141,17 @@ impl Shard {
 
     /// None if it served nothing then, or has not kept it.
     pub fn cut(&self, number: u64) -> Option<&Cut> {
-        self.cuts.kept.iter().find(|(numbers, _)| numbers.contains(&number)).map(|(_, cut)| cut)
+        self.cuts.kept.iter().rfind(|it| it.numbers.contains(&number)).map(|it| &it.cut)
     }
 
-    pub(crate) fn take_cut(&mut self, number: u64) {
+    pub(crate) fn take_cut(&mut self, number: u64, at: Timestamp) {
         if number <= self.cuts.number {
             return;
         }
         let numbers = std::mem::replace(&mut self.cuts.number, number) + 1..=number;
         self.end_backups(&numbers);
-        self.cuts.kept.extend(self.count().map(|cut| (numbers, cut)));
-        if self.cuts.kept.len() > KEPT_CUTS {
-            self.cuts.kept.pop_front();
+        if let Some(cut) = self.count() {
+            self.cuts.keep(Kept { numbers, at, cut });
         }
     }
 

@@ -118,6 +118,15 @@ impl Outbox {
         Outbox { pages: self.pages.clone(), terms: BTreeMap::new(), ..*self }
     }
 
+    /// About how many bytes [`Outbox::share`] takes.
+    pub(crate) fn unshared_bytes(&self) -> usize {
+        let copied = |held: &Held| match held {
+            Held::Recent(page) => size_of::<Page>() + size_of_val(&page.receipts[..]),
+            Held::Aged(_) => 0,
+        };
+        size_of::<Outbox>() + self.pages.values().map(|held| size_of::<(u64, Held)>() + copied(held)).sum::<usize>()
+    }
+
     /// Returns the receipt that had this number before, if any.
     #[inline(always)]
     pub(crate) fn insert(&mut self, receipt: Receipt) -> Option<Receipt> {

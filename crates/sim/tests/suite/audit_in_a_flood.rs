@@ -118,6 +118,30 @@ fn the_backlog_of_an_outage_is_audited_as_soon_as_the_shard_is_back() {
     assert!(totals[0].excess() == 0 && (100_000..200_000).contains(&totals[0].in_flight), "{totals:?}");
 }
 
+/// The near node takes dozens of cuts during each of the far one's round trips.
+#[test]
+fn audits_at_one_node_refuse_none_at_a_distant_one() {
+    let mut stadium = Stadium::new(1);
+    let leads_nothing = |&node: &usize| stadium.world.replicas(node).iter().all(|it| it.role != wire::Role::Leader);
+    let [near, far] = *Vec::from_iter(stadium.world.nodes().filter(leads_nothing)).first_chunk().unwrap();
+    stadium.world.inject(Fault::Distant { node: far, delay: 60 * MS }).unwrap();
+    stadium.pay_every(10 * MS, 200);
+    let ask = |world: &mut World, node| world.ask(1, Ask::AuditAt(Party::Node(node).addr())).unwrap();
+    let mut audits = [near, far].map(|node| (node, ask(&mut stadium.world, node), 0));
+    for _ in 0..5000 {
+        stadium.pay_every(MS, 1);
+        for (node, call, count) in &mut audits {
+            if let Some((_, reply)) = &stadium.world.calls()[*call].reply {
+                let Reply::Audited(Ok(totals)) = reply else { panic!("n{node} refused an audit: {reply:?}") };
+                assert_eq!(totals[0].excess(), 0);
+                (*call, *count) = (ask(&mut stadium.world, *node), *count + 1);
+            }
+        }
+    }
+    let [near, far] = audits.map(|(.., count)| count);
+    assert!(far >= 5 && near > 10 * far, "{near} audits ended at the near node, and {far} at the far one");
+}
+
 /// The auditor's question is held up on its way to the merchant, and the receipts from after the reserve's cut are not.
 #[test]
 fn an_audit_adds_up_though_credits_overtake_its_question() {
