@@ -59,7 +59,7 @@ pub struct Limits {
     pub tail_bytes: usize,
     /// A checkpoint starts when the log outgrows both this and the snapshots, or sooner if those are far smaller.
     pub log_bytes: u64,
-    /// How long a shard remembers an archived id. After that, its payer's older ids must be looked up.
+    /// How long a shard remembers an archived id, unless its callers have a backlog. After that, its payer's older ids must be looked up.
     pub retry_window: Duration,
     /// Records of history on one shard, 50 to 90 bytes each, beyond which it forgets archived ones early. It does so
     /// sooner beside other replicas. Here and in the next limit,

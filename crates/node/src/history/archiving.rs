@@ -12,7 +12,7 @@ use std::{collections::VecDeque, time::Duration};
 use ledger::{ArchiveMark, Collected, Collecting, Command, Contents, FileId, Forgetting, GroupId, Prefix, Shard};
 use rand::Rng;
 
-use super::{rollback::RollbackCheck, rounds::Rounds};
+use super::{key_ages::KeyAges, rollback::RollbackCheck, rounds::Rounds};
 use crate::{
     ArchiveTask,
     cluster::{gossip::Hints, peers::Peers, quotas::MemoryQuotas},
@@ -69,6 +69,7 @@ pub(crate) struct Archiving {
     /// How many files the next write may have. It doubles with each write that succeeds, as in TCP's slow start.
     allowed_files: usize,
     forgetting: Option<Forgetting>,
+    pub key_ages: KeyAges,
     /// `Archived` and `Forget` commands not yet applied.
     archived_in_flight: usize,
     forgets_in_flight: usize,
@@ -134,6 +135,7 @@ impl Archiving {
             collecting: Collecting::default(),
             allowed_files: 1,
             forgetting: None,
+            key_ages: KeyAges::new(env.now),
             archived_in_flight: 0,
             forgets_in_flight: 0,
             appended: shard.appended(),
@@ -344,12 +346,14 @@ impl Archiving {
         if shard.records() > limits.file_rows && group.has_voter_short_of_disk(cx.peers, cx.env) {
             remembered = remembered.min(limits.file_rows.max(shard.records() / 2));
         }
+        self.key_ages.tick(limits.retry_window, cx.env.now);
         let excess = shard.records().saturating_sub(remembered);
         let is_due = cx.env.now >= self.next_pass || excess >= limits.file_rows;
         if self.forgetting.is_none() && is_due && self.forgets_in_flight == 0 && shard.records() > shard.unarchived() {
             // A pass visits every bucket, as a write does, so it forgets a little more than it must.
             let extra = worthwhile_write(shard, limits).saturating_sub(limits.file_rows).min(remembered / 8);
-            self.forgetting = Some(Forgetting::new(shard, limits.retry_window, remembered - extra));
+            let window = self.key_ages.window(limits.retry_window, shard.records(), cx.env.now);
+            self.forgetting = Some(Forgetting::new(shard, window, remembered - extra));
             self.next_pass = cx.env.now + limits.retry_window / PASSES_PER_RETRY_WINDOW;
         }
         let records = pace.records(FORGOTTEN_PER_RECORD, excess / limits.file_rows, self.forgets_in_flight, limits);

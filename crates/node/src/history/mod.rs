@@ -2,6 +2,7 @@
 
 pub(crate) mod accession;
 pub(crate) mod archiving;
+pub(crate) mod key_ages;
 pub(crate) mod rollback;
 pub(crate) mod rounds;
 pub(crate) mod stand_in;

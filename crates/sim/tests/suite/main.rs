@@ -53,6 +53,7 @@ mod slow_disks;
 mod small_disks;
 mod succession;
 mod upkeep;
+mod waiting_keys;
 mod wide_area;
 mod work;
 mod zones;

@@ -57,6 +57,7 @@ impl Leader {
                     (request.op.payment(), result.as_ref().map(Applied::outcome))
                 {
                     self.placement.load.count_transfer(transfer.from.key(), request.arrival());
+                    self.archiving.key_ages.note(transfer.id, cx.clock.time(cx.env.now));
                 }
                 if let Ok(Applied::Paid { outcome: Outcome::Held { .. }, replayed: false }) = result
                     && group.shard.timed_holds(None).next().is_some()
@@ -92,7 +93,7 @@ impl Leader {
         group: &Group,
         cx: &mut Context,
     ) {
-        let latency = cx.env.now - origin.arrival;
+        let (latency, time) = (cx.env.now - origin.arrival, cx.clock.time(cx.env.now));
         let whole_wait = cx.callers_wait() + latency;
         for frame in calls.chunk_by(|one, next| one.client == next.client) {
             cx.env.output.expect_answers(frame[0].client, origin.token, frame.len());
@@ -112,6 +113,7 @@ impl Leader {
                 };
                 if !replayed {
                     self.placement.load.count_transfer(transfer.from.key(), origin.arrival);
+                    self.archiving.key_ages.note(transfer.id, time);
                 }
                 cx.load.record_payment(cx.batch_timer.wait_at_short_beats(whole_wait));
                 cx.env.metrics.paid(outcome, replayed, latency);
