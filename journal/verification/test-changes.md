@@ -1891,7 +1891,7 @@ These were read by someone other than their author.
 
 ## Captures and the judge of time
 
-No second reader has checked these yet.
+The verdicts are in [the second reading](#the-second-reading).
 
 - `a_bad_time_server_does_not_expire_a_hold_in_a_minute` had a capture paid in an entry dated after `expires_at`, which is bug 263. It now wants the capture to wait, and to be paid once the clocks are mended.
 - The seeds allow no late capture, for 50 ms. Beside a wrong clock they allow a date 200 ms behind, for 225, and 1 s ahead, for 4. Once a clock has run fast they still allow 4 s (bug 178): `clocks` 193 and 198 fail with 1 s.
@@ -1899,7 +1899,7 @@ No second reader has checked these yet.
 
 ## The end of service in format 3, and the gate
 
-No second reader has checked these yet.
+The verdicts are in [the second reading](#the-second-reading).
 
 - The scripts `upgrade`, `migration` and `old-founder-takes-no-upgrade`, and the tests in `lost_disks` and `reservations`, name each format one higher.
 - Five tests of serving in format 3 are gone: its marks, its copies after a reboot, and its refusals of rules, of the feed and of `--replicas`.
@@ -1909,15 +1909,16 @@ No second reader has checked these yet.
 
 ## Clients' waits and refusals
 
-No second reader has checked these yet.
+The verdicts are in [the second reading](#the-second-reading).
 
 - `a_call_that_was_given_up_in_the_queue_is_never_sent` fills its client with calls that are told `TooFast`. It used `ArchiveBehind`, and that such calls fill a client is bug 367.
 - `calls_for_a_shard_that_is_down_take_no_room_however_many_they_are` demands that no call ends early. Its first version demanded a bound, of a design that lost (bug 367).
 - `every_call_reaches_the_ledger` allows `no_answer` for `unknown_currency` if the call was slow enough to have been retried (bug 471). The pretend nodes of `backlog.py` and `connections.mjs` name the hold in their 204 (bug 131).
 - The pretend nodes in `crates/routing/tests/calls` say `StillLeads` only of the route that they know, as real ones do (bug 470).
+
 ## The salvage seed that rebuilds fees
 
-No second reader has checked this yet.
+The verdicts are in [the second reading](#the-second-reading).
 
 `a_salvage_replays_the_archive_and_rebuilds_debits` wanted one of the seeds 24 to 599 to rebuild a payment with fees. Five of the next 1,800 do, so about one change of the code in five left none in that range.
 It still judges all 576, and then judges further hundreds until one has such a payment.
@@ -1927,16 +1928,18 @@ It still judges all 576, and then judges further hundreds until one has such a p
 No second reader has checked this yet.
 
 `a_cursor_that_the_ledger_cannot_have_made_gets_a_400` wanted a 400 for 4,096 stretches, which is bug 490. That row became two tests: such a cursor is read on, and twenty of them use up their token's share and leave another's.
+
 ## The roll call, and writes that are read back
 
-No second reader has checked these yet.
+The verdicts are in [the second reading](#the-second-reading).
 
 - In `processes/backups.rs`, three restores declared a running cluster stopped, to see it stop by itself. That is now refused (bug 400), so they declare nothing, and one gives `fence --stopped` once the node has died. A fourth kills its node first. Their assertions are unchanged.
 - In `stores/marks.rs`, two counts of requests include the read-back (bug 127). They are still exact, and allow no deletion.
 - Nothing writes marks of format 3 any more. The tests of marks plant such objects by name, and still read them. The simulator's check that a mark's format never falls is gone, with the plant `mark-outruns-the-upgrade`, since a mark no longer has one.
+
 ## The store's clock
 
-No second reader has checked these yet.
+The verdicts are in [the second reading](#the-second-reading).
 
 - The simulated store has a clock. The older stories need wrong clocks to be believed, so there it shares their error: `set_clocks` on all nodes, `restart_a_minute_behind`, the frozen minorities, `time_server`, and `misdated-salvage`. So it does in half of the seeds with a bad time server.
 - So it does in two tests of backups that are named by a slow clock, and in the outside check's misdated payments and salvages. Its `tied_clocks` restarts both nodes, since one no longer makes a tie.
@@ -1964,3 +1967,24 @@ No second reader has checked these yet.
 - `known_bug_43_a_range_is_sealed_*` passed by chance at 4,000 times slower, so it tries 8,000 too.
 - A folder that the simulator puts back has no synced name or byte, as after `cp` (bug 303).
 - `a_drain_aborts_a_split` took the drain's answer before or after the split's refusal. It now takes it before the abort too, which waits for the last voter.
+
+## The second reading
+
+Another model, which wrote none of the changes, read the sections that link here. It also read what else lost lines in `scenarios`, `crates/sim`, `crates/check` and `outside-check` from `158f405f` to `26667bc5`. It ran none of the edited plants.
+
+| change | verdict |
+| --- | --- |
+| The judge of captures and dates | Stricter. Each late capture that it failed still fails. |
+| `a_bad_time_server_*` | Stricter on the answer. It lets the capture wait, as promise 25 says that it must. |
+| The stories, tests and marks of format 3 | As strict for what is still served. The stories of holds now run only in format 5, and no code for time depends on the format. |
+| The plant `new-command-before-the-order` | **Less strict, and restored.** Format 5 has such a branch, for `ClearCap`, which no test reached. `no_cap_is_cleared_before_the_upgrade` now does. |
+| Formats one higher; the leases of two tests; `--without-fence`; the step `distrust` | As strict. |
+| `a_call_that_was_given_up_*`; `StillLeads` | As strict; stricter. |
+| The salvage seed | As strict on each seed. It would no longer notice if rebuilt fees became ten times rarer. |
+| The roll call, and the counts of marks | As strict. |
+| `captures-go-by-the-count` | It now removes two guards, so it shows nothing of either alone. The other edited plants only follow the code. |
+| The store shares the old stories' errors; `restart_with_clocks_ahead`; `skip_to`; `disaster` | As strict, or stricter. |
+| `long-power-cut-with-clocks-reset` | **Less strict.** The fault is milder, and a payment that was made with every clock reset now waits. That is the price of bug 71's fix. |
+| The operator who sets tied clocks | **Less strict.** The seeds no longer require a cluster to recover from a leap by itself, and 6 of 150 do not. |
+| `a_leader_asks_six_nodes_*`, `slow_answers_*` | **Less strict** on cost: 180 questions for 24, and a round trip for each opening. That is the price of bug 260's fix. |
+| `tied_clocks` | As strict on ties. The restart of one node is left to `one_dead_node_and_one_that_restarts_*`, in the simulator. |
