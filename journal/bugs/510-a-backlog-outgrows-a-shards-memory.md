@@ -1,0 +1,13 @@
+# 510. A backlog that outgrows a shard's memory still cuts the rate
+
+**Found by** reading the fix of [353](353-a-long-overload-cuts-the-rate.md). It is open.
+
+**How it shows.** In the simulator, a shard at its limit on remembered records looks waiting keys up as before. It was not run on real processes.
+By the limits, a node of 16 GB remembers 11 million records, which is about 16 s at 350,000 payments a second. So this needs no short `--retry-window`.
+
+**Cause.** Such a shard must forget, and so raises its payers' floors above keys that still wait.
+
+**What is left to try.** A leader could keep a Bloom filter of the keys that it forgets, at a fiftieth of their memory. It would have to give an `Absence`, where a mistake pays twice.
+Or the clients could send each payer's keys in order, which needs no look-up at any age.
+
+**Test.** `known_bug_510_nor_do_they_at_a_shard_that_has_no_room_to_remember`.
