@@ -327,3 +327,14 @@ fn a_benchmark_passes_its_own_checks_and_cleans_up() {
     assert!(transfers >= 200, "{figures}");
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
 }
+
+/// Promise 31 allows 2 s, and a caller may then be in a pause of 1.5 s.
+#[test]
+#[ignore = "needs 32 idle cores"]
+#[should_panic(expected = "a payment waited")]
+fn by_hand_known_bug_352_no_payment_waits_long_after_a_zones_loss_at_the_peak() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("zone-out.toml"), include_str!("../../../../scenarios/zone-out.toml")).unwrap();
+    let report = report(dir.path(), "zone-out.toml --tls --http --client-cores 22-31", true);
+    assert!(report["longest_wait_ms"].as_f64() < Some(3500.0), "a payment waited {} ms", report["longest_wait_ms"]);
+}
