@@ -1925,7 +1925,7 @@ It still judges all 576, and then judges further hundreds until one has such a p
 
 ## A long cursor is no longer refused
 
-No second reader has checked this yet.
+The verdict is in [the second reading](#the-second-reading).
 
 `a_cursor_that_the_ledger_cannot_have_made_gets_a_400` wanted a 400 for 4,096 stretches, which is bug 490. That row became two tests: such a cursor is read on, and twenty of them use up their token's share and leave another's.
 
@@ -1954,7 +1954,7 @@ The verdicts are in [the second reading](#the-second-reading).
 
 ## A node that is out of memory is critical
 
-No second reader has checked this yet.
+The verdict is in [the second reading](#the-second-reading).
 
 `a_shard_with_a_node_that_is_out_of_memory_opens_no_more_accounts_and_still_pays` wanted the finding as a warning, and now wants it as critical (bug 392).
 ## Stand-ins
@@ -1981,7 +1981,7 @@ Another model, which wrote none of the changes, read the sections that link here
 | Formats one higher; the leases of two tests; `--without-fence`; the step `distrust` | As strict. |
 | `a_call_that_was_given_up_*`; `StillLeads` | As strict; stricter. |
 | The salvage seed | As strict on each seed. It would no longer notice if rebuilt fees became ten times rarer. |
-| The roll call, and the counts of marks | As strict. |
+| The roll call; the counts of marks; the long cursor; the severity of `out_of_memory` | As strict. |
 | `captures-go-by-the-count` | It now removes two guards, so it shows nothing of either alone. The other edited plants only follow the code. |
 | The store shares the old stories' errors; `restart_with_clocks_ahead`; `skip_to`; `disaster` | As strict, or stricter. |
 | `long-power-cut-with-clocks-reset` | **Less strict.** The fault is milder, and a payment that was made with every clock reset now waits. That is the price of bug 71's fix. |
