@@ -1957,9 +1957,10 @@ The verdicts are in [the second reading](#the-second-reading).
 The verdict is in [the second reading](#the-second-reading).
 
 `a_shard_with_a_node_that_is_out_of_memory_opens_no_more_accounts_and_still_pays` wanted the finding as a warning, and now wants it as critical (bug 392).
+
 ## Stand-ins
 
-No second reader has checked these yet.
+[A second reader has checked these](test-changes-format-5.md).
 
 - `machine-restored-with-its-memory` had to fork. It is now among the scripts of `disks`, and must reject the second payment.
 - `leaving-voter-is-needed` cuts its leader from the archive. Its second payment must be answered while nothing more can be committed, and a leader with an archive now waits 300 ms for a mark.
