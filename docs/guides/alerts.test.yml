@@ -132,5 +132,6 @@ tests:
     interval: 15s
     input_series:
       - { series: 'pennyrail_refusals_total{instance="n1", reason="overloaded"}', values: 0 0 0 900 stale }
+      - { series: 'pennyrail_refusals_total{instance="n2", reason="overloaded"}', values: 0x20 }
     promql_expr_test:
       - { expr: 'ALERTS{alertname="PaymentsRefused"}', eval_time: 4m, exp_samples: [] }
