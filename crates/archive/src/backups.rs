@@ -109,6 +109,12 @@ impl Archive {
         Ok(self.store.size(&report_path(name)).await?.is_some())
     }
 
+    /// Whether a salvage has made this backup without some file of history that it needed.
+    pub async fn was_salvaged_without_files(&self, name: BackupName) -> Result<bool, Error> {
+        let report = self.store.get(&report_path(name)).await?.unwrap_or_default();
+        Ok(serde_json::from_slice::<serde_json::Value>(&report).is_ok_and(|it| it["unreadable_files"].get(0).is_some()))
+    }
+
     /// Whether a salvage has made any of the backups, and so has ended the cluster.
     pub(crate) async fn has_salvage(&self) -> Result<bool, Error> {
         for name in self.backups().await?.into_iter().rev() {

@@ -26,6 +26,21 @@ impl Archive {
         Ok(files.filter(|file| !known.contains(file)).collect())
     }
 
+    /// The files that the `linked` links lead to and the `known` ones do not, and that neither this archive nor an ancestor has.
+    pub async fn files_missing(&self, known: &[(Key, Link)], linked: &[(Key, Link)]) -> Result<Vec<FileId>, Error> {
+        let mut unlisted = self.files_under(linked.iter().copied()).await?;
+        let (listed, known) = (self.files_beyond([]).await?, self.files_under(known.iter().copied()).await?);
+        listed.iter().chain(&known).for_each(|file| _ = unlisted.remove(file));
+        let mut missing = Vec::new();
+        for file in unlisted {
+            match self.reader.index(file).await {
+                Err(Error::Missing(_) | Error::Damaged(..) | Error::NoArchive(_)) => missing.push(file),
+                index => drop(index?),
+            }
+        }
+        Ok(missing)
+    }
+
     /// Every record of a file.
     pub async fn records(&self, file: FileId) -> Result<Vec<Record>, Error> {
         Ok(self.whole_file(file).await?.records)

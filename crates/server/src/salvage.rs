@@ -222,6 +222,10 @@ impl Evidence for Stored<'_> {
         })
     }
 
+    fn missing(&mut self, known: &[(Key, Link)], linked: &[(Key, Link)]) -> Result<Vec<FileId>> {
+        Ok(Handle::current().block_on(self.archive.files_missing(known, linked))?)
+    }
+
     fn read(&mut self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Result<Excerpt, FileId>>> {
         let read =
             async |part @ (file, _)| readable(file, self.archive.read_all(vec![part]).await.map(|mut it| it.remove(0)));

@@ -85,6 +85,9 @@ pub trait Evidence {
     /// has passed over, because they are damaged.
     fn scan(&mut self, known: &[(Key, Link)], each: &mut dyn FnMut(WholeFile)) -> Result<Vec<FileId>, Self::Error>;
 
+    /// The files that the `linked` links lead to and the `known` ones do not, and that are not there. No scan comes across those.
+    fn missing(&mut self, known: &[(Key, Link)], linked: &[(Key, Link)]) -> Result<Vec<FileId>, Self::Error>;
+
     /// Reads these parts of files, in the cluster's archive or its ancestors. For a file that is missing or damaged, it gives the name.
     fn read(&mut self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Result<Excerpt, FileId>>, Self::Error>;
 }

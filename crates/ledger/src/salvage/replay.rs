@@ -49,7 +49,9 @@ pub(super) fn gather<E: Evidence>(
             }
         }
     };
-    let unreadable = evidence.scan(&baseline.links, &mut take).map_err(Setback::Failed)?;
+    let mut unreadable = evidence.scan(&baseline.links, &mut take).map_err(Setback::Failed)?;
+    let linked = Vec::from_iter(pieces.all.iter().flat_map(|piece| piece.shard.links()));
+    unreadable.extend(evidence.missing(&baseline.links, &linked).map_err(Setback::Failed)?);
     let late = order::join(late);
     match demoted.or_else(|| Some(Setback::Demoted(contradicted_tail(pieces, &late)?, Provenance::Past))) {
         Some(setback) => Err(setback),

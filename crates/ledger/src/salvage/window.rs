@@ -26,6 +26,11 @@ impl Exposure {
     /// The window that is printed is wider by this at both ends, which is more than clocks that are kept right can differ.
     pub const MAX_DATE_ERROR: Duration = Duration::from_secs(5);
 
+    /// The start of the window that is printed.
+    pub fn start(&self) -> Timestamp {
+        self.since.minus(Exposure::MAX_DATE_ERROR)
+    }
+
     /// Gives up the start if the clocks have stepped back since the range's state, for a lost answer may then have any date.
     /// `era` is the latest that any shard or file has.
     pub(super) fn allow_for_steps(&mut self, era: u16, now: Timestamp) {

@@ -261,6 +261,10 @@ impl Evidence for Cluster {
         Ok(Vec::new())
     }
 
+    fn missing(&mut self, _: &[(Key, Link)], linked: &[(Key, Link)]) -> Result<Vec<FileId>, Invalid> {
+        Ok(linked.iter().map(|(_, link)| link.file).filter(|file| !self.files.contains_key(file)).collect())
+    }
+
     fn read(&mut self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Result<Excerpt, FileId>>, Invalid> {
         Ok(parts.into_iter().map(|(file, wanted)| Ok(self.files.get(&file).ok_or(file)?.excerpt(wanted))).collect())
     }
@@ -798,4 +802,49 @@ fn a_salvage_of_the_largest_supply_finishes() {
     cluster.keep(healthy, Provenance::Majority);
     let Salvaged { ledger, report, .. } = cluster.salvage().unwrap();
     assert_eq!((ledger.shards()[lost].balance(reserve), report.losses), (Amount::MAX.get() - 410, vec![]));
+}
+
+#[test]
+fn a_payment_from_before_the_window_is_not_rebuilt_though_its_debits_file_is_missing() {
+    let (mut cluster, [card, shop, _]) = card_shop_and_bank(SUPPLY);
+    cluster.split();
+    let (old, dated) =
+        (cluster.now, |at, random| Transfer { id: TransferId::new(at, random), ..transfer(0, card, shop, 1) });
+    cluster.pay(0, dated(old, 1).into());
+    cluster.deliver(0, 1);
+    while cluster.groups[0].shard.unarchived() > 0 {
+        cluster.archive(0);
+    }
+    cluster.files.clear();
+    cluster.now.0 += 60_000;
+    (0..15).for_each(|_| cluster.pay(0, Transfer { amount: Amount::MAX, ..dated(cluster.now, 0) }.into()));
+    cluster.keep(0, Provenance::Minority);
+    let lost = dated(old, 2);
+    // The payer's shard could not have looked the key up without the file, so its receipt is made here.
+    let receipts =
+        vec![Receipt { number: 2, transfer: lost.id, from: card, to: shop, amount: lost.amount, currency: pny() }];
+    let (stream, prefix) = (Stream(Key(0)), Prefix::ROOT);
+    let delivery = Delivery { stream, prefix, after: 1, through: 2, receipts, terms: Default::default() };
+    cluster.commit(1, Command::Deliver(delivery.into())).unwrap();
+    cluster.keep(1, Provenance::Majority);
+    assert_eq!(cluster.salvage().unwrap().report.rebuilt, [lost.into()]);
+}
+
+#[test]
+#[should_panic(expected = "the key can pay again")]
+fn known_bug_421_a_key_stays_used_though_its_debit_and_the_file_with_its_credit_are_lost() {
+    let (mut cluster, [card, shop, _]) = card_shop_and_bank(SUPPLY);
+    cluster.split();
+    cluster.keep(0, Provenance::Minority);
+    let fare = transfer(100, card, shop, 7);
+    cluster.pay(0, fare.into());
+    cluster.deliver(0, 1);
+    while cluster.groups[1].shard.unarchived() > 0 {
+        cluster.archive(1);
+    }
+    cluster.files.clear();
+    cluster.keep(1, Provenance::Majority);
+    let Salvaged { ledger, report, .. } = cluster.salvage().unwrap();
+    assert!(!report.unreadable.is_empty());
+    assert!(cluster.look_up(&ledger, fare).is_some(), "the key can pay again");
 }

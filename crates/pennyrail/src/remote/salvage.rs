@@ -55,9 +55,7 @@ fn date(time: Timestamp) -> String {
 /// Each exposed range, with the first and the last time of its window.
 fn windows(outcome: &Outcome) -> impl Iterator<Item = [String; 3]> {
     let until = outcome.ended.plus(Exposure::MAX_DATE_ERROR);
-    outcome.report.exposed.iter().map(move |Exposure { keys, since, .. }| {
-        [keys.to_string(), date(since.minus(Exposure::MAX_DATE_ERROR)), date(until)]
-    })
+    outcome.report.exposed.iter().map(move |exposure| [exposure.keys.to_string(), date(exposure.start()), date(until)])
 }
 
 fn as_json(outcome @ Outcome { manifest, report, .. }: &Outcome) -> Value {

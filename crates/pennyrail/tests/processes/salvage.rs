@@ -247,3 +247,24 @@ fn a_salvage_needs_the_ancestors_archive_only_for_its_backup_and_finds_that_out_
     bench.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
     said(salvage(&bench, "n2,n3"));
 }
+
+#[test]
+#[ignore = "long"]
+fn a_salvage_names_a_missing_file_and_must_be_run_again_once_that_is_back() {
+    let mut bench = forgetful(3);
+    bench.pay(3);
+    wait_until_archived(&bench);
+    bench.pay(1);
+    bench.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
+    let (place, away) = (archive(&bench).join("history"), bench.dir.path().join("away"));
+    fs::rename(&place, &away).unwrap();
+    let report = report(&bench, salvage(&bench, "n2,n3"));
+    assert_ne!(report["unreadable_files"], Value::Array(Vec::new()));
+
+    _ = fs::remove_dir_all(&place);
+    fs::rename(&away, &place).unwrap();
+    let (id, new) = (cluster_of(&archive(&bench)), tempdir().unwrap());
+    let (output, _) =
+        replace_from(&archive(&bench), &bench, report["name"].as_str().unwrap(), &id, &new, &["--stopped", &id]);
+    assert_fails(&output, "run the salvage again");
+}

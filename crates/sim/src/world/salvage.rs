@@ -136,6 +136,10 @@ impl Evidence for Stored<'_> {
         Ok(Vec::new())
     }
 
+    fn missing(&mut self, _: &[(Key, Link)], linked: &[(Key, Link)]) -> Result<Vec<FileId>, Invalid> {
+        Ok(linked.iter().map(|(_, link)| link.file).filter(|file| !self.world.archive.contains_key(file)).collect())
+    }
+
     fn read(&mut self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Result<Excerpt, FileId>>, Invalid> {
         Ok(parts
             .into_iter()
