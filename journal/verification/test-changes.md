@@ -1989,3 +1989,9 @@ Another model, which wrote none of the changes, read the sections that link here
 | The operator who sets tied clocks | **Less strict.** The seeds no longer require a cluster to recover from a leap by itself, and 6 of 150 do not. |
 | `a_leader_asks_six_nodes_*`, `slow_answers_*` | **Less strict** on cost: 180 questions for 24, and a round trip for each opening. That is the price of bug 260's fix. |
 | `tied_clocks` | As strict on ties. The restart of one node is left to `one_dead_node_and_one_that_restarts_*`, in the simulator. |
+## The pause after a salvage
+
+Exposed accounts now pay nothing new until they are resumed (bug 321). So the simulator's judge of a salvage, the test of a salvage under load, `with_rebuilt` in the ledger's tests and the outside check's scenes of salvages
+resume the new cluster before they send keys again. No assertion has changed. The simulator still sends the rebuilt payments first, which shows that a pause lets replays through.
+
+The simulator and the ledger's tests no longer offer the backup's shards among the remnants. The salvage asks for them, as it does on real machines (bug 411).

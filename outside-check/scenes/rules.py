@@ -69,6 +69,7 @@ async def go_on(stage: Stage, commuters: Commuters, backup: str, **cut) -> None:
             await node.end()
     commuters.api.writer.write("cut", until=time.time(), **cut)
     await replace(stage, backup, stage.archive, "successor", 4)
+    await stage.must("resume")
     commuters.apis = doors(stage)
     await commuters.open_all()
     async with stage.repeating(commuters.act, RATE):

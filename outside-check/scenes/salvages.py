@@ -83,6 +83,7 @@ class Salvage:
                 await node.end()
         stage.writer.write("salvage", report=report, until=time.time())
         await replace(stage, report["name"], stage.archive, "successor", 4)
+        await stage.must("resume")
         api, audit = stage.api, await stage.order("GET", "/v1/audit")
         stage.claim("N31", "the books balance, with no credit in flight", all(total["balanced"] and not total["in_flight"] for total in audit["currencies"]), audit)
         await self.read_books()

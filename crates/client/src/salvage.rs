@@ -9,7 +9,7 @@ use std::{
 };
 
 use tokio::time::sleep;
-use types::{GroupId, Prefix};
+use types::{GroupId, Key, Prefix};
 use wire::{
     Addr, BackupName, ClusterId, LogEnd, NodeRecord, ReplicaId, ReplicaStatus, Roster, Route, SalvageAnswer,
     SalvageStep, Stage, StoredCopy, Survivor, Token,
@@ -224,6 +224,18 @@ impl Client {
             Some(node) => Err(Error::Conflict(format!("{} has stopped answering", node.name))),
             None => Ok(halted),
         }
+    }
+
+    /// Lets the accounts that a salvage has paused pay again, one shard after another. It may be repeated.
+    pub async fn resume(&self) -> Result<(), Error> {
+        let mut next = Some(Key(0));
+        while let Some(key) = next {
+            let SalvageAnswer::Resumed(keys) = ask!(self, Ask::Resume(key), Reply::Salvage)? else {
+                return Err(Unknown::Misunderstood.into());
+            };
+            next = keys.last().0.checked_add(1).map(Key);
+        }
+        Ok(())
     }
 
     /// Returns those that have answered, and the others.

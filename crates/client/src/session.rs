@@ -118,6 +118,8 @@ pub enum Ask {
     AuditAt(Addr),
     /// Ends in [`Reply::Backup`]. The first ask with this number starts one at that node, and repeats ask after it.
     Backup(Addr, u64),
+    /// Ends in [`Reply::Salvage`], once this key's shard is not paused.
+    Resume(types::Key),
     /// Ends in [`Reply::Salvage`], from that node, or from any.
     Salvage(Option<Addr>, Box<wire::SalvageStep>),
     /// Ends in [`Reply::Tokens`]: a page of them, from any node.
@@ -177,7 +179,7 @@ impl Ask {
             Ask::Reach(..) => Kind::Reached,
             Ask::Audit | Ask::AuditAt(_) => Kind::Audited,
             Ask::Backup(..) => Kind::Backup,
-            Ask::Salvage(..) => Kind::Salvage,
+            Ask::Salvage(..) | Ask::Resume(_) => Kind::Salvage,
             Ask::TokensAfter(_) | Ask::TokenAt(..) => Kind::Tokens,
             Ask::PutTokenAt(..) => Kind::TokenPut,
         }
@@ -236,6 +238,7 @@ impl Ask {
             Ask::Census(node) => (Op::Admin(AdminOp::Census), node),
             Ask::Audit => (Op::Admin(AdminOp::Audit), None),
             Ask::AuditAt(node) => (Op::Admin(AdminOp::Audit), Some(node)),
+            Ask::Resume(key) => (Op::Admin(AdminOp::Resume(key)), None),
             Ask::Salvage(node, step) => (Op::Admin(AdminOp::Salvage(step)), node),
             Ask::Backup(node, request) => (Op::Admin(AdminOp::Backup(request)), Some(node)),
             Ask::TokensAfter(after) => (Op::Admin(AdminOp::TokensAfter(after)), None),

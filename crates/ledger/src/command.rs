@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Absence, Account, AccountId, Amount, ArchiveMark, Collected, Currency, Delivery, FileId, Handoff, Instruction,
-    Mark, Marker, Opener, Original, Outcome, Parcel, Portion, Prefix, Ruled, Ruling, SetFrozen, Span, Stream,
+    Mark, Marker, Opener, Original, Outcome, Parcel, Portion, Prefix, Record, Ruled, Ruling, SetFrozen, Span, Stream,
     Timestamp, Transfer, TransferId, Watermark,
 };
 
@@ -66,6 +66,11 @@ pub enum Command {
     Load(Box<Portion>),
     /// It does nothing if the account has no such cap. Since format 5.
     ClearCap(Box<crate::ClearCap>),
+    /// Ends a salvage's pause of all the keys that this key's shard serves. Since format 5.
+    Resume(Key),
+    /// `PayWith`, for the retry of this debit, which a salvage has rebuilt. It counts the debit against the retry's cap, once.
+    /// Since format 5.
+    CountRebuilt { instruction: Box<Instruction>, debit: Box<Record> },
 }
 
 /// What a leader has found out about the time of one hold.
@@ -218,6 +223,8 @@ pub enum Applied {
     },
     /// Every receipt of the delivery under this prefix is credited.
     Delivered(Prefix),
+    /// No key under this prefix is paused.
+    Resumed(Prefix),
     /// The receiver is busy with the handoff, and needs this parcel next. Also the answer to a repeat or a gap.
     Staged {
         next: u64,
@@ -274,4 +281,6 @@ pub enum Refusal {
     Impossible,
     #[error("the account exists, and the shard no longer remembers which call opened it")]
     OpenerForgotten,
+    #[error("a salvage has paused the payer")]
+    Paused,
 }

@@ -16,6 +16,7 @@ mod holds;
 mod loading;
 mod opening;
 mod outbox;
+mod pause;
 mod refund;
 mod rules;
 mod salvage;

@@ -5,7 +5,8 @@
 //! credit, so no receipt is ever refused.
 
 use crate::{
-    Amount, Applied, ClearCap, Fact, Findings, Outcome, Refusal, Rejection, Rules, Ruling, Terms, Transfer, TransferId,
+    Amount, Applied, ClearCap, Fact, Findings, Instruction, Outcome, Record, Refusal, Rejection, Rules, Ruling, Terms,
+    Transfer, TransferId,
     books::Books,
     spending::{judge_spending, spendable},
     store::{Caps, Found, Restrictions, StoredRecord},
@@ -84,9 +85,7 @@ impl Books<'_> {
             self.mark_refunded(transfer, payment, terms.rules());
         }
         if let Some(cap) = &terms.rules().cap {
-            let mut restrictions = self.store.restrictions(payer).clone();
-            restrictions.caps.add(cap, terms.total(transfer.amount));
-            self.store.edit(payer.key).restrict(payer, restrictions);
+            self.change_caps(payer, |caps| caps.add(cap, terms.total(transfer.amount)));
         }
         if terms.rules().closes {
             self.close_account(payer);
@@ -105,6 +104,26 @@ impl Books<'_> {
             self.store.edit(found.key).restrict(&found, restrictions);
         }
         Ok(Applied::Done)
+    }
+
+    fn change_caps(&mut self, payer: &Found, change: impl FnOnce(&mut Caps)) {
+        let mut restrictions = self.store.restrictions(payer).clone();
+        change(&mut restrictions.caps);
+        self.store.edit(payer.key).restrict(payer, restrictions);
+    }
+
+    /// No credit shows a cap, so only its retry can say which one a rebuilt debit was paid under.
+    pub(crate) fn count_rebuilt(&mut self, retry: &Instruction, debit: &Record) -> Result<Applied, Refusal> {
+        let Instruction { transfer, terms } = retry;
+        self.check_owner(transfer.from.key())?;
+        let (outcome, replayed) = debit.answer(transfer, terms);
+        if let (true, Some(cap), Some(sequence)) = (replayed, &terms.rules().cap, debit.sequence())
+            && let Some(payer) = self.store.find(transfer.from).filter(|it| !self.store.restrictions(it).closed)
+        {
+            let paid = debit.terms().total(debit.transfer.amount);
+            self.change_caps(&payer, |caps| caps.add_once(cap, paid, sequence));
+        }
+        Ok(Applied::paid(outcome, replayed, debit.ruling_for(transfer, terms)))
     }
 
     /// It does nothing to an account that is closed already. One that never pays again needs no caps.

@@ -196,7 +196,10 @@ pub enum Unavailable {
     #[error("the archive is still being searched")]
     Searching,
     /// Unlike `Overloaded`, it says nothing about the caller's other requests, which must not wait behind this one.
-    #[error("the node has as many requests of this kind as it can take")]
+    /// Callers of every version act on that, so it also answers for a paused payer.
+    #[error(
+        "the node has as many requests of this kind as it can take, or a salvage has paused the payer until `pennyrail resume`"
+    )]
     Crowded,
     #[error("{}", Denial::TooFast)]
     TooFast,

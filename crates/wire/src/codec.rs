@@ -144,6 +144,7 @@ table! {
         42 Salvage(step: Box<crate::SalvageStep>) in AdminOp,
         43 Feed(query: Box<FeedQuery>) in DataOp,
         44 ClearCap(order: Box<ClearCap>) in DataOp,
+        45 Resume(key: Key) in AdminOp,
     }
     write {
         Op::Peer(op) => Flat::Peer(op),

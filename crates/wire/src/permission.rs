@@ -88,7 +88,9 @@ impl AdminOp {
                 Scope::Read
             }
             Backup(_) | Split(_) | Merge(_) | AssignIf(..) | EditPolicyIf(..) | Upgrade(_) => Scope::Admin,
-            ProbeAssign(..) | NodeVersion(_) | ProbeEdit(..) | SetReplicasIf(..) | Salvage(_) => Scope::Admin,
+            ProbeAssign(..) | NodeVersion(_) | ProbeEdit(..) | SetReplicasIf(..) | Salvage(_) | Resume(_) => {
+                Scope::Admin
+            }
             TokensAfter(_) | TokenAt(..) | PutTokenAt(..) => Scope::Admin,
             TrustWithout(_) | TrustWithoutArchive(_) | Trust(_) | TrustBrokenLogs(_) | MayTrust => Scope::Admin,
             Assign(..) | SetPolicy(_) | EditPolicy(_) | Tokens | PutToken(..) => Scope::Admin,

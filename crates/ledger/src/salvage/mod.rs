@@ -188,6 +188,7 @@ fn attempt<E: Evidence>(
     losses::settle_doubts(&pieces, &mut orphans);
     report.unexplained = losses::unexplained(&pieces, &orphans);
     losses::book(&mut pieces, &orphans, now, evidence, &mut report)?;
+    report.exposed.iter().for_each(|exposure| pieces.books(exposure.keys.first(), now).pause());
     report.unreadable.extend(pieces.unreadable.take());
     Ok((pieces, report))
 }

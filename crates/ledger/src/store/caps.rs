@@ -8,6 +8,11 @@ use smallvec::SmallVec;
 
 use crate::{Amount, Cap, CapName, Rejection};
 
+/// The counts of this name are bit sets of the rebuilt debits that have been counted, by their sequence numbers.
+const COUNTED: &str = "\0rebuilt";
+/// The bits of a count.
+const MARKS: u64 = Amount::MAX.get().count_ones() as u64;
+
 /// One word, since every account that has a hold or a freeze carries it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Caps(Option<Box<SmallVec<[Counts; 1]>>>);
@@ -76,6 +81,18 @@ impl Caps {
     pub fn remove(&mut self, name: &CapName) {
         self.0.iter_mut().for_each(|all| all.retain(|counts| counts.name != *name));
         self.0.take_if(|all| all.is_empty());
+    }
+
+    /// Counts the rebuilt debit with this sequence number, unless it has been counted.
+    pub fn add_once(&mut self, cap: &Cap, paid: u64, sequence: u64) {
+        let name = COUNTED.parse().expect("the name is not one of a cap");
+        let (marks, bit) = (Cap { name, period: sequence / MARKS, max: Amount::MAX }, 1 << (sequence % MARKS));
+        if self.room(&marks).is_ok_and(|unmarked| unmarked & bit != 0)
+            && let Ok(storable) = self.room(&Cap { max: Amount::MAX, ..cap.clone() })
+        {
+            self.add(&marks, bit);
+            self.add(cap, paid.min(storable));
+        }
     }
 
     /// Whether a ledger could have made it.

@@ -474,7 +474,7 @@ fn after_sale(sale: Transfer, id: u64, amount: u64, terms: Terms) -> Command {
 }
 
 /// The card's shard, after a salvage from a replica with this tail. Of the `lost` payments only the credits survive.
-fn with_rebuilt(tail: Vec<Command>, lost: Vec<Command>) -> Shard {
+fn paused_with_rebuilt(tail: Vec<Command>, lost: Vec<Command>) -> Shard {
     let (mut cluster, card, shop) = (Cluster::new(0, SUPPLY), under("0", 0), under("1", 0));
     for (account, id) in [card, shop].into_iter().zip(50..) {
         if cluster.commit(0, Command::Open { account, currency: pny() }) == Ok(Applied::Opened { created: true }) {
@@ -492,6 +492,13 @@ fn with_rebuilt(tail: Vec<Command>, lost: Vec<Command>) -> Shard {
     // The other shard's era shows that the cluster was in format 4.
     cluster.remnants[0].2.push((cluster.now, Command::BeginEra(1)));
     salvage(&mut cluster, ending, || GroupId(1)).unwrap().ledger.into_shards().remove(0)
+}
+
+/// The same, once it has been resumed.
+fn with_rebuilt(tail: Vec<Command>, lost: Vec<Command>) -> Shard {
+    let mut shard = paused_with_rebuilt(tail, lost);
+    shard.run(Command::Resume(Key(0))).unwrap();
+    shard
 }
 
 /// Whether it was a replay, what was left unpaid, and what is refundable.
@@ -660,23 +667,33 @@ fn a_currency_whose_creation_was_lost_gets_its_supply_when_it_is_created_again()
 }
 
 #[test]
-#[should_panic(expected = "the cap was exceeded")]
-fn known_bug_321_a_cap_counts_a_rebuilt_payment_once_that_has_been_sent_again() {
-    let cap = Cap { name: "day".parse().unwrap(), period: 1, max: 5.try_into().unwrap() };
-    let fare = |id| from_the_card(id, 5, false, Rules { cap: Some(cap.clone()), ..Rules::default() });
-    let shard = &mut with_rebuilt(vec![], vec![fare(2)]);
-    assert_eq!(send(shard, fare(2)), Ok((true, 0, 0)));
-    assert!(send(shard, fare(3)).is_err(), "the cap was exceeded");
+fn a_cap_counts_a_rebuilt_payment_once_however_often_that_is_sent_again() {
+    let cap = Cap { name: "day".parse().unwrap(), period: 1, max: 9.try_into().unwrap() };
+    let fare = |id, amount| from_the_card(id, amount, false, Rules { cap: Some(cap.clone()), ..Rules::default() });
+    let shard = &mut with_rebuilt(vec![], vec![fare(2, 3), fare(3, 3)]);
+    for id in [2, 3, 2, 3] {
+        let Command::PayWith { instruction, .. } = fare(id, 3) else { unreachable!() };
+        let debit = shard.remembered_outcome(instruction.transfer.from, instruction.transfer.id).unwrap().into();
+        assert_eq!(send(shard, Command::CountRebuilt { instruction, debit }), Ok((true, 0, 0)));
+    }
+    assert_eq!(send(shard, fare(4, 4)), Err(Rejection::CapExceeded));
+    assert_eq!(send(shard, fare(5, 3)), Ok((false, 0, 0)));
 }
 
 #[test]
-#[should_panic(expected = "a frozen card paid")]
-fn known_bug_321_a_card_whose_freeze_was_lost_pays_nothing_new() {
-    let card = under("0", 0);
-    let freeze = Command::SetFrozen(SetFrozen { account: card, frozen: true, version: 0, nonce: 1 });
-    let mut shard = with_rebuilt(vec![], vec![freeze]);
-    _ = shard.run(from_the_card(2, 5, false, Rules::default()));
-    assert_eq!(shard.balance(card), 20, "a frozen card paid");
+fn a_card_whose_freeze_was_lost_pays_nothing_new() {
+    let freeze = Command::SetFrozen(SetFrozen { account: under("0", 0), frozen: true, version: 0, nonce: 1 });
+    let fare = |id| from_the_card(id, 5, false, Rules::default());
+    let shard = &mut paused_with_rebuilt(vec![], vec![fare(2), freeze.clone()]);
+    assert_eq!(shard.run(fare(3)), Err(Refusal::Paused));
+    assert_eq!(send(shard, fare(2)), Ok((true, 0, 0)));
+    [freeze, Command::Resume(Key(0))].into_iter().for_each(|command| _ = shard.run(command).unwrap());
+    assert_eq!(send(shard, fare(3)), Err(Rejection::AccountFrozen));
+}
+
+#[test]
+fn a_paused_card_can_be_closed_again() {
+    assert_eq!(send(&mut paused_with_rebuilt(vec![], vec![]), closing(2)), Ok((false, Amount::MAX.get() - 20, 0)));
 }
 
 /// One shard in era 1, with a card under `0`, and a shop and a bank under `1`. Each has 10.

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use ledger::{Absence, AccountId, Delivery, Findings, GroupId, Handoff, Original, Payee, Transfer, TransferId};
+use ledger::{Absence, AccountId, Delivery, Findings, GroupId, Handoff, Original, Payee, Record, Transfer, TransferId};
 use wire::{Addr, Claim, Fingerprint, Op, Relay, ReplicaId, TokenId};
 
 use super::timeouts::PENDING_TIMEOUT;
@@ -25,12 +25,25 @@ pub(crate) struct PendingRequest {
     pub absence: Absence,
     /// What has been found out for its terms, if anything has.
     pub findings: Option<Box<Findings>>,
+    /// The rebuilt debit that a look-up has found under its id, if it has a cap which must count that.
+    pub rebuilt: Option<Box<Record>>,
 }
 
 impl PendingRequest {
     pub fn new(caller: Caller, token: TokenId, claim: Option<Claim>, op: Op, relay: Relay, arrival: Duration) -> Self {
         let (deadline, absence) = (arrival + PENDING_TIMEOUT, Absence::default());
-        PendingRequest { caller, token, claim, op, relay, deadline, checked: None, absence, findings: None }
+        PendingRequest {
+            caller,
+            token,
+            claim,
+            op,
+            relay,
+            deadline,
+            checked: None,
+            absence,
+            findings: None,
+            rebuilt: None,
+        }
     }
 
     pub fn arrival(&self) -> Duration {

@@ -107,6 +107,10 @@ pub enum Command {
     /// Every node stops serving, and never serves on its folder again. The last line is the backup's name, for `init --restore`.
     /// It changes nothing unless some shard has lost its majority. If it is interrupted, run it again.
     Salvage(Remote<salvage::Salvage>),
+    /// Let the accounts that a salvage has exposed pay again
+    ///
+    /// First send their lost freezes, closings and rebuilt payments again. It is safe to repeat.
+    Resume(Remote<salvage::Resume>),
 }
 
 impl Command {
@@ -143,6 +147,7 @@ impl Command {
             Command::Token(command) => command.run(),
             Command::Trust(remote) => remote.run(),
             Command::Salvage(remote) => remote.run(),
+            Command::Resume(remote) => remote.run(),
         }
     }
 }

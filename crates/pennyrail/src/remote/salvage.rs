@@ -48,6 +48,16 @@ impl Salvage {
     }
 }
 
+#[derive(Args)]
+pub struct Resume {}
+
+impl Action for Resume {
+    async fn act(self, client: &Client) -> Result<Report, Problem> {
+        client.resume().await?;
+        Ok(Report::new("no account is paused".to_owned(), json!({ "paused": false })))
+    }
+}
+
 fn date(time: Timestamp) -> String {
     humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time.0)).to_string()
 }
@@ -126,7 +136,8 @@ fn as_text(outcome @ Outcome { manifest, report, accounts, totals, .. }: &Outcom
     );
     lines.push(match report.exposed.is_empty() {
         true => "Nothing that was confirmed is lost.".into(),
-        false => "After the restore, send those accounts' requests of that time again, with the same keys.".into(),
+        false => "Those accounts are paused: they pay nothing new. After the restore, send their freezes, closings and rebuilt \
+                  payments again, run `pennyrail resume`, and send their other requests of that time, with the same keys.".into(),
     });
     lines.push(format!("The details are in backups/{name}/salvage.json in the archive."));
     lines.push(format!(

@@ -117,6 +117,7 @@ fn a_salvage_under_load_keeps_what_healthy_shards_confirm_and_its_lost_nodes_can
     bench.cluster.nodes[0].command = command;
     bench.cluster.nodes[0].start().unwrap();
     let (client, mut balances) = (bench.client_with(&bench.cluster.admin), BTreeMap::new());
+    runtime.block_on(client.resume()).unwrap();
     for sent in sent.chunks(500) {
         let transfers = Vec::from_iter(sent.iter().map(|(transfer, _)| *transfer));
         for ((transfer, first), retry) in
@@ -267,4 +268,23 @@ fn a_salvage_names_a_missing_file_and_must_be_run_again_once_that_is_back() {
     let (output, _) =
         replace_from(&archive(&bench), &bench, report["name"].as_str().unwrap(), &id, &new, &["--stopped", &id]);
     assert_fails(&output, "run the salvage again");
+}
+
+#[test]
+#[ignore = "long"]
+fn an_exposed_account_pays_nothing_new_until_it_is_resumed() {
+    let mut bench = Bench::start(3);
+    bench.pay(1);
+    back_up(&bench);
+    bench.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
+    let report = report(&bench, salvage(&bench, "n2,n3"));
+    let new = rehearse(&bench, report["name"].as_str().unwrap(), 1);
+    new.cluster.split_to(4, TEST_TIMEOUT).unwrap();
+
+    let (payment, hasty) = ([top_up()], new.client.with_timeout(Duration::from_secs(2)));
+    assert!(new.runtime.block_on(hasty.transfer_batch(&payment, Wait::Settled))[0].is_err());
+    assert_eq!(new.balance(), 1);
+    said(new.run(["resume"]));
+    new.runtime.block_on(new.client.transfer_batch(&payment, Wait::Settled)).remove(0).unwrap();
+    assert_eq!(new.balance(), 2);
 }

@@ -30,6 +30,8 @@ pub enum AdminOp {
     Backup(u64),
     /// `Salvage`, as the step says. Only a node that supports [`Format::V4`] can read it.
     Salvage(Box<crate::SalvageStep>),
+    /// `Salvage`, with `Resumed`. It ends a salvage's pause of this key's shard. Since [`Format::V5`].
+    Resume(Key),
 
     /// `Begun` or `Conflict`. The prefix must be exactly a shard's.
     Split(Prefix),
@@ -94,6 +96,7 @@ impl AdminOp {
     pub fn key(&self) -> Option<Key> {
         use AdminOp::*;
         match self {
+            Resume(key) => Some(*key),
             Split(prefix) => Some(prefix.first()),
             // The 1-sibling gives, so it decides.
             Merge(prefix) => Some(prefix.parent().unwrap_or(*prefix).last()),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use types::Timestamp;
+use types::{Prefix, Timestamp};
 
 use crate::{BackupName, ClusterId, Fingerprint, NodeStatus, ReplicaId, Roster, StoredCopy, Token, TokensVersion};
 
@@ -30,6 +30,8 @@ pub enum SalvageAnswer {
     Copying,
     Copied(StoredCopy),
     Tokens(Vec<Arc<Token>>),
+    /// No key under this prefix is paused.
+    Resumed(Prefix),
 }
 
 /// A node, as a salvage sees it.

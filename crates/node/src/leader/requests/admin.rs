@@ -1,6 +1,7 @@
-//! Takes an operator's split or merge. The node itself answers whatever else an operator asks.
+//! Takes an operator's split, merge or end of a pause. The node itself answers whatever else an operator asks.
 
-use wire::{AdminOp, Answer, Op};
+use ledger::{Command, Prefix};
+use wire::{AdminOp, Answer, Format, Op, SalvageAnswer};
 
 use crate::{
     context::{Context, PendingRequest},
@@ -10,6 +11,12 @@ use crate::{
 
 impl Leader {
     pub(super) fn take_admin(&mut self, request: PendingRequest, group: &Group, cx: &mut Context) {
+        if let Op::Admin(AdminOp::Resume(key)) = request.op {
+            // A restore founds its cluster in the newest format, so an older one has no pause.
+            let command = (cx.env.format >= Format::V5).then_some(Command::Resume(key));
+            let needless = Answer::Salvage(SalvageAnswer::Resumed(Prefix::ROOT));
+            return self.propose_or_answer(command.ok_or(needless), request, &mut cx.env);
+        }
         let Op::Admin(AdminOp::Split(_) | AdminOp::Merge(_)) = request.op else {
             unreachable!("a leader was given a request that the node itself should have answered")
         };

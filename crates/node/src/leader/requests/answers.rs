@@ -1,7 +1,7 @@
 //! Answers the requests of an entry when it is applied.
 
 use ledger::{AccountId, Applied, Cut, FeedProgress, Giving, Outcome, Prefix, Query, Refusal, Transfer};
-use wire::{Answer, DataOp, Note, Op, PeerOp, RaftEntry, Stage, Unavailable};
+use wire::{Answer, DataOp, Note, Op, PeerOp, RaftEntry, SalvageAnswer, Stage, Unavailable};
 
 use crate::{
     context::{Context, LongRead, PendingRequest},
@@ -154,6 +154,7 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
         (Ok(Applied::Frozen(account)), _) => Answer::account(account.map(|account| *account)),
         (Ok(Applied::Released { was_open }), _) => Answer::Released { was_open },
         (Ok(Applied::Delivered(prefix)), _) => Answer::Delivered(prefix),
+        (Ok(Applied::Resumed(prefix)), _) => Answer::Salvage(SalvageAnswer::Resumed(prefix)),
         (Ok(Applied::Staged { next }), _) => Answer::Staged {
             next,
             ready: group.keeps_up(&cx.env),
@@ -178,6 +179,7 @@ fn answer(request: PendingRequest, result: Result<Applied, Refusal>, group: &Gro
             return cx.search(Query::RefundMark { refunder: refund.from, payer: refund.to, id }, request, &group.shard);
         }
         (Err(Refusal::OpenerForgotten), _) => Answer::OpenerForgotten,
+        (Err(Refusal::Paused), _) => Answer::Retry(Unavailable::Crowded),
         (Err(Refusal::Outdated), _) => Answer::Retry(Unavailable::Outdated),
         (Err(Refusal::Spoiled { parcel }), _) => Answer::Spoiled { parcel },
         (Err(Refusal::PayeeUnchecked), _) if request.is_unanswered() => Answer::Retry(Unavailable::Unreachable),

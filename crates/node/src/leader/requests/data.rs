@@ -2,8 +2,8 @@
 
 use std::cell::LazyCell;
 
-use ledger::{Absence, AccountId, Command, Payee, Shard, Terms, Transfer, Want, max_records_of};
-use wire::{Answer, DataOp, Op, Unavailable};
+use ledger::{Absence, AccountId, Command, Payee, Record, Shard, Terms, Transfer, Want, max_records_of};
+use wire::{Answer, DataOp, Format, Op, Unavailable};
 
 use crate::{
     context::{Context, LongRead, PendingRequest},
@@ -163,6 +163,12 @@ impl Leader {
             return Ok(Command::Pay { transfer, payee, absence });
         };
         let instruction = instruction.clone();
+        if terms.rules().cap.is_some() && cx.env.format >= Format::V5 {
+            let remembered = group.shard.remembered_outcome(transfer.from, transfer.id).filter(Record::is_rebuilt);
+            if let Some(debit) = remembered.map(Box::new).or_else(|| request.rebuilt.clone()) {
+                return Ok(Command::CountRebuilt { instruction, debit });
+            }
+        }
         Ok(Command::PayWith { instruction, payee, absence, findings: request.findings.clone().unwrap_or_default() })
     }
 

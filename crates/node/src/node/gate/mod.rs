@@ -66,7 +66,7 @@ fn need_of_admin(op: &AdminOp) -> Need {
         StatusOf(_) | Reach(_) | Census | Backup(_) | TokensAfter(_) | TokenAt(..) => Need::Membership,
         // A revocation should be in force by the time that a lease returns. Only its confirmation is withheld.
         PutTokenAt(..) => Need::Membership,
-        Audit | Split(_) | Merge(_) | Upgrade(_) => Need::Lease,
+        Audit | Split(_) | Merge(_) | Resume(_) | Upgrade(_) => Need::Lease,
         AssignIf(..) | ProbeAssign(..) | NodeVersion(_) => Need::Lease,
         EditPolicyIf(..) | SetReplicasIf(..) | ProbeEdit(..) => Need::Lease,
     }

@@ -125,8 +125,9 @@ impl Node {
                 census::ask(Prefix::ROOT, relayed(request), network!(self.cx));
             }
             // A sealed shard refuses an operator's split or merge. Every other request waits for the new owner.
-            AdminOp::Split(_) | AdminOp::Merge(_) => {
-                let can_answer = |shard: &Shard, key| shard.serves(key) || shard.marker().is_some();
+            AdminOp::Split(_) | AdminOp::Merge(_) | AdminOp::Resume(_) => {
+                let refuses = !matches!(request.op, Op::Admin(AdminOp::Resume(_)));
+                let can_answer = |shard: &Shard, key| shard.serves(key) || refuses && shard.marker().is_some();
                 match local_owner(&request, can_answer, &self.replicas, &self.cx) {
                     Ok(group) => self.hand_to_leader(group.id, request),
                     Err(diversion) => self.divert(request, diversion),

@@ -28,6 +28,7 @@ pub fn judge(old: &World, mut new: World, report: &SalvageReport, rng: &mut Smal
     if let Some(call) = new.calls()[made.clone()].iter().find(|call| call.paid().is_none_or(|paid| !paid.replayed)) {
         return Err(Failure::Misrecorded(format!("the salvage has reported a payment that it has not made: {call:?}")));
     }
+    resume(&mut new)?;
     // A key that is dated in the future would get no answer.
     let keyed = Vec::from_iter(old.calls().iter().filter(|it| instruction(&it.ask).is_some() && !it.is_early));
     ask_all(&mut new, keyed.iter().map(|call| without_waiting(&call.ask)))?;
@@ -305,6 +306,18 @@ fn check_statements(world: &mut World, accounts: &[Account]) -> Result<(), Failu
         }
         None => Ok(()),
     }
+}
+
+fn resume(world: &mut World) -> Result<(), Failure> {
+    let mut resumed = Vec::new();
+    while let Some(keys) = Prefix::ROOT.without(&resumed).pop() {
+        let call = ask_all(world, [Ask::Resume(keys.first())])?.start;
+        match &world.calls()[call].reply {
+            Some((_, Reply::Salvage(Ok(wire::SalvageAnswer::Resumed(keys))))) => resumed.push(*keys),
+            other => return Err(Failure::Stuck(format!("{keys} is not resumed: {other:?}"))),
+        }
+    }
+    Ok(())
 }
 
 /// Makes the calls, a few at a time, and returns their places once all are answered.
