@@ -71,6 +71,8 @@ pub enum Command {
     /// `PayWith`, for the retry of this debit, which a salvage has rebuilt. It counts the debit against the retry's cap, once.
     /// Since format 5.
     CountRebuilt { instruction: Box<Instruction>, debit: Box<Record> },
+    /// `Pay`, for a load. It is rejected if the payee is served here, and its balance has ever changed. Since format 5.
+    Fund { transfer: Transfer, payee: Payee, absence: Absence },
 }
 
 /// What a leader has found out about the time of one hold.
@@ -99,7 +101,7 @@ impl Command {
     #[inline]
     pub fn transfer(&self) -> Option<Transfer> {
         match self {
-            Command::Pay { transfer, .. } => Some(*transfer),
+            Command::Pay { transfer, .. } | Command::Fund { transfer, .. } => Some(*transfer),
             Command::PayWith { instruction, .. } | Command::OpenTimedHold { instruction, .. } => {
                 Some(instruction.transfer)
             }

@@ -96,8 +96,13 @@ impl AccountId {
     }
 
     /// It tests 80 bits, since some wallet's random id may well start with the same 32.
-    fn is_distributor(self) -> bool {
+    pub(crate) fn is_distributor(self) -> bool {
         self.0 >> 32 == DISTRIBUTORS && u16::try_from(self.1 ^ DISTRIBUTOR_SALT).is_ok()
+    }
+
+    /// The date in the keys of a load's payments to it. No clock can date a key that every run must agree on, so this is a time before 2005.
+    pub fn date_of_loads(self) -> crate::Timestamp {
+        crate::Timestamp(self.1 % (1 << 40))
     }
 
     /// Whether it is the reserve or works for it, so that to use it takes the same authority.

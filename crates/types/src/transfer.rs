@@ -148,6 +148,12 @@ pub struct Transfer {
 }
 
 impl Transfer {
+    /// Whether it is a load's payment to one of the accounts that it funds.
+    #[inline]
+    pub fn is_first_funding(&self) -> bool {
+        self.from.is_distributor() && !self.to.serves_reserve() && self.id.date() == self.to.date_of_loads()
+    }
+
     /// What the types alone cannot rule out.
     pub fn validate(&self) -> Result<(), Invalid> {
         if self.from == self.to { Err(Invalid("the payer and the payee must be different accounts")) } else { Ok(()) }

@@ -5,7 +5,7 @@
 //! before it is known to have an outcome. So one key at most has an unknown outcome, however many runs have been interrupted, and
 //! whoever sends that key shuts out every delayed packet.
 
-use types::{AccountId, Amount, Fact, Query, ReceiptId, Rejection, Timestamp, Transfer, TransferId};
+use types::{AccountId, Amount, Fact, Query, ReceiptId, Rejection, Transfer, TransferId};
 
 use super::BulkError;
 use crate::{Ask, Client, PayError, Reply, Wait, client::ask_all, ids::key_for};
@@ -50,15 +50,14 @@ impl Series {
         id.date() == Series::new(from, to).key(0).date()
     }
 
-    /// No clock can date a key that every run must agree on, so the payee's id does, as a time before 2005. A distributor
-    /// funds its accounts in the order of their ids, so its keys are later than those that a shard has forgotten.
+    /// The payee's id dates it. A distributor funds its accounts in the order of their ids, so its keys are later than those that a shard has forgotten.
     fn key(self, place: u32) -> TransferId {
         let to = u128::from(self.to);
         let mut name = [0; 24];
         name[..4].copy_from_slice(b"load");
         name[4..20].copy_from_slice(&to.to_be_bytes());
         name[20..].copy_from_slice(&place.to_be_bytes());
-        key_for(name, Timestamp(to as u64 % (1 << 40)))
+        key_for(name, self.to.date_of_loads())
     }
 }
 
@@ -89,7 +88,8 @@ pub async fn catch_up(client: &Client, series: &mut [Series]) -> Result<Vec<Paym
     Ok(last)
 }
 
-/// Pays each amount under the next key of its series. Another run may take the money or the key, which is no error.
+/// Pays each amount under the next key of its series. Another run may take the money or the key, and a payee may have been used
+/// meanwhile. Neither is an error.
 pub async fn pay_all(client: &Client, payments: &[(Series, Amount)]) -> Result<Vec<Payment>, BulkError> {
     let transfer = |&(series @ Series { from, to, used }, amount)| Transfer { id: series.key(used), from, to, amount };
     let transfers = Vec::from_iter(payments.iter().map(transfer));
@@ -98,7 +98,7 @@ pub async fn pay_all(client: &Client, payments: &[(Series, Amount)]) -> Result<V
         Ok(crate::Commit { receipt, .. }) => Ok(Payment::Committed(receipt.map(|receipt| (to, receipt)))),
         Err(
             PayError::Conflict
-            | PayError::Rejected { reason: Rejection::InsufficientFunds { .. }, .. }
+            | PayError::Rejected { reason: Rejection::InsufficientFunds { .. } | Rejection::SequenceMismatch, .. }
             | PayError::Rejected { replayed: true, .. },
         ) => Ok(Payment::NotMade),
         Err(error) => Err(BulkError::Fund(to, error)),

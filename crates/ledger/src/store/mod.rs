@@ -117,6 +117,11 @@ impl Counts {
 }
 
 impl Store {
+    /// Whether the payer surely has no outcome for this id.
+    pub(crate) fn is_new(&self, payer: crate::AccountId, id: TransferId, absence: Absence) -> bool {
+        self.outcome(payer, id).is_none() && !self.needs_look_up(payer.key(), self.account(payer), id, absence)
+    }
+
     pub fn new(depth: u8, secret: HashSecret) -> Store {
         assert!(depth <= crate::MAX_DEPTH, "2^{depth} buckets are too many");
         Store {

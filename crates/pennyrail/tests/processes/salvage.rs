@@ -288,3 +288,17 @@ fn an_exposed_account_pays_nothing_new_until_it_is_resumed() {
     new.runtime.block_on(new.client.transfer_batch(&payment, Wait::Settled)).remove(0).unwrap();
     assert_eq!(new.balance(), 2);
 }
+
+/// It sends the payment of a load that has read the account just before its first top-up.
+#[test]
+fn a_loads_payment_is_rejected_if_its_payee_has_been_used_meanwhile() {
+    let (bench, distributor) = (Bench::start(1), AccountId::distributors(currency()).next().unwrap());
+    let pay = |transfer| bench.runtime.block_on(bench.client.transfer_batch(&[transfer], Wait::Settled)).remove(0);
+    bench.runtime.block_on(bench.client.open_batch(&[distributor, rider(0), rider(1)], currency()));
+    [distributor, rider(0)].into_iter().for_each(|to| _ = pay(Transfer { to, ..top_up() }).unwrap());
+    let fund = |to: AccountId| {
+        pay(Transfer { id: ledger::TransferId::new(to.date_of_loads(), 1), from: distributor, to, ..top_up() })
+    };
+    assert!(matches!(fund(rider(0)), Err(client::PayError::Rejected { .. })), "it paid a used account");
+    fund(rider(1)).unwrap();
+}

@@ -122,6 +122,7 @@ impl Leader {
             Write::Pay { transfer, .. } => {
                 !has_holds(transfer.from, &self.proposals, &group.shard)
                     && transfer.id.validate().is_ok()
+                    && !transfer.is_first_funding()
                     && self.reason_to_defer(transfer, Terms::NONE, Absence::default(), group, cx).is_none()
             }
             Write::Open { .. } => *has_memory && self.archiving.admits(1, group, &cx.quotas, &cx.env),
@@ -160,7 +161,10 @@ impl Leader {
             return Err(Answer::Retry(reason));
         }
         let Op::Data(DataOp::PayWith(instruction)) = &request.op else {
-            return Ok(Command::Pay { transfer, payee, absence });
+            return Ok(match transfer.is_first_funding() && cx.env.format >= Format::V5 {
+                true => Command::Fund { transfer, payee, absence },
+                false => Command::Pay { transfer, payee, absence },
+            });
         };
         let instruction = instruction.clone();
         if terms.rules().cap.is_some() && cx.env.format >= Format::V5 {
