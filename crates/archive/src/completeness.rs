@@ -59,13 +59,18 @@ impl Archive {
     }
 
     /// The files that these links lead to. It reads only forks, and passes over those that are lost.
+    /// It opens only `own` files, since an ancestor's lead to none of those.
     pub(crate) async fn files_under(
         &self,
         links: impl IntoIterator<Item = (Key, Link)>,
+        own: &HashSet<FileId>,
     ) -> Result<HashSet<FileId>, Error> {
         let visit = |file, _, buckets| async move {
+            if !own.contains(&file) {
+                return Ok(Vec::new());
+            }
             match self.visit(file, None, buckets).await {
-                Err(Error::Missing(_) | Error::Damaged(..) | Error::NoArchive(_)) => Ok(Vec::new()),
+                Err(Error::Missing(_) | Error::Damaged(..)) => Ok(Vec::new()),
                 links => links,
             }
         };

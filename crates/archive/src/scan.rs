@@ -1,6 +1,6 @@
 //! Reads whole files of history, for tools. Nodes only ever read small parts of them.
 
-use std::num::NonZeroU64;
+use std::{collections::HashSet, num::NonZeroU64};
 
 use ledger::{FileId, Key, Link, Record, WholeFile};
 
@@ -16,26 +16,29 @@ impl Archive {
     /// The files that this cluster has written and a backup's links do not lead to, whether or not any shard has named them. They have
     /// every archived record from after the backup's cut. The store's dates only order them.
     pub async fn files_beyond(&self, links: impl IntoIterator<Item = (Key, Link)>) -> Result<Vec<FileId>, Error> {
-        let known = self.files_under(links).await?;
+        let own = self.own_files().await?;
+        let known = self.files_under(links, &own.iter().copied().collect()).await?;
+        Ok(own.into_iter().filter(|file| !known.contains(file)).collect())
+    }
+
+    /// The files that this cluster has written, in the order of the store's dates.
+    pub async fn own_files(&self) -> Result<Vec<FileId>, Error> {
         let mut objects = self.store.objects(&"history".into()).await?;
         objects.sort_by_key(|object| object.written);
         let files = objects.iter().filter_map(|object| {
             let name = object.path.filename()?.strip_suffix(".parquet")?;
             NonZeroU64::new(u64::from_str_radix(name, 16).ok()?).map(FileId)
         });
-        Ok(files.filter(|file| !known.contains(file)).collect())
+        Ok(files.collect())
     }
 
-    /// The files that the `linked` links lead to and the `known` ones do not, and that neither this archive nor an ancestor has.
+    /// The files that the `linked` links lead to and the `known` ones do not, and that neither this archive nor an ancestor can give.
     pub async fn files_missing(&self, known: &[(Key, Link)], linked: &[(Key, Link)]) -> Result<Vec<FileId>, Error> {
-        let mut unlisted = self.files_under(linked.iter().copied()).await?;
-        let (listed, known) = (self.files_beyond([]).await?, self.files_under(known.iter().copied()).await?);
-        listed.iter().chain(&known).for_each(|file| _ = unlisted.remove(file));
-        let mut missing = Vec::new();
-        for file in unlisted {
-            match self.reader.index(file).await {
-                Err(Error::Missing(_) | Error::Damaged(..) | Error::NoArchive(_)) => missing.push(file),
-                index => drop(index?),
+        let own = HashSet::from_iter(self.own_files().await?);
+        let (known, mut missing) = (self.files_under(known.iter().copied(), &own).await?, Vec::new());
+        for file in self.files_under(linked.iter().copied(), &own).await? {
+            if !own.contains(&file) && !known.contains(&file) && self.reader.index(file).await.is_err() {
+                missing.push(file);
             }
         }
         Ok(missing)

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Absence, Account, AccountId, Amount, ArchiveMark, Collected, Currency, Delivery, FileId, Handoff, Instruction,
+    Absence, Account, AccountId, Amount, ArchiveMark, Collected, Currency, Delivery, FileId, Handoff, Instruction, Key,
     Mark, Marker, Opener, Original, Outcome, Parcel, Portion, Prefix, Record, Ruled, Ruling, SetFrozen, Span, Stream,
     Timestamp, Transfer, TransferId, Watermark,
 };

@@ -3,7 +3,7 @@
 //! **Invariant:** nothing is changed until the loss, the archive, the fence and the latest backup have been checked. Every later step can be
 //! repeated, and none needs any one file of history. The manifest comes last, so a backup exists only of a cluster that has halted, and whose fence gives no more leases.
 
-use std::time::UNIX_EPOCH;
+use std::{collections::HashSet, time::UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use archive::{Archive, Error, Fence, Location};
@@ -94,8 +94,15 @@ impl Plan {
         let provenances =
             latest.iter().map(|it| if it.has_majority { Provenance::Majority } else { Provenance::Minority });
         let backup = latest_backup(archive, cluster_config.origin).await?;
-        let mut evidence =
-            Stored { archive, copies: provenances.zip(copies.clone()).collect(), backup, cluster_config, progress };
+        let own_files = archive.own_files().await?.into_iter().collect();
+        let mut evidence = Stored {
+            archive,
+            copies: provenances.zip(copies.clone()).collect(),
+            backup,
+            own_files,
+            cluster_config,
+            progress,
+        };
         let ending = Ending { cluster: archive.cluster(), max_depth: cluster_config.max_depth, now: name.0 };
         let Salvaged { ledger, cut, report } =
             block_in_place(|| ledger::salvage(&mut evidence, ending, || GroupId(rand::random())))?;
@@ -169,7 +176,7 @@ fn usable<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
 /// Tells a file that is lost from a store that cannot be reached, which is worth another run.
 fn readable<T>(file: FileId, result: Result<T, Error>) -> Result<Result<T, FileId>, Error> {
     match result {
-        Err(Error::Missing(_) | Error::Damaged(..) | Error::NoArchive(_)) => Ok(Err(file)),
+        Err(Error::Missing(_) | Error::Damaged(..)) => Ok(Err(file)),
         result => result.map(Ok),
     }
 }
@@ -179,6 +186,7 @@ struct Stored<'a> {
     archive: &'a Archive,
     copies: Vec<(Provenance, StoredCopy)>,
     backup: Option<(Archive, Manifest)>,
+    own_files: HashSet<FileId>,
     cluster_config: wire::ClusterConfig,
     progress: Progress<'a>,
 }
@@ -227,8 +235,11 @@ impl Evidence for Stored<'_> {
     }
 
     fn read(&mut self, parts: Vec<(FileId, Wanted)>) -> Result<Vec<Result<Excerpt, FileId>>> {
-        let read =
-            async |part @ (file, _)| readable(file, self.archive.read_all(vec![part]).await.map(|mut it| it.remove(0)));
+        let read = async |part @ (file, _)| match self.archive.read_all(vec![part]).await {
+            // No ancestor was tried before the halt, so none may keep the salvage from finishing.
+            Err(_) if !self.own_files.contains(&file) => Ok(Err(file)),
+            result => readable(file, result.map(|mut it| it.remove(0))),
+        };
         Ok(Handle::current().block_on(try_join_all(parts.into_iter().map(read)))?)
     }
 }

@@ -10,8 +10,8 @@ use crate::{Amount, Cap, CapName, Rejection};
 
 /// The counts of this name are bit sets of the rebuilt debits that have been counted, by their sequence numbers.
 const COUNTED: &str = "\0rebuilt";
-/// The bits of a count.
-const MARKS: u64 = Amount::MAX.get().count_ones() as u64;
+/// The bits of a count, which are all set in [`Amount::MAX`].
+const MARKS: u64 = 53;
 
 /// One word, since every account that has a hold or a freeze carries it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -278,7 +278,7 @@ fn an_exposed_account_pays_nothing_new_until_it_is_resumed() {
     back_up(&bench);
     bench.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
     let report = report(&bench, salvage(&bench, "n2,n3"));
-    let new = rehearse(&bench, report["name"].as_str().unwrap(), 1);
+    let mut new = rehearse(&bench, report["name"].as_str().unwrap(), 1);
     new.cluster.split_to(4, TEST_TIMEOUT).unwrap();
 
     let (payment, hasty) = ([top_up()], new.client.with_timeout(Duration::from_secs(2)));
