@@ -2,10 +2,10 @@
 
 **Found by** independent testing of the operator's tools, on `158f405f`.
 
-**How it showed.** No replica had been lost. It was run once, with no control. The fix of bug 385 may have ended it.
+**How it showed.** No replica had been lost. It was run once, with no control.
 
 **Cause.** By reading: a loading shard counts as stopped.
 
-**Fix.** It is open. No fix has been tried.
+**Fix.** A salvage is refused while a shard loads, and every known group can elect a leader. That came with the fix of bug 385, and costs nothing.
 
-**Test.** `loading.py` in [scripts/salvage](scripts/salvage), as `python3 SCRIPT BINARY [--control]`. CI has no test of it yet.
+**Test.** `a_salvage_does_not_end_a_cluster_that_is_only_loading`. The first script, `loading.py` in [scripts/salvage](scripts/salvage), shows it on `158f405f` and no longer.

@@ -811,6 +811,18 @@ async fn a_refill_funds_the_other_cashiers_though_one_cannot_be_read_or_paid() {
     }
 }
 
+#[tokio::test]
+async fn a_refill_funds_the_other_cashiers_though_a_frozen_one_cannot_return_its_surplus() {
+    let (ledger, odd) = cashiers_at_600(100, 5000);
+    let frozen = AccountId::cashiers("PNY".parse().unwrap()).find(|&id| id != odd).unwrap();
+    ledger.lock().unwrap().accounts.get_mut(&frozen).unwrap().balance = 5000;
+    let rejected = Answer::Paid { outcome: Outcome::Rejected(Rejection::AccountFrozen), replayed: false };
+    let reject =
+        move |op: &Op, _: &mut SlowLedger| op.payment().filter(|it| it.0.from == frozen).map(|_| rejected.clone());
+    refill_through(&ledger, reject).await.unwrap_err();
+    assert_eq!(balance_in_the_end(&ledger, Vec::new(), odd), 600);
+}
+
 /// Loads the accounts 1 and 2. The first one's balance changes just before the first payment that `is_moment` picks.
 async fn load_beside_a_rider(is_moment: fn(Transfer) -> bool) {
     let currency = "PNY".parse().unwrap();

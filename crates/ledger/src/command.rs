@@ -72,7 +72,7 @@ pub enum Command {
     /// Since format 5.
     CountRebuilt { instruction: Box<Instruction>, debit: Box<Record> },
     /// `Pay`, for a load. It is rejected if the payee is served here, and its balance has ever changed. Since format 5.
-    Fund { transfer: Transfer, payee: Payee, absence: Absence },
+    Fund { transfer: Box<Transfer>, payee: Payee, absence: Absence },
 }
 
 /// What a leader has found out about the time of one hold.
@@ -101,7 +101,8 @@ impl Command {
     #[inline]
     pub fn transfer(&self) -> Option<Transfer> {
         match self {
-            Command::Pay { transfer, .. } | Command::Fund { transfer, .. } => Some(*transfer),
+            Command::Pay { transfer, .. } => Some(*transfer),
+            Command::Fund { transfer, .. } => Some(**transfer),
             Command::PayWith { instruction, .. } | Command::OpenTimedHold { instruction, .. } => {
                 Some(instruction.transfer)
             }

@@ -302,3 +302,23 @@ fn a_loads_payment_is_rejected_if_its_payee_has_been_used_meanwhile() {
     assert!(matches!(fund(rider(0)), Err(client::PayError::Rejected { .. })), "it paid a used account");
     fund(rider(1)).unwrap();
 }
+
+#[test]
+#[ignore = "long"]
+fn a_salvage_does_not_end_a_cluster_that_is_only_loading() {
+    let mut bench = Bench::start(3);
+    let (name, id, new) = (back_up(&bench), cluster_of(&archive(&bench)), tempdir().unwrap());
+    bench.cluster.nodes.iter_mut().for_each(|node| node.kill());
+    let (output, command) =
+        replace_from(&archive(&bench), &bench, &name, &id, &new, &["--stopped", &id, "--nodes", "6"]);
+    said(output);
+    bench.cluster.nodes[0].command = command;
+    bench.cluster.nodes[0].start().unwrap();
+    let operator = bench.client_with(&bench.nodes_secret());
+    eventually(|| {
+        let status = bench.runtime.block_on(operator.status(None)).ok()?;
+        status.replicas.iter().any(|it| it.leads_a_load()).then_some(())
+    });
+    let refusal = bench.runtime.block_on(operator.plan_salvage(&[])).unwrap_err();
+    assert!(refusal.to_string().contains("still loading"), "{refusal}");
+}

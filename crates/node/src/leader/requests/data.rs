@@ -162,7 +162,7 @@ impl Leader {
         }
         let Op::Data(DataOp::PayWith(instruction)) = &request.op else {
             return Ok(match transfer.is_first_funding() && cx.env.format >= Format::V5 {
-                true => Command::Fund { transfer, payee, absence },
+                true => Command::Fund { transfer: transfer.into(), payee, absence },
                 false => Command::Pay { transfer, payee, absence },
             });
         };
