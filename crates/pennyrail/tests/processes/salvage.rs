@@ -10,13 +10,13 @@ use std::{
 };
 
 use client::{Bulk, Commit, Wait};
-use ledger::{AccountId, Prefix, Transfer};
+use ledger::{AccountId, Cap, Instruction, Prefix, Rules, Terms, Transfer};
 use serde_json::Value;
 use tempfile::tempdir;
 use wire::PolicyEdit;
 
 use crate::{
-    backups::{archive, back_up, cluster_of, forgetful, rehearse, replace_from, said},
+    backups::{archive, back_up, cluster_of, forget_at_once, forgetful, rehearse, replace_from, said},
     harness::{Bench, TEST_TIMEOUT, assert_fails, currency, eventually, top_up},
     rollback::wait_until_archived,
     tokens::grant,
@@ -51,14 +51,19 @@ fn rider(number: u64) -> AccountId {
     u128::from(2000 + number % RIDERS).into()
 }
 
-#[test]
-#[ignore = "long"]
-fn a_salvage_under_load_keeps_what_healthy_shards_confirm_and_its_lost_nodes_cannot_spend() {
-    let mut bench = Bench::start_with(6, true);
+fn six_nodes_with_riders(is_secure: bool) -> Bench {
+    let mut bench = Bench::start_with(6, is_secure);
     let bulk = Bulk { accounts: 2000..2000 + RIDERS, currency: currency(), balance: Some(FUNDS.try_into().unwrap()) };
     bench.runtime.block_on(bench.client.load(bulk, |_| {})).unwrap();
     bench.cluster.set_policy(PolicyEdit { min_nodes: Some(6), ..PolicyEdit::default() }, TEST_TIMEOUT).unwrap();
     bench.cluster.split_to(8, TEST_TIMEOUT).unwrap();
+    bench
+}
+
+#[test]
+#[ignore = "long"]
+fn a_salvage_under_load_keeps_what_healthy_shards_confirm_and_its_lost_nodes_cannot_spend() {
+    let mut bench = six_nodes_with_riders(true);
     let ((shop, _), (revoked, id)) = (bench.token(grant(&["read"], None)), bench.token(grant(&["read"], None)));
     bench.runtime.block_on(bench.client.revoke_token(id)).unwrap();
     let first = bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap().remove(0);
@@ -321,4 +326,34 @@ fn a_salvage_does_not_end_a_cluster_that_is_only_loading() {
     });
     let refusal = bench.runtime.block_on(operator.plan_salvage(&[])).unwrap_err();
     assert!(refusal.to_string().contains("still loading"), "{refusal}");
+}
+
+#[test]
+#[ignore = "long"]
+fn a_cap_counts_a_rebuilt_payment_that_is_sent_again_after_its_shard_has_forgotten_it() {
+    let mut bench = six_nodes_with_riders(false);
+    back_up(&bench);
+    let routes = eventually(|| {
+        let routes = bench.cluster.wait_until_serving(TEST_TIMEOUT).unwrap();
+        let is_shared = |node| routes[0].roster.members().any(|it| it.addr == node);
+        let other = routes.iter().find(|it| !it.roster.members().any(|member| is_shared(member.addr.clone())))?;
+        Some([routes[0].clone(), other.clone()])
+    });
+    let lost = Vec::from_iter(routes[0].roster.voters.iter().map(|voter| voter.name.to_string()));
+    let [from, to] =
+        routes.map(|route| (0..RIDERS).map(rider).find(|it| route.marker.prefix.contains(it.key())).unwrap());
+    let cap = Cap { name: "day".parse().unwrap(), period: 1, max: 2.try_into().unwrap() };
+    let terms = Terms::default().with(Rules { cap: Some(cap), ..Rules::default() });
+    let fare = || Instruction { transfer: Transfer { from, to, ..top_up() }, terms: terms.clone() };
+    let first = fare();
+    bench.runtime.block_on(bench.client.transfer(first.clone(), Wait::Settled)).unwrap();
+    bench.cluster.nodes.iter_mut().filter(|node| lost.contains(&node.name)).for_each(|node| node.kill());
+
+    let report = report(&bench, salvage(&bench, &lost.join(",")));
+    let mut new = rehearse(&bench, report["name"].as_str().unwrap(), 1);
+    forget_at_once(&mut new);
+    eventually(|| new.cluster.statuses().first()?.replicas.iter().all(|it| it.records == 0).then_some(()));
+    said(new.run(["resume"]));
+    let pay = |fare| new.runtime.block_on(new.client.transfer(fare, Wait::Settled)).ok().map(|it| it.replayed);
+    assert_eq!([first.clone(), first, fare(), fare()].map(pay), [Some(true), Some(true), Some(false), None]);
 }

@@ -1,7 +1,13 @@
 """One old file of the lost shard is missing. Its payments are long before the window, and the surviving replica has them all.
 One other payment, whose key is dated by its order, is lost with the majority. The salvage then debits *every* payment of that file a
 second time, and their keys get other outcomes. --control leaves the file alone."""
-from harness import *
+import calendar
+import glob
+import os
+import time
+import uuid
+
+from harness import CONTROL, Cluster, accounts_under, key, need, say, until, verdict
 
 c = Cluster(6, ["--retry-window", "2s"]).up().split("")
 until(lambda: not set(c.nodes_of("0")) & set(c.nodes_of("1")), 30, "the shards share their nodes")

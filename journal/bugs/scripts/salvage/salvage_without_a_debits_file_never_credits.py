@@ -1,6 +1,10 @@
 """The mirror case. A healthy shard's payer pays a shop whose shard is then lost whole. The file with the debit is missing during the
 salvage, which does not name it, and is put back for the restore. The shop is never credited. --control leaves the file alone."""
-from harness import *
+import glob
+import os
+import time
+
+from harness import CONTROL, Cluster, DIR, accounts_under, key, need, say, until, verdict
 
 c = Cluster(6, ["--retry-window", "6s"]).up().split("")
 until(lambda: len(set(c.nodes_of("0")) & set(c.nodes_of("1"))) < 2, 30, "the shards share their nodes")

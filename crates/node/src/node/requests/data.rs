@@ -37,6 +37,7 @@ impl Node {
         // A retry that the archive answers needs neither its payee nor the log, so a flood of them costs little.
         if let Some((Transfer { from: payer, id, .. }, _)) = request.op.payment()
             && is_late(&self.cx)(id)
+            && request.rebuilt.is_none()
             && group.shard.needs_look_up(payer, id, request.absence)
         {
             return self.cx.search(Query::Outcome { payer, id }, request, &group.shard);
