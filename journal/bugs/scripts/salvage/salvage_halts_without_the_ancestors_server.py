@@ -1,5 +1,6 @@
 """A restored cluster has a backup of its own. Its ancestor's archive is on an S3 server that is down. A salvage passes its checks,
 halts the healthy shard for good, and then cannot finish. In the control that server stays up."""
+
 import time
 
 from harness import CONTROL, Cluster, accounts_under, minio, need, say, until, verdict

@@ -1,6 +1,7 @@
 """One old file of the lost shard is missing. Its payments are long before the window, and the surviving replica has them all.
 One other payment, whose key is dated by its order, is lost with the majority. The salvage then debits *every* payment of that file a
 second time, and their keys get other outcomes. --control leaves the file alone."""
+
 import calendar
 import glob
 import os
@@ -12,16 +13,28 @@ from harness import CONTROL, Cluster, accounts_under, key, need, say, until, ver
 c = Cluster(6, ["--retry-window", "2s"]).up().split("")
 until(lambda: not set(c.nodes_of("0")) & set(c.nodes_of("1")), 30, "the shards share their nodes")
 near = accounts_under("1")
-payer, other, seller, bank = c.open(next(near), 1000), c.open(next(near), 1000), c.open(next(near)), c.open(next(accounts_under("0")))
-files = lambda: set(glob.glob(c.archive + "/history/date=*/*.parquet"))
+payer, other, seller, bank = (
+    c.open(next(near), 1000),
+    c.open(next(near), 1000),
+    c.open(next(near)),
+    c.open(next(accounts_under("0"))),
+)
+def files():
+    return set(glob.glob(c.archive + "/history/date=*/*.parquet"))
 time.sleep(6)
 c.backup()
 before = files()
-early = key(); time.sleep(0.01); delayed = key(); time.sleep(0.01)
-purchase = lambda c: c.pay(payer, seller, 100, early, fees=[{"to": str(bank), "amount": 2}])
+early = key()
+time.sleep(0.01)
+delayed = key()
+time.sleep(0.01)
+def purchase(c):
+    return c.pay(payer, seller, 100, early, fees=[{"to": str(bank), "amount": 2}])
 # One batch, so that both are in one file.
-transfers = [{"id": early, "from": str(payer), "to": str(seller), "amount": 100, "fees": [{"to": str(bank), "amount": 2}]},
-             {"id": key(), "from": str(payer), "to": str(bank), "amount": 1}]
+transfers = [
+    {"id": early, "from": str(payer), "to": str(seller), "amount": 100, "fees": [{"to": str(bank), "amount": 2}]},
+    {"id": key(), "from": str(payer), "to": str(bank), "amount": 1},
+]
 c.final("POST", "/v1/transfers/batch", {"transfers": transfers})
 first = purchase(c)
 say("The purchase:", first)
@@ -52,4 +65,7 @@ say("Its look-up:", d.api("GET", f"/v1/accounts/{payer}/transfers/{early}"))
 if again[1].get("code") == "idempotency_conflict":
     say("The guide says to pay the payees that the look-up lacks, with a new key:", d.pay(payer, seller, 100)[0])
 say("The payer:", d.account(payer), "The seller:", d.account(seller))
-verdict((again[0], again[1].get("sequence")) != (201, first[1]["sequence"]), "a payment from before the window has another outcome")
+verdict(
+    (again[0], again[1].get("sequence")) != (201, first[1]["sequence"]),
+    "a payment from before the window has another outcome",
+)

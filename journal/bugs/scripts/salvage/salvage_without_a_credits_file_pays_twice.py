@@ -1,17 +1,19 @@
 """A payer's shard is lost whole before it has archived a debit. The payee's healthy shard archives the credit, and that one file is
 then missing (or, with --damaged, has one wrong byte). The salvage rebuilds no debit, so the key pays the shop a second time.
 A missing file is not even named. With --put-back the operator returns the file when the restore names it. --control leaves it alone."""
+
 import glob
 import os
 import sys
 import time
 
-from harness import CONTROL, Cluster, accounts_under, key, need, say, sys, until, verdict
+from harness import CONTROL, Cluster, accounts_under, key, need, say, until, verdict
 
 c = Cluster(6, ["--retry-window", "2s"]).up().split("")
 until(lambda: len(set(c.nodes_of("0")) & set(c.nodes_of("1"))) < 2, 30, "the shards share their nodes")
 payer, shop = c.open(next(accounts_under("1")), 1000), c.open(next(accounts_under("0")))
-files = lambda: set(glob.glob(c.archive + "/history/date=*/*.parquet"))
+def files():
+    return set(glob.glob(c.archive + "/history/date=*/*.parquet"))
 time.sleep(6)
 c.backup()
 before, lost, id = files(), c.nodes_of("1"), key()

@@ -1,5 +1,6 @@
 """The mirror case. A healthy shard's payer pays a shop whose shard is then lost whole. The file with the debit is missing during the
 salvage, which does not name it, and is put back for the restore. The shop is never credited. --control leaves the file alone."""
+
 import glob
 import os
 import time
@@ -9,7 +10,8 @@ from harness import CONTROL, Cluster, DIR, accounts_under, key, need, say, until
 c = Cluster(6, ["--retry-window", "6s"]).up().split("")
 until(lambda: len(set(c.nodes_of("0")) & set(c.nodes_of("1"))) < 2, 30, "the shards share their nodes")
 payer, shop = c.open(next(accounts_under("0")), 1000), c.open(next(accounts_under("1")))
-files = lambda: set(glob.glob(c.archive + "/history/date=*/*.parquet"))
+def files():
+    return set(glob.glob(c.archive + "/history/date=*/*.parquet"))
 time.sleep(6)
 c.backup()
 # Just after a file has been written, the next is furthest away.
