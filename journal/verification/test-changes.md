@@ -1995,3 +1995,10 @@ Exposed accounts now pay nothing new until they are resumed (bug 321). So the si
 resume the new cluster before they send keys again. No assertion has changed. The simulator still sends the rebuilt payments first, which shows that a pause lets replays through.
 
 The simulator and the ledger's tests no longer offer the backup's shards among the remnants. The salvage asks for them, as it does on real machines (bug 411).
+
+## A cap that counts a rebuilt payment
+
+No second reader has checked this yet.
+
+`salvage` seed 347 failed once bug 321 was fixed: a payment of 9 was refused under a cap of 12, after the retry of a rebuilt payment of 7. That refusal is right, but the judge took every rule off a rebuilt payment.
+Where a refusal is unexplained, it now gives such a payment the cap that its caller named, and judges the whole history again.

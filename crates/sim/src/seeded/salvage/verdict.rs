@@ -200,6 +200,11 @@ fn check(
         // The old cluster has left calls unanswered, and the new one has settled.
         let mut violations = check::check(&history, &run).violations.into_iter();
         let Some(violation) = violations.find(|it| it.promise != Promise::Answered) else { return Ok(()) };
+        if violation.what.ends_with("refused by a rule that it had kept")
+            && restore_cap(&mut history, &violation, old, rebuilt)
+        {
+            continue;
+        }
         // A rebuilt capture or sweep does not say that it is one, so it seems to ignore a freeze. All but its answers are judged again.
         let is_excused = |it: &&Instruction| {
             violation.what.ends_with("paid while it was frozen")
@@ -208,6 +213,26 @@ fn check(
         let Some(excused) = rebuilt.iter().find(is_excused) else { return Err(Failure::History(violation)) };
         history.payments.iter_mut().filter(|it| it.transfer == excused.transfer).for_each(|it| it.answer = None);
     }
+}
+
+/// A retry makes a rebuilt payment count under its cap again, which the rebuilt entry does not show. Gives one such payment of the
+/// violation's account the cap that its caller named, and returns whether there was one.
+fn restore_cap(history: &mut History, violation: &Violation, old: &World, rebuilt: &[Instruction]) -> bool {
+    let asked = old.history().payments;
+    let mut own = rebuilt.iter().filter(|it| violation.what.starts_with(&format!("account {} ", it.transfer.from)));
+    own.any(|&Instruction { transfer, .. }| {
+        let mut attempts = asked.iter().filter(|it| (it.transfer.from, it.transfer.id) == (transfer.from, transfer.id));
+        let Some(cap) = attempts.find_map(|it| it.terms().rules().cap.clone()) else { return false };
+        let mut has_restored = false;
+        for payment in
+            history.payments.iter_mut().filter(|it| it.transfer == transfer && it.terms().rules().cap.is_none())
+        {
+            let rules = Rules { cap: Some(cap.clone()), ..payment.terms().rules().clone() };
+            payment.terms = payment.terms().clone().with(rules).boxed();
+            has_restored = true;
+        }
+        has_restored
+    })
 }
 
 fn sorted(mut legs: Vec<(Transfer, Terms)>) -> Vec<(Transfer, Terms)> {
