@@ -2002,3 +2002,8 @@ No second reader has checked this yet.
 
 `salvage` seed 347 failed once bug 321 was fixed: a payment of 9 was refused under a cap of 12, after the retry of a rebuilt payment of 7. That refusal is right, but the judge took every rule off a rebuilt payment.
 Where a refusal is unexplained, it now gives such a payment the cap that its caller named, and judges the whole history again.
+
+## Two new tests that failed by chance
+
+- The expected failure of bug 414 once found the promise kept, which failed CI. It, and those of 367 and 475, now pass in that case too.
+- `a_node_that_has_missed_a_change_*` waited for the binary port, and then called the HTTP port. It waits for the one that it calls.

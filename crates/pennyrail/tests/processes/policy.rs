@@ -67,7 +67,7 @@ fn a_node_that_has_missed_a_change_answers_the_next_with_both() {
     let answer = thread::scope(|scope| {
         let request = format!("PATCH /v1/policy?version={version}");
         let (bench, admin) = (&bench, &admin);
-        eventually(|| TcpStream::connect(bench.cluster.nodes[behind].addr.as_str()).ok());
+        eventually(|| TcpStream::connect(bench.cluster.nodes[behind].http.rsplit('/').next().unwrap()).ok());
         let change = scope.spawn(move || bench.http(behind, admin, &request, r#"{"split_above": 12345}"#));
         thread::sleep(Duration::from_millis(300));
         others.iter().for_each(|&node| bench.cluster.nodes[node].resume().unwrap());

@@ -7,6 +7,7 @@ use tempfile::tempdir;
 use crate::{
     backups::{archive, back_up, cluster_of, contents, forgetful, replace_from, said},
     harness::{Bench, assert_fails, eventually},
+    known_bugs::may_fail_with,
     leases::{await_finding, fence, move_fence_to_a_third_place, switch},
     rollback::wait_until_archived,
     tokens::grant,
@@ -44,19 +45,20 @@ fn status_is_critical_while_the_archive_lacks_the_latest_history() {
 
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "has been forgotten")]
 fn known_bug_414_a_missing_file_is_still_reported_after_later_files_and_a_restart() {
-    let mut bench = forgetful(1);
-    wait_until_archived(&bench);
-    let early = contents(&archive(&bench).join("history"));
-    bench.pay(1);
-    wait_until_archived(&bench);
-    bench.cluster.nodes[0].kill();
-    early.iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
-    bench.cluster.nodes[0].start().unwrap();
-    bench.pay(1);
-    std::thread::sleep(std::time::Duration::from_secs(7));
-    assert!(!bench.cluster.statuses()[0].lost_files.is_empty(), "the loss has been forgotten");
+    may_fail_with("has been forgotten", || {
+        let mut bench = forgetful(1);
+        wait_until_archived(&bench);
+        let early = contents(&archive(&bench).join("history"));
+        bench.pay(1);
+        wait_until_archived(&bench);
+        bench.cluster.nodes[0].kill();
+        early.iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
+        bench.cluster.nodes[0].start().unwrap();
+        bench.pay(1);
+        std::thread::sleep(std::time::Duration::from_secs(7));
+        assert!(!bench.cluster.statuses()[0].lost_files.is_empty(), "the loss has been forgotten");
+    });
 }
 
 #[test]
