@@ -83,6 +83,7 @@ Older entries also use these words:
 - [the-stores-clock.md](decisions/the-stores-clock.md): a witness outside the cluster, and holds that need no timer.
 - [fence-lease.md](decisions/fence-lease.md): why a replaced cluster cannot spend, and what that costs.
 - [checking-declarations.md](decisions/checking-declarations.md): how a false `--stopped` is found, and when it cannot be.
+- [pause-after-a-salvage.md](decisions/pause-after-a-salvage.md): why exposed accounts wait for the operator.
 - [lost-disks.md](decisions/lost-disks.md): `trust` names the disks that it gives up.
 - [marks-layout.md](decisions/marks-layout.md): marks that a versioned bucket does not slow.
 - [old-formats.md](decisions/old-formats.md): old data opens, and old programs are unsupported.
@@ -147,6 +148,8 @@ That includes zeroing the log's segments before each use.
 - [independent-check-feed-and-salvage.md](verification/independent-check-feed-and-salvage.md): the check from outside, with the change feed and salvage.
 - [final-seeds.md](verification/final-seeds.md): fresh seeds on the final code of format 4.
 - [independent-check-final.md](verification/independent-check-final.md): the check from outside, with rules, rotation and reboots.
+- [independent-check-format-5.md](verification/independent-check-format-5.md): a verdict on every promise, after the first fixes of format 5.
+- [test-changes-format-5.md](verification/test-changes-format-5.md): a second reading of the tests that changed with them.
 - [attacks-replayed.md](verification/attacks-replayed.md): floods of colliding keys, wrong clocks and full nodes, tried again on real processes.
 - [real-machines.md](verification/real-machines.md): power cuts and partitions on twelve separate machines.
 - [operating.md](verification/operating.md): the operator's guide, followed on six machines while payments flowed.

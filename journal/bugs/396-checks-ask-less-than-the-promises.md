@@ -1,0 +1,16 @@
+# 396. The checks ask less than the promises
+
+**Found by** a review of the history up to `158f405f`. It is partly fixed.
+
+**How it showed.** Promises 25, 30, 32 and 33 and the fault model had been narrowed after failed runs. The simulator allowed dates 4 s ahead, and two easings hid overdue holds.
+
+**Cause.** A run that failed was answered with a limit in a document, or in the judge.
+
+**Fixed.** The judge allows 1 s and no late capture, and the `disaster` seeds keep their holds. Promise 32 and the fault model's "wrong alike" are back, and promises 25 and 30 reach further.
+
+**What is left.**
+
+- Promise 33 still excepts a zone's loss (bug 264).
+- The checker judges no sums for an account with an unanswered `up_to` or closing, and nothing catches bug 250's plant.
+- The simulator's archive loses no unsynced names, and no invariant says that a breaker stays closed for a shard that serves.
+- [Eight tests](../verification/test-changes-format-5.md#less-strict) became less strict with the fixes of format 5, and two outside scenes of clocks need new stories.
