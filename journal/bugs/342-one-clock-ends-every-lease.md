@@ -13,3 +13,5 @@
 **Tests.** `one_clock_that_steps_past_the_end_of_the_lease_stops_nothing_while_the_fence_is_away` fails without the fix. `two_nodes_that_were_frozen_together_*` guards the cost.
 
 That cost was a double spend: see [bug 447](447-frozen-nodes-outvote-a-paused-one.md).
+
+**Open again.** [Bug 465](465-a-short-freeze-pays-twice.md) was a second one, so the vote is gone. `known_bug_342_*` is expected to fail. A safe fix needs each node's uptime and boot id in its packets, which format 4 lacks.

@@ -11,3 +11,5 @@
 **Cost.** [Bug 460](460-a-start-with-a-wrong-clock-ends-every-lease.md).
 
 **Test.** `nor_do_they_outvote_one_that_was_paused_or_down_meanwhile` failed without the fix.
+
+The fix of [bug 465](465-a-short-freeze-pays-twice.md) has replaced this one.

@@ -11,3 +11,5 @@
 **Cost.** Setting such a clock right looks like a step forward. By reading, a peer that has never kept the right time still shows no lag.
 
 **Test.** `a_clock_that_is_behind_hides_no_freeze_of_another_node` failed without the fix.
+
+The fix of [bug 466](466-a-step-back-hides-a-freeze.md) has replaced this one.

@@ -2,7 +2,7 @@
 
 **Found by** an independent reading of the known limits. The fault model assumes that it does not happen.
 
-**How it shows.** Every node in reach is frozen past the lease, and wakes without the fence. The cluster answers, though it may have been replaced. One wall clock that is then set right passes for a wrong one, since the fix of bug 342.
+**How it shows.** Every node in reach is frozen past the lease, and wakes without the fence. The cluster answers, though it may have been replaced.
 
 **Cause.** No uptime in reach has seen the time pass.
 

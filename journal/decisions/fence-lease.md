@@ -23,6 +23,18 @@ Nodes that are cut off cannot tell an outage from a replacement. So either they 
 | `trust --without-archive` with no lease | Refused. | *The operator's word gives a lease:* the operator of a region that has just got its power back is the one who does not know of the restore. |
 | What the operator declares | `--stopped` and `--destroyed` name clusters. | *Plain switches:* "stopped" is true of an abandoned restore, and would skip the wait for the cluster before it. |
 
+## Peers' clocks
+
+A wrong clock may cost a wait, never a payment. So each peer's clock is a stopwatch, and nothing but a later lease excuses its gain ([bug 465](../bugs/465-a-short-freeze-pays-twice.md), [bug 466](../bugs/466-a-step-back-hides-a-freeze.md)).
+
+| what lost | why |
+| --- | --- |
+| A quorum votes that a lead is an error (built in `3de5fd5c`) | Frozen nodes agree with each other. It spent a balance twice, in bugs 447 and 465. |
+| The kept time tells a step from a freeze | It leaves out pauses, and follows most clocks. |
+| A packet says "my lease has run out" | So does that of a node that was only cut off, which would stop the rest. |
+| Uptime and boot id in each packet | It could fix bug 342 too, but would protect no cluster before its upgrade. The setback goes as an empty `ThisLease`, which format 4 has. |
+| A setback is forgotten at the next lease | A peer that is frozen for longer would miss it. |
+
 ## Costs
 
 - An outage of the fence's place stops payments and reads after the lease, less up to 30 s. A replacement waits 16.5 minutes by default, unless the old nodes are declared stopped.

@@ -2007,3 +2007,6 @@ Where a refusal is unexplained, it now gives such a payment the cap that its cal
 
 - The expected failure of bug 414 once found the promise kept, which failed CI. It, and those of 367 and 475, now pass in that case too.
 - `a_node_that_has_missed_a_change_*` waited for the binary port, and then called the HTTP port. It waits for the one that it calls.
+## Bug 342 is open again
+
+No second reader has checked this yet. `one_clock_that_steps_past_the_end_of_the_lease_stops_nothing_while_the_fence_is_away` is now `known_bug_342_*`, with the same body (bug 465). A new test beside it checks that the step lengthens no lease, and that payments return with the fence. The planted bug `frozen-node-keeps-its-lease` makes the same mistake in the new code.

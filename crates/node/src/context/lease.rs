@@ -12,16 +12,17 @@ use std::time::Duration;
 
 use ledger::Timestamp;
 use rand::{Rng, seq::IteratorRandom};
-use wire::{Addr, LeaseStatus, PeerMessage};
+use wire::{Addr, LeaseStatus, Packet, PeerMessage};
 
 use super::{
-    peer_clocks::{Leads, PeerClocks},
+    peer_clocks::{Origins, PeerClocks},
     timeouts::{LEASE_RETRY_INTERVAL, SLOW_LOOK, URGENT_LEASE_INTERVAL},
 };
 use crate::{
     ArchiveTask, Lease, Now,
     cluster::{gossip::Hints, peers::Peers},
     env::{Env, output::Output},
+    time::{MAX_SKEW, lead},
 };
 
 /// The most nodes that are asked for their lease in one round.
@@ -31,20 +32,20 @@ const MAX_ASKED: usize = 3;
 pub(crate) struct Leaseholder {
     /// As of the latest turn, or result of a look.
     now: Now,
-    /// The latest wall clock at that moment, this node's or a peer's.
-    latest: Timestamp,
+    /// The most that the wall clock less the uptime has been.
+    latest_origin: Timestamp,
     peer_clocks: PeerClocks,
     lease: Lease,
     /// The lease of the last run. It is taken up once a look is in trouble.
     kept: Option<Lease>,
     look_began: Option<Duration>,
-    leads_at_look: Leads,
+    origins_at_look: Origins,
     look_ended: Duration,
     next_look: Duration,
     /// Why the last look gave no lease.
     trouble: Option<String>,
     /// The number of the latest question, and when it was first asked. It is repeated until it is answered, however slow the link.
-    question: Option<(u64, Now, Leads)>,
+    question: Option<(u64, Now, Origins)>,
     /// Some node has answered that question, so the next round asks a new one.
     is_answered: bool,
     next_round: Duration,
@@ -54,28 +55,32 @@ pub(crate) struct Leaseholder {
 
 impl Leaseholder {
     pub fn read_clocks(&mut self, now: Now) {
-        (self.now, self.latest) = (now, self.peer_clocks.read(now.wall));
+        (self.now, self.latest_origin) = (now, self.latest_origin.max(now.wall.minus(now.uptime)));
     }
 
-    pub fn hear_clock(&mut self, from: &Addr, wall: Timestamp, kept: Option<Timestamp>) {
-        self.peer_clocks.hear(from, wall, kept);
+    pub fn begin_turn(&mut self, now: Now) {
+        self.read_clocks(now);
+        self.peer_clocks.read(now.uptime);
     }
 
-    pub fn hear_time(&mut self, from: &Addr, question: u64) {
-        self.peer_clocks.hear_answer(from, question);
+    /// Says in a packet by how much the wall clock has gone back, so that no such step hides a freeze of the receiver.
+    pub fn with_setback(&self, mut messages: Vec<PeerMessage>) -> Vec<PeerMessage> {
+        let setback = lead(self.latest_origin.plus(self.now.uptime), self.now.wall);
+        messages.extend((setback > MAX_SKEW).then(|| PeerMessage::setback(setback)));
+        messages
+    }
+
+    pub fn hear_clock(&mut self, from: &Addr, packet: &Packet) {
+        let setback = packet.messages.last().and_then(PeerMessage::as_setback).unwrap_or_default();
+        self.peer_clocks.hear(from, packet.clock.plus(setback), packet.trusted_time);
     }
 
     fn left(&self) -> Duration {
-        self.lease.left(Now { wall: self.latest, ..self.now })
+        self.lease.left(Now { uptime: self.now.uptime.max(self.peer_clocks.uptime()), ..self.now })
     }
 
     pub fn is_held(&self) -> bool {
         !self.left().is_zero()
-    }
-
-    /// Whether the lease has ended by the machine's uptime, which no step of a wall clock moves.
-    pub fn has_run_out(&self) -> bool {
-        self.now.uptime >= self.lease.uptime_end
     }
 
     pub fn status(&self) -> LeaseStatus {
@@ -104,14 +109,12 @@ impl Leaseholder {
             self.trouble.get_or_insert_with(|| "the fence is slow to answer".into());
         }
         if let Some(kept) = self.kept.take_if(|_| self.trouble.is_some()) {
-            self.take(kept, &Leads::default(), hints);
+            self.take(kept, Origins::default(), hints);
         }
-        self.peer_clocks.conclude();
-        self.review(self.is_held(), hints);
         // A step of the wall clock, or a suspension, can end a lease long before its renewal is due.
         let has_lapsed_early = !self.is_held() && self.trouble.is_none();
         if self.look_began.is_none() && (env.now >= self.next_look || has_lapsed_early) {
-            (self.look_began, self.leads_at_look) = (Some(env.now), self.peer_clocks.leads());
+            (self.look_began, self.origins_at_look) = (Some(env.now), self.peer_clocks.origins());
             if has_lapsed_early {
                 // The fence usually answers before another node need be asked.
                 self.next_round = env.now + URGENT_LEASE_INTERVAL;
@@ -123,9 +126,6 @@ impl Leaseholder {
             self.next_round =
                 env.now + if self.is_held() { LEASE_RETRY_INTERVAL.min(renewal) } else { URGENT_LEASE_INTERVAL };
             self.ask_peers(peers, env);
-            if self.lease.runs_at(self.now) {
-                self.peer_clocks.ask_voters(hints, env);
-            }
         }
     }
 
@@ -133,7 +133,7 @@ impl Leaseholder {
     fn ask_peers(&mut self, peers: &Peers, env: &mut Env) {
         self.question.take_if(|_| std::mem::take(&mut self.is_answered));
         let (question, ..) =
-            *self.question.get_or_insert_with(|| (env.rng.random(), self.now, self.peer_clocks.leads()));
+            *self.question.get_or_insert_with(|| (env.rng.random(), self.now, self.peer_clocks.origins()));
         let able = Vec::from_iter(peers.addrs());
         let mut asked = Vec::from_iter(able.iter().filter(|node| peers.reaches_archive(node)).choose(&mut env.rng));
         let others = able.iter().filter(|node| !asked.contains(node));
@@ -151,23 +151,24 @@ impl Leaseholder {
             wire::renewal_interval(lease.length).saturating_sub(self.age(lease))
         });
         (self.look_began, self.look_ended, self.next_look) = (None, self.now.elapsed, self.now.elapsed + pause);
-        let leads = std::mem::take(&mut self.leads_at_look);
-        self.trouble = result.map(|lease| self.take(lease, &leads, hints)).err();
+        let origins = std::mem::take(&mut self.origins_at_look);
+        self.trouble = result.map(|lease| self.take(lease, origins, hints)).err();
     }
 
     /// A node that can see the fence does not go by this lease, since its cluster may have been replaced while it was stopped.
     pub fn recall(&mut self, kept: Lease) {
-        self.kept = Some(kept);
+        (self.kept, self.latest_origin) = (Some(kept), self.latest_origin.max(origin_of(kept)));
     }
 
     pub fn hear_question(&mut self, from: &Addr, question: u64) {
         self.askers.push((from.clone(), question));
     }
 
-    pub fn hear_answer(&mut self, question: u64, left: Duration, length: Duration, hints: &mut Hints) {
-        if let Some((_, asked, leads)) = self.question.clone().filter(|(open, ..)| *open == question) {
+    pub fn hear_answer(&mut self, from: &Addr, question: u64, left: Duration, length: Duration, hints: &mut Hints) {
+        if let Some((_, asked, origins)) = self.question.clone().filter(|(open, ..)| *open == question) {
             self.is_answered = true;
-            self.take(Lease { length, ..Lease::new(asked, left.min(*wire::LEASES.end())) }, &leads, hints);
+            let origins = self.peer_clocks.limit_to_lender(from, origins);
+            self.take(Lease { length, ..Lease::new(asked, left.min(*wire::LEASES.end())) }, origins, hints);
         }
     }
 
@@ -184,19 +185,18 @@ impl Leaseholder {
     }
 
     /// Keeps the lease that comes from the later look.
-    fn take(&mut self, lease: Lease, leads: &Leads, hints: &mut Hints) {
+    fn take(&mut self, lease: Lease, origins: Origins, hints: &mut Hints) {
         if lease.runs_at(self.now) && (!self.is_held() || self.age(lease) <= self.age_of_held()) {
             let was_held = self.is_held();
             self.lease = lease;
-            self.peer_clocks.begin_lease(leads);
-            self.review(was_held, hints);
+            self.peer_clocks.begin_lease(origin_of(lease), origins);
+            // Requests that wait for a lease are dispatched again.
+            hints.owners_changed |= !was_held && self.is_held();
         }
     }
+}
 
-    /// Follows a change in the errors of the peers' clocks.
-    fn review(&mut self, was_held: bool, hints: &mut Hints) {
-        self.read_clocks(self.now);
-        // Requests that wait for a lease are dispatched again.
-        hints.owners_changed |= !was_held && self.is_held();
-    }
+/// The wall clock less the uptime, when the lease began.
+fn origin_of(lease: Lease) -> Timestamp {
+    lease.wall_end.minus(lease.uptime_end)
 }

@@ -24,7 +24,7 @@ impl Node {
         if is_ours {
             self.cx.peers.hear(from, &packet, self.cx.env.now);
             self.cx.clock.hear(from, packet.clock, packet.trusted_time);
-            self.cx.lease.hear_clock(from, packet.clock, packet.trusted_time);
+            self.cx.lease.hear_clock(from, &packet);
             self.cx.cut = self.cx.cut.max(packet.cut);
             self.enrolment.hear(from, packet.tokens);
             self.token_checks.hear(from, packet.tokens);
@@ -103,10 +103,7 @@ impl Node {
             PeerMessage::Create(create) => self.create_replica(from, *create, 0),
             PeerMessage::CreateSized(create, accounts) => self.create_replica(from, *create, accounts),
             PeerMessage::Request(request) => self.admit(Caller::Node(from.clone(), request.id), request),
-            PeerMessage::ThisTime(question) => {
-                cx.clock.hear_answer(question);
-                cx.lease.hear_time(from, question);
-            }
+            PeerMessage::ThisTime(question) => cx.clock.hear_answer(question),
             PeerMessage::Response(response) => self.answered(from, response),
             PeerMessage::Forward(envelope) => self.receive_envelope(from, envelope),
             PeerMessage::Mail(envelopes) => {
@@ -127,7 +124,7 @@ impl Node {
             PeerMessage::Fenced => self.fence = Some(Fence::seen(&self.cx.hints, &mut self.cx.env)),
             PeerMessage::WhatLease(question) => cx.lease.hear_question(from, question),
             PeerMessage::ThisLease { question, left, length } => {
-                cx.lease.hear_answer(question, left, length, &mut cx.hints)
+                cx.lease.hear_answer(from, question, left, length, &mut cx.hints)
             }
             PeerMessage::MemoryQuota(quota) => cx.quotas.hear(from, quota, &mut cx.env),
             PeerMessage::LinkProbe(counts) => cx.load.health.hear_probe(from, counts, cx.env.now),

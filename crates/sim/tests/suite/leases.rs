@@ -134,7 +134,24 @@ fn a_clock_that_stays_wrong_costs_no_payment_and_shortens_no_lease() {
 }
 
 #[test]
-fn one_clock_that_steps_past_the_end_of_the_lease_stops_nothing_while_the_fence_is_away() {
+fn one_clock_that_steps_past_the_end_of_the_lease_lengthens_none_and_stops_nothing_once_the_fence_is_back() {
+    for (node, dies) in (0..3).flat_map(|node| [(node, false), (node, true)]) {
+        let mut world = cluster();
+        let outage = world.inject(cut(Parties::NODES)).unwrap();
+        world.inject(Fault::Clock { node, skew_ms: 3_600_000, rate: 100 }).unwrap();
+        world.run_for(LEASE).unwrap();
+        if dies {
+            world.inject(Fault::Crash { node, loses_power: false, damage: None }).unwrap();
+        }
+        assert!(!pays_within(5 * SECOND, &mut world), "the lease has grown");
+        world.heal(outage).unwrap();
+        assert!(pays_within(3 * SECOND, &mut world));
+    }
+}
+
+#[test]
+#[should_panic(expected = "has stopped the cluster")]
+fn known_bug_342_one_clock_that_steps_past_the_end_of_the_lease_stops_nothing_while_the_fence_is_away() {
     for (node, dies_after) in (0..3).flat_map(|node| [None, Some(SECOND / 20), Some(SECOND)].map(|it| (node, it))) {
         let mut world = cluster();
         let began = world.now();
@@ -198,6 +215,58 @@ fn a_clock_that_is_behind_hides_no_freeze_of_another_node() {
         pause.into_iter().for_each(|pause| world.heal(pause).unwrap());
         assert!(!reads_within(5 * SECOND, &mut world), "n{frozen} has revived the cluster");
     }
+}
+
+#[test]
+fn a_freeze_that_is_shorter_than_the_lease_does_not_lengthen_it() {
+    for node in 0..3 {
+        let (mut world, frozen) = (cluster(), [1, 2].map(|place| (node + place) % 3));
+        world.inject(cut(Parties::NODES)).unwrap();
+        let pause = world.inject(Fault::Pause { node, suspended: false }).unwrap();
+        world.freeze_all(&frozen, 6 * SECOND).and_then(|()| world.heal(pause)).unwrap();
+        world.run_for(wire::time_to_outlast(LEASE) - 6 * SECOND).unwrap();
+        assert!(!reads_within(5 * SECOND, &mut world), "{frozen:?} have lengthened the lease");
+    }
+}
+
+#[test]
+fn a_frozen_node_that_has_heard_no_right_clock_revives_no_node_that_has() {
+    let mut world = cluster();
+    world.inject(cut(Parties::NODES)).unwrap();
+    for (from, to) in [(1, 2), (2, 1)] {
+        world.inject(Fault::Stall { from: Party::Node(from).into(), to: Party::Node(to).into() }).unwrap();
+    }
+    world.freeze_all(&[0, 1], 6 * SECOND).and_then(|()| world.run_for(5 * SECOND)).unwrap();
+    for node in [0, 2] {
+        assert_eq!(world.status(node).unwrap().facts.lease.unwrap().left, Duration::ZERO, "n{node} has a lease");
+    }
+}
+
+#[test]
+fn a_clock_that_steps_back_during_a_freeze_of_another_node_does_not_hide_it() {
+    let crash = |node| Fault::Crash { node, loses_power: false, damage: None };
+    let frozen = leader(&cluster());
+    let [node, off] = [1, 2].map(|place| (frozen + place) % 3);
+    let absences = [None, Some(Fault::Pause { node, suspended: false }), Some(crash(node))];
+    for (absence, skew_ms) in absences.into_iter().flat_map(|it| [(it, -60_000), (it, -20_000)]) {
+        let mut world = cluster();
+        world.inject(cut(Parties::NODES)).and_then(|_| world.inject(crash(off))).unwrap();
+        world.inject(Fault::Clock { node, skew_ms, rate: 100 }).unwrap();
+        let fault = absence.map(|it| world.inject(it).unwrap());
+        world.freeze(frozen, 2 * LEASE).unwrap();
+        fault.into_iter().for_each(|it| world.heal(it).unwrap());
+        assert!(!reads_within(5 * SECOND, &mut world), "{skew_ms} ms and {absence:?} have hidden the freeze");
+    }
+}
+
+#[test]
+fn a_clock_that_is_ahead_hides_no_freeze_of_its_own_node() {
+    let mut world = cluster();
+    let node = leader(&world);
+    world.inject(Fault::Clock { node, skew_ms: 60_000, rate: 100 }).unwrap();
+    world.run_for(5 * SECOND).and_then(|()| world.inject(cut(Parties::NODES))).unwrap();
+    world.freeze(node, 2 * LEASE).unwrap();
+    assert!(!reads_within(5 * SECOND, &mut world), "n{node} has revived the cluster");
 }
 
 /// To the other two, that is just like a freeze of their own while the third was down.

@@ -178,6 +178,17 @@ pub enum Payload {
 }
 
 impl PeerMessage {
+    /// Ends each packet of a node whose wall clock has gone back by so much against its uptime. It has the form of an empty
+    /// loan that nobody asked for, so that format 4 can carry it.
+    pub fn setback(length: Duration) -> PeerMessage {
+        PeerMessage::ThisLease { question: 0, left: Duration::ZERO, length }
+    }
+
+    pub fn as_setback(&self) -> Option<Duration> {
+        let &PeerMessage::ThisLease { question: 0, left: Duration::ZERO, length } = self else { return None };
+        Some(length)
+    }
+
     /// Whether it keeps a replica's log or state up to date.
     pub fn is_replication(&self) -> bool {
         self.is_snapshot() || self.raft().is_some_and(|raft| !raft.entries.is_empty())
