@@ -1,0 +1,11 @@
+# 427. Rebuilt payments escape their cap, though they are sent again in order
+
+**Found by** independent testing of the fix of bug 321.
+
+**How it showed.** A rebuilt batch of 400 had filled a cap of 400, yet 557 was paid under it, and 603 in a second run. With 15 names of caps and a rebuilt payment under a 16th, 140 was paid under 100.
+
+**Cause.** `Caps::add_once` keeps two blocks of 53 sequence numbers and skips lower ones, and debits are rebuilt in the order of their credits' dates and their keys. It also checks the room for both names before it adds either, so the hidden name takes the last place.
+
+**Still open,** in both cases.
+
+**To see it,** run `batch_cap.py` and `cap_names.py` in [scripts/salvage](scripts/salvage).
