@@ -6,7 +6,7 @@
 
 **Cause.** A fence that is made anew is named only in the archive, which a node did not ask while its own place answered.
 
-**Fix.** After each look a node compares its link with the archive's, and goes over at its next look.
+**Fix.** After each look a node compares its link with the archive's, and goes over at its next look. That alone caused [452](452-an-older-copy-makes-two-ledgers.md), so it now goes by a link that it writes at the old place.
 
 **Test.** `a_node_that_still_reaches_a_place_that_was_declared_gone_follows_the_new_fence`, which fails without the fix.
 

@@ -21,7 +21,7 @@ use std::{
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
-use crate::{Archive, Error, Location, OWNER, clock::Shown, compute};
+use crate::{Archive, Error, Location, OWNER, clock::Shown, compute, store::Store};
 
 const FOLDER: &str = "leases";
 
@@ -209,6 +209,25 @@ impl Fence {
         Ok(())
     }
 
+    /// The same fence, for a task that runs beside a node's looks.
+    pub fn for_task(&self) -> Fence {
+        Fence { state: self.state.clone(), place: self.place.through(Store::prompt), archive: None }
+    }
+
+    /// Goes on to the next link, and returns whether there is one. Unlike a [refresh](Fence::refresh), it proves no link the last.
+    pub(crate) async fn step(&mut self) -> Result<bool, Error> {
+        let Some(next) = self.place.link(self.state.number + 1).await? else { return Ok(false) };
+        self.adopt(next).await.map(|()| true)
+    }
+
+    /// Keeps this link in the archive, and the archive's next one at this place. So a place that was declared gone, and is
+    /// back, leads nodes and restores alike to the fence that was [made anew](Fence::recreate), unless it was closed first.
+    pub async fn reconcile(&self, archive: &Archive) -> Result<(), Error> {
+        archive.keep_link(&self.state).await?;
+        let Some(next) = archive.link(self.state.number + 1).await? else { return Ok(()) };
+        self.place.keep_link(&next).await
+    }
+
     async fn adopt(&mut self, next: FenceState) -> Result<(), Error> {
         if next.place != self.state.place {
             self.place = self.place.other(self.place.parse(&next.place.address)?).await?;
@@ -325,16 +344,6 @@ impl Archive {
         // Nothing says that the wait for a replaced cluster has ended.
         let awaited = BTreeMap::from_iter(self.parent().await?.map(|parent| (parent.cluster, longest)));
         Ok(Some(FenceState { number, longest, awaited, ..FenceState::late(self.describe().await?) }))
-    }
-
-    /// Keeps a node's link here. If this archive has a later link or another, it gives the fence that this leads to: one that was
-    /// [made anew](Fence::recreate) is not named at the old place, which the node may still reach.
-    pub async fn reconcile(&self, held: &FenceState) -> Result<Option<Fence>, Error> {
-        match self.keep_link(held).await {
-            Ok(()) if self.link(held.number + 1).await?.is_none() => Ok(None),
-            Ok(()) | Err(Error::FenceChanged(_)) => Fence::find(self).await.map(Some),
-            Err(error) => Err(error),
-        }
     }
 
     /// Makes sure that a sound and durable copy of a link is here. It fails if another link has its number.

@@ -156,6 +156,10 @@ impl OpenFolder {
         clock::of_folder(&self.0)
     }
 
+    pub fn is_folder(&self, path: &str) -> io::Result<bool> {
+        Ok(found(self.open(path, OFlags::RDONLY | OFlags::DIRECTORY))?.is_some())
+    }
+
     pub fn read(&self, path: &str) -> io::Result<Option<Bytes>> {
         let Some(mut file) = found(self.open(path, OFlags::RDONLY))? else { return Ok(None) };
         let mut contents = Vec::new();

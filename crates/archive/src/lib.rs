@@ -81,6 +81,11 @@ impl Archive {
         Archive::with_variables(location, cluster, environment())
     }
 
+    /// The same, but it makes no folder.
+    pub fn existing(location: Location, cluster: u64) -> Result<Archive, Error> {
+        Ok(Archive::connect(location, cluster, environment())?.through(Store::prompt))
+    }
+
     /// Takes the `AWS_*` variables from the caller, not from the environment.
     pub fn with_variables(
         location: Location,

@@ -14,7 +14,7 @@ use crate::{Archive, Error, Fence, store::Store};
 /// Both are beside the links, where every node may write.
 const QUESTION: &str = "leases/roll-call";
 const ANSWER: &str = "leases/roll-call-answer";
-/// How often a node looks for a question. Each time costs it one read.
+/// How often a node looks for a move and a question. Each time costs it two reads.
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// The nodes get this many intervals, so that one failed or slow request does not hide them.
 const POLLS: u32 = 2;
@@ -22,12 +22,15 @@ const POLLS: u32 = 2;
 const ROLL_CALL_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl Fence {
-    /// Answers at the fence's present place, until it is dropped.
+    /// Answers until it is dropped. It follows a move by itself, since the node's next look may come after a whole roll call.
     pub fn answer_roll_calls(&self) -> impl Future<Output = ()> + use<> {
-        let place = self.place().store.prompt();
+        let mut fence = self.for_task();
         async move {
             loop {
-                _ = answer(&place).await;
+                while let Ok(true) = fence.step().await {
+                    fence = fence.for_task();
+                }
+                _ = answer(&fence.place().store).await;
                 sleep(POLL_INTERVAL).await;
             }
         }

@@ -205,6 +205,11 @@ impl Store {
             .await
     }
 
+    /// Whether a folder keeps an object from having this name. A bucket has none.
+    pub async fn is_folder(&self, path: &Path) -> Result<bool, Error> {
+        self.send(Limit::Write, path, OpenFolder::is_folder, async |_, _| Ok(false)).await
+    }
+
     /// The objects under a prefix, at any depth.
     pub async fn objects(&self, prefix: &Path) -> Result<Vec<Object>, Error> {
         self.send(Limit::Learnt("list"), prefix, OpenFolder::objects, async |bucket, path| bucket.list(&path).await)

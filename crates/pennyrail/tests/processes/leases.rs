@@ -303,6 +303,15 @@ fn a_cluster_whose_node_runs_cannot_be_declared_stopped() {
     assert!(!said(fence(&archive(&old), &[])).contains("closed"));
 }
 
+#[test]
+#[ignore = "long"]
+fn a_node_answers_a_roll_call_just_after_its_fence_has_moved() {
+    let old = Bench::start(1);
+    let (name, id, new) = (back_up(&old), cluster_of(&archive(&old)), tempdir().unwrap());
+    said(fence(&archive(&old), &["--move-to", old.dir.path().join("moved").to_str().unwrap()]));
+    assert_fails(&replace_from(&archive(&old), &old, &name, &id, &new, &["--stopped", &id]).0, "still runs");
+}
+
 /// `faulty` is the folder that lies on this disk: the new node's `data`, or the `copy` of the archive.
 fn assert_a_failed_restore_leaves_the_fence_open(faulty: &str, disk: Disk, cause: &str) {
     let old = Bench::start(1);

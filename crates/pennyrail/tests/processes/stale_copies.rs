@@ -87,21 +87,96 @@ fn a_restore_from_a_copy_revives_no_token_that_was_revoked_after_the_copy() {
     }
 }
 
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "has been revived")]
+fn known_bug_453_a_token_that_is_revoked_just_after_a_restore_from_a_copy_stays_revoked() {
+    let (mut bench, new) = (Bench::start(1), tempdir().unwrap());
+    move_fence_to_a_third_place(&mut bench);
+    let (stolen, token) = bench.token(grant(&["admin"], None));
+    let (name, id, copy) = (back_up(&bench), cluster_of(&archive(&bench)), bench.dir.path().join("copy"));
+    copy_live(&archive(&bench), &copy);
+    let (output, command) = replace_from(&copy, &bench, &name, &id, &new, &[]);
+    said(output);
+    said(bench.run(["token", "revoke", &format!("{token:016x}")]));
+    let revoked = bench.dir.path().join("fence/revoked");
+    eventually(|| fs::read_dir(&revoked).ok()?.flatten().find(|file| file.file_name().len() == 64));
+    switch(&mut bench, command);
+    said(fence(&new.path().join("archive"), &["--stopped", &id]));
+    eventually(|| bench.pay_within(1, std::time::Duration::from_secs(1))[0].is_ok().then_some(()));
+    assert_eq!(bench.http(0, &stolen, "GET /v1/tokens", "").0, 401, "the token has been revived");
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "the old folder has taken history")]
+fn known_bug_451_the_folder_that_an_archive_has_left_takes_no_history() {
+    let mut bench = forgetful(1);
+    wait_until_archived(&bench);
+    bench.cluster.nodes[0].kill();
+    let (history, moved) = (archive(&bench).join("history"), crate::leases::copy(&archive(&bench)));
+    said(fence(&moved, &["--move-to", moved.to_str().unwrap()]));
+    let files = contents(&history).len();
+    bench.cluster.nodes[0].start().unwrap();
+    bench.pay(1);
+    wait_until_archived(&bench);
+    assert_eq!(contents(&history).len(), files, "the old folder has taken history");
+}
+
+#[test]
+fn a_node_whose_fence_option_is_wrong_blocks_no_restore() {
+    let (mut old, new) = (Bench::start(1), tempdir().unwrap());
+    let mut command = old.cluster.nodes[0].command.clone();
+    command.extend(["--fence".into(), archive(&old).join("fence").display().to_string()]);
+    switch(&mut old, command);
+    old.pay(1);
+    let (name, id) = (back_up(&old), cluster_of(&archive(&old)));
+    said(replace_from(&archive(&old), &old, &name, &id, &new, &[]).0);
+}
+
+/// A node of an earlier version makes one if its `--fence` names it.
+#[test]
+fn a_restore_names_an_empty_folder_that_is_in_its_way() {
+    let (old, new) = (Bench::start(1), tempdir().unwrap());
+    let (name, id) = (back_up(&old), cluster_of(&archive(&old)));
+    fs::create_dir(archive(&old).join("fence")).unwrap();
+    assert_fails(&replace_from(&archive(&old), &old, &name, &id, &new, &[]).0, "delete the folder");
+}
+
 /// The old place is only out of the operator's reach. A restore would close the new one alone.
 #[test]
 #[ignore = "long"]
 fn a_node_that_still_reaches_a_place_that_was_declared_gone_follows_the_new_fence() {
+    assert_a_restore_stops_a_node_whose_old_place_is_back(false);
+}
+
+/// That copy knows only the old place.
+#[test]
+#[ignore = "long"]
+fn a_restore_from_a_copy_that_is_older_than_a_new_fence_stops_the_nodes() {
+    assert_a_restore_stops_a_node_whose_old_place_is_back(true);
+}
+
+fn assert_a_restore_stops_a_node_whose_old_place_is_back(is_copy_older: bool) {
     let mut bench = Bench::start_founded_with(1, "--lease=3s");
     move_fence_to_a_third_place(&mut bench);
     let (name, id, new) = (back_up(&bench), cluster_of(&archive(&bench)), tempdir().unwrap());
     let [old_place, away, new_place, copy] = ["fence", "away", "new", "copy"].map(|it| bench.dir.path().join(it));
     bench.cluster.nodes[0].kill();
+    if is_copy_older {
+        copy_live(&archive(&bench), &copy);
+    }
     fs::rename(&old_place, &away).unwrap();
     said(fence(&archive(&bench), &["--move-to", new_place.to_str().unwrap(), "--old-place-gone"]));
     fs::rename(&away, &old_place).unwrap();
     bench.cluster.nodes[0].start().unwrap();
     bench.pay(1);
-    copy_live(&archive(&bench), &copy);
+    if is_copy_older {
+        // A whole lease, in which the node leaves the old place.
+        std::thread::sleep(std::time::Duration::from_secs(3));
+    } else {
+        copy_live(&archive(&bench), &copy);
+    }
     said(replace_from(&copy, &bench, &name, &id, &new, &[]).0);
     assert!(eventually(|| bench.cluster.nodes[0].died()).contains("a restore has replaced this cluster"));
 }

@@ -70,7 +70,7 @@ impl ArchivePlace {
         })
     }
 
-    fn location(&self, cluster: ClusterId) -> io::Result<Location> {
+    pub(super) fn location(&self, cluster: ClusterId) -> io::Result<Location> {
         Ok(match self {
             ArchivePlace::At(location) => location.clone(),
             ArchivePlace::Beside(data) => {

@@ -79,9 +79,9 @@ struct Lookout {
     timeout: Duration,
     /// The fence's last link, and when this run first saw it. A fence that is made anew may use a number again.
     seen: (Option<FenceState>, Instant),
-    /// Keeps that link in the archive, and gives the fence that was made anew there, if one was. No look waits for it.
-    copying: Option<JoinHandle<Result<Option<Fence>, Error>>>,
-    /// Answers roll calls at the place that the link names.
+    /// Reconciles that link's place with the archive. No look waits for it.
+    copying: Option<JoinHandle<Result<(), Error>>>,
+    /// Answers roll calls, wherever the fence moves.
     answering: Option<JoinHandle<()>>,
     /// Reads the store's clock. One that hangs is not joined by another.
     reading: Option<JoinHandle<Option<RangeInclusive<Timestamp>>>>,
@@ -215,11 +215,11 @@ impl Lookout {
     /// If it fails, the next look tries again.
     fn copy_link(&mut self, cluster: ClusterId) {
         if let Some(fence) = &self.fence
-            && self.copying.is_none()
+            && self.copying.as_ref().is_none_or(JoinHandle::is_finished)
         {
-            let (place, archive, link) = (self.archive.clone(), self.connected.clone(), fence.state().clone());
+            let (place, archive, fence) = (self.archive.clone(), self.connected.clone(), fence.for_task());
             self.copying = Some(tokio::spawn(async move {
-                archive.get_or_try_init(|| connect(place, cluster)).await?.reconcile(&link).await
+                fence.reconcile(archive.get_or_try_init(|| connect(place, cluster)).await?).await
             }));
         }
     }
@@ -254,12 +254,6 @@ impl Lookout {
 
     /// Finds the fence's last link: from the one that it knows, or else from the hint, or else from the archive.
     async fn follow(&mut self, look: &Look) -> Result<(), Error> {
-        if let Some(copying) = self.copying.take_if(|it| it.is_finished())
-            && let Ok(Ok(Some(new))) = copying.await
-            && self.fence.as_ref().is_some_and(|old| old.check_open().is_ok() && !old.state().is_halted)
-        {
-            self.fence = Some(new);
-        }
         let mut failure = None;
         if let Some(fence) = &mut self.fence {
             match within(&mut self.timeout, fence.refresh()).await {
@@ -279,8 +273,10 @@ impl Lookout {
     }
 }
 
+/// It makes no folder, since a hint may be wrong.
 async fn connect(place: ArchivePlace, cluster: ClusterId) -> Result<Archive, Error> {
-    spawn_blocking(move || place.connect(cluster)).await.expect("connecting has panicked")
+    let connect = move || Ok(Archive::existing(place.location(cluster)?, cluster.0)?.patient());
+    spawn_blocking(connect).await.expect("connecting has panicked")
 }
 
 async fn find(start: ArchivePlace, cluster: ClusterId, may_found: bool) -> Result<Fence, Error> {
