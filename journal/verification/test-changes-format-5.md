@@ -1,6 +1,6 @@
 # The changes to tests that came with format 5
 
-Another model, which wrote none of the changes, read [their record](test-changes.md#clients-waits-and-refusals) against the differences since `f7251486`. It built and ran nothing.
+Another model, which wrote none of the changes, read [their record](test-changes.md#clients-waits-and-refusals) against the differences from `f7251486` to `e77f47bd`. It built and ran nothing. [A separate reading](test-changes.md#the-second-reading) covers some of the same changes.
 
 **Most are as strict, but not all.** Most of the losses came with [the store's clock](../decisions/the-stores-clock.md): the ledger gave something up, and its tests were changed to agree.
 
@@ -8,6 +8,7 @@ Another model, which wrote none of the changes, read [their record](test-changes
 
 | Test | What it no longer demands |
 |---|---|
+| `one_clock_that_steps_past_the_end_of_the_lease_*` | That one wrong clock stops nothing while the fence is away. A test that passed is now the expected failure of bug 342, as the price of bug 465's fix. The new test demands only that no lease grows, and that payments return with the fence, so it is no equal replacement. |
 | `long-power-cut-with-clocks-reset` | That payments go on when no clock is right. The script was given a right clock at the store, so its fault is easier. A machine that holds its own store and has no clock battery used to pay, and now waits (bug 71). |
 | The seeds of `leaps` | That the cluster recovers by itself. 6 of 150 failed, and the simulator gained an operator who sets the clocks. The ledger was not changed. Nothing judges whether the tie that it reports is justified. The 30 s to settle are the same. |
 | The stories that call `leap_all` | That a hold is whole with no right clock anywhere. The store shares their steps, but not their leaps. The shared leap is an expected failure, [bug 464](../bugs/464-a-shared-leap-shortens-holds.md), which `158f405f` did not have. The record omits this. |
@@ -16,8 +17,21 @@ Another model, which wrote none of the changes, read [their record](test-changes
 | `a_drain_aborts_a_split` | That the split has aborted before the drain is confirmed. That answer may now stand anywhere. The abort, the refusal and the empty node are still demanded. |
 | `every_call_reaches_the_ledger` | That a package reports `unknown_currency`, if the call took over 100 ms. It does not check that there was a retry, so a slow machine can hide a wrong answer. |
 | `stores/marks.rs` and `unmounts.rs` | That marks of format 3 which were filed in the tree are read after any splits and merges, or through an unmount. One fixed case is left, and an upgrade still reads them. The plant and the simulator's check went rightly with the code that wrote them. |
+| `known_bug_367_*`, `known_bug_414_*` and `known_bug_475_*` | That the bug shows. Each now passes either way, so it notices neither a fix nor a story that has stopped working. Only 414 is recorded as having passed by chance. No promise that is kept has lost a test. |
 
 **Two outside scenes are unresolved.** `holds_through_leaps_of_callers_too` does not end, and `clocks_behind_by_less_than_the_outage` was not run. Neither was eased, and neither counts as passed.
+
+## The judge of a salvage
+
+**The judge was wrong, and its change is sound.** It knew no cap of a rebuilt payment, so it failed a right refusal in seed 347. It now drops no answer for that. It gives a rebuilt payment of that account the cap that its caller named, and judges everything again. A refusal that is still unexplained fails.
+
+It is looser than it need be in three ways:
+
+- It restores a cap only to explain a refusal. So a ledger that counted no rebuilt payment would pass the seeds, as it did before. Two tests, `a_cap_counts_a_rebuilt_payment_*`, demand that count.
+- It does not check that the retry came before the refusal.
+- It takes the cap from the key's first attempt that has one, though that attempt may have asked for something else.
+
+The calls of `resume` ease no assertion, and the two former expected failures of bug 321 now demand more. The seeds resume before any new payment, so they do not judge the pause itself.
 
 ## As strict, with a remark
 
@@ -31,7 +45,7 @@ Another model, which wrote none of the changes, read [their record](test-changes
 - **The restores in `processes/backups.rs`** made declarations that were false. Their assertions stand, and the refusal has its own test.
 - **`fixtures/crowd.rs`** takes its clients in a circle, for a new test that has only 100. Nothing changes for a crowd of 10,000.
 
-As strict, with no remark: the store's share in the error of the other old stories, the counts with the read-back, the pretend nodes' 204, and the severity of `out_of_memory`.
+As strict, with no remark: the store's share in the error of the other old stories, the counts with the read-back, the pretend nodes' 204, the port that `a_node_that_has_missed_a_change_*` waits for, and the severity of `out_of_memory`.
 
 ## Stricter
 

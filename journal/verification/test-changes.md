@@ -1991,6 +1991,8 @@ Another model, which wrote none of the changes, read the sections that link here
 | `tied_clocks` | As strict on ties. The restart of one node is left to `one_dead_node_and_one_that_restarts_*`, in the simulator. |
 ## The pause after a salvage
 
+[A second reader has checked this](test-changes-format-5.md#the-judge-of-a-salvage).
+
 Exposed accounts now pay nothing new until they are resumed (bug 321). So the simulator's judge of a salvage, the test of a salvage under load, `with_rebuilt` in the ledger's tests and the outside check's scenes of salvages
 resume the new cluster before they send keys again. No assertion has changed. The simulator still sends the rebuilt payments first, which shows that a pause lets replays through.
 
@@ -1998,15 +2000,17 @@ The simulator and the ledger's tests no longer offer the backup's shards among t
 
 ## A cap that counts a rebuilt payment
 
-No second reader has checked this yet.
+[A second reader has checked this](test-changes-format-5.md#the-judge-of-a-salvage).
 
 `salvage` seed 347 failed once bug 321 was fixed: a payment of 9 was refused under a cap of 12, after the retry of a rebuilt payment of 7. That refusal is right, but the judge took every rule off a rebuilt payment.
 Where a refusal is unexplained, it now gives such a payment the cap that its caller named, and judges the whole history again.
 
 ## Two new tests that failed by chance
 
+[A second reader has checked these](test-changes-format-5.md).
+
 - The expected failure of bug 414 once found the promise kept, which failed CI. It, and those of 367 and 475, now pass in that case too.
 - `a_node_that_has_missed_a_change_*` waited for the binary port, and then called the HTTP port. It waits for the one that it calls.
 ## Bug 342 is open again
 
-No second reader has checked this yet. `one_clock_that_steps_past_the_end_of_the_lease_stops_nothing_while_the_fence_is_away` is now `known_bug_342_*`, with the same body (bug 465). A new test beside it checks that the step lengthens no lease, and that payments return with the fence. The planted bug `frozen-node-keeps-its-lease` makes the same mistake in the new code.
+[A second reader found this less strict](test-changes-format-5.md#less-strict). `one_clock_that_steps_past_the_end_of_the_lease_stops_nothing_while_the_fence_is_away` is now `known_bug_342_*`, with the same body (bug 465). A new test beside it checks that the step lengthens no lease, and that payments return with the fence. The planted bug `frozen-node-keeps-its-lease` makes the same mistake in the new code.
