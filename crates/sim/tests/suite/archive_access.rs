@@ -136,3 +136,24 @@ fn a_backup_is_completed_through_a_narrow_link() {
     }
     assert!(world.now() > began + 30 * SECOND, "the shard would have fitted in one upload");
 }
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "the backup is starved")]
+fn known_bug_504_a_backup_ends_beside_a_slow_follower_and_a_slow_archive() {
+    let limits = Limits { slice_records: 16, ..Limits::default() };
+    let mut world = crate::placement::Cluster::of(Shape { limits, ..crate::placement::shape(3) }, 1, 1).with_accounts();
+    world.world.inject(Fault::Archive { nodes: Parties::NODES, delay: 4 * SECOND, failing: 0.0 }).unwrap();
+    let back_up = |it: &mut crate::placement::Cluster, number| {
+        (1..300).find(|_| {
+            let call = it.world.ask(0, Ask::Backup(Party::Node(leader(&it.world)).addr(), number)).unwrap();
+            it.flood_until(100, SECOND, |_| false);
+            matches!(it.world.calls()[call].reply, Some((_, Reply::Backup(Ok(BackupProgress::Done(_))))))
+        })
+    };
+    let usual = back_up(&mut world, 1).unwrap();
+    let node = (leader(&world.world) + 1) % 3;
+    world.world.inject(Fault::SlowDisk { node, delay: 240 * MS }).unwrap();
+    let seconds = back_up(&mut world, 2);
+    assert!(seconds.is_some_and(|it| it <= 3 * usual), "the backup is starved: {seconds:?} s, for {usual}");
+}

@@ -10,12 +10,15 @@ use wire::{Note, Role};
 const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
 
-/// The longest that a read waits when the leader of three loses its power. Nothing else goes wrong.
-fn longest_wait(round_trip: Duration, seed: u64) -> Duration {
+/// The longest that a read waits when the leader of three loses its power. Nothing else goes wrong, but the archive may be slow.
+fn longest_wait(round_trip: Duration, archive_delay: Option<Duration>, seed: u64) -> Duration {
     let shape = Shape { network_latency: round_trip / 2, ..Shape::plain(3) };
     let (mut world, currency) = (World::new(shape, seed, 0).unwrap(), "PNY".parse().unwrap());
     world.ask(0, Ask::Issue(currency, 1000.try_into().unwrap())).unwrap();
     world.settle().unwrap();
+    if let Some(delay) = archive_delay {
+        world.inject(Fault::Archive { nodes: Parties::NODES, delay, failing: 0.0 }).unwrap();
+    }
     let read_for = |world: &mut World, span: Duration| {
         for _ in 0..span.as_millis() / 20 {
             world.ask(0, Ask::Read(AccountId::reserve(currency))).unwrap();
@@ -33,7 +36,13 @@ fn longest_wait(round_trip: Duration, seed: u64) -> Duration {
 }
 
 fn assert_fast(round_trip: Duration) {
-    let mut late = Vec::from_iter((0..100).map(|seed| longest_wait(round_trip, seed)).filter(|wait| *wait > SECOND));
+    assert_fast_beside(round_trip, None);
+}
+
+fn assert_fast_beside(round_trip: Duration, archive_delay: Option<Duration>) {
+    let mut late = Vec::from_iter(
+        (0..100).map(|seed| longest_wait(round_trip, archive_delay, seed)).filter(|wait| *wait > SECOND),
+    );
     late.sort();
     assert!(late.is_empty(), "{} failovers of 100 took over a second, and the longest {:?}", late.len(), late.last());
 }
@@ -84,4 +93,11 @@ fn the_only_replica_that_can_win_is_elected_whatever_ties_it_loses() {
         let is_led = world.take_notes().iter().any(|(_, note)| matches!(note, Note::Leads { .. }));
         assert!(is_led, "seed {seed}: no leader was elected in 4 s");
     }
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "took over a second")]
+fn known_bug_505_a_leader_is_replaced_within_a_second_though_the_archive_is_slow() {
+    assert_fast_beside(100 * MS, Some(500 * MS));
 }
