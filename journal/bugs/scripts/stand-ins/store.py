@@ -7,8 +7,8 @@ import threading
 import re
 import json
 import email.utils
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer, parse_qsl, unquote, urlsplit
-from urllib.parse import *
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import parse_qsl, unquote, urlsplit
 from xml.sax.saxutils import escape
 
 OBJECTS, D, L, N = {}, [0.0], threading.Lock(), [0]
