@@ -15,3 +15,4 @@
 **What was tried.** Two designs were weighed and not built. Plain LIFO starves some of many workers. Dropping calls that have little time left needs a threshold that suits every timeout.
 
 **What is left.** The first case, a pause, passes. The burst still shows: 715 of 34,045 reads timed out on shared cores, where over half had. That was not traced.
+A release build on busy cores later had 12,391 of 32,071 time out. A test against a pretend node, `5116fcbe`, showed it in none of six runs, and was removed. So this part has no test.

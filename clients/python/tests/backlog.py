@@ -48,18 +48,7 @@ async def a_look_up_is_sent_while_others_wait_for_the_archive() -> None:
         assert any(b"fresh" in request for request in requests)
 
 
-async def a_burst_is_answered_if_the_same_calls_fit_its_timeout_in_turn() -> None:
-    requests = list[bytes]()
-    async with slow_node(0, requests) as url, AsyncClient([url], "token", timeout=3) as client:
-        end = asyncio.get_running_loop().time() + 2
-        while asyncio.get_running_loop().time() < end:
-            await asyncio.gather(*(client.release_hold("1", "key") for _ in range(200)))
-        await asyncio.gather(*(client.release_hold("1", "key") for _ in range(len(requests))))
-
-
-if __name__ == "__main__" and "--burst" in sys.argv:
-    asyncio.run(a_burst_is_answered_if_the_same_calls_fit_its_timeout_in_turn())
-elif __name__ == "__main__" and "--archive" in sys.argv:
+if __name__ == "__main__" and "--archive" in sys.argv:
     asyncio.run(a_look_up_is_sent_while_others_wait_for_the_archive())
 elif __name__ == "__main__":
     asyncio.run(time_in_the_queue_is_not_a_nodes())

@@ -37,12 +37,3 @@ fn known_bug_475_a_typescript_clients_reads_of_a_dead_shard_hold_up_no_other() {
         assert!(driver::node(code).status().unwrap().success(), "it was held up");
     });
 }
-
-#[test]
-#[ignore = "needs Python and Node.js"]
-fn known_bug_360_an_async_client_answers_a_burst_that_it_has_time_for() {
-    may_fail_with("NoAnswer", || {
-        let output = driver::python("clients/python/tests/backlog.py").arg("--burst").output().unwrap();
-        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    });
-}
