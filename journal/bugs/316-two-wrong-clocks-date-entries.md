@@ -12,4 +12,4 @@
 
 **Tests.** Two in `hold_clocks/minorities.rs`, of which one has the seed's faults. Their first form failed without the fix. It also asked that a tie be reported exactly when a payment waits, which is not so in the moment before the leader's next check, so they now judge the records' dates.
 
-**After a restart.** Independent testing of the fix showed it again where both nodes had restarted, and so had no count (`scripts/316-after-a-restart`). [The store's clock](../decisions/the-stores-clock.md) now refutes the fast one. The test is `two_wrong_clocks_date_nothing_though_their_nodes_have_restarted`.
+**After a restart.** Independent testing of the fix showed it again where both nodes had restarted, and so had no count (`scripts/core/316-after-a-restart.py`). [The store's clock](../decisions/the-stores-clock.md) now refutes the fast one. The test is `two_wrong_clocks_date_nothing_though_their_nodes_have_restarted`.

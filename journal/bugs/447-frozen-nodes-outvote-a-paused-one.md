@@ -1,6 +1,6 @@
 # 447. Two frozen nodes outvote one that was paused, and spend a balance again
 
-**Found by** independent testing of the fix of bug 342, on real processes (`scripts/447-448`, mode `paused`). No release has it.
+**Found by** independent testing of the fix of bug 342, on real processes (`scripts/core/447-448.py`, mode `paused`). No release has it.
 
 **How it showed.** A cluster was replaced while two of its machines were frozen and the third was paused. It then paid what its replacement had spent.
 

@@ -1,6 +1,6 @@
 # 448. A clock that is behind hides a freeze from the lease
 
-**Found by** independent testing of the fix of bug 440, on real processes (`scripts/447-448`, mode `behind`). `158f405f` has it too.
+**Found by** independent testing of the fix of bug 440, on real processes (`scripts/core/447-448.py`, mode `behind`). `158f405f` has it too.
 
 **How it showed.** A replaced cluster's leader was frozen past its lease. Its only follower's clock was a minute behind, and they paid again.
 

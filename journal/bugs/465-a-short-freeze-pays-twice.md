@@ -1,6 +1,6 @@
 # 465. A freeze that is shorter than the lease spends a balance twice
 
-**Found by** independent testing of the fix of bug 447, on real processes (`scripts/465-466`, mode `short`). No release has it.
+**Found by** independent testing of the fix of bug 447, on real processes (`scripts/core/465-466.py`, mode `short`). No release has it.
 
 **How it showed.** Under a lease of 20 s, two machines were frozen for 12 s and the third was paused. The cluster then paid what its replacement had spent.
 

@@ -1,6 +1,6 @@
 # 466. A clock that steps back during a freeze hides it
 
-**Found by** independent testing of the fix of bug 448, on real processes (`scripts/465-466`, mode `step`). `158f405f` has it too.
+**Found by** independent testing of the fix of bug 448, on real processes (`scripts/core/465-466.py`, mode `step`). `158f405f` has it too.
 
 **How it showed.** A leader was frozen past its lease, while its only follower's clock stepped a minute back. They paid what their replacement had spent.
 

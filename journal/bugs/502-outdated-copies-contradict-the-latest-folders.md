@@ -1,6 +1,6 @@
 # 502. Outdated copies contradicted the latest folders
 
-**Found by** independent testing of the detection of bug 17, with `scripts/disks/502_latest_folders_contradicted.py`. It was in no release.
+**Found by** independent testing of the detection of bug 17, with `scripts/core/502_latest_folders_contradicted.py`. It was in no release.
 
 **How it showed.** All nodes started on old copies, and were found outdated. The latest folders were put back one at a time. The shard never served again.
 

@@ -1,6 +1,6 @@
 # 503. An old folder that had run on its own was vouched for again
 
-**Found by** independent testing of old folders, with `scripts/disks/503_diverged_folder_votes.py`. It is in `158f405f`.
+**Found by** independent testing of old folders, with `scripts/core/503_diverged_folder_votes.py`. It is in `158f405f`.
 
 **How it showed.** All nodes started on old copies, and answered reads. Two then got their latest folders back. The third skipped three payments, and paid money that was not there when it came to lead.
 

@@ -89,22 +89,23 @@ fn a_restore_from_a_copy_revives_no_token_that_was_revoked_after_the_copy() {
 
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "has been revived")]
 fn known_bug_453_a_token_that_is_revoked_just_after_a_restore_from_a_copy_stays_revoked() {
-    let (mut bench, new) = (Bench::start(1), tempdir().unwrap());
-    move_fence_to_a_third_place(&mut bench);
-    let (stolen, token) = bench.token(grant(&["admin"], None));
-    let (name, id, copy) = (back_up(&bench), cluster_of(&archive(&bench)), bench.dir.path().join("copy"));
-    copy_live(&archive(&bench), &copy);
-    let (output, command) = replace_from(&copy, &bench, &name, &id, &new, &[]);
-    said(output);
-    said(bench.run(["token", "revoke", &format!("{token:016x}")]));
-    let revoked = bench.dir.path().join("fence/revoked");
-    eventually(|| fs::read_dir(&revoked).ok()?.flatten().find(|file| file.file_name().len() == 64));
-    switch(&mut bench, command);
-    said(fence(&new.path().join("archive"), &["--stopped", &id]));
-    eventually(|| bench.pay_within(1, std::time::Duration::from_secs(1))[0].is_ok().then_some(()));
-    assert_eq!(bench.http(0, &stolen, "GET /v1/tokens", "").0, 401, "the token has been revived");
+    may_fail_with("has been revived", || {
+        let (mut bench, new) = (Bench::start(1), tempdir().unwrap());
+        move_fence_to_a_third_place(&mut bench);
+        let (stolen, token) = bench.token(grant(&["admin"], None));
+        let (name, id, copy) = (back_up(&bench), cluster_of(&archive(&bench)), bench.dir.path().join("copy"));
+        copy_live(&archive(&bench), &copy);
+        let (output, command) = replace_from(&copy, &bench, &name, &id, &new, &[]);
+        said(output);
+        said(bench.run(["token", "revoke", &format!("{token:016x}")]));
+        let revoked = bench.dir.path().join("fence/revoked");
+        eventually(|| fs::read_dir(&revoked).ok()?.flatten().find(|file| file.file_name().len() == 64));
+        switch(&mut bench, command);
+        said(fence(&new.path().join("archive"), &["--stopped", &id]));
+        eventually(|| bench.pay_within(1, std::time::Duration::from_secs(1))[0].is_ok().then_some(()));
+        assert_eq!(bench.http(0, &stolen, "GET /v1/tokens", "").0, 401, "the token has been revived");
+    });
 }
 
 #[test]

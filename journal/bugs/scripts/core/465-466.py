@@ -1,5 +1,5 @@
 # ruff: noqa: E401, E402, E701, E702, E731, F401, F403, F405
-"""PENNYRAIL=... python3 show.py MODE. Exits 1 if one balance is spent in both clusters, 0 if not, 2 if the set-up failed.
+"""PENNYRAIL=... python3 465-466.py MODE. Exits 1 if one balance is spent in both clusters, 0 if not, 2 if the set-up failed.
 Three old nodes lose the archive and are replaced; the replacement waits out their lease of 20 s. Meanwhile:
   short    two machines are frozen with their clocks for 12 s, less than the lease; the third is only paused, with right clocks
   awake    control: the third runs throughout
