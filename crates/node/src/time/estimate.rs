@@ -109,7 +109,10 @@ impl Estimate {
     /// Carries the kept time over as much of its gaps as has passed both by the store's clock, and by the nodes' `walls`.
     pub fn count_gaps(&mut self, store: Bounds, walls: Timestamp, own: Timestamp) {
         let Some(kept) = self.kept(own).filter(|_| !self.unwitnessed.is_zero()) else { return };
-        let origin = kept.plus(self.unwitnessed.min(lead(store.low.min(walls), kept)));
+        // A count that stopped at the store's time, short of the wall clocks, would bear out the store's clock against them.
+        let is_disputed = self.keeps_time && lead(walls, store.high) > MAX_SKEW;
+        let passed = if is_disputed { Duration::ZERO } else { lead(store.low.min(walls), kept) };
+        let origin = kept.plus(self.unwitnessed.min(passed));
         self.keep(origin, own);
         // A node that keeps no time yet cannot tell whether the store's clock is behind.
         if self.keeps_time || Bounds::exactly(walls).is_near(store, MAX_SKEW) {
@@ -195,7 +198,7 @@ impl Estimate {
     /// Goes by the clocks in reach, which may all be wrong, unless they are tied. `asked` is when the check began.
     pub fn make_do(&mut self, readings: &[Reading], store: Option<StoreTime>, own: Timestamp, asked: Duration) {
         let readings = &store
-            .filter(|it| it.is_fresh)
+            .filter(|it| it.has_vote)
             .map_or_else(|| readings.to_vec(), |store| by_their_counts(readings, store.time));
         let expected = (self.keeps_time && !self.is_tied).then(|| self.expected(own));
         let (passed, with_gaps) =

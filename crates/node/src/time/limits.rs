@@ -39,6 +39,8 @@ pub(super) const IDLE_INTERVAL: Duration = Duration::from_secs(3);
 pub(super) const OUTLIER_TIMEOUT: Duration = Duration::from_secs(60);
 /// A reading of the store's clock has a vote for this long. An older one says more about the clocks that have carried it on.
 pub(super) const VOTE_TTL: Duration = Duration::from_secs(2);
+/// A check waits this long for a run's first reading of that clock, whose look takes several requests. A store that hangs costs no more.
+pub(super) const FIRST_READING_TIMEOUT: Duration = Duration::from_secs(5);
 /// Most clocks end an outage only if they are no further ahead of what the store has shown. It may tell only whole seconds.
 pub(super) const MAX_UNWITNESSED: Duration = Duration::from_secs(3);
 

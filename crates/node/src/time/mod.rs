@@ -242,6 +242,9 @@ impl Clock {
             // The node may be the only one.
             self.conclude(members, env);
         }
+        if self.standing() == Standing::Confirmed {
+            self.store.calibrate(self.estimate.expected(self.own), self.own, env.now);
+        }
         if self.is_tied() {
             self.want_urgent_check();
         }

@@ -8,7 +8,7 @@ use std::{ops::RangeInclusive, time::Duration};
 use ledger::Timestamp;
 
 use super::{
-    limits::{BUSY_INTERVAL, CHECK_TIMEOUT, MAX_SKEW, VOTE_TTL},
+    limits::{BUSY_INTERVAL, CHECK_TIMEOUT, FIRST_READING_TIMEOUT, MAX_SKEW, VOTE_TTL},
     origin::{Bounds, Running, lead},
 };
 use crate::Now;
@@ -25,6 +25,9 @@ pub(super) struct StoreClock {
     /// The most by which the store's clock was ahead of the node's time, before any jump.
     lead: Option<Duration>,
     has_jumped: bool,
+    /// Whether it was behind the last confirmed time that it was compared with. It then has no vote.
+    is_behind: bool,
+    has_been_read: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -37,7 +40,7 @@ struct Reading {
 #[derive(Clone, Copy)]
 pub(super) struct StoreTime {
     pub time: Bounds,
-    pub is_fresh: bool,
+    pub has_vote: bool,
 }
 
 impl StoreClock {
@@ -63,13 +66,14 @@ impl StoreClock {
             let earliest = Running { origin: shown.start().minus(now), own };
             let latest = Running { origin: shown.end().minus(since.elapsed), own: since.wall.minus(since.elapsed) };
             (self.reading, self.wanted_at) = (Some(Reading { earliest, latest, fresh_until: now + VOTE_TTL }), None);
+            self.has_been_read = true;
         }
     }
 
     pub fn time(&self, own: Timestamp, now: Duration) -> Option<StoreTime> {
         let Reading { earliest, latest, fresh_until } = self.reading?;
         let time = Bounds { low: earliest.at(own).low, high: latest.at(own).high };
-        Some(StoreTime { time, is_fresh: now < fresh_until })
+        Some(StoreTime { time, has_vote: now < fresh_until && !self.is_behind })
     }
 
     /// Compares a new reading with the node's time. Says whether the store's clock has just jumped ahead of that.
@@ -77,9 +81,18 @@ impl StoreClock {
         let had_jumped = self.has_jumped;
         self.has_jumped = self.lead.is_some_and(|before| lead(store.low, time) > before + MAX_SKEW);
         if !self.has_jumped {
-            self.lead = Some(lead(store.high, time));
+            self.lead = self.lead.max(Some(lead(store.high, time)));
         }
         self.has_jumped && !had_jumped
+    }
+
+    /// Compares a fresh reading with a time that a check has confirmed. Nothing else lowers the lead, or one wrong clock would.
+    pub fn calibrate(&mut self, confirmed: Bounds, own: Timestamp, now: Duration) {
+        if let Some(reading) = self.reading.filter(|it| now < it.fresh_until) {
+            let latest = reading.latest.at(own).high;
+            self.lead = self.lead.min(Some(lead(latest, confirmed.high)));
+            self.is_behind = lead(confirmed.low, latest) > MAX_SKEW;
+        }
     }
 
     /// Either the store's clock is wrong, or the node has been frozen with all of its own, and perhaps every other node too.
@@ -93,7 +106,8 @@ impl StoreClock {
             return false;
         }
         let since = *self.wanted_at.get_or_insert(now);
-        self.reading.is_none_or(|it| now >= it.fresh_until) && !self.is_silent && now < since + CHECK_TIMEOUT
+        let timeout = if self.has_been_read { CHECK_TIMEOUT } else { FIRST_READING_TIMEOUT };
+        self.reading.is_none_or(|it| now >= it.fresh_until) && !self.is_silent && now < since + timeout
     }
 
     /// The least pause between two looks, while one is wanted.

@@ -81,7 +81,7 @@ pub(super) fn without_losers(readings: &[Reading], known: Known) -> Option<Vec<R
     let is_own_count = |wall| readings[0].kept.is_some_and(|kept| kept.is_near(wall, MAX_JITTER));
     let holds_out =
         |wall: Bounds| is_counted(wall) && !is_counted(winner) || is_own_count(wall) && wall.low > winner.high;
-    let has_stores_vote = known.store.is_some_and(|store| store.is_fresh)
+    let has_stores_vote = known.store.is_some_and(|store| store.has_vote)
         && is_counted(winner)
         && credible.iter().all(|&wall| agree(wall, winner) == is_witnessed(wall));
     if 2 * votes(winner) + usize::from(has_stores_vote) <= credible.len()

@@ -10,6 +10,7 @@ mod slow_answers;
 mod steps_back;
 mod ties;
 mod unaffordable;
+mod weak_witness;
 mod witnessed;
 
 use std::{ops::RangeInclusive, time::Duration};

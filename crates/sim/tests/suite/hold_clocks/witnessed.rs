@@ -16,7 +16,7 @@ fn in_each_cluster(story: impl Fn(&mut World, &[usize])) {
 }
 
 /// Sends a right key and an early one, and then sets every clock right. Says whether the first had to wait for that.
-fn assert_right_answers(world: &mut World) -> bool {
+pub(super) fn assert_right_answers(world: &mut World) -> bool {
     let (asked, amount, expires_in) = (world.date(), 1.try_into().unwrap(), 7200.try_into().unwrap());
     let hold = Hold { id: TransferId::new(asked, 9), account: RIDER.into(), amount, expires_in };
     let (right, early) = (world.ask(0, Ask::Hold(hold)).unwrap(), send(world, asked.plus(30 * SECOND), None));

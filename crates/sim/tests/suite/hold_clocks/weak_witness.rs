@@ -1,0 +1,98 @@
+//! The store's clock differs from the nodes', or is slow to read, and then something else happens.
+
+use super::{witnessed::assert_right_answers, *};
+
+fn cluster_with_a_hold(seed: u64) -> World {
+    let mut world = cluster(seed, 3);
+    tap_in(&mut world);
+    world
+}
+
+#[test]
+fn a_mended_clock_ties_no_node_though_the_stores_has_drifted_ahead() {
+    for seed in 0..2 {
+        let mut world = cluster_with_a_hold(seed);
+        for step in 1..=6 {
+            set_stores_clock(&mut world, step * 500);
+            world.run_for(30 * SECOND).unwrap();
+        }
+        let node = leader(&world);
+        for skew_ms in [60_000, 0] {
+            set_clocks_of_nodes(&mut world, &[node], skew_ms);
+            world.run_for(35 * SECOND).unwrap();
+        }
+        assert!(!world.status(node).unwrap().facts.are_clocks_tied, "the old drift is taken for a jump");
+        assert!(!assert_right_answers(&mut world));
+    }
+}
+
+/// The store's clock falls 15 seconds behind. So many seconds later, every node is paused for so many.
+fn pause_beside_a_late_store(seed: u64, after: u32, pause: u32) {
+    let mut world = cluster_with_a_hold(seed);
+    set_stores_clock(&mut world, -15_000);
+    world.run_for(after * SECOND).unwrap();
+    let pauses = [0, 1, 2].map(|node| world.inject(Fault::Pause { node, suspended: false }).unwrap());
+    world.run_for(pause * SECOND).unwrap();
+    pauses.into_iter().for_each(|pause| world.heal(pause).unwrap());
+    world.run_for(10 * SECOND).unwrap();
+    assert_right_answers(&mut world);
+}
+
+#[test]
+fn a_store_whose_clock_is_behind_dates_nothing_after_a_longer_pause_of_every_node() {
+    (0..2).for_each(|seed| pause_beside_a_late_store(seed, 0, 22));
+}
+
+#[test]
+fn a_store_whose_clock_was_seen_to_be_behind_dates_nothing_after_any_pause() {
+    for pause in [15, 5, 22] {
+        (0..2).for_each(|seed| pause_beside_a_late_store(seed, 35, pause));
+    }
+}
+
+#[test]
+#[should_panic(expected = "a right key is called early")]
+fn known_bug_468_nor_does_one_that_has_just_lost_as_much_as_the_pause_lasts() {
+    pause_beside_a_late_store(0, 0, 15);
+}
+
+/// Every node restarts with its clock five minutes ahead, and a look at the fence takes up to `delay`.
+fn start_beside_a_slow_store(delay: Duration) {
+    for seed in 0..4 {
+        let mut world = cluster(seed, 3);
+        world.keep_fence_in_the_archive();
+        world.inject(Fault::Archive { nodes: Parties::NODES, delay, failing: 0.0 }).unwrap();
+        restart_all(&mut world, |world| set_clocks_of_nodes(world, &[0, 1, 2], 300_000));
+        let mut early = Vec::new();
+        for _ in 0..15 {
+            let date = world.date();
+            early.extend([280, 300].map(|lead| send(&mut world, date.plus(lead * SECOND), None)));
+            world.run_for(SECOND).unwrap();
+        }
+        assert!(!early.iter().any(|&call| is_paid(&world, call)), "seed {seed}: the early key was paid");
+    }
+}
+
+#[test]
+fn nodes_that_start_with_wrong_clocks_wait_for_a_slow_store() {
+    start_beside_a_slow_store(2 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "the early key was paid")]
+fn known_bug_530_they_wait_for_it_however_slow_it_is() {
+    start_beside_a_slow_store(19 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "the hold is short")]
+fn known_bug_467_a_hold_that_slow_clocks_have_dated_outlasts_a_restart_with_right_ones() {
+    let mut world = cluster(0, 3);
+    world.freeze_all(&[0, 1, 2], 25 * SECOND).unwrap();
+    let lasted = time_a_hold(&mut world, 20 * SECOND, |world| {
+        let outages = [0, 1, 2].map(|node| world.inject(kill(node)).unwrap());
+        set_clocks_of_nodes(world, &[0, 1, 2], 0);
+        outages.into_iter().for_each(|outage| world.heal(outage).unwrap());
+    });
+    assert_lasted(lasted, 60..=90);
+}
