@@ -6,6 +6,10 @@
 
 **Cause.** The fix of 422 compared the credit's date with the window's start, which is early on purpose: it lies before the median of the last 15 keys.
 
-**Still open.** The credit should be compared with the survivor's committed present.
+**Partial fix.** The credit is compared with the survivor's committed present, less the 5 seconds by which clocks may differ. With no margin, a payee's slow clock would hide a debit that is really lost. It costs nothing.
+
+**Still open** for a credit from those 5 seconds or later, and if the survivor's clock was ahead or the clocks have stepped back.
+
+**The tests** are `a_quiet_shards_old_payment_is_not_rebuilt_though_its_debits_file_is_missing`, and `known_bug_424_*` for the rest.
 
 **To see it,** run `quiet_shard.py` in [scripts/salvage](scripts/salvage).

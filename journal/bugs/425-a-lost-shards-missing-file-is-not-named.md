@@ -6,6 +6,6 @@
 
 **Cause.** `replay::gather` follows only the pieces' links, and here the piece is the backup. Entries beyond a gap are dropped in silence.
 
-**Still open.** The gap shows that a file is absent, and the report should say so.
+**Still open.** The gap shows that a file is absent, and the report should say so. The test is `known_bug_425_*`.
 
 **To see it,** run `unlinked_file.py` in [scripts/salvage](scripts/salvage).

@@ -4,8 +4,10 @@
 
 **How it showed.** A restore of a salvaged cluster's first scheduled backup was paused: payments got 503, while status said that all was well. And with one shard down, `resume` did not reach the healthy shard after it.
 
-**Cause.** That backup is taken before `resume` and has the pause, which no finding reads. `Client::resume` goes in key order, and ends at its first error.
+**Cause.** That backup is taken before `resume` and has the pause, which no finding reads. `Client::resume` went in key order, and ended at its first error.
 
-**Still open,** in both cases.
+**Partial fix.** `resume` goes on to the next shard in the map, and fails at the end. Each dead shard costs it one timeout. Only the script tests that.
+
+**Still open.** Status does not show a pause.
 
 **To see it,** run `silent_pause.py` and `resume_past_a_dead_shard.py` in [scripts/salvage](scripts/salvage).

@@ -6,6 +6,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use tokio::time::sleep;
@@ -227,15 +228,22 @@ impl Client {
     }
 
     /// Lets the accounts that a salvage has paused pay again, one shard after another. It may be repeated.
+    /// It goes on past a shard that does not answer, and returns that error at the end.
     pub async fn resume(&self) -> Result<(), Error> {
-        let mut next = Some(Key(0));
+        let (mut next, mut result) = (Some(Key(0)), Ok(()));
         while let Some(key) = next {
-            let SalvageAnswer::Resumed(keys) = ask!(self, Ask::Resume(key), Reply::Salvage)? else {
-                return Err(Unknown::Misunderstood.into());
+            next = match ask!(self, Ask::Resume(key), Reply::Salvage) {
+                Ok(SalvageAnswer::Resumed(keys)) => keys.last().0.checked_add(1).map(Key),
+                Ok(_) => return Err(Unknown::Misunderstood.into()),
+                Err(error @ Error::Unknown(_)) => {
+                    result = result.and(Err(error));
+                    let map = self.known_shards(Duration::ZERO).await?;
+                    map.spans().map(|(span, _)| span.first()).filter(|&first| first > key).min()
+                }
+                Err(error) => return Err(error),
             };
-            next = keys.last().0.checked_add(1).map(Key);
         }
-        Ok(())
+        result
     }
 
     /// Returns those that have answered, and the others.

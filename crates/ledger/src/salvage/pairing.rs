@@ -139,7 +139,8 @@ pub(super) fn settle<E: Evidence>(
                     pieces.widen_window(key.0.key(), orphan.at);
                     orphans.push(orphan);
                 }
-                Recorded::Unknown if pieces.of(key.0.key()).exposure.is_some_and(|it| orphan.at < it.start()) => {}
+                Recorded::Unknown
+                    if pieces.of(key.0.key()).exposure.is_some_and(|it| it.has_outlived(orphan.at, now)) => {}
                 Recorded::Unknown => orphans.push(Orphan { is_doubtful: true, ..orphan }),
             }
         }

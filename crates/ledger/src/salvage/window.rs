@@ -39,6 +39,13 @@ impl Exposure {
         }
     }
 
+    /// Whether the range's committed state is later than this date of another shard. The window's start is early on purpose, so
+    /// it decides only if the range's own clock is in doubt.
+    pub(super) fn has_outlived(&self, date: Timestamp, now: Timestamp) -> bool {
+        let is_reliable = self.since != Timestamp(0) && self.present.date() <= now;
+        date < if is_reliable { self.present.date().minus(Exposure::MAX_DATE_ERROR) } else { self.start() }
+    }
+
     /// Whether the range's committed state surely has its records of this time. The dates of era 0 are in no order.
     pub(super) fn has_passed(&self, time: FeedTime) -> bool {
         self.latest.era() > 0 && time < self.latest

@@ -230,6 +230,12 @@ impl Cluster {
         })
     }
 
+    fn archive_all(&mut self, group: usize) {
+        while self.groups[group].shard.unarchived() > 0 {
+            self.archive(group);
+        }
+    }
+
     /// The group's present state will survive.
     fn keep(&mut self, group: usize, provenance: Provenance) {
         self.remnants.insert(0, (group, self.groups[group].log.len(), vec![], provenance));
@@ -614,9 +620,7 @@ fn salvaged_from_era_0(kept: Vec<Command>, later: Vec<Command>) -> Salvaged {
     kept.into_iter().for_each(|command| _ = cluster.commit(0, command).unwrap());
     cluster.remnants.insert(0, (0, cluster.groups[0].log.len(), vec![], Provenance::Minority));
     later.into_iter().for_each(|command| _ = cluster.commit(0, command).unwrap());
-    while cluster.groups[0].shard.unarchived() > 0 {
-        cluster.archive(0);
-    }
+    cluster.archive_all(0);
     let ending = Ending { cluster: 1, max_depth: DEPTH, now: cluster.now };
     salvage(&mut cluster, ending, || GroupId(1)).unwrap()
 }
@@ -762,9 +766,7 @@ fn without_its_backup_a_restored_cluster_credits_no_inherited_payment_again() {
     let (mut cluster, [card, shop, _]) = card_shop_and_bank(SUPPLY);
     cluster.pay(0, transfer(100, card, shop, 7).into());
     cluster.split();
-    while cluster.groups[1].shard.unarchived() > 0 {
-        cluster.archive(1);
-    }
+    cluster.archive_all(1);
     cluster.inherited = cluster.files.keys().copied().collect();
     cluster.remnants.clear();
     (0..2).for_each(|group| cluster.keep(group, Provenance::Minority));
@@ -796,9 +798,7 @@ fn an_archived_freeze_or_hold_shows_that_a_majority_is_an_old_copy() {
         let (mut cluster, _) = card_shop_and_bank(SUPPLY);
         cluster.keep(0, Provenance::Majority);
         cluster.commit(0, command).unwrap();
-        while cluster.groups[0].shard.unarchived() > 0 {
-            cluster.archive(0);
-        }
+        cluster.archive_all(0);
         let Salvaged { ledger, report, .. } = cluster.salvage().unwrap();
         let account = ledger.shards()[0].account(1.into()).unwrap().unwrap();
         assert_eq!(((account.frozen, account.held), report.exposed.len()), (expected, 1));
@@ -829,9 +829,7 @@ fn a_payment_from_before_the_window_is_not_rebuilt_though_its_debits_file_is_mis
         (cluster.now, |at, random| Transfer { id: TransferId::new(at, random), ..transfer(0, card, shop, 1) });
     cluster.pay(0, dated(old, 1).into());
     cluster.deliver(0, 1);
-    while cluster.groups[0].shard.unarchived() > 0 {
-        cluster.archive(0);
-    }
+    cluster.archive_all(0);
     cluster.files.clear();
     cluster.now.0 += 60_000;
     (0..15).for_each(|_| cluster.pay(0, Transfer { amount: Amount::MAX, ..dated(cluster.now, 0) }.into()));
@@ -856,12 +854,63 @@ fn known_bug_421_a_key_stays_used_though_its_debit_and_the_file_with_its_credit_
     let fare = transfer(100, card, shop, 7);
     cluster.pay(0, fare.into());
     cluster.deliver(0, 1);
-    while cluster.groups[1].shard.unarchived() > 0 {
-        cluster.archive(1);
-    }
+    cluster.archive_all(1);
     cluster.files.clear();
     cluster.keep(1, Provenance::Majority);
     let Salvaged { ledger, report, .. } = cluster.salvage().unwrap();
     assert!(!report.unreadable.is_empty());
     assert!(cluster.look_up(&ledger, fare).is_some(), "the key can pay again");
+}
+
+/// The survivor has a fare whose file is missing, and has lived on for `quiet_ms`. Returns whether the fare is rebuilt.
+fn rebuilds_a_surviving_fare(quiet_ms: u64) -> bool {
+    let (mut cluster, [card, shop, _]) = card_shop_and_bank(SUPPLY);
+    cluster.split();
+    let fare = Transfer { id: TransferId::new(cluster.now, 1), ..transfer(0, card, shop, 1) };
+    cluster.pay(0, fare.into());
+    cluster.archive_all(0);
+    cluster.deliver(0, 1);
+    cluster.now.0 += quiet_ms;
+    cluster.commit(0, Command::Open { account: under("0", 30), currency: pny() }).unwrap();
+    cluster.keep(0, Provenance::Minority);
+    cluster.files.clear();
+    // A credit that no debit explains keeps the money from adding up.
+    let id = TransferId::new(fare.id.date(), 2);
+    let receipts =
+        vec![Receipt { number: 2, transfer: id, from: card, to: shop, amount: fare.amount, currency: pny() }];
+    let (stream, terms) = (Stream(Key(0)), Default::default());
+    let delivery = Delivery { stream, prefix: Prefix::ROOT, after: 1, through: 2, receipts, terms };
+    cluster.commit(1, Command::Deliver(delivery.into())).unwrap();
+    cluster.keep(1, Provenance::Majority);
+    let rebuilt = cluster.salvage().unwrap().report.rebuilt;
+    assert!(rebuilt.iter().any(|it| it.transfer.id == id));
+    rebuilt.contains(&fare.into())
+}
+
+#[test]
+fn a_quiet_shards_old_payment_is_not_rebuilt_though_its_debits_file_is_missing() {
+    assert!(!rebuilds_a_surviving_fare(11_000));
+}
+
+#[test]
+#[should_panic(expected = "it has two outcomes")]
+fn known_bug_424_a_survivors_last_payment_is_not_rebuilt_though_its_debits_file_is_missing() {
+    assert!(!rebuilds_a_surviving_fare(0), "it has two outcomes");
+}
+
+#[test]
+#[should_panic(expected = "the file is not named")]
+fn known_bug_425_a_missing_file_of_a_shard_with_no_replica_is_named() {
+    let (mut cluster, [card, shop, _]) = card_shop_and_bank(SUPPLY);
+    cluster.archive_all(0);
+    cluster.remnants.clear();
+    cluster.keep(0, Provenance::Past);
+    let older = Vec::from_iter(cluster.files.keys().copied());
+    for id in [100, 101] {
+        cluster.files.retain(|file, _| older.contains(file));
+        cluster.pay(0, Transfer { id: TransferId::new(cluster.now, id), ..transfer(0, card, shop, 1) }.into());
+        cluster.archive_all(0);
+    }
+    assert_eq!(cluster.groups[0].shard.balance(shop), 12);
+    assert!(!cluster.salvage().unwrap().report.unreadable.is_empty(), "the file is not named");
 }

@@ -136,8 +136,8 @@ fn as_text(outcome @ Outcome { manifest, report, accounts, totals, .. }: &Outcom
     );
     lines.push(match report.exposed.is_empty() {
         true => "Nothing that was confirmed is lost.".into(),
-        false => "Those accounts are paused: they pay nothing new. After the restore, send their freezes, closings and rebuilt \
-                  payments again, run `pennyrail resume`, and send their other requests of that time, with the same keys.".into(),
+        false => "Those accounts are paused: they pay nothing new. After the restore, send their requests of that time again \
+                  and run `pennyrail resume`. The order matters: follow steps 4 and 5 of docs/guides/salvage.md.".into(),
     });
     lines.push(format!("The details are in backups/{name}/salvage.json in the archive."));
     lines.push(format!(
