@@ -6,6 +6,6 @@
 
 **Cause.** `Caps::add_once` keeps two blocks of 53 sequence numbers and skips lower ones, and debits are rebuilt in the order of their credits' dates and their keys. It also checks the room for both names before it adds either, so the hidden name takes the last place.
 
-**Still open,** in both cases.
+**Still open,** in both cases. The test of the second is `known_bug_427_*`.
 
 **To see it,** run `batch_cap.py` and `cap_names.py` in [scripts/salvage](scripts/salvage).

@@ -914,3 +914,18 @@ fn known_bug_425_a_missing_file_of_a_shard_with_no_replica_is_named() {
     assert_eq!(cluster.groups[0].shard.balance(shop), 12);
     assert!(!cluster.salvage().unwrap().report.unreadable.is_empty(), "the file is not named");
 }
+
+#[test]
+#[should_panic(expected = "the cap has not counted it")]
+fn known_bug_427_the_last_name_of_a_cap_counts_a_rebuilt_payment() {
+    let fare = |id, name: &str| {
+        let cap = Some(Cap { name: name.parse().unwrap(), period: 1, max: 1.try_into().unwrap() });
+        from_the_card(id, 1, false, Rules { cap, ..Rules::default() })
+    };
+    let shard = &mut with_rebuilt(vec![], vec![fare(2, "day")]);
+    (10..25).for_each(|id| _ = send(shard, fare(id, &format!("other{id}"))).unwrap());
+    let Command::PayWith { instruction, .. } = fare(2, "day") else { unreachable!() };
+    let debit = shard.remembered_outcome(instruction.transfer.from, instruction.transfer.id).unwrap().into();
+    send(shard, Command::CountRebuilt { instruction, debit }).unwrap();
+    assert_eq!(send(shard, fare(3, "day")), Err(Rejection::CapExceeded), "the cap has not counted it");
+}

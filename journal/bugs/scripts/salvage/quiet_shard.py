@@ -1,6 +1,11 @@
 """As bug 422, but the shard is quiet after the purchase, so the window starts before it. --control leaves the file alone."""
 
-from harness import CONTROL, Cluster, accounts_under, calendar, glob, key, need, os, say, time, until, verdict
+import calendar
+import glob
+import os
+import time
+
+from harness import CONTROL, Cluster, accounts_under, key, need, say, until, verdict
 
 c = Cluster(6, ["--retry-window", "2s"]).up().split("")
 until(lambda: not set(c.nodes_of("0")) & set(c.nodes_of("1")), 30, "the shards share their nodes")

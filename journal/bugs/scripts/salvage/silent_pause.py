@@ -1,6 +1,9 @@
 """After a salvage, a restore and `resume`, the cluster's own first scheduled backup is restored. --control takes another after `resume`."""
 
-from harness import CONTROL, Cluster, accounts_under, glob, key, need, os, salvaged, say, two_shards, until, verdict
+import glob
+import os
+
+from harness import CONTROL, Cluster, accounts_under, key, need, salvaged, say, two_shards, until, verdict
 
 a = two_shards()
 payer, shop = a.open(next(accounts_under("1")), 5000), a.open(next(accounts_under("0")))

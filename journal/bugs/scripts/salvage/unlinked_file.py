@@ -1,6 +1,10 @@
 """A shard is lost whole. One of its files since the backup is missing, and the later ones show the gap. --control damages it instead."""
 
-from harness import CONTROL, Cluster, accounts_under, glob, need, os, say, time, two_shards, until, verdict
+import glob
+import os
+import time
+
+from harness import CONTROL, Cluster, accounts_under, need, say, two_shards, until, verdict
 
 c = two_shards(["--retry-window", "2s"])
 ids = accounts_under("1")
