@@ -8,7 +8,7 @@
 
 **Partial fix.** The credit is compared with the survivor's committed present, less the 5 seconds by which clocks may differ. With no margin, a payee's slow clock would hide a debit that is really lost. It costs nothing.
 
-**Still open** for a credit from those 5 seconds or later, and if the survivor's clock was ahead or the clocks have stepped back.
+**Still open** for a credit from those 5 seconds or later, and if the survivor's clock was ahead or the clocks have stepped back. The script still fails, with another `sequence` in the retry. Probably its idle shard has committed nothing over 5 seconds after the purchase.
 
 **The tests** are `a_quiet_shards_old_payment_is_not_rebuilt_though_its_debits_file_is_missing`, and `known_bug_424_*` for the rest.
 

@@ -8,6 +8,6 @@
 
 **Partial fix.** `resume` goes on to the next shard in the map, and fails at the end. Each dead shard costs it one timeout. Only the script tests that.
 
-**Still open.** Status does not show a pause.
+**Still open.** Status does not show a pause. Its script does not show that on every run.
 
 **To see it,** run `silent_pause.py` and `resume_past_a_dead_shard.py` in [scripts/salvage](scripts/salvage).
