@@ -150,6 +150,7 @@ That includes zeroing the log's segments before each use.
 - [independent-check-final.md](verification/independent-check-final.md): the check from outside, with rules, rotation and reboots.
 - [independent-check-format-5.md](verification/independent-check-format-5.md): a verdict on every promise, after the first fixes of format 5.
 - [test-changes-format-5.md](verification/test-changes-format-5.md): a second reading of the tests that changed with them.
+- [what-the-fixes-cost.md](measurements/what-the-fixes-cost.md): the short rush, in turn with `158f405f`.
 - [attacks-replayed.md](verification/attacks-replayed.md): floods of colliding keys, wrong clocks and full nodes, tried again on real processes.
 - [real-machines.md](verification/real-machines.md): power cuts and partitions on twelve separate machines.
 - [operating.md](verification/operating.md): the operator's guide, followed on six machines while payments flowed.
