@@ -8,5 +8,16 @@
 
 **Fix.** Each of them must also have answered since the leader learnt of the policy. The test is `shards_go_on_serving_if_fewer_replicas_are_asked_for_just_after_a_zone_has_died`.
 
-**What is left.** A group still passes through four voters, in either direction, and with three zones one then holds two. So a zone that fails in that time stops the shard, and promise 33 has been weakened to say so.
-A joint roster of the three and the five would avoid it. That needs two learners and two leaving voters at once, and was not built.
+**What was left.** A group still passed through four voters, in either direction, and with three zones one then held two. Promise 33 was weakened to say so. Independent testing of the known issues showed that a slow spare prolongs that time, and a dead one for good ([343](343-replicas-that-no-zone-can-lose.md)).
+Five to seven, through six voters of which one zone may hold three, had the same fault.
+
+**Fix of that.** A group changes to the new number [through one joint roster](../decisions/joint-resizing.md), and promise 33 has a zone's loss again. The roster needs format 5, so a cluster of three zones refuses the order until its upgrade is finished.
+An order that `158f405f` has accepted is still carried out one voter at a time in format 4.
+
+**The same mistake elsewhere.** An order was confirmed by a count of voters, and three of a joint roster's five need be no quorum of it. Orders and status now ask the roster.
+
+**Cost.** A leader sends two copies at once. A shard that has a place for only one of them stays at three voters, which bear as much as four. A power cut in the one commit of the joint roster waits for five nodes.
+
+**Tests.** `a_shard_outlasts_any_zone_*` kill each zone at each roster on the way, for seven pairs of numbers. They, `shards_keep_three_replicas_and_split_while_a_machine_for_the_fifth_is_dead` and
+`a_learner_is_given_up_if_the_other_dies_and_has_no_successor` failed without the fix. The simulator had allowed a zone half of an even roster, so no seed could show the bug. It now fails on any such roster.
+`the_leader_and_two_joining_voters_are_too_few` is the test of orders.

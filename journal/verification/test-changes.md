@@ -2014,3 +2014,9 @@ Where a refusal is unexplained, it now gives such a payment the cap that its cal
 ## Bug 342 is open again
 
 [A second reader found this less strict](test-changes-format-5.md#less-strict). `one_clock_that_steps_past_the_end_of_the_lease_stops_nothing_while_the_fence_is_away` is now `known_bug_342_*`, with the same body (bug 465). A new test beside it checks that the step lengthens no lease, and that payments return with the fence. The planted bug `frozen-node-keeps-its-lease` makes the same mistake in the new code.
+
+## A joint roster for the number of replicas
+
+- `known_bug_264_*` is now `a_shard_outlasts_any_zone_*`. It struck at the first roster of over three voters, and allowed 5 s. They strike at every roster, in both directions, and allow 2.
+- `a_number_of_which_one_of_three_zones_would_hold_half_is_refused` demanded that four be *accepted* in one zone and in four. It demands their refusal now, and acceptance only without zones (bug 343).
+- The simulator allowed one zone half of an even roster. It allows only a minority.

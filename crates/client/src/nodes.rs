@@ -194,7 +194,7 @@ impl Client {
     }
 
     /// The leader that makes an order counts records, and cannot tell which nodes are gone. So a drain, or a higher number of
-    /// replicas, is refused here if it relies on one that is silent, and that no shard counts on.
+    /// replicas, is refused here if it relies on one that is silent. A drain may still rely on one that a shard counts on already.
     pub(crate) async fn check_machines(&self, replicas: u8, drained: Option<&NodeRecord>) -> Result<(), Error> {
         let mut others = self.node_records().await?;
         let zones = wire::Zones::from_iter(&others);
@@ -203,14 +203,19 @@ impl Client {
         others.retain(|it| it.intent == Intent::Serve && drained.is_none_or(|node| it.addr != node.addr));
         let routes = self.known_shards(STATUS_TIMEOUT.min(self.timeout)).await?;
         let members = BTreeSet::from_iter(routes.spans().flat_map(|(_, it)| it.roster.members()).map(|it| &it.addr));
-        let (mut present, idle): (Vec<_>, Vec<_>) = others.iter().partition(|it| members.contains(&it.addr));
+        let (mut present, asked): (Vec<_>, Vec<_>) =
+            others.iter().partition(|it| drained.is_some() && members.contains(&it.addr));
         let machines = |nodes: &[&NodeRecord]| spread.places(nodes.iter().map(|it| &it.domain));
         if machines(&present) >= spread.replicas {
             return Ok(());
         }
-        let statuses = self.prompt_statuses(idle.iter().map(|it| it.addr.clone()).collect()).await;
-        let (answering, silent): (Vec<_>, Vec<_>) = idle.into_iter().partition(|it| statuses.contains_key(&it.addr));
+        let statuses = self.prompt_statuses(asked.iter().map(|it| it.addr.clone()).collect()).await;
+        let (answering, silent): (Vec<_>, Vec<_>) = asked.into_iter().partition(|it| statuses.contains_key(&it.addr));
         present.extend(answering);
+        let mut numbers = statuses.values().filter_map(|status| Some(status.cluster_config?.replicas));
+        if drained.is_none() && numbers.all(|number| replicas <= number) {
+            return Ok(());
+        }
         match (silent.first(), machines(&present)) {
             (Some(NodeRecord { name: silent, .. }), left) if left < spread.replicas => Err(Error::Conflict(format!(
                 "each shard needs {spread}, and{without} there are {left}, since {silent} does not answer; start it, or add one first"

@@ -61,13 +61,13 @@ impl Audience {
     /// Whether so many nodes are a minority of every shard's voters, whoever those are now. Stale routes can show that, since
     /// no shard ever has fewer voters than it had, or than the shard that was split to make it.
     fn every_roster_can_spare(&self, nodes: usize) -> bool {
-        let voters = |roster: &Roster| roster.voters.len() - usize::from(roster.leaving.is_some());
+        let voters = |roster: &Roster| roster.old_voters().len().min(roster.new_voters().count());
         self.routes.is_complete() && self.routes.spans().all(|(_, route)| 2 * nodes < voters(&route.roster))
     }
 }
 
 fn has_quorum(roster: &Roster, agrees: impl Fn(&Addr) -> bool) -> bool {
-    roster.is_quorum(|voter| roster.member(voter).is_some_and(|member| agrees(&member.addr)))
+    roster.has_quorum(|voter| agrees(&voter.addr))
 }
 
 /// Whether these nodes are a majority of every shard. Routes may be stale, so it goes by the rosters that their own replicas

@@ -83,6 +83,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         short(status, survey, spread).or_else(|| short_receivers(survey)),
         shared_machines(status, survey),
         zones::crowded(status, survey),
+        zones::unsafe_count(survey),
         stuck_handoffs(status),
         archive(status, survey),
         lost_files(survey),
@@ -203,7 +204,7 @@ fn withholding_a_vote(survey: &Survey) -> Option<String> {
     let withholds = |node: &&NodeStatus| {
         node.replicas.iter().filter(|old| old.cannot_be_trusted() && !survey.is_led(old.group)).any(|old| {
             let latest = survey.replicas().filter(|it| it.group == old.group).max_by_key(|it| it.roster.version);
-            latest.is_some_and(|it| it.roster.leaving == Some(old.replica))
+            latest.is_some_and(|it| it.roster.is_leaving(old.replica))
                 && node.replicas.iter().any(|it| it.group == old.group && it.replica != old.replica)
         })
     };

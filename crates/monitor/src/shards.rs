@@ -150,7 +150,7 @@ impl Shard {
         let is_away = |voter: &Member| survey.has_its_disk(voter) != Some(true) || is_useless(voter);
         // While the others are a majority, the shard awaits an election or `trust`, and not a forgotten voter.
         let is_forgotten = |voter: &Member| survey.forgotten.contains(&voter.replica);
-        let needs_forgotten = 2 * voters.iter().filter(|it| !is_away(it) && !is_forgotten(it)).count() <= voters.len();
+        let needs_forgotten = !route.roster.has_quorum(|it| !is_away(it) && !is_forgotten(it));
         let is_missing = |voter: &&Member| {
             is_away(voter)
                 || needs_forgotten && is_forgotten(voter)
@@ -161,7 +161,7 @@ impl Shard {
         let has_broken_log =
             |voter: &&Member| replicas.iter().any(|it| it.replica == voter.replica && it.has_broken_log());
         let is_passed_over = |old: &ReplicaStatus| {
-            let stays = voters.iter().any(|it| it.replica == old.replica) && route.roster.leaving != Some(old.replica);
+            let stays = voters.iter().any(|it| it.replica == old.replica) && !route.roster.is_leaving(old.replica);
             old.cannot_be_trusted() && !stays
         };
         let is_trusted_alone = |voter: &&Member| {
@@ -196,13 +196,13 @@ impl Shard {
             Some(_) if is_sealed => ShardState::Sealed,
             Some(_) if found < wanted => ShardState::Short,
             Some(_) => ShardState::Serving,
-            None if 2 * found <= voters.len() => ShardState::NoMajority,
+            None if !route.roster.has_quorum(|voter| !is_missing(&voter)) => ShardState::NoMajority,
             None if !can_be_unanimous && 2 * found.saturating_sub(unvouched + lacking) <= voters.len() => {
                 ShardState::Stranded
             }
             None => ShardState::Leaderless,
         };
-        let staying = voters.iter().filter(|voter| Some(voter.replica) != route.roster.leaving);
+        let staying = route.roster.new_voters();
         let is_led = |hint: &Arc<Route>| hint.marker == route.marker && hint.term > 0;
         let latest = leader.or(replicas.iter().max_by_key(|replica| replica.applied));
         let latest = latest.filter(|_| prefix == route.marker.prefix);

@@ -79,6 +79,19 @@ pub(crate) fn crowded(status: &Status, survey: &Survey) -> Option<Finding> {
     finding(Severity::Warning, "shared_zone", summary, advice)
 }
 
+/// `init` and `policy` refuse such a number, but zones may be named later, and a restore takes its backup's.
+pub(crate) fn unsafe_count(survey: &Survey) -> Option<Finding> {
+    let spread = spread(survey)?;
+    let summary = format!("The number of replicas is {}, so the loss of one zone would stop shards.", spread.replicas);
+    finding(
+        Severity::Warning,
+        "replicas_unfit_for_zones",
+        summary,
+        "Choose 3 or 5, with `pennyrail policy --replicas`.",
+    )
+    .filter(|_| !spread.outlasts_a_zone() && Zones::from_iter(&survey.node_records).count() >= Spread::MIN_ZONES)
+}
+
 pub(crate) fn too_few(status: &Status) -> Option<Finding> {
     let zones = list(status.zones.iter().map(|zone| zone.name.clone()).collect())?;
     if let Some(unnamed) = nodes(status, |node| node.zone.is_none() && node.is_up()) {

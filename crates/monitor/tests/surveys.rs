@@ -298,11 +298,11 @@ async fn a_node_that_withholds_a_vote_which_is_still_needed_is_to_be_restarted()
     let records = survey.node_records.clone();
     let mut voters = route(1, 1, 1, 1, &[&records[..1], &records].concat())[0].roster.voters[..3].to_vec();
     voters.push(Member { replica: ReplicaId(9), ..voters[1].clone() });
-    let roster = Roster { version: 3, leaving: Some(voters[1].replica), ..Roster::of(voters) };
+    let roster = Roster { version: 3, joint: Some(wire::Joint::Replacing(voters[1].replica)), ..Roster::of(voters) };
     let marker = Marker { prefix: Prefix::ROOT, epoch: Epoch(1), group: GroupId(1) };
     for voter in roster.voters.iter().filter(|voter| voter.addr != records[2].addr) {
         survey.statuses.get_mut(&voter.addr).unwrap().replicas.push(ReplicaStatus {
-            missing: roster.leaving.into_iter().filter(|leaving| *leaving == voter.replica).collect(),
+            missing: roster.leavers().map(|it| it.replica).filter(|leaving| *leaving == voter.replica).collect(),
             ..stranded(voter.replica, marker, roster.clone())
         });
     }

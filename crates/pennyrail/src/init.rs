@@ -74,7 +74,13 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let (config, folder) = (self.node.config()?, self.node.lock()?);
+        let config = self.node.config()?;
+        // A parent, such as `up`, takes the number from its backup or its nodes, which all share one machine.
+        let chosen = self.replicas.filter(|_| self.cluster.is_none());
+        if let Some(why) = config.domain.zone().and(chosen).and_then(wire::Spread::why_not_in_zones) {
+            anyhow::bail!(why);
+        }
+        let folder = self.node.lock()?;
         let places = (self.node.archive(), &self.node.fence, self.lease);
         let wishes = format!("{:?}", (places, self.source.get(), self.replace, &self.stopped, &self.destroyed));
         match self.cluster {

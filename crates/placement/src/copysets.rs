@@ -47,7 +47,7 @@ impl<'a> Copysets<'a> {
         let mut routes: Vec<_> = view.routes.spans().collect();
         routes.sort_by_key(|(span, _)| number(*span));
         for (_, route) in routes {
-            let voters = route.roster.voters.iter().filter(|voter| Some(voter.replica) != route.roster.leaving);
+            let voters = route.roster.new_voters();
             let set: Vec<Node> =
                 voters.map(|voter| Node { addr: &voter.addr, domain: view.domain_of(voter) }).collect();
             if set.len() == spread.replicas && set.iter().all(|node| free.contains(node.addr)) {

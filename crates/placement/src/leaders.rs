@@ -152,7 +152,7 @@ fn paced(to: &Member, reason: String, view: &View) -> Handover {
 impl GroupView<'_> {
     /// The voters that could take the lead. There are none while it is being handed over.
     fn successors(&self) -> impl Iterator<Item = &VoterView<'_>> {
-        let stays = |replica| replica != self.leader && Some(replica) != self.roster.leaving;
+        let stays = |replica| replica != self.leader && !self.roster.is_leaving(replica);
         self.voters.iter().filter(move |it| stays(it.member.replica) && it.is_responsive && !self.is_handing_over)
     }
 

@@ -86,7 +86,7 @@ impl NewGroup {
     /// `half` is the prefix that the new group is to take.
     pub fn new(half: Prefix, view: &View, rng: &mut impl Rng) -> NewGroup {
         let (copysets, held) = (Copysets::of(view), view.replicas_by_node());
-        let replicas = usize::from(view.cluster.replicas);
+        let replicas = view.spread.replicas;
         let shards = (view.rosters().count() + 1).next_power_of_two();
 
         let mut emptiest: Vec<Vec<Addr>> = copysets.all().collect();
@@ -261,6 +261,11 @@ impl Need {
     /// Puts these nodes before all others.
     pub fn prefer(&mut self, nodes: Vec<Addr>) {
         self.preferred.splice(..0, (!nodes.is_empty()).then_some(nodes));
+    }
+
+    /// Makes this the need for one more replica, beside one on that node.
+    pub fn add_sibling(&mut self, node: &NodeCapacity) {
+        self.avoid.push(node.domain.clone());
     }
 
     pub(crate) fn is_first_choice(&self, node: &Addr) -> bool {

@@ -181,7 +181,7 @@ mod tests {
 
     #[test]
     fn in_a_swap_two_voters_of_four_are_enough_if_both_are_staying() {
-        let roster = wire::Roster { version: 2, leaving: Some(ReplicaId(3)), ..roster(1..=4) };
+        let roster = wire::Roster { version: 2, joint: Some(wire::Joint::Replacing(ReplicaId(3))), ..roster(1..=4) };
         let swap = || (1, Fact::Note(Note::Roster { group: GroupId(1), roster: roster.clone() }));
         assert_eq!(play([swap(), pause(3), pause(4)]), []);
         assert_eq!(play([swap(), pause(2), pause(3)]), [("".into(), 3, None)]);

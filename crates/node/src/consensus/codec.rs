@@ -92,31 +92,35 @@ pub(super) fn decode_entry(RaftEntry { term, index, data, changes_roster }: Raft
 }
 
 pub(super) fn conf_state(roster: &Roster) -> ConfState {
-    let ids = |members: &[Member]| members.iter().map(|member| member.replica.0).collect::<Vec<_>>();
-    let mut state = ConfState::from((ids(&roster.voters), ids(&roster.learners)));
-    if let (Some(leaving), Some((_, before))) = (roster.leaving, roster.voters.split_last()) {
-        state.voters.retain(|&voter| voter != leaving.0);
-        state.voters_outgoing = ids(before);
-        state.learners_next = vec![leaving.0];
+    let id = |member: &Member| member.replica.0;
+    let mut state = ConfState::from((roster.new_voters().map(id), roster.learners.iter().map(id)));
+    if roster.joint.is_some() {
+        state.voters_outgoing = roster.old_voters().iter().map(id).collect();
+        state.learners_next = roster.leavers().map(id).collect();
     }
     state
 }
 
-/// The Raft configuration change that leads from one roster to the next.
-pub(super) fn conf_change(old: &Roster, new: &Roster) -> ConfChangeV2 {
+/// The Raft configuration changes that lead from one roster to the next.
+pub(super) fn conf_changes(old: &Roster, new: &Roster) -> Vec<ConfChangeV2> {
     // An empty change ends a joint configuration.
-    if old.leaving.is_some() {
-        return ConfChangeV2::default();
+    if old.joint.is_some() {
+        return vec![ConfChangeV2::default()];
     }
     let promoted = new.voters.iter().filter(|voter| !old.voters.contains(voter));
     let added = new.learners.iter().filter(|learner| !old.learners.contains(learner));
     let removed = old.members().map(|member| member.replica).filter(|&replica| new.member(replica).is_none());
     let changes = promoted
         .map(|member| (ConfChangeType::AddNode, member.replica))
-        .chain(added.map(|member| (ConfChangeType::AddLearnerNode, member.replica)))
-        .chain(new.leaving.map(|replica| (ConfChangeType::AddLearnerNode, replica)))
+        .chain(added.chain(new.leavers()).map(|member| (ConfChangeType::AddLearnerNode, member.replica)))
         .chain(removed.map(|replica| (ConfChangeType::RemoveNode, replica)))
         .map(|(change_type, replica)| ConfChangeSingle { change_type, node_id: replica.0, ..Default::default() });
-    let transition = if new.leaving.is_some() { ConfChangeTransition::Explicit } else { ConfChangeTransition::Auto };
-    ConfChangeV2 { transition, changes: changes.collect(), ..Default::default() }
+    let change =
+        |transition, changes: Vec<_>| ConfChangeV2 { transition, changes: changes.into(), ..Default::default() };
+    match new.joint {
+        Some(_) => vec![change(ConfChangeTransition::Explicit, changes.collect())],
+        // Raft would make a joint configuration of any two changes, though learners are in no quorum.
+        None if new.voters == old.voters => changes.map(|one| change(ConfChangeTransition::Auto, vec![one])).collect(),
+        None => vec![change(ConfChangeTransition::Auto, changes.collect())],
+    }
 }

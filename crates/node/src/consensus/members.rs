@@ -108,11 +108,11 @@ impl Consensus {
         self.can_propose() && !self.raw.raft.has_pending_conf()
     }
 
-    /// Proposes the next roster. It must differ from the present one in one member, who is not this leader.
+    /// Proposes the next roster. Unless either is joint, it may differ from the present one in one voter at most. This leader stays one.
     pub fn propose_roster(&mut self, roster: &Roster) {
         assert!(roster.voters.iter().any(|voter| voter.replica == self.id()));
         // Raft looks only at whether the change ends a joint configuration. The roster says the rest.
-        let proposed = match self.roster.leaving {
+        let proposed = match self.roster.joint {
             Some(_) => self.raw.propose_conf_change(crate::env::wal::encode(roster), ConfChangeV2::default()),
             None => self.raw.propose_conf_change(crate::env::wal::encode(roster), ConfChange::default()),
         };
@@ -122,7 +122,8 @@ impl Consensus {
     /// Applies a committed roster. Fails if no leader could have proposed it after the present one.
     pub fn apply_roster(&mut self, roster: Roster, env: &mut Env) -> Result<(), Invalid> {
         let follows = self.roster.version.checked_add(1) == Some(roster.version) && roster.is_well_formed();
-        if !follows || self.raw.apply_conf_change(&codec::conf_change(&self.roster, &roster)).is_err() {
+        let changes = codec::conf_changes(&self.roster, &roster);
+        if !follows || changes.is_empty() || changes.iter().any(|change| self.raw.apply_conf_change(change).is_err()) {
             return Err(Invalid("a roster does not follow from the one before"));
         }
         let old = std::mem::replace(&mut self.roster, roster);

@@ -113,8 +113,7 @@ impl Consensus {
 
     /// How many of the next ticks would only be counted, if no message came. None would while the group is changing.
     pub fn idle_ticks(&self, env: &Env) -> usize {
-        let is_changing = !self.roster.learners.is_empty() || self.roster.leaving.is_some();
-        if is_changing || self.raw.raft.lead_transferee.is_some() {
+        if self.roster.is_changing() || self.raw.raft.lead_transferee.is_some() {
             0
         } else if self.leader().is_none() {
             let elapsed = self.raw.raft.election_elapsed;

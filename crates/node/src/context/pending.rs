@@ -123,8 +123,8 @@ pub(crate) enum RpcTag {
     RoundTrip(std::time::Duration),
     /// The answer does not matter.
     Nobody,
-    /// A copy of the operator's order with this id.
-    Order(u64),
+    /// A copy of the operator's order with this id, for that node.
+    Order(u64, Box<Addr>),
     /// This node's offer to be released, for this caller. With none, the offer's withdrawal.
     Release(Option<Caller>),
     /// A question to the voter at this address, with which the node is enrolling.

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use ledger::{GroupId, Handoff, Marker, Receiver, Refusal, Step};
 use placement::{
-    Constraints, NewGroup, Reshard, ReshardPlan,
+    Constraints, NewGroup, Reshard, ReshardPlan, View,
     params::HOME_TIMEOUT,
     targets::{Suspects, new_member},
 };
@@ -134,8 +134,11 @@ impl Planner {
         let state = match reshard {
             Reshard::Split => {
                 let Some([_, half]) = giver.prefix.halves() else { return };
+                // A group that has yet to grow may lack the machines for that, so its half gets no more voters than it has.
+                let voters = group.consensus.roster().new_voters().count() as u8;
+                let spread = cx.net.hints.zones.spread(voters.max(cx.net.env.min_voters()).min(cx.net.env.replicas()));
                 let (view, rng) = cx.view();
-                let new_group = NewGroup::new(half, &view, rng);
+                let new_group = NewGroup::new(half, &View { spread, ..view }, rng);
                 let survey = Survey::of(new_group.candidates(), group, &mut cx.net);
                 State::Placing { reshard, constraints, new_group: Some(new_group), survey }
             }

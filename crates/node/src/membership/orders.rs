@@ -32,6 +32,7 @@ use wire::{
     TokenId, Unavailable,
 };
 
+use super::keepers::Keepers;
 use crate::{
     cluster::gossip::Hints,
     context::{NetworkMut, RPC_TIMEOUT, RpcTag},
@@ -84,9 +85,7 @@ struct Copying {
     round: Round,
     /// For a write of the whole policy, those that its caller knows.
     known: Vec<PolicyDigest>,
-    /// How many more voters must sync it, and how many may still answer.
-    needed: usize,
-    unanswered: usize,
+    keepers: Keepers,
 }
 
 impl Orders {
@@ -206,20 +205,19 @@ impl Orders {
         groups: &impl Groups,
         net: &mut NetworkMut,
     ) {
-        let roster = groups.first_led().map(|group| group.consensus.roster().clone());
-        let Some((voters, needed)) = roster.map(|roster| net.hints.voters_on_orders(&net.env.config.addr, &roster))
-        else {
+        let Some(roster) = groups.first_led().map(|group| group.consensus.roster().clone()) else {
             return net.env.output.answer(caller, Answer::Retry(Unavailable::NoOwner));
         };
-        let (id, unanswered) = (self.next_id, voters.len());
+        let own = &net.env.config.addr;
+        let (id, keepers) = (self.next_id, Keepers::new(own, roster, net.hints.fingers(own)));
         self.next_id += 1;
-        for voter in voters {
+        for voter in &keepers.unanswered {
             let work = Work { op: Op::Peer(PeerOp::KeepForLeader(Box::new(order.clone()))), token: TokenId::NONE };
-            let (target, deadline) = (Target::Node(voter), net.env.now + RPC_TIMEOUT);
-            let (now, routes, tag) = (net.env.now, net.hints.routes(), RpcTag::Order(id));
+            let (target, deadline) = (Target::Node(voter.clone()), net.env.now + RPC_TIMEOUT);
+            let (now, routes, tag) = (net.env.now, net.hints.routes(), RpcTag::Order(id, Box::new(voter.clone())));
             net.calls.start_direct(now, routes, work, target, deadline, tag);
         }
-        self.advance_order(id, Copying { caller, order, round, known, needed, unanswered }, groups, net);
+        self.advance_order(id, Copying { caller, order, round, known, keepers }, groups, net);
     }
 
     /// Logs an order of the first shard's leader.
@@ -245,11 +243,17 @@ impl Orders {
         self.syncing.push((net.env.wal.latest(), caller, order, news, Answer::Done));
     }
 
-    pub fn heard_from_voter(&mut self, id: u64, answer: Answer, groups: &impl Groups, net: &mut NetworkMut) {
+    pub fn heard_from_voter(
+        &mut self,
+        id: u64,
+        voter: &Addr,
+        answer: Answer,
+        groups: &impl Groups,
+        net: &mut NetworkMut,
+    ) {
         let Some(mut copying) = self.copying.remove(&id) else { return };
-        copying.unanswered -= 1;
-        copying.needed -= usize::from(answer == Answer::Done);
-        if copying.unanswered < copying.needed {
+        copying.keepers.hear(voter, answer == Answer::Done);
+        if !copying.keepers.may_be_enough() {
             let answer = if let Answer::Conflict(_) = answer { Answer::Retry(Unavailable::NoOwner) } else { answer };
             return net.env.output.answer(copying.caller, answer);
         }
@@ -257,7 +261,7 @@ impl Orders {
     }
 
     fn advance_order(&mut self, id: u64, copying: Copying, groups: &impl Groups, net: &mut NetworkMut) {
-        if copying.needed > 0 {
+        if !copying.keepers.are_enough() {
             self.copying.insert(id, copying);
         } else if net.hints.policy().is_other_than(&copying.known) {
             // If it were told to try again, it would do so at another node, which does not know what it has read.

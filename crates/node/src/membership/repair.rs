@@ -14,8 +14,10 @@
 //!
 //! A split's new group is repaired too, since its giver may be away for any time after the seal. It is never moved.
 //!
-//! When the policy asks for more voters, a group gains one at a time. When it asks for fewer, the group loses one at a time, and only
-//! while all that it is to keep are sound, and have answered since the leader learnt of the policy.
+//! When the policy asks for another number of voters, a group gains or loses them all through one joint roster, since one zone may
+//! hold half of any number in between. It keeps no learner for that unless it has places for all. It loses voters only while all that
+//! it is to keep are sound, and have answered since the leader learnt of the policy. A founder's group, which serves nothing yet,
+//! grows by one at a time, and in format 4 every group changes so.
 //!
 //! A learner whose copy has failed, or keeps coming too late for the log, would start from nothing again. So it is given up,
 //! and another node is tried first.
@@ -35,20 +37,15 @@ use placement::{
     node_load::accounts_that_fit,
     targets::{first_home, new_member},
 };
-use wire::{Addr, Birth, Create, Intent, Member, NodeCapacity, PeerMessage, ReplicaId, Roster, Spread};
+use wire::{Addr, Birth, Create, Format, Intent, Joint, Member, NodeCapacity, PeerMessage, ReplicaId, Roster, Spread};
 
 use super::{
     leadership::abdicate,
+    learner::{Learner, MAX_COPIES},
     survey::Survey,
-    timeouts::{MAX_LEARNER_LAG, REPAIR_RETRY_INTERVAL, ZONE_PROBE_DELAY, ZONE_RETRY_INTERVAL, ZONES_JOIN_TIMEOUT},
+    timeouts::{REPAIR_RETRY_INTERVAL, ZONE_PROBE_DELAY, ZONE_RETRY_INTERVAL, ZONES_JOIN_TIMEOUT},
 };
 use crate::{cluster::gossip::Hints, context::Placing, env::Env, flow::budget::Priority, group::Group};
-
-/// A learner will never get closer once so many of its rounds have taken as long as the one before.
-const MAX_SETBACKS: u32 = 5;
-
-/// A learner that needs more copies than this writes so slowly that the log is always trimmed before it can go on from there.
-const MAX_COPIES: u32 = 2;
 
 /// Each time that a node has been given up, a copy is allowed this many times as long before it gives way to that node, or
 /// that node's gives way to another. So spares that are all slow do not take turns for ever.
@@ -61,15 +58,31 @@ pub(crate) struct Move {
     pub reason: String,
 }
 
-/// One round of a learner's catching up, as in section 4.2.1 of Ongaro's dissertation on Raft.
-struct Round {
-    learner: ReplicaId,
-    /// The commit index when the round began.
-    goal: u64,
-    began: Duration,
-    /// How long the round before took.
-    last_length: Duration,
-    setbacks: u32,
+/// What a group needs, by its present roster.
+struct Goal<'a> {
+    spread: Spread,
+    /// The voters that stay.
+    kept: Vec<&'a Member>,
+    /// Whether it has too few sound voters.
+    is_short: bool,
+    departing: Vec<ReplicaId>,
+    /// How many learners are promoted together, if any is.
+    vacancies: usize,
+}
+
+impl Goal<'_> {
+    fn admits(&self, learner: &Member, others: &[&Member], hints: &Hints) -> bool {
+        self.spread.admits(hints.domain_of(learner), others.iter().map(|it| hints.domain_of(it)))
+    }
+}
+
+/// What a learner is for.
+struct Purpose<'a> {
+    /// The voter that it relieves, unless it stands for a lost one or makes the group larger.
+    moved: Option<ReplicaId>,
+    staying: Vec<&'a Member>,
+    /// It is false in a move, which the group can do without.
+    is_needed: bool,
 }
 
 /// The nodes of the learners that have been given up since the last promotion.
@@ -91,15 +104,9 @@ impl Shunned {
 
 #[derive(Default)]
 pub(crate) struct Repair {
-    round: Option<Round>,
-    /// The learner whose copy has failed.
-    failed: Option<ReplicaId>,
+    learners: BTreeMap<ReplicaId, Learner>,
     /// For each voter, how many copies have failed since its log last grew, and where that log ends.
     failed_copies: BTreeMap<ReplicaId, (u32, u64)>,
-    /// The learner that was last sent a copy, and how many it has been sent.
-    copies: Option<(ReplicaId, u32)>,
-    /// The learner whose copy is under way, and how many times over the shard has outgrown it.
-    outgrown: Option<(ReplicaId, u64)>,
     /// How often each node's learner has been given up since the last promotion.
     given_up: BTreeMap<Addr, u32>,
     pub shunned: Shunned,
@@ -174,28 +181,33 @@ impl Repair {
         self.refusals.insert(member, env.now);
     }
 
+    fn learner(&mut self, member: ReplicaId, group: &Group) -> Option<&mut Learner> {
+        let is_learner = group.consensus.roster().learners.iter().any(|learner| learner.replica == member);
+        is_learner.then(|| self.learners.entry(member).or_default())
+    }
+
     pub fn copy_failed(&mut self, member: ReplicaId, group: &Group) {
-        if group.consensus.roster().learners.iter().any(|learner| learner.replica == member) {
-            self.failed = Some(member);
+        if let Some(learner) = self.learner(member, group) {
+            learner.has_failed_copy = true;
         } else if group.consensus.roster().member(member).is_some() {
             self.failed_copies.entry(member).or_insert((0, group.consensus.progress(member).matched)).0 += 1;
         }
     }
 
     pub fn copy_began(&mut self, member: ReplicaId, group: &Group) {
-        if group.consensus.roster().learners.iter().any(|learner| learner.replica == member) {
-            let copies = self.copies.filter(|&(learner, _)| learner == member).map_or(1, |(_, copies)| copies + 1);
-            self.copies = Some((member, copies));
+        if let Some(learner) = self.learner(member, group) {
+            learner.copies += 1;
         }
     }
 
     pub fn copy_goes_on(&mut self, member: ReplicaId, times_outgrown: u64, group: &Group) {
-        if group.consensus.roster().learners.iter().any(|learner| learner.replica == member) {
-            self.outgrown = Some((member, times_outgrown));
+        if let Some(learner) = self.learner(member, group) {
+            learner.times_outgrown = times_outgrown;
         }
     }
 
     pub fn tick(&mut self, group: &mut Group, cx: &mut Placing) {
+        self.learners.retain(|&id, _| group.consensus.roster().learners.iter().any(|it| it.replica == id));
         self.refusals.retain(|&member, _| group.consensus.roster().member(member).is_some());
         self.failed_copies.retain(|&voter, &mut (_, matched)| {
             group.consensus.roster().member(voter).is_some() && group.consensus.progress(voter).matched == matched
@@ -215,7 +227,7 @@ impl Repair {
         self.moving.take_if(has_ended);
         // This leader is the voter being replaced: it is moving, or it was thought lost and then won an election. A
         // leader never removes itself, so it leaves that to its successor.
-        if group.consensus.roster().leaving == Some(group.consensus.id()) {
+        if group.consensus.roster().is_leaving(group.consensus.id()) {
             return abdicate("it is being replaced", group, cx);
         }
         if let Some((mut roster, reason)) = self.next_roster(may_retry, group, cx) {
@@ -245,25 +257,13 @@ impl Repair {
         group.consensus.roster().voters.iter().any(|voter| self.has_refused(voter, group, env))
     }
 
-    /// Whether the learner answers, and yet gets nowhere, as when its disk is full or hangs.
-    fn is_stuck(&self, learner: &Member, group: &Group, env: &Env) -> bool {
-        self.failed == Some(learner.replica)
-            || self.copies.is_some_and(|(member, copies)| member == learner.replica && copies > MAX_COPIES)
-            || group.consensus.stall(learner.replica, env) > env.config.limits.replace_after
-    }
-
-    /// Whether the learner gets on, but no faster than the log does, as when its disk is very slow.
-    fn stays_behind(&self, learner: &Member) -> bool {
-        self.round.as_ref().is_some_and(|it| it.learner == learner.replica && it.setbacks >= MAX_SETBACKS)
-    }
-
     /// Whether the learner is so slow that its copy is worth less than a fresh start on this node. That takes more, the
     /// more often either node has been given up.
     fn should_yield(&self, learner: &Member, to: &Addr) -> bool {
-        let outgrown = self.outgrown.filter(|&(member, _)| member == learner.replica).map_or(0, |(_, times)| times);
+        let seen = &self.learners[&learner.replica];
         let given_up = [&learner.addr, to].map(|node| self.given_up.get(node).copied().unwrap_or(0));
-        given_up.into_iter().all(|times| outgrown >= PATIENCE_GROWTH.saturating_pow(times))
-            || self.stays_behind(learner) && [&learner.addr, to].iter().all(|node| !self.shunned.0.contains(node))
+        given_up.into_iter().all(|times| seen.times_outgrown >= PATIENCE_GROWTH.saturating_pow(times))
+            || seen.stays_behind() && [&learner.addr, to].iter().all(|node| !self.shunned.0.contains(node))
     }
 
     /// Looks for a node that a slow learner should yield to, beside the voters that are `staying`. None until that is known.
@@ -293,32 +293,13 @@ impl Repair {
         *self.given_up.entry(learner.addr.clone()).or_default() += 1;
     }
 
-    /// Whether the learner has just ended a short round. One that `must_do` may have ended a long one, if it stays behind.
-    fn has_caught_up(&mut self, learner: &Member, must_do: bool, group: &Group, env: &Env) -> bool {
-        let progress = group.consensus.progress(learner.replica);
-        if !progress.has_started || progress.needs_snapshot {
-            return false;
-        }
-        let (goal, began) = (progress.matched + progress.entries_behind, env.now);
-        self.round.take_if(|it| it.learner != learner.replica);
-        let first = Round { learner: learner.replica, goal, began, last_length: Duration::MAX, setbacks: 0 };
-        let round = self.round.get_or_insert(first);
-        if round.goal > progress.matched {
-            return false;
-        }
-        let length = env.now - round.began;
-        let is_setback = length > MAX_LEARNER_LAG && length >= round.last_length;
-        *round = Round { goal, began, last_length: length, setbacks: round.setbacks + u32::from(is_setback), ..*round };
-        progress.entries_behind == 0 || length <= MAX_LEARNER_LAG || must_do && self.stays_behind(learner)
-    }
-
     /// Nodes that are started together join in any order, so a founder's groups do not take the first zones for all.
     fn spread(&mut self, group: &Group, cx: &Placing) -> Spread {
         let (env, hints) = (&*cx.net.env, cx.net.hints);
         let voters = &group.consensus.roster().voters;
         let is_formed = voters.len() >= env.min_voters().into();
         // A group is mended before it grows, by the rule for its present size.
-        let must_mend = is_formed && voters.iter().any(|it| self.is_lost(it, group, env) || hints.has_notice(&it.addr));
+        let must_mend = is_formed && voters.iter().any(|it| self.is_lost(it, group, env) || self.must_go(it, hints));
         // So is one that is to shrink, while it lacks the sound voters that it would keep.
         let sound = voters.iter().filter(|it| !self.is_lost(it, group, env)).map(|it| hints.domain_of(it));
         let keeps_size = must_mend && hints.zones.spread(env.replicas()).places(sound) < env.replicas().into();
@@ -345,102 +326,158 @@ impl Repair {
     }
 
     fn next_roster(&mut self, may_place: bool, group: &Group, cx: &mut Placing) -> Option<(Roster, String)> {
-        let consensus = &group.consensus;
-        let roster = consensus.roster();
-        let spread = self.spread(group, cx);
-        let wanted = spread.replicas;
-        let mut sound = Vec::from_iter(roster.voters.iter().filter(|voter| !self.is_lost(voter, group, cx.net.env)));
+        let (roster, spread) = (group.consensus.roster(), self.spread(group, cx));
+        if roster.joint.is_some() {
+            return Some(end_joint(roster));
+        }
+        let (env, wanted) = (&*cx.net.env, spread.replicas);
+        let mut sound = Vec::from_iter(roster.voters.iter().filter(|voter| !self.is_lost(voter, group, env)));
         if roster.voters.len() > wanted {
             sound = voters_to_keep(sound, spread, group, cx);
         }
         let is_short = sound.len() < wanted;
         // While the first group grows, a newcomer takes nobody's place, and so not a lost voter's machine either.
         let kept = if roster.voters.len() < wanted { roster.voters.iter().collect() } else { sound };
-
-        if let Some(leaving) = roster.leaving.and_then(|leaving| roster.member(leaving)) {
-            // A removed replica is deleted and can never vote again, which would block a unanimous election under an
-            // old roster. So it is demoted to a learner first: by the time that its removal commits, a majority has on
-            // disk that it no longer votes.
-            let reason = format!("demote the voter on {}: it has been replaced", leaving.name);
-            return Some((
-                Roster { leaving: None, learners: vec![leaving.clone()], ..without(roster, leaving) },
-                reason,
-            ));
-        }
-        let hints = cx.net.hints;
-        let departing = self.departing(group, hints, cx.net.env);
-        self.has_deadline = !departing.is_empty();
+        let is_at_once = env.format >= Format::V5 && roster.voters.len() >= env.min_voters().into();
+        let vacancies = if is_at_once { wanted.saturating_sub(roster.voters.len()).max(1) } else { 1 };
+        let goal = Goal { spread, kept, is_short, departing: self.departing(group, cx.net.hints, env), vacancies };
+        self.has_deadline = !goal.departing.is_empty();
         self.moving.take_if(|_| self.has_deadline);
-        let beside = |moved: ReplicaId| Vec::from_iter(roster.voters.iter().filter(|voter| voter.replica != moved));
-        if let Some(learner) = roster.learners.first() {
-            let domain = hints.domain_of(learner);
-            let fits = |staying: &[&Member]| spread.admits(domain, staying.iter().map(|it| hints.domain_of(it)));
-            let is_repair = is_short && fits(&kept);
-            let relieved = departing.iter().copied().find(|&voter| !is_repair && fits(&beside(voter)));
-            let is_needed = is_short || relieved.is_some();
-            let moved = relieved.or(self.moving.as_ref().map(|it| it.from).filter(|_| !is_short));
-            let staying = moved.map_or(kept, beside);
-            if !is_short && moved.is_none() || !fits(&staying) {
-                let reason = format!("remove the learner on {}: it is replaced or not needed", learner.name);
-                return Some((without(roster, learner), reason));
-            }
+
+        if let Some(removal) = self.remove_learner(&goal, group, cx) {
+            Some(removal)
+        } else if roster.learners.len() == vacancies {
+            self.advance_learners(&goal, may_place, group, cx)
+        } else {
+            self.shrink(&goal, group, cx.net.env).or_else(|| self.add_learners(goal, may_place, group, cx))
+        }
+    }
+
+    /// Why the group has this learner, if it has a reason.
+    fn purpose<'a>(&self, learner: &Member, goal: &Goal<'a>, roster: &'a Roster, hints: &Hints) -> Option<Purpose<'a>> {
+        let fits = |staying: &[&Member]| goal.admits(learner, staying, hints);
+        let is_repair = goal.is_short && fits(&goal.kept);
+        let relieved = goal.departing.iter().copied().find(|&voter| !is_repair && fits(&beside(voter, roster)));
+        let moved = relieved.or(self.moving.as_ref().map(|it| it.from).filter(|_| !goal.is_short));
+        let staying = moved.map_or_else(|| goal.kept.clone(), |moved| beside(moved, roster));
+        let is_needed = goal.is_short || relieved.is_some();
+        (goal.is_short || moved.is_some()).then_some(Purpose { moved, staying, is_needed })
+    }
+
+    fn remove_learner(&mut self, goal: &Goal, group: &Group, cx: &Placing) -> Option<(Roster, String)> {
+        let (roster, env) = (group.consensus.roster(), &*cx.net.env);
+        roster.learners.iter().enumerate().find_map(|(place, learner)| {
+            let purpose = self.purpose(learner, goal, roster, cx.net.hints).filter(|it| {
+                let others = Vec::from_iter(it.staying.iter().copied().chain(&roster.learners[..place]));
+                place < goal.vacancies && goal.admits(learner, &others, cx.net.hints)
+            });
+            let Some(purpose) = purpose else { return Some(remove(learner, "it is replaced or not needed", roster)) };
             // Its operator may have been told that it is empty, while this learner's entry was not applied yet.
             if cx.net.hints.intent(&learner.addr) != Intent::Serve {
-                let reason =
-                    format!("remove the learner on {}: its node has been drained, released or removed", learner.name);
-                return Some((without(roster, learner), reason));
+                return Some(remove(learner, "its node has been drained, released or removed", roster));
             }
-            let is_too_slow = !is_needed && self.stays_behind(learner);
-            if is_too_slow || self.is_lost(learner, group, cx.net.env) || self.is_stuck(learner, group, cx.net.env) {
+            let seen = self.learners.entry(learner.replica).or_default();
+            let is_too_slow = !purpose.is_needed && seen.stays_behind();
+            (is_too_slow || seen.is_stuck(learner, group, env) || self.is_lost(learner, group, env)).then(|| {
                 self.give_up(learner);
-                let reason = format!("remove the learner on {}: it is lost, or makes no progress", learner.name);
-                return Some((without(roster, learner), reason));
-            }
-            if self.should_yield(learner, &learner.addr) {
-                match self.find_rival(learner, &staying, may_place, group, cx) {
-                    Some(Ok(rival)) => {
-                        self.give_up(learner);
-                        self.shunned.0.retain(|node| *node != rival);
-                        let reason = format!("remove the learner on {}: {rival} may be faster", learner.name);
-                        return Some((without(roster, learner), reason));
-                    }
-                    // It has had its turn, and so must do.
-                    Some(Err(())) if self.stays_behind(learner) => self.shunned.0.push(learner.addr.clone()),
-                    Some(Err(())) | None => {}
-                }
-            }
-            let must_do = is_needed && self.shunned.0.contains(&learner.addr);
-            if !self.has_caught_up(learner, must_do, group, cx.net.env)
-                || !group.is_responsive(learner, cx.net.env)
-                || !is_needed && !all_answer(group, cx.net.env)
-            {
-                return None;
-            }
-            self.shunned.0.clear();
-            self.given_up.clear();
-            self.failed_surveys = 0;
-            let mut promoted = without(roster, learner);
-            promoted.voters.push(learner.clone());
-            // Of several lost voters, one on the learner's machine must go first, and then one in its zone.
-            let lost = roster.voters.iter().filter(|voter| self.is_lost(voter, group, cx.net.env));
-            let replaced = lost.max_by_key(|voter| {
-                (domain.shares_machine(hints.domain_of(voter)), domain.shares_zone(hints.domain_of(voter)))
-            });
-            promoted.leaving = moved.or(replaced.filter(|_| roster.voters.len() >= wanted).map(|voter| voter.replica));
-            return Some((promoted, format!("promote the learner on {}: it has caught up", learner.name)));
-        }
+                remove(learner, "it is lost, or makes no progress", roster)
+            })
+        })
+    }
 
-        let keeps_up = |it: &&Member| group.is_responsive(it, cx.net.env) && !consensus.misses(it.replica, cx.net.env);
-        let now = cx.net.env.now;
-        self.surplus_since = (roster.voters.len() > wanted).then(|| self.surplus_since.unwrap_or(now));
-        if let Some(since) = self.surplus_since
-            && !is_short
-            && kept.iter().all(|it| keeps_up(it) && consensus.silence(it.replica, cx.net.env) < now - since)
-            && let Some(surplus) = roster.voters.iter().filter(|voter| !kept.contains(voter)).min_by_key(keeps_up)
-        {
-            let reason = format!("demote the voter on {}: the policy asks for {wanted} replicas", surplus.name);
-            return Some((Roster { learners: vec![surplus.clone()], ..without(roster, surplus) }, reason));
+    /// Has a slow learner yield to another node, or promotes all of them once they have caught up.
+    fn advance_learners(
+        &mut self,
+        goal: &Goal,
+        may_place: bool,
+        group: &Group,
+        cx: &mut Placing,
+    ) -> Option<(Roster, String)> {
+        let (roster, hints) = (group.consensus.roster(), cx.net.hints);
+        let Purpose { moved, mut staying, is_needed } = self.purpose(&roster.learners[0], goal, roster, hints)?;
+        for learner in &roster.learners {
+            let must_do = is_needed && self.shunned.0.contains(&learner.addr);
+            self.learners.entry(learner.replica).or_default().time_round(learner, must_do, group, cx.net.env);
         }
+        let mut behind = roster.learners.iter().filter(|it| !self.learners[&it.replica].has_caught_up);
+        if let Some(learner) = behind.clone().find(|it| self.should_yield(it, &it.addr)) {
+            staying.extend(roster.learners.iter().filter(|other| *other != learner));
+            match self.find_rival(learner, &staying, may_place, group, cx)? {
+                Ok(rival) => {
+                    self.give_up(learner);
+                    self.shunned.0.retain(|node| *node != rival);
+                    return Some(remove(learner, &format!("{rival} may be faster"), roster));
+                }
+                // It has had its turn, and so must do.
+                Err(()) if self.learners[&learner.replica].stays_behind() => self.shunned.0.push(learner.addr.clone()),
+                Err(()) => {}
+            }
+            return None;
+        }
+        if behind.next().is_some()
+            || !roster.learners.iter().all(|learner| group.is_responsive(learner, cx.net.env))
+            || !is_needed && !all_answer(group, cx.net.env)
+        {
+            return None;
+        }
+        self.shunned.0.clear();
+        self.given_up.clear();
+        self.failed_surveys = 0;
+        let (joint, reason) = match &roster.learners[..] {
+            [learner] => {
+                // Of several lost voters, one on the learner's machine must go first, and then one in its zone.
+                let lost = roster.voters.iter().filter(|voter| self.is_lost(voter, group, cx.net.env));
+                let domain = hints.domain_of(learner);
+                let replaced = lost.max_by_key(|voter| {
+                    (domain.shares_machine(hints.domain_of(voter)), domain.shares_zone(hints.domain_of(voter)))
+                });
+                let replaced = replaced.filter(|_| roster.voters.len() >= goal.spread.replicas).map(|it| it.replica);
+                (
+                    moved.or(replaced).map(Joint::Replacing),
+                    format!("promote the learner on {}: it has caught up", learner.name),
+                )
+            }
+            all => (
+                Some(Joint::Adding(all.len() as u8)),
+                format!("promote the learners on {}: they have caught up", names(all)),
+            ),
+        };
+        Some((Roster { voters: roster.members().cloned().collect(), learners: Vec::new(), joint, ..*roster }, reason))
+    }
+
+    fn shrink(&mut self, goal: &Goal, group: &Group, env: &Env) -> Option<(Roster, String)> {
+        let (consensus, roster, wanted) = (&group.consensus, group.consensus.roster(), goal.spread.replicas);
+        self.surplus_since = (roster.voters.len() > wanted).then(|| self.surplus_since.unwrap_or(env.now));
+        let waited = env.now - self.surplus_since?;
+        let keeps_up = |it: &Member| group.is_responsive(it, env) && !consensus.misses(it.replica, env);
+        if goal.is_short || !goal.kept.iter().all(|it| keeps_up(it) && consensus.silence(it.replica, env) < waited) {
+            return None;
+        }
+        let (kept, surplus): (Vec<_>, Vec<_>) = roster.voters.iter().cloned().partition(|it| goal.kept.contains(&it));
+        let why = format!("the policy asks for {wanted} replicas");
+        if surplus.len() > 1 && env.format >= Format::V5 {
+            let (joint, reason) = (
+                Some(Joint::Removing(surplus.len() as u8)),
+                format!("retire the voters on {}: {why}", names(&surplus)),
+            );
+            return Some((Roster { voters: [kept, surplus].concat(), joint, ..roster.clone() }, reason));
+        }
+        let first = surplus.into_iter().min_by_key(keeps_up)?;
+        let reason = format!("demote the voter on {}: {why}", first.name);
+        Some((Roster { learners: vec![first.clone()], ..without(roster, &first) }, reason))
+    }
+
+    /// Finds nodes for the learners that the group lacks. If there are too few, it gives up any that it has.
+    fn add_learners(
+        &mut self,
+        goal: Goal,
+        may_place: bool,
+        group: &Group,
+        cx: &mut Placing,
+    ) -> Option<(Roster, String)> {
+        let Goal { spread, kept, is_short, departing, vacancies } = goal;
+        let (consensus, roster, hints, wanted) =
+            (&group.consensus, group.consensus.roster(), cx.net.hints, spread.replicas);
         let mut needs = Vec::from_iter(is_short.then_some(None).into_iter().chain(departing.into_iter().map(Some)));
         // By the time that a voter counts as lost, part of its zone may be back. Only an earlier survey shows that all of it was out.
         let is_away = |it: &&Member| {
@@ -458,18 +495,23 @@ impl Repair {
             return None;
         };
         if self.survey.is_none() && may_place && cx.net.env.now >= self.next_survey {
-            self.survey_spares(&relieved.map_or(kept, beside), group, cx);
+            let mut staying = relieved.map_or(kept, |voter| beside(voter, roster));
+            staying.extend(&roster.learners);
+            self.survey_spares(&staying, group, cx);
         }
         let (survey, need) = self.survey.as_ref()?;
         let mut spares = spares(survey, group, cx.net.env)?;
         spares.retain(|node| relieved.and_then(|it| roster.member(it)).is_none_or(|voter| voter.addr != node.addr));
-        let chosen = self.shunned.choose(&spares, |spares| need.choose(spares).cloned());
-        let chosen = survey.conclude(chosen.ok_or(()))?.ok();
+        let mut next = need.clone();
+        let chosen = Option::<Vec<_>>::from_iter((roster.learners.len()..vacancies).map(|_| {
+            self.shunned.choose(&spares, |spares| next.choose(spares).cloned()).inspect(|node| next.add_sibling(node))
+        }));
+        let mut chosen = survey.conclude(chosen.ok_or(()))?.ok();
         let (answers, view) = (survey.answers(cx.net.env)?, cx.view().0);
-        let chosen = match relieved {
-            Some(_) => chosen,
-            None => self.zone_return.review(chosen, need, answers, &survey.silent(), &view),
-        };
+        let best = chosen.as_ref().map(|nodes| nodes[0].clone());
+        if relieved.is_none() && self.zone_return.review(best, need, answers, &survey.silent(), &view).is_none() {
+            chosen = None;
+        }
         self.survey = None;
         if away.is_some() {
             self.zone_return.had_place_at_first = Some(chosen.is_some());
@@ -479,7 +521,10 @@ impl Repair {
         if self.zone_return.is_out() && spread.max_per_zone < wanted && roster.voters.len() >= wanted {
             self.next_survey = cx.net.env.now + ZONE_RETRY_INTERVAL;
         }
-        let learner = new_member(chosen?, &mut cx.net.env.rng);
+        let Some(chosen) = chosen else {
+            return Some(remove(roster.learners.last()?, "the group has no place for another", roster));
+        };
+        let added = Vec::from_iter(chosen.into_iter().map(|node| new_member(node, &mut cx.net.env.rng)));
         let why = match relieved.and_then(|voter| roster.member(voter)) {
             Some(voter) if cx.net.hints.has_notice(&voter.addr) => {
                 format!("{} has had a termination notice", voter.name)
@@ -487,17 +532,18 @@ impl Repair {
             Some(voter) => format!("{} cannot take a copy", voter.name),
             None => self.shortfall(group, cx.net.env),
         };
-        let reason = format!("add a learner on {}: {why}", learner.name);
-        Some((Roster { learners: vec![learner], ..roster.clone() }, reason))
+        let reason = format!("add a learner on {}: {why}", names(&added));
+        Some((Roster { learners: [roster.learners.clone(), added].concat(), ..roster.clone() }, reason))
     }
 
-    /// The voters whose nodes have had a termination notice or cannot take a copy, in the order in which to replace them: any that
-    /// has gone already, and the leader last.
+    /// Whether the voter's node has had a termination notice, or cannot take a copy.
+    fn must_go(&self, voter: &Member, hints: &Hints) -> bool {
+        hints.has_notice(&voter.addr) || self.failed_copies.get(&voter.replica).is_some_and(|it| it.0 >= MAX_COPIES)
+    }
+
+    /// The voters that [must go](Repair::must_go), in the order in which to replace them: any that has gone already, and the leader last.
     fn departing(&self, group: &Group, hints: &Hints, env: &Env) -> Vec<ReplicaId> {
-        let is_stranded =
-            |it: &Member| self.failed_copies.get(&it.replica).is_some_and(|&(count, _)| count >= MAX_COPIES);
-        let must_go = |it: &&Member| hints.has_notice(&it.addr) || is_stranded(it);
-        let mut voters = Vec::from_iter(group.consensus.roster().voters.iter().filter(must_go));
+        let mut voters = Vec::from_iter(group.consensus.roster().voters.iter().filter(|it| self.must_go(it, hints)));
         voters.sort_by_key(|voter| (group.is_responsive(voter, env), voter.replica == group.consensus.id()));
         voters.into_iter().map(|voter| voter.replica).collect()
     }
@@ -558,6 +604,29 @@ pub(super) fn max_accounts_of(node: &NodeCapacity, env: &Env) -> u128 {
 
 fn all_answer(group: &Group, env: &Env) -> bool {
     group.consensus.roster().voters.iter().all(|voter| group.is_responsive(voter, env))
+}
+
+/// A removed replica is deleted and can never vote again, which would block a unanimous election under an old roster. So a leaver
+/// is demoted to a learner first: by the time that its removal commits, a majority has on disk that it no longer votes.
+fn end_joint(roster: &Roster) -> (Roster, String) {
+    let (voters, learners) = (Vec::from_iter(roster.new_voters().cloned()), Vec::from_iter(roster.leavers().cloned()));
+    let reason = match &learners[..] {
+        [replaced] => format!("demote the voter on {}: it has been replaced", replaced.name),
+        _ => format!("go on with {} voters: the joint roster is committed", voters.len()),
+    };
+    (Roster { voters, learners, joint: None, ..*roster }, reason)
+}
+
+fn remove(learner: &Member, why: &str, roster: &Roster) -> (Roster, String) {
+    (without(roster, learner), format!("remove the learner on {}: {why}", learner.name))
+}
+
+fn beside(voter: ReplicaId, roster: &Roster) -> Vec<&Member> {
+    roster.voters.iter().filter(|other| other.replica != voter).collect()
+}
+
+fn names(members: &[Member]) -> String {
+    Vec::from_iter(members.iter().map(|member| &*member.name)).join(" and ")
 }
 
 fn without(roster: &Roster, member: &Member) -> Roster {

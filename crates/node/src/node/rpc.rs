@@ -39,7 +39,9 @@ impl Node {
                 Answer::Reached(matches!(answer, Answer::Capacity(_))),
                 &mut self.cx.env,
             ),
-            RpcTag::Order(id) => self.orders.heard_from_voter(id, answer, &self.replicas, network!(mut self.cx)),
+            RpcTag::Order(id, voter) => {
+                self.orders.heard_from_voter(id, &voter, answer, &self.replicas, network!(mut self.cx))
+            }
             RpcTag::Release(caller) => {
                 self.offer.heard_of_offer(caller, answer, self.replicas.len(), network!(mut self.cx))
             }

@@ -151,6 +151,17 @@ fn more_replicas_that_would_rely_on_a_machine_that_is_gone_are_refused() {
 }
 
 #[test]
+#[ignore = "long"]
+fn more_replicas_that_would_rely_on_a_dead_voter_are_refused() {
+    let (mut bench, _, [voter, asked]) = with_one_spare();
+    let seed = bench.cluster.nodes[asked].addr.clone();
+    eventually(|| bench.runtime.block_on(bench.client.node_records()).ok().filter(|records| records.len() == 4));
+    bench.cluster.nodes[voter].kill();
+    assert_fails(&bench.run(["policy", "--replicas", "4", "--node", seed.as_str()]), "does not answer; start it");
+    assert!(bench.run(["policy", "--replicas", "3", "--node", seed.as_str()]).status.success());
+}
+
+#[test]
 fn status_names_the_drain_that_keeps_a_shard_short() {
     let (mut bench, spare, [voter, asked]) = with_one_spare();
     let (name, seed) = (bench.cluster.nodes[spare].name.clone(), bench.cluster.nodes[asked].addr.clone());

@@ -4,7 +4,7 @@ use serde_json::Value;
 
 use crate::{
     backups::{archive, back_up},
-    harness::{Bench, TEST_TIMEOUT, assert_fails, eventually},
+    harness::{Bench, TEST_TIMEOUT, assert_fails, eventually, run},
     status::expect,
 };
 
@@ -45,4 +45,14 @@ fn the_number_of_replicas_rises_and_falls_and_backups_and_the_fleet_follow_it() 
     await_holders(&bench, 3);
     assert_eq!(machines_wanted(&bench), 4);
     bench.pay(10);
+}
+
+#[test]
+fn init_refuses_a_number_of_replicas_that_a_zone_could_stop() {
+    let dir = tempfile::tempdir().unwrap();
+    let [data, archive] = ["data", "archive"].map(|name| dir.path().join(name).to_str().unwrap().to_owned());
+    let init = |count| run(["init", "--data", &data, "--archive", &archive, "--zone", "east", "--replicas", count]);
+    ["1", "2", "4"].into_iter().for_each(|count| assert_fails(&init(count), "choose 3, or 5 or more"));
+    let founded = init("5");
+    assert!(founded.status.success(), "{founded:?}");
 }

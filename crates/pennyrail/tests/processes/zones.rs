@@ -104,3 +104,13 @@ fn a_zone_that_is_cut_off_soon_sends_its_http_callers_away() {
     }
     assert_eq!(bench.http(0, &bench.cluster.admin, "GET /healthz", "").0, 200);
 }
+
+#[test]
+#[ignore = "long"]
+fn status_warns_of_four_replicas_in_three_zones() {
+    let dir = tempfile::tempdir().unwrap();
+    let bench = Bench::start_as(&Plan { zones: 3, replicas: 4, ..Plan::new(PROGRAM, dir.path().into(), 4) }, dir);
+    expect(&bench, &["replicas_unfit_for_zones"]);
+    assert!(bench.run(["policy", "--replicas", "3"]).status.success());
+    expect(&bench, &[]);
+}

@@ -1,7 +1,7 @@
 //! Checks that nothing is sent that an earlier version could not read. Every simulated version is this code, and could.
 
 use ledger::{Command, Timestamp, Timing};
-use wire::{Format, Formats, Packet, PeerMessage};
+use wire::{Format, Formats, Joint, Packet, PeerMessage, Roster};
 
 use crate::Failure;
 
@@ -21,6 +21,13 @@ fn since(message: &PeerMessage) -> Format {
         _ => Format::V3,
     };
     let entries = message.raft().into_iter().flat_map(|message| &message.entries);
+    let rosters = entries.clone().filter(|entry| entry.changes_roster).map(|entry| {
+        match postcard::from_bytes::<Roster>(&entry.data).expect("a roster could not be decoded").joint {
+            Some(Joint::Adding(_) | Joint::Removing(_)) => Format::V5,
+            Some(Joint::Replacing(_)) | None => Format::V3,
+        }
+    });
+    let own = rosters.fold(own, Format::max);
     let commands = entries.filter(|entry| !entry.changes_roster && !entry.data.is_empty()).flat_map(|entry| {
         postcard::from_bytes::<(Timestamp, Vec<Command>)>(&entry.data).expect("a log entry could not be decoded").1
     });

@@ -190,7 +190,7 @@ mod tests {
 
         let replaced = Member { replica: ReplicaId(u64::MAX), ..last.voters[0].clone() };
         let voters = [vec![replaced.clone()], last.voters.clone()].concat();
-        let joint = Roster { voters, leaving: Some(replaced.replica), ..last.clone() };
+        let joint = Roster { voters, joint: Some(wire::Joint::Replacing(replaced.replica)), ..last.clone() };
         last.version += 1;
         for node in &mut survivors.0 {
             (node.status.replicas[0].roster, node.logs[0].rosters) = (joint.clone(), vec![last.clone()]);

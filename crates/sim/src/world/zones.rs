@@ -44,9 +44,9 @@ impl World {
         )
     }
 
-    /// The simulator's groups have an even number of voters only on their way to an odd one.
+    /// Given three zones, a group must keep a majority without any one.
     fn max_per_zone(&self, replicas: usize) -> usize {
-        [replicas, replicas, replicas - 1].get(self.shape.zones).copied().unwrap_or(replicas / 2).max(1)
+        [replicas, replicas, replicas - 1].get(self.shape.zones).copied().unwrap_or((replicas - 1) / 2).max(1)
     }
 
     /// Whether a whole group could be placed on these nodes.
@@ -89,11 +89,8 @@ impl World {
     }
 
     fn check_roster(&self, group: GroupId, roster: &Roster) -> Result<(), Failure> {
-        let joining = roster.leaving.and(roster.voters.last()).map(|voter| voter.replica);
-        for (absent, zone) in
-            [roster.leaving, joining].into_iter().flat_map(|it| (0..self.shape.zones).map(move |zone| (it, zone)))
-        {
-            let voters = roster.voters.iter().filter(|voter| Some(voter.replica) != absent);
+        let halves = [Vec::from_iter(roster.old_voters()), roster.new_voters().collect()];
+        for (voters, zone) in halves.iter().flat_map(|half| (0..self.shape.zones).map(|zone| (half.iter(), zone))) {
             let most = self.max_per_zone(voters.clone().count().clamp(self.min_voters(), self.shape.replicas.into()));
             if voters.filter(|voter| self.zone(Party::node_at(&voter.addr)) == Some(zone)).count() > most
                 && !self.is_last_of_two(zone)

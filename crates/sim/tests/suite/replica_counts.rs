@@ -5,25 +5,37 @@ use std::time::Duration;
 use client::{Ask, Error, Reply};
 use rayon::prelude::*;
 use sim::{
-    Damage, Fault, Shape,
+    Damage, Fault, Shape, World,
     seeded::{self, Faults},
 };
+use wire::{Format, Formats, Roster};
 
 use crate::placement::{Cluster, shape};
 
 const SECOND: Duration = Duration::from_secs(1);
 
 impl Cluster {
-    fn answer(&mut self, ask: Ask) -> Reply {
-        let call = self.world.ask(0, ask).unwrap();
+    fn answer(&mut self, call: usize) -> Reply {
         self.flood_until(200, 5 * SECOND, |it| !it.world.calls()[call].is_open());
         self.world.calls()[call].reply.clone().unwrap().1
     }
 
+    fn order_replicas(&mut self, count: u8) -> usize {
+        let call = self.world.ask(0, Ask::PolicyVersion).unwrap();
+        let Reply::Done(Err(Error::OtherVersion(version))) = self.answer(call) else { panic!() };
+        let present = self.world.shape().replicas;
+        self.world.expect_replicas(present.min(3), present.max(count).max(5));
+        self.world.ask(0, Ask::SetReplicasIf(Box::default(), count, version)).unwrap()
+    }
+
     pub fn set_replicas(&mut self, count: u8) -> Reply {
-        let Reply::Done(Err(Error::OtherVersion(version))) = self.answer(Ask::PolicyVersion) else { panic!() };
-        self.world.expect_replicas(3, 5);
-        self.answer(Ask::SetReplicasIf(Box::default(), count, version))
+        let call = self.order_replicas(count);
+        self.answer(call)
+    }
+
+    fn latest_roster(&self) -> Roster {
+        let replicas = self.world.nodes().flat_map(|node| self.world.replicas(node));
+        replicas.map(|it| it.roster).max_by_key(|roster| roster.version).unwrap()
     }
 
     pub fn settle_at(&mut self, count: u8) {
@@ -105,24 +117,86 @@ fn too_few_replicas_and_more_than_there_are_machines_are_refused() {
 
 #[test]
 fn a_number_of_which_one_of_three_zones_would_hold_half_is_refused() {
-    for (zones, is_refused) in [(3, true), (4, false), (1, false)] {
-        let mut cluster = Cluster::of(Shape { zones, ..shape(8) }, 1, 1).with_accounts();
-        assert_eq!(matches!(cluster.set_replicas(4), Reply::Done(Err(Error::Conflict(_)))), is_refused);
+    for (zones, founded, count) in [(3, 3, 4), (4, 3, 4), (1, 3, 4), (1, 1, 2), (0, 3, 4), (0, 1, 2)] {
+        let mut cluster = Cluster::of(Shape { zones, replicas: founded, ..shape(8) }, 1, 1).with_accounts();
+        assert_eq!(matches!(cluster.set_replicas(count), Reply::Done(Err(Error::Conflict(_)))), zones > 0);
     }
 }
 
+fn crash(node: usize) -> Fault {
+    Fault::Crash { node, loses_power: false, damage: None }
+}
+
+/// Each zone dies at each of the rosters on the way.
+fn outlasts_any_zone(from: u8, to: u8) {
+    let cases = Vec::from_iter((0..3).flat_map(|zone| (1..=3).map(move |steps| (zone, steps))));
+    cases.into_par_iter().for_each(|(zone, steps)| {
+        let mut cluster = Cluster::of(Shape { replicas: from, zones: 3, ..shape(9) }, 1, 1).with_accounts();
+        let first = cluster.latest_roster().version;
+        cluster.order_replicas(to);
+        cluster.flood_until(10_000, SECOND, |it| it.latest_roster().version >= first + steps);
+        assert_eq!(cluster.latest_roster().version, first + steps);
+        cluster.strike_zone(zone, crash);
+        cluster.run(2 * SECOND);
+        assert!(cluster.p99(SECOND) < SECOND, "zone {zone} has stopped the shard after {steps} steps");
+        cluster.settle_at(to);
+        cluster.world.finish(Vec::new()).unwrap();
+    });
+}
+
 #[test]
-#[should_panic(expected = "a zone's loss has stopped the shard")]
-fn known_bug_264_a_shard_outlasts_any_zone_while_it_grows_to_five_replicas() {
-    for zone in 0..3 {
-        let mut cluster = Cluster::of(Shape { zones: 3, ..shape(6) }, 1, 1).with_accounts();
-        let Reply::Done(Err(Error::OtherVersion(version))) = cluster.answer(Ask::PolicyVersion) else { panic!() };
-        cluster.world.expect_replicas(3, 5);
-        cluster.world.ask(0, Ask::SetReplicasIf(Box::default(), 5, version)).unwrap();
-        let has_grown = |it: &Cluster| it.world.replicas(0).iter().any(|it| it.roster.voters.len() > 3);
-        cluster.flood_until(1000, 10 * SECOND, has_grown);
-        cluster.strike_zone(zone, |node| Fault::Crash { node, loses_power: false, damage: None });
-        cluster.flood_until(10, 5 * SECOND, |_| false);
-        assert!(cluster.world.open_calls() < 5, "a zone's loss has stopped the shard");
+fn a_shard_outlasts_any_zone_while_it_grows_to_five_replicas() {
+    outlasts_any_zone(3, 5);
+}
+
+#[test]
+fn a_shard_outlasts_any_zone_while_it_shrinks_to_three_replicas() {
+    outlasts_any_zone(5, 3);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_shard_outlasts_any_zone_between_any_two_numbers_of_replicas() {
+    for (from, to) in [(3, 7), (5, 7), (7, 5), (3, 6), (9, 5)] {
+        outlasts_any_zone(from, to);
+    }
+}
+
+/// The simulator's operator does not ask first whether the machines answer.
+#[test]
+fn shards_keep_three_replicas_and_split_while_a_machine_for_the_fifth_is_dead() {
+    let mut cluster = Cluster::of(Shape { zones: 3, ..shape(5) }, 1, 1).with_accounts();
+    let spare = cluster.world.nodes().find(|&node| cluster.held(node) == 0).unwrap();
+    cluster.world.inject(crash(spare)).unwrap();
+    assert_eq!(cluster.set_replicas(5), Reply::Done(Ok(())));
+    cluster.run(3 * SECOND);
+    cluster.split_all();
+    assert_eq!(cluster.world.nodes().map(|node| cluster.held(node)).sum::<usize>(), 6);
+    cluster.settle_at(5);
+}
+
+#[test]
+fn a_learner_is_given_up_if_the_other_dies_and_has_no_successor() {
+    let mut cluster = Cluster::of(Shape { zones: 3, ..shape(5) }, 1, 1).with_accounts();
+    let spare = cluster.world.nodes().find(|&node| cluster.held(node) == 0).unwrap();
+    cluster.order_replicas(5);
+    cluster.flood_until(10_000, SECOND, |it| it.latest_roster().is_changing());
+    cluster.world.inject(crash(spare)).unwrap();
+    cluster.run(cluster.world.shape().limits.replace_after + 5 * SECOND);
+    assert_eq!(cluster.latest_roster().members().count(), 3);
+    cluster.settle_at(5);
+}
+
+#[test]
+fn the_number_of_replicas_does_not_change_in_three_zones_before_the_upgrade() {
+    for zones in [0, 3] {
+        let formats = Formats { oldest: Format::V4, newest: Format::V4 };
+        let mut cluster = Cluster::of(shape(3), 1, 1);
+        cluster.world = World::of_build(formats, Shape { zones, ..shape(6) }, 1, 0).unwrap();
+        let mut cluster = cluster.with_accounts();
+        assert_eq!(matches!(cluster.set_replicas(5), Reply::Done(Err(Error::Conflict(_)))), zones == 3);
+        cluster.settle_at(if zones == 3 { 3 } else { 5 });
+        assert_eq!(cluster.set_replicas(3), Reply::Done(Ok(())));
+        cluster.settle_at(3);
     }
 }

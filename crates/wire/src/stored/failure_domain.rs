@@ -79,6 +79,19 @@ impl Spread {
         Spread { replicas, max_per_zone }
     }
 
+    /// Whether a group keeps a majority without any one zone.
+    pub fn outlasts_a_zone(self) -> bool {
+        2 * self.max_per_zone < self.replicas
+    }
+
+    /// Why nodes that name zones may not be given so many replicas, if so. Zones join and are drained, so any such cluster may come
+    /// to have just three.
+    pub fn why_not_in_zones(replicas: u8) -> Option<String> {
+        (!Spread::new(replicas, Spread::MIN_ZONES).outlasts_a_zone()).then(|| {
+            format!("the loss of one zone in three would stop shards whose number of replicas is {replicas}; choose 3, or 5 or more")
+        })
+    }
+
     /// Whether a voter may be in `new`, beside voters in the `others`.
     pub fn admits<'a>(
         self,

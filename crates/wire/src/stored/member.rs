@@ -114,9 +114,49 @@ pub struct Roster {
     pub version: u64,
     pub voters: Vec<Member>,
     pub learners: Vec<Member>,
-    /// The last voter is taking this one's place. Until it has, a quorum is a majority of those who were voters
-    /// before together with a majority of those who will be.
-    pub leaving: Option<ReplicaId>,
+    #[serde(rename = "leaving")]
+    pub joint: Option<Joint>,
+}
+
+/// A change of voters that is under way, as in Raft's joint consensus. Until it ends, a quorum is a majority of those who were
+/// voters before together with a majority of those who will be.
+///
+/// It is stored as one replica's id, so that callers of every version can read a route. No replica draws so regular an id as those
+/// that stand for counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "ReplicaId", into = "ReplicaId")]
+pub enum Joint {
+    /// The last voter is taking this one's place.
+    Replacing(ReplicaId),
+    /// So many of the last voters are joining. It needs format 5.
+    Adding(u8),
+    /// So many of the last voters are leaving. It needs format 5.
+    Removing(u8),
+}
+
+impl Joint {
+    const ADDING: u64 = 1 << 62;
+    const REMOVING: u64 = 1 << 61;
+}
+
+impl From<ReplicaId> for Joint {
+    fn from(id: ReplicaId) -> Joint {
+        match id.0 & !0xff {
+            Joint::ADDING => Joint::Adding(id.0 as u8),
+            Joint::REMOVING => Joint::Removing(id.0 as u8),
+            _ => Joint::Replacing(id),
+        }
+    }
+}
+
+impl From<Joint> for ReplicaId {
+    fn from(joint: Joint) -> ReplicaId {
+        match joint {
+            Joint::Replacing(id) => id,
+            Joint::Adding(count) => ReplicaId(Joint::ADDING | u64::from(count)),
+            Joint::Removing(count) => ReplicaId(Joint::REMOVING | u64::from(count)),
+        }
+    }
 }
 
 impl Roster {
@@ -124,34 +164,67 @@ impl Roster {
 
     /// A group's first.
     pub fn of(voters: Vec<Member>) -> Roster {
-        Roster { version: Roster::FIRST_VERSION, voters, learners: Vec::new(), leaving: None }
+        Roster { version: Roster::FIRST_VERSION, voters, learners: Vec::new(), joint: None }
     }
 
     pub fn members(&self) -> impl Iterator<Item = &Member> {
         self.voters.iter().chain(&self.learners)
     }
 
-    /// Whether it has a voter, names nobody twice, and has somebody to take the place of any who is leaving.
+    /// The voters, without any that a joint roster adds.
+    pub fn old_voters(&self) -> &[Member] {
+        let joining = match self.joint {
+            Some(Joint::Replacing(_)) => 1,
+            Some(Joint::Adding(count)) => count.into(),
+            Some(Joint::Removing(_)) | None => 0,
+        };
+        &self.voters[..self.voters.len().saturating_sub(joining)]
+    }
+
+    /// The voters, without any that are [leaving](Roster::is_leaving).
+    pub fn new_voters(&self) -> impl Iterator<Item = &Member> + Clone {
+        self.voters.iter().filter(|voter| !self.is_leaving(voter.replica))
+    }
+
+    /// Whether this voter becomes a learner when the joint roster ends.
+    pub fn is_leaving(&self, voter: ReplicaId) -> bool {
+        match self.joint {
+            Some(Joint::Replacing(replaced)) => voter == replaced,
+            Some(Joint::Removing(count)) => self.voters.iter().rev().take(count.into()).any(|it| it.replica == voter),
+            Some(Joint::Adding(_)) | None => false,
+        }
+    }
+
+    pub fn leavers(&self) -> impl Iterator<Item = &Member> {
+        self.voters.iter().filter(|voter| self.is_leaving(voter.replica))
+    }
+
+    /// Whether it names nobody twice, has a voter both before and after its change, and that change is a true one.
     pub fn is_well_formed(&self) -> bool {
         let ids: BTreeSet<_> = self.members().map(|member| member.replica).collect();
-        let Some((_, earlier)) = self.voters.split_last() else { return false };
         ids.len() == self.members().count()
             && !ids.contains(&ReplicaId(0))
-            && self.leaving.is_none_or(|leaving| earlier.iter().any(|voter| voter.replica == leaving))
+            && !self.old_voters().is_empty()
+            && self.new_voters().next().is_some()
+            && self.joint.is_none_or(|joint| match joint {
+                Joint::Replacing(replaced) => self.old_voters().iter().any(|voter| voter.replica == replaced),
+                Joint::Adding(count) | Joint::Removing(count) => count > 0,
+            })
     }
 
     /// Whether the voters that `agree` could elect a leader, or commit an entry.
     pub fn is_quorum(&self, agree: impl Fn(ReplicaId) -> bool) -> bool {
-        let is_majority_without = |absent: Option<ReplicaId>| {
-            let voters = self.voters.iter().map(|voter| voter.replica).filter(|&voter| Some(voter) != absent);
-            2 * voters.clone().filter(|&voter| agree(voter)).count() > voters.count()
-        };
-        let joining = self.leaving.and(self.voters.last()).map(|voter| voter.replica);
-        is_majority_without(self.leaving) && is_majority_without(joining)
+        self.has_quorum(|voter| agree(voter.replica))
+    }
+
+    /// The same, for a test that needs more than a voter's id.
+    pub fn has_quorum(&self, agrees: impl Fn(&Member) -> bool) -> bool {
+        let vote = |voter| if agrees(voter) { 1 } else { -1 };
+        self.old_voters().iter().map(vote).sum::<i32>() > 0 && self.new_voters().map(vote).sum::<i32>() > 0
     }
 
     pub fn is_changing(&self) -> bool {
-        self.leaving.is_some() || !self.learners.is_empty()
+        self.joint.is_some() || !self.learners.is_empty()
     }
 
     pub fn member(&self, replica: ReplicaId) -> Option<&Member> {

@@ -107,14 +107,15 @@ fn start(voter: usize, replicas: usize, disk: Disk, entropy: u64) -> (Consensus,
 
 /// Ends the swap that is under way, or begins one in which this voter leaves. A leader does neither to itself.
 fn next_roster(consensus: &Consensus, voter: ReplicaId) -> Option<Roster> {
-    let Roster { version, mut voters, mut learners, leaving } = consensus.roster().clone();
+    let Roster { version, mut voters, mut learners, .. } = consensus.roster().clone();
+    let leaving = consensus.roster().leavers().next().map(|it| it.replica);
     let voter = leaving.unwrap_or(voter);
     let at = voters.iter().position(|it| it.replica == voter && voter != consensus.id())?;
     match leaving {
         Some(_) => learners.push(voters.remove(at)),
         None => voters.append(&mut learners),
     }
-    Some(Roster { version: version + 1, voters, learners, leaving: leaving.xor(Some(voter)) })
+    Some(Roster { version: version + 1, voters, learners, joint: leaving.xor(Some(voter)).map(wire::Joint::Replacing) })
 }
 
 impl Group {

@@ -84,7 +84,7 @@ impl Ledger {
             }
             let markers = [key, upper].map(|key| self.shards[&key].marker().unwrap());
             self.run(key, Step::Discard(markers[1]).into());
-            let roster = Roster { version: 1, voters: Vec::new(), learners: Vec::new(), leaving: None };
+            let roster = Roster { version: 1, voters: Vec::new(), learners: Vec::new(), joint: None };
             markers.iter().for_each(|&marker| _ = self.routes.learn(Route::leaderless(marker, &roster).into()));
         }
     }

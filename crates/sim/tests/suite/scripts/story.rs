@@ -134,7 +134,7 @@ pub fn shards(world: &World) -> String {
 }
 
 pub fn roster(roster: &Roster) -> String {
-    let remark = match (roster.leaving, roster.learners.is_empty()) {
+    let remark = match (roster.joint, roster.learners.is_empty()) {
         (Some(_), _) => ", of which one is leaving",
         (None, false) => " and a learner",
         (None, true) => "",
