@@ -14,4 +14,7 @@
 
 **What was tried.** In `a56dfc1d` every client refused a dead shard's calls beyond a bound. The simulator's `payments_within_a_healthy_shard_do_not_wait_for_one_that_has_lost_all_of_its_nodes` failed, and rightly: a caller with a long timeout has asked to wait. A node's own client for HTTP keeps counting them, since that count bounds the node's memory.
 
-**What is left.** In an `AsyncClient`, 256 reads that wait for the archive still hold up fresh look-ups and the feed: see `known_bug_367_an_async_clients_reads_of_the_archive_hold_up_no_fresh_look_up`. Its limit guards the process's open files, so the fix of bug 475 does not suit it.
+**An `AsyncClient`** now lets stuck calls give their places back, by [the rule of bug 475](475-typescript-history-lane-held-up-reads.md). The tests are in `backlog.py`.
+
+**What is left.** Over HTTP/1.1 each stuck call keeps a file open. So a lane takes a quarter of the process's limit at most, and with a limit of 1,024 nothing is gained: see `known_bug_367_*`.
+To close stuck calls' connections lost on paper: a node's pause would bring 2,560 handshakes a second, which is bug 360. A library should not raise its process's limit.

@@ -14,4 +14,6 @@
 
 **What was tried.** A lane for each kind was not built, since old look-ups would still hold up fresh ones. Nor was a plain timer, which would admit more calls just when the process is short of time.
 
-**What is left.** Reads of a dead shard still fill the lane that holds share: 261 of 300 healthy holds ended unknown, and none with the package of `158f405f`. See `known_bug_475_a_typescript_clients_reads_of_a_dead_shard_hold_up_no_other`. To free those places too would let a slow node's queue grow, which the tests of bug 360 forbid. A place might be freed once a later call has been answered.
+**Reads of a dead shard** still filled the lane that holds share: 261 of 300 healthy holds ended unknown, and none with the package of `158f405f`.
+Now any call gives its place back once it has waited twice as long as its lane's latest answer took. Behind a slow node no call does, so that node's queue stays short, as the tests of bug 360 ask.
+To free a place only when a later call is answered lost on paper: a full lane sends no later call. The test is "reads of a dead shard hold up no other", which was an expected failure before.

@@ -1,8 +1,9 @@
 """Fails unless an `AsyncClient` keeps its own queue apart from a node's silence. Its server is its own."""
 
 import asyncio
+import resource
 import sys
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import asynccontextmanager, closing, suppress
 
 from pennyrail import AsyncClient
@@ -40,16 +41,28 @@ async def a_new_call_is_answered_behind_a_backlog_that_cannot_be() -> None:
         await asyncio.gather(*backlog, return_exceptions=True)
 
 
-async def a_look_up_is_sent_while_others_wait_for_the_archive() -> None:
+async def a_read_is_sent_while_others_are_stuck(read: Callable[[AsyncClient, str], Coroutine[None, None, object]]) -> None:
     requests = list[bytes]()
     async with slow_node(60, requests) as url, AsyncClient([url], "token", attempt_timeout=10) as client:
-        calls = [asyncio.create_task(client.look_up("1", key)) for key in ["old"] * 300 + ["fresh"]]
+        calls = [asyncio.create_task(read(client, name)) for name in ["stuck"] * 300 + ["fresh"]]
         await asyncio.wait(calls, timeout=3)
         assert any(b"fresh" in request for request in requests)
 
 
-if __name__ == "__main__" and "--archive" in sys.argv:
-    asyncio.run(a_look_up_is_sent_while_others_wait_for_the_archive())
+async def stuck_calls_leave_the_process_most_of_its_files() -> None:
+    requests = list[bytes]()
+    async with slow_node(60, requests) as url, AsyncClient([url], "token", attempt_timeout=10) as client:
+        await asyncio.wait([asyncio.create_task(client.account("stuck")) for _ in range(2000)], timeout=3)
+        assert 256 < len(requests) <= 512, len(requests)
+
+
+if __name__ == "__main__" and "--few-files" in sys.argv:
+    resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024))
+    asyncio.run(a_read_is_sent_while_others_are_stuck(lambda client, key: client.look_up("1", key)))
 elif __name__ == "__main__":
+    resource.setrlimit(resource.RLIMIT_NOFILE, (2048, 2048))
     asyncio.run(time_in_the_queue_is_not_a_nodes())
     asyncio.run(a_new_call_is_answered_behind_a_backlog_that_cannot_be())
+    asyncio.run(a_read_is_sent_while_others_are_stuck(lambda client, key: client.look_up("1", key)))
+    asyncio.run(a_read_is_sent_while_others_are_stuck(AsyncClient.account))
+    asyncio.run(stuck_calls_leave_the_process_most_of_its_files())

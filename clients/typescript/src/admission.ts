@@ -3,13 +3,18 @@
  *
  * Invariant: a backlog does not keep itself alive. Calls are admitted oldest first, but newest first while the oldest has
  * used half of its time (adaptive LIFO). Otherwise each would start too late to be answered, and lose its connection.
+ *
+ * A call that has waited twice as long as the latest answer took is in no queue. It is stuck, as for a dead shard or the
+ * archive, so it goes on without its place.
  */
 
 /** A process works off so many answers in a small part of the time that a node is given. */
 const MAX_CALLS = 256;
 
-/** A call that has been under way while the process was idle for this long waits for its node, and is no part of a backlog. */
-const PATIENCE_MS = 100;
+const MIN_PATIENCE_MS = 100;
+
+/** A clock that stands while the process works, so that no call seems stuck because the process is short of time. */
+const idleMs = (): number => performance.nodeTiming.idleTime;
 
 /** A link of a ring, which can be left from any place. */
 class Waiter {
@@ -31,45 +36,52 @@ class Waiter {
   }
 }
 
-export class Admission {
-  #free = MAX_CALLS;
-  /** It stands between the newest waiter and the oldest, and takes a place that nobody waits for. */
-  readonly #ends = new Waiter(Infinity, () => this.#free++);
+/** A call's place, and when it got it, by `idleMs`. */
+interface Place {
+  since: number;
+}
 
-  /** Returns whether the call was admitted in time. If so, `occupy` must follow. */
-  enter(withinMs: number): boolean | Promise<boolean> {
-    if (this.#free > 0) {
-      this.#free--;
-      return true;
-    }
+export class Admission {
+  readonly #places = new Set<Place>();
+  /** It stands between the newest waiter and the oldest. */
+  readonly #ends = new Waiter(Infinity, () => {});
+  #patienceMs = MIN_PATIENCE_MS;
+  /** It runs while any call waits. */
+  #watch?: NodeJS.Timeout;
+
+  /** Returns a place if the call was admitted in time. If so, `leave` must follow. */
+  enter(withinMs: number): Place | Promise<Place | undefined> {
+    if (this.#places.size < MAX_CALLS) return this.#admit();
     return new Promise((resolve) => {
-      const end = (isAdmitted: boolean): void => {
+      const end = (place?: Place): void => {
         clearTimeout(timer);
         waiter.unlink();
-        resolve(isAdmitted);
+        if (this.#ends.later === this.#ends) clearInterval(this.#watch);
+        resolve(place);
       };
-      const timer = setTimeout(end, withinMs, false);
-      const waiter = new Waiter(performance.now() + withinMs / 2, () => end(true));
+      const timer = setTimeout(end, withinMs);
+      const waiter = new Waiter(performance.now() + withinMs / 2, () => end(this.#admit()));
+      if (this.#ends.later === this.#ends) this.#watch = setInterval(() => this.#passStuckCalls(), MIN_PATIENCE_MS / 2);
       waiter.linkBefore(this.#ends);
     });
   }
 
-  /** Returns what gives an admitted call's place back. A call that `mayWait`, as for the archive, loses it once it does. */
-  occupy(mayWait: boolean): () => void {
-    if (!mayWait) return () => this.#leave();
-    const until = performance.nodeTiming.idleTime + PATIENCE_MS;
-    let hasLeft = false;
-    const leave = (): void => {
-      clearInterval(timer);
-      if (!hasLeft) this.#leave();
-      hasLeft = true;
-    };
-    const timer = setInterval(() => performance.nodeTiming.idleTime >= until && leave(), PATIENCE_MS / 2);
-    return leave;
-  }
-
-  #leave(): void {
+  /** Gives a place back, unless the call has lost it. `isTypical` says that the next answers should take as long as this one. */
+  leave(place: Place, isTypical: boolean): void {
+    if (isTypical) this.#patienceMs = Math.max(MIN_PATIENCE_MS, 2 * (idleMs() - place.since));
+    if (!this.#places.delete(place)) return;
     const { later: oldest, earlier: newest } = this.#ends;
     (oldest.halfTime <= performance.now() ? newest : oldest).wake();
+  }
+
+  #admit(): Place {
+    const place = { since: idleMs() };
+    this.#places.add(place);
+    return place;
+  }
+
+  #passStuckCalls(): void {
+    const before = idleMs() - this.#patienceMs;
+    for (const place of this.#places) if (place.since <= before) this.leave(place, false);
   }
 }

@@ -122,10 +122,11 @@ export class Transport {
       let unauthorized: Refused | undefined;
       let isUnsure = false;
       // A call keeps its place for a whole round, so it does not queue again behind those that wait for a silent node.
-      if (!(await this.#lanes[lane].enter(Math.max(0, Math.min(deadline - performance.now(), MAX_TIMER_MS))))) {
+      const place = await this.#lanes[lane].enter(Math.max(0, Math.min(deadline - performance.now(), MAX_TIMER_MS)));
+      if (!place) {
         throw new NoAnswer(`no answer in ${this.timeoutMs} ms, behind this client's other calls; ${withExcuse(reason, excuse)}`);
       }
-      const leave = this.#lanes[lane].occupy(lane === "history");
+      let isAnswered = false;
       try {
         const order = chosen ? [chosen, ...this.#others(chosen)] : [...this.#nodes.slice(skipped), ...this.#nodes.slice(0, skipped)];
         for (const node of order) {
@@ -148,13 +149,14 @@ export class Transport {
             unauthorized = result;
             reason = `${node}: ${result.message}`;
           } else {
+            isAnswered = true;
             if (node !== chosen) [this.#nodes, this.#suspectsFirst] = [[node, ...this.#others(node)], false];
             if (result instanceof Refused) throw isRetry ? new RefusedRetry(result, excuse) : result;
             return result;
           }
         }
       } finally {
-        leave();
+        this.#lanes[lane].leave(place, isAnswered && lane !== "history");
       }
       if (unauthorized && !isUnsure) throw isRetry ? new RefusedRetry(unauthorized, excuse) : unauthorized;
       const pauseMs = retryAfterMs + Math.random() * backoffMs;

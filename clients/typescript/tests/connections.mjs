@@ -8,6 +8,7 @@ import { createServer } from "node:http";
 import { syncBuiltinESMExports } from "node:module";
 import { json } from "node:stream/consumers";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { Client, newKey, NoAnswer, Refused } from "pennyrail";
 
@@ -100,7 +101,7 @@ test("a new call is answered behind a backlog that cannot be", async (context) =
   const backlog = [];
   for (let second = 0; second < 6; second++) {
     backlog.push(Promise.allSettled(releases(client, 1_000)));
-    await new Promise((resolve) => setTimeout(resolve, 1_000));
+    await sleep(1_000);
   }
   assert.ok(await Promise.race([client.releaseHold("1", "key").then(() => true), backlog[4].then(() => false)]));
   await Promise.all(backlog);
@@ -155,4 +156,13 @@ test("reads that wait for the archive hold up no other", async (context) => {
   const old = Array.from({ length: 300 }, () => client.lookUp("1", "old").catch(() => "held up"));
   assert.equal(await Promise.race([client.lookUp("1", "fresh"), ...old]), null);
   await Promise.all(old);
+});
+
+test("reads of a dead shard hold up no other", async (context) => {
+  const answerHealthy = ({ url }, response) =>
+    url.endsWith("healthy") && response.writeHead(404).end('{"status": 404, "code": "account_not_found", "detail": ""}');
+  const client = new Client([await serve(context, answerHealthy)], "token", { attemptTimeoutMs: 10_000 });
+  const dead = Array.from({ length: 300 }, () => client.account("dead").catch(() => "held up"));
+  assert.equal(await Promise.race([client.account("healthy"), sleep(3_000, "held up")]), null);
+  await Promise.all(dead);
 });

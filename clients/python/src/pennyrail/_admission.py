@@ -2,43 +2,96 @@
 
 Invariant: a backlog does not keep itself alive. Calls are admitted oldest first, but newest first while the oldest has
 used half of its time (adaptive LIFO). Otherwise each would start too late to be answered, and lose its connection.
+
+A call that has waited twice as long as the latest answer took is in no queue. It is stuck, as for a dead shard or the
+archive, so it goes on without its place.
 """
 
 import math
 import time
 from collections import OrderedDict
 from collections.abc import Callable
+from dataclasses import dataclass
 
 from ._runtime import Runtime
 
+_MIN_PATIENCE = 0.1
+
+
+@dataclass(eq=False, slots=True)
+class Place:
+    # When the call was admitted, by `_idle_time`.
+    since: float = 0
+
 
 class Admission:
-    """Threads have no limit, so it needs no lock."""
+    """Threads have no limit and never wait, so it needs no lock."""
 
     def __init__(self, runtime: Runtime) -> None:
         self._runtime = runtime
-        self._free = runtime.max_calls or math.inf
+        self._places = set[Place]()
+        self._stuck = set[Place]()
         # What wakes each call that waits, and when half of its time is up.
-        self._waiting = OrderedDict[Callable[[None], None], float]()
+        self._waiting = OrderedDict[Place, tuple[Callable[[None], None], float]]()
+        self._patience = _MIN_PATIENCE
+        self._is_watched = False
 
-    async def enter(self, deadline: float) -> None:
+    async def enter(self, deadline: float) -> Place:
         """`leave` must follow, unless this raises, as it does a `TimeoutError` at the deadline."""
-        if self._free:
-            self._free -= 1
-            return
+        place = Place()
+        if len(self._places) < (self._runtime.max_calls or math.inf):
+            self._admit(place)
+            return place
         wake, woken = self._runtime.promise(deadline)
-        self._waiting[wake] = (time.monotonic() + deadline) / 2
+        self._waiting[place] = wake, (time.monotonic() + deadline) / 2
+        self._watch()
         try:
             await woken
         except BaseException:
-            if self._waiting.pop(wake, None) is None:
-                self.leave()
+            if self._waiting.pop(place, None) is None:
+                self.leave(place, is_typical=False)
             raise
+        return place
 
-    def leave(self) -> None:
-        if not self._waiting:
-            self._free += 1
-            return
-        is_behind = next(iter(self._waiting.values())) <= time.monotonic()
-        wake, _ = self._waiting.popitem(last=is_behind)
-        wake(None)
+    def leave(self, place: Place, *, is_typical: bool) -> None:
+        """`is_typical` says that the next answers should take as long as this one."""
+        if is_typical:
+            self._patience = max(_MIN_PATIENCE, 2 * (_idle_time() - place.since))
+        if place in self._stuck:
+            self._stuck.remove(place)
+        else:
+            self._pass_on(place)
+
+    def _admit(self, place: Place) -> None:
+        place.since = _idle_time()
+        self._places.add(place)
+
+    def _pass_on(self, place: Place) -> None:
+        self._places.remove(place)
+        if self._waiting:
+            _, half_time = next(iter(self._waiting.values()))
+            successor, (wake, _) = self._waiting.popitem(last=half_time <= time.monotonic())
+            self._admit(successor)
+            wake(None)
+
+    def _watch(self) -> None:
+        if self._waiting and not self._is_watched:
+            self._is_watched = True
+            self._runtime.spawn(self._pass_stuck_calls(), self._watch_again)
+
+    def _watch_again(self) -> None:
+        self._is_watched = False
+        self._watch()
+
+    async def _pass_stuck_calls(self) -> None:
+        await self._runtime.sleep(_MIN_PATIENCE / 2)
+        before = _idle_time() - self._patience
+        stuck = [place for place in self._places if place.since <= before]
+        for place in stuck[: self._runtime.max_stuck_calls - len(self._stuck)]:
+            self._stuck.add(place)
+            self._pass_on(place)
+
+
+def _idle_time() -> float:
+    """A clock that stands while the thread works, so that no call seems stuck because its loop is short of time."""
+    return time.monotonic() - time.thread_time()

@@ -5,9 +5,11 @@ All else is written once, as coroutines that wait only through a `Runtime`. On `
 """
 
 import asyncio
+import os
 import selectors
 import socket
 import ssl
+import sys
 import threading
 import time
 from collections.abc import Awaitable, Callable, Coroutine
@@ -42,6 +44,8 @@ class Stream(Protocol):
 class Runtime(Protocol):
     # How many calls of each lane may be under way, if there is a limit.
     max_calls: int | None
+    # How many more may be stuck. Each keeps a connection open.
+    max_stuck_calls: int
 
     async def connect(self, host: str, port: int, tls: ssl.SSLContext | None, deadline: float) -> Stream: ...
 
@@ -71,6 +75,11 @@ def _time_left(deadline: float) -> float:
     return left
 
 
+def _max_open_files() -> int:
+    """Windows has no such limit for sockets, but only so many ports."""
+    return 16_384 if sys.platform == "win32" else os.sysconf("SC_OPEN_MAX")
+
+
 class _BlockingStream:
     def __init__(self, connection: socket.socket) -> None:
         self._socket = connection
@@ -95,6 +104,7 @@ class _BlockingStream:
 class Threads:
     def __init__(self) -> None:
         self.max_calls: int | None = None
+        self.max_stuck_calls = 0
         self._dialler = Dialler()
 
     async def connect(self, host: str, port: int, tls: ssl.SSLContext | None, deadline: float) -> Stream:
@@ -161,6 +171,8 @@ class _AsyncioStream:
 class Asyncio:
     def __init__(self) -> None:
         self.max_calls: int | None = _MAX_ASYNCIO_REQUESTS
+        # In all three lanes together they take at most three quarters of the files that the process may open.
+        self.max_stuck_calls = max(0, _max_open_files() // 4 - _MAX_ASYNCIO_REQUESTS)
         self._dialler = Dialler()
         # In the loop's own executor, dialling a silent node would hold up the rest of the program.
         self._dialling = ThreadPoolExecutor(_MAX_ASYNCIO_REQUESTS)

@@ -11,8 +11,7 @@ import random
 import re
 import ssl
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from contextlib import asynccontextmanager
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal, TypeAlias, TypeGuard, get_args
 
@@ -142,8 +141,13 @@ class Transport:
         # The last reason that a node itself gave for waiting. It says more than a later silence, or refusal of the token.
         excuse: str | None = None
         while True:
-            retry_after, unauthorized, is_unsure = 0.0, None, False
-            async with self._admitted(lane, deadline, _with_excuse(reason, excuse)):
+            retry_after, unauthorized, is_unsure, is_answered = 0.0, None, False, False
+            # A call keeps its place for a whole round, so it does not queue again behind those that wait for a silent node.
+            try:
+                place = await self._lanes[lane].enter(deadline)
+            except TimeoutError:
+                raise NoAnswer(f"no answer in {self.timeout} s, behind this client's other calls; {_with_excuse(reason, excuse)}") from None
+            try:
                 first, *others = self.nodes if chosen is None else [chosen, *self._others(chosen)]
                 for node in [*others, first] if passes_first and chosen is None else [first, *others]:
                     left = deadline - time.monotonic()
@@ -163,11 +167,14 @@ class Transport:
                         # A node that is cut off may not have heard of a new token.
                         unauthorized, reason = result, f"{node}: {result}"
                     else:
+                        is_answered = True
                         if node != chosen:
                             self.nodes, self._suspects_first = [node, *self._others(node)], False
                         if isinstance(result, Refused):
                             raise RefusedRetry(result.problem, result.replayed, excuse) if is_retry else result
                         return result
+            finally:
+                self._lanes[lane].leave(place, is_typical=is_answered and lane != "history")
             if unauthorized is not None and not is_unsure:
                 raise RefusedRetry(unauthorized.problem, excuse=excuse) if is_retry else unauthorized
             pause = retry_after + random.uniform(0, backoff)
@@ -175,18 +182,6 @@ class Transport:
             backoff = min(2 * backoff, _MAX_BACKOFF)
             # If every node was too slow, the request itself may need longer.
             attempt_timeout = min(2 * attempt_timeout, self.timeout)
-
-    @asynccontextmanager
-    async def _admitted(self, lane: Lane, deadline: float, reason: str) -> AsyncIterator[None]:
-        """A call keeps its place for a whole round, so it does not queue again behind those that wait for a silent node."""
-        try:
-            await self._lanes[lane].enter(deadline)
-        except TimeoutError:
-            raise NoAnswer(f"no answer in {self.timeout} s, behind this client's other calls; {reason}") from None
-        try:
-            yield
-        finally:
-            self._lanes[lane].leave()
 
     def _others(self, node: str) -> list[str]:
         return [other for other in self.nodes if other != node]

@@ -24,16 +24,7 @@ fn a_python_client_works_off_a_backlog() {
 #[ignore = "needs Python and Node.js"]
 fn known_bug_367_an_async_clients_reads_of_the_archive_hold_up_no_fresh_look_up() {
     may_fail_with("it was held up", || {
-        let status = driver::python("clients/python/tests/backlog.py").arg("--archive").status().unwrap();
+        let status = driver::python("clients/python/tests/backlog.py").arg("--few-files").status().unwrap();
         assert!(status.success(), "it was held up");
-    });
-}
-
-#[test]
-#[ignore = "needs Python and Node.js"]
-fn known_bug_475_a_typescript_clients_reads_of_a_dead_shard_hold_up_no_other() {
-    may_fail_with("it was held up", || {
-        let code = include_str!("../../../../../clients/typescript/tests/dead_shard.mjs");
-        assert!(driver::node(code).status().unwrap().success(), "it was held up");
     });
 }
