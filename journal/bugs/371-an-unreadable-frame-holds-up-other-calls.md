@@ -6,10 +6,11 @@
 
 **Cause.** Whoever cannot read a frame drops the connection, and all its calls are sent again together.
 
-**Fix.** **It is open.** A request in a frame has no length, so it cannot be passed over.
+**Fix.** A request that the previous release cannot read goes over connections of its own. Its row in the codec's table decides that, so a new operation needs no listing, and a new release does not compile until the first new row is named.
 
-**Test.** `known_bug_371_a_request_that_a_node_cannot_read_holds_up_no_other`.
+**Test.** `a_request_that_a_node_cannot_read_holds_up_no_other`. As an expected failure it had a node that could not read a `Read`. It now has one that cannot read `Resume`, as `158f405f` cannot.
+The first script needs nodes of format 3, which no longer serve beside this version.
 
-**Cost.** None.
+**Cost.** `clear_cap` and `resume` each dial anew. Every call but a payment is encoded once more.
 
-**What was tried.** Nothing was built. A client could ask each node for its newest format, and refuse what that node cannot read.
+**What was tried.** To ask each node for its newest format was not built: it needs a new operation itself, and a node may go back between the question and the request.

@@ -1,6 +1,6 @@
 //! The client that applications use, on tokio.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
 use access::{Credentials, TokenState};
 use tokio::time::Instant;
@@ -264,6 +264,14 @@ impl Client {
         ask!(self, Ask::Issue(currency, supply), Reply::Opened)
     }
 
+    /// One with connections of its own, so that a node which hangs up on it delays no other call.
+    async fn another_driver(&self) -> driver::Handle {
+        let routes = self.driver.map(self.timeout).await.unwrap_or_default();
+        let members = routes.spans().flat_map(|(_, route)| route.roster.members()).map(|member| &member.addr);
+        let nodes = BTreeSet::from_iter(members.chain(&*self.seeds).cloned());
+        driver::spawn(Vec::from_iter(nodes), self.credentials.clone(), self.driver.pin.clone(), false)
+    }
+
     pub(crate) async fn call(&self, asks: Vec<Ask>) -> Vec<Reply> {
         if asks.is_empty() {
             return Vec::new();
@@ -271,7 +279,8 @@ impl Client {
         let kinds: Vec<_> = asks.iter().map(Ask::kind).collect();
         // The clamp lets a caller say "for ever" with `Duration::MAX`.
         let deadline = Instant::now() + self.timeout.min(Duration::from_secs(u32::MAX.into()));
-        let replies = self.driver.call(self.on_behalf_of, asks, deadline).await;
+        let own_driver = if asks.iter().any(Ask::is_new) { Some(self.another_driver().await) } else { None };
+        let replies = own_driver.as_ref().unwrap_or(&self.driver).call(self.on_behalf_of, asks, deadline).await;
         let mut replies = replies.unwrap_or_else(|why| kinds.into_iter().map(|kind| kind.failed(why.into())).collect());
         if !self.may_read {
             replies.iter_mut().for_each(Reply::conceal_balance);

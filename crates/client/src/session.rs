@@ -150,6 +150,11 @@ impl Ask {
         }
     }
 
+    /// Whether a node of the previous release would hang up on it.
+    pub(crate) fn is_new(&self) -> bool {
+        self.payment().is_none() && self.clone().into_call().0.is_new()
+    }
+
     pub(crate) fn kind(&self) -> Kind {
         match self {
             Ask::Pay(..) | Ask::PayWith(..) => Kind::Paid,

@@ -14,8 +14,8 @@ use types::{
 };
 
 use crate::{
-    Addr, AdminOp, BackupName, DataOp, Fingerprint, Format, Intent, NodeRecord, NodesDigest, Op, Order, PeerOp, Policy,
-    PolicyDigest, PolicyEdit, Relay, Request, RouteVersion, Token, TokenId, Trust,
+    Addr, AdminOp, BackupName, DataOp, Fingerprint, Format, Formats, Intent, NodeRecord, NodesDigest, Op, Order,
+    PeerOp, Policy, PolicyDigest, PolicyEdit, Relay, Request, RouteVersion, Token, TokenId, Trust,
 };
 
 /// Names a variant of one of the enums, as a pattern or as a value.
@@ -88,6 +88,10 @@ const fn counts_from_zero(numbers: &[usize]) -> bool {
 
 /// The number of the row `Peer`.
 pub(crate) const PEER_OP: u32 = 19;
+
+/// The first row that the previous release cannot read.
+const FIRST_NEW_OP: u32 = 44;
+const _: () = assert!(matches!(Formats::OF_THIS_BUILD.oldest, Format::V4), "FIRST_NEW_OP is that of another release");
 
 /// No policy or node record reaches this version, so an order that names it only learns the present one.
 const NO_VERSION: Option<u64> = Some(u64::MAX);
@@ -199,6 +203,12 @@ const TAG: u64 = 0xf0f0 << 48;
 const TAG_MASK: u64 = 0xffff << 48;
 
 impl Op {
+    /// Whether a node of the previous release would hang up on it.
+    pub fn is_new(&self) -> bool {
+        let row = postcard::to_stdvec(self).and_then(|bytes| postcard::from_bytes::<u32>(&bytes));
+        row.expect("an operation could not be encoded") >= FIRST_NEW_OP
+    }
+
     /// The id of a request for this operation, from the caller's own number for the call. The response repeats the id.
     #[inline]
     pub fn request_id(&self, number: u64) -> u64 {
