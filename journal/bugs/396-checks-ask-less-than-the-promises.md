@@ -8,9 +8,11 @@
 
 **Fixed.** The judge allows 1 s and no late capture, and the `disaster` seeds keep their holds. Promise 32 and the fault model's "wrong alike" are back, and promises 25 and 30 reach further.
 
+An account with an unanswered `up_to` or closing is judged exactly until that call, and then by the count of its changes and the bounds of their sum (`an_account_with_an_unanswered_up_to_is_still_judged`).
+
 **What is left.**
 
 - Promise 33 still excepts a zone's loss (bug 264).
-- The checker judges no sums for an account with an unanswered `up_to` or closing, and nothing catches bug 250's plant.
+- Nothing catches bug 250's plant.
 - The simulator's archive loses no unsynced names, and no invariant says that a breaker stays closed for a shard that serves.
 - [Eight tests](../verification/test-changes-format-5.md#less-strict) became less strict with the fixes of format 5, and two outside scenes of clocks need new stories.

@@ -2020,3 +2020,8 @@ Where a refusal is unexplained, it now gives such a payment the cap that its cal
 - `known_bug_264_*` is now `a_shard_outlasts_any_zone_*`. It struck at the first roster of over three voters, and allowed 5 s. They strike at every roster, in both directions, and allow 2.
 - `a_number_of_which_one_of_three_zones_would_hold_half_is_refused` demanded that four be *accepted* in one zone and in four. It demands their refusal now, and acceptance only without zones (bug 343).
 - The simulator allowed one zone half of an even roster. It allows only a minority.
+## Each write is judged (bug 397), and bugs 367 and 371
+
+- The checker's tests of ranges, in `stalls.rs`, excuse single waits, so they still test the judge of ranges alone.
+- Bug 371's test sends a request that the previous release cannot read, where it sent a `Read`, and 100 of them where it sent 1,000.
+- Bug 367's expected failure runs with a limit of 1,024 open files. With 2,048 the same case must pass.

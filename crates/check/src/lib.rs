@@ -29,6 +29,7 @@ use crate::{attempts::Fate, mention::Mention, progress::Ranges, timeline::Timeli
 pub use crate::{
     feed::{Chain, FeedPage, check_chain, check_chains_agree},
     history::{Audit, Freeze, History, Open, Paid, Payment, Read, Release, Settlement, Time},
+    progress::GRACE,
     rules::Rulebook,
     run::{Outage, Run, TimedHandoff},
     slice::Slice,

@@ -30,8 +30,30 @@ pub struct Change {
     pub first: usize,
 }
 
+/// From the window `first_vague` on, the changes that need not go in any may be smaller than they say. Those windows are
+/// judged by their counts, and by the sum of all.
+pub fn fill_despite_vague(
+    windows: &[Window],
+    first_vague: usize,
+    changes: Vec<Change>,
+    verdict: &mut Verdict,
+) -> Result<(), usize> {
+    if first_vague == windows.len() {
+        return fill(windows, changes, verdict);
+    }
+    fill(&windows[..first_vague], changes.clone(), verdict)?;
+    let bound = |outer: fn(i64, i64) -> i64| -> i128 {
+        changes.iter().map(|it| i128::from(if it.last == usize::MAX { outer(it.amount, 0) } else { it.amount })).sum()
+    };
+    if !(bound(i64::min)..=bound(i64::max)).contains(&windows.iter().map(|window| window.sum).sum()) {
+        return Err(first_vague);
+    }
+    let counts = Vec::from_iter(windows.iter().map(|&window| Window { sum: 0, ..window }));
+    fill(&counts, changes.into_iter().map(|change| Change { amount: 0, ..change }).collect(), &mut Verdict::default())
+}
+
 /// Gives the first window that cannot be filled.
-pub fn fill(windows: &[Window], mut changes: Vec<Change>, verdict: &mut Verdict) -> Result<(), usize> {
+fn fill(windows: &[Window], mut changes: Vec<Change>, verdict: &mut Verdict) -> Result<(), usize> {
     changes.sort_unstable();
     let ranks_by = |key: fn(&Change) -> usize| {
         let mut ranks: Vec<usize> = (0..changes.len()).collect();

@@ -1,4 +1,5 @@
-//! Doing nothing does not pass: a range with writes waiting must answer one within 2 seconds.
+//! Doing nothing does not pass: a range with writes waiting must answer one within 2 seconds, and no write waits longer
+//! without an excuse.
 //!
 //! A *range* is a shard, and during a handoff also each half and the whole, so a busy half cannot hide a stalled
 //! one. A write belongs to its payer's range, and waits only until it is committed or rejected: settlement is the
@@ -6,7 +7,7 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use types::{AccountId, Key, Prefix};
+use types::{Key, Prefix};
 
 use crate::{History, Outage, Payment, Promise, Run, Time, TimedHandoff, Verdict, Violation, spread};
 
@@ -29,6 +30,8 @@ pub struct Ranges<'a> {
     /// In the order in which they began.
     outages: Vec<Outage>,
     ranges: Vec<Followed>,
+    /// Of each write by itself.
+    waits: Verdict,
 }
 
 #[derive(Clone)]
@@ -63,7 +66,7 @@ impl<'a> Ranges<'a> {
             let moving = run.handoffs.iter().filter(|it| it.handoff.moving() == prefix).map(|it| it.begun..it.ended);
             Followed { prefix, lives, moving: moving.collect(), waiting: None, verdict: Verdict::default() }
         };
-        Ranges { run, outages, ranges: lifetimes(run).into_iter().map(follow).collect() }
+        Ranges { run, outages, ranges: lifetimes(run).into_iter().map(follow).collect(), waits: Verdict::default() }
     }
 
     /// The payments that it takes must have ended before all that it has taken so far.
@@ -71,6 +74,7 @@ impl<'a> Ranges<'a> {
         let mut writes = spread::gather(parts, spread::size(parts), |part| {
             part.payments.iter().filter(&takes).map(|payment| Write::of(payment, self.run, &self.outages))
         });
+        writes.iter().for_each(|write| write.judge_wait(self.run, &self.outages, &mut self.waits));
         spread::sort_by_key(&mut writes, |write| write.key);
         self.ranges = spread::map(&self.ranges, writes.len(), |range| {
             let mut waiting = range.waiting.as_ref().map(|waiting| waiting.map(|payment| payment));
@@ -101,6 +105,7 @@ impl<'a> Ranges<'a> {
             }
             verdict.absorb(range.verdict);
         }
+        verdict.absorb(self.waits);
         verdict
     }
 }
@@ -108,12 +113,7 @@ impl<'a> Ranges<'a> {
 impl<'a> Write<'a> {
     fn of(payment: &'a Payment, run: &Run, outages: &[Outage]) -> Self {
         let (start, end) = (payment.start, payment.answered().min(run.end));
-        // Any replica can say that the payee exists, but only a majority that it does not, or what it has paid.
-        let hides = |outage: &Outage, payee: AccountId| {
-            let needs_majority = (run.opening)(payee).is_none() || payment.terms().refund_of.is_some();
-            outage.prefix.contains(payee.key()) && (outage.total || needs_majority)
-        };
-        let hides_payee = |outage: &&Outage| payment.payees().any(|payee| hides(outage, payee));
+        let hides_payee = |outage: &&Outage| hides_a_payee(outage, payment, run);
         let due = if end.since(start) > LIMIT {
             Time::from(deadline(start, outages.iter().filter(hides_payee)).since(LIMIT.into()))
         } else {
@@ -121,6 +121,25 @@ impl<'a> Write<'a> {
         };
         Write { key: payment.transfer.from.key(), start, due, end, payment }
     }
+
+    fn judge_wait(&self, run: &Run, outages: &[Outage], verdict: &mut Verdict) {
+        let Write { key, start, end, payment, .. } = *self;
+        let needed = outages.iter().filter(|it| it.prefix.contains(key) || hides_a_payee(it, payment, run));
+        if end.since(start) > LIMIT
+            && end > deadline(start.plus((run.excuse)(payment, end)), needed).plus(run.clock_error)
+        {
+            let what = format!("a write waited for {:?}", end.since(start));
+            verdict.report(Violation::new(Promise::Progress, what, [payment]));
+        }
+    }
+}
+
+/// Any replica can say that the payee exists, but only a majority that it does not, or what it has paid.
+fn hides_a_payee(outage: &Outage, payment: &Payment, run: &Run) -> bool {
+    payment.payees().any(|payee| {
+        let needs_majority = (run.opening)(payee).is_none() || payment.terms().refund_of.is_some();
+        outage.prefix.contains(payee.key()) && (outage.total || needs_majority)
+    })
 }
 
 /// By when a wait that began at `start` must end. `outages` are in the order in which they began.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use types::{Account, AccountId, Currency, Handoff, Prefix, Timestamp};
 
-use crate::Time;
+use crate::{Payment, Time};
 
 pub struct Run<'a> {
     /// Each account as it was before the first operation, with no receipt in flight. `None` if it did not exist.
@@ -24,6 +24,8 @@ pub struct Run<'a> {
     pub outages: Vec<Outage>,
     /// Whether nothing else hinders the other shards during an outage, such as a flood or a crowded machine.
     pub owes_isolation: bool,
+    /// How much longer than its range a payment that ended at this time may wait, as for the tester's own lag.
+    pub excuse: &'a (dyn Fn(&Payment, Time) -> Duration + Sync),
     /// The ranges that could not be read in the end. Their accounts are judged only by what was seen of them before.
     pub unreadable: Vec<Prefix>,
 }

@@ -32,6 +32,8 @@ struct Unnumbered<'a> {
     start: Time,
     end: Time,
     certain: bool,
+    /// It was never answered, and the ledger decides its amount: `amount` is then the most that it can be.
+    may_be_less: bool,
     by: Mention<'a>,
 }
 
@@ -43,8 +45,6 @@ pub struct Timeline<'a> {
     /// By sequence number.
     sightings: Vec<Sighting<'a>>,
     unnumbered: Vec<Unnumbered<'a>>,
-    /// A transfer was never answered whose amount the ledger decides, so no sum of the changes can be judged.
-    has_unknown_amount: bool,
 }
 
 impl<'a> Timeline<'a> {
@@ -53,7 +53,7 @@ impl<'a> Timeline<'a> {
         let clock_error = run.clock_error;
         let Account { sequence, balance, .. } = opening;
         let mut sightings = vec![Sighting { sequence, balance, start: Time(0), end: Time(0), debit: false, by: None }];
-        let (mut unnumbered, mut has_unknown_amount) = (Vec::new(), false);
+        let mut unnumbered = Vec::new();
         for by in mentions {
             let (start, end) = by.span();
             let end = end.plus(clock_error);
@@ -69,7 +69,6 @@ impl<'a> Timeline<'a> {
                 Mention::FeePayee(_, place) => fate.payment.terms().fees[usize::from(place)].amount.get(),
                 _ => fate.payment.transfer.amount.get(),
             };
-            has_unknown_amount |= fate.outcome().is_none() && fate.payment.terms().may_pay_less();
             match (by, fate.outcome()) {
                 (Mention::Payer(_), Some(Outcome::Committed { sequence, balance, .. })) => {
                     see(sequence.saturating_sub(1), balance.saturating_add(amount), false);
@@ -93,6 +92,7 @@ impl<'a> Timeline<'a> {
                     // Its receipt may still be in a shard that is gone.
                     certain: outcome.is_some()
                         && (fate.settled < Time::NEVER || run.is_readable(fate.payment.transfer.from)),
+                    may_be_less: outcome.is_none() && fate.payment.terms().may_pay_less(),
                     by,
                 }),
             }
@@ -102,14 +102,12 @@ impl<'a> Timeline<'a> {
             unnumbered.iter_mut().for_each(|it| it.certain &= Some(it.end) < last_start);
         }
         sightings.sort_by_key(|sighting| sighting.sequence);
-        Timeline { opening, sightings, unnumbered, has_unknown_amount }
+        Timeline { opening, sightings, unnumbered }
     }
 
     /// Reports at most one violation: after the first, nothing more about the account can be trusted.
     pub fn judge(&self, verdict: &mut Verdict) {
-        let explained = self
-            .check_sightings()
-            .and_then(|()| if self.has_unknown_amount { Ok(()) } else { self.check_windows(verdict) });
+        let explained = self.check_sightings().and_then(|()| self.check_windows(verdict));
         if let Err((what, shown_by)) = explained {
             let rejected = |by: &Mention| matches!(by, Mention::Payer(fate) if matches!(fate.outcome(), Some(Outcome::Rejected(_))));
             let promise = self.diagnose().unwrap_or(if shown_by.iter().take(2).any(rejected) {
@@ -176,10 +174,12 @@ impl<'a> Timeline<'a> {
         }
 
         let mut changes = Vec::with_capacity(self.unnumbered.len());
+        let mut first_vague = windows.len();
         for it in &self.unnumbered {
             let first = edges.partition_point(|edges| edges.closer.end < it.start);
             let end = edges.partition_point(|edges| edges.opener.start <= it.end);
             if first < end {
+                first_vague = if it.may_be_less { first_vague.min(first) } else { first_vague };
                 changes.push(Change { amount: it.amount, first, last: if it.certain { end - 1 } else { usize::MAX } });
             } else if it.certain {
                 let missed_by = self.sightings.iter().filter(|seen| seen.start > it.end).min_by_key(|seen| seen.start);
@@ -188,7 +188,7 @@ impl<'a> Timeline<'a> {
             }
         }
 
-        matching::fill(&windows, changes, verdict).map_err(|unfilled| {
+        matching::fill_despite_vague(&windows, first_vague, changes, verdict).map_err(|unfilled| {
             let (Window { count, sum }, edges) = (windows[unfilled], &edges[unfilled]);
             let next_opens = self.sightings.iter().filter(|seen| seen.sequence == edges.after.sequence);
             let latest = next_opens.max_by_key(|seen| seen.start).unwrap_or(edges.after);

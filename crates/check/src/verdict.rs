@@ -71,7 +71,7 @@ impl fmt::Display for Promise {
             Promise::Linearizable => "each account is linearizable",
             Promise::Conserved => "the total of money is constant",
             Promise::Answered => "every operation is answered",
-            Promise::Progress => "no range with a majority stalls for 2 seconds",
+            Promise::Progress => "no write to a range with a majority waits for 2 seconds",
             Promise::Frozen => "a frozen account pays nothing new, until it is thawed",
             Promise::Held => "held money is kept for its hold, which is closed once",
             Promise::Isolated => "while a shard is out, the others answer each call within a second",

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use check::{Outage, Run, Time};
+use check::{Outage, Payment, Run, Time};
 use client::{Ask, Reply};
 use ledger::{Account, AccountId, GroupId, Handoff, Marker, Prefix};
 use rustc_hash::FxHashMap;
@@ -63,6 +63,15 @@ impl World {
     /// Settles, has every account pay, reads them all, and checks the history. Progress is owed except during the
     /// `outages`.
     pub fn finish(&mut self, outages: Vec<Outage>) -> Result<(), Failure> {
+        self.finish_excusing(outages, |_, _| Duration::ZERO)
+    }
+
+    /// The same, but a single payment may wait longer, by its [excuse](Run::excuse).
+    pub fn finish_excusing(
+        &mut self,
+        outages: Vec<Outage>,
+        excuse: impl Fn(&Payment, Time) -> Duration + Sync,
+    ) -> Result<(), Failure> {
         let healed = self.now();
         self.settle()?;
         let issues = self.calls().iter().filter_map(|call| match call.ask {
@@ -95,6 +104,7 @@ impl World {
             handoffs: self.handoffs().to_vec(),
             outages,
             owes_isolation: true,
+            excuse: &excuse,
             unreadable: Vec::new(),
         };
         if let Some(violation) = check::check(&history, &run).violations.into_iter().next() {

@@ -87,6 +87,7 @@ pub fn run(opening: &(dyn Fn(AccountId) -> Option<Account> + Sync)) -> Run<'_> {
         handoffs: Vec::new(),
         outages: Vec::new(),
         owes_isolation: false,
+        excuse: &|_, _| Duration::ZERO,
         unreadable: Vec::new(),
     }
 }

@@ -102,3 +102,17 @@ fn a_retry_must_be_told_the_same_amount() {
         assert_eq!(broken(&history), expected);
     }
 }
+
+#[test]
+fn an_account_with_an_unanswered_up_to_is_still_judged() {
+    // The second payment asked for 15 and paid 10, which left 60.
+    for (balance, changes, is_possible) in [(60, 0, true), (54, 0, false), (71, 0, false), (60, 1, false)] {
+        let mut history = history(&[plain(1, None), step(2, 10, short_by(5, capped(5)), None)]);
+        let payment = &mut history.payments[1];
+        let request = payment.terms().request(payment.transfer);
+        (payment.transfer, payment.terms, payment.answer) = (request.transfer, request.terms.boxed(), None);
+        (history.finals[1].balance, history.finals[2].balance) = (balance, 200 - balance);
+        history.finals[1].sequence += changes;
+        assert_eq!(broken(&history) == [Promise::Answered, Promise::Progress], is_possible, "{balance} {changes}");
+    }
+}

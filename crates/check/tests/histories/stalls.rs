@@ -23,13 +23,13 @@ fn outage(prefix: &str, millis: Range<u64>, total: bool) -> Outage {
     Outage { prefix: prefix.parse().unwrap(), from: ms(millis.start), until: ms(millis.end), total }
 }
 
-/// Each half pays the other ten times a second, but half 1 answers nothing during `stall`.
+/// Each half pays the other ten times a second, but half 1 answers nothing during `stall`. Only the ranges are judged.
 fn judge(stall: Range<u64>, outages: &[Outage]) -> Verdict {
-    judge_answers(|start| if stall.contains(&start) { stall.end } else { start + 5 }, outages)
+    judge_answers(|start| if stall.contains(&start) { stall.end } else { start + 5 }, outages, Duration::MAX)
 }
 
 /// `end` gives the time at which half 1 answers a payment.
-fn judge_answers(end: impl Fn(u64) -> u64, outages: &[Outage]) -> Verdict {
+fn judge_answers(end: impl Fn(u64) -> u64, outages: &[Outage], excuse: Duration) -> Verdict {
     let opening = |id| Some(Account::new(id, model::currency(0.into()), 0, 0));
     let outcome = Outcome::Rejected(Rejection::InsufficientFunds { sequence: 0, balance: 0 });
     let mut history = History::default();
@@ -53,7 +53,10 @@ fn judge_answers(end: impl Fn(u64) -> u64, outages: &[Outage]) -> Verdict {
     let giver = Marker { prefix: Prefix::ROOT, epoch: Epoch(1), group: GroupId(1) };
     let handoff = Handoff { giver, receiver: Receiver::New(GroupId(2)) };
     let handoffs = vec![TimedHandoff { handoff, begun: ms(10_000), ended: ms(11_000), aborted: false }];
-    model::check_both_ways(&history, &Run { handoffs, outages: outages.to_vec(), ..model::run(&opening) })
+    model::check_both_ways(
+        &history,
+        &Run { handoffs, outages: outages.to_vec(), excuse: &|_, _| excuse, ..model::run(&opening) },
+    )
 }
 
 fn stalled(verdict: Verdict) -> bool {
@@ -62,10 +65,15 @@ fn stalled(verdict: Verdict) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "a wait of 8 s passed")]
-fn known_bug_397_one_payment_may_not_wait_long_though_the_others_are_answered() {
-    let verdict = judge_answers(|start| start + if start == 15_000 { 8000 } else { 5 }, &[]);
-    assert!(!verdict.holds(), "a wait of 8 s passed");
+fn one_payment_may_not_wait_long_though_the_others_are_answered() {
+    let is_late = |wait, outages: &[Outage], excuse| {
+        let end = |start| start + if start == 15_000 { wait } else { 5 };
+        stalled(judge_answers(end, outages, Duration::from_millis(excuse)))
+    };
+    assert_eq!([is_late(2_100, &[], 0), is_late(1_900, &[], 0)], [true, false]);
+    assert_eq!([is_late(8_000, &[], 5_900), is_late(8_000, &[], 6_100)], [true, false]);
+    let lost = [outage("1", 16_000..18_000, false)];
+    assert_eq!([is_late(8_100, &lost, 0), is_late(7_900, &lost, 0)], [true, false]);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Puts the recordings together with the final balances, and has the whole checked.
 
+mod excuses;
 #[cfg(test)]
 mod tests;
 
@@ -11,6 +12,7 @@ use rayon::prelude::*;
 use sysinfo::System;
 use wire::{Addr, Stage};
 
+use self::excuses::Excuses;
 use crate::{
     CALM,
     balances::Balances,
@@ -62,6 +64,12 @@ pub fn judge(
     // Only the drill's own nodes are known to share its clock.
     let is_skew = |event: &Event| matches!(event.action, Action::Fault { fault: Fault::Clock { .. }, .. });
     let has_true_clocks = watched.usage.is_some() && !scenario.events.iter().any(is_skew);
+    let tally = |batches: &[Packed]| {
+        Tally::of(batches.iter().flat_map(Packed::unpack), &picture.handoffs, &watched.occurrences, scenario.end(), end)
+    };
+    let shares = batches.par_chunks(batches.len().div_ceil(rayon::current_num_threads()).max(1));
+    let mut tally = shares.map(tally).reduce_with(Tally::join).unwrap_or_else(|| tally(&[]));
+    let excuses = Excuses::new(&scenario, &watched.occurrences, &tally, clock::date(start));
     let run = Run {
         opening: &book.opening(),
         supplies: vec![(book.currency, SUPPLY.get())],
@@ -72,6 +80,7 @@ pub fn judge(
         handoffs: picture.handoffs.iter().map(timed).collect(),
         outages,
         owes_isolation: scenario.expect.isolation,
+        excuse: &|payment, end| excuses.of(payment, end),
         unreadable: reading.unreadable,
     };
     let [operations, accounts] =
@@ -85,11 +94,6 @@ pub fn judge(
     let history = || batches.iter().chain(&finals).flat_map(Packed::unpack).map(|it| share(it, Slice::WHOLE, &run));
     let circumstances = feed::Circumstances { start, clock_error, has_true_clocks };
     let feed_lags = feed::judge(&watched.consumers, circumstances, history, &mut verdict)?;
-    let tally = |batches: &[Packed]| {
-        Tally::of(batches.iter().flat_map(Packed::unpack), &picture.handoffs, &watched.occurrences, scenario.end(), end)
-    };
-    let shares = batches.par_chunks(batches.len().div_ceil(rayon::current_num_threads()).max(1));
-    let mut tally = shares.map(tally).reduce_with(Tally::join).unwrap_or_else(|| tally(&[]));
     if run.unreadable.is_empty() {
         tally.exercised.note_final_sum();
     } else {

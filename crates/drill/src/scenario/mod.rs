@@ -145,6 +145,8 @@ pub struct Expect {
     pub isolation: bool,
     /// Some leader must fail, and no payment of its shards may then wait over a second.
     pub failover: bool,
+    /// From when more is offered than the cluster can carry, and by when it must have caught up.
+    pub overload: Option<[Seconds; 2]>,
 }
 
 impl Source {

@@ -87,6 +87,12 @@ pub(super) fn simulate(rng: &mut SmallRng, verbosity: u8) -> Result<Report, Fail
     {
         return Err(Failure::Stuck(format!("after {:?}, {open:?} has not ended", blow.fault)));
     }
-    world.finish(Vec::new())?;
+    // An old key needs the archive, and waits for a leader that can reach it.
+    let first_date = world.start_date().filter(|_| matches!(blow.fault, Fault::Archive { .. }));
+    let window = world.shape().limits.retry_window;
+    world.finish_excusing(Vec::new(), |payment, _| {
+        let asked = first_date.map(|date| date.plus(payment.start.since(Time(0))));
+        if Some(payment.transfer.id.date().plus(window)) < asked { OVERDUE } else { Duration::ZERO }
+    })?;
     conclude(&mut world)
 }

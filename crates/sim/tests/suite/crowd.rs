@@ -251,7 +251,8 @@ fn every_promise_holds_while_all_shards_are_overloaded_and_a_leader_dies() {
     crowd.offer(BEST_RATE / 3, 10);
     let seconds = crowd.seconds();
     assert!(seconds[16].p99 < 50 * MS);
-    crowd.world.finish(Vec::new()).unwrap();
+    let caught_up = check::Time::from(crowd.world.now() - 1_000 * MS);
+    crowd.world.finish_excusing(Vec::new(), |payment, _| caught_up.since(payment.start)).unwrap();
 }
 
 /// The test above, with the whole crowd and a split.

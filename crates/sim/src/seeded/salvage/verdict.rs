@@ -194,6 +194,7 @@ fn check(
         handoffs: Vec::new(),
         outages: vec![Outage { prefix: Prefix::ROOT, from: Time(0), until: Time::NEVER, total: true }],
         owes_isolation: false,
+        excuse: &|_, _| Duration::ZERO,
         unreadable: Vec::new(),
     };
     loop {
