@@ -77,5 +77,15 @@ They now count only once their node has listed the archive's revocations. Never 
 
 A drill's controls took an admin's token unchecked, and cannot check one, since they must heal a cut. They now take only the nodes' secret.
 
-**What no check can reach.** A node that is cut off still tells any token that it knows the routes, as each redirect does. To check those would put a round trip before payments.
+**The fifth fix, for a paused leader.** Two followers confirmed a revocation while their leader was paused and not yet replaced. It could then propose the token's payment, before their acknowledgements told it.
+Now, if any node is unconfirmed, the revoker reads an account through every shard's log. The leader that answers has the revocation from its quorum, every later one has it before it serves, and no earlier one can commit. A request that has waited is also checked again on its way to the leader.
+
+We had planned to put the token in each entry and the revocations in each shard's log. That needs the same entry in every shard before the answer, and gains nothing by it but four bytes for each command, state to carry through handoffs, and a wait for format 5. The read works with nodes of format 4.
+To have followers refuse such a leader's entries lost on paper too, since it sends them again once it has caught up.
+
+It costs a status from each node and a read in each shard, only while a node is unconfirmed. A shard that cannot serve then makes the answer a 503.
+The test is `a_revocation_is_not_confirmed_until_a_paused_leader_has_been_replaced`. Without the fix the revocation is confirmed. The payment itself was not seen in that run.
+A token that revokes itself by the library can read nothing afterwards. It reads before, and demands that every leader confirms. That misses a node which is elected between the two, and pauses.
+
+**What no check can reach.** A node that is cut off still tells any token that it knows the routes, as each redirect does. To check those would put a round trip before payments. A leader that does not know that it is deposed gives it events too, but has none from after the revocation.
 And if most of a shard's folders are put back and the archive never had the revocation, nothing in reach has it. A payment is lost in the same way.

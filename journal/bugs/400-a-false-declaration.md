@@ -12,4 +12,8 @@
 
 **Cost.** A declaration takes 4 s. Each node reads one more small object every 2 s.
 
-**What is left.** A node that is paused, or cut off from its fence, cannot answer: `known_bug_400_*`. The decision says why no check can find it.
+**The second fix.** A node that is paused, or cut off from its fence, cannot answer. That is the likely case: a region is cut off, and is taken for dead. Nodes now list their addresses at the fence, and the word counts only if each address refuses a connection.
+Otherwise the restore goes on, and waits for the leases. `--destroyed`, which `fence` now takes too, accepts silence. It costs a planned restore nothing, and 16.5 minutes if a machine is off and only declared stopped. Each look makes two more small reads.
+The tests are `a_node_that_is_cut_off_from_its_fence_and_declared_stopped_is_waited_for` and `a_machine_that_does_not_answer_is_waited_for_*`. Both fail without it.
+
+**What no check can find** is in the decision. `known_bug_400_*` shows one such case: the nodes are stopped as declared, and are then started without their fence.

@@ -12,4 +12,7 @@
 
 **Cost.** One request every 3 s at each node that has written a file, one for each write, and up to 8 and a pass over the buckets at each election.
 
-**What is left.** The finding is kept in memory, and a later leader looks only for newer files: `known_bug_414_*`. A slow pass over all of history would end that, and has not been tried.
+**The second fix.** The finding was kept in memory, and a later leader looked only for newer files. A node now notes each missing file in the archive, under `missing/`, and looks for those when it starts. A new leader also looks for every file in one bucket's catalogue, which has up to eight of each age.
+That costs a listing at each start, and at most about 60 requests at an election. The tests are `a_file_that_was_once_missed_is_reported_until_it_is_back`, which fails without it, and `a_missing_file_is_reported_after_later_files_and_a_restart`, which failed only sometimes.
+
+A slow pass over all of history lost on paper. A file every ten seconds makes 3 million a year for each shard, so at five requests a second a pass takes a week, and each restart begins it again. `backups check` makes that pass at full speed, and the guide asks for it before the old place is deleted.

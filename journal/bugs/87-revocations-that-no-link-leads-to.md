@@ -30,3 +30,7 @@ On real processes, tokens were revoked along a chain of five replacements, with 
 
 **What is left.** The last release cannot be changed, so the token works for as long as that runs, and the guide now says to revoke it again. It then works until a node of this release has read the archive that has the revocation.
 A restore mends an ancestor's fence that leads to no archive, since otherwise the next could miss the live cluster ([bug 41](41-broken-chain-of-fences.md)). If that archive was only unmounted, and the last release had replaced its cluster, its revocations are passed over.
+
+**The second fix.** A node served while it could not read an ancestor. To take no token meanwhile would let an old archive stop the ledger at every start, but the ancestors need to be read only once.
+A restore is now refused unless it reads them all, or is given `--skip-history-check`. A cluster that 0.1.0 restored has no fence, and its nodes found one only after they have read them. Until then it has no lease, and takes tokens only for status.
+The test is `a_cluster_that_an_early_version_restored_takes_no_token_*`, which fails without the fix. If `158f405f` has founded that fence, its nodes ask every minute, as before.

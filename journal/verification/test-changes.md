@@ -2025,3 +2025,10 @@ Where a refusal is unexplained, it now gives such a payment the cap that its cal
 - The checker's tests of ranges, in `stalls.rs`, excuse single waits, so they still test the judge of ranges alone.
 - Bug 371's test sends a request that the previous release cannot read, where it sent a `Read`, and 100 of them where it sent 1,000.
 - Bug 367's expected failure runs with a limit of 1,024 open files. With 2,048 the same case must pass.
+## Expected failures of the fence that now pass
+
+No second reader has checked these yet.
+
+- Those of bugs 414 and 453 have the same bodies. That of 400 asserts more, and a new `known_bug_400_*` has the case that is left.
+- That of 451 waited until the node had archived to the old folder, which it now never does. It waits for the finding, and then gives the node the new folder.
+- That of 87 asked for a 401 while nothing in reach had the revocation. It now also takes the fence away, as a restore by 0.1.0 leaves it, and asserts that the token is refused in any way.

@@ -71,7 +71,12 @@ impl Rotation {
         if !file.exists() {
             return Ok(Finish);
         }
-        read_text(&file)?.trim().parse().with_context(|| format!("{} is damaged", file.display()))
+        read_text(&file)?
+            .split_whitespace()
+            .next()
+            .unwrap_or_default()
+            .parse()
+            .with_context(|| format!("{} is damaged", file.display()))
     }
 
     /// Writes the files of the next step, or those of the last step again.
@@ -88,7 +93,8 @@ impl Rotation {
         if last == Finish {
             self.begin()?;
         }
-        write(&self.step_file(), &step.to_string())?;
+        // The program with four steps cannot read this. It would skip `distrust`, and show the new secret to the old authority.
+        write(&self.step_file(), &format!("{step} (of five steps)"))?;
         let [old, new] = &self.generations();
         match step {
             Prepare => self.install((old, Some(new)), (old, Some(new))),

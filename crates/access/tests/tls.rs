@@ -164,6 +164,19 @@ fn no_step_of_a_rotation_shows_the_new_secret_to_whoever_has_the_old_credentials
 }
 
 #[test]
+fn the_program_with_four_steps_cannot_go_on_with_a_rotation() {
+    let (_, authority, _dir) = node(None);
+    let rotation = Rotation(authority);
+    for step in [RotationStep::Prepare, RotationStep::Switch] {
+        rotation.take(step).unwrap();
+        let noted = std::fs::read_to_string(rotation.0.0.join("rotation/step")).unwrap();
+        // That is how it reads the file.
+        assert!(noted.trim().parse::<RotationStep>().is_err());
+        assert_eq!(rotation.last_step().unwrap(), step);
+    }
+}
+
+#[test]
 fn a_write_that_fails_leaves_nothing_that_a_second_run_takes_as_made() {
     for file in ["admin.token", "node/secret", "ca.key", "ca.pem", "node/ca.pem", "node/node.key", "node/node.pem"] {
         let dir = tempfile::tempdir().unwrap();

@@ -69,6 +69,17 @@ pub enum Error {
         "a node of cluster {0:016x} still runs, and has just answered at its fence; stop every one, or do not declare it stopped"
     )]
     StillRuns(u64),
+    #[error("the object `{1}` at {0} is damaged; delete it")]
+    DamagedNote(Location, &'static str),
+    #[error("the revocations of an earlier cluster cannot be read: {0}")]
+    RevocationsUnread(Box<Error>),
+    #[error(
+        "this node's `--archive` is a copy, or a place that the archive has left; give it the right one, or if this is it, run \
+         `pennyrail fence --archive` with it, and `--move-to` with the fence's place"
+    )]
+    Moved,
+    #[error("no history is written until this node has read at the fence's place that the archive has not been moved")]
+    MayHaveMoved,
     #[error("{0} {1}; keep the fence in the archive itself, or in an empty folder or prefix outside it")]
     UnfitPlace(Location, &'static str),
     #[error(
@@ -103,9 +114,13 @@ impl Error {
             | Error::LinkNotCopied(_)
             | Error::NotAwaited(_)
             | Error::StillRuns(_)
+            | Error::DamagedNote(..)
             | Error::WrongSuccessor(_)
             | Error::UnfitPlace(..)
             | Error::FenceIsFolder(_) => "the fence cannot be used",
+            Error::RevocationsUnread(_) => "the revocations of an earlier cluster cannot be read",
+            Error::Moved => "the archive has been moved or copied, and this node has the wrong place",
+            Error::MayHaveMoved => "the fence has not been read, which says where the archive is",
             Error::Folder(_) => "the archive's folder cannot be made",
         }
     }

@@ -47,7 +47,7 @@ pub struct FenceState {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Place {
+pub(crate) struct Place {
     address: String,
     /// What tells the place from a copy that has been given its address: a folder's inode, or a bucket's server.
     identity: String,
@@ -138,9 +138,10 @@ impl Fence {
         archive.create_link(&first).await
     }
 
-    /// Begins the chain of a cluster that an earlier version has founded.
+    /// Begins the chain of a cluster that an earlier version has founded. If that restored it, it applied no revocations.
     pub async fn found_late(archive: &Archive) -> Result<(), Error> {
         archive.verify().await?;
+        archive.store_revocations(&Vec::from_iter(archive.ancestors_revocations().await?)).await?;
         archive.create_link(&FenceState::late(archive.describe().await?)).await
     }
 
@@ -224,6 +225,7 @@ impl Fence {
     /// back, leads nodes and restores alike to the fence that was [made anew](Fence::recreate), unless it was closed first.
     pub async fn reconcile(&self, archive: &Archive) -> Result<(), Error> {
         archive.keep_link(&self.state).await?;
+        self.place.store.mark().await?;
         let Some(next) = archive.link(self.state.number + 1).await? else { return Ok(()) };
         self.place.keep_link(&next).await
     }
@@ -254,8 +256,7 @@ impl Fence {
         self.check_open()?;
         let mut next = self.state.clone().changed(change)?;
         if let Some(location) = &change.place {
-            let place = self.archive.as_ref().unwrap_or(&self.place).prepare_move(location).await?;
-            place.take_revocations(&self.place).await?;
+            let place = self.archive.as_ref().unwrap_or(&self.place).prepare_move(location, Some(&self.place)).await?;
             next.place = place.describe().await?;
         }
         self.append(next).await
@@ -271,9 +272,11 @@ impl Fence {
     /// can reach the place any more, and that the cluster was not replaced there.
     pub async fn recreate(archive: &Archive, change: &FenceChange) -> Result<Fence, Error> {
         archive.verify().await?;
-        let place = archive.prepare_move(change.place.as_ref().unwrap_or(&archive.location)).await?;
+        let was_copy = archive.store.is_copy().await?;
+        let place = archive.prepare_move(change.place.as_ref().unwrap_or(&archive.location), None).await?;
         let described = place.describe().await?;
-        if archive.latest_link().await.is_ok_and(|last| last.is_some_and(|last| last.place == described))
+        if !was_copy
+            && archive.latest_link().await.is_ok_and(|last| last.is_some_and(|last| last.place == described))
             && let Ok(mut fence) = Fence::find_original(archive).await
         {
             return fence.change(change).await.map(|()| fence);
@@ -404,25 +407,19 @@ impl Archive {
         compute(move || Archive::connect(location, cluster, variables)).await
     }
 
-    async fn claim_other(&self, location: &Location) -> Result<Archive, Error> {
+    pub(crate) async fn claim_other(&self, location: &Location) -> Result<Archive, Error> {
         let place = self.vacant_place(location).await?;
         place.claim().await.map(|()| place)
     }
 
-    /// A move of the fence is also how an operator says that the archive has moved, to here or to the new place.
-    async fn prepare_move(&self, location: &Location) -> Result<Archive, Error> {
-        let place = self.claim_other(location).await?;
-        self.adopt_copy().await?;
-        place.take_revocations(self).await?;
-        place.adopt_copy().await.map(|()| place)
-    }
-
-    async fn describe(&self) -> Result<Place, Error> {
+    pub(crate) async fn describe(&self) -> Result<Place, Error> {
         match self.location.clone() {
             Location::Folder(folder) => {
+                // A copy on a new volume often gets the same inode.
+                let kind = if self.store.is_copy().await? { "a copy with inode" } else { "inode" };
                 let describe = move || {
                     let address = folder.canonicalize()?.display().to_string();
-                    Ok(Place { address, identity: format!("inode {}", fs::metadata(folder.join(OWNER))?.ino()) })
+                    Ok(Place { address, identity: format!("{kind} {}", fs::metadata(folder.join(OWNER))?.ino()) })
                 };
                 compute(describe)
                     .await

@@ -12,7 +12,11 @@ use std::{
     ops::Range,
     os::unix::fs::MetadataExt,
     path::{self, Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::UNIX_EPOCH,
 };
 
 use bytes::Bytes;
@@ -32,13 +36,17 @@ use crate::{Error, HISTORY, Location, OWNER, clock, compute, object::Object, own
 const PIECE_BYTES: usize = 128 << 10;
 /// A listing is read in pieces of this size, each of about a thousand names.
 const LISTING_BYTES: usize = 64 << 10;
-/// A file that holds the number of its own inode, which a copy of it does not have. On a file system that does not keep
-/// those numbers an operator empties it, and it then fits any.
+/// A file that holds the number of its own inode and the time of its birth, which a copy of it does not have. On a file system that does
+/// not keep those an operator empties it, and it then fits any.
 pub(crate) const ORIGINAL: &str = "original";
+/// New volumes number their first files alike, and NFS may tell no birth. So [`ORIGINAL`] passes over a random number of inodes.
+const SKIPPED_INODES: Range<usize> = 32..160;
 /// An old copy's marks would hide that a shard has been rolled back, so they are not even read.
 const MARKS: &str = "marks";
 /// What would be lost if a copy took it. The rest is written by commands that may be meant for a copy, such as a restore.
 const WRITTEN_BY_NODES: [&str; 5] = [HISTORY, MARKS, "backups/", "revoked/", "probes/"];
+const ONLY_A_COPY: &str = "this folder is only a copy of the archive. Mount the original, or if the archive has been moved \
+                           here, run `pennyrail fence --move-to` with the fence's place";
 
 /// Makes a folder and any missing ancestors, and returns its canonical path. Syncing what is inside a folder does not
 /// make its own name durable, so without this a power cut could take the folder and all that is in it.
@@ -62,6 +70,8 @@ pub(crate) struct Folder {
     path: Arc<Path>,
     /// The cluster whose archive it must be. With none, any will do.
     cluster: Option<u64>,
+    /// Once it has had [`ORIGINAL`], a folder without that is a copy from an earlier version.
+    was_marked: Arc<AtomicBool>,
 }
 
 /// How a file is written.
@@ -74,7 +84,7 @@ pub(crate) enum Pace {
 
 impl Folder {
     pub fn new(path: &Path, cluster: Option<u64>) -> Folder {
-        Folder { path: path.into(), cluster }
+        Folder { path: path.into(), cluster, was_marked: Arc::default() }
     }
 
     pub async fn owner(&self) -> Result<Option<Bytes>, Error> {
@@ -126,12 +136,22 @@ impl Folder {
                     Err(Error::Foreign(location()))
                 }
                 (Some((root, _)), _) => {
-                    let checked = if path.starts_with(MARKS) { root.refuse_copy().map(drop) } else { Ok(()) };
+                    let checked = folder.check_mark(&root, &path);
                     checked.and_then(|()| request(&root, &path)).map_err(|error| folder.failure(&path, error))
                 }
             }
         })
         .await
+    }
+
+    fn check_mark(&self, root: &OpenFolder, path: &str) -> io::Result<()> {
+        if self.cluster.is_some() {
+            let is_marked = if path.starts_with(MARKS) { root.refuse_copy()? } else { root.size(ORIGINAL)?.is_some() };
+            if self.was_marked.fetch_or(is_marked, Relaxed) && !is_marked && is_written_by_nodes(path) {
+                return Err(io::Error::other(ONLY_A_COPY));
+            }
+        }
+        Ok(())
     }
 
     /// What the path leads to now, and the object there that names its owner. None if either is missing.
@@ -182,7 +202,7 @@ impl OpenFolder {
 
     /// Fails if a file at `path` would be lost in a copy. An archive of an earlier version is marked at its first write.
     pub fn admit_write(&self, path: &str) -> io::Result<()> {
-        if WRITTEN_BY_NODES.iter().any(|area| path.starts_with(area)) && !self.refuse_copy()? {
+        if is_written_by_nodes(path) && !self.refuse_copy()? {
             // A node may have the right to write only in the subfolders.
             _ = self.mark_as_original();
         }
@@ -200,25 +220,33 @@ impl OpenFolder {
 
     /// Returns whether the folder is marked.
     fn refuse_copy(&self) -> io::Result<bool> {
-        let advice = "this folder is only a copy of the archive. Mount the original, or if the archive has been moved here, run \
-                      `pennyrail fence --move-to` with the fence's place";
         match self.is_original()? {
-            Some(false) => Err(io::Error::other(advice)),
+            Some(false) => Err(io::Error::other(ONLY_A_COPY)),
             is_original => Ok(is_original.is_some()),
         }
     }
 
-    fn is_original(&self) -> io::Result<Option<bool>> {
+    /// None if the folder is not marked.
+    pub fn is_original(&self) -> io::Result<Option<bool>> {
         let Some(mut file) = found(self.open(ORIGINAL, OFlags::RDONLY))? else { return Ok(None) };
         let mut named = Vec::new();
         file.read_to_end(&mut named)?;
-        Ok(Some(named.trim_ascii().is_empty() || named == file.metadata()?.ino().to_string().as_bytes()))
+        // Only some of the machines that share a folder may be told a file's birth.
+        let (named, own) = (String::from_utf8_lossy(&named), traits(&file)?);
+        Ok(Some(named.split_whitespace().zip(&own).all(|(named, own)| named == own)))
     }
 
     fn mark_as_original(&self) -> io::Result<()> {
-        let staged = self.stage(ORIGINAL, &[], Pace::AtOnce)?;
+        let skip = |_| {
+            let name = staged_name(ORIGINAL);
+            self.open(&name, OFlags::WRONLY | OFlags::CREATE).ok().map(|_| name)
+        };
+        let skipped = Vec::from_iter((0..rand::random_range(SKIPPED_INODES)).map_while(skip));
+        let staged = self.stage(ORIGINAL, &[], Pace::AtOnce);
+        skipped.iter().for_each(|name| _ = self.delete(name));
+        let staged = staged?;
         let mut file = self.open(&staged, OFlags::WRONLY)?;
-        file.write_all(file.metadata()?.ino().to_string().as_bytes())?;
+        file.write_all(traits(&file)?.join(" ").as_bytes())?;
         file.sync_all()?;
         renameat(&self.0, staged, &self.0, ORIGINAL)?;
         self.0.sync_all()
@@ -322,7 +350,7 @@ impl OpenFolder {
 
     /// Writes and syncs a file under a name that means nothing to the archive, and gives that name.
     fn stage(&self, name: &str, contents: &[u8], pace: Pace) -> io::Result<String> {
-        let staged = format!("{name}#{}", rand::random::<u64>());
+        let staged = staged_name(name);
         let mut file = self.open(&staged, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
         let written = match pace {
             Pace::AtOnce => file.write_all(contents),
@@ -342,6 +370,22 @@ impl OpenFolder {
     fn open(&self, path: &str, flags: OFlags) -> io::Result<File> {
         Ok(openat(&self.0, path, flags | OFlags::CLOEXEC, Mode::from(0o666))?.into())
     }
+}
+
+fn is_written_by_nodes(path: &str) -> bool {
+    WRITTEN_BY_NODES.iter().any(|area| path.starts_with(area))
+}
+
+fn staged_name(name: &str) -> String {
+    format!("{name}#{}", rand::random::<u64>())
+}
+
+/// What tells a file from its copies.
+fn traits(file: &File) -> io::Result<Vec<String>> {
+    let metadata = file.metadata()?;
+    let birth = metadata.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok()).filter(|it| !it.is_zero());
+    // Protocols round the nanoseconds differently.
+    Ok([metadata.ino().to_string()].into_iter().chain(birth.map(|it| it.as_micros().to_string())).collect())
 }
 
 /// A file system that can only be read, such as an image, has no sync and needs none.

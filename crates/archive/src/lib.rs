@@ -17,10 +17,14 @@ mod file;
 mod filter;
 mod folder;
 mod gateway;
+mod holders;
 mod index;
 mod lineage;
 mod location;
 mod marks;
+mod missing;
+mod moves;
+mod notes;
 mod object;
 mod pages;
 mod reader;
@@ -52,7 +56,9 @@ use crate::{
     store::Store,
 };
 pub use fence::{Fence, FenceChange, FenceState};
+pub use holders::Sign;
 pub use index::VERSION;
+pub use roll_call::{Declared, Doubt};
 
 /// Holds the id of the cluster that the archive belongs to.
 const OWNER: &str = "cluster";
@@ -237,6 +243,11 @@ fn owner_in(object: &[u8]) -> Option<u64> {
 fn path(id: FileId) -> Path {
     let midnight = DateTime::from_timestamp_millis(id.day().start().0 as i64).expect("a file's day has no date");
     format!("{HISTORY}date={}/{id}.parquet", midnight.date_naive()).into()
+}
+
+/// The file whose id is displayed so.
+fn file_named(name: &str) -> Option<FileId> {
+    u64::from_str_radix(name, 16).ok()?.try_into().ok().map(FileId)
 }
 
 fn probe_path(name: u64) -> Path {

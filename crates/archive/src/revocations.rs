@@ -3,7 +3,8 @@
 //!
 //! **Invariant:** an archive never loses its way to a revocation. Readers follow every link, to ancestors and along fences, and
 //! a fence is changed only once its own archive holds all the revocations that it led to. No link leads to a rehearsal.
-//! A copy of the archive lacks the later ones. So they are kept at the fence's place too, where every replacement goes.
+//! A copy of the archive lacks the later ones. So they are kept at the fence's place too, where every replacement goes:
+//! when it closes the fence, and again when the old leases have ended.
 
 use std::collections::BTreeSet;
 
@@ -17,9 +18,10 @@ use crate::{Archive, Error, Fence, Location, lineage::Ancestors};
 const FOLDER: &str = "revoked";
 
 impl Archive {
-    /// Stores those that the archive does not have yet, and returns those that it had.
+    /// Stores those that the archive does not have yet, and returns those that it had. A fenced archive takes them too, since its
+    /// nodes confirm revocations until they have seen that.
     pub async fn write_revocations(&self, revoked: &[Fingerprint]) -> Result<BTreeSet<Fingerprint>, Error> {
-        self.verify().await?;
+        self.check_owner().await?;
         self.add_revocations(revoked, async |path| self.store.create(&path, Bytes::new()).await.map(drop)).await
     }
 
@@ -34,6 +36,33 @@ impl Archive {
             revoked.extend(self.other(place).await?.own_revocations().await?);
         }
         Ok(())
+    }
+
+    /// Stores here, and at the place of this archive's `fence`, what a replaced cluster has revoked since the restore.
+    pub async fn take_late_revocations(&self, replaced: u64, fence: &Fence) -> Result<(), Error> {
+        let take = async {
+            let Some(place) = self.replaced_fence(replaced).await? else { return Ok(()) };
+            place.check_owner().await?;
+            self.take_revocations(&place).await?;
+            fence.place().take_revocations(self).await
+        };
+        take.await.map_err(|why| Error::RevocationsUnread(why.into()))
+    }
+
+    /// What this archive leads to. It fails unless every ancestor can be read.
+    pub async fn ancestors_revocations(&self) -> Result<BTreeSet<Fingerprint>, Error> {
+        let mut revoked = BTreeSet::new();
+        for location in Ancestors::list(&self.store).await? {
+            let read = async { Archive::open_with(location, &self.variables).await?.own_revocations().await };
+            revoked.extend(read.await.map_err(|why| Error::RevocationsUnread(why.into()))?);
+        }
+        // An ancestor's fence may lead to a restore that was abandoned and deleted.
+        _ = self.gather_revocations(&mut revoked).await;
+        Ok(revoked)
+    }
+
+    pub(crate) async fn check_owner(&self) -> Result<(), Error> {
+        (self.owner().await? == self.cluster).then_some(()).ok_or_else(|| Error::Foreign(self.location.clone()))
     }
 
     /// Stores here all that another place of this cluster has.
@@ -73,9 +102,7 @@ impl Archive {
     /// Adds what has been revoked in every archive to which any path of ancestors and fences leads. If one of them cannot be
     /// read, it fails, after it has read the others. It writes nothing.
     pub async fn gather_revocations(&self, revoked: &mut BTreeSet<Fingerprint>) -> Result<(), Error> {
-        if self.owner().await? != self.cluster {
-            return Err(Error::Foreign(self.location.clone()));
-        }
+        self.check_owner().await?;
         let mut locations = vec![self.location.clone()];
         let (mut result, mut read) = (self.gather_own(revoked, &mut locations).await, 1);
         while let Some(location) = locations.get(read).cloned() {
@@ -108,7 +135,7 @@ impl Archive {
         Ok(())
     }
 
-    pub(crate) async fn own_revocations(&self) -> Result<BTreeSet<Fingerprint>, Error> {
+    pub async fn own_revocations(&self) -> Result<BTreeSet<Fingerprint>, Error> {
         let names = self.store.names(&FOLDER.into()).await?;
         Ok(names.iter().filter_map(|name| FromHex::from_hex(name).ok()).map(Fingerprint).collect())
     }

@@ -1,15 +1,16 @@
 //! Checks an operator's word that a cluster has stopped, by asking its nodes through the place of their fence.
 //!
-//! **Invariant:** a cluster is said to run only if one of its nodes has answered during the call. Silence proves nothing, since
-//! a node may be paused or cut off, so it never takes the place of that word.
+//! **Invariant:** a cluster is said to run only if one of its nodes has answered during the call. Silence there proves nothing, since
+//! a node may be paused or cut off. So the word is doubted unless [the nodes' addresses](crate::holders) bear it out.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use tokio::time::{sleep, timeout};
+use wire::ClusterId;
 
-use crate::{Archive, Error, Fence, store::Store};
+use crate::{Archive, Error, Fence, Sign, holders::liveliest, store::Store};
 
 /// Both are beside the links, where every node may write.
 const QUESTION: &str = "leases/roll-call";
@@ -37,27 +38,66 @@ impl Fence {
     }
 }
 
+/// An operator's word about a cluster.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Declared {
+    Stopped,
+    /// Its machines, and its fence's place, may then be silent.
+    Destroyed,
+}
+
+impl Declared {
+    /// The word about a cluster, given the lists of both kinds.
+    pub fn of(cluster: u64, stopped: &[ClusterId], destroyed: &[ClusterId]) -> Option<(u64, Declared)> {
+        let lists = [(destroyed, Declared::Destroyed), (stopped, Declared::Stopped)];
+        lists.into_iter().find_map(|(list, word)| list.contains(&ClusterId(cluster)).then_some((cluster, word)))
+    }
+}
+
+/// Why a cluster's leases must be waited for, whatever has been declared.
+#[derive(Debug, thiserror::Error)]
+#[error("cluster {cluster:016x} may still run: {why}")]
+pub struct Doubt {
+    pub cluster: u64,
+    why: String,
+}
+
 impl Archive {
-    /// Fails if a node answers for any of these clusters, which are this archive's or have replaced it.
-    pub async fn check_stopped(&self, clusters: impl IntoIterator<Item = u64>) -> Result<(), Error> {
-        let check = async |cluster| match timeout(ROLL_CALL_TIMEOUT, self.call_roll(cluster)).await {
-            Ok(Ok(true)) => Err(Error::StillRuns(cluster)),
-            Ok(Ok(false) | Err(_)) | Err(_) => Ok(()),
+    /// Checks the word about each cluster, which is this archive's, with this `fence`, or one that it waits for. It fails if a node
+    /// answers.
+    pub async fn check_stopped(
+        &self,
+        fence: Option<&Fence>,
+        words: impl IntoIterator<Item = (u64, Declared)>,
+    ) -> Result<Vec<Doubt>, Error> {
+        let check = async |(cluster, word)| {
+            let sign = timeout(ROLL_CALL_TIMEOUT, self.call_roll(fence, cluster)).await;
+            let why = match (sign.unwrap_or(Err(Error::TimedOut(ROLL_CALL_TIMEOUT))), word) {
+                (Err(error @ Error::StillRuns(_)), _) => return Err(error),
+                (Ok(None | Some((Sign::Refuses, _))), _) => return Ok(None),
+                (Ok(Some((Sign::Silent, _))) | Err(_), Declared::Destroyed) => return Ok(None),
+                (Ok(Some((sign, address))), _) => format!("its node's address {address} {sign}"),
+                (Err(error), _) => error.to_string(),
+            };
+            Ok(Some(Doubt { cluster, why }))
         };
-        try_join_all(clusters.into_iter().map(&check)).await.map(drop)
+        Ok(try_join_all(words.into_iter().map(&check)).await?.into_iter().flatten().collect())
     }
 
-    async fn call_roll(&self, cluster: u64) -> Result<bool, Error> {
-        let mut archive = self.patient();
-        while archive.cluster != cluster {
-            let Some(next) = archive.successor().await? else { return Ok(false) };
-            archive = next;
-        }
-        let place = Fence::find(&archive).await?.place().store.clone();
-        let is_answered = ask(&place).await;
+    async fn call_roll(&self, fence: Option<&Fence>, cluster: u64) -> Result<Option<(Sign, String)>, Error> {
+        let (own, replaced) = (fence.map(Fence::place), self.replaced_fence(cluster).await?);
+        let (place, successor) = if cluster == self.cluster { (own, None) } else { (replaced.as_ref(), own) };
+        let Some(place) = place else { return Ok(None) };
+        place.check_owner().await?;
+        let is_answered = ask(&place.store).await;
         // The answer stays, for a rival may not have read it yet.
-        _ = place.delete(&QUESTION.into()).await;
-        is_answered
+        _ = place.store.delete(&QUESTION.into()).await;
+        if is_answered? {
+            return Err(Error::StillRuns(cluster));
+        }
+        // New nodes often take the old ones' addresses.
+        let taken = if let Some(successor) = successor { successor.holders().await? } else { BTreeSet::new() };
+        Ok(liveliest(&place.holders().await? - &taken).await)
     }
 }
 

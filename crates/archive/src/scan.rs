@@ -1,13 +1,13 @@
 //! Reads whole files of history, for tools. Nodes only ever read small parts of them.
 
-use std::{collections::HashSet, num::NonZeroU64};
+use std::collections::HashSet;
 
 use ledger::{FileId, Key, Link, Record, WholeFile};
 
 use crate::{
     Archive, Error,
     columns::{self, RowGroup},
-    compute,
+    compute, file_named,
     index::{Group, Index},
     path,
 };
@@ -25,10 +25,7 @@ impl Archive {
     pub async fn own_files(&self) -> Result<Vec<FileId>, Error> {
         let mut objects = self.store.objects(&"history".into()).await?;
         objects.sort_by_key(|object| object.written);
-        let files = objects.iter().filter_map(|object| {
-            let name = object.path.filename()?.strip_suffix(".parquet")?;
-            NonZeroU64::new(u64::from_str_radix(name, 16).ok()?).map(FileId)
-        });
+        let files = objects.iter().filter_map(|object| file_named(object.path.filename()?.strip_suffix(".parquet")?));
         Ok(files.collect())
     }
 

@@ -14,7 +14,7 @@ use object_store::{aws::AmazonS3Builder, path::Path};
 use tokio::time::timeout;
 
 use crate::{
-    Error, Location, OWNER,
+    Error, HISTORY, Location, OWNER,
     bucket::Bucket,
     clock::Shown,
     folder::{Folder, OpenFolder, Pace},
@@ -122,6 +122,17 @@ impl Store {
             Place::Folder(folder) => folder.with("", |root, _| root.adopt_copy()).await,
             Place::Bucket(_) => Ok(()),
         }
+    }
+
+    /// Whether it is a copy of a folder, which nobody has adopted.
+    pub async fn is_copy(&self) -> Result<bool, Error> {
+        let of_folder = |root: &OpenFolder, _: &str| Ok(root.is_original()? == Some(false));
+        self.send(Limit::Write, &Path::default(), of_folder, async |_, _| Ok(false)).await
+    }
+
+    /// Marks a folder of an earlier version, so that its copies can be told from it.
+    pub async fn mark(&self) -> Result<(), Error> {
+        self.send(Limit::Write, &Path::default(), |root, _| root.admit_write(HISTORY), async |_, _| Ok(())).await
     }
 
     pub async fn get(&self, path: &Path) -> Result<Option<Bytes>, Error> {

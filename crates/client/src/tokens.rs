@@ -7,8 +7,11 @@
 //! meets a voter that has the revocation, or that has named the node to the revoker. For the same reason, only a majority
 //! of every shard's voters can say that there is no such token.
 //!
-//! Who votes is read after the revocation. A token that revokes itself must read that before, and each node then says, in its
-//! answer, whether that is still so. A node's refusal of that token confirms nothing: it may come before the sync, and it does
+//! A leader that has missed a revocation could still commit the token's payment. So if any node is silent, a read then goes through every
+//! shard's log. Its leader has the revocation from its quorum's acknowledgements, as has every later one, and no earlier one can commit.
+//!
+//! Who votes is read after the revocation. A token that revokes itself must do both before, and each node then says, in its
+//! answer, whether the voters are the same. A node's refusal of that token confirms nothing: it may come before the sync, and it does
 //! not name the newcomers that have enrolled there.
 
 use std::{
@@ -18,8 +21,12 @@ use std::{
 };
 
 use routing::Routes;
-use tokio::task::JoinSet;
-use wire::{Addr, Denial, Grant, NodeStatus, NodesDigest, Roster, Route, Secret, Token, Unavailable};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep},
+};
+use types::AccountId;
+use wire::{Addr, Denial, Grant, NodeStatus, NodesDigest, Role, Roster, Route, Secret, Token, Unavailable};
 
 use crate::{
     Ask, Client, Error, Reply, Unknown,
@@ -28,6 +35,8 @@ use crate::{
 
 /// How long a dead node holds up a change.
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
+/// A range that is between its seal and its activation has no shard. It usually has one after this.
+const HANDOFF_PAUSE: Duration = Duration::from_millis(200);
 
 /// A change to a token, and how far it has got.
 #[derive(Clone, Debug)]
@@ -70,9 +79,9 @@ fn has_quorum(roster: &Roster, agrees: impl Fn(&Addr) -> bool) -> bool {
     roster.has_quorum(|voter| agrees(&voter.addr))
 }
 
-/// Whether these nodes are a majority of every shard. Routes may be stale, so it goes by the rosters that their own replicas
+/// The shards, if these nodes are a majority of each. Routes may be stale, so it goes by the rosters that their own replicas
 /// have. No roster is left behind until one of any such majority has seen it change.
-fn cover_every_shard(statuses: impl Iterator<Item = NodeStatus>) -> bool {
+fn cover_every_shard(statuses: impl Iterator<Item = NodeStatus>) -> Option<Routes> {
     let (mut routes, mut nodes) = (Routes::default(), BTreeSet::new());
     for status in statuses {
         nodes.insert(status.addr);
@@ -81,7 +90,8 @@ fn cover_every_shard(statuses: impl Iterator<Item = NodeStatus>) -> bool {
             routes.learn(Arc::new(Route { marker, roster: replica.roster, term: 0, leader: replica.replica }));
         }
     }
-    routes.is_complete() && routes.spans().all(|(_, route)| has_quorum(&route.roster, |node| nodes.contains(node)))
+    let are_covered = routes.spans().all(|(_, route)| has_quorum(&route.roster, |node| nodes.contains(node)));
+    (routes.is_complete() && are_covered).then_some(routes)
 }
 
 impl Client {
@@ -109,16 +119,18 @@ impl Client {
         let mut audience = self.audience().await?;
         let Some(token) = self.find(id, &audience).await? else { return Ok(None) };
         let is_own = self.holds(id);
-        if is_own {
-            audience.shown = self.fresh_statuses(&audience.nodes).await;
-        }
+        let leaders = if is_own { self.show_beforehand(&mut audience).await } else { None };
         let spread = self.spread(Token { revoked: true, ..Token::clone(&token) }, &mut audience).await?;
-        let is_confirmed = spread.unconfirmed.is_empty()
-            || audience.every_roster_can_spare(spread.unconfirmed.len())
-            || match is_own {
-                true => cover_every_shard(audience.shown.into_values()),
-                false => self.every_shard_agrees(&audience, &spread.unconfirmed).await,
-            };
+        let silent = &spread.unconfirmed;
+        let is_confirmed = match is_own {
+            _ if silent.is_empty() => true,
+            true => {
+                leaders.is_some_and(|leaders| !leaders.iter().any(|leader| silent.contains(leader)))
+                    && (audience.every_roster_can_spare(silent.len())
+                        || cover_every_shard(audience.shown.into_values()).is_some())
+            }
+            false => self.binds_every_shard(&audience, silent).await,
+        };
         if is_confirmed { Ok(Some(spread)) } else { Err(Error::Unconfirmed(spread.unconfirmed)) }
     }
 
@@ -134,19 +146,44 @@ impl Client {
         Ok(Audience { routes, nodes, listed, shown: BTreeMap::new() })
     }
 
-    /// Whether the nodes that have answered are a majority of every shard, by the rosters that they have now.
-    async fn every_shard_agrees(&self, audience: &Audience, silent: &[Addr]) -> bool {
+    /// Whether every one of these shards commits an entry now.
+    async fn read_through(&self, shards: &Routes) -> bool {
+        let accounts = Vec::from_iter(shards.spans().map(|(span, _)| AccountId::with_key(span.first())));
+        self.with_timeout(CONFIRM_TIMEOUT).account_batch(&accounts).await.iter().all(Result::is_ok)
+    }
+
+    /// Whether no shard can commit anything without hearing from the nodes that have answered.
+    async fn binds_every_shard(&self, audience: &Audience, silent: &[Addr]) -> bool {
+        let deadline = Instant::now() + CONFIRM_TIMEOUT;
+        loop {
+            match self.covered_shards(audience, silent).await {
+                Some(shards) => return self.read_through(&shards).await,
+                None if Instant::now() >= deadline => return false,
+                None => sleep(HANDOFF_PAUSE).await,
+            }
+        }
+    }
+
+    /// The shards, if the nodes that have answered are a majority of each, by the rosters that they have now.
+    async fn covered_shards(&self, audience: &Audience, silent: &[Addr]) -> Option<Routes> {
         let asks =
             audience.nodes.iter().filter(|node| !silent.contains(node)).map(|node| Ask::Status(Some(node.clone())));
         let statuses = ask_all!(self.with_timeout(CONFIRM_TIMEOUT), asks, Reply::Status).flatten();
         cover_every_shard(statuses.map(|status| *status).filter(|status| !silent.contains(&status.addr)))
     }
 
-    /// It also opens the connections, which a node will not do for a token that it knows to be revoked.
-    async fn fresh_statuses(&self, nodes: &BTreeSet<Addr>) -> BTreeMap<Addr, NodeStatus> {
-        let statuses = self.prompt_statuses(nodes.iter().cloned().collect()).await;
-        // They have aged while a silent node was waited for.
-        if statuses.len() < nodes.len() { self.prompt_statuses(statuses.into_keys().collect()).await } else { statuses }
+    /// Notes what the nodes show, and gives those that lead, unless a silent one may. It also opens the connections, which a node will
+    /// not do for a token that it knows to be revoked.
+    async fn show_beforehand(&self, audience: &mut Audience) -> Option<Vec<Addr>> {
+        audience.shown = self.prompt_statuses(audience.nodes.iter().cloned().collect()).await;
+        if audience.shown.len() < audience.nodes.len() {
+            let silent = Vec::from_iter(audience.nodes.iter().filter(|it| !audience.shown.contains_key(it)).cloned());
+            self.binds_every_shard(audience, &silent).await.then_some(())?;
+            // They have aged while a silent node was waited for.
+            audience.shown = self.prompt_statuses(audience.shown.keys().cloned().collect()).await;
+        }
+        let leads = |status: &&NodeStatus| status.replicas.iter().any(|replica| replica.role == Role::Leader);
+        Some(audience.shown.values().filter(leads).map(|status| status.addr.clone()).collect())
     }
 
     /// Asks every node, and goes on as soon as one knows the token.
@@ -172,7 +209,7 @@ impl Client {
                 }
             }
         }
-        if self.every_shard_agrees(audience, &silent).await { Ok(None) } else { Err(clearest(errors)) }
+        if self.covered_shards(audience, &silent).await.is_some() { Ok(None) } else { Err(clearest(errors)) }
     }
 
     /// Of what the nodes have shown, it leaves only what was still so when they had the change.
@@ -197,6 +234,7 @@ impl Client {
                 }
             }
         }
+        audience.nodes = nodes;
         if audience.some_shard_agrees(&unconfirmed) {
             return Ok(Spread { token, unconfirmed });
         }

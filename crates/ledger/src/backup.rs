@@ -152,13 +152,20 @@ impl Shard {
     }
 
     /// The last file of each of the `count` buckets that have the latest archived records. An old copy of the archive lacks these first.
+    /// After them come the other files in the latest bucket's catalogue, which are a sample of all ages.
     pub fn newest_files(&self, count: usize) -> Vec<crate::FileId> {
-        let last_links = self.store.keyed_buckets().filter_map(|(_, bucket)| bucket.catalogue.last());
-        let mut links = Vec::from_iter(last_links.map(|link| (link.times.map(|(_, latest)| latest), link.file)));
+        let last_links = self.store.keyed_buckets().filter_map(|(key, bucket)| Some((key, bucket.catalogue.last()?)));
+        let mut links = Vec::from_iter(last_links.map(|(key, link)| (link.times.map(|it| it.1), link.file, key)));
+        let catalogue = links.iter().max().map_or(&[][..], |&(.., key)| self.store.catalogue(key));
         if links.len() > count {
             links.select_nth_unstable_by(count, |a, b| b.cmp(a));
         }
-        links.into_iter().take(count).map(|(_, file)| file).collect()
+        links
+            .into_iter()
+            .take(count)
+            .map(|(_, file, _)| file)
+            .chain(catalogue.iter().rev().skip(1).map(|it| it.file))
+            .collect()
     }
 
     pub(crate) fn keep_only(&mut self, marker: Marker) {

@@ -5,15 +5,21 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
-use archive::{Archive, Error, Fence, FenceChange, Location};
+use anyhow::{Context, Result, bail, ensure};
+use archive::{Archive, Declared, Error, Fence, FenceChange, Location};
 use humantime::format_duration;
+use tokio::time::timeout;
 use wire::ClusterId;
 
 use crate::{serve::cluster_id, typed};
 
 const ADVICE: &str = "the fence cannot be used. If its place is gone for good, and no restore has replaced this cluster, give \
                       --move-to PLACE --old-place-gone";
+
+pub const TO_END_A_WAIT: &str = "To end the wait early, stop every old node and run `pennyrail fence --stopped ID` where their \
+                                 ports can be reached, or delete their machines and give it --destroyed ID.";
+/// The place of a replaced cluster's fence may be in a region that answers nothing.
+const REVOCATIONS_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,6 +41,11 @@ pub struct Args {
     /// Declare that no node of these replaced clusters runs, or will, so that this one need not wait for their leases
     #[arg(long, value_name = "CLUSTER_ID", value_delimiter = ',', value_parser = cluster_id)]
     stopped: Vec<ClusterId>,
+    // This ends a wait for machines, or a fence's place, that will never answer. It is off because those that are only cut off
+    // look the same, and can spend until their leases end. See journal/decisions/checking-declarations.md.
+    /// The same, for clusters whose machines or fence have been deleted, and so cannot show that
+    #[arg(long, value_name = "CLUSTER_ID", value_delimiter = ',', value_parser = cluster_id)]
+    destroyed: Vec<ClusterId>,
 }
 
 impl Args {
@@ -47,23 +58,44 @@ impl Args {
     }
 
     async fn change(&self, archive: &Archive) -> Result<Fence> {
-        let stopped = self.stopped.iter().map(|cluster| cluster.0).collect();
+        let stopped = self.stopped.iter().chain(&self.destroyed).map(|cluster| cluster.0).collect();
         let change = FenceChange { lease: self.lease, place: self.move_to.clone(), stopped };
-        if !change.stopped.is_empty()
-            && let Ok(Some(parent)) = archive.parent().await
-        {
-            parent.check_stopped(change.stopped.clone()).await?;
-        }
         let mut fence = match Fence::find_original(archive).await {
             Err(error @ Error::Fenced(_)) => return Err(error.into()),
             // The operator's word is taken only if the place cannot speak for itself.
-            Err(_) if self.old_place_gone => return Ok(Fence::recreate(archive, &change).await?),
+            Err(_) if self.old_place_gone => {
+                ensure!(
+                    change.stopped.is_empty(),
+                    "move the fence first, and then declare a cluster stopped or destroyed"
+                );
+                return Ok(Fence::recreate(archive, &change).await?);
+            }
             found => found.context(ADVICE)?,
         };
         if change != FenceChange::default() {
+            self.check_words(archive, &fence).await?;
             fence.change(&change).await?;
         }
         Ok(fence)
+    }
+
+    /// Fails unless the wait for the declared clusters may end.
+    async fn check_words(&self, archive: &Archive, fence: &Fence) -> Result<()> {
+        let awaited = fence.state().awaited.keys();
+        let words = awaited.filter_map(|&cluster| Declared::of(cluster, &self.stopped, &self.destroyed));
+        if let Some(doubt) = archive.check_stopped(Some(fence), words.clone()).await?.first() {
+            bail!("{doubt}. {TO_END_A_WAIT}");
+        }
+        for (cluster, word) in words {
+            let taken = timeout(REVOCATIONS_TIMEOUT, archive.take_late_revocations(cluster, fence)).await;
+            match taken.unwrap_or(Err(Error::TimedOut(REVOCATIONS_TIMEOUT))) {
+                Err(why) if word == Declared::Destroyed => {
+                    writeln!(stdout(), "Revoke again any token that was revoked since the restore: {why}")?
+                }
+                taken => taken?,
+            }
+        }
+        Ok(())
     }
 }
 

@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use archive::{Archive, Location};
-use server::{DataFolder, FencePlan, restore::Successor};
+use server::{
+    DataFolder, FencePlan,
+    restore::{Successor, Wait},
+};
 use wire::{BackupName, ClusterId, Policy};
 
 use crate::{
@@ -33,7 +36,7 @@ pub struct Args {
     // every replica can be salvaged only from a backup. Give it for a cluster that holds no real money. See
     // journal/bugs/401-backups-are-off-by-default.md.
     /// Take backups only when told to, and not once a day
-    #[arg(long, env = "PENNYRAIL_NO_BACKUPS", hide_env = true)]
+    #[arg(long, env = "PENNYRAIL_NO_BACKUPS", hide_env = true, value_parser = crate::typed::switch)]
     no_backups: bool,
     #[command(flatten)]
     source: Source,
@@ -125,6 +128,7 @@ impl Args {
         let mut backup = restore::audit(&source, name).await?;
         if !self.source.skip_history_check {
             crate::backups::check_before_restore(&source, &backup).await?;
+            source.ancestors_revocations().await.context("--skip-history-check would restore it anyway")?;
         }
         println!("{}", restore::summary(&backup));
         backup.manifest.policy.autoscale &= !self.no_autoscale;
@@ -133,9 +137,12 @@ impl Args {
         println!("Copies of each shard: {replicas}. The cluster serves once it has nodes on that many machines.");
         self.nodes.inspect(|nodes| println!("No shard is loaded until {nodes} nodes have joined."));
         let is_salvaged = source.is_salvaged(name).await?;
-        let wait = successor.found(&source, backup).await?;
+        let Wait { length: wait, doubts } = successor.found(&source, backup).await?;
+        doubts.iter().for_each(|doubt| {
+            println!("The old leases are waited for, since {doubt}. {}", crate::fence::TO_END_A_WAIT)
+        });
         match self.replace {
-            Some(old) if self.destroyed.contains(&old) => {
+            Some(old) if self.destroyed.contains(&old) && wait.is_zero() => {
                 println!("No node of cluster {:016x} may ever run again.", old.0)
             }
             Some(old) if wait.is_zero() => {

@@ -95,6 +95,15 @@ pub fn order(text: &str) -> Result<String> {
     Ok(text.into())
 }
 
+/// The value of a variable that stands for a flag.
+pub fn switch(text: &str) -> Result<bool> {
+    match text.trim().to_lowercase().as_str() {
+        "1" | "true" | "yes" | "on" => Ok(true),
+        "" | "0" | "false" | "no" | "off" => Ok(false),
+        _ => anyhow::bail!("give 1 or 0"),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

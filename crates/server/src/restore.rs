@@ -14,7 +14,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use archive::{Archive, Error, Fence, FenceState};
+use archive::{Archive, Declared, Doubt, Error, Fence, FenceState};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger::{GroupId, HashSecret, Key, Link, Outline, Provenance, Remnant, RemnantReader, Restored, Shard, Total};
 use node::Config;
@@ -68,6 +68,14 @@ pub struct Successor<'a> {
     /// The operator's word that the replaced cluster's fence is gone for good, or never existed, and that no restore from
     /// another copy of its archive has replaced it.
     pub without_fence: bool,
+}
+
+/// How long a new cluster's nodes wait for the leases of those that it replaces.
+#[derive(Default)]
+pub struct Wait {
+    pub length: Duration,
+    /// Why declarations have not shortened it.
+    pub doubts: Vec<Doubt>,
 }
 
 /// The cluster that a restore replaces.
@@ -148,8 +156,8 @@ fn damaged(name: BackupName, why: &str) -> Error {
 
 impl Successor<'_> {
     /// Makes an unused folder the first node of a new cluster that will load the backup. Nothing is served
-    /// until [`serve`](crate::serve). Returns how long its nodes will then wait for the leases of those that it replaces.
-    pub async fn found(&self, source: &Archive, backup: AuditedBackup) -> Result<Duration> {
+    /// until [`serve`](crate::serve).
+    pub async fn found(&self, source: &Archive, backup: AuditedBackup) -> Result<Wait> {
         let AuditedBackup { mut manifest, outlines, .. } = backup;
         let disk = self.folder.disk(&self.config.addr);
         disk.check_foundable().with_context(|| self.folder.unusable())?;
@@ -162,14 +170,14 @@ impl Successor<'_> {
                 _ = timeout(REHEARSAL_FENCE_TIMEOUT, source.gather_at_fence(&mut revoked)).await;
                 manifest.policy.backup_every = None;
                 self.found_archive(source, None, BTreeMap::new()).await?;
-                (Origin::Rehearsal(manifest.name), Duration::ZERO)
+                (Origin::Rehearsal(manifest.name), Wait::default())
             }
         };
         let found_folder = async {
             if self.replaces.is_some() {
                 // The new cluster reads its backup and its history there, and it may have been copied a moment ago.
                 source.adopt_copy().await?;
-                // They are read again after the fence, from which on the replaced cluster adds nothing.
+                // Any that come later are read when the wait for the old leases ends.
                 revoked.extend(source.revocations().await?);
             }
             revoke(&mut manifest.tokens, revoked);
@@ -182,22 +190,23 @@ impl Successor<'_> {
     }
 
     /// Founds the new archive, and fences `cluster`. Returns the wait for its leases.
-    async fn replace(&self, source: &Archive, manifest: &Manifest, cluster: ClusterId) -> Result<Duration> {
+    async fn replace(&self, source: &Archive, manifest: &Manifest, cluster: ClusterId) -> Result<Wait> {
         let holder = holder(source).await?;
         if holder.0.cluster() == self.cluster.0 {
             // An earlier attempt of this restore has got that far.
-            return Ok(holder.1?.state().wait().unwrap_or_default());
+            return Ok(Wait { length: holder.1?.state().wait().unwrap_or_default(), doubts: Vec::new() });
         }
         let Replaced { archive: old, fence, state } = self.replaceable(source, holder, manifest, cluster).await?;
         let mut awaited = state.as_ref().map_or_else(BTreeMap::new, |state| state.leases(cluster.0));
-        awaited.retain(|&cluster, _| !self.has_stopped(ClusterId(cluster)));
-        let wait = wire::time_to_outlast(awaited.values().copied().max().unwrap_or_default());
         old.check_fenceable().await?;
-        let declared = BTreeSet::from_iter(self.stopped.iter().chain(self.destroyed).map(|cluster| cluster.0));
-        source.check_stopped(declared.into_iter().filter(|&it| fence.is_some() || it != cluster.0)).await?;
+        let words = awaited.keys().filter_map(|&cluster| Declared::of(cluster, self.stopped, self.destroyed));
+        let doubts = old.check_stopped(fence.as_ref(), words).await?;
+        awaited.retain(|&it, _| !self.has_stopped(ClusterId(it)) || doubts.iter().any(|doubt| doubt.cluster == it));
+        let wait = Wait { length: wire::time_to_outlast(awaited.values().copied().max().unwrap_or_default()), doubts };
 
         let archive = self.found_archive(source, state.map(|state| state.lease), awaited).await?;
         let take_over = async {
+            archive.note_replaced(&old, fence.as_ref().map(Fence::place)).await?;
             if let Some(mut fence) = fence {
                 fence.close(&archive).await?;
                 old.take_revocations(fence.place()).await?;

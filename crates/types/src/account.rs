@@ -63,7 +63,12 @@ impl AccountId {
     /// The id whose key is the payee's prefix, followed by the currency.
     fn cashier_of(currency: Currency, payee: Key) -> AccountId {
         let key = Prefix::of(payee, CASHIER_DEPTH).first().0 | u64::from(u32::from(currency));
-        AccountId(CASHIERS, unmix(key) ^ mix(CASHIERS))
+        AccountId::with_key(Key(key))
+    }
+
+    /// Some id that has this key. It is among those that are kept for cashiers.
+    pub fn with_key(key: Key) -> AccountId {
+        AccountId(CASHIERS, unmix(key.0) ^ mix(CASHIERS))
     }
 
     /// A cashier holds the reserve's money, so paying from it takes the same authority.

@@ -17,7 +17,7 @@
 //!
 //! **Revocations** pass on in the same way, in every shard. Those that a peer has not shown go with each entry, snapshot,
 //! acknowledgement and parcel. So a leader has any that a quorum has, before it commits a roster or a seal, and a new voter
-//! has them before it has the shard.
+//! has them before it has the shard. They go with a lease too, since the fence tells a replacement of some.
 
 use ledger::Key;
 use wire::{
@@ -47,7 +47,8 @@ pub(crate) fn with_orders(mut messages: Vec<PeerMessage>, groups: &impl Groups, 
 
 /// One packet's messages, after the revocations that they must not arrive without.
 pub(crate) fn with_revocations(mut messages: Vec<PeerMessage>, to: &Addr, tokens: &Tokens) -> Vec<PeerMessage> {
-    if messages.iter().any(|message| message.is_bulky() || message.raft().is_some_and(is_acknowledgement)) {
+    let lends = |message: &PeerMessage| matches!(message, PeerMessage::ThisLease { .. });
+    if messages.iter().any(|it| it.is_bulky() || it.raft().is_some_and(is_acknowledgement) || lends(it)) {
         let tokens = tokens.revocations_for(to);
         if !tokens.is_empty() {
             messages.insert(0, PeerMessage::Tokens { since: TokensVersion::default(), tokens });

@@ -1,15 +1,25 @@
 //! Sends a request through the [check of its token](crate::tokens::checks), if it needs one, and on to admission.
 
-use ledger::Shard;
-use wire::{AdminOp, Answer, DataOp, Denial, Op, TokenId, Unavailable};
+use ledger::Amount;
+use wire::{AdminOp, Answer, DataOp, Denial, Op, Origin, TokenId, Unavailable};
 
 use super::Node;
 use crate::context::network;
+
+/// A request that was let in may have been proposed once already, so a revoked token is denied only at its next attempt.
+const AGAIN: Answer = Answer::Retry(Unavailable::Crowded);
 
 impl Node {
     /// Whether this node may go by the tokens that it knows.
     pub fn is_enrolled(&self) -> bool {
         self.enrolment.is_enrolled()
+    }
+
+    /// Whether this caller may see and change tokens now. A restored cluster gets its last revocations with its first lease.
+    pub(super) fn may_handle_tokens(&self, caller: TokenId) -> bool {
+        let may_inherit =
+            self.cx.env.cluster_config().origin != Origin::Empty && self.cx.lease.status().length.is_zero();
+        self.is_enrolled() && (caller == TokenId::NONE || !may_inherit)
     }
 
     /// Whether a quorum must be asked about this request's token. Any operation that has no key must, unless it is named here.
@@ -36,17 +46,23 @@ impl Node {
         }
     }
 
-    /// The answer to a release or a capture of a hold that is above its token's largest amount, which only the shard can tell.
-    pub(super) fn refusal_to_close_hold(&self, token: TokenId, op: &Op, shard: &Shard) -> Option<Answer> {
+    /// What no port can judge, and what must hold when a request reaches its leader, however long it has waited. Its token may have been
+    /// revoked since. Or it may release or capture a hold that is above its token's largest amount.
+    pub(super) fn refusal_by_token(&mut self, token: TokenId, op: &Op) -> Option<Answer> {
         let (account, id) = match *op {
             _ if token == TokenId::NONE || !self.enrolment.has_credentials() => return None,
+            _ if self.tokens.is_revoked(token) => return Some(AGAIN),
             Op::Data(DataOp::ReleaseHold { account, id }) => (account, id),
             _ => op.payment().and_then(|(transfer, terms)| Some((transfer.from, terms.captures_hold()?)))?,
         };
-        let hold = shard.open_holds(account).iter().find(|hold| hold.id == id)?;
-        match self.tokens.max_amount(token) {
-            Some(most) => (hold.amount > most).then_some(Answer::Denied(Denial::Forbidden)),
-            None => Some(Answer::Retry(Unavailable::Crowded)),
+        let group = self.cx.hints.owner(account.key())?;
+        self.replicas.of(group)?.leader.as_ref()?;
+        let (leader, group) = self.replicas.leading(group);
+        match (group.shard.open_holds(account).iter().find(|hold| hold.id == id), self.tokens.max_amount(token)) {
+            (_, Some(Amount::MAX)) => None,
+            (Some(hold), Some(most)) => (hold.amount > most).then_some(Answer::Denied(Denial::Forbidden)),
+            (Some(_), None) => Some(AGAIN),
+            (None, _) => leader.is_opening_hold(account).then_some(AGAIN),
         }
     }
 

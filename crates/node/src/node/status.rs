@@ -123,6 +123,12 @@ impl Node {
         self.cx.env.cluster_config.map(|cluster_config| cluster_config.cluster)
     }
 
+    /// The address of each node that has a record, and of this one, with whether that node is on.
+    pub fn addresses(&self) -> Vec<(wire::Addr, bool)> {
+        let recorded = self.cx.hints.node_records().values().map(|it| (it.addr.clone(), it.intent.is_on()));
+        recorded.chain([(self.cx.env.config.addr.clone(), true)]).collect()
+    }
+
     /// Each replica's state, and the index of the last entry applied to it.
     pub fn shards(&self) -> impl Iterator<Item = (ReplicaId, u64, &Shard)> {
         self.replicas.iter().map(|(&id, replica)| (id, replica.group.applied.index, &replica.group.shard))

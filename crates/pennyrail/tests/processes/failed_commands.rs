@@ -85,3 +85,24 @@ fn a_restore_that_has_failed_is_finished_by_the_same_command_and_still_waits_for
         assert!(dir.join("data/head").exists() && !dir.join("data/founding").exists());
     });
 }
+
+#[test]
+fn a_refused_init_with_other_options_does_not_keep_the_first_from_being_finished() {
+    let dir = tempfile::tempdir().unwrap();
+    let fails =
+        |line: &str| !Command::new(PROGRAM).current_dir(&dir).args(line.split(' ')).output().unwrap().status.success();
+    let (line, obstacle) = ("init --data=data --witness-dir=. --archive=archive", dir.path().join("archive/leases"));
+    fs::create_dir(dir.path().join("archive")).and_then(|()| fs::write(&obstacle, "")).unwrap();
+    assert!(fails(line));
+    fs::remove_file(obstacle).unwrap();
+    assert!(fails(&format!("{line} --lease=1h")));
+    must(dir.path(), line);
+}
+
+#[test]
+fn init_takes_the_usual_words_for_its_variable_about_backups() {
+    for word in ["1", "yes", "true", "0", ""] {
+        let (dir, mut init) = (tempfile::tempdir().unwrap(), Command::new(PROGRAM));
+        said(init.current_dir(&dir).args(INIT.split(' ')).env("PENNYRAIL_NO_BACKUPS", word).output().unwrap());
+    }
+}

@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     process::{Command, Output},
     time::{Duration, Instant},
@@ -55,11 +56,16 @@ pub fn switch(bench: &mut Bench, command: Vec<String>) -> Vec<String> {
     previous
 }
 
+/// Restarts the first node with another `--archive`.
+pub fn give_archive(bench: &mut Bench, folder: &Path) {
+    let mut command = bench.cluster.nodes[0].command.clone();
+    let at = command.iter().position(|word| word == "--archive").unwrap();
+    command[at + 1] = folder.display().to_string();
+    switch(bench, command);
+}
+
 fn cut_off_from_the_archive(bench: &mut Bench) {
-    let mut cut_off = bench.cluster.nodes[0].command.clone();
-    let at = cut_off.iter().position(|word| word == "--archive").unwrap();
-    cut_off[at + 1] += "-unmounted";
-    switch(bench, cut_off);
+    give_archive(bench, &bench.dir.path().join("archive-unmounted"));
 }
 
 #[test]
@@ -182,6 +188,26 @@ fn a_backup_of_format_3_replaces_only_a_cluster_that_is_declared_stopped() {
     let (name, id) = (backup.to_str().unwrap(), cluster_of(&old));
     assert_fails(&replace_from(&old, &bench, name, &id, &new, &[]).0, &format!("--stopped {id}"));
     said(replace_from(&old, &bench, name, &id, &new, &["--stopped", &id, "--without-fence"]).0);
+}
+
+/// On a new volume `cp` gives the first files the same inodes as on the old. Here that is so for `cluster`, and then for `original` too.
+#[test]
+fn a_copy_with_the_same_path_and_inodes_does_not_pass_for_the_fence() {
+    let mut bench = Bench::start(1);
+    let (name, id, new) = (back_up(&bench), cluster_of(&archive(&bench)), tempdir().unwrap());
+    bench.cluster.nodes[0].kill();
+    let (place, away, copy) = (archive(&bench), bench.dir.path().join("away"), copy(&archive(&bench)));
+    fs::rename(&place, &away).and_then(|()| fs::rename(copy, &place)).unwrap();
+    fs::rename(away.join("cluster"), place.join("cluster")).unwrap();
+    let assert_refused = || assert_fails(&replace_from(&place, &bench, &name, &id, &new, &[]).0, "only a copy");
+    assert_refused();
+
+    let [old_inode, new_inode] = [&away, &place].map(|it| fs::metadata(it.join("original")).unwrap().ino().to_string());
+    let mark = fs::read_to_string(away.join("original")).unwrap();
+    if fs::metadata(&place).unwrap().created().is_ok() {
+        fs::write(place.join("original"), mark.replacen(&old_inode, &new_inode, 1)).unwrap();
+        assert_refused();
+    }
 }
 
 /// A restore would close the original, and take the cluster for fenced.
@@ -354,12 +380,93 @@ fn a_wrong_place_for_the_fence_is_refused_before_anything_is_claimed() {
 
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "both serve")]
-fn known_bug_400_a_node_that_is_cut_off_from_its_fence_and_declared_stopped_does_not_pay() {
+fn a_node_that_is_cut_off_from_its_fence_and_declared_stopped_is_waited_for() {
+    for word in ["--stopped", "--destroyed"] {
+        let mut bench = Bench::start(1);
+        let (name, id, new) = (back_up(&bench), cluster_of(&archive(&bench)), tempdir().unwrap());
+        cut_off_from_the_archive(&mut bench);
+        bench.pay(1);
+        let (output, _) = replace_from(&archive(&bench), &bench, &name, &id, &new, &[word, &id]);
+        let (new, node) = (new.path().join("archive"), bench.cluster.nodes[0].addr.clone());
+        assert!(said(fence(&new, &[])).contains("gives none"), "both serve");
+        assert!(said(output).contains(node.as_str()));
+
+        bench.cluster.nodes[0].pause().unwrap();
+        assert_fails(&fence(&new, &[word, &id]), node.as_str());
+        bench.cluster.nodes[0].kill();
+        assert!(!said(fence(&new, &[word, &id])).contains("gives none"));
+    }
+}
+
+/// A listener whose queue is full drops connections, as a cut does.
+#[test]
+#[ignore = "long"]
+fn a_machine_that_does_not_answer_is_waited_for_unless_it_is_declared_destroyed() {
     let mut bench = Bench::start(1);
     let (name, id, new) = (back_up(&bench), cluster_of(&archive(&bench)), tempdir().unwrap());
-    cut_off_from_the_archive(&mut bench);
+    bench.cluster.nodes[0].kill();
+    let (addr, _runtime) = (bench.cluster.nodes[0].addr.as_str().parse().unwrap(), bench.runtime.enter());
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).and_then(|()| socket.bind(addr)).unwrap();
+    let _full = (socket.listen(0).unwrap(), std::net::TcpStream::connect(addr).unwrap());
+    let restored = said(replace_from(&archive(&bench), &bench, &name, &id, &new, &["--stopped", &id]).0);
+    assert!(restored.contains("does not answer") && restored.contains("16m 30s"), "{restored}");
+    let new = new.path().join("archive");
+    assert_fails(&fence(&new, &["--stopped", &id]), "does not answer");
+    assert!(!said(fence(&new, &["--destroyed", &id])).contains("gives none"));
+}
+
+#[test]
+#[ignore = "long"]
+fn a_node_that_has_not_yet_found_a_fence_that_was_made_anew_is_waited_for() {
+    let mut old = Bench::start(1);
+    move_fence_to_a_third_place(&mut old);
+    let command = old.cluster.nodes[0].command.clone();
+    switch(&mut old, command);
+    old.pay(1);
+    let (name, id, new) = (back_up(&old), cluster_of(&archive(&old)), tempdir().unwrap());
+    fs::rename(old.dir.path().join("fence"), old.dir.path().join("gone")).unwrap();
+    said(fence(&archive(&old), &["--move-to", old.dir.path().join("anew").to_str().unwrap(), "--old-place-gone"]));
+    let (output, _) = replace_from(&archive(&old), &old, &name, &id, &new, &["--stopped", &id]);
+    match output.status.success() {
+        true => assert!(said(fence(&new.path().join("archive"), &[])).contains("gives none"), "both serve"),
+        false => assert_fails(&output, "still runs"),
+    }
+}
+
+/// Its witness still has most of a lease.
+#[test]
+#[ignore = "long"]
+fn an_old_folder_that_is_started_with_its_replacements_archive_stops_for_good() {
+    let mut old = Bench::start(1);
+    let (name, id, new) = (back_up(&old), cluster_of(&archive(&old)), tempdir().unwrap());
+    old.cluster.nodes[0].kill();
+    said(replace_from(&archive(&old), &old, &name, &id, &new, &[]).0);
+    give_archive(&mut old, &new.path().join("archive"));
+    assert!(eventually(|| old.cluster.nodes[0].died()).contains("a restore has replaced this cluster"));
+}
+
+#[test]
+fn a_copy_of_a_local_cluster_keeps_to_the_fence_that_a_restore_would_close() {
+    let mut first = Bench::start(1);
+    first.cluster.nodes[0].kill();
+    let dir = tempdir().unwrap();
+    fs::rename(copy(first.dir.path()), dir.path()).unwrap();
+    let second = Bench::around(Cluster::start(&Plan::new(PROGRAM, dir.path().into(), 1)).unwrap(), dir);
+    second.pay(1);
+    assert_eq!(said(fence(&archive(&second), &[])), said(fence(&archive(&first), &[])));
+    back_up(&second);
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "both serve")]
+fn known_bug_400_a_node_that_was_declared_stopped_does_not_pay_if_it_is_started_without_its_fence() {
+    let mut bench = Bench::start(1);
+    let (name, id, new) = (back_up(&bench), cluster_of(&archive(&bench)), tempdir().unwrap());
+    bench.cluster.nodes[0].kill();
     said(replace_from(&archive(&bench), &bench, &name, &id, &new, &["--stopped", &id]).0);
+    cut_off_from_the_archive(&mut bench);
     let waits = said(fence(&new.path().join("archive"), &[])).contains("gives none");
     assert!(waits || bench.pay_within(1, Duration::from_secs(30))[0].is_err(), "both serve");
 }

@@ -11,7 +11,7 @@ use client::{
 };
 use ledger::{AccountId, Fact, HoldTerm, Lifetime, Transfer};
 use serde_json::{Value, json};
-use server::local::ask;
+use server::{drill::Faults, local::ask};
 use wire::{Answer, Grant, Op, Token};
 
 use crate::{
@@ -25,7 +25,11 @@ const BALANCE: u64 = 4321;
 const MAX_FARE: u64 = 500;
 
 fn start() -> Bench {
-    let bench = Bench::start(1);
+    start_with(1)
+}
+
+fn start_with(nodes: usize) -> Bench {
+    let bench = Bench::start(nodes);
     for command in
         [format!("open {OPERATOR} PNY"), format!("open {THIEF} PNY"), format!("pay reserve:PNY 1001 {BALANCE}")]
     {
@@ -166,6 +170,29 @@ fn a_gate_closes_no_hold_above_its_largest_amount() {
 
     // Repeating a release takes a look-up.
     assert_eq!([release(&bench.cluster.admin), release(&gate)], [Ok(true), Ok(true)]);
+}
+
+/// Slow links keep the opening in flight while several of the captures arrive.
+#[test]
+#[ignore = "long"]
+fn a_gate_closes_no_large_hold_whose_opening_is_still_being_committed() {
+    let bench = start_with(3);
+    let (gate, _) = bench.token(Grant { max_amount: MAX_FARE.try_into().ok(), ..grant(&["pay"], None) });
+    let (gate, id, amount) = (bench.client_with(&gate), new_transfer_id(), (MAX_FARE + 1).try_into().unwrap());
+    let slow = Faults { delay: Duration::from_millis(30), ..Faults::default() };
+    bench.cluster.nodes.iter().for_each(|node| node.remote().set_faults(&slow).unwrap());
+    let captures = Vec::from_iter((0..100).map(|turn| {
+        let (gate, mut capture) = (gate.clone(), fare(OPERATOR, 1));
+        capture.terms.hold = Some(HoldTerm::Capture(id));
+        bench.runtime.spawn(async move {
+            tokio::time::sleep(Duration::from_millis(5 * turn)).await;
+            gate.transfer(capture, Wait::Committed).await
+        })
+    }));
+    let hold = Hold { id, account: wallet(), amount, expires_in: Lifetime::MAX };
+    bench.runtime.block_on(bench.client.hold(hold)).unwrap();
+    captures.into_iter().for_each(|capture| _ = bench.runtime.block_on(capture).unwrap().unwrap_err());
+    assert_eq!(bench.runtime.block_on(bench.client.release_hold(wallet(), id)), Ok(true));
 }
 
 #[test]

@@ -297,6 +297,33 @@ fn only_the_nodes_secret_trusts_an_old_folder_whether_or_not_the_archive_has_a_r
     }
 }
 
+/// Its followers cannot elect another, so it could commit the token's payment when it wakes.
+#[test]
+#[ignore = "long"]
+fn a_revocation_is_not_confirmed_until_a_paused_leader_has_been_replaced() {
+    let mut bench = Bench::start(3);
+    let ((stolen, id), leader) = (stolen_token(&bench), bench.leader());
+    let [one, other] = [1, 2].map(|step| (leader + step) % 3);
+    let seed = vec![bench.cluster.nodes[one].addr.clone()];
+    let revoker = bench.runtime.block_on(async { Client::new(seed, bench.nodes_secret()) });
+    let revoke = || bench.runtime.block_on(revoker.with_timeout(TEST_TIMEOUT).revoke_token(id));
+    let thief = bench.client_with(&stolen);
+    bench.runtime.block_on(thief.transfer(top_up(), Wait::Committed)).unwrap();
+    shun(&bench, &[one], &[other]);
+    bench.cluster.nodes[leader].pause().unwrap();
+    let revoked = revoke();
+    if revoked.is_err() {
+        shun(&bench, &[one], &[]);
+        eventually(|| revoke().ok());
+    }
+    let theft = bench.runtime.spawn(async move { thief.transfer(top_up(), Wait::Committed).await });
+    thread::sleep(Duration::from_millis(20));
+    bench.cluster.nodes[leader].resume().unwrap();
+    let theft = bench.runtime.block_on(theft).unwrap();
+    assert_eq!(bench.balance(), 1, "a revoked token has paid: {theft:?}");
+    assert!(matches!(revoked, Err(Error::Unconfirmed(_))), "{revoked:?}");
+}
+
 /// Makes a node deaf and mute to all others.
 fn isolate(bench: &Bench, node: usize, deaf_to_clients: bool) {
     let faults = Faults { mute_to: Nodes::All, deaf_to: Nodes::All, deaf_to_clients, ..Faults::default() };

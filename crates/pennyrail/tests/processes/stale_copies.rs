@@ -7,8 +7,7 @@ use tempfile::tempdir;
 use crate::{
     backups::{archive, back_up, cluster_of, contents, forgetful, replace_from, said},
     harness::{Bench, assert_fails, eventually},
-    known_bugs::may_fail_with,
-    leases::{await_finding, fence, move_fence_to_a_third_place, switch},
+    leases::{await_finding, fence, give_archive, move_fence_to_a_third_place, switch},
     rollback::wait_until_archived,
     tokens::grant,
 };
@@ -45,20 +44,39 @@ fn status_is_critical_while_the_archive_lacks_the_latest_history() {
 
 #[test]
 #[ignore = "long"]
-fn known_bug_414_a_missing_file_is_still_reported_after_later_files_and_a_restart() {
-    may_fail_with("has been forgotten", || {
-        let mut bench = forgetful(1);
-        wait_until_archived(&bench);
-        let early = contents(&archive(&bench).join("history"));
+fn a_missing_file_is_reported_after_later_files_and_a_restart() {
+    let mut bench = forgetful(1);
+    wait_until_archived(&bench);
+    let early = contents(&archive(&bench).join("history"));
+    bench.pay(1);
+    wait_until_archived(&bench);
+    bench.cluster.nodes[0].kill();
+    early.iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
+    bench.cluster.nodes[0].start().unwrap();
+    bench.pay(1);
+    std::thread::sleep(std::time::Duration::from_secs(7));
+    assert!(!bench.cluster.statuses()[0].lost_files.is_empty(), "the loss has been forgotten");
+}
+
+/// After so many later files, only a fork in the archive names it.
+#[test]
+#[ignore = "long"]
+fn a_file_that_was_once_missed_is_reported_until_it_is_back() {
+    let mut bench = forgetful(1);
+    wait_until_archived(&bench);
+    let early = contents(&archive(&bench).join("history"));
+    early.iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
+    await_finding(&bench, "archive_file_lost");
+    for _ in 0..12 {
         bench.pay(1);
         wait_until_archived(&bench);
-        bench.cluster.nodes[0].kill();
-        early.iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
-        bench.cluster.nodes[0].start().unwrap();
-        bench.pay(1);
-        std::thread::sleep(std::time::Duration::from_secs(7));
-        assert!(!bench.cluster.statuses()[0].lost_files.is_empty(), "the loss has been forgotten");
-    });
+    }
+    bench.cluster.nodes[0].kill();
+    bench.cluster.nodes[0].start().unwrap();
+    await_finding(&bench, "archive_file_lost");
+    early.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    eventually(|| bench.cluster.statuses()[0].lost_files.is_empty().then_some(()));
+    eventually(|| (!archive(&bench).join("missing").exists()).then_some(()));
 }
 
 #[test]
@@ -89,39 +107,70 @@ fn a_restore_from_a_copy_revives_no_token_that_was_revoked_after_the_copy() {
 
 #[test]
 #[ignore = "long"]
-fn known_bug_453_a_token_that_is_revoked_just_after_a_restore_from_a_copy_stays_revoked() {
-    may_fail_with("has been revived", || {
-        let (mut bench, new) = (Bench::start(1), tempdir().unwrap());
-        move_fence_to_a_third_place(&mut bench);
-        let (stolen, token) = bench.token(grant(&["admin"], None));
-        let (name, id, copy) = (back_up(&bench), cluster_of(&archive(&bench)), bench.dir.path().join("copy"));
-        copy_live(&archive(&bench), &copy);
-        let (output, command) = replace_from(&copy, &bench, &name, &id, &new, &[]);
-        said(output);
-        said(bench.run(["token", "revoke", &format!("{token:016x}")]));
-        let revoked = bench.dir.path().join("fence/revoked");
-        eventually(|| fs::read_dir(&revoked).ok()?.flatten().find(|file| file.file_name().len() == 64));
-        switch(&mut bench, command);
-        said(fence(&new.path().join("archive"), &["--stopped", &id]));
-        eventually(|| bench.pay_within(1, std::time::Duration::from_secs(1))[0].is_ok().then_some(()));
-        assert_eq!(bench.http(0, &stolen, "GET /v1/tokens", "").0, 401, "the token has been revived");
-    });
+fn a_token_that_is_revoked_just_after_a_restore_from_a_copy_stays_revoked() {
+    let (mut bench, new) = (Bench::start(1), tempdir().unwrap());
+    move_fence_to_a_third_place(&mut bench);
+    let (stolen, token) = bench.token(grant(&["admin"], None));
+    let (name, id, copy) = (back_up(&bench), cluster_of(&archive(&bench)), bench.dir.path().join("copy"));
+    copy_live(&archive(&bench), &copy);
+    let (output, command) = replace_from(&copy, &bench, &name, &id, &new, &[]);
+    said(output);
+    said(bench.run(["token", "revoke", &format!("{token:016x}")]));
+    let revoked = bench.dir.path().join("fence/revoked");
+    eventually(|| fs::read_dir(&revoked).ok()?.flatten().find(|file| file.file_name().len() == 64));
+    switch(&mut bench, command);
+    said(fence(&new.path().join("archive"), &["--stopped", &id]));
+    eventually(|| bench.pay_within(1, std::time::Duration::from_secs(1))[0].is_ok().then_some(()));
+    assert_eq!(bench.http(0, &stolen, "GET /v1/tokens", "").0, 401, "the token has been revived");
 }
 
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "the old folder has taken history")]
-fn known_bug_451_the_folder_that_an_archive_has_left_takes_no_history() {
-    let mut bench = forgetful(1);
-    wait_until_archived(&bench);
+fn a_replacement_that_waits_out_the_lease_has_the_revocations_of_that_time() {
+    let (mut bench, new) = (Bench::start_founded_with(1, "--lease=3s"), tempdir().unwrap());
+    move_fence_to_a_third_place(&mut bench);
+    let (stolen, token) = bench.token(grant(&["admin"], None));
+    let (name, id) = (back_up(&bench), cluster_of(&archive(&bench)));
+    let [copy, place, away, late] = ["copy", "fence", "away", "late"].map(|it| bench.dir.path().join(it));
+    copy_live(&archive(&bench), &copy);
+    said(bench.run(["token", "revoke", &format!("{token:016x}")]));
+    eventually(|| fs::read_dir(place.join("revoked")).ok()?.flatten().find(|file| file.file_name().len() == 64));
+    // So short a lease leaves no time to revoke after the restore.
     bench.cluster.nodes[0].kill();
-    let (history, moved) = (archive(&bench).join("history"), crate::leases::copy(&archive(&bench)));
-    said(fence(&moved, &["--move-to", moved.to_str().unwrap()]));
-    let files = contents(&history).len();
-    bench.cluster.nodes[0].start().unwrap();
+    fs::rename(place.join("revoked"), &late).unwrap();
+    let (output, command) = replace_from(&copy, &bench, &name, &id, &new, &[]);
+    said(output);
+    fs::rename(&late, place.join("revoked")).and_then(|()| fs::rename(&place, &away)).unwrap();
+    switch(&mut bench, command);
+    await_finding(&bench, "the revocations of an earlier cluster");
+    fs::rename(&away, &place).unwrap();
     bench.pay(1);
-    wait_until_archived(&bench);
-    assert_eq!(contents(&history).len(), files, "the old folder has taken history");
+    assert_eq!(bench.http(0, &stolen, "GET /v1/tokens", "").0, 401, "the token has been revived");
+}
+
+/// The fence moves with it or stays in a third place, and the command is given either folder.
+#[test]
+#[ignore = "long"]
+fn the_folder_that_an_archive_has_left_takes_no_history() {
+    for [named, place] in [["archive.copy"; 2], ["archive", "archive.copy"], ["archive.copy", "fence"]] {
+        let mut bench = forgetful(1);
+        if place == "fence" {
+            move_fence_to_a_third_place(&mut bench);
+        }
+        wait_until_archived(&bench);
+        bench.cluster.nodes[0].kill();
+        let (history, moved) = (archive(&bench).join("history"), crate::leases::copy(&archive(&bench)));
+        said(fence(&bench.dir.path().join(named), &["--move-to", bench.dir.path().join(place).to_str().unwrap()]));
+        let files = contents(&history).len();
+        bench.cluster.nodes[0].start().unwrap();
+        bench.pay(1);
+        await_finding(&bench, "the archive has been moved");
+        assert_eq!(contents(&history).len(), files, "the old folder has taken history");
+
+        give_archive(&mut bench, &moved);
+        bench.pay(1);
+        wait_until_archived(&bench);
+    }
 }
 
 #[test]
@@ -222,4 +271,40 @@ fn a_restore_from_a_copy_finds_a_successor_that_was_founded_without_the_fence() 
     let restore = |from, new| replace_from(from, &old, &name, &id, new, &["--destroyed", &id, "--without-fence"]).0;
     said(restore(&original, &second));
     assert_fails(&restore(&copy, &third), "this ledger is held by");
+}
+
+/// It has no mark of either kind, and lies beneath the archive's mount point.
+#[test]
+#[ignore = "long"]
+fn a_copy_that_was_made_under_an_earlier_version_takes_no_history() {
+    for (restarts, has_third_place) in [(false, false), (true, false), (true, true)] {
+        let mut bench = forgetful(1);
+        if has_third_place {
+            move_fence_to_a_third_place(&mut bench);
+        }
+        wait_until_archived(&bench);
+        bench.cluster.nodes[0].kill();
+        let notes = ["archive/original", "archive/leases/generation", "archive/leases/latest-generation"];
+        notes
+            .iter()
+            .chain(&["fence/leases/latest-generation"])
+            .for_each(|it| _ = fs::remove_file(bench.dir.path().join(it)));
+        let (share, copy) = (archive(&bench), crate::leases::copy(&archive(&bench)));
+        let files = contents(&copy.join("history")).len();
+        bench.cluster.nodes[0].start().unwrap();
+        bench.pay(1);
+        wait_until_archived(&bench);
+
+        if restarts {
+            bench.cluster.nodes[0].kill();
+        }
+        fs::rename(&share, bench.dir.path().join("away")).and_then(|()| fs::rename(copy, &share)).unwrap();
+        if restarts {
+            bench.cluster.nodes[0].start().unwrap();
+        }
+        bench.pay(1);
+        eventually(|| bench.cluster.statuses()[0].archive_trouble.clone());
+        let has_rows = |(_, bytes): &(_, Vec<u8>)| !bytes.is_empty();
+        assert_eq!(contents(&share.join("history")).into_iter().filter(has_rows).count(), files);
+    }
 }

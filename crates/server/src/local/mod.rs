@@ -281,14 +281,18 @@ impl Cluster {
     }
 }
 
-/// A copy of a local cluster's whole folder is a cluster of its own, so its fence must not stay in the original's archive.
+/// A local cluster's whole folder may be moved or copied. Its fence stays in the original's archive for as long as that is there, since
+/// a restore from an older copy would close that one.
 fn adopt_fence(folder: &Path) -> Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let location = archive::Location::Folder(folder.into());
         let archive = archive::Archive::open(location.clone()).await?;
         let place = archive.latest_link().await?.map(|link| PathBuf::from(link.address()));
         if place.is_some_and(|place| place.is_absolute() && place.ends_with(ARCHIVE)) {
-            archive::Fence::recreate(&archive, &Default::default()).await?;
+            match archive::Fence::find_original(&archive).await {
+                Ok(_) | Err(archive::Error::Fenced(_)) => archive.adopt_copy().await?,
+                Err(_) => _ = archive::Fence::recreate(&archive, &Default::default()).await?,
+            }
         }
         Ok(())
     })

@@ -18,7 +18,7 @@ use ledger::{Excerpt, FeedAnswer, FileId, Query, Replay, Wanted};
 use node::{ArchiveResult, ArchiveTask, Event};
 use tokio::{
     runtime::{Builder, Runtime},
-    sync::Notify,
+    sync::{Notify, watch},
     time::{sleep, timeout},
 };
 use wire::{BackupName, ClusterId};
@@ -30,6 +30,8 @@ use crate::inbox::{InboxSender, Message};
 const OVERDUE_AFTER: Duration = Duration::from_secs(5);
 /// Between checks that nobody asked for. Without them, a node with nothing to write would never notice an outage.
 pub(crate) const WATCH_INTERVAL: Duration = Duration::from_secs(3);
+/// Between looks for a move of the archive. Nodes are stopped for one, so this is for any that was overlooked.
+const MOVE_INTERVAL: Duration = Duration::from_secs(30);
 /// The longest pause before the archives of this ledger's other clusters are asked again. One may be gone for good.
 const MAX_LINEAGE_PAUSE: Duration = Duration::from_secs(60);
 /// The archive limits the time of most requests. This ends a task whose others hang, and leaves a slow store time for dozens.
@@ -113,8 +115,18 @@ struct Store {
     probe_from: Mutex<Option<Instant>>,
     /// Signalled when the archive has revocations that the fence's place may lack.
     has_revocations: Notify,
+    whereabouts: watch::Sender<Whereabouts>,
     /// All the pools share it.
     lost: Arc<LostFiles>,
+}
+
+/// What the fence's place has said of the archive that this node was given.
+#[derive(Clone, Copy, PartialEq)]
+enum Whereabouts {
+    Unasked,
+    Unknown,
+    Here,
+    Moved,
 }
 
 impl Archiver {
@@ -135,6 +147,7 @@ impl Archiver {
         if !matches!(task, ArchiveTask::FindOwner) {
             self.watching.call_once(|| {
                 self.writing.runtime.spawn(self.writing.store.clone().watch(cluster));
+                self.writing.runtime.spawn(self.writing.store.clone().watch_moves(cluster));
                 self.writing.runtime.spawn(self.writing.store.clone().gather_revocations(cluster));
                 self.writing.runtime.spawn(self.writing.store.clone().mirror_revocations(cluster));
                 self.writing.runtime.spawn(self.writing.store.clone().tidy_history(cluster));
@@ -168,6 +181,7 @@ impl WorkerPool {
             last_warning: Mutex::default(),
             probe_from: Mutex::default(),
             has_revocations: Notify::new(),
+            whereabouts: watch::Sender::new(Whereabouts::Unasked),
             lost,
         });
         WorkerPool { runtime, store }
@@ -192,6 +206,31 @@ impl Store {
             {
                 self.to_loop.post(Message::Event(Event::Archive(failed)));
             }
+        }
+    }
+
+    /// An outage of the fence leaves the last answer standing, so it stops no history at a node that runs.
+    async fn watch_moves(self: Arc<Store>, cluster: ClusterId) {
+        loop {
+            let is_left = async { self.connected(cluster)?.is_left().await }.await;
+            let found = match (is_left, *self.whereabouts.borrow()) {
+                (Ok(true), _) => Whereabouts::Moved,
+                (Ok(false), _) => Whereabouts::Here,
+                (Err(_), Whereabouts::Unasked) => Whereabouts::Unknown,
+                (Err(_), last) => last,
+            };
+            self.whereabouts.send_replace(found);
+            sleep(if found == Whereabouts::Here { MOVE_INTERVAL } else { WATCH_INTERVAL }).await;
+        }
+    }
+
+    /// It comes before each write that would be lost with a place that the archive has left.
+    async fn check_whereabouts(&self) -> Result<(), archive::Error> {
+        let mut whereabouts = self.whereabouts.subscribe();
+        match whereabouts.wait_for(|&it| it != Whereabouts::Unasked).await.as_deref() {
+            Ok(Whereabouts::Here) => Ok(()),
+            Ok(Whereabouts::Moved) => Err(archive::Error::Moved),
+            _ => Err(archive::Error::MayHaveMoved),
         }
     }
 
@@ -284,6 +323,7 @@ impl Store {
                 let write = async {
                     let archive = self.archive(cluster)?;
                     archive.put_mark(mark).await?;
+                    self.check_whereabouts().await?;
                     archive.write_all(files).await.map(|()| self.lost.note_written(file))
                 };
                 ArchiveResult::Written(file, self.note_write(self.within(TASK_TIMEOUT, write).await))
@@ -304,7 +344,10 @@ impl Store {
                 ArchiveResult::Marks(group, self.probe_if_failed(self.report(marks.await)))
             }
             ArchiveTask::WritePart(part, slices) => {
-                let write = async { self.patient(cluster)?.write_part(part, slices).await };
+                let write = async {
+                    self.check_whereabouts().await?;
+                    self.patient(cluster)?.write_part(part, slices).await
+                };
                 ArchiveResult::PartWritten(part, self.probe_if_failed(self.within(WRITE_TIMEOUT, write).await))
             }
             ArchiveTask::ReadPart(part) => {
@@ -313,6 +356,7 @@ impl Store {
             }
             ArchiveTask::WriteManifest(manifest) => {
                 let write = async {
+                    self.check_whereabouts().await?;
                     match self.patient(cluster)?.write_manifest(&manifest).await {
                         Err(archive::Error::NameTaken(_)) => Ok(false),
                         written => written.map(|()| true),
@@ -347,7 +391,12 @@ impl Store {
         let must_write = self.probe_from().is_some_and(|from| from <= Instant::now());
         let check = async {
             let archive = self.archive(cluster)?;
-            if must_write { archive.probe(rand::random()).await } else { archive.verify().await }
+            if must_write {
+                archive.probe(rand::random()).await?;
+                self.check_whereabouts().await
+            } else {
+                archive.verify().await
+            }
         };
         match check.await {
             Err(archive::Error::Fenced(_)) => ArchiveResult::Fenced,
@@ -362,6 +411,14 @@ impl Store {
     }
 
     fn archive(&self, cluster: ClusterId) -> Result<&Archive, archive::Error> {
+        if *self.whereabouts.borrow() == Whereabouts::Moved {
+            Err(archive::Error::Moved)
+        } else {
+            self.connected(cluster)
+        }
+    }
+
+    fn connected(&self, cluster: ClusterId) -> Result<&Archive, archive::Error> {
         if let Some(archive) = self.archive.get() {
             return Ok(archive);
         }

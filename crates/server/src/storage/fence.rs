@@ -2,6 +2,7 @@
 //! keep a node from a fence in another place.
 
 use std::{
+    collections::BTreeSet,
     fs, io,
     ops::RangeInclusive,
     sync::{
@@ -14,6 +15,7 @@ use std::{
 
 use archive::{Archive, Error, Fence, FenceState, Location};
 use disk::{KeptLease, LocalFile};
+use futures_util::future::OptionFuture;
 use ledger::Timestamp;
 use node::{ArchiveResult, Event, Lease, Now};
 use tokio::{
@@ -23,7 +25,7 @@ use tokio::{
     time::timeout,
 };
 use uuid::Uuid;
-use wire::ClusterId;
+use wire::{Addr, ClusterId, Fingerprint};
 
 use super::unfenced::Unfenced;
 use crate::{
@@ -66,6 +68,8 @@ impl FencePlan {
 pub struct Look {
     pub cluster: ClusterId,
     pub since: Now,
+    /// The address of each node that this one knows, and whether that node is on.
+    pub nodes: Vec<(Addr, bool)>,
 }
 
 struct Lookout {
@@ -79,7 +83,7 @@ struct Lookout {
     timeout: Duration,
     /// The fence's last link, and when this run first saw it. A fence that is made anew may use a number again.
     seen: (Option<FenceState>, Instant),
-    /// Reconciles that link's place with the archive. No look waits for it.
+    /// Lists the nodes at that link's place and in the archive, and reconciles the two. No look waits for it.
     copying: Option<JoinHandle<Result<(), Error>>>,
     /// Answers roll calls, wherever the fence moves.
     answering: Option<JoinHandle<()>>,
@@ -92,6 +96,8 @@ struct Lookout {
     /// The last lease that a look has given.
     lease: Lease,
     last_warning: Option<Instant>,
+    /// The revocations at the fence's place that the node has yet to be told. None until they have been read.
+    inherited: Option<BTreeSet<Fingerprint>>,
 }
 
 /// `cluster` is the one that the node's folder belongs to, if it has joined any.
@@ -123,6 +129,7 @@ pub fn spawn(
         witness,
         lease,
         last_warning: None,
+        inherited: None,
     };
     let (sender, looks) = channel();
     let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("fence").enable_all().build()?;
@@ -131,6 +138,9 @@ pub fn spawn(
             let Look { since, .. } = look;
             let result = runtime.block_on(lookout.look(look));
             tell(ArchiveResult::StoreTime { since, shown: runtime.block_on(lookout.read_clock(since)) });
+            if let Some(revoked) = lookout.inherited.as_mut().filter(|it| !it.is_empty()) {
+                tell(ArchiveResult::Revoked(std::mem::take(revoked)));
+            }
             tell(result);
         }
     })?;
@@ -147,7 +157,7 @@ impl Lookout {
     async fn look(&mut self, look: Look) -> ArchiveResult {
         let read = self.read(&look).await;
         if read.is_ok() {
-            self.copy_link(look.cluster);
+            self.copy_link(&look);
         }
         let trouble = match read {
             _ if self.fence.as_ref().is_some_and(|it| it.state().is_halted && it.check_open().is_ok()) => {
@@ -184,6 +194,7 @@ impl Lookout {
                 }
                 match error {
                     Error::CopiedFence(..) => "the node may reach only a copy of the fence".into(),
+                    Error::RevocationsUnread(_) => error.summary().into(),
                     _ => "the fence cannot be read".into(),
                 }
             }
@@ -213,13 +224,18 @@ impl Lookout {
     }
 
     /// If it fails, the next look tries again.
-    fn copy_link(&mut self, cluster: ClusterId) {
+    fn copy_link(&mut self, &Look { cluster, ref nodes, .. }: &Look) {
         if let Some(fence) = &self.fence
             && self.copying.as_ref().is_none_or(JoinHandle::is_finished)
         {
             let (place, archive, fence) = (self.archive.clone(), self.connected.clone(), fence.for_task());
+            let [on, off] = [true, false]
+                .map(|is_on| nodes.iter().filter(|it| it.1 == is_on).map(|(addr, _)| addr.to_string()).collect());
             self.copying = Some(tokio::spawn(async move {
-                fence.reconcile(archive.get_or_try_init(|| connect(place, cluster)).await?).await
+                let listed = fence.place().update_holders(&on, &off).await;
+                let archive = archive.get_or_try_init(|| connect(place, cluster)).await?;
+                fence.reconcile(archive).await?;
+                archive.update_holders(&on, &off).await.and(listed)
             }));
         }
     }
@@ -244,9 +260,19 @@ impl Lookout {
             self.answering.replace(tokio::spawn(fence.answer_roll_calls())).inspect(JoinHandle::abort);
         }
         let wait = fence.state().wait().map(|wait| wait.saturating_sub(self.seen.1.elapsed()));
-        let ended =
-            if wait == Some(Duration::ZERO) { within(&mut self.timeout, fence.end_wait()).await } else { Ok(()) };
+        let end_wait = (wait == Some(Duration::ZERO)).then_some(async {
+            for &replaced in fence.state().awaited.keys() {
+                let archive = self.connected.get_or_try_init(|| connect(self.archive.clone(), look.cluster)).await?;
+                archive.take_late_revocations(replaced, fence).await?;
+            }
+            fence.end_wait().await
+        });
+        let ended = OptionFuture::from(end_wait.map(|it| within(&mut self.timeout, it))).await.unwrap_or(Ok(()));
         if fence.state().awaited.is_empty() {
+            // Whoever ended a wait, or founded a fence late, has left there what the restore could not apply.
+            if self.inherited.is_none() && (fence.state().number > 1 || fence.state().began_late) {
+                self.inherited = Some(within(&mut self.timeout, fence.place().own_revocations()).await?);
+            }
             return Ok(Ok(fence.state().lease));
         }
         ended.map(|()| Err(wait.unwrap_or_default()))
@@ -269,6 +295,13 @@ impl Lookout {
                 found => return found.map(|fence| self.fence = Some(fence)),
             }
         }
+        // An old folder may have been started with the archive of its replacement, which knows where its fence is.
+        if failure.as_ref().is_some_and(|it| !matches!(it, Error::TimedOut(_) | Error::Unreachable(_)))
+            && let Ok(Err(fenced @ Error::Fenced(_))) =
+                timeout(self.timeout, check_unreplaced(&self.archive, look.cluster)).await
+        {
+            return Err(fenced);
+        }
         Err(failure.expect("no way to the fence was tried"))
     }
 }
@@ -285,6 +318,11 @@ async fn find(start: ArchivePlace, cluster: ClusterId, may_found: bool) -> Resul
         Fence::found_late(&start).await?;
     }
     Fence::find(&start).await
+}
+
+async fn check_unreplaced(archive: &ArchivePlace, cluster: ClusterId) -> Result<(), Error> {
+    let place = Archive::open(archive.location(cluster)?).await?.replaced_fence(cluster.0).await?;
+    if let Some(place) = place { Fence::find(&place).await?.check_open() } else { Ok(()) }
 }
 
 async fn within<T>(limit: &mut Duration, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {

@@ -17,7 +17,7 @@ use crate::DataFolder;
 const NAME: &str = "founding";
 
 impl DataFolder {
-    /// Gives `found` the new cluster's id. `wishes` must differ for any two commands that would found different clusters.
+    /// Gives `found` the new cluster's id. `wishes` is one line, which must differ for any two commands that would found different clusters.
     pub fn found_with<T>(&self, node: &Addr, wishes: &str, found: impl FnOnce(ClusterId) -> Result<T>) -> Result<T> {
         self.disk(node).check_unused().with_context(|| self.unusable())?;
         let cluster = self.intend(wishes).with_context(|| self.unusable())?;
@@ -34,12 +34,13 @@ impl DataFolder {
     fn intend(&self, wishes: &str) -> io::Result<ClusterId> {
         let path = self.path().join(NAME);
         let noted = fs::read_to_string(&path).unwrap_or_default();
-        let noted = noted.split_once('\n').filter(|(_, noted)| *noted == wishes);
-        let cluster = match noted.and_then(|(id, _)| u64::from_str_radix(id, 16).ok()) {
+        // The notes of other wishes stay, since this attempt may be refused for a claim that one of them has made.
+        let own = noted.lines().find_map(|line| line.strip_suffix(wishes)?.strip_suffix(' '));
+        let cluster = match own.and_then(|id| u64::from_str_radix(id, 16).ok()) {
             Some(cluster) => cluster,
             None => {
-                let cluster = rand::random();
-                write!(File::create(&path)?, "{cluster:016x}\n{wishes}").map(|()| cluster)?
+                let (cluster, mut file) = (rand::random(), File::options().create(true).append(true).open(&path)?);
+                write!(file, "\n{cluster:016x} {wishes}").map(|()| cluster)?
             }
         };
         File::open(&path)?.sync_all()?;

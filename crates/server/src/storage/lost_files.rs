@@ -1,7 +1,8 @@
 //! The files of history that a node's shards name, and that the archive lacks.
 //!
 //! A look-up finds those only when a caller needs one, and by then the original of a stale copy may have been deleted. So the
-//! node also looks for each new leader's newest files, and for those that it has lately written.
+//! node also looks for each new leader's newest files, for those that it has lately written, and for those that any node
+//! has noted in the archive as missing.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -27,6 +28,8 @@ struct Files {
     expected: BTreeSet<FileId>,
     /// It is looked for at every review, since a copy may take the archive's address at any time.
     last_written: Option<FileId>,
+    /// Those that the archive lists as missing. None until that list has been read.
+    noted: Option<BTreeSet<FileId>>,
 }
 
 impl LostFiles {
@@ -41,17 +44,26 @@ impl LostFiles {
         self.expect(before);
     }
 
-    pub fn note_lost(&self, file: FileId, read: Option<Wanted>) {
+    /// Returns whether the file is on the list.
+    pub fn note_lost(&self, file: FileId, read: Option<Wanted>) -> bool {
         let lost = &mut self.files().lost;
         if lost.len() < MAX_LOST_FILES {
             let known = lost.entry(file).or_default();
             *known = read.or(*known);
         }
+        lost.contains_key(&file)
     }
 
     /// Gives the files that are lost now, unless none is and none was.
     pub async fn review(&self, archive: &Archive) -> Option<Vec<FileId>> {
-        let Files { lost, expected, last_written } = self.files().clone();
+        if self.files().noted.is_none()
+            && let Ok(noted) = archive.noted_missing().await
+        {
+            let mut files = self.files();
+            files.expected.extend(&noted);
+            files.noted = Some(noted.into_iter().collect());
+        }
+        let Files { lost, expected, last_written, .. } = self.files().clone();
         for (&file, &read) in &lost {
             let result = match read {
                 Some(wanted) => archive.read(file, wanted).await.map(drop),
@@ -64,7 +76,12 @@ impl LostFiles {
         for file in expected.into_iter().chain(last_written) {
             match archive.find(file).await {
                 // A bucket that is not the archive at all is an outage.
-                Err(Error::Missing(_)) if archive.verify().await.is_ok() => self.note_lost(file, None),
+                Err(Error::Missing(_)) if archive.verify().await.is_ok() => {
+                    // One for which the list has no room is looked for again.
+                    if !self.note_lost(file, None) {
+                        break;
+                    }
+                }
                 // An ancestor is away, which says nothing of this archive.
                 Ok(()) | Err(Error::NoArchive(_)) => {}
                 Err(_) => break,
@@ -72,7 +89,23 @@ impl LostFiles {
             self.files().expected.remove(&file);
         }
         let now = Vec::from_iter(self.files().lost.keys().copied());
+        self.update_notes(archive).await;
         (!lost.is_empty() || !now.is_empty()).then_some(now)
+    }
+
+    async fn update_notes(&self, archive: &Archive) {
+        let Files { lost, expected, noted: Some(mut noted), .. } = self.files().clone() else { return };
+        for file in Vec::from_iter(noted.extract_if(.., |it| !lost.contains_key(it) && !expected.contains(it))) {
+            // A note that stays costs each node one look when it starts.
+            _ = archive.note_found(file).await;
+        }
+        for &file in lost.keys() {
+            if !noted.contains(&file) && archive.note_missing(file).await.is_err() {
+                break;
+            }
+            noted.insert(file);
+        }
+        self.files().noted = Some(noted);
     }
 
     fn files(&self) -> MutexGuard<'_, Files> {

@@ -80,6 +80,11 @@ impl Leader {
         self.propose_or_answer(command, request, &mut cx.env);
     }
 
+    /// Whether a command that is queued or proposed may open a hold of this account.
+    pub fn is_opening_hold(&mut self, account: AccountId) -> bool {
+        self.proposals.unapplied(account).new_holds > 0
+    }
+
     /// Queues the new holds that have waited for a check of the clocks.
     pub(in crate::leader) fn open_holds(&mut self, group: &Group, cx: &mut Context) {
         while let Some((request, is_confirmed)) = self.openings.pop(&mut cx.clock, &mut cx.env) {

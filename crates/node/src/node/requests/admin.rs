@@ -68,7 +68,11 @@ impl Node {
             AdminOp::AssignIf(node, Intent::Released, Some(named)) if node == *own => {
                 return self.offer.release(sender.caller, named, self.replicas.len(), network!(mut self.cx));
             }
-            AdminOp::TokensAfter(_) | AdminOp::TokenAt(..) | AdminOp::PutTokenAt(..) if !self.is_enrolled() => RETRY,
+            AdminOp::TokensAfter(_) | AdminOp::TokenAt(..) | AdminOp::PutTokenAt(..)
+                if !self.may_handle_tokens(sender.token) =>
+            {
+                RETRY
+            }
             // All nodes have one certificate, so the network can pass one off as another.
             AdminOp::TokenAt(node, _) | AdminOp::PutTokenAt(node, ..) if node != *own => RETRY,
             AdminOp::TokensAfter(after) => return self.show_in_turn(sender, View::TokensAfter(after)),

@@ -27,13 +27,13 @@ impl Node {
 
     pub(super) fn dispatch_data(&mut self, mut request: PendingRequest) {
         self.refunds.share_progress(&mut request);
+        if let Some(refusal) = self.refusal_by_token(request.token, &request.op) {
+            return self.cx.env.output.answer(request.caller, refusal);
+        }
         let group = match local_owner(&request, Shard::serves, &self.replicas, &self.cx) {
             Ok(group) => group,
             Err(diversion) => return self.divert(request, diversion),
         };
-        if let Some(refusal) = self.refusal_to_close_hold(request.token, &request.op, &group.shard) {
-            return self.cx.env.output.answer(request.caller, refusal);
-        }
         // A retry that the archive answers needs neither its payee nor the log, so a flood of them costs little.
         if let Some((Transfer { from: payer, id, .. }, _)) = request.op.payment()
             && is_late(&self.cx)(id)

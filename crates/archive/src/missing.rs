@@ -1,0 +1,28 @@
+//! The files of history that some node has missed: empty objects under `missing/`, each named for one. A node that starts looks for
+//! those again, so no restart or election hides a loss.
+
+use ledger::FileId;
+use object_store::path::Path;
+
+use crate::{Archive, Error, file_named};
+
+const FOLDER: &str = "missing";
+
+impl Archive {
+    pub async fn noted_missing(&self) -> Result<Vec<FileId>, Error> {
+        self.verify().await?;
+        Ok(self.store.names(&FOLDER.into()).await?.iter().filter_map(|name| file_named(name)).collect())
+    }
+
+    pub async fn note_missing(&self, file: FileId) -> Result<(), Error> {
+        self.store.replace(&path(file), Default::default()).await
+    }
+
+    pub async fn note_found(&self, file: FileId) -> Result<(), Error> {
+        self.store.delete(&path(file)).await
+    }
+}
+
+fn path(file: FileId) -> Path {
+    format!("{FOLDER}/{file}").into()
+}

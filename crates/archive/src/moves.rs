@@ -1,0 +1,60 @@
+//! Tells an archive from the folder or bucket that it has been moved from.
+//!
+//! Each move gives the archive a higher *generation*, and then notes that at the fence's place, which all nodes share.
+//!
+//! **Invariant:** once a move has succeeded, every earlier place of the archive has a lower generation than the fence's note.
+
+use crate::{Archive, Error, Fence, HISTORY, Location};
+
+/// Both are beside the links, which every node may read.
+const OWN: &str = "leases/generation";
+const LATEST: &str = "leases/latest-generation";
+/// Nodes give it to an archive that has none, which tells that from the copies that were made under an earlier version.
+const FIRST: u64 = 1;
+
+impl Archive {
+    /// Whether the archive has been moved away from here. It fails while the fence's place cannot be reached.
+    pub async fn is_left(&self) -> Result<bool, Error> {
+        let fence = match Fence::find(self).await {
+            Err(Error::CopiedFence(copy @ Location::Folder(_), _)) if copy == self.location.absolute()? => {
+                return Ok(true);
+            }
+            // No move leaves these, and history must not wait for an operator to mend the fence.
+            Err(Error::NoFence(_) | Error::CopiedFence(..) | Error::DamagedLink(..)) => return Ok(false),
+            found => found?,
+        };
+        // They are read in the opposite order to their writes, so a move of the fence alone never shows.
+        let latest = fence.place().generation(LATEST).await?;
+        if latest < FIRST && self.store.create(&OWN.into(), format!("{FIRST}\n").into()).await.is_ok() {
+            _ = fence.place().store.create(&LATEST.into(), format!("{FIRST}\n").into()).await;
+        }
+        Ok(latest > self.generation(OWN).await?)
+    }
+
+    /// Claims the fence's new place. A move of the fence is also how an operator says that the archive has moved: to here, or to
+    /// the new place if that is a copy of it. `present` is the fence's place, unless that is gone.
+    pub(crate) async fn prepare_move(&self, location: &Location, present: Option<&Archive>) -> Result<Archive, Error> {
+        let place = self.claim_other(location).await?;
+        self.adopt_copy().await?;
+        place.take_revocations(self).await?;
+        place.take_holders(self).await?;
+        place.adopt_copy().await?;
+        let own = self.generation(OWN).await?;
+        let mut latest = own.max(FIRST).max(place.generation(LATEST).await?);
+        let mut is_copy = !place.store.names(&HISTORY.into()).await?.is_empty() && place.generation(OWN).await? >= own;
+        if let Some(present) = present {
+            place.take_revocations(present).await?;
+            place.take_holders(present).await?;
+            latest = latest.max(present.generation(LATEST).await?);
+            is_copy &= present.describe().await? != place.describe().await?;
+        }
+        for (keeper, name) in [(if is_copy { &place } else { self }, OWN), (&place, LATEST)] {
+            keeper.write_note(name, &(latest + 1)).await?;
+        }
+        Ok(place)
+    }
+
+    async fn generation(&self, name: &'static str) -> Result<u64, Error> {
+        self.read_note(name).await
+    }
+}

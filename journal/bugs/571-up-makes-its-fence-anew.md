@@ -1,0 +1,13 @@
+# 571. `up` made its fence anew unasked
+
+**Found by** independent testing of restores and the fence.
+
+**How it showed.** `up` was started on a copy of its folder, or with its fence in a third place named `archive`. A restore from an older copy closed the old place, and both clusters paid.
+
+**Cause.** It acted as `--old-place-gone` does, without trying the old place first.
+
+**Fix.** It tries that first. To move the fence to the copy lost on paper, since the original would then take no history.
+
+**Test.** `a_copy_of_a_local_cluster_keeps_to_the_fence_that_a_restore_would_close`, which fails without the fix, and `up_fence.py` in [scripts/fence](scripts/fence).
+
+**Cost.** A copy whose original is deleted while it runs needs a restart within its lease. One that starts without its original still takes that to be gone, since a folder that was moved must start.
