@@ -7,4 +7,5 @@ So the list had only the shard's own. Receipts that a merge had brought just bef
 
 **Fix.** The sender does nothing until the shard is loaded.
 
-**The test** is that seed, in `a_restored_shard_delivers_the_receipts_that_it_had_from_a_merge`. A script that took a backup at each of 130 moments around a merge did not reach the bug, so a planted bug shows when the seed has drifted.
+**The tests** are that seed, which has drifted, and `a_restored_shard_delivers_receipts_of_both_streams_though_it_led_while_they_were_loaded`, which catches the planted bug and asserts each step of its story.
+Five earlier scripts missed it. The receipts must span several slices of the backup, and must not reach their payee before its cut, or the load drops them as credited. Two `disaster` seeds of about 3,000 show it.

@@ -13,6 +13,5 @@ An account with an unanswered `up_to` or closing is judged exactly until that ca
 **What is left.**
 
 - Promise 33 still excepts a zone's loss (bug 264).
-- Nothing catches bug 250's plant.
 - The simulator's archive loses no unsynced names, and no invariant says that a breaker stays closed for a shard that serves.
 - [Eight tests](../verification/test-changes-format-5.md#less-strict) became less strict with the fixes of format 5, and two outside scenes of clocks need new stories.

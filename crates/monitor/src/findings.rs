@@ -101,6 +101,7 @@ pub(crate) fn findings(status: &Status, survey: &Survey) -> Vec<Finding> {
         strained(status),
         draining(status),
         idle(status),
+        emptied(status),
         off(status, survey),
     ];
     let mut findings: Vec<_> = findings.into_iter().flatten().collect();
@@ -582,10 +583,17 @@ fn draining(status: &Status) -> Option<Finding> {
 fn idle(status: &Status) -> Option<Finding> {
     // While a shard lacks a copy, an idle node is where the next one goes. While its nodes are not known, one that looks idle may only lack its mount.
     let is_spare = status.shards.iter().all(|shard| shard.missing.is_empty() && shard.is_placed);
-    let idle = nodes(status, |node| is_spare && node.state == NodeState::Idle)?;
+    let idle = nodes(status, |node| is_spare && node.state == NodeState::Idle && !node.drained)?;
     let advice =
         "`pennyrail fleet` says which can be released and switched off. Until then, splits and repairs can use them.";
     finding(Severity::Ok, "node_idle", format!("Nothing is kept on {idle}."), advice)
+}
+
+fn emptied(status: &Status) -> Option<Finding> {
+    let emptied = nodes(status, |node| node.state == NodeState::Idle && node.drained)?;
+    let advice =
+        "Switch it off. To use it again, run `pennyrail drain --undo`, or `pennyrail leave --undo` on its machine.";
+    finding(Severity::Ok, "node_drained", format!("A drain or a notice keeps {emptied} empty."), advice)
 }
 
 /// The silent voters of those groups that splits are making which have no majority.

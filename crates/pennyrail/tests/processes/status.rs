@@ -316,6 +316,14 @@ fn a_node_that_holds_nothing_may_be_switched_off() {
 }
 
 #[test]
+fn a_node_that_has_left_is_not_called_usable() {
+    let bench = Bench::start(4);
+    assert!(bench.cluster.nodes[3].leave_command().status().unwrap().success());
+    let text = eventually(|| Some(status(&bench, &[]).1).filter(|text| text.contains("leave --undo")));
+    assert!(!text.contains("repairs can use"), "{text}");
+}
+
+#[test]
 fn a_first_node_says_what_it_waits_for() {
     let mut bench = Bench::start(1);
     let node = &mut bench.cluster.nodes[0];

@@ -2,15 +2,15 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use client::Ask;
-use ledger::{Key, Prefix};
+use client::{Ask, Wait};
+use ledger::{AccountId, Key, Prefix, Transfer, TransferId};
 use node::Limits;
 use placement::node_load::max_accounts;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 use sim::{Capacity, Damage, Fault, Parties, Party, Shape, World};
 use wire::{ReplicaStatus, Role};
 
-use crate::fixtures::chosen_seeds;
+use crate::fixtures::{ask_at_once, chosen_seeds, crowd};
 
 const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
@@ -162,4 +162,61 @@ fn a_load_goes_on_after_a_fault_in_the_middle_of_it() {
 #[test]
 fn a_restored_shard_delivers_the_receipts_that_it_had_from_a_merge() {
     sim::seeded::run(sim::seeded::Faults::Disaster, 50121, 0).unwrap();
+}
+
+/// The story of that seed, which fails if it no longer comes to the point.
+#[test]
+fn a_restored_shard_delivers_receipts_of_both_streams_though_it_led_while_they_were_loaded() {
+    let limits = Limits { slice_records: 4, ..Limits::default() };
+    let mut old = crowd::cluster(Shape { limits: limits.clone(), ..Shape::plain(NODES) }, 1, &["", "0"]);
+    let under = |prefix: &str| {
+        let prefix: Prefix = prefix.parse().unwrap();
+        (1..=crowd::ACCOUNTS).map(AccountId::from).filter(move |account| prefix.contains(account.key()))
+    };
+    let (to, amount) = (under("1").next().unwrap(), 1.try_into().unwrap());
+    let payments = |date| {
+        let transfers = under("0").map(move |from| Transfer { id: TransferId::new(date, 1), from, to, amount });
+        Vec::from_iter(transfers.map(|transfer| Ask::Pay(transfer, Wait::Committed)))
+    };
+    let first = payments(old.date());
+    ask_at_once(&mut old, first);
+
+    // The payee's shard hears from nobody until the backup has begun, and then only from its coordinator.
+    let shards = crowd::shards(&old);
+    let (_, nodes) = shards.iter().find(|(prefix, _)| prefix.contains(to.key())).unwrap();
+    let cut = |node| Fault::Cut { from: Parties::node(node), to: Parties::NODES, both_ways: true };
+    let cuts = Vec::from_iter(nodes.iter().map(|&node| old.inject(cut(node)).unwrap()));
+    let coordinator = (0..NODES).find(|node| shards.iter().all(|(_, nodes)| !nodes.contains(node))).unwrap();
+    for asks in [
+        payments(old.date()),
+        vec![Ask::Merge("01".parse().unwrap())],
+        vec![Ask::Backup(Party::Node(coordinator).addr(), 1)],
+    ] {
+        asks.into_iter().for_each(|ask| _ = old.ask(0, ask).unwrap());
+        old.run_for(SECOND).unwrap();
+    }
+    let from = Parties::NODES.without(Parties::node(coordinator));
+    let from = nodes.iter().fold(from, |others, &node| others.without(Parties::node(node)));
+    nodes
+        .iter()
+        .for_each(|&node| _ = old.inject(Fault::Cut { from, to: Parties::node(node), both_ways: true }).unwrap());
+    cuts.into_iter().for_each(|cut| old.heal(cut).unwrap());
+    old.run_for(10 * SECOND).unwrap();
+
+    // A new leader or a new route would make the streams known anyway. Slow disks let both come before the load ends.
+    let shape = Shape { limits, disk_latency: 10 * MS, ..Shape::plain(NODES) };
+    let mut world =
+        World::restore(&old, old.backups().next().unwrap(), shape, &mut SmallRng::seed_from_u64(1)).unwrap();
+    let mut await_leader = |what: &str, is_wanted: &dyn Fn(&ReplicaStatus) -> bool| loop {
+        if let Some((_, found)) = leaders(&mut world).into_iter().find(|(_, it)| is_wanted(it)) {
+            break (found, world.now());
+        }
+        world.run_for(MS).unwrap();
+        assert!(world.now() < 60 * SECOND, "no leader {what}");
+    };
+    let (loading, _) = await_leader("was loading receipts", &|it| it.marker.is_none() && it.receipts > 0);
+    let (shard, loaded) = await_leader("ended the load", &|it| it.replica == loading.replica && it.marker.is_some());
+    assert_eq!(shard.receipts as usize, under("0").count());
+    let (_, delivered) = await_leader("delivered all", &|it| it.replica == loading.replica && it.receipts == 0);
+    assert!(delivered - loaded < SECOND);
 }
