@@ -95,6 +95,7 @@ pub enum Path {
 
     FileWritten,
     FileNotWritten,
+    UnsyncedNameLost,
     FileRead,
     FilesReadTogether,
     LateFirstAttempt,

@@ -156,17 +156,18 @@ impl World {
                     // It may be only the answer that is lost.
                     if result.is_ok() || self.rng.random() {
                         assert!(self.archive.insert(file, contents).is_none(), "file {file} was written twice");
+                        self.unsynced.files.extend(result.is_err().then_some(file));
                     }
                 }
                 // The mark is stored first, so it may be there without its files.
                 if self.archive.len() > stored_before || self.rng.random() {
-                    self.store_mark(mark);
+                    self.store_mark(mark, result.is_ok());
                 }
                 ArchiveResult::Written(file, result)
             }
             ArchiveTask::WriteMark { mark, .. } => {
                 if result.is_ok() || self.rng.random() {
-                    self.store_mark(mark);
+                    self.store_mark(mark, result.is_ok());
                 }
                 ArchiveResult::MarkWritten(mark, result)
             }
@@ -176,6 +177,7 @@ impl World {
             ArchiveTask::WritePart(part, slices) => {
                 if result.is_ok() || self.rng.random() {
                     assert!(self.backups.parts.insert(part, slices).is_none(), "{part:?} was written twice");
+                    self.unsynced.parts.extend(result.is_err().then_some(part));
                 }
                 ArchiveResult::PartWritten(part, result)
             }
@@ -187,6 +189,7 @@ impl World {
             }
             ArchiveTask::WriteManifest(manifest) => {
                 if result.is_ok() || self.rng.random() {
+                    self.unsynced.manifests.extend(result.is_err().then_some(manifest.name));
                     self.backups.complete(*manifest);
                 }
                 ArchiveResult::ManifestWritten(result.map(|()| true))
@@ -195,6 +198,8 @@ impl World {
             ArchiveTask::WriteRevocations(_) => ArchiveResult::RevocationsWritten(result.map(|()| Default::default())),
             ArchiveTask::FindBackup(until) => {
                 let newest = self.backups.manifests.range(..=BackupName(until)).next_back();
+                // A reader syncs the manifest that it has found.
+                newest.filter(|_| result.is_ok()).inspect(|(name, _)| _ = self.unsynced.manifests.remove(name));
                 ArchiveResult::BackupFound(result.map(|()| newest.map(|(&name, _)| name)))
             }
             ArchiveTask::Replay { query, mut replay } => {
@@ -227,9 +232,11 @@ impl World {
         self.hosts[node].tell(self.now, Event::Archive(result));
     }
 
-    fn store_mark(&mut self, mark: ArchiveMark) {
-        self.marks.retain(|old| !mark.prefix.covers(old.prefix) || old.number > mark.number);
-        self.marks.insert(mark);
+    fn store_mark(&mut self, mark: ArchiveMark, is_synced: bool) {
+        for marks in [&mut self.marks].into_iter().chain(is_synced.then_some(&mut self.unsynced.synced_marks)) {
+            marks.retain(|old| !mark.prefix.covers(old.prefix) || old.number > mark.number);
+            marks.insert(mark);
+        }
     }
 
     /// As few as the archive may give.

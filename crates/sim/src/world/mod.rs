@@ -23,6 +23,7 @@ mod salvage;
 mod sockets;
 mod traffic;
 mod trust;
+mod unsynced;
 mod zones;
 
 use std::{
@@ -131,6 +132,7 @@ pub struct World {
     archive: archive::Files,
     marks: BTreeSet<ArchiveMark>,
     backups: archive::Backups,
+    unsynced: unsynced::Unsynced,
     /// None unless it was restored from another world's backup.
     inheritance: Option<restore::Inheritance>,
     /// None unless a restore has replaced this cluster.
@@ -207,6 +209,7 @@ impl World {
             archive: archive::Files::new(),
             marks: BTreeSet::new(),
             backups: archive::Backups::default(),
+            unsynced: unsynced::Unsynced::new(seed),
             inheritance: None,
             fence: None,
             leases: fence::Leases::new(seed),

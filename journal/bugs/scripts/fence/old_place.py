@@ -22,7 +22,9 @@ c.archive = new if CONTROL else old
 c.start(0)
 c.archive = new
 c.start(1, 2)
-c.well()
+until(lambda: c.cli("audit")[0] == 0, 60, "the cluster does not serve")
+if until(lambda: "has been moved" in c.cli("status")[1], 5):
+    verdict(False, "status names the node, which writes nothing")
 until(lambda: any(s.get("leader") == "n0" for s in c.shards().values()), 60, "n0 leads nothing")
 paid = []
 for _ in range(5):
