@@ -4,7 +4,7 @@ use ledger::Amount;
 use wire::{AdminOp, Answer, DataOp, Denial, Op, Origin, TokenId, Unavailable};
 
 use super::Node;
-use crate::context::network;
+use crate::context::{PendingRequest, network};
 
 /// A request that was let in may have been proposed once already, so a revoked token is denied only at its next attempt.
 const AGAIN: Answer = Answer::Retry(Unavailable::Crowded);
@@ -48,7 +48,8 @@ impl Node {
 
     /// What no port can judge, and what must hold when a request reaches its leader, however long it has waited. Its token may have been
     /// revoked since. Or it may release or capture a hold that is above its token's largest amount.
-    pub(super) fn refusal_by_token(&mut self, token: TokenId, op: &Op) -> Option<Answer> {
+    pub(super) fn refusal_by_token(&mut self, request: &PendingRequest) -> Option<Answer> {
+        let &PendingRequest { token, ref op, absence, .. } = request;
         let (account, id) = match *op {
             _ if token == TokenId::NONE || !self.enrolment.has_credentials() => return None,
             _ if self.tokens.is_revoked(token) => return Some(AGAIN),
@@ -60,6 +61,8 @@ impl Node {
         let (leader, group) = self.replicas.leading(group);
         match (group.shard.open_holds(account).iter().find(|hold| hold.id == id), self.tokens.max_amount(token)) {
             (_, Some(Amount::MAX)) => None,
+            // A repeat closes nothing, and is owed its first outcome. A key that must be looked up comes here again.
+            _ if op.payment().is_some_and(|(it, _)| !group.shard.is_new(it.from, it.id, absence)) => None,
             (Some(hold), Some(most)) => (hold.amount > most).then_some(Answer::Denied(Denial::Forbidden)),
             (Some(_), None) => Some(AGAIN),
             (None, _) => leader.is_opening_hold(account).then_some(AGAIN),

@@ -172,6 +172,22 @@ fn a_gate_closes_no_hold_above_its_largest_amount() {
     assert_eq!([release(&bench.cluster.admin), release(&gate)], [Ok(true), Ok(true)]);
 }
 
+#[test]
+fn a_rejected_capture_keeps_its_outcome_once_a_large_hold_has_that_key() {
+    let bench = start();
+    let (gate, _) = bench.token(Grant { max_amount: MAX_FARE.try_into().ok(), ..grant(&["pay"], None) });
+    let (id, amount, mut capture) = (new_transfer_id(), (MAX_FARE + 1).try_into().unwrap(), fare(OPERATOR, 1));
+    capture.terms.hold = Some(HoldTerm::Capture(id));
+    let assert_rejected = || {
+        let outcome = bench.runtime.block_on(bench.client_with(&gate).transfer(capture.clone(), Wait::Committed));
+        assert!(matches!(outcome, Err(PayError::Rejected { .. })), "{outcome:?}");
+    };
+    assert_rejected();
+    let hold = Hold { id, account: wallet(), amount, expires_in: Lifetime::MAX };
+    bench.runtime.block_on(bench.client.hold(hold)).unwrap();
+    assert_rejected();
+}
+
 /// Slow links keep the opening in flight while several of the captures arrive.
 #[test]
 #[ignore = "long"]
