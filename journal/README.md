@@ -103,6 +103,7 @@ Older entries also use these words:
 - [thousand-nodes.md](decisions/thousand-nodes.md): what grew with the cluster, at a thousand nodes.
 - [zones.md](decisions/zones.md): zones.
 - [change-feed.md](decisions/change-feed.md): the change feed's cursor.
+- [feed-after-a-restore.md](decisions/feed-after-a-restore.md): what a consumer must undo after a restore.
 - [heavy-handoffs.md](decisions/heavy-handoffs.md): heavy handoffs.
 - [salvage.md](decisions/salvage.md): salvage.
 - [background-writes.md](decisions/background-writes.md): the disk's background work, and the memory of the rush.

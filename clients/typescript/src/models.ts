@@ -272,6 +272,8 @@ export interface components {
             field?: "from" | "to" | "fees";
             /** @description If a batch of transfers is malformed or forbidden for the sake of some of them: their places in it, from 0. */
             places?: number[];
+            /** @description With `cursor_lost`, if this ledger was restored from the cursor's. */
+            rewind?: components["schemas"]["Rewind"];
             /** @description With `balance`: the payer's sequence number at that balance. */
             sequence?: number;
             status: number;
@@ -288,6 +290,13 @@ export interface components {
          * @enum {string}
          */
         RejectionCode: "insufficient_funds" | "unknown_account" | "currency_mismatch" | "account_frozen" | "unknown_payment" | "refund_exceeds_payment" | "already_refunded" | "hold_not_open" | "too_many_holds" | "sequence_mismatch" | "cap_exceeded" | "cap_period_over" | "too_many_caps" | "too_many_refunds" | "account_closed" | "holds_open";
+        /** @description What a consumer of the change feed must undo after a restore, and where it goes on. */
+        Rewind: {
+            /** @description It gives what this ledger has in their place. */
+            cursor: string;
+            /** @description In RFC 3339. Drop or undo every event of the chain whose `time` is this or later. */
+            since: string;
+        };
         /** @description The rules that a transfer had, and what they made of it. A payee's entry does not show them. */
         Rules: {
             /** @description With `up_to`: the `amount` of the request. */
@@ -470,6 +479,7 @@ export type Prefix = components['schemas']['Prefix'];
 export type Problem = components['schemas']['Problem'];
 export type Reference = components['schemas']['Reference'];
 export type RejectionCode = components['schemas']['RejectionCode'];
+export type Rewind = components['schemas']['Rewind'];
 export type Rules = components['schemas']['Rules'];
 export type Scope = components['schemas']['Scope'];
 export type Statement = components['schemas']['Statement'];

@@ -8,7 +8,7 @@ use std::{
 
 use access::TokenState;
 use axum::{Extension, extract::RawQuery, http::header::CONTENT_TYPE, response::IntoResponse};
-use client::{FeedCursor, Reading};
+use client::{FeedCursor, FeedError, Reading};
 use serde::Serialize;
 use types::{AccountId, Currency, EventId, Fact, HoldEnd, Outcome, Record, TransferId};
 use utoipa::ToSchema;
@@ -193,6 +193,12 @@ impl From<&client::Changes> for Changes {
     }
 }
 
+impl From<client::Rewind> for Problem {
+    fn from(rewind: client::Rewind) -> Problem {
+        Problem::cursor_lost(view::rfc3339(rewind.since), rewind.cursor.to_string())
+    }
+}
+
 /// Read the change feed
 ///
 /// Every committed change of the accounts under a prefix, in order for each account. Ask again with each page's `cursor`,
@@ -221,8 +227,13 @@ pub(crate) async fn get_changes(
 ) -> Result<impl IntoResponse, Problem> {
     let (cursor, limit, wait) = read_query(query.as_deref().unwrap_or_default())?;
     let _claims = places.claim(&caller, client.calls_for_changes(&cursor).await?, limit)?;
-    let page = client.changes(&cursor, limit, wait).await?;
-    Ok(([(CONTENT_TYPE, "application/json")], page_json(page).expect("a page is not JSON")))
+    let page = client.changes(&cursor, limit, wait).await;
+    if page == Err(FeedError::CursorLost)
+        && let Some(rewind) = client.rewind(&cursor).await?
+    {
+        return Err(rewind.into());
+    }
+    Ok(([(CONTENT_TYPE, "application/json")], page_json(page?).expect("a page is not JSON")))
 }
 
 /// Says that each parameter may be left empty, which utoipa has no attribute for.

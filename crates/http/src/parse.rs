@@ -336,7 +336,7 @@ pub fn period(since: Option<&str>, until: Option<&str>) -> Result<Period, Proble
 }
 
 /// Entries are timed in whole milliseconds. Rounding up leaves each of them on the same side of the given time.
-fn time(name: &str, text: &str) -> Result<Timestamp, Problem> {
+pub fn time(name: &str, text: &str) -> Result<Timestamp, Problem> {
     let time = rfc_3339(text).map_err(|invalid| Problem::invalid(format!("{name}: {invalid}")))?;
     let milliseconds = time.timestamp_millis() + i64::from(!time.timestamp_subsec_nanos().is_multiple_of(1_000_000));
     Ok(Timestamp(milliseconds.max(0) as u64))

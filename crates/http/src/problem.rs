@@ -44,6 +44,19 @@ pub struct Problem {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false, value_type = Option<Vec<u16>>)]
     places: Option<Box<[u16]>>,
+    /// With `cursor_lost`, if this ledger was restored from the cursor's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    rewind: Option<Box<Rewind>>,
+}
+
+/// What a consumer of the change feed must undo after a restore, and where it goes on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
+struct Rewind {
+    /// In RFC 3339. Drop or undo every event of the chain whose `time` is this or later.
+    since: String,
+    /// It gives what this ledger has in their place.
+    cursor: String,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
@@ -68,6 +81,7 @@ impl Problem {
             sequence: None,
             field: None,
             places: None,
+            rewind: None,
         }
     }
 
@@ -132,6 +146,14 @@ impl Problem {
         let detail = "this request changed nothing: there has been a change since its version was read, which an earlier \
                       attempt may have made. If it is still wanted, read the version again";
         if let Error::OtherVersion(_) = error { Problem::new(Code::VersionMismatch, detail) } else { error.into() }
+    }
+
+    pub(crate) fn cursor_lost(since: String, cursor: String) -> Problem {
+        let detail = format!(
+            "the cursor is from after the backup that this ledger was restored from. Drop or undo every event that you have \
+             from {since} on, or lost and repeated payments will be counted. Then go on from the cursor {cursor}"
+        );
+        Problem { rewind: Some(Box::new(Rewind { since, cursor })), ..Problem::new(Code::CursorLost, detail) }
     }
 
     pub fn unavailable(detail: impl ToString) -> Problem {

@@ -468,7 +468,7 @@ pub(crate) fn as_text<S: serde::Serializer>(value: &impl std::fmt::Display, json
     json.collect_str(value)
 }
 
-pub(crate) fn rfc3339(time: Timestamp) -> String {
+pub fn rfc3339(time: Timestamp) -> String {
     // The format ends with the year 9999, and a wrong clock need not.
     const LAST_MILLISECOND: u64 = 253_402_300_799_999;
     humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time.0.min(LAST_MILLISECOND))).to_string()

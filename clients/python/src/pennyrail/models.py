@@ -261,37 +261,6 @@ The bits that a shard's keys start with. The empty one is every key.
 """
 
 
-class Problem(TypedDict):
-    """
-    An RFC 9457 problem.
-    """
-
-    balance: NotRequired[int]
-    """
-    With `insufficient_funds`, if the token has `read`: the payer's balance at the rejection, with what was held.
-    """
-    code: Code
-    detail: str
-    """
-    For people: what is wrong, and what to do.
-    """
-    field: NotRequired[Literal["from", "to", "fees"]]
-    """
-    With `unknown_account`: which of the transfer's accounts does not exist.
-    """
-    places: NotRequired[list[int]]
-    """
-    If a batch of transfers is malformed or forbidden for the sake of some of them: their places in it, from 0.
-    """
-    sequence: NotRequired[int]
-    """
-    With `balance`: the payer's sequence number at that balance.
-    """
-    status: int
-    title: str
-    type: str
-
-
 Reference: TypeAlias = str
 """
 The caller's own text, of at most 64 bytes in UTF-8. Both accounts' entries show it.
@@ -319,6 +288,21 @@ RejectionCode: TypeAlias = Literal[
 """
 The codes after which a key has not moved money, and never will.
 """
+
+
+class Rewind(TypedDict):
+    """
+    What a consumer of the change feed must undo after a restore, and where it goes on.
+    """
+
+    cursor: str
+    """
+    It gives what this ledger has in their place.
+    """
+    since: str
+    """
+    In RFC 3339. Drop or undo every event of the chain whose `time` is this or later.
+    """
 
 
 class Rules(TypedDict):
@@ -571,14 +555,6 @@ class NewHold(TypedDict):
     expires_in_s: Lifetime
 
 
-class OpeningFailure(TypedDict):
-    id: AccountId
-    problem: Problem
-    """
-    What `PUT /v1/accounts/{id}` would have answered.
-    """
-
-
 PastTransfer = TypedDict(
     "PastTransfer",
     {
@@ -605,6 +581,41 @@ PastTransfer = TypedDict(
         "to": str,
     },
 )
+
+
+class Problem(TypedDict):
+    """
+    An RFC 9457 problem.
+    """
+
+    balance: NotRequired[int]
+    """
+    With `insufficient_funds`, if the token has `read`: the payer's balance at the rejection, with what was held.
+    """
+    code: Code
+    detail: str
+    """
+    For people: what is wrong, and what to do.
+    """
+    field: NotRequired[Literal["from", "to", "fees"]]
+    """
+    With `unknown_account`: which of the transfer's accounts does not exist.
+    """
+    places: NotRequired[list[int]]
+    """
+    If a batch of transfers is malformed or forbidden for the sake of some of them: their places in it, from 0.
+    """
+    rewind: NotRequired[Rewind]
+    """
+    With `cursor_lost`, if this ledger was restored from the cursor's.
+    """
+    sequence: NotRequired[int]
+    """
+    With `balance`: the payer's sequence number at that balance.
+    """
+    status: int
+    title: str
+    type: str
 
 
 class Statement(TypedDict):
@@ -677,6 +688,14 @@ NewTransfer = TypedDict(
         "wait": NotRequired[Wait | None],
     },
 )
+
+
+class OpeningFailure(TypedDict):
+    id: AccountId
+    problem: Problem
+    """
+    What `PUT /v1/accounts/{id}` would have answered.
+    """
 
 
 class OpenedAccounts(TypedDict):

@@ -75,6 +75,11 @@ impl FeedCursor {
         (lowest.era() > 0 && lowest.era() == self.era).then(|| lowest.date())
     }
 
+    /// Whether two different clusters have given them. In one chain, that means that a restore lies between.
+    pub fn is_of_other_cluster_than(&self, other: &FeedCursor) -> bool {
+        matches!((self.source, other.source), (Source::Cluster(one), Source::Cluster(other)) if one != other)
+    }
+
     /// Where the last window ended for this key. Its shard's present had reached that, and never goes back.
     pub(super) fn window_end(&self, key: Key) -> Option<FeedTime> {
         let place = self.stretches.partition_point(|stretch| stretch.keys.last < key);

@@ -2,6 +2,7 @@
 
 mod cursor;
 mod reading;
+mod rewind;
 
 use std::time::{Duration, SystemTime};
 
@@ -15,6 +16,7 @@ use types::{FeedAnswer, Want};
 pub use self::{
     cursor::FeedCursor,
     reading::{Changes, FeedError, Reading},
+    rewind::Rewind,
 };
 use crate::{Ask, Client, Error, Reply, Unknown, ids};
 
@@ -55,6 +57,17 @@ impl Client {
                 sleep(RETRY_INTERVAL).await;
             }
         }
+    }
+
+    /// What to undo after [`FeedError::CursorLost`], and where to go on. None if this ledger was not restored from the cursor's.
+    pub async fn rewind(&self, cursor: &FeedCursor) -> Result<Option<Rewind>, Error> {
+        let ask = |query| async move {
+            match self.call(vec![Ask::Feed(Box::new(query))]).await.pop() {
+                Some(Reply::Feed(answer)) => answer.map(|answer| *answer),
+                _ => unreachable!("each ask has its own kind of reply"),
+            }
+        };
+        Rewind::find(cursor, ask).await
     }
 
     /// About how many calls a page from this cursor has open at once, by the routes that are known so far.

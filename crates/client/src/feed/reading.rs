@@ -38,10 +38,10 @@ pub struct Changes {
 /// Why there is no page.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FeedError {
-    /// The cursor may have passed events that this ledger does not have.
+    /// The cursor may have passed events that this ledger does not have. [`Client::rewind`](crate::Client::rewind) says which.
     #[error(
         "the cursor is from after the backup that this ledger was restored from, or from another ledger; \
-         go on from an older cursor, or from the beginning"
+         drop the events that came after an older cursor and go on from that, or drop all and start from the beginning"
     )]
     CursorLost,
     /// The same cursor may be used again.

@@ -152,6 +152,26 @@ fn after_a_restore_a_cursor_from_beyond_the_cut_is_refused_by_name() {
 }
 
 #[test]
+fn a_consumer_that_rewinds_as_it_is_told_has_each_event_of_the_restored_ledger_once() {
+    let mut old = forgetful(1);
+    old.cluster.split_to(2, TEST_TIMEOUT).unwrap();
+    old.pay(3);
+    let name = back_up(&old);
+    old.pay(2);
+    let (mut events, beyond) = catch_up(&old, "limit=2", "");
+
+    let new = rehearse(&old, &name, 1);
+    new.pay(1);
+    let refusal = |bench| eventually(|| Some(get(bench, 0, &format!("cursor={beyond}"))).filter(|it| it.0 == 410)).1;
+    let rewind = &refusal(&new)["rewind"];
+    events.retain(|event| event["time"].as_str() < rewind["since"].as_str());
+    assert!(!events.is_empty(), "{rewind}");
+    events.extend(catch_up(&new, "limit=2", rewind["cursor"].as_str().unwrap()).0);
+    assert_eq!(by_account(events), catch_up(&new, "limit=2", "").0);
+    assert_eq!(refusal(&Bench::start(1))["rewind"], Value::Null);
+}
+
+#[test]
 fn the_feed_reads_the_archive_of_every_earlier_format() {
     for format in samples::formats().filter(|&format| format < Format::V4) {
         let ledger = samples::restore(&samples::sample(format).join("archive"));

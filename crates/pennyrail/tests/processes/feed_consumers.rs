@@ -15,7 +15,7 @@ use client::FeedCursor;
 use ledger::Prefix;
 
 use crate::{
-    backups::said,
+    backups::{back_up, rehearse, said},
     harness::{Bench, PROGRAM, eventually},
 };
 
@@ -84,12 +84,62 @@ fn a_run_removes_the_half_event_that_another_left_and_nothing_else() {
         (format!("{line}{{\0\0\0"), &line),
         (event.into(), &line),
         ("a heading".into(), "a heading\n"),
+        ("a heading\0\0".into(), "a heading\n"),
+        (format!("{event}{}", "\0".repeat(10_000)), &line),
+        (format!("{}\0\0{}\n{line}", &event[..20], &event[30..]), &line),
+        (format!("{event}\0\0{}\n{}", &event[30..], &event[..20]), &line),
+        (format!("\0\0{line}\0\0{}", &event[30..]), &line),
     ];
     for (left, kept) in torn.into_iter().chain(others) {
         fs::write(&file, &left).unwrap();
         said(shell(&bench, &format!("rm -f cursor; {APPEND}")));
         assert_eq!(fs::read_to_string(&file).unwrap().trim_end(), format!("{kept}{events}").trim_end(), "{left}");
     }
+}
+
+fn sorted_lines(text: &str) -> Vec<String> {
+    let mut lines = Vec::from_iter(text.lines().map(String::from));
+    lines.sort();
+    lines
+}
+
+#[test]
+fn after_a_restore_a_file_has_the_restored_ledgers_events_and_no_others() {
+    let old = with_history();
+    let run = |bench: &Bench, line: &str| shell(bench, &format!("set -e; cd {}; {line}", old.dir.path().display()));
+    let both = r#"for p in 0 1; do "$0" changes --prefix $p --cursor-file cursor$p >> events.jsonl; done"#;
+    let lines = |name: &str| sorted_lines(&fs::read_to_string(old.dir.path().join(name)).unwrap());
+    said(old.run(["load", "20", "PNY", "--first", "5000", "--balance", "5"]));
+    said(run(&old, &format!("{both}; cp cursor1 older")));
+    let name = back_up(&old);
+    said(old.run(["load", "20", "PNY", "--first", "6000", "--balance", "5"]));
+    said(run(&old, both));
+    let (new, before) = (rehearse(&old, &name, 1), lines("events.jsonl"));
+    said(new.run(["load", "10", "PNY", "--first", "6000", "--balance", "5"]));
+
+    // Nothing can be taken back from a pipe or an earlier file, and nothing should be for another ledger's sake.
+    for (bench, output) in [(&new, ""), (&new, ">> today.jsonl"), (&with_history(), ">> events.jsonl")] {
+        let refused = run(bench, &format!(r#""$0" changes --prefix 0 --cursor-file cursor0 {output}"#));
+        assert!(!refused.status.success() && refused.stdout.is_empty() && lines("events.jsonl") == before);
+    }
+    // One consumer has its lost cursor, and the other is put back to one that is good.
+    said(run(&new, &format!("cp older cursor1; {both}")));
+    let (truth, withdrawn) = (sorted_lines(&said(new.run(["changes"]))), lines("events.jsonl.withdrawn"));
+    assert_eq!(lines("events.jsonl"), truth);
+    assert!(before.iter().all(|line| truth.contains(line) || withdrawn.contains(line)));
+}
+
+#[test]
+fn a_run_puts_back_the_lines_that_an_interrupted_one_had_set_aside() {
+    let bench = with_history();
+    let (file, kept) = (bench.dir.path().join("events.jsonl"), bench.dir.path().join("events.jsonl.pennyrail-kept"));
+    said(shell(&bench, APPEND));
+    let events = fs::read_to_string(&file).unwrap();
+    let second_line = events.find('\n').unwrap() + 1;
+    fs::write(&kept, &events[second_line..]).unwrap();
+    fs::write(&file, &events[..second_line + 20]).unwrap();
+    said(shell(&bench, APPEND));
+    assert!(fs::read_to_string(&file).unwrap() == events && !kept.exists());
 }
 
 #[test]

@@ -1,14 +1,16 @@
 //! The file in which `pennyrail changes` keeps its place.
 
 use std::{
-    fs::{self, File},
-    io::{self, ErrorKind, Write},
-    path::{self, PathBuf},
+    fs,
+    io::{ErrorKind, Write},
+    path::PathBuf,
 };
 
 use client::FeedCursor;
 use http::Problem;
 use ledger::Prefix;
+
+use super::durable;
 
 pub struct CursorFile(pub PathBuf);
 
@@ -27,16 +29,7 @@ impl CursorFile {
 
     /// A kill or a power cut meanwhile leaves either cursor, and never half of one.
     pub fn store(&self, cursor: &FeedCursor) -> Result<(), Problem> {
-        self.replace(cursor).map_err(|error| self.unusable(error))
-    }
-
-    fn replace(&self, cursor: &FeedCursor) -> io::Result<()> {
-        let draft = self.0.with_added_extension("new");
-        let mut file = File::create(&draft)?;
-        file.write_all(format!("{cursor}\n").as_bytes())?;
-        file.sync_all()?;
-        fs::rename(draft, &self.0)?;
-        File::open(path::absolute(&self.0)?.with_file_name(""))?.sync_all()
+        durable::replace(&self.0, |file| writeln!(file, "{cursor}")).map_err(|error| self.unusable(error))
     }
 
     fn unusable(&self, error: impl std::fmt::Display) -> Problem {

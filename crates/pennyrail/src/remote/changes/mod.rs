@@ -1,12 +1,14 @@
 //! `pennyrail changes`
 
 mod cursor_file;
+mod durable;
+mod event_file;
 mod output;
 
 use std::{io, path::PathBuf, time::Duration};
 
 use clap::Args;
-use client::{Client, Error, FeedCursor, FeedError, Reading};
+use client::{Client, Error, FeedCursor, FeedError, Reading, Rewind, Unknown};
 use http::{Problem, changes, parse};
 use ledger::Prefix;
 
@@ -59,9 +61,23 @@ impl Action for Changes {
         let mut follower = client.follow(cursor.clone(), Reading::MAX_LIMIT);
         loop {
             let page = match stops_when_caught_up {
-                true => client.changes(&cursor, Reading::MAX_LIMIT, Duration::ZERO).await?,
-                false => follower.next().await?,
+                true => client.changes(&cursor, Reading::MAX_LIMIT, Duration::ZERO).await,
+                false => follower.next().await,
             };
+            // Even if a restored ledger takes the cursor, the output may have later events of the old one.
+            let is_lost = page == Err(FeedError::CursorLost);
+            if (is_lost || page.as_ref().is_ok_and(|page| page.cursor.is_of_other_cluster_than(&cursor)))
+                && let Some(rewind) = rewind(client, &cursor, !stops_when_caught_up).await?
+            {
+                if output.withdraw(self.prefix, rewind.since).map_err(cannot_print)? {
+                    cursor = rewind.cursor;
+                    follower = client.follow(cursor.clone(), Reading::MAX_LIMIT);
+                    continue;
+                } else if is_lost {
+                    return Err(rewind.into());
+                }
+            }
+            let page = page?;
             output.print(&changes::Changes::from(&page).events).map_err(cannot_print)?;
             cursor = page.cursor;
             if let Some(file) = &file {
@@ -75,6 +91,15 @@ impl Action for Changes {
             if let Some(error) = outage.take_if(|_| page.events.iter().any(|event| event.at > began)) {
                 return Err(error.into());
             }
+        }
+    }
+}
+
+async fn rewind(client: &Client, cursor: &FeedCursor, outlasts_outages: bool) -> Result<Option<Rewind>, Error> {
+    loop {
+        match client.rewind(cursor).await {
+            Err(Error::Unknown(Unknown::Silence | Unknown::Unavailable(_))) if outlasts_outages => {}
+            rewind => return rewind,
         }
     }
 }

@@ -5,29 +5,27 @@
 
 use std::{
     fs::{self, File},
-    io::{self, BufWriter, ErrorKind, Seek, SeekFrom, Write},
+    io::{self, BufWriter, ErrorKind, Write},
     os::{
         fd::AsFd,
-        unix::{
-            fs::{FileExt, FileTypeExt},
-            net::UnixStream,
-        },
+        unix::{fs::FileTypeExt, net::UnixStream},
     },
 };
 
+use http::view;
+use ledger::{Prefix, Timestamp};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     fs::{FlockOperation, fcntl_lock},
     io::ioctl_fionread,
     ioctl::{Getter, Opcode, ioctl},
 };
-use serde::{Serialize, de::IgnoredAny};
+use serde::Serialize;
+
+use super::event_file::EventFile;
 
 /// Opens the file again, since a shell opens it only for writing.
 const OWN_PATH: &str = "/proc/self/fd/1";
-
-/// How every event's line begins.
-const EVENT_START: &[u8] = br#"{"id":""#;
 
 /// How often a pipe is checked for having been emptied, of which it gives no notice.
 const DRAIN_INTERVAL: Timespec = Timespec { tv_sec: 0, tv_nsec: 2_000_000 };
@@ -38,10 +36,8 @@ pub struct Output {
 }
 
 enum Kind {
-    /// It has no reader if a more privileged parent opened it.
-    File {
-        reader: Option<File>,
-    },
+    /// None if a more privileged parent opened it, so that it cannot be read.
+    File(Option<EventFile>),
     Pipe,
     /// Node.js gives a child one where it promises a pipe.
     Socket(UnixStream),
@@ -53,32 +49,60 @@ impl Output {
         let file = File::from(io::stdout().as_fd().try_clone_to_owned()?);
         let kind = match file.metadata()?.file_type() {
             kind if kind.is_file() => {
+                let (path, writer) = (fs::read_link(OWN_PATH).unwrap_or_default(), file.try_clone()?);
                 // The shell may have just made the file, and has not synced its name.
-                if let Ok(folder) = fs::read_link(OWN_PATH).and_then(|path| File::open(path.with_file_name(""))) {
+                if let Ok(folder) = File::open(path.with_file_name("")) {
                     folder.sync_all()?;
                 }
-                Kind::File { reader: File::open(OWN_PATH).ok() }
+                Kind::File(File::open(OWN_PATH).ok().map(|reader| EventFile { path, reader, writer }))
             }
             kind if kind.is_fifo() => Kind::Pipe,
             kind if kind.is_socket() => Kind::Socket(file.as_fd().try_clone_to_owned()?.into()),
             _ => Kind::Other,
         };
-        Ok(Output { file, kind })
+        let (length, output) = (file.metadata()?.len(), Output { file, kind });
+        output.with_mended_file(|file| file.remove_zeros(length))?;
+        Ok(output)
     }
 
     pub fn print(&self, events: &[impl Serialize]) -> io::Result<()> {
-        let Kind::File { reader: Some(reader) } = &self.kind else { return self.write(events) };
+        // The sync bounds what a power cut can damage.
+        let written = self.with_mended_file(|_| self.file.sync_data().and_then(|()| self.write(events)))?;
+        written.map_or_else(|| self.write(events), Ok)
+    }
+
+    /// Takes back the prefix's events from this time on. Returns false, and changes nothing, if some may be out of its reach.
+    pub fn withdraw(&self, prefix: Prefix, since: Timestamp) -> io::Result<bool> {
+        let count = self.with_mended_file(|file| {
+            let count = file.withdraw(prefix, since)?;
+            if let Some(count @ 1..) = count {
+                eprintln!(
+                    "the ledger has been restored, so the {count} events from {} on have moved to {}, and that time is read again. \
+                     Drop them wherever else they went, and close their days again",
+                    view::rfc3339(since),
+                    file.withdrawn_path().display()
+                );
+            }
+            Ok(count)
+        })?;
+        Ok(count.flatten().is_some())
+    }
+
+    /// None unless the output is a file that can be read.
+    fn with_mended_file<T>(&self, work: impl FnOnce(&EventFile) -> io::Result<T>) -> io::Result<Option<T>> {
+        let Kind::File(Some(file)) = &self.kind else { return Ok(None) };
         // Consumers of several prefixes may append to one file, and a write that is under way looks like one that was cut short.
         fcntl_lock(&self.file, FlockOperation::LockExclusive)?;
-        self.mend(reader)?;
-        self.write(events)?;
-        Ok(fcntl_lock(&self.file, FlockOperation::Unlock)?)
+        file.mend_end()?;
+        let result = work(file)?;
+        fcntl_lock(&self.file, FlockOperation::Unlock)?;
+        Ok(Some(result))
     }
 
     /// Returns once all that was printed is on the disk, or has been read from the pipe. Only then may a cursor pass it.
     pub fn deliver(&self) -> io::Result<()> {
         match self.kind {
-            Kind::File { .. } => self.file.sync_data(),
+            Kind::File(_) => self.file.sync_data(),
             Kind::Pipe => self.drain(|pipe| Ok(ioctl_fionread(pipe)? > 0)),
             Kind::Socket(ref socket) => {
                 self.drain(has_unread_output)?;
@@ -109,19 +133,6 @@ impl Output {
         }
         Ok(())
     }
-
-    /// Removes half an event, which no stored cursor has passed. Any other unfinished line is kept, and ended.
-    fn mend(&self, reader: &File) -> io::Result<()> {
-        let (start, line) = unfinished_line(reader)?;
-        if line.is_empty() {
-            Ok(())
-        } else if is_half_an_event(&line) {
-            self.file.set_len(start)?;
-            (&self.file).seek(SeekFrom::End(0)).map(drop)
-        } else {
-            (&self.file).write_all(b"\n")
-        }
-    }
 }
 
 #[expect(unsafe_code, reason = "SIOCOUTQ has no safe binding")]
@@ -129,25 +140,4 @@ fn has_unread_output(socket: &File) -> io::Result<bool> {
     const SIOCOUTQ: Opcode = libc::TIOCOUTQ as Opcode;
     // SAFETY: this request only writes one int.
     Ok(unsafe { ioctl(socket, Getter::<SIOCOUTQ, libc::c_int>::new()) }? > 0)
-}
-
-/// What follows the file's last line break, and where that starts.
-fn unfinished_line(file: &File) -> io::Result<(u64, Vec<u8>)> {
-    let (end, mut length) = (file.metadata()?.len(), 1);
-    loop {
-        let mut tail = vec![0; length.min(end) as usize];
-        file.read_exact_at(&mut tail, end.saturating_sub(length))?;
-        let line = tail.rsplit(|&byte| byte == b'\n').next().unwrap_or_default();
-        if (line.len() as u64) < length {
-            return Ok((end - line.len() as u64, line.to_vec()));
-        }
-        length *= 2;
-    }
-}
-
-/// After a power cut, a file may have zeros in place of its last bytes.
-fn is_half_an_event(line: &[u8]) -> bool {
-    let written = &line[..line.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)];
-    written.iter().zip(EVENT_START).all(|(one, other)| one == other)
-        && serde_json::from_slice::<IgnoredAny>(written).is_err()
 }

@@ -3,10 +3,12 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    pin::pin,
+    task::{Context, Poll, Waker},
     time::Duration,
 };
 
-use client::{Ask, Changes, FeedCursor, FeedError, Reading, Reply, Routes, Unknown};
+use client::{Ask, Changes, FeedCursor, FeedError, Reading, Reply, Rewind, Routes, Unknown};
 use ledger::*;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use wire::{Roster, Route};
@@ -161,6 +163,17 @@ impl Ledger {
         }
     }
 
+    fn rewind(&mut self, cursor: &FeedCursor) -> Rewind {
+        let ask = |query| {
+            let Reply::Feed(answer) = self.answer(Ask::Feed(Box::new(query))) else { unreachable!() };
+            std::future::ready(answer.map(|answer| *answer))
+        };
+        match pin!(Rewind::find(cursor, ask)).poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(Ok(Some(rewind))) => rewind,
+            other => panic!("{other:?}"),
+        }
+    }
+
     /// Every event, by account.
     fn truth(&mut self) -> Vec<Record> {
         while self.shards.values().any(|shard| shard.unarchived() > 0) {
@@ -262,6 +275,43 @@ fn a_restored_ledger_takes_only_the_cursors_from_before_its_cut() {
     let Changes { mut events, mut cursor, .. } = before;
     events.extend(ledger.catch_up(&mut cursor, 1000));
     assert!(by_account(events) == ledger.truth());
+}
+
+#[test]
+fn a_rewind_gives_again_exactly_what_it_withdraws_whatever_the_clocks_did() {
+    const YEAR: u64 = 30_000_000_000;
+    // The clocks are ahead for one round. The feed begins in round 2, and the cuts are before round 6.
+    for (wrong_round, ahead, keeps_some) in
+        [(0, 0, true), (1, YEAR, false), (3, 5000, true), (3, YEAR, false), (7, YEAR, false)]
+    {
+        let (mut ledger, mut cursor) = (Ledger::new(4, false), FeedCursor::beginning(Prefix::ROOT));
+        for round in 0..9 {
+            let ahead = if round == wrong_round { ahead } else { 0 };
+            ledger.now.0 += 20_000 + ahead;
+            ledger.run(Key(0), Command::BeginEra((round >= 2).into()));
+            ledger.pay_some(50);
+            if round == 5 {
+                (0..2).for_each(|_| ledger.split_all());
+                for key in Vec::from_iter(ledger.shards.keys().rev().copied()) {
+                    ledger.shards.get_mut(&key).unwrap().end_feed(ledger.cluster);
+                    ledger.pay_some(50);
+                }
+            }
+            ledger.now.0 -= ahead;
+            ledger.archive(true);
+        }
+        let mut events = ledger.catch_up(&mut cursor, 1000);
+        ledger.pay_some(100);
+        let in_a_window = ledger.page(&cursor, 10).unwrap();
+        events.extend(in_a_window.events);
+
+        ledger.cluster += 2;
+        let Rewind { since, mut cursor } = ledger.rewind(&in_a_window.cursor);
+        events.retain(|event| event.at < since);
+        assert_eq!(!events.is_empty(), keeps_some, "round {wrong_round}");
+        events.extend(ledger.catch_up(&mut cursor, 1000));
+        assert!(by_account(events) == ledger.truth(), "round {wrong_round}");
+    }
 }
 
 #[test]
